@@ -46,8 +46,10 @@ type Entry struct {
 	Id string `protobuf:"bytes,11,opt,name=id,proto3" json:"id,omitempty"`
 	// As the answering outpost sees it: "accepted", "incoming", "spendable" or "final".
 	State string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
-	// Set if accepted_at is the network's genesis, which an outpost gives until it can trust its clock. The entry may be much later.
-	DateInDoubt   bool `protobuf:"varint,13,opt,name=date_in_doubt,json=dateInDoubt,proto3" json:"date_in_doubt,omitempty"`
+	// Set if its outpost had no clock that it could trust, as after a long power cut in a blackout. The entry may be much later than accepted_at.
+	DateInDoubt bool `protobuf:"varint,13,opt,name=date_in_doubt,json=dateInDoubt,proto3" json:"date_in_doubt,omitempty"`
+	// The bytes that the history hash covers besides the fields above, in hexadecimal. Most entries have none. See docs/formats/ledger.md.
+	Extra         string `protobuf:"bytes,14,opt,name=extra,proto3" json:"extra,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Entry) GetDateInDoubt() bool {
 	return false
 }
 
+func (x *Entry) GetExtra() string {
+	if x != nil {
+		return x.Extra
+	}
+	return ""
+}
+
 // Bound is a point in the history. A period includes the positions at both of its
 // ends. It includes the time `since` and leaves out the time `until`, so that periods tile.
 // A period that ends before it starts is malformed.
@@ -289,8 +298,11 @@ type Coverage struct {
 	// Everything that any outpost accepted before this time is held here. If the
 	// period is by `time`, read "stamped" for "accepted".
 	CompleteBefore *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=complete_before,json=completeBefore,proto3" json:"complete_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The spans of doubt that overlap the period. An entry that is marked date_in_doubt may truly belong anywhere
+	// from its date to its span's end. While a span lasts, no period that overlaps it is complete.
+	DatesInDoubt  []*DoubtSpan `protobuf:"bytes,5,rep,name=dates_in_doubt,json=datesInDoubt,proto3" json:"dates_in_doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coverage) Reset() {
@@ -351,6 +363,75 @@ func (x *Coverage) GetCompleteBefore() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Coverage) GetDatesInDoubt() []*DoubtSpan {
+	if x != nil {
+		return x.DatesInDoubt
+	}
+	return nil
+}
+
+// DoubtSpan is a time for which an outpost had no clock that it could trust.
+type DoubtSpan struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outpost string                 `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
+	From    *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// A time by which the doubt had ended. It is unset until the answering outpost knows that it has.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubtSpan) Reset() {
+	*x = DoubtSpan{}
+	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubtSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubtSpan) ProtoMessage() {}
+
+func (x *DoubtSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubtSpan.ProtoReflect.Descriptor instead.
+func (*DoubtSpan) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DoubtSpan) GetOutpost() string {
+	if x != nil {
+		return x.Outpost
+	}
+	return ""
+}
+
+func (x *DoubtSpan) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *DoubtSpan) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 // GetPaymentRequest names a payment by id, or at its home by payer and key.
 type GetPaymentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -367,7 +448,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	mi := &file_meridian_v1_reads_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +460,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	mi := &file_meridian_v1_reads_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +473,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetPaymentRequest) GetId() string {
@@ -461,7 +542,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[4]
+	mi := &file_meridian_v1_reads_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +554,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[4]
+	mi := &file_meridian_v1_reads_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +567,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetPaymentResponse) GetOutcome() string {
@@ -582,7 +663,7 @@ type LookUpKeysRequest struct {
 
 func (x *LookUpKeysRequest) Reset() {
 	*x = LookUpKeysRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[5]
+	mi := &file_meridian_v1_reads_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +675,7 @@ func (x *LookUpKeysRequest) String() string {
 func (*LookUpKeysRequest) ProtoMessage() {}
 
 func (x *LookUpKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[5]
+	mi := &file_meridian_v1_reads_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +688,7 @@ func (x *LookUpKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysRequest.ProtoReflect.Descriptor instead.
 func (*LookUpKeysRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookUpKeysRequest) GetKeys() []*LookUpKeysRequest_Key {
@@ -632,7 +713,7 @@ type LookUpKeysResponse struct {
 
 func (x *LookUpKeysResponse) Reset() {
 	*x = LookUpKeysResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[6]
+	mi := &file_meridian_v1_reads_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +725,7 @@ func (x *LookUpKeysResponse) String() string {
 func (*LookUpKeysResponse) ProtoMessage() {}
 
 func (x *LookUpKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[6]
+	mi := &file_meridian_v1_reads_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +738,7 @@ func (x *LookUpKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysResponse.ProtoReflect.Descriptor instead.
 func (*LookUpKeysResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookUpKeysResponse) GetResults() []*LookUpKeysResponse_Result {
@@ -693,7 +774,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[7]
+	mi := &file_meridian_v1_reads_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +786,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[7]
+	mi := &file_meridian_v1_reads_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +799,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBalanceRequest) GetAccount() string {
@@ -765,7 +846,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[8]
+	mi := &file_meridian_v1_reads_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +858,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[8]
+	mi := &file_meridian_v1_reads_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +871,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Balance) GetAccount() string {
@@ -903,7 +984,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[9]
+	mi := &file_meridian_v1_reads_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +996,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[9]
+	mi := &file_meridian_v1_reads_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1009,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetStatementRequest) GetAccount() string {
@@ -994,7 +1075,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[10]
+	mi := &file_meridian_v1_reads_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1087,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[10]
+	mi := &file_meridian_v1_reads_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1100,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Statement) GetEntries() []*Entry {
@@ -1082,7 +1163,7 @@ type AccountFeedRequest struct {
 
 func (x *AccountFeedRequest) Reset() {
 	*x = AccountFeedRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[11]
+	mi := &file_meridian_v1_reads_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1175,7 @@ func (x *AccountFeedRequest) String() string {
 func (*AccountFeedRequest) ProtoMessage() {}
 
 func (x *AccountFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[11]
+	mi := &file_meridian_v1_reads_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1188,7 @@ func (x *AccountFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFeedRequest.ProtoReflect.Descriptor instead.
 func (*AccountFeedRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountFeedRequest) GetAccount() string {
@@ -1161,7 +1242,7 @@ type AccountFeedPage struct {
 
 func (x *AccountFeedPage) Reset() {
 	*x = AccountFeedPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[12]
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1254,7 @@ func (x *AccountFeedPage) String() string {
 func (*AccountFeedPage) ProtoMessage() {}
 
 func (x *AccountFeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[12]
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1267,7 @@ func (x *AccountFeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFeedPage.ProtoReflect.Descriptor instead.
 func (*AccountFeedPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountFeedPage) GetEntries() []*Entry {
@@ -1236,7 +1317,7 @@ type TakenBack struct {
 
 func (x *TakenBack) Reset() {
 	*x = TakenBack{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1329,7 @@ func (x *TakenBack) String() string {
 func (*TakenBack) ProtoMessage() {}
 
 func (x *TakenBack) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1342,7 @@ func (x *TakenBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakenBack.ProtoReflect.Descriptor instead.
 func (*TakenBack) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TakenBack) GetOutpost() string {
@@ -1297,7 +1378,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1390,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1403,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryRequest) GetSince() *Bound {
@@ -1391,7 +1472,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1484,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1497,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HistoryPage) GetEntries() []*Entry {
@@ -1492,7 +1573,7 @@ type GetHashRequest struct {
 
 func (x *GetHashRequest) Reset() {
 	*x = GetHashRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1585,7 @@ func (x *GetHashRequest) String() string {
 func (*GetHashRequest) ProtoMessage() {}
 
 func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1598,7 @@ func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashRequest.ProtoReflect.Descriptor instead.
 func (*GetHashRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetHashRequest) GetPosition() uint64 {
@@ -1539,7 +1620,7 @@ type GetHashResponse struct {
 
 func (x *GetHashResponse) Reset() {
 	*x = GetHashResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1632,7 @@ func (x *GetHashResponse) String() string {
 func (*GetHashResponse) ProtoMessage() {}
 
 func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1645,7 @@ func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashResponse.ProtoReflect.Descriptor instead.
 func (*GetHashResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetHashResponse) GetPosition() uint64 {
@@ -1598,7 +1679,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1691,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1704,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetSettlementRequest) GetSince() *Bound {
@@ -1658,7 +1739,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1751,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1764,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Settlement) GetFlows() []*Settlement_Flow {
@@ -1742,7 +1823,7 @@ type LookUpKeysRequest_Key struct {
 
 func (x *LookUpKeysRequest_Key) Reset() {
 	*x = LookUpKeysRequest_Key{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1835,7 @@ func (x *LookUpKeysRequest_Key) String() string {
 func (*LookUpKeysRequest_Key) ProtoMessage() {}
 
 func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1848,7 @@ func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysRequest_Key.ProtoReflect.Descriptor instead.
 func (*LookUpKeysRequest_Key) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *LookUpKeysRequest_Key) GetPayer() string {
@@ -1827,7 +1908,7 @@ type LookUpKeysResponse_Result struct {
 
 func (x *LookUpKeysResponse_Result) Reset() {
 	*x = LookUpKeysResponse_Result{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[21]
+	mi := &file_meridian_v1_reads_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1920,7 @@ func (x *LookUpKeysResponse_Result) String() string {
 func (*LookUpKeysResponse_Result) ProtoMessage() {}
 
 func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[21]
+	mi := &file_meridian_v1_reads_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1933,7 @@ func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysResponse_Result.ProtoReflect.Descriptor instead.
 func (*LookUpKeysResponse_Result) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *LookUpKeysResponse_Result) GetOutcome() string {
@@ -1918,7 +1999,7 @@ type Settlement_Flow struct {
 
 func (x *Settlement_Flow) Reset() {
 	*x = Settlement_Flow{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[22]
+	mi := &file_meridian_v1_reads_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2011,7 @@ func (x *Settlement_Flow) String() string {
 func (*Settlement_Flow) ProtoMessage() {}
 
 func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[22]
+	mi := &file_meridian_v1_reads_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2024,7 @@ func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Flow.ProtoReflect.Descriptor instead.
 func (*Settlement_Flow) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Settlement_Flow) GetFrom() string {
@@ -1978,7 +2059,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xfd\x02\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\x93\x03\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -1994,18 +2075,24 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"acceptedAt\x12\x0e\n" +
 	"\x02id\x18\v \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\f \x01(\tR\x05state\x12\"\n" +
-	"\rdate_in_doubt\x18\r \x01(\bR\vdateInDoubt\"\x9c\x01\n" +
+	"\rdate_in_doubt\x18\r \x01(\bR\vdateInDoubt\x12\x14\n" +
+	"\x05extra\x18\x0e \x01(\tR\x05extra\"\x9c\x01\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12=\n" +
 	"\vaccepted_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\n" +
 	"acceptedAtB\x04\n" +
-	"\x02at\"\x9b\x01\n" +
+	"\x02at\"\xd9\x01\n" +
 	"\bCoverage\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12\x18\n" +
 	"\aawaited\x18\x03 \x03(\tR\aawaited\x12C\n" +
-	"\x0fcomplete_before\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ecompleteBefore\"\x95\x01\n" +
+	"\x0fcomplete_before\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ecompleteBefore\x12<\n" +
+	"\x0edates_in_doubt\x18\x05 \x03(\v2\x16.meridian.v1.DoubtSpanR\fdatesInDoubt\"\x87\x01\n" +
+	"\tDoubtSpan\x12\x18\n" +
+	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12.\n" +
+	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x95\x01\n" +
 	"\x11GetPaymentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x10\n" +
@@ -2152,77 +2239,81 @@ func file_meridian_v1_reads_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_reads_proto_rawDescData
 }
 
-var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_meridian_v1_reads_proto_goTypes = []any{
 	(*Entry)(nil),                     // 0: meridian.v1.Entry
 	(*Bound)(nil),                     // 1: meridian.v1.Bound
 	(*Coverage)(nil),                  // 2: meridian.v1.Coverage
-	(*GetPaymentRequest)(nil),         // 3: meridian.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),        // 4: meridian.v1.GetPaymentResponse
-	(*LookUpKeysRequest)(nil),         // 5: meridian.v1.LookUpKeysRequest
-	(*LookUpKeysResponse)(nil),        // 6: meridian.v1.LookUpKeysResponse
-	(*GetBalanceRequest)(nil),         // 7: meridian.v1.GetBalanceRequest
-	(*Balance)(nil),                   // 8: meridian.v1.Balance
-	(*GetStatementRequest)(nil),       // 9: meridian.v1.GetStatementRequest
-	(*Statement)(nil),                 // 10: meridian.v1.Statement
-	(*AccountFeedRequest)(nil),        // 11: meridian.v1.AccountFeedRequest
-	(*AccountFeedPage)(nil),           // 12: meridian.v1.AccountFeedPage
-	(*TakenBack)(nil),                 // 13: meridian.v1.TakenBack
-	(*HistoryRequest)(nil),            // 14: meridian.v1.HistoryRequest
-	(*HistoryPage)(nil),               // 15: meridian.v1.HistoryPage
-	(*GetHashRequest)(nil),            // 16: meridian.v1.GetHashRequest
-	(*GetHashResponse)(nil),           // 17: meridian.v1.GetHashResponse
-	(*GetSettlementRequest)(nil),      // 18: meridian.v1.GetSettlementRequest
-	(*Settlement)(nil),                // 19: meridian.v1.Settlement
-	(*LookUpKeysRequest_Key)(nil),     // 20: meridian.v1.LookUpKeysRequest.Key
-	(*LookUpKeysResponse_Result)(nil), // 21: meridian.v1.LookUpKeysResponse.Result
-	(*Settlement_Flow)(nil),           // 22: meridian.v1.Settlement.Flow
-	(*timestamppb.Timestamp)(nil),     // 23: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
-	(*Matches)(nil),                   // 25: meridian.v1.Matches
+	(*DoubtSpan)(nil),                 // 3: meridian.v1.DoubtSpan
+	(*GetPaymentRequest)(nil),         // 4: meridian.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),        // 5: meridian.v1.GetPaymentResponse
+	(*LookUpKeysRequest)(nil),         // 6: meridian.v1.LookUpKeysRequest
+	(*LookUpKeysResponse)(nil),        // 7: meridian.v1.LookUpKeysResponse
+	(*GetBalanceRequest)(nil),         // 8: meridian.v1.GetBalanceRequest
+	(*Balance)(nil),                   // 9: meridian.v1.Balance
+	(*GetStatementRequest)(nil),       // 10: meridian.v1.GetStatementRequest
+	(*Statement)(nil),                 // 11: meridian.v1.Statement
+	(*AccountFeedRequest)(nil),        // 12: meridian.v1.AccountFeedRequest
+	(*AccountFeedPage)(nil),           // 13: meridian.v1.AccountFeedPage
+	(*TakenBack)(nil),                 // 14: meridian.v1.TakenBack
+	(*HistoryRequest)(nil),            // 15: meridian.v1.HistoryRequest
+	(*HistoryPage)(nil),               // 16: meridian.v1.HistoryPage
+	(*GetHashRequest)(nil),            // 17: meridian.v1.GetHashRequest
+	(*GetHashResponse)(nil),           // 18: meridian.v1.GetHashResponse
+	(*GetSettlementRequest)(nil),      // 19: meridian.v1.GetSettlementRequest
+	(*Settlement)(nil),                // 20: meridian.v1.Settlement
+	(*LookUpKeysRequest_Key)(nil),     // 21: meridian.v1.LookUpKeysRequest.Key
+	(*LookUpKeysResponse_Result)(nil), // 22: meridian.v1.LookUpKeysResponse.Result
+	(*Settlement_Flow)(nil),           // 23: meridian.v1.Settlement.Flow
+	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 25: google.protobuf.Duration
+	(*Matches)(nil),                   // 26: meridian.v1.Matches
 }
 var file_meridian_v1_reads_proto_depIdxs = []int32{
-	23, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
-	23, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
-	23, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	23, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
-	23, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
-	24, // 5: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 6: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	23, // 7: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	23, // 8: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	23, // 9: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	23, // 10: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
-	20, // 11: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	21, // 12: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	23, // 13: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	1,  // 14: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	2,  // 15: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
-	23, // 16: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 17: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 18: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
-	0,  // 19: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	2,  // 20: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
-	23, // 21: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 22: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	24, // 23: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 24: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	13, // 25: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
-	1,  // 26: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 27: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	24, // 28: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 29: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	1,  // 30: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 31: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	22, // 32: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 33: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 34: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	25, // 35: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
+	24, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
+	24, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	24, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
+	24, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
+	3,  // 5: meridian.v1.Coverage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	24, // 6: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
+	24, // 7: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
+	25, // 8: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 9: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
+	24, // 10: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	24, // 11: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	24, // 12: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	24, // 13: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
+	21, // 14: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	22, // 15: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	24, // 16: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	1,  // 17: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	2,  // 18: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
+	24, // 19: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 20: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 21: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	0,  // 22: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
+	2,  // 23: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
+	24, // 24: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 25: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	25, // 26: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 27: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	14, // 28: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
+	1,  // 29: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 30: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	25, // 31: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 32: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	1,  // 33: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 34: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	23, // 35: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 36: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 37: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	26, // 38: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -2236,15 +2327,15 @@ func file_meridian_v1_reads_proto_init() {
 		(*Bound_Time)(nil),
 		(*Bound_AcceptedAt)(nil),
 	}
-	file_meridian_v1_reads_proto_msgTypes[8].OneofWrappers = []any{}
-	file_meridian_v1_reads_proto_msgTypes[16].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[9].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_reads_proto_rawDesc), len(file_meridian_v1_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ import (
 )
 
 var decompressor = sync.OnceValue(func() *zstd.Decoder {
-	const largestPage = api.MaxPackedPage * (entry.CanonicalHeader + entry.MaxMemoBytes)
+	const largestPage = api.MaxPackedPage * (entry.CanonicalHeader + entry.MaxExtraBytes + entry.MaxMemoBytes)
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(largestPage)) // the options are valid
 	return decoder
 })

@@ -35,12 +35,13 @@ for position, line in enumerate(sys.stdin.buffer, start=1):
     entry = json.loads(line)
     if entry["position"] != position:
         sys.exit(f"line {position} has position {entry['position']}: the export must start at 1 and skip nothing")
-    memo = entry["memo"].encode()
+    extra = bytes.fromhex(entry.get("extra", ""))
+    memo = extra + entry["memo"].encode()
     digest.update(struct.pack(
         "<qqqIIBBH",
         nanoseconds(entry["stamp"]), nanoseconds(entry["accepted_at"]), int(entry["amount_minor"]),
         account(entry["from"]), account(entry["to"]),
-        OUTPOSTS.index(entry["outpost"]), KINDS.index(entry["kind"]), len(memo),
+        OUTPOSTS.index(entry["outpost"]), KINDS.index(entry["kind"]) + (128 if extra else 0), len(memo),
     ) + memo)
 if position == 0:
     sys.exit("the export is empty, so there is nothing to check")

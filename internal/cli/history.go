@@ -20,7 +20,7 @@ type historyCommand struct {
 }
 
 func (*historyCommand) Help() string {
-	return `Prints the final history, oldest first, with the fields position, stamp, outpost, number, kind, from, to, amount_minor, memo, accepted_at and id. CSV leaves out the id until an outpost has been restored, since it is just outpost-number. Its periods go by stamps, as its order does. It needs an auditor's or operator's token.
+	return `Prints the final history, oldest first, with the fields position, stamp, outpost, number, kind, from, to, amount_minor, memo, accepted_at, id and date_in_doubt. CSV leaves out the id until an outpost has been restored, since it is just outpost-number. Its periods go by stamps, as its order does. It needs an auditor's or operator's token.
 
 Examples:
 

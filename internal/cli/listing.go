@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"sync"
 
-	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/sheet/export"
 )
 
@@ -29,10 +27,6 @@ func (env *Env) newListing(encoder export.Encoder, format string, feed bool) *li
 	case isTerminal(env.Stdout):
 		encoder.Format = export.ScreenCSV
 	}
-	encoder.Unmarked = sync.OnceFunc(func() {
-		fmt.Fprintf(env.Stderr, "Some rows have the date %s only because their outpost had no clock that it could trust. They may be much later. --format jsonl marks them.\n",
-			words.Time(encoder.Network.Genesis))
-	})
 	return &listing{env: env, encoder: encoder}
 }
 

@@ -99,6 +99,7 @@ func (s *service) entry(row *ledger.Row) *api.Entry {
 		Id:          s.net.FormatID(row.ID()),
 		State:       row.State.String(),
 		DateInDoubt: row.DateInDoubt(entry.TimeOf(s.net.Genesis)),
+		Extra:       row.Extras.String(),
 	}
 }
 

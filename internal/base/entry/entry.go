@@ -42,10 +42,10 @@ type Stamp int64
 // genesis. It lies past the last opening balance that any stream could have.
 func OpeningsEnd(genesis Time) Stamp { return Stamp(genesis.Reading()) + MaxAccountNumber }
 
-// DateInDoubt reports whether e is dated at the genesis only because its outpost had no clock that it could trust.
-// The opening balances truly have that date.
+// DateInDoubt reports whether e may be later than its date, because its outpost had no clock that it could trust. Before
+// format 5 only a date at the genesis shows that. The opening balances truly have that date.
 func (e *Entry) DateInDoubt(genesis Time) bool {
-	return e.AcceptedAt <= genesis && e.Stamp > OpeningsEnd(genesis)
+	return e.Extras.InDoubt() || e.AcceptedAt <= genesis && e.Stamp > OpeningsEnd(genesis)
 }
 
 // Number is an entry's index in its stream, from 1. It also counts entries.
@@ -69,7 +69,7 @@ type Hash [32]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
-// Kind says what an entry does. The values are part of the canonical encoding.
+// Kind says what an entry does. The values are part of the canonical encoding, and are below Extended.
 type Kind uint8
 
 // The kinds of entry. From is set where money leaves an account or a freeze
@@ -110,6 +110,7 @@ type Entry struct {
 	From, To   Account
 	Kind       Kind
 	Memo       string
+	Extras     Extras `json:",omitzero"`
 }
 
 // ValidText reports whether s can be a memo, a name or a label.

@@ -10,10 +10,15 @@ import (
 // CanonicalHeader is the size of an entry's canonical encoding before its memo.
 const CanonicalHeader = 36
 
+// Extended is added to the kind of an entry that has extra fields.
+const Extended = 0x80
+
 // Header is an entry's canonical encoding before its memo. That encoding is what hashes are
 // computed over. All integers are little-endian:
 //
 //	stamp:8 accepted_at:8 amount:8 from:4 to:4 outpost:1 kind:1 memo_bytes:2 memo
+//
+// Extra fields come before the memo, and memo_bytes then counts both.
 type Header [CanonicalHeader]byte
 
 // Set fills the header.
@@ -45,7 +50,10 @@ func (h *Header) To() Account { return Account(binary.LittleEndian.Uint32(h[28:]
 func (h *Header) Stream() Outpost { return Outpost(h[32]) }
 
 // Kind is the entry's kind.
-func (h *Header) Kind() Kind { return Kind(h[33]) }
+func (h *Header) Kind() Kind { return Kind(h[33] &^ Extended) }
+
+// Extended reports whether the entry has extra fields.
+func (h *Header) Extended() bool { return h[33]&Extended != 0 }
 
 // Size is the length of the whole encoding, with the memo.
 func (h *Header) Size() int { return CanonicalHeader + int(binary.LittleEndian.Uint16(h[34:])) }
@@ -54,12 +62,29 @@ func (h *Header) Size() int { return CanonicalHeader + int(binary.LittleEndian.U
 func (e *Entry) AppendCanonical(dst []byte, stream Outpost) []byte {
 	n := len(dst)
 	dst = append(dst, make([]byte, CanonicalHeader)...)
-	(*Header)(dst[n:]).Set(e.Stamp, e.AcceptedAt, e.Amount, e.From, e.To, stream, e.Kind, len(e.Memo))
-	return append(dst, e.Memo...)
+	dst = append(e.Extras.Append(dst), e.Memo...)
+	(*Header)(dst[n:]).Set(e.Stamp, e.AcceptedAt, e.Amount, e.From, e.To, stream, e.KindByte(), len(dst)-n-CanonicalHeader)
+	return dst
+}
+
+// KindByte is the entry's kind as it is encoded.
+func (e *Entry) KindByte() Kind {
+	if e.Extras.None() {
+		return e.Kind
+	}
+	return e.Kind | Extended
+}
+
+// Parts splits what follows the header of an entry's whole encoding. It reports false if the extra fields can't be read.
+func Parts(record []byte) (_ Extras, memo []byte, ok bool) {
+	if !(*Header)(record).Extended() {
+		return Extras{}, record[CanonicalHeader:], true
+	}
+	return readExtras(record[CanonicalHeader:])
 }
 
 // Packed is whole entries in their canonical encoding, back to back. A backlog moves through a
-// replica in this form, which takes two thirds of the memory of a slice of Entry, has no pointers,
+// replica in this form, which takes under two thirds of the memory of a slice of Entry, has no pointers,
 // and can be hashed as it is (journal/finalizing.md). Its methods panic on other bytes, so check
 // any that come from outside.
 type Packed []byte
@@ -72,8 +97,12 @@ func (p Packed) Append(stream Outpost, entries []Entry) Packed {
 	for i := range entries {
 		e := &entries[i]
 		(*Header)(p[at:]).Set(e.Stamp, e.AcceptedAt, e.Amount, e.From, e.To, stream, e.Kind, len(e.Memo))
-		if at += CanonicalHeader; e.Memo != "" {
-			p = append(p[:at], e.Memo...)
+		if at += CanonicalHeader; e.Memo != "" || !e.Extras.None() {
+			if e.Extras.None() {
+				p = append(p[:at], e.Memo...)
+			} else {
+				p = e.AppendCanonical(p[:at-CanonicalHeader], stream)
+			}
 			at = len(p)
 			p = slices.Grow(p, (len(entries)-1-i)*CanonicalHeader)
 			p = p[:cap(p)]
@@ -113,7 +142,11 @@ func (p Packed) Unpack(dst []Entry) []Entry {
 	for len(p) > 0 {
 		h := p.First()
 		e := Entry{Stamp: h.Stamp(), AcceptedAt: h.AcceptedAt(), Amount: h.Amount(), From: h.From(), To: h.To(), Kind: h.Kind()}
-		if memo := p[CanonicalHeader:h.Size()]; len(memo) > 0 {
+		memo := p[CanonicalHeader:h.Size()]
+		if h.Extended() {
+			e.Extras, memo, _ = readExtras(memo)
+		}
+		if len(memo) > 0 {
 			if memos.Cap()-memos.Len() < len(memo) { // growing would copy the memos that are in use
 				memos.Reset()
 				memos.Grow(max(len(memo), min(len(p), memoStringBytes)))

@@ -10,7 +10,11 @@ import (
 
 func TestPackedIsCanonicalAndUnpacks(t *testing.T) {
 	anyEntry := rapid.Custom(func(t *rapid.T) Entry {
-		e := rapid.Make[Entry]().Draw(t, "entry")
+		e := Entry{
+			Stamp: Stamp(rapid.Int64().Draw(t, "stamp")), AcceptedAt: Time(rapid.Int64().Draw(t, "accepted")), Amount: Amount(rapid.Int64().Draw(t, "amount")),
+			From: Account(rapid.Uint32().Draw(t, "from")), To: Account(rapid.Uint32().Draw(t, "to")), Kind: Kind(rapid.ByteMax(Extended-1).Draw(t, "kind")),
+			Extras: rapid.OneOf(rapid.Just(Extra{}), rapid.Make[Extra]()).Draw(t, "extra").Pack(),
+		}
 		e.Memo = string(bytes.Repeat([]byte{byte(e.Amount)}, rapid.SampledFrom([]int{0, 0, 1, 28, 29, MaxMemoBytes}).Draw(t, "memo")))
 		return e
 	})
@@ -27,7 +31,7 @@ func TestPackedIsCanonicalAndUnpacks(t *testing.T) {
 			t.Fatalf("packed as %x, want %x", p, want)
 		}
 		for h := range p.Headers() {
-			if h.Stamp() != entries[0].Stamp || h.Stream() != 7 {
+			if h.Stamp() != entries[0].Stamp || h.Stream() != 7 || h.Kind() != entries[0].Kind {
 				t.Fatalf("%v has the header %x", entries[0], *h)
 			}
 			entries = entries[1:]

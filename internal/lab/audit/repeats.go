@@ -137,6 +137,9 @@ func eachRequest(history io.Reader, stream entry.Outpost, visit func(n entry.Num
 			continue
 		}
 		n++
+		// A repeat has other marks if it is outside a batch, or its date is in no doubt.
+		_, memo, _ := entry.Parts(record[:size])
+		size, record[kindAt] = memoBytesAt+copy(record[memoBytesAt:], memo), record[kindAt]&^entry.Extended
 		switch entry.Kind(record[kindAt]) {
 		case entry.Freeze, entry.Cover:
 			continue

@@ -33,6 +33,7 @@ const (
 	RuleRead         Rule = "read"         // a read shows what was acknowledged before it began
 	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final or advised, and no advice passes a dark outpost
 	RuleLoss         Rule = "loss"         // a restore loses only entries that no surviving outpost held and that its backup lacks
+	RuleAtomic       Rule = "atomic"       // a restore keeps an atomic batch whole or not at all
 	RuleUniqueID     Rule = "unique-id"    // an id never names two payments
 	RuleDates        Rule = "dates"        // a restore dates nothing in a period that was final, and no cover after its spending
 	RuleLinearizable Rule = "linearizable" // calls at an outpost take effect in one order that agrees with time

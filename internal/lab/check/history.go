@@ -122,11 +122,12 @@ func (r *replay) run(ctx context.Context) error {
 		if err := r.reader.next(&e); err != nil {
 			return r.finish(err)
 		}
-		if int(e.stream) >= len(r.streams) || !e.kind.Valid() || e.amount < 0 || e.from.None() && e.kind != entry.Cover && e.amount > entry.MaxAmount {
+		if int(e.stream) >= len(r.streams) || !e.kind.Valid() || e.garbled || e.amount < 0 || e.from.None() && e.kind != entry.Cover && e.amount > entry.MaxAmount {
 			r.fail(RuleFormat, "a %s comes from %s", r.describe(e.fields()), r.network.Name(e.stream))
 			continue
 		}
 		r.checkOrder(&e)
+		r.checkBatch(&e)
 		r.matchAnswers(&e)
 		if err := r.apply(ctx, &e); err != nil {
 			return err
@@ -147,6 +148,13 @@ func (r *replay) checkOrder(e *record) {
 		r.fail(RuleOrder, "%s has stamp %d, after stamp %d from %s", r.id(e), e.stamp, r.lastStamp, r.network.Name(r.lastStream))
 	}
 	r.lastStamp, r.lastStream = e.stamp, e.stream
+}
+
+// checkBatch finds an atomic batch that a restore has cut in two.
+func (r *replay) checkBatch(e *record) {
+	if n := r.streams[e.stream].count; e.extras.More() && r.Lineage.Incarnation(e.stream, n) != r.Lineage.Incarnation(e.stream, n+1) {
+		r.fail(RuleAtomic, "%s was kept by a restore, and the rest of its atomic batch was not", r.id(e))
+	}
 }
 
 func (r *replay) matchAnswers(e *record) {

@@ -15,6 +15,7 @@ import (
 //
 //	stamp:8 accepted_at:8 amount:8 from:4 to:4 outpost:1 kind:1 memo_bytes:2 memo
 //
+// If the kind has 128 added, extra fields come before the memo, and memo_bytes counts both.
 // Its hash at a position is the SHA-256 of the records up to there.
 const (
 	recordHeader = 36
@@ -34,6 +35,9 @@ type record struct {
 	stream   entry.Outpost
 	kind     entry.Kind
 	memo     []byte
+	extras   entry.Extras
+	// garbled means that it claims extra fields which can't be read.
+	garbled bool
 }
 
 func (r *record) fields() Fields {
@@ -41,7 +45,7 @@ func (r *record) fields() Fields {
 }
 
 func (r *record) entry() entry.Entry {
-	return entry.Entry{Stamp: r.stamp, AcceptedAt: r.accepted, Kind: r.kind, From: r.from, To: r.to, Amount: r.amount, Memo: string(r.memo)}
+	return entry.Entry{Stamp: r.stamp, AcceptedAt: r.accepted, Kind: r.kind, From: r.from, To: r.to, Amount: r.amount, Memo: string(r.memo), Extras: r.extras}
 }
 
 // packedReader parses a packed history, and hashes each buffer while it parses the next.
@@ -69,7 +73,8 @@ func (p *packedReader) next(r *record) error {
 				r.amount = entry.Amount(binary.LittleEndian.Uint64(b[16:]))
 				r.from = entry.Account(binary.LittleEndian.Uint32(b[24:]))
 				r.to = entry.Account(binary.LittleEndian.Uint32(b[28:]))
-				r.stream, r.kind, r.memo = entry.Outpost(b[32]), entry.Kind(b[33]), b[recordHeader:size]
+				extras, memo, ok := entry.Parts(b[:size])
+				r.stream, r.kind, r.memo, r.extras, r.garbled = entry.Outpost(b[32]), entry.Kind(b[33]&^entry.Extended), memo, extras, !ok
 				p.parsed += size
 				p.position++
 				return nil

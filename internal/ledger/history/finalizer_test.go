@@ -37,7 +37,7 @@ const (
 	testBalance  = 1 << 62
 )
 
-// anyStreams have ties, every length of memo, sums beyond 64 bits, and perhaps one unsound entry.
+// anyStreams have ties, every length of memo, extra fields, sums beyond 64 bits, and perhaps one unsound entry.
 func anyStreams(t *rapid.T) plainStreams {
 	rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 	streams := make(plainStreams, rapid.IntRange(1, 6).Draw(t, "streams"))
@@ -57,6 +57,9 @@ func anyStreams(t *rapid.T) plainStreams {
 				e.Kind, e.To = entry.Withdrawal, 0
 			case 2, 3, 4:
 				e.Memo = strings.Repeat(string(rune('a'+rng.IntN(26))), rng.IntN(130))
+			}
+			if rng.IntN(8) == 0 {
+				e.Extras = entry.Extra{More: rng.IntN(2) == 0, Release: entry.Time(rng.IntN(2)), Other: entry.ID{Number: entry.Number(rng.IntN(2))}}.Pack()
 			}
 			streams[s] = append(streams[s], e)
 		}

@@ -15,7 +15,7 @@ var quick = true
 const (
 	headerBytes = entry.CanonicalHeader
 	numberMask  = entry.MaxAccountNumber
-	payment     = entry.Payment
+	kindMask    = entry.Extended - 1
 )
 
 // mergeQuickly is Merge.Append into the start of space, and sets *last if it takes any. It leaves

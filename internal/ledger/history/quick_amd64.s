@@ -177,7 +177,7 @@ look:
 	JAE        looked
 	CMPB       R12, STREAM(DI)
 	JNE        looked
-	CMPB       KIND(DI), $const_payment
+	TESTB      $const_kindMask, KIND(DI) // a payment is kind 0
 	JNE        looked
 	MOVL       R12, R14
 	IMULL      DX, R14

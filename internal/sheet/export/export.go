@@ -42,6 +42,9 @@ func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
 		row.Kind++
 	}
 	row.ID, err = n.ParseID(e.Id)
+	if err == nil {
+		err = row.Extras.UnmarshalText([]byte(e.Extra))
+	}
 	if err == nil && e.From != "" {
 		row.From, err = n.ParseAccount(e.From)
 	}
@@ -81,10 +84,8 @@ type Encoder struct {
 	Account entry.Account
 	// ByID gives rows an id and a state in place of a position, as a statement's always have.
 	ByID bool
-	// IDColumn ends the history's CSV with ids. Until a restore they follow from the outpost and number.
+	// IDColumn gives the history's CSV a column of ids. Until a restore they follow from the outpost and number.
 	IDColumn bool
-	// Unmarked, if set, is called for each row of CSV whose date is in doubt, since CSV has no column for that. Copies call it concurrently.
-	Unmarked func()
 
 	stamps, acceptances clock
 }
@@ -97,13 +98,13 @@ func (e *Encoder) Header() string {
 	case e.Format > ScreenCSV:
 		return ""
 	case e.byPosition() && e.IDColumn:
-		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,id\n"
+		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,id,date_in_doubt\n"
 	case e.byPosition():
-		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at\n"
+		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,date_in_doubt\n"
 	case e.Account.None():
-		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at\n"
+		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,date_in_doubt\n"
 	}
-	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change\n"
+	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,date_in_doubt\n"
 }
 
 // Append appends one row.
@@ -113,9 +114,6 @@ func (e *Encoder) Append(b []byte, r *Row) []byte {
 		return append(e.appendJSON(b, r), '\n')
 	case JSONList:
 		return e.appendJSON(append(b, ','), r)
-	}
-	if e.Unmarked != nil && e.inDoubt(r) {
-		e.Unmarked()
 	}
 	return append(e.appendCSV(b, r), '\n')
 }
@@ -147,6 +145,9 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	} else if e.IDColumn {
 		b = n.AppendID(append(b, ','), r.ID)
 	}
+	if b = append(b, ','); e.inDoubt(r) {
+		b = append(b, "true"...)
+	}
 	return b
 }
 
@@ -171,6 +172,9 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 		b = strconv.AppendInt(append(b, `","change_minor":"`...), int64(r.Change(e.Account)), 10)
 	} else if e.byPosition() {
 		b = n.AppendID(append(b, `","id":"`...), r.ID)
+	}
+	if !r.Extras.None() {
+		b = append(append(b, `","extra":"`...), r.Extras.String()...)
 	}
 	if e.inDoubt(r) {
 		return append(b, `","date_in_doubt":true}`...)

@@ -36,6 +36,9 @@ func newHistory(rows int) history {
 		if i%10 == 0 {
 			h[i].Memo = "rent 123456"
 		}
+		if i > 100 && i%7 == 0 {
+			h[i].Extras = entry.Extra{More: i%2 == 0, InDoubt: i%3 == 0, Release: entry.Time(i % 5)}.Pack()
+		}
 	}
 	return h
 }
@@ -83,7 +86,7 @@ func TestPackedPagesGiveLaterIncarnationsTheirIDs(t *testing.T) {
 		}
 		lines := strings.Split(got.String(), "\n")
 		for i, id := range map[int]string{3: "mars-1", 6: "luna-2", 7: "mars-2.0000abcd"} {
-			if !strings.HasSuffix(strings.TrimRight(lines[i], `"}`), id) {
+			if !strings.HasSuffix(strings.TrimRight(lines[i], `"},`), id) {
 				t.Errorf("want the id %s in %s", id, lines[i])
 			}
 		}
@@ -93,21 +96,26 @@ func TestPackedPagesGiveLaterIncarnationsTheirIDs(t *testing.T) {
 	}
 }
 
-func TestADateInDoubtIsMarkedOrReported(t *testing.T) {
-	n, rows := network.Reference(), newHistory(3)
+func TestADateInDoubtIsMarkedInEveryFormat(t *testing.T) {
+	n, rows := network.Reference(), newHistory(4)
 	n.Genesis = rows[0].AcceptedAt.UTC()
 	rows[1].AcceptedAt, rows[1].Stamp = rows[0].AcceptedAt, entry.OpeningsEnd(rows[0].AcceptedAt)+1
-	for i, want := range []bool{false, true, false} {
+	rows[3].Extras = entry.Extra{InDoubt: true}.Pack()
+	for i, want := range []bool{false, true, false, true} {
 		var marked struct {
 			InDoubt bool `json:"date_in_doubt"`
 		}
 		if err := json.Unmarshal((&Encoder{Network: n, Format: JSONLines}).Append(nil, &rows[i]), &marked); err != nil {
 			t.Fatal(err)
 		}
-		reported := false
-		(&Encoder{Network: n, Unmarked: func() { reported = true }}).Append(nil, &rows[i])
-		if marked.InDoubt != want || reported != want {
-			t.Errorf("row %d is marked in JSON: %v, and reported for CSV: %v; want %v", i, marked.InDoubt, reported, want)
+		if marked.InDoubt != want {
+			t.Errorf("row %d is marked in JSON: %v", i, marked.InDoubt)
+		}
+		for _, e := range []Encoder{{Network: n}, {Network: n, IDColumn: true}, {Network: n, ByID: true}, {Network: n, Account: rows[i].To}} {
+			lines, err := csv.NewReader(bytes.NewReader(e.Append([]byte(e.Header()), &rows[i]))).ReadAll()
+			if err != nil || lines[0][len(lines[0])-1] != "date_in_doubt" || (lines[1][len(lines[1])-1] == "true") != want {
+				t.Errorf("row %d in CSV is %v: %v", i, lines, err)
+			}
 		}
 	}
 }
@@ -148,7 +156,7 @@ func FuzzRow(f *testing.F) {
 			}
 		}
 		records, err := csv.NewReader(bytes.NewReader(write(CSV))).ReadAll()
-		if err != nil || len(records) != 1 || len(records[0]) != 10 || strings.IndexAny(records[0][8], "=+-@\t\r") == 0 {
+		if err != nil || len(records) != 1 || len(records[0]) != 11 || strings.IndexAny(records[0][8], "=+-@\t\r") == 0 {
 			t.Errorf("CSV came back as %q, %v", records, err)
 		}
 	})

@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -95,6 +94,9 @@ func (h *History) count(ctx context.Context, packed []byte, rows int, after entr
 		if len(record) < entry.CanonicalHeader || len(record) < recordSize(record) || int(record[32]) >= len(h.Encoder.Network.Outposts) {
 			return 0, before, errDamaged
 		}
+		if _, _, ok := entry.Parts(record[:recordSize(record)]); !ok {
+			return 0, before, errDamaged
+		}
 		stream := record[32]
 		if h.last[stream] == 0 {
 			if before[stream], err = h.numberBefore(ctx, after+entry.Position(i+1)); err != nil {
@@ -121,19 +123,19 @@ func (h *History) numberBefore(ctx context.Context, position entry.Position) (en
 }
 
 func recordSize(record []byte) int {
-	return entry.CanonicalHeader + int(binary.LittleEndian.Uint16(record[34:]))
+	return (*entry.Header)(record).Size()
 }
 
-// appendPacked formats records that count has checked. Entry.AppendCanonical has their layout.
+// appendPacked formats records that count has checked.
 func appendPacked(dst []byte, e Encoder, lineage closing.Lineage, packed []byte, last [entry.MaxOutposts]entry.Number, after entry.Position) []byte {
-	le, row := binary.LittleEndian, Row{Position: after}
+	row := Row{Position: after}
 	for b := packed; len(b) > 0; b = b[recordSize(b):] {
+		h := (*entry.Header)(b)
+		extras, memo, _ := entry.Parts(b[:h.Size()])
 		row.Entry = entry.Entry{
-			Stamp: entry.Stamp(le.Uint64(b)), AcceptedAt: entry.Time(le.Uint64(b[8:])), Amount: entry.Amount(le.Uint64(b[16:])),
-			From: entry.Account(le.Uint32(b[24:])), To: entry.Account(le.Uint32(b[28:])),
-			Kind: entry.Kind(b[33]), Memo: string(b[entry.CanonicalHeader:recordSize(b)]),
+			Stamp: h.Stamp(), AcceptedAt: h.AcceptedAt(), Amount: h.Amount(), From: h.From(), To: h.To(), Kind: h.Kind(), Memo: string(memo), Extras: extras,
 		}
-		stream := entry.Outpost(b[32])
+		stream := h.Stream()
 		last[stream]++
 		row.Position, row.ID = row.Position+1, lineage.Name(stream, last[stream])
 		dst = e.Append(dst, &row)

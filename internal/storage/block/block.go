@@ -58,7 +58,7 @@ const (
 
 // Encode appends from 1 to Size entries to dst. The result is plain if m is
 // nil, and also if m no longer fits the traffic. Any field may have any value,
-// but memos must keep to entry.MaxMemoBytes. It is safe for concurrent use.
+// but kinds must be below entry.Extended, and memos keep to entry.MaxMemoBytes. It is safe for concurrent use.
 func (f Format) Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
 	if len(entries) == 0 || len(entries) > Size {
 		panic(fmt.Sprintf("block: cannot encode %d entries", len(entries)))
@@ -172,28 +172,6 @@ func MentionsAmong(entries []entry.Entry, a entry.Account) (found []Mention) {
 		}
 	}
 	return found
-}
-
-// FirstKindAbove finds the first entry in data whose kind is above last, and gives its index.
-// It needs no model and reads only the column of kinds, so it works even if a later format
-// gives such entries other fields. It finds none if that column can't be read.
-func FirstKindAbove(data []byte, last entry.Kind) (index int, kind entry.Kind, found bool) {
-	if FormatOf(data).check("block") != nil {
-		return 0, 0, false
-	}
-	d := decoders.Get().(*decoder)
-	defer d.release()
-	d.open(data)
-	kinds := d.columns[kindColumn][:d.count]
-	if d.column.Decode(&d.Reader, kinds); d.Failed {
-		return 0, 0, false
-	}
-	for i, k := range kinds {
-		if entry.Kind(k) > last {
-			return i, entry.Kind(k), true
-		}
-	}
-	return 0, 0, false
 }
 
 // FormatOf is the version of an encoded block, or 0 if data is empty.

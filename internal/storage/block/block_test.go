@@ -87,7 +87,8 @@ func anyEntries(t *rapid.T) []entry.Entry {
 	var entries []entry.Entry
 	for range rapid.IntRange(1, 40).Draw(t, "runs") {
 		gap, lead := entry.Time(number.Draw(t, "gap")*tick), entry.Stamp(number.Draw(t, "lead"))
-		e.Kind = entry.Kind(rapid.OneOf(rapid.Just[byte](0), rapid.Byte()).Draw(t, "kind"))
+		e.Kind = entry.Kind(rapid.OneOf(rapid.Just[byte](0), rapid.ByteMax(entry.Extended-1)).Draw(t, "kind"))
+		e.Extras = rapid.OneOf(rapid.Just(entry.Extra{}), rapid.Make[entry.Extra]()).Draw(t, "extra").Pack()
 		e.From, e.To = entry.Account(account.Draw(t, "from")), entry.Account(account.Draw(t, "to"))
 		e.Amount = entry.Amount(number.Draw(t, "amount") * rapid.SampledFrom([]int64{1, unit}).Draw(t, "scale"))
 		e.Memo = memo.Draw(t, "memo")

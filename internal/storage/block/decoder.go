@@ -29,6 +29,9 @@ type decoder struct {
 	payers, payees [Size]entry.Account
 	numbers        [Size]uint64 // the last to use them are the amounts
 
+	flags    [Size]byte
+	extended []extended
+
 	places     [Size]uint16
 	regularsAt [Size]uint32
 	literals   []entry.Account
@@ -45,6 +48,8 @@ type decoder struct {
 // release lets go of the block and its model, which a pooled decoder must not keep alive.
 func (d *decoder) release() {
 	d.header, d.model = header{}, nil
+	clear(d.extended)
+	d.extended = d.extended[:0]
 	d.habits.Release()
 	decoders.Put(d)
 }
@@ -85,7 +90,7 @@ func (d *decoder) open(data []byte) {
 // takeColumns reads the columns, and the part of the header that follows the first.
 func (d *decoder) takeColumns() {
 	h := &d.header
-	d.column.Decode(&d.Reader, d.columns[kindColumn][:h.count])
+	d.takeExtras(d.takeKinds())
 	if h.format >= Format2 {
 		h.gaps = int(d.TakeBelow(uint64(h.count)))
 		if h.hasHabits {
@@ -158,10 +163,10 @@ func (d *decoder) decode(data []byte, m *Model) error {
 	return d.finish(d.count)
 }
 
-// set fills an entry from the decoded fields, but for its memo.
+// set fills an entry from the decoded fields, but for its memo and its extra fields.
 func (d *decoder) set(e *entry.Entry, i int) {
 	e.Stamp, e.AcceptedAt, e.Amount = d.times.stamps[i], entry.Time(d.times.accepted[i]), entry.Amount(d.numbers[i])
-	e.From, e.To, e.Kind, e.Memo = d.payers[i], d.payees[i], entry.Kind(d.columns[kindColumn][i]), ""
+	e.From, e.To, e.Kind, e.Memo, e.Extras = d.payers[i], d.payees[i], entry.Kind(d.columns[kindColumn][i]), "", entry.Extras{}
 }
 
 // write fills all entries.
@@ -172,6 +177,9 @@ func (d *decoder) write(entries []entry.Entry) {
 	all, start := string(d.memos.Text), int32(0)
 	for _, m := range d.memos.Ends {
 		entries[m.Entry].Memo, start = all[start:m.End], m.End
+	}
+	for _, x := range d.extended {
+		entries[x.index].Extras = x.extras
 	}
 }
 
@@ -185,11 +193,17 @@ func (d *decoder) fill(mentions []Mention) {
 				m.Entry.Memo = string(d.memos.Text[start:ends[0].End])
 			}
 		}
+		if at, found := slices.BinarySearchFunc(d.extended, m.Index, func(x extended, index int) int { return x.index - index }); found {
+			m.Entry.Extras = d.extended[at].extras
+		}
 	}
 }
 
 // pack appends all entries from the decoded fields.
 func (d *decoder) pack(dst entry.Packed, stream entry.Outpost) entry.Packed {
+	if len(d.extended) > 0 {
+		return d.packExtended(dst, stream)
+	}
 	n := d.count
 	at, size := len(dst), n*entry.CanonicalHeader+len(d.memos.Text)
 	dst = slices.Grow(dst, size)[:at+size]

@@ -33,7 +33,8 @@ type encoder struct {
 	columns    [columnCount][Size]byte
 	column     entropy.ColumnEncoder
 	out, extra entropy.Writer
-	other      []byte // a second coding, which may be shorter
+	flags      [Size]byte // of the entries that have extra fields
+	other      []byte     // a second coding, which may be shorter
 
 	accounts [2][Size]entry.Account // payers and payees
 	ranks    [2][Size]lookup.Rank
@@ -75,7 +76,7 @@ func (e *encoder) encode(dst []byte, entries []entry.Entry, m *Model, h *habit.C
 	m.prepare()
 	e.extra.Reset()
 	for i := range entries {
-		e.columns[kindColumn][i] = byte(entries[i].Kind)
+		e.columns[kindColumn][i] = byte(entries[i].KindByte())
 	}
 	s, withMemos := shape{count: len(entries), gaps: e.putTimes(entries), hasHabits: h != nil}, entries
 	if s.hasHabits {
@@ -111,6 +112,7 @@ func (e *encoder) encode(dst []byte, entries []entry.Entry, m *Model, h *habit.C
 		e.out.PutSmall(uint64(s.count - 1))
 	}
 	e.column.Encode(&e.out, e.columns[kindColumn][:s.count])
+	e.putExtras(entries)
 	if e.format >= Format2 {
 		e.out.PutBelow(uint64(s.gaps), uint64(s.count))
 		if s.hasHabits {

@@ -12,7 +12,7 @@ import (
 func FuzzDecode(f *testing.F) {
 	habitual := goldenHabits(3 * Size)
 	m := trainOn(habitual[:2*Size])
-	seeds := [][]entry.Entry{habitual[2*Size:]}
+	seeds := [][]entry.Entry{habitual[2*Size:], goldenExtras(200)}
 	for _, v := range workload.Variants {
 		seeds = append(seeds, source(v, 0).Append(nil, 200))
 	}
@@ -27,7 +27,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, err := Decode(nil, data, m)
-		i, kind, found := FirstKindAbove(data, entry.Payment)
+		i, what := FirstUnknown(data, entry.Payment, entry.AllExtraFlags)
 		for _, a := range []entry.Account{habitual[2*Size].From, habitual[2*Size+3].To} {
 			if got, err2 := Mentions(data, m, a); err == nil && (err2 != nil || !slices.Equal(got, MentionsAmong(entries, a))) {
 				t.Fatalf("account %d has the mentions %+v: %v", a, got, err2)
@@ -39,8 +39,8 @@ func FuzzDecode(f *testing.F) {
 			}
 			return
 		}
-		if want := slices.IndexFunc(entries, func(e entry.Entry) bool { return e.Kind > entry.Payment }); found != (want >= 0) || found && (i != want || kind != entries[i].Kind) {
-			t.Fatalf("the kinds alone give %d, %d, %v, want the index %d", i, kind, found, want)
+		if want := slices.IndexFunc(entries, func(e entry.Entry) bool { return e.Kind > entry.Payment }); (what != "") != (want >= 0) || i != max(want, 0) {
+			t.Fatalf("the kinds alone give %d, %q, want the index %d", i, what, want)
 		}
 		roundTrip(t, entries, m)
 	})

@@ -28,8 +28,9 @@ func TestAssemblyAndGoAgree(t *testing.T) {
 		}
 	}
 	type outcome struct {
-		failed, found bool
-		index         int
+		failed  bool
+		unknown string
+		index   int
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		data := bytes.Clone(rapid.SampledFrom(blocks).Draw(t, "block"))
@@ -49,7 +50,7 @@ func TestAssemblyAndGoAgree(t *testing.T) {
 			entropy.Quick = i == 0
 			packed[i], _, err = DecodePacked(nil, 0, data, m)
 			got[i].failed = err != nil
-			got[i].index, _, got[i].found = FirstKindAbove(data, entry.Payment)
+			got[i].index, got[i].unknown = FirstUnknown(data, entry.Payment, 0)
 		}
 		if got[0] != got[1] || !bytes.Equal(packed[0], packed[1]) {
 			t.Fatalf("assembly gives %+v and %d bytes, and Go %+v and %d", got[0], len(packed[0]), got[1], len(packed[1]))

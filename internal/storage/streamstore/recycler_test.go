@@ -21,6 +21,8 @@ func TestOffersReuseMemoryButNeverUnderAReader(t *testing.T) {
 	}
 	s, store := newTruth(1, entries), open(t, vfs.NewMem(), Options{Streams: 2, CacheBlocks: 1}, nil)
 	offer(t, store, s.blocks[:plain]...)
+	_, err := store.Maintain() // or an Offer might seal those, which would take the cache
+	check(t, err)
 
 	var readers sync.WaitGroup
 	var over atomic.Bool

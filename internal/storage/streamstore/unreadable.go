@@ -8,11 +8,12 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// Readable is the newest block version and kind of entry that Offer accepts. The caller
+// Readable is the newest block version and kind of entry, and the extra fields, that Offer accepts. The caller
 // chooses it, because replicas of different releases must skip the same pieces (R13).
 type Readable struct {
 	BlockVersion block.Format
 	LastKind     entry.Kind
+	Extras       entry.ExtraFlags
 }
 
 // Unreadable is a piece that only a later format can decode. It is not a Fork: Offer drops it,
@@ -40,8 +41,8 @@ func (r *Readable) check(p block.Piece) error {
 	if v := block.FormatOf(p.Data); v == 0 || v > r.BlockVersion {
 		return &Unreadable{p.Stream, p.First, fmt.Sprintf("a block of version %d", v)}
 	}
-	if i, kind, found := block.FirstKindAbove(p.Data, r.LastKind); found {
-		return &Unreadable{p.Stream, p.First + entry.Number(i), fmt.Sprintf("an entry of kind %d", kind)}
+	if i, what := block.FirstUnknown(p.Data, r.LastKind, r.Extras); what != "" {
+		return &Unreadable{p.Stream, p.First + entry.Number(i), what}
 	}
 	return nil
 }

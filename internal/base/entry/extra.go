@@ -1,0 +1,171 @@
+package entry
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"unique"
+)
+
+// Extra is the fields that few entries have. An outpost sets none until every outpost reads format 5.
+type Extra struct {
+	// More says that the stream's next entry belongs to the same atomic batch.
+	More bool
+	// InDoubt says that the outpost's clock may have been behind, so the entry may be later than its date.
+	InDoubt bool
+	// Release is when the payee may have the money, or 0.
+	Release Time
+	// Other is an entry that this one refers to, or the zero ID.
+	Other ID
+}
+
+// ExtraFlags says which extra fields an entry has. The values are part of the canonical encoding.
+type ExtraFlags uint8
+
+// The flags.
+const (
+	FlagMore ExtraFlags = 1 << iota
+	FlagInDoubt
+	FlagRelease
+	FlagOther
+	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther
+)
+
+// The sizes of the canonical encoding of extra fields.
+const (
+	releaseBytes  = 8
+	otherBytes    = 17
+	MaxExtraBytes = 1 + releaseBytes + otherBytes
+)
+
+// Flags says which of the fields are set.
+func (x Extra) Flags() (f ExtraFlags) {
+	if x.More {
+		f |= FlagMore
+	}
+	if x.InDoubt {
+		f |= FlagInDoubt
+	}
+	if x.Release != 0 {
+		f |= FlagRelease
+	}
+	if x.Other != (ID{}) {
+		f |= FlagOther
+	}
+	return f
+}
+
+// Extras is an Extra as an Entry holds it: in one word, which == compares by value. The zero Extras has no fields.
+type Extras struct{ shared unique.Handle[Extra] }
+
+// marks spares the entries of a batch, and those in doubt, a look-up each.
+var marks = [...]Extras{
+	FlagMore:               {unique.Make(Extra{More: true})},
+	FlagInDoubt:            {unique.Make(Extra{InDoubt: true})},
+	FlagMore | FlagInDoubt: {unique.Make(Extra{More: true, InDoubt: true})},
+}
+
+// Pack gives x as an Entry holds it.
+func (x Extra) Pack() Extras {
+	if f := x.Flags(); int(f) < len(marks) {
+		return marks[f]
+	}
+	return Extras{unique.Make(x)}
+}
+
+// None reports whether no field is set.
+func (x Extras) None() bool { return x == Extras{} }
+
+// Fields gives the fields.
+func (x Extras) Fields() Extra {
+	if x.None() {
+		return Extra{}
+	}
+	return x.shared.Value()
+}
+
+// More is the field of that name.
+func (x Extras) More() bool { return !x.None() && x.shared.Value().More }
+
+// InDoubt is the field of that name. Readers want Entry.DateInDoubt, which also knows entries of earlier formats.
+func (x Extras) InDoubt() bool { return !x.None() && x.shared.Value().InDoubt }
+
+// WithMore gives x with that value of More.
+func (x Extras) WithMore(more bool) Extras {
+	fields := x.Fields()
+	fields.More = more
+	return fields.Pack()
+}
+
+// WithDoubt gives x with that value of InDoubt.
+func (x Extras) WithDoubt(inDoubt bool) Extras {
+	fields := x.Fields()
+	fields.InDoubt = inDoubt
+	return fields.Pack()
+}
+
+// Append appends the canonical encoding, which is empty if no field is set. Integers are little-endian:
+//
+//	flags:1 [release:8] [stream:1 number:8 incarnation:8]
+func (x Extras) Append(dst []byte) []byte {
+	if x.None() {
+		return dst
+	}
+	le, fields := binary.LittleEndian, x.shared.Value()
+	flags := fields.Flags()
+	if dst = append(dst, byte(flags)); flags&FlagRelease != 0 {
+		dst = le.AppendUint64(dst, uint64(fields.Release))
+	}
+	if other := fields.Other; flags&FlagOther != 0 {
+		dst = le.AppendUint64(le.AppendUint64(append(dst, byte(other.Stream)), uint64(other.Number)), uint64(other.Incarnation))
+	}
+	return dst
+}
+
+// readExtras reads what Append wrote for at least one field. It reports false for any other bytes.
+func readExtras(src []byte) (_ Extras, rest []byte, ok bool) {
+	if len(src) == 0 {
+		return Extras{}, nil, false
+	}
+	le, flags, rest := binary.LittleEndian, ExtraFlags(src[0]), src[1:]
+	x := Extra{More: flags&FlagMore != 0, InDoubt: flags&FlagInDoubt != 0}
+	if flags&FlagRelease != 0 && len(rest) >= releaseBytes {
+		x.Release, rest = Time(le.Uint64(rest)), rest[releaseBytes:]
+	}
+	if flags&FlagOther != 0 && len(rest) >= otherBytes {
+		x.Other, rest = ID{Outpost(rest[0]), Number(le.Uint64(rest[1:])), Incarnation(le.Uint64(rest[9:]))}, rest[otherBytes:]
+	}
+	return x.Pack(), rest, flags != 0 && flags == x.Flags()
+}
+
+// String is the canonical encoding in hexadecimal.
+func (x Extras) String() string { return hex.EncodeToString(x.Append(nil)) }
+
+// MarshalText gives what String does.
+func (x Extras) MarshalText() ([]byte, error) { return []byte(x.String()), nil }
+
+var errExtras = errors.New("an entry has extra fields that this release can't read")
+
+// UnmarshalText reads what String gave.
+func (x *Extras) UnmarshalText(text []byte) error {
+	if len(text) == 0 {
+		*x = Extras{}
+		return nil
+	}
+	encoded, err := hex.AppendDecode(nil, text)
+	read, rest, ok := readExtras(encoded)
+	if err != nil || !ok || len(rest) > 0 {
+		return errExtras
+	}
+	*x = read
+	return nil
+}
+
+// WholeBatches is how many of some consecutive entries leave no atomic batch unfinished.
+func WholeBatches(entries []Entry) int {
+	n := len(entries)
+	for n > 0 && entries[n-1].Extras.More() {
+		n--
+	}
+	return n
+}

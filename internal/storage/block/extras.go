@@ -1,0 +1,151 @@
+package block
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block/entropy"
+)
+
+// An entry with extra fields has entry.Extended in its symbol of the column of kinds, so a block without any
+// is coded as it always was. The flags of those entries follow as a column of their own. Then come their release
+// times and the ids that they refer to, each as a change from the last one.
+
+// putExtras follows the column of kinds.
+func (e *encoder) putExtras(entries []entry.Entry) {
+	if !anyExtended(e.columns[kindColumn][:len(entries)]) {
+		return
+	}
+	flags := e.flags[:0]
+	for i := range entries {
+		if x := entries[i].Extras; !x.None() {
+			flags = append(flags, byte(x.Fields().Flags()))
+		}
+	}
+	e.column.Encode(&e.out, flags)
+	var last entry.Extra
+	for i := range entries {
+		x := entries[i].Extras.Fields()
+		if x.Release != 0 {
+			putChange(&e.out, last.Release, x.Release)
+			last.Release = x.Release
+		}
+		if x.Other != (entry.ID{}) {
+			putChange(&e.out, last.Other.Stream, x.Other.Stream)
+			putChange(&e.out, last.Other.Number, x.Other.Number)
+			putChange(&e.out, last.Other.Incarnation, x.Other.Incarnation)
+			last.Other = x.Other
+		}
+	}
+}
+
+type integer interface{ ~uint8 | ~int64 | ~uint64 }
+
+func putChange[T integer](w *entropy.Writer, from, to T) {
+	if w.PutBool(to != from); to != from {
+		w.PutWide(entropy.Zigzag(int64(to) - int64(from)))
+	}
+}
+
+func takeChange[T integer](r *entropy.Reader, value *T) T {
+	if r.TakeBool() {
+		*value += T(entropy.Unzigzag(r.TakeWide()))
+	}
+	return *value
+}
+
+// anyExtended looks at eight symbols at a time, since every block is asked.
+func anyExtended(kinds []byte) bool {
+	var all uint64
+	for ; len(kinds) >= 8; kinds = kinds[8:] {
+		all |= binary.LittleEndian.Uint64(kinds)
+	}
+	for _, kind := range kinds {
+		all |= uint64(kind)
+	}
+	return all&(entry.Extended*0x0101010101010101) != 0
+}
+
+// takeKinds reads the column of kinds, and that of flags. It leaves the kinds bare, and gives the flags with their entries' indexes.
+func (d *decoder) takeKinds() (flags []byte, indexes []uint16) {
+	kinds := d.columns[kindColumn][:d.count]
+	if d.column.Decode(&d.Reader, kinds); d.Failed || !anyExtended(kinds) {
+		return nil, nil
+	}
+	indexes = entropy.PlacesFrom(&d.places, kinds, entry.Extended)
+	for _, i := range indexes {
+		kinds[i] &^= entry.Extended
+	}
+	flags = d.flags[:len(indexes)]
+	d.column.Decode(&d.Reader, flags)
+	return flags, indexes
+}
+
+// extended is an entry's extra fields, and its index in the run.
+type extended struct {
+	index  int
+	extras entry.Extras
+}
+
+// takeExtras leaves the extra fields in d.extended, given what takeKinds gave.
+func (d *decoder) takeExtras(flags []byte, indexes []uint16) {
+	var last entry.Extra
+	for i := 0; i < len(flags) && !d.Failed; i++ {
+		f := entry.ExtraFlags(flags[i])
+		x := entry.Extra{More: f&entry.FlagMore != 0, InDoubt: f&entry.FlagInDoubt != 0}
+		if f&entry.FlagRelease != 0 {
+			x.Release = takeChange(&d.Reader, &last.Release)
+		}
+		if f&entry.FlagOther != 0 {
+			x.Other.Stream = takeChange(&d.Reader, &last.Other.Stream)
+			x.Other.Number = takeChange(&d.Reader, &last.Other.Number)
+			x.Other.Incarnation = takeChange(&d.Reader, &last.Other.Incarnation)
+		}
+		d.Failed = d.Failed || f == 0 || f != x.Flags()
+		d.extended = append(d.extended, extended{int(indexes[i]), x.Pack()})
+	}
+}
+
+// packExtended is pack for a run in which some entries have extra fields.
+func (d *decoder) packExtended(dst entry.Packed, stream entry.Outpost) entry.Packed {
+	memos, ends, start, extended := string(d.memos.Text), d.memos.Ends, int32(0), d.extended
+	var e entry.Entry
+	for i := range d.count {
+		if d.set(&e, i); len(ends) > 0 && int(ends[0].Entry) == i {
+			e.Memo, start, ends = memos[start:ends[0].End], ends[0].End, ends[1:]
+		}
+		if len(extended) > 0 && extended[0].index == i {
+			e.Extras, extended = extended[0].extras, extended[1:]
+		}
+		dst = e.AppendCanonical(dst, stream)
+	}
+	return dst
+}
+
+// FirstUnknown finds the first entry in data whose kind is above last, or else the first that has an extra field
+// beyond known. It gives that entry's index and says what it is, or gives "". It needs no model and reads only the kinds and
+// the flags, so it works even if a later format gives such entries other fields. It finds none if those can't be read.
+func FirstUnknown(data []byte, last entry.Kind, known entry.ExtraFlags) (index int, what string) {
+	if FormatOf(data).check("block") != nil {
+		return 0, ""
+	}
+	d := decoders.Get().(*decoder)
+	defer d.release()
+	d.open(data)
+	flags, indexes := d.takeKinds()
+	if d.Failed {
+		return 0, ""
+	}
+	for i, k := range d.columns[kindColumn][:d.count] {
+		if entry.Kind(k) > last {
+			return i, fmt.Sprintf("an entry of kind %d", k)
+		}
+	}
+	for i, f := range flags {
+		if entry.ExtraFlags(f)&^known != 0 {
+			return int(indexes[i]), fmt.Sprintf("an entry with the extra fields %02x", f)
+		}
+	}
+	return 0, ""
+}
