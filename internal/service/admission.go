@@ -48,15 +48,19 @@ func (s *service) withAdmission(pattern string, a access, next http.Handler) *ad
 
 func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, ctx := time.Now(), r.Context()
-	who := &caller{began: start, left: ctx.Done(), request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, stops: g.stops, shares: g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
+	call, ok := claimCall(w, r)
+	if !ok {
+		return
+	}
+	who := &caller{began: start, left: ctx.Done(), request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, stops: g.stops, shares: g.s.shares, connection: connectionOf(r), call: call}
 	if g.class.reads() {
 		ctx, who.cancel = context.WithCancel(ctx)
 		defer who.cancel()
 	}
 	problem := g.s.authenticate(ctx, r.Header, who)
 	who.enter()
-	defer who.leave()
-	if who.last {
+	defer who.finish()
+	if who.last && r.ProtoMajor == 1 {
 		who.response.Set("Connection", "close")
 	}
 	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0, chunked: len(r.TransferEncoding) > 0}, &download{w, who}
@@ -66,7 +70,10 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if problem != nil {
 		g.s.metrics.failed(g.pattern, problem.Reason)
 		who.recordProblem(problem)
-		who.beforeRejection(r, wire)
+		if !who.beforeRejection(r, wire) && r.ProtoMajor > 1 {
+			refuseBare(w, r, g.s.errors, problem)
+			return
+		}
 		_ = g.s.errors.Write(response, r, problem.Wire()) // a caller that has gone needs no answer
 		return
 	}
@@ -88,32 +95,12 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// One connection may have maxOpenCalls in progress that need no token, which is more than a browser makes for the console. Only its first few may use the reserve.
-const maxOpenCalls, fewOpenCalls = 128, 4
-
-// withinMemory charges for the calls to a handler that needs no token.
-func (s *service) withinMemory(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var taken charge
-		defer taken.release()
-		c := r.Context().Value(connectionKey{}).(*connection)
-		defer c.openCalls.Add(-1)
-		calls := c.openCalls.Add(1)
-		few := calls <= fewOpenCalls
-		if calls > maxOpenCalls || !s.shares.place(&taken, callBytes, poolUnserved, claimOn(poolUnserved, few, few)) {
-			c.turnedAway()
-			w.WriteHeader(http.StatusServiceUnavailable) // a body would keep the goroutine until the caller had room for it
-			return
-		}
-		s.shares.calls.Add(1)
-		defer s.shares.calls.Add(-1)
-		next.ServeHTTP(w, r)
-	})
-}
+// forever stands in for no deadline. With none, net/http would start a timer for a later deadline even on a stream that has ended.
+const forever = 10 * 365 * 24 * time.Hour
 
 // liftWriteDeadline lets a response take as long as it keeps moving. If that fails, the connection has closed already.
 func liftWriteDeadline(w http.ResponseWriter) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(forever))
 }
 
 var errConnectionEnded = rpc.Problemf(api.ReasonOverloaded, "this connection was being closed; send the call again, with the same key")
@@ -145,6 +132,7 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 	if problem := who.take(bodyCopies*r.ContentLength, buffered); problem != nil {
 		return problem
 	}
+	who.call.Cover()
 	if problem := who.awaitAdmission(ctx); problem != nil {
 		return problem
 	}

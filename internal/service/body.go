@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -140,7 +141,11 @@ func (d *download) Write(p []byte) (written int, err error) {
 	if len(p) > downloadChunk {
 		liftWriteDeadline(d.ResponseWriter)
 	}
-	for chunk := range slices.Chunk(p, downloadChunk) {
+	size := downloadChunk
+	if d.who.call != nil {
+		size = front.MaxFrame // an HTTP/2 connection keeps a buffer as large as its largest frame
+	}
+	for chunk := range slices.Chunk(p, size) {
 		d.who.download.begin()
 		n, err := d.ResponseWriter.Write(chunk)
 		if written += n; err != nil {

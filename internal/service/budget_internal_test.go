@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -11,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/service/front"
 )
 
 // leastForCallers is what callers may have when the budget leaves them nothing: the floors and reserves, the calls in line, and a
@@ -40,9 +39,11 @@ var gone = func() <-chan struct{} {
 	return ctx.Done()
 }()
 
-type noSocket struct{ net.Conn }
+type noSocket struct{}
 
-func (noSocket) Close() error { return nil }
+func (noSocket) Cut() {}
+
+func (noSocket) Claim(*http.Request) (*front.Call, bool) { return nil, true }
 
 // inFakeTime runs f on a clock that needs no waiting for.
 func inFakeTime(t *testing.T, f func(*testing.T)) {
@@ -196,44 +197,8 @@ func (r *countedReader) Read(p []byte) (int, error) {
 	return r.Reader.Read(p)
 }
 
-func TestCallsThatNeedNoTokenAreCharged(t *testing.T) {
-	s := &service{shares: newShares(), node: alone{}, net: network.Scaled(1, 1)}
-	s.metrics = newMetrics(s, "")
-	s.shares.memory[poolUnserved].Add(poolSizes[poolUnserved].floor)
-	s.shares.reserves[poolUnserved].Add(poolSizes[poolUnserved].reserve)
-	routes := s.routes(http.NotFoundHandler())
-	for _, path := range []string{"/grpc.health.v1.Health/Check", "/metrics", "/index.html"} {
-		answer := httptest.NewRecorder()
-		if routes.ServeHTTP(answer, requestOn(new(connection), path)); answer.Code != http.StatusServiceUnavailable || answer.Body.Len() > 0 {
-			t.Errorf("%s answers %d %q with no room", path, answer.Code, answer.Body)
-		}
-	}
-}
-
 func requestOn(c *connection, path string) *http.Request {
 	return httptest.NewRequestWithContext(context.WithValue(context.Background(), connectionKey{}, c), http.MethodGet, path, nil)
-}
-
-func TestOneConnectionLeavesRoomForOthersThatNeedNoToken(t *testing.T) {
-	for _, budget := range []int64{0, noBudget} {
-		s, careless, depth := &service{shares: newShares()}, new(connection), 0
-		s.shares.budget.Store(budget)
-		var h http.Handler
-		h = s.withinMemory(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != "/careless" {
-				return
-			}
-			depth++
-			next, other := httptest.NewRecorder(), httptest.NewRecorder()
-			if h.ServeHTTP(next, r); next.Code == http.StatusOK { // each call stays in progress during the next
-				return
-			}
-			if h.ServeHTTP(other, requestOn(new(connection), "/other")); other.Code != http.StatusOK {
-				t.Errorf("with %d calls on one connection, another gets %d", depth, other.Code)
-			}
-		}))
-		h.ServeHTTP(httptest.NewRecorder(), requestOn(careless, "/careless"))
-	}
 }
 
 func TestAPoolIsHeldToTheBudgetToTheByte(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -25,6 +26,7 @@ type caller struct {
 	shares     *shares
 	share      *share
 	connection *connection
+	call       *front.Call
 	class      class
 	// own is the call's part of its token's memory, and common of the replica's.
 	// The token is charged for what the request declares, and the replica only for what has arrived.
@@ -89,7 +91,6 @@ func (c *caller) privileged() bool { return c.class == classUrgent && c.Claims !
 func (c *caller) enter() {
 	ss, p := c.shares, c.class.pool()
 	now := uptime()
-	ss.calls.Add(1)
 	ss.mu.Lock()
 	c.share = ss.of(c.Claims)
 	c.indebted = c.share.work.owed(now) > allowanceBurst
@@ -105,12 +106,19 @@ func (c *caller) enter() {
 	c.own.used, c.ownPage.used = &c.share.memory[p], &c.share.memory[poolPages]
 }
 
-func (c *caller) leave() {
+// finish ends the handler's part of the call, which leaves once its answer has gone.
+func (c *caller) finish() {
 	c.mu.Lock()
+	if c.call != nil {
+		limitAnswer(c.writer)
+	}
 	c.writer = nil
 	c.mu.Unlock()
+	c.call.Return(c.leave)
+}
+
+func (c *caller) leave() {
 	c.releaseMemory()
-	c.shares.calls.Add(-1)
 	now := uptime()
 	c.shares.mu.Lock()
 	defer c.shares.mu.Unlock()

@@ -3,12 +3,13 @@ package service
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"meridian.example/meridian/internal/service/front"
 )
 
 // idleGrace spares a connection that is about to be used: closing it under a call would leave that call in doubt.
@@ -29,40 +30,47 @@ const (
 // connection is a caller's socket. While no call is in progress on it, it counts
 // against the token that used it last. It is guarded by shares.mu.
 type connection struct {
-	socket net.Conn
+	socket socket
 	calls  int
 	closed bool
 	// pool is that of the call that made it busy.
 	pool pool
-	// inLine counts its calls that wait for room, and openCalls those that need no token. They need no lock.
-	inLine, openCalls atomic.Int64
+	// inLine counts its calls that wait for room. It needs no lock.
+	inLine atomic.Int64
 
 	owner     *share
 	place     *list.Element // in owner.idle, or nil
 	idleSince float64
 }
 
+// socket is a *front.Conn.
+type socket interface {
+	Claim(*http.Request) (*front.Call, bool)
+	Cut()
+}
+
 type connectionKey struct{}
+
+func connectionOf(r *http.Request) *connection {
+	return r.Context().Value(connectionKey{}).(*connection)
+}
 
 // watchConnections has server report its connections to ss.
 func (ss *shares) watchConnections(server *http.Server) {
 	var open sync.Map // net.Conn -> *connection
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		c := &connection{socket: conn}
-		if secure, ok := conn.(*tls.Conn); ok {
-			c.socket = secure.NetConn() // closing TLS sends an alert, which could block
-		}
+		c := &connection{socket: conn.(*front.Conn)}
 		open.Store(conn, c)
 		for !ss.makeRoom() {
 			time.Sleep(acceptPoll)
 		}
 		if evicted := ss.connect(c); evicted != nil {
-			evicted.Close()
+			evicted.Cut()
 		}
 		return context.WithValue(ctx, connectionKey{}, c)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state != http.StateClosed && state != http.StateHijacked {
+		if conn.(*front.Conn).Entered(state); state != http.StateClosed && state != http.StateHijacked {
 			return
 		}
 		if c, ok := open.LoadAndDelete(conn); ok {
@@ -92,7 +100,7 @@ func (ss *shares) makeRoom() bool {
 	}
 	old := seconds(uptime()-oldest.idleSince) >= youngConnection
 	if old {
-		defer ss.drop(oldest).Close()
+		defer ss.drop(oldest).Cut()
 	}
 	ss.mu.Unlock()
 	return old
@@ -100,7 +108,7 @@ func (ss *shares) makeRoom() bool {
 
 // connect counts a new connection. If that is one too many, it returns a socket to close: the
 // oldest idle one of the token that has the most idle. A new connection is therefore never refused.
-func (ss *shares) connect(c *connection) (evicted net.Conn) {
+func (ss *shares) connect(c *connection) (evicted socket) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	anonymous := ss.of(nil)
@@ -120,7 +128,7 @@ func (ss *shares) connect(c *connection) (evicted net.Conn) {
 }
 
 // surplus drops a token's idle connections beyond keep, and gives their sockets to close. The caller holds the lock.
-func (ss *shares) surplus(sh *share, keep int, now float64) (sockets []net.Conn) {
+func (ss *shares) surplus(sh *share, keep int, now float64) (sockets []socket) {
 	for sh.idle.Len() > keep {
 		c := sh.idle.Front().Value.(*connection)
 		if seconds(now-c.idleSince) < idleGrace {
@@ -132,7 +140,7 @@ func (ss *shares) surplus(sh *share, keep int, now float64) (sockets []net.Conn)
 }
 
 // drop stops counting a connection. The caller holds the lock.
-func (ss *shares) drop(c *connection) net.Conn {
+func (ss *shares) drop(c *connection) socket {
 	if !c.closed {
 		c.closed = true
 		ss.leaveIdle(c)

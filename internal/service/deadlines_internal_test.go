@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/service/front"
 )
 
 // A handler has answered, and only then is its token found to have too many rejections held.
@@ -72,8 +73,11 @@ func (n healthyNode) Blocked() string {
 func TestAHealthWatchOutlastsTheWriteTimeout(t *testing.T) {
 	const timeout = 50 * time.Millisecond
 	stuck := new(atomic.Bool)
-	path, handler := (&service{node: healthyNode{stuck: stuck}}).healthHandler()
-	server := httptest.NewUnstartedServer(handler)
+	s := &service{node: healthyNode{stuck: stuck}, shares: newShares()}
+	path, handler := s.healthHandler()
+	server := httptest.NewUnstartedServer(s.watchingHealth(handler))
+	server.Listener = &front.Listener{Listener: server.Listener}
+	s.shares.watchConnections(server.Config)
 	server.Config.WriteTimeout = timeout
 	server.Start()
 	defer server.Close()

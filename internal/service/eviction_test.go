@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/service/front"
 )
 
 func TestAtTheConnectionLimitWhoeverHasMostIdleLosesTheOldest(t *testing.T) {
@@ -28,6 +29,7 @@ func TestAtTheConnectionLimitWhoeverHasMostIdleLosesTheOldest(t *testing.T) {
 		}
 	}))
 	ss.watchConnections(server.Config)
+	server.Listener = &front.Listener{Listener: server.Listener}
 	server.Start()
 	defer server.Close()
 

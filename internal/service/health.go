@@ -2,10 +2,8 @@ package service
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,10 +13,9 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// Health checks need no token, so they are kept small and their watches few.
+// Health checks need no token, so they are kept small.
 const (
 	maxHealthRequest = 1 << 10
-	maxHealthWatches = 256
 	healthWatchEvery = 250 * time.Millisecond
 )
 
@@ -37,6 +34,8 @@ func (s *service) notReady() string {
 	return ""
 }
 
+func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
+
 // ready tells a load balancer whether this replica can answer calls.
 func (s *service) ready(w http.ResponseWriter, _ *http.Request) {
 	if why := s.notReady(); why != "" {
@@ -47,19 +46,10 @@ func (s *service) ready(w http.ResponseWriter, _ *http.Request) {
 }
 
 // healthService is gRPC's standard health service. It says what /readyz does.
-type healthService struct {
-	s       *service
-	watches atomic.Int64
-}
+type healthService struct{ s *service }
 
 func (s *service) healthHandler() (path string, _ http.Handler) {
-	path, health := grpchealth.NewHandler(&healthService{s: s}, connect.WithReadMaxBytes(maxHealthRequest), connect.WithCompression("gzip", nil, nil))
-	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == path+"Watch" {
-			liftWriteDeadline(w)
-		}
-		health.ServeHTTP(w, r)
-	})
+	return grpchealth.NewHandler(&healthService{s}, connect.WithReadMaxBytes(maxHealthRequest), connect.WithCompression("gzip", nil, nil))
 }
 
 func (h *healthService) Check(_ context.Context, in *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
@@ -73,13 +63,8 @@ func (h *healthService) Check(_ context.Context, in *grpchealth.CheckRequest) (*
 }
 
 func (h *healthService) Watch(ctx context.Context, _ *grpchealth.CheckRequest, mayHaveChanged func()) (stop func(), _ error) {
-	if h.watches.Add(1) > maxHealthWatches {
-		h.watches.Add(-1)
-		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many are watching; call Check"))
-	}
 	ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
-		defer h.watches.Add(-1)
 		for rpc.Pause(ctx, healthWatchEvery) {
 			mayHaveChanged()
 		}

@@ -1,8 +1,6 @@
 package service
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 	"unsafe"
@@ -34,30 +32,4 @@ func TestKnownIssueASlowReaderKeepsTheRightOfWay(t *testing.T) {
 		time.Sleep(10 * slowSender) // its request has arrived, and its answer is on its way
 		knowntest.ExpectFailure(t, next.line().pass(next), "another large call still waits after %v", 10*slowSender)
 	})
-}
-
-func TestKnownIssueManyConnectionsFillTheRoomOfCallsThatNeedNoToken(t *testing.T) {
-	const connections = 100
-	s := &service{shares: newShares()}
-	s.shares.budget.Store(noBudget)
-	var h http.Handler
-	var careless *connection
-	calls, turnedAway := 0, false
-	h = s.withinMemory(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { // each call stays in progress during the next
-		if calls%maxOpenCalls == 0 {
-			careless = new(connection)
-		}
-		if calls++; calls > connections*maxOpenCalls {
-			return
-		}
-		for _, c := range []*connection{careless, new(connection)} {
-			answer := httptest.NewRecorder()
-			if h.ServeHTTP(answer, requestOn(c, "/metrics")); answer.Code == http.StatusOK {
-				return
-			}
-		}
-		turnedAway = true
-	}))
-	h.ServeHTTP(httptest.NewRecorder(), requestOn(new(connection), "/metrics"))
-	knowntest.ExpectFailure(t, !turnedAway, "a new connection is turned away beside %d calls", calls)
 }

@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"math"
-	"net/http"
 	"path"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
@@ -27,6 +25,7 @@ type metrics struct {
 	failures  *prometheus.CounterVec
 	answers   [len(outcomes)]prometheus.Counter
 	forwarded prometheus.Counter
+	page      metricsPage
 }
 
 func newMetrics(s *service, version string) *metrics {
@@ -47,10 +46,6 @@ func newMetrics(s *service, version string) *metrics {
 		}
 	}
 	return m
-}
-
-func (m *metrics) handler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 }
 
 // timer is lazy, so that calls that are never made add no series.

@@ -83,7 +83,7 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 			s.shares.of(&claims).work.charge(uptime(), allowanceBurst+c.turn.Seconds())
 
 			const pay = apiconnect.LedgerPayProcedure
-			request, answer, start := requestOn(&connection{closed: true}, pay), httptest.NewRecorder(), time.Now()
+			request, answer, start := requestOn(&connection{socket: noSocket{}, closed: true}, pay), httptest.NewRecorder(), time.Now()
 			request.Method, request.Header = http.MethodPost, http.Header{"Authorization": {"Bearer " + secret}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
 			s.withAdmission(pay, accessOf(pay), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				time.Sleep(c.atLeader)

@@ -38,7 +38,7 @@ func recordFailures(next connect.ServerFunc) connect.ServerFunc {
 func (c *caller) recordProblem(problem *rpc.Problem) {
 	switch problem.Reason {
 	case api.ReasonRateLimited:
-		c.response.Set("Retry-After", strconv.Itoa(max(int(math.Ceil(problem.RetryAfter.Seconds())), 1)))
+		c.response.Set("Retry-After", retrySeconds(problem))
 		fallthrough
 	case api.ReasonOverloaded, api.ReasonTooLarge:
 		c.rejected, c.overloaded = true, problem.Reason == api.ReasonOverloaded
@@ -58,7 +58,7 @@ func (c *caller) recordProblem(problem *rpc.Problem) {
 // unread bytes would reset the connection and the answer would be lost.
 // Staff are told of overload without delay, unless they are in debt or yielding to
 // others, because overload is how a busy gateway finds the outpost's speed.
-func (c *caller) beforeRejection(r *http.Request, wire *upload) {
+func (c *caller) beforeRejection(r *http.Request, wire *upload) (hasRoom bool) {
 	c.releaseMemory()
 	c.shares.mu.Lock()
 	c.spend(uptime()) // before the hold, during which the token's other calls would get in free
@@ -67,13 +67,14 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 	unread := r.ProtoMajor == 1 && !wire.finished && (wire.bytes > 0 || r.Header.Get("Expect") == "")
 	if r.ProtoMajor > 1 {
 		r.Body.Close() // frees what has been buffered
-		c.connection.turnedAway()
 	}
 	if c.unwelcome { // holding it would keep the connection all the same
 		c.hangUp(unread)
-		return
+		return false
 	}
-	hasRoom := c.shares.place(&c.common, callBytes, poolUnserved, claim{poolUnserved, 0})
+	if hasRoom = c.shares.place(&c.common, callBytes, poolUnserved, claim{poolUnserved, 0}); hasRoom {
+		c.call.Cover()
+	}
 	if c.share.limits.public || !c.overloaded || c.indebted || c.yielding {
 		size := int64(0)
 		if unread {
@@ -88,17 +89,18 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 		}
 		if crowded || wait > maxHold && size > api.MaxRequestBytes {
 			c.hangUp(unread)
-			return
+			return hasRoom
 		}
 	}
 	if !unread {
-		return
+		return hasRoom
 	}
 	if !hasRoom {
 		c.hangUp(true)
 	} else if _, err := io.Copy(io.Discard, wire); err != nil {
 		c.hangUp(true)
 	}
+	return hasRoom
 }
 
 // hangUp reads no more of the request, and closes the connection after the answer unless that has been written.
@@ -106,6 +108,9 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 // Once a request has been read, net/http is itself reading, and would end the connection's context for good at a deadline. It
 // may also have read the rest by itself when the answer was written. So then the deadline is one that only a stalled caller meets.
 func (c *caller) hangUp(unread bool) {
+	if c.call != nil { // the connection has other calls, and this one's request needs no reading
+		return
+	}
 	c.response.Set("Connection", "close")
 	deadline := longAgo
 	if c.answered {
@@ -114,4 +119,9 @@ func (c *caller) hangUp(unread bool) {
 	if unread {
 		_ = http.NewResponseController(c.writer).SetReadDeadline(deadline) // fails only if it has closed already
 	}
+}
+
+// retrySeconds is a problem's time to retry, as HTTP gives it.
+func retrySeconds(problem *rpc.Problem) string {
+	return strconv.Itoa(max(int(math.Ceil(problem.RetryAfter.Seconds())), 1))
 }

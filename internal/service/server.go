@@ -38,6 +38,7 @@ import (
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -103,8 +104,7 @@ const (
 	stopTimeout   = 2 * time.Second
 	maxHeader     = 16 << 10
 	gzipFrom      = 16 << 10
-	// HTTP/2 buffers these before any handler reads them, so they are not in a token's share. Both are 1 MiB by default.
-	http2Frame  = 16 << 10
+	// http2Window is how much of a request HTTP/2 buffers before its handler reads it. The default is 1 MiB.
 	http2Window = 128 << 10
 	// http2Streams is above all the feeds and payments that a token's share allows, so that no call waits for a stream of its connection.
 	http2Streams = 8192
@@ -146,11 +146,13 @@ func Serve(ctx context.Context, config Config) error {
 			return fmt.Errorf("serving the API of %s: %w", r.Name(), err)
 		}
 	}
-	if config.Heap != nil { // the process, and so its goroutines, are this replica's alone
-		listener = pacedListener{listener, s.shares}
+	door := &front.Listener{Listener: listener}
+	if !network.IsLoopback(r.Self().API) {
+		door.TLS = r.TLS.Server()
+		door.TLS.NextProtos = []string{"h2", "http/1.1"}
 	}
 	server := &http.Server{
-		Handler:           allowReplicaOrigins(s.routes(config.Console)),
+		Handler:           fewHeaders(allowReplicaOrigins(s.routes(config.Console))),
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(context.Background(), serviceKey{}, s) },
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: headerTimeout,
@@ -160,7 +162,7 @@ func Serve(ctx context.Context, config Config) error {
 		MaxHeaderBytes:    maxHeader,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: http2Streams, MaxReadFrameSize: http2Frame, MaxReceiveBufferPerStream: http2Window, WriteByteTimeout: downloadStall,
+			MaxConcurrentStreams: http2Streams, MaxReadFrameSize: front.MaxFrame, MaxReceiveBufferPerStream: http2Window, WriteByteTimeout: downloadStall,
 		},
 	}
 	s.shares.watchConnections(server)
@@ -172,15 +174,9 @@ func Serve(ctx context.Context, config Config) error {
 		}
 	}
 	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // the listener has undone TLS
 	failed := make(chan error, 1)
-	if network.IsLoopback(r.Self().API) {
-		server.Protocols.SetUnencryptedHTTP2(true)
-		go func() { failed <- server.Serve(listener) }()
-	} else {
-		server.Protocols.SetHTTP2(true)
-		server.TLSConfig = r.TLS.Server()
-		go func() { failed <- server.ServeTLS(listener, "", "") }()
-	}
+	go func() { failed <- server.Serve(door) }()
 	select {
 	case err = <-failed:
 	case <-ctx.Done():
@@ -240,11 +236,12 @@ func (s *service) routes(console http.Handler) http.Handler {
 			return []connecthttp.Option{connecthttp.WithReadMaxBytes(rpc.MaxRequestBytes(spec.Procedure))}
 		}))
 
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", s.ready)
+	mux.Handle("GET /healthz", s.withoutToken(http.HandlerFunc(alive)))
+	mux.Handle("GET /readyz", s.withoutToken(http.HandlerFunc(s.ready)))
 	healthPath, health := s.healthHandler()
-	mux.Handle(healthPath, s.withinMemory(health))
-	mux.Handle("GET /metrics", s.withinMemory(s.metrics.handler()))
+	mux.Handle(healthPath, s.withoutToken(health))
+	mux.Handle(healthPath+"Watch", s.watchingHealth(health))
+	mux.Handle("GET /metrics", s.withoutToken(s.metrics))
 
 	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.withAdmission(pattern, operatorRead, h)) }
 	forOperators("/debug/pprof/", s.confirmingToken(pprof.Index))
@@ -253,7 +250,7 @@ func (s *service) routes(console http.Handler) http.Handler {
 	if console != nil {
 		forOperators(ConsoleOperatorPath, console)
 		mux.Handle(ConsoleSignedInPath, s.withAdmission(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
-		mux.Handle("/", s.withinMemory(console))
+		mux.Handle("/", s.withoutToken(console))
 	}
 	return mux
 }

@@ -50,8 +50,8 @@ type shares struct {
 	// budget is for all of memory and reserves, as of a collection of the heap. See budget.go.
 	budget     atomic.Int64
 	collection uint64
-	// calls counts those in progress.
-	calls atomic.Int64
+	// tokenless counts the calls in progress that need no token and have room, and watches those that watch the replica's health.
+	tokenless, watches atomic.Int64
 
 	mu      sync.Mutex
 	byToken map[token.ID]*share

@@ -93,7 +93,7 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 		c.interrupt(now)
 	}
 	for _, socket := range surplus {
-		socket.Close()
+		socket.Cut()
 	}
 	if due {
 		s.logTrouble(sh.id, report)

@@ -1,6 +1,6 @@
 # HTTP/2 answers that nobody reads take memory without bound
 
-Open. The script is the test. A fix (548447b) was tried and undone.
+Fixed by [counting streams on the wire](../gate.md). `flood.TestUnreadAnswersStayWithinMemory` is the test. An earlier fix (548447b) was undone, and `flood.TestNoHonestBurstIsLeftInDoubt` keeps its case.
 
 **Found by** a tester, a model. Twelve connections with a window of 0 and 8,000 calls each took a replica with 10 accounts to between 684 and 1,069 MiB. They needed no token. Ordinary client libraries set no such window. Payments were still answered.
 

@@ -20,6 +20,8 @@ const (
 	HeaderForwarded = "Meridian-Forwarded"
 	// HeaderPatience is the milliseconds for which the caller will wait. Unlike a protocol's timeout it ends nothing, which spares the server a timer.
 	HeaderPatience = "Meridian-Patience-Ms"
+	// HeaderReason is the reason of a refusal that has no body.
+	HeaderReason = "Meridian-Reason"
 	// HeaderLeader is the leader's address, in the response to a write that was forwarded to it.
 	HeaderLeader = "Meridian-Leader"
 )
