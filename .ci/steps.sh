@@ -19,13 +19,14 @@ long_tests() {
   grep -l '^//go:build long' "$1"/*_test.go | xargs sed -nE 's/^func ((Test|Fuzz)\w+)\(\w+ \*testing\.[TF]\).*/^\1$/p' | paste -sd '|'
 }
 
-# The tag gives the simulator's random tests 300 seeds each, so all of that package runs.
+# The tag gives the simulator's random tests 300 seeds each, and turns on the tests that call longtest.Only.
+# So the two packages of simulations run whole.
 simulations() { run_tests simulations -tags long ./internal/lab/sim; }
 
 link_simulations() {
   # The full-size experiments give figures for the journal, and take hours.
   local full='^TestFull(Repair|Conjunction|Steady|Flap|Outage|Drift|Slow|Contacts|DailyPasses|Trouble)$|^TestFullHealthy$/^shrink=1$'
-  run_tests links -tags long -run "$(long_tests internal/link)" -skip "$full" ./internal/link
+  run_tests links -tags long -skip "$full" ./internal/link
 }
 
 # A simulated network runs on one thread, so it can race only with another, on what a package keeps in

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -71,6 +72,7 @@ func production(t *testing.T, outposts int, delay time.Duration, receivers bool,
 }
 
 func TestOneCopyDeliversTheRateWhateverDies(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const backlog = 15 * time.Minute
 	nothing := func(*world) {}
@@ -108,6 +110,7 @@ func TestOneCopyDeliversTheRateWhateverDies(t *testing.T) {
 
 // On a long link, whatever is lost in flight costs a round trip.
 func TestAReceiverLosesNothingInFlightWhenAReplicaDies(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const delay = 10 * time.Minute
 	for _, receivers := range []bool{true, false} {

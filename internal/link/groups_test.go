@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/policy"
@@ -49,6 +50,7 @@ func passes(first, lit, period, delay time.Duration, rate func() int64) (list []
 
 // Each seed draws a true rate, loss, delay and rhythm of outages, and a plan that has nothing to do with them.
 func TestAnyLinkDeliversNearItsFloor(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const stated, multiple = 200_000, 1.5
 	for seed := range *linkSeeds {
@@ -262,6 +264,7 @@ func TestABusyStreamDoesNotWaitForWholeBlocks(t *testing.T) {
 
 // Passes that come 20 minutes late are over before a light time of 22 can tell of them.
 func TestAPlanThatIsAlwaysWrongIsNotObeyed(t *testing.T) {
+	longtest.Only(t)
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes 20 minutes under the race detector")
 	}
@@ -299,6 +302,7 @@ func TestAPlanIsObeyedOnceItIsRightAgain(t *testing.T) {
 }
 
 func TestAPlannedRateIsOverruledOnlyIfItIsTooLow(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const delay, rate, planned = 5 * time.Minute, 400_000, 50_000
 	wait := func(file, truth int64, plan []contacts.Contact, sending time.Duration) (took time.Duration, offered float64) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -43,6 +44,7 @@ func (w *world) busiest(d time.Duration) (share float64) {
 }
 
 func TestSixtyFourOutpostsLeaveTheirLinksRoom(t *testing.T) {
+	longtest.Only(t)
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}

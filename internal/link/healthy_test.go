@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
@@ -82,6 +83,7 @@ func (c conjunction) audit() (audited conjunction, settle func(outcome) account)
 
 // The link returns while its sender is at the newest end of a lap.
 func TestWhatIsSentUnknowinglyDoesNotWaitForTheWholeBacklog(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := small
 	c.lightTimes, c.farOnly = 6, true
@@ -91,6 +93,7 @@ func TestWhatIsSentUnknowinglyDoesNotWaitForTheWholeBacklog(t *testing.T) {
 }
 
 func TestTwoLinksTakeAlternateGroupsOnceTheyKnowOfEachOther(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := small
 	c.farOnly, c.returning = true, []entry.Outpost{earth1, ceres}
@@ -133,6 +136,7 @@ func TestAShortLinksBacklogNeedsNoSecondRound(t *testing.T) {
 
 // The better link sends the oldest groups before it knows of the other, which leaves them to it.
 func TestOneOfTwoLinksRepairsTheOldestGroupsAtOnce(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := small
 	c.farOnly, c.returning = true, []entry.Outpost{earth1, ceres}

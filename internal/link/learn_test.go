@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -41,6 +42,7 @@ func (o *outpost) knows(id network.LinkID, delay time.Duration, rate int64) {
 var outward = network.LinkID{From: earth1, To: earth2}
 
 func TestCatchUpIsAsQuickWithAWrongDelay(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, delay := range []time.Duration{70 * time.Second, 7 * time.Minute} {
 		t.Run(delay.String(), func(t *testing.T) {

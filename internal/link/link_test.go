@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/stripes"
@@ -128,6 +129,7 @@ func TestTrafficGoesThroughCeresWhileTheEarthLinkIsDark(t *testing.T) {
 }
 
 func TestSlowLinkLeavesABacklogToTheQuickerPath(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := newWorld(t, nearby(), 1, 1, Options{})
 	w.run(10 * time.Minute)

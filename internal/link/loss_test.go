@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/link/policy"
 )
 
@@ -21,6 +22,7 @@ func draining(t *testing.T, delay time.Duration, loss float64) *world {
 }
 
 func TestLostLiveEntriesNeverWaitForTheBacklog(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const delay = 8 * time.Minute
 	for _, loss := range []float64{0.4, 0.9} {
@@ -33,6 +35,7 @@ func TestLostLiveEntriesNeverWaitForTheBacklog(t *testing.T) {
 }
 
 func TestLossIsRememberedThroughAnOutageButNotAConjunction(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := draining(t, 2*time.Minute, 0.4)
 	w.run(8 * time.Minute)

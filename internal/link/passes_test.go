@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -108,6 +109,7 @@ func checkExcess(t *testing.T, all []excess, quantile float64, limit time.Durati
 }
 
 func TestPasses(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	regular := every(40, twoWay(earth1, mars, 0, 15))
 	faster := every(40, twoWay(earth1, mars, 5, 15))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -12,6 +13,7 @@ import (
 // A new credit waits for the quickest way through an advice's author, and for little else. That can be far
 // longer than the watermarks need to reach the payee (journal/advices.md).
 func TestANewCreditWaitsOnlyForItsAuthor(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const slack = 90 * time.Second
 	for _, c := range []struct {

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -215,6 +216,7 @@ func (w *World) requireCovered(amount entry.Amount) {
 
 // Both holders of the wages are lost, and one of them again at some point of their closing.
 func TestCoversOutlastTheOutpostThatMakesThem(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, reached := range map[string]func(*ledger.Summary) bool{
 		"once accepted": func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
@@ -317,6 +319,7 @@ func eachSeedAt60x(t *testing.T, run func(*testing.T, Variant)) {
 
 // A leader that lasts a few seconds has no time to find things out again, so it must go on from where the last one was.
 func TestAdvicesOutlastLeaders(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const author, relay, last entry.Outpost = 1, 2, 3
 	for name, home := range map[string]entry.Outpost{"author": author, "relay": relay, "receiver": last} {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -116,6 +117,7 @@ func TestABranchDoesNotGiveWayToOutpostsThatAreGone(t *testing.T) {
 // Both branches follow one restore. The payments made between that and their parting are on both.
 // Neither length nor the clocks may settle which stands, and choosing one costs none of the shared keys.
 func TestAnOutpostKeepsTheKeysThatBothBranchesShare(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		older, newer int

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
@@ -165,6 +166,7 @@ func (w *World) requireClockAlarm(home entry.Outpost, says string) {
 }
 
 func TestClocksThatWereWronglyAcceptedComeBack(t *testing.T) {
+	longtest.Only(t)
 	w := CalmWorld(t)
 	w.Watch()
 	_, second, last := w.Roles(Far)

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -177,6 +178,7 @@ func TestASpentCreditBehindTheOpeningOfAPaidAccountIsNotCovered(t *testing.T) {
 
 // One of the payers is restored again from its last disk, once far has learned of so many closings.
 func TestATailInPlaceOutlastsARestoreThatIsStartedAgain(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, reached := range map[string]func(*ledger.Summary) bool{
 		"once accepted":      func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },

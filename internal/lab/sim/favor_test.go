@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/order"
@@ -172,6 +173,7 @@ func TestEstimatesFollowContactsThatAreNeverUpTogether(t *testing.T) {
 }
 
 func TestTheFavoredOutpostNeverWaitsThroughMorePassesThanConjunctionsAllow(t *testing.T) {
+	longtest.Only(t)
 	w, p := passingWorld(t, order.MaxPlans+2, favorNear)
 	w.darkenGaps(p)
 	w.pass(3 * farAway) // for the plan to reach far, and its lead to come back
@@ -251,6 +253,7 @@ func TestAPromiseAllowsForTheBacklogOfItsGap(t *testing.T) {
 }
 
 func TestABacklogNeverTakesAPromiseBeyondTheLongestThatWasShown(t *testing.T) {
+	longtest.Only(t)
 	const gap = 40 * time.Hour
 	w := distantWorld(t, fastLink)
 	for range 50 {

@@ -3,9 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func TestWhatAReplicaCatchesUpWithIsNotTakenForItsGrowth(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, disk := range []string{"kept", "empty"} {
 		t.Run(disk, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -384,6 +385,7 @@ func TestAnAcknowledgedTailKeepsItsKeys(t *testing.T) {
 
 // A deposed leader's disk is copied after one batch, and again after a second. The first restore has less than the last.
 func TestATailBringsBackNothingThatAnEarlierRestoreCalledLost(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ firstHasTail, serves bool }{
 		"after a backup":                          {serves: true},

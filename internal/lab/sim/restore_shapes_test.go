@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -61,6 +62,7 @@ func (w *World) roundTrips(home entry.Outpost, backup *vfs.MemFS) float64 {
 
 // Whatever a restored outpost refuses comes again a round trip later, so nothing that it needs may be refused.
 func TestARestoreTakesTwoRoundTrips(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	// With no backup of an earlier closing, it takes one more to learn of that.
 	for from, most := range map[string]float64{"peers": 2.5, "a backup": 2.5, "peers again": 3.5} {
@@ -131,6 +133,7 @@ func restoreOneAndThenTwo(t *testing.T, net *network.Network) {
 // Only the leader reads its peers' statuses and chooses moves, so its successor must manage with what
 // is committed.
 func TestAClosingOutlivesAPowerCutInEachPhase(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	phases := map[string]func(*ledger.Summary) bool{
 		"promised": func(s *ledger.Summary) bool { return s.Answer.HasPromised() },

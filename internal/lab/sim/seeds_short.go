@@ -2,4 +2,4 @@
 
 package sim
 
-const defaultSeeds = 4
+const defaultSeeds = 1

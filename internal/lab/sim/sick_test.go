@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
@@ -114,6 +115,7 @@ func (m *Machine) namesAsSick(sick *Machine, says string) bool {
 }
 
 func TestOneSickMachineIsNamedAndDoesNotLead(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, sick := range sicknesses {
 		t.Run(sick.name, func(t *testing.T) {
