@@ -63,6 +63,7 @@ type commands struct {
 
 	Replica replicaCommand `cmd:"" group:"upkeep" help:"Replace, vouch for and restart replicas."`
 	Backup  backupCommand  `cmd:"" group:"upkeep" help:"Back an outpost up, and restore it."`
+	Vault   vaultCommand   `cmd:"" group:"upkeep" help:"Make an outpost's vault."`
 	Certs   certsCommand   `cmd:"" group:"upkeep" help:"Renew certificates."`
 	Clock   clockCommand   `cmd:"" group:"upkeep" help:"Clear a clock alarm."`
 	Version versionCommand `cmd:"" group:"upkeep" help:"Print this program's version."`

@@ -125,6 +125,9 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 		if len(without) > 0 {
 			fmt.Fprintf(w, "\nThese outposts have no receiver, so the death of a leader costs their links a round trip: %s. See `meridian receiver --help`.\n", strings.Join(without, ", "))
 		}
+		if n.Emulator == nil {
+			fmt.Fprint(w, vaultAdvice(n))
+		}
 		fmt.Fprintf(w, "\nThe admin folder can make every secret of the network, so keep it safe and off those machines:\n\n  meridian status --dir %s\n", shellQuote(admin.Dir))
 	})
 }

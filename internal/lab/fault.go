@@ -73,6 +73,13 @@ var Actions = []Action{
 	{Name: "restore-old", Help: "put an earlier copy of a killed replica's data back", onReplica: whileDown(restoreOld), follows: "killed"},
 	{Name: "flip", Value: seed, Help: "flip one bit in a killed replica's data", onReplica: whileDown(flip), follows: "killed"},
 	{Name: "truncate", Value: seed, Help: "cut one of a killed replica's files short", onReplica: whileDown(truncate), follows: "killed"},
+	{Name: "fill-vault", Help: "have it see a full vault", onReplica: spoilVault(folder.VaultFull), begins: "given a bad vault"},
+	{Name: "slow-vault", Help: "have each call to its vault take two seconds", onReplica: spoilVault(folder.VaultSlow), begins: "given a bad vault"},
+	{Name: "hang-vault", Help: "have no call to its vault return", onReplica: spoilVault(folder.VaultHung), begins: "given a bad vault"},
+	{Name: "unmount-vault", Help: "have it see an empty folder in place of its vault", onReplica: spoilVault(folder.VaultUnmounted), begins: "given a bad vault"},
+	{Name: "swap-vault", Help: "have it see the next outpost's vault", onReplica: spoilVault(folder.VaultSwapped), begins: "given a bad vault"},
+	{Name: "mend-vault", Help: "end those five", onReplica: spoilVault(""), ends: "given a bad vault"},
+	{Name: "flip-vault", Value: seed, Help: "flip one bit in an object of its vault", onReplica: flipVault},
 }
 
 // OnLinks reports whether the action's target is links, and not replicas.

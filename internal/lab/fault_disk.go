@@ -127,16 +127,16 @@ func damage(h hit, harm func(f *os.File, offset int64, random *rand.Rand) error)
 	return harm(f, offset, random)
 }
 
-func flip(h hit) error {
-	return damage(h, func(f *os.File, offset int64, random *rand.Rand) error {
-		var b [1]byte
-		if _, err := f.ReadAt(b[:], offset); err != nil {
-			return err
-		}
-		b[0] ^= 1 << random.IntN(8)
-		_, err := f.WriteAt(b[:], offset)
+func flip(h hit) error { return damage(h, flipBit) }
+
+func flipBit(f *os.File, offset int64, random *rand.Rand) error {
+	var b [1]byte
+	if _, err := f.ReadAt(b[:], offset); err != nil {
 		return err
-	})
+	}
+	b[0] ^= 1 << random.IntN(8)
+	_, err := f.WriteAt(b[:], offset)
+	return err
 }
 
 func truncate(h hit) error {

@@ -34,6 +34,8 @@ type Options struct {
 	Binary string
 	// Env is added to the environment of every process.
 	Env []string
+	// NoVaults leaves an outpost without a vault unless its network names one.
+	NoVaults bool
 	// Detach lets the network outlive this process.
 	Detach bool
 }
@@ -61,6 +63,9 @@ func (o Options) plan(was *network.Network) (*network.Network, error) {
 	n.Emulator = &network.Emulator{}
 	for i := range n.Outposts {
 		n.Outposts[i].Receiver = "" // the emulator's process runs them
+		if n.Outposts[i].Vault == "" && !o.NoVaults {
+			n.Outposts[i].Vault = defaultVault(n.Outposts[i].Name)
+		}
 	}
 	if err := n.Check(); err != nil {
 		return nil, err
@@ -90,6 +95,9 @@ func prepare(o Options) (*Lab, error) {
 	if err := checkPorts(n); err != nil {
 		return nil, err
 	}
+	if err := checkVaultsUnused(o.Dir, n); err != nil {
+		return nil, err
+	}
 	if o.Openings == nil {
 		o.Openings = DefaultOpenings(n)
 	}
@@ -97,6 +105,9 @@ func prepare(o Options) (*Lab, error) {
 		return nil, err
 	}
 	l := attach(admin)
+	if err := createVaults(l.root, l.Network, nil); err != nil {
+		return nil, err
+	}
 	// This first copy gives `restore-old` something to put back, and the clock a time to start from.
 	for _, r := range l.Replicas() {
 		if err := saveCopy(r); err != nil {
@@ -133,6 +144,9 @@ func resume(admin *folder.Admin, o Options) (*Lab, error) {
 	if !reflect.DeepEqual(n, was) {
 		if err := admin.SetNetwork(n); err != nil {
 			return nil, err
+		}
+		if err := createVaults(l.root, n, was); err != nil {
+			return nil, errors.Join(err, admin.SetNetwork(was))
 		}
 	}
 	l.Network, l.Resumed = admin.Network, true

@@ -51,7 +51,7 @@ func (l *Lab) Destroy() error {
 			err = errors.Join(err, folder.ForgetWitness(r.Dir))
 		}
 	}
-	for _, dir := range append(l.processDirs(), l.Admin.Dir, folder.LabDir(l.root)) {
+	for _, dir := range slices.Concat(l.processDirs(), l.defaultVaults(), []string{l.Admin.Dir, folder.LabDir(l.root)}) {
 		err = errors.Join(err, os.RemoveAll(dir))
 	}
 	if l.madeRoot {

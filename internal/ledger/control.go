@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/shipping"
 )
 
 // ErrControl is the error of an operator's command that the ledger turned down.
@@ -85,7 +86,9 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	l.mu.Lock()
 	answer, err = l.controlOnce(c)
 	l.mu.Unlock()
-	l.publishSettings(index)
+	if c.Part == nil || c.Part.Name != shipping.Part.Name() { // those come several times a second, and change no setting
+		l.publishSettings(index)
+	}
 	return answer, err
 }
 

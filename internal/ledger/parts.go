@@ -2,10 +2,13 @@ package ledger
 
 import (
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/shipping"
 )
 
 // parts lists the packages that add state and commands to the ledger, one a line.
-var parts = []part.Kind{}
+var parts = []part.Kind{
+	shipping.Part,
+}
 
 // ReadParts implements part.Reader.
 func (qs *Queries) ReadParts(read func(*part.Set)) {
@@ -16,5 +19,5 @@ func (qs *Queries) ReadParts(read func(*part.Set)) {
 
 // partEnv is what a part knows while the command at index is applied.
 func (l *Ledger) partEnv(index uint64) part.Env {
-	return part.Env{Index: index, Reading: l.order.Reading, Home: l.home, Outposts: l.outposts, Own: l.streams.ownCount()}
+	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.home, Outposts: l.outposts, Own: l.streams.ownCount()}
 }

@@ -33,6 +33,7 @@ type outpostFile struct {
 	Lead     duration      `toml:"lead"`
 	Count    *int          `toml:"replicas,omitempty"`
 	Receiver string        `toml:"receiver,omitempty"`
+	Vault    string        `toml:"vault,omitempty"`
 	Replicas []replicaFile `toml:"replica,omitempty"`
 }
 
@@ -110,7 +111,7 @@ func (f *networkFile) network() (*Network, error) {
 		if err != nil {
 			return nil, fmt.Errorf("outpost %q: %w", o.Name, err)
 		}
-		n.Outposts = append(n.Outposts, Outpost{Name: o.Name, Lead: o.Lead.v, Replicas: replicas, Receiver: o.Receiver})
+		n.Outposts = append(n.Outposts, Outpost{Name: o.Name, Lead: o.Lead.v, Replicas: replicas, Receiver: o.Receiver, Vault: o.Vault})
 	}
 	for i, l := range f.Links {
 		links, err := l.links(n)
@@ -193,7 +194,7 @@ func (n *Network) Marshal() ([]byte, error) {
 		f.Emulator = &emulatorFile{Control: n.Emulator.Control}
 	}
 	for _, o := range n.Outposts {
-		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, Receiver: o.Receiver}
+		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, Receiver: o.Receiver, Vault: o.Vault}
 		for _, r := range o.Replicas {
 			out.Replicas = append(out.Replicas, replicaFile(r))
 		}

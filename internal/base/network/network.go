@@ -52,7 +52,13 @@ type Outpost struct {
 	// costs no round trip of backlog: 11 minutes against 28 on a 10-minute link. There is none by default, since it
 	// needs a machine of its own. Name one for any outpost of several replicas behind a long link (journal/one-copy.md).
 	Receiver string
+	// Vault is where the outpost keeps a copy of all that it commits (R20): a folder, or s3://bucket/prefix.
+	// A relative folder is beside the replica's own.
+	Vault string
 }
+
+// HasVault reports whether the outpost names a vault. "none" keeps an emulated network from getting the default.
+func (o *Outpost) HasVault() bool { return o.Vault != "" && o.Vault != "none" }
 
 // Remote reports whether calls to the outpost leave this machine, so that compressing their answers pays.
 func (o *Outpost) Remote() bool {

@@ -117,12 +117,17 @@ func (r *rig) startFresh(s scenario, payments int64) (err error) {
 	} else if _, err := folder.LoadAdmin(dir); err == nil {
 		return fmt.Errorf("%s holds a network already; choose another --dir, or run `meridian down` and delete it", dir)
 	}
-	var need int64
+	var need, forVaults int64
 	for home := range r.outposts() {
+		forVaults += 2 * r.diskNeed(home, payments) // a snapshot, and at worst all the log
 		need += r.diskNeed(home, payments) * int64(len(r.network.Outposts[home].Replicas))
 	}
 	if err := checkRoom(dir, need, freeBytes(dir)); err != nil {
 		return err
+	}
+	noVaults := need+forVaults > freeBytes(dir)
+	if noVaults {
+		r.caveat("it ran without vaults, since the disk lacks the %.1f GB more that they need", float64(forVaults)/1e9)
 	}
 	opened := make([]entry.Number, len(r.sites))
 	openings := network.Listed(r.population.Openings())
@@ -131,7 +136,7 @@ func (r *rig) startFresh(s scenario, payments int64) (err error) {
 	}
 	r.say("starting %d outposts at %gx in %s", len(r.sites), r.network.Speed, dir)
 	r.lab, err = lab.Start(r.ctx, lab.Options{
-		Dir: dir, Network: r.network, BasePort: o.BasePort, Seed: o.Seed, Binary: o.Binary, Detach: o.Keep,
+		Dir: dir, Network: r.network, BasePort: o.BasePort, Seed: o.Seed, Binary: o.Binary, Detach: o.Keep, NoVaults: noVaults,
 		Openings: counted(openings, opened),
 	})
 	if err != nil {

@@ -22,6 +22,8 @@ import (
 type Env struct {
 	// Index is the command's place in the Raft log.
 	Index uint64
+	// Digest is the ledger's, as of the command before.
+	Digest uint64
 	// Reading is the outpost's committed clock.
 	Reading entry.Time
 	Home    entry.Outpost

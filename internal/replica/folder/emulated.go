@@ -57,6 +57,7 @@ type Faults struct {
 	IsolateOut  bool          `toml:"isolate_out"`     // no other replica hears it
 	FreeDisk    *int64        `toml:"free_disk_bytes"` // the free space to pretend; nil for the real figure
 	FailFsync   bool          `toml:"fail_fsync"`      // every fsync fails
+	Vault       VaultFault    `toml:"vault,omitempty"` // what is wrong with its vault, as it sees it
 	Serial      uint64        `toml:"serial"`          // rises with each change; see ConfirmFaults
 }
 

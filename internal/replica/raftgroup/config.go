@@ -122,6 +122,8 @@ type Config struct {
 	Space func(slot int) Space
 	// OnDigest, if set, gets what another replica of the group passed to SendDigest. It runs in Deliver.
 	OnDigest func(slot int, data []byte)
+	// Shipped, if set, gives the index after which the log is wanted for the vault, if any is. RetainBytes bounds what is kept. It must not block.
+	Shipped func() (index uint64, wanted bool)
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)

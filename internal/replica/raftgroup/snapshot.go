@@ -99,6 +99,11 @@ func (r *replica) compact(covered uint64) {
 			index = min(index, r.log.Retain(g.peers[slot].hello.commit.Index, covered, limit))
 		}
 	}
+	if g.config.Shipped != nil {
+		if shipped, wanted := g.config.Shipped(); wanted {
+			index = min(index, r.log.Retain(shipped, covered, g.config.Options.RetainBytes))
+		}
+	}
 	free := r.log.Compact(index)
 	g.spareLoop.Post(func() {
 		if err := free(); err != nil {

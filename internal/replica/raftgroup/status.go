@@ -50,6 +50,7 @@ type Status struct {
 	// ID is the Raft id, which changes when the replica rejoins.
 	ID                    uint64
 	Term, Commit, Applied uint64
+	Extent                Extent
 	// LogBytes is the size of the entries that the log holds.
 	LogBytes int64
 	// Why tells an operator what is wrong and what to do. It is empty if all is well.
@@ -85,7 +86,7 @@ func (g *Group) hasMajority() bool {
 func (g *Group) cutOff() bool { return g.ticks-g.majorityAt > electionTicks }
 
 func (g *Group) publish() {
-	s := &Status{Role: RoleWaiting, Leader: -1}
+	s := &Status{Role: RoleWaiting, Leader: -1, Extent: g.extent()}
 	if r := g.replica; r != nil {
 		s.Role, s.Leader, s.ID, s.Term, s.Commit = r.role(), slotOf(r.soft.Lead), r.identity.id, r.state.Term, r.state.Commit
 		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)

@@ -124,7 +124,7 @@ func (a *adder) addLog(log *raftlog.Log, snapshot raftlog.Point, commit, end uin
 			return err
 		}
 		last := has + uint64(len(entries))
-		size, err := v.putEntries(logName{id, Mark{last, a.serial}, has + 1, last}.String(), entries)
+		size, err := v.putEntries(logName{id, mark{last, a.serial}, has + 1, last}.String(), entries)
 		if err := errors.Join(err, a.ctx.Err()); err != nil {
 			return err
 		}
@@ -239,7 +239,7 @@ func (v *Vault) Trim(lineage uint64) error {
 		return err
 	}
 	newest := slices.MaxFunc(own, func(a, b SnapshotName) int { return int(a.Upload) - int(b.Upload) })
-	garbage, err := v.garbage(lineage, []SnapshotName{newest, own[0]}, newest.Upload)
+	garbage, err := v.garbage(lineage, []SnapshotName{newest, own[0]}, newest.Upload, newest.Index)
 	for _, name := range garbage {
 		if err = v.remove(name); err != nil {
 			break

@@ -3,13 +3,14 @@ package vault
 import "slices"
 
 // garbage lists a lineage's objects that the kept snapshots make needless, in the order in which to delete them.
-// It spares what was written by the given upload or a later one, and what other lineages' snapshots use.
-func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload uint64) (names []string, err error) {
+// It spares what was written by the given upload or a later one, the log from an index on, and what other lineages' snapshots use.
+// The first of kept must be intact.
+func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload, keepLog uint64) (names []string, err error) {
 	snapshots, err := list(v, snapshotShelf, "", "", parseSnapshotName)
 	if err != nil {
 		return nil, err
 	}
-	needed, oldest := slices.Clone(kept), kept[0].Index
+	needed, oldest := slices.Clone(kept), keepLog
 	for _, s := range snapshots {
 		switch {
 		case slices.Contains(kept, s):
@@ -22,7 +23,7 @@ func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload uint64) (nam
 	used := map[string]bool{}
 	for _, s := range needed {
 		m, err := v.getManifest(s)
-		if damaged(err) && s.Lineage != lineage {
+		if damaged(err) && s != kept[0] {
 			continue
 		} else if err != nil {
 			return nil, err

@@ -3,27 +3,15 @@ package vault
 import (
 	"maps"
 	"slices"
+
+	"meridian.example/meridian/internal/ledger/shipping"
 )
 
-// Lineage says where a lineage comes from.
-type Lineage struct {
-	// ID is the Raft group's.
-	ID uint64 `json:"id,string"`
-	// Parent is the lineage that this one was restored from, if that is known.
-	Parent *Parting `json:"parent,omitempty"`
-	// Earlier lists the lineages that are known to have begun before this one.
-	Earlier []uint64 `json:"earlier,omitempty"`
-	// Restores counts the outpost's restores up to the one that began this lineage, as far as it knew them.
-	Restores int `json:"restores,omitempty"`
-	// Unrecorded says that the vault has data of the lineage, but no intact record. Only ID is then set.
-	Unrecorded bool `json:"-"`
-}
+// Lineage says where a lineage comes from. If the vault has its data but no intact record, only ID is set.
+type Lineage = shipping.Lineage
 
-// Parting is an index of a lineage's log. A child has the same commands up to there, and may have some more.
-type Parting struct {
-	Lineage uint64 `json:"lineage,string"`
-	Index   uint64 `json:"index"`
-}
+// Parting is where a lineage parts from its parent.
+type Parting = shipping.Parting
 
 // recordName names a record of a lineage. The serial lets one that is damaged be written again under a new name.
 type recordName struct{ lineage, serial uint64 }
@@ -42,33 +30,45 @@ func (v *Vault) putLineage(l Lineage, serial uint64) error {
 
 // Lineages lists the vault's lineages, in order of ID.
 func (v *Vault) Lineages() ([]Lineage, error) {
+	c, err := v.census()
+	return c.lineages, err
+}
+
+// census is what a vault has besides its log and its files.
+type census struct {
+	lineages []Lineage
+	// recorded has the lineages with an intact record.
+	recorded  map[uint64]bool
+	snapshots []SnapshotName
+}
+
+func (v *Vault) census() (c census, err error) {
 	records, err := list(v, lineageShelf, "", "", parseRecordName)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		c.snapshots, err = list(v, snapshotShelf, "", "", parseSnapshotName)
 	}
-	snapshots, err := list(v, snapshotShelf, "", "", parseSnapshotName)
 	if err != nil {
-		return nil, err
+		return c, err
 	}
 	byID := map[uint64]Lineage{}
-	for _, s := range snapshots {
-		byID[s.Lineage] = Lineage{ID: s.Lineage, Unrecorded: true}
+	for _, s := range c.snapshots {
+		byID[s.Lineage] = Lineage{ID: s.Lineage}
 	}
+	c.recorded = map[uint64]bool{}
 	for _, name := range records {
-		if known, seen := byID[name.lineage]; seen && !known.Unrecorded {
+		if c.recorded[name.lineage] {
 			continue
 		}
-		var l Lineage
-		if err := v.getJSON(name.String(), &l); damaged(err) {
-			l = Lineage{ID: name.lineage, Unrecorded: true}
-		} else if err != nil {
-			return nil, err
+		l := Lineage{ID: name.lineage}
+		if err := v.getJSON(name.String(), &l); err != nil && !damaged(err) {
+			return c, err
+		} else if err == nil {
+			c.recorded[name.lineage] = true
 		}
 		byID[name.lineage] = l
 	}
-	var all []Lineage
 	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		all = append(all, byID[id])
+		c.lineages = append(c.lineages, byID[id])
 	}
-	return all, nil
+	return c, nil
 }

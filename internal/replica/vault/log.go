@@ -14,14 +14,14 @@ import (
 // logObjectBytes bounds the entries of a log object, unless it has only one.
 const logObjectBytes = 4 << 20
 
-// Mark is an index that is known to be committed, and the ledger's digest there. In a backup, the number of the Add stands for the digest.
-type Mark struct{ Index, Digest uint64 }
+// mark is an index that is known to be committed, and the ledger's digest there. In a backup, the number of the Add stands for the digest.
+type mark struct{ Index, Digest uint64 }
 
 // logName names an object with the committed entries from first to last. It was written under a
 // mark at or after last. Objects may overlap, since a deposed shipper's may land late.
 type logName struct {
 	lineage     uint64
-	mark        Mark
+	mark        mark
 	first, last uint64
 }
 

@@ -9,12 +9,15 @@ import (
 )
 
 // SnapshotName names the manifest of the snapshot at Index. Upload numbers the uploads of a lineage.
-type SnapshotName struct{ Lineage, Upload, Index uint64 }
+// Sum is a hash of the manifest, since an upload that is begun again can come to another.
+type SnapshotName struct{ Lineage, Upload, Index, Sum uint64 }
 
-func (n SnapshotName) String() string { return snapshotShelf + join(n.Lineage, n.Upload, n.Index) }
+func (n SnapshotName) String() string {
+	return snapshotShelf + join(n.Lineage, n.Upload, n.Index, n.Sum)
+}
 
 func parseSnapshotName(text string) (n SnapshotName, ok bool) {
-	ok = split(text, &n.Lineage, &n.Upload, &n.Index)
+	ok = split(text, &n.Lineage, &n.Upload, &n.Index, &n.Sum)
 	return n, ok
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 
@@ -39,6 +40,28 @@ func At(location string) (Store, error) {
 		return nil, fmt.Errorf("%q names another machine or service, and only s3:// is supported; mount it and name the folder, or write a local folder as ./name", found[1])
 	}
 }
+
+// Resolve makes a relative folder relative to root, and leaves any other location as it is.
+func Resolve(root, location string) string {
+	if location == "" || filepath.IsAbs(location) || urlScheme.MatchString(location) {
+		return location
+	}
+	return filepath.Join(root, location)
+}
+
+// Broken is a store that fails every call, for a location that can't be used.
+func Broken(location string, err error) Store { return broken{location, err} }
+
+type broken struct {
+	location string
+	err      error
+}
+
+func (b broken) Put(string, []byte) error              { return b.err }
+func (b broken) Get(string) ([]byte, error)            { return nil, b.err }
+func (b broken) List(string, string) ([]string, error) { return nil, b.err }
+func (b broken) Delete(string) error                   { return b.err }
+func (b broken) String() string                        { return b.location }
 
 // urlScheme matches the start of a URL, and of the host:path and remote:path of other programs.
 // Taken as a folder, any of those would land on the local disk. A colon before a digit is in a time of day.

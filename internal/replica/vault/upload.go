@@ -5,6 +5,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
@@ -80,7 +82,13 @@ func (v *Vault) newUpload(plan uploadPlan, held *raftgroup.HeldSnapshot) (*uploa
 	return u, nil
 }
 
-func (u *upload) name() SnapshotName { return SnapshotName{u.lineage, u.number, u.held.Point.Index} }
+func (u *upload) putManifest() error {
+	m := manifest{u.held.Point.Term, []byte(u.held.Origin), u.done}
+	name := SnapshotName{u.lineage, u.number, u.held.Point.Index, xxh3.Hash(fmt.Append(nil, m))}
+	size, err := u.vault.putJSON(name.String(), m)
+	u.sent += int64(size)
+	return err
+}
 
 // step reads at most one extent, and sends it if it is new. The last step sends the manifest.
 // A step that fails may be tried again, unless the error is damage.
@@ -90,8 +98,7 @@ func (u *upload) step() (done bool, err error) {
 			return false, disk.Corruptf("the replica's file %q has changed since its snapshot was saved", u.files[n-1].Name)
 		}
 		if len(u.done) == len(u.files) {
-			size, err := u.vault.putJSON(u.name().String(), manifest{u.held.Point.Term, []byte(u.held.Origin), u.done})
-			u.sent += int64(size)
+			err := u.putManifest()
 			return err == nil, err
 		}
 		u.beginFile()

@@ -1,0 +1,189 @@
+// Package shipping is the part of the ledger that records what has gone to the outpost's vault (R20).
+//
+// Nothing is written to the vault, or deleted from it, before this state allows it. So an object that
+// the state doesn't explain shows that the outpost's disks are from the past, and a replica that acts
+// on an earlier state does no harm.
+package shipping
+
+import (
+	"errors"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/part"
+)
+
+// Part is the ledger's part.
+var Part = part.Define[State, Command]("vault")
+
+// ErrStale refuses a command that was meant for another state.
+var ErrStale = errors.New("the vault's state has moved on")
+
+// keptSnapshots is the newest, and one that a restore can fall back on, or may still be reading.
+const keptSnapshots = 2
+
+// State is the part's state. A command replaces its slices and pointers, and never changes what they refer to, so a copy may be kept.
+type State struct {
+	// Changed is the index of the last command that changed the state.
+	Changed uint64 `json:",omitempty"`
+	// Lineage is the last that began to ship. After a restore it is the parent, until the new one begins.
+	Lineage *Lineage `json:",omitempty"`
+	// RestoredAt is the clock at the last restore, or 0.
+	RestoredAt entry.Time `json:",omitempty"`
+	// Halt says why the outpost serves nothing until it is restored, if it doesn't.
+	Halt string `json:",omitempty"`
+
+	// Marks has the mark at Confirmed, if there is one, and every later one. The log is shipped only up to a mark.
+	Marks []Mark `json:",omitempty"`
+	// The vault has the log after From, up to Confirmed.
+	From, Confirmed uint64 `json:",omitempty"`
+	// WholeAt is the reading up to which the vault was last known to have everything.
+	WholeAt entry.Time `json:",omitempty"`
+	// LogBytes is how much log has been shipped since the last snapshot was adopted.
+	LogBytes int64 `json:",omitempty"`
+
+	// Snapshots are those that the vault must keep, the newest first. All that older ones alone need may be deleted.
+	Snapshots []Snapshot `json:",omitempty"`
+	// Upload is the only one that may be adopted next. What earlier ones wrote may be deleted, unless a kept snapshot has it.
+	Upload Upload `json:",omitzero"`
+	// Damage is what is wrong with the newest snapshot, if anything.
+	Damage *Damage `json:",omitempty"`
+}
+
+// Lineage says where the log of a Raft group comes from.
+type Lineage struct {
+	ID uint64 `json:"id,string"`
+	// Parent is the lineage that this one was restored from, if that is known.
+	Parent *Parting `json:"parent,omitempty"`
+	// Earlier lists the lineages that are known to have begun before this one.
+	Earlier []uint64 `json:"earlier,omitempty"`
+	// Restores counts the outpost's restores up to the one that began this lineage, as far as it knew them.
+	// RestoredAt is that one's time, if it is known.
+	Restores   int        `json:"restores,omitempty"`
+	RestoredAt entry.Time `json:"restored_at,omitempty,string"`
+}
+
+// Parting is an index of a lineage's log. A child has the same commands up to there, and may have some more.
+type Parting struct {
+	Lineage uint64 `json:"lineage,string"`
+	Index   uint64 `json:"index"`
+}
+
+// Mark is the index of a command that marks the log, and the ledger's digest and clock when it was applied.
+type Mark struct {
+	Index, Digest uint64
+	Reading       entry.Time
+}
+
+// Snapshot is one that the vault has whole.
+type Snapshot struct {
+	// Upload, Index and Sum name its manifest.
+	Upload, Index, Sum uint64
+	Bytes              int64
+}
+
+// Upload asks a replica to send its next snapshot. It stays with one replica, since each has its own key tables.
+type Upload struct {
+	Number uint64
+	Slot   int
+}
+
+// Damage describes damage, and lists extents that must not be used again.
+type Damage struct {
+	What    string
+	Extents []string `json:",omitempty"`
+}
+
+// Command has exactly one field set.
+type Command struct {
+	Begin    *Lineage  `json:",omitempty"`
+	Mark     *Progress `json:",omitempty"`
+	Reassign *Reassign `json:",omitempty"`
+	Adopt    *Adopt    `json:",omitempty"`
+	Halt     string    `json:",omitempty"`
+	// Slot is the replica that uploads first, with Begin.
+	Slot int `json:",omitempty"`
+}
+
+// Progress is what the shipper has done since the last mark. Confirmed is a mark's index, or 0.
+type Progress struct {
+	From, Confirmed uint64
+	Bytes           int64
+}
+
+// Reassign gives up the upload with a number, and begins the next.
+type Reassign struct {
+	Number uint64
+	Slot   int
+	Damage *Damage `json:",omitempty"`
+}
+
+// Adopt keeps the snapshot that the current upload has sent, and begins the next upload.
+type Adopt struct{ Snapshot }
+
+// Ships reports whether the state is that of a lineage.
+func (s *State) Ships(lineage uint64) bool { return s.Lineage != nil && s.Lineage.ID == lineage }
+
+// Whole reports whether the vault has an intact snapshot from which its log runs unbroken.
+func (s *State) Whole() bool {
+	return len(s.Snapshots) > 0 && s.Snapshots[0].Index >= s.From && s.Damage == nil
+}
+
+// Wanted is the lowest index of a snapshot that is worth sending.
+func (s *State) Wanted() uint64 {
+	switch {
+	case len(s.Snapshots) == 0:
+		return s.From
+	case s.Damage != nil:
+		return max(s.From, s.Snapshots[0].Index)
+	}
+	return max(s.From, s.Snapshots[0].Index+1)
+}
+
+// Apply implements part.State.
+func (s *State) Apply(env part.Env, c *Command) error {
+	switch {
+	case c.Halt != "":
+		s.Halt = c.Halt
+	case s.Halt != "":
+		return ErrStale
+	case c.Begin != nil && !s.Ships(c.Begin.ID):
+		*s = State{Lineage: c.Begin, RestoredAt: s.RestoredAt, WholeAt: max(s.WholeAt, s.RestoredAt), Upload: Upload{1, c.Slot}}
+	case c.Mark != nil && s.Lineage != nil:
+		s.mark(env, c.Mark)
+	case c.Reassign != nil && c.Reassign.Number == s.Upload.Number:
+		s.Upload = Upload{s.Upload.Number + 1, c.Reassign.Slot}
+		if c.Reassign.Damage != nil {
+			s.Damage = c.Reassign.Damage
+		}
+	case c.Adopt != nil && c.Adopt.Upload == s.Upload.Number && (len(s.Snapshots) == 0 || c.Adopt.Index >= s.Snapshots[0].Index):
+		s.adopt(c.Adopt.Snapshot)
+	default:
+		return ErrStale
+	}
+	s.Changed = env.Index
+	return nil
+}
+
+func (s *State) mark(env part.Env, p *Progress) {
+	s.From, s.LogBytes = max(s.From, p.From), s.LogBytes+p.Bytes
+	marks := s.Marks
+	if at := slices.IndexFunc(marks, func(m Mark) bool { return m.Index == p.Confirmed }); at >= 0 {
+		if marks, s.Confirmed = marks[at:], p.Confirmed; s.Whole() {
+			s.WholeAt = marks[0].Reading
+		}
+	}
+	s.Marks = append(slices.Clip(marks), Mark{env.Index, env.Digest, env.Reading})
+}
+
+func (s *State) adopt(snapshot Snapshot) {
+	kept := []Snapshot{snapshot}
+	if s.Damage == nil {
+		kept = append(kept, s.Snapshots[:min(len(s.Snapshots), keptSnapshots-1)]...)
+	}
+	s.Snapshots, s.Damage, s.LogBytes = kept, nil, 0
+	s.Upload.Number++
+}
+
+// Restore implements part.State. The rest stays, to tell the new lineage where it comes from.
+func (s *State) Restore(env part.Env) { s.Changed, s.RestoredAt, s.Halt = env.Index, env.Reading, "" }

@@ -1,0 +1,35 @@
+package folder
+
+import (
+	"path/filepath"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+// VaultStore gives the store that a network names as an outpost's vault, or nil if it names none.
+// root is the folder that holds the replica's folder, or the admin folder.
+func VaultStore(root string, n *network.Network, home entry.Outpost) (vault.Store, error) {
+	if !n.Outposts[home].HasVault() {
+		return nil, nil
+	}
+	return vault.At(vault.Resolve(root, n.Outposts[home].Vault))
+}
+
+// VaultStore gives the store of the replica's vault, or nil if its outpost has none.
+func (r *Replica) VaultStore() (vault.Store, error) {
+	return VaultStore(filepath.Dir(r.Dir), r.Network, r.Home)
+}
+
+// VaultFault is an emulated fault of a replica's way to its vault.
+type VaultFault string
+
+// The faults of a vault.
+const (
+	VaultFull      VaultFault = "full"
+	VaultSlow      VaultFault = "slow"
+	VaultHung      VaultFault = "hung"
+	VaultUnmounted VaultFault = "unmounted"
+	VaultSwapped   VaultFault = "swapped"
+)

@@ -1,0 +1,116 @@
+package vault
+
+import (
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/ledger/shipping"
+)
+
+// evidence is what a vault shows of a lineage's log, and of other lineages.
+type evidence struct {
+	vault   *Vault
+	lineage uint64
+	census
+	log []logName
+}
+
+// gather lists the vault. It leaves out log objects whose marks are before an index.
+func (s *site) gather(lineage, fromMark uint64) (e *evidence, err error) {
+	e = &evidence{lineage: lineage}
+	if e.vault, err = s.open(); err != nil {
+		return nil, err
+	}
+	if e.census, err = e.vault.census(); err != nil {
+		return nil, err
+	}
+	e.log, err = e.vault.listLog(lineage, fromMark)
+	return e, err
+}
+
+// head is the last index that the vault shows to have been committed in the lineage.
+func (e *evidence) head() (index uint64) {
+	for _, object := range e.log {
+		index = max(index, object.mark.Index)
+	}
+	for _, s := range e.snapshots {
+		if s.Lineage == e.lineage {
+			index = max(index, s.Index)
+		}
+	}
+	return index
+}
+
+// difference says what the vault has that a replica's state doesn't explain, if anything. A replica
+// that merely lags differs too, so only one that has passed a barrier since the listing may be blamed.
+func (e *evidence) difference(v *View) string {
+	if later := e.laterLineage(v); later != "" {
+		return later
+	}
+	s := &v.State
+	if !s.Ships(e.lineage) {
+		s = &shipping.State{}
+	}
+	for _, object := range e.log {
+		known := func(m shipping.Mark) bool { return object.mark == mark{m.Index, m.Digest} }
+		if object.mark.Index >= s.Confirmed && !slices.ContainsFunc(s.Marks, known) {
+			return fmt.Sprintf("its vault has commands that its replicas lack, up to log entry %d", e.head())
+		}
+	}
+	for _, snapshot := range e.snapshots {
+		if snapshot.Lineage == e.lineage && (snapshot.Upload > s.Upload.Number || snapshot.Index > v.Applied) {
+			return fmt.Sprintf("its vault has a snapshot that its replicas know nothing of, at log entry %d", snapshot.Index)
+		}
+	}
+	return ""
+}
+
+// laterLineage describes a restore that the vault shows, and that came after the replica's own lineage began.
+func (e *evidence) laterLineage(v *View) string {
+	own := v.State.Lineage
+	if !v.State.Ships(e.lineage) {
+		own = e.newLineage(v)
+		if !v.Recovering { // an operator has just restored it, so it follows whatever there is
+			own.Earlier = ancestors(v.State.Lineage)
+		}
+	}
+	for _, other := range e.lineages {
+		if other.ID != own.ID && !slices.Contains(own.Earlier, other.ID) && follows(&other, own) {
+			return "its vault shows that it has been restored since its replicas' data was written"
+		}
+	}
+	return ""
+}
+
+// follows reports whether a began after b. Clocks decide only between two lineages that never saw each other.
+func follows(a, b *Lineage) bool {
+	switch {
+	case slices.Contains(a.Earlier, b.ID):
+		return true
+	case a.RestoredAt != 0 && b.RestoredAt != 0:
+		return a.RestoredAt > b.RestoredAt
+	}
+	return a.Restores > b.Restores
+}
+
+func ancestors(parent *Lineage) []uint64 {
+	if parent == nil {
+		return nil
+	}
+	return append(slices.Clone(parent.Earlier), parent.ID)
+}
+
+// newLineage describes a lineage that has yet to ship. It follows every lineage that its state or the vault knows.
+func (e *evidence) newLineage(v *View) *Lineage {
+	s := &v.State
+	l := &Lineage{ID: e.lineage, Earlier: ancestors(s.Lineage), Restores: v.Restores, RestoredAt: s.RestoredAt}
+	if s.Lineage != nil {
+		l.Parent = &Parting{Lineage: s.Lineage.ID, Index: s.Confirmed}
+	}
+	for _, other := range e.lineages {
+		if other.ID != l.ID && !slices.Contains(l.Earlier, other.ID) {
+			l.Earlier = append(l.Earlier, other.ID)
+		}
+	}
+	return l
+}

@@ -1,0 +1,199 @@
+package vault
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger/shipping"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// Replica is what a Keeper needs of the replica that it runs in. Only HoldSnapshot may block.
+type Replica interface {
+	View() View
+	// Barrier calls done once the replica has applied all that its outpost had committed.
+	Barrier(done func(error))
+	// Commit commits a command, even while the Keeper keeps the replica from serving. View shows it by the time of done(nil).
+	Commit(c shipping.Command, done func(error))
+	// FetchCommitted and HoldSnapshot are raftgroup's.
+	FetchCommitted(first, last uint64, maxBytes int64, done func(raftgroup.Extent, func() ([]*pb.Entry, error)))
+	HoldSnapshot() (*raftgroup.HeldSnapshot, error)
+	// Reports gives what each replica last said of itself, by slot. It is empty for one that is not heard.
+	Reports() []Report
+}
+
+// View is a replica as it is now.
+type View struct {
+	// Extent is closed while the replica has no ledger, and nothing else is set then.
+	raftgroup.Extent
+	State shipping.State
+	// Leading says that it is the leader and has applied all earlier commands, and Ships that its ledger's format has the vault's part.
+	Leading, Ships bool
+	Term           uint64
+	Applied        uint64
+	// Restores counts the outpost's restores, with the one that it is Recovering from.
+	Restores   int
+	Recovering bool
+	// Lacks is the wall time since State.WholeAt, or since the genesis.
+	Lacks time.Duration
+}
+
+// shipping reports whether the lineage has begun to ship, and may go on.
+func (v *View) shipping() bool { return v.Open && v.State.Ships(v.Lineage) && v.State.Halt == "" }
+
+// Config is what a Keeper is made of.
+type Config struct {
+	Runtime loop.Runtime
+	// Timers is a loop that the store never holds up.
+	Timers         loop.Loop
+	Store          Store
+	Owner          Owner
+	Replica        Replica
+	Slot, Replicas int
+	// OnChange is called when Check may give another answer.
+	OnChange func()
+	Log      *slog.Logger
+	Options  Options
+}
+
+// Options are sizes and wall times. The zero value of each is right for production.
+type Options struct {
+	// LogBytes and ExtentBytes bound an object.
+	LogBytes, ExtentBytes int64
+	// Round is the least time between two snapshots that are sent, and between two listings of the whole vault.
+	Round time.Duration
+}
+
+const (
+	// shipEvery leaves three quarters of the promised second for the commit and the store. Each object costs a request or two fsyncs.
+	shipEvery = 250 * time.Millisecond
+	// soon is the pause when somebody waits for the vault.
+	soon = 10 * time.Millisecond
+	// retryEvery is the pause after a failure, and between two looks at whether the vault is there.
+	retryEvery = time.Second
+)
+
+// MemoryBound is the most that a Keeper holds of objects: one each for the upload and the read-back, and a log object
+// both as entries and encoded. A single command of over 4 MiB adds twice its size. Listings add 300 bytes for each object.
+const MemoryBound = 2*extentBytes + 2*logObjectBytes
+
+// Keeper is a replica's part in keeping its outpost's vault. Each job has a type and a loop of its own, so a slow store holds up nothing else:
+//
+//	guard     keeps a replica from serving if its disks are older than the vault
+//	shipper   sends the log, at the leader
+//	uploader  sends snapshots, at the replica that the leader has asked
+//	curator   adopts snapshots, prunes, and reads the vault back, at the leader
+type Keeper struct {
+	*site
+	guard    *guard
+	shipper  *shipper
+	uploader *uploader
+}
+
+// site is what the jobs share.
+type site struct {
+	Config
+	// troubles has the last failure of each job, by its name.
+	troubles sync.Map
+	// verified is the lineage that the shipper has compared with the vault since it began to lead, or nil.
+	verified atomic.Pointer[uint64]
+}
+
+// Start starts the jobs.
+func Start(c Config) *Keeper {
+	o := &c.Options
+	o.LogBytes, o.ExtentBytes, o.Round = cmp.Or(o.LogBytes, logObjectBytes), cmp.Or(o.ExtentBytes, extentBytes), cmp.Or(o.Round, 10*time.Second)
+	s := &site{Config: c}
+	k := &Keeper{site: s, guard: newGuard(s)}
+	k.shipper = newShipper(s, k.guard)
+	k.uploader = newUploader(s)
+	newCurator(s, k.guard, k.shipper)
+	return k
+}
+
+func (s *site) open() (*Vault, error) { return openAs(s.Store, s.Owner, KindVault) }
+
+// job runs a task again and again on a loop of its own. Each run ends by calling rest or fail, perhaps after waiting for the replica.
+type job struct {
+	*site
+	name string
+	loop loop.Loop
+	task func()
+	// runs tells a timer that is still wanted from one that wake has overtaken.
+	runs    uint64
+	resting bool
+}
+
+func (s *site) newJob(name string, task func()) *job {
+	j := &job{site: s, name: name, loop: s.Runtime.NewLoop("vault-" + name), task: task}
+	j.loop.Post(func() { j.rest(0) })
+	return j
+}
+
+func (j *job) rest(d time.Duration) {
+	j.runs++
+	j.resting = true
+	runs := j.runs
+	j.loop.After(d, func() {
+		if j.runs == runs {
+			j.run()
+		}
+	})
+}
+
+// run runs the task now, unless it is waiting for the replica.
+func (j *job) run() {
+	if j.resting {
+		j.runs, j.resting = j.runs+1, false
+		j.task()
+	}
+}
+
+// trouble is a failure, and when the job began to fail.
+type trouble struct {
+	text  string
+	since time.Duration
+}
+
+// fail records a failure of the store.
+func (j *job) fail(err error) {
+	t := trouble{err.Error(), j.Runtime.Now()}
+	if was, failing := j.troubles.Load(j.name); failing {
+		t.since = was.(trouble).since
+	} else {
+		j.Log.Warn("the vault can't be used", "job", j.name, "err", err)
+	}
+	j.troubles.Store(j.name, t)
+	j.rest(retryEvery)
+}
+
+// mended forgets the job's failure.
+func (j *job) mended() { j.troubles.Delete(j.name) }
+
+// then gives a callback that continues on the job's loop. If the replica fails the call, as when it has been deposed, the job starts over.
+func (j *job) then(next func()) func(error) {
+	return func(err error) {
+		j.loop.Post(func() {
+			if err != nil {
+				j.rest(shipEvery / 5)
+			} else {
+				next()
+			}
+		})
+	}
+}
+
+// commit commits a command, and runs the task again.
+func (j *job) commit(c shipping.Command) {
+	j.Replica.Commit(c, j.then(func() { j.rest(0) }))
+}
+
+func snapshotName(lineage uint64, s shipping.Snapshot) SnapshotName {
+	return SnapshotName{lineage, s.Upload, s.Index, s.Sum}
+}

@@ -1,0 +1,133 @@
+package vault
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"meridian.example/meridian/internal/ledger/shipping"
+)
+
+const (
+	// readBackBytes is read in each second, of the files and of the log. It is the pace of a replica's own scrub: 180 GB a day.
+	readBackBytes = 2 << 20
+	// leastRead is what an object counts for, however small it is.
+	leastRead = 128 << 10
+	// maxAvoided bounds the replicated state. Further damage is found after the next upload.
+	maxAvoided = 32
+)
+
+// readBack reads what a restore would need: the newest snapshot, and the log after it.
+type readBack struct {
+	// rewind has the log after an index sent again.
+	rewind func(index uint64)
+	log    *slog.Logger
+
+	// extents is the snapshot's in order of name, and nextExtent the name from which to go on.
+	extents    []extent
+	nextExtent string
+	// objects is the log's, which runs on from start and must reach end. nextEntry is the index from which to go on.
+	objects               []logName
+	start, end, nextEntry uint64
+	// bad has the log objects that are damaged. They stay in the vault until it no longer needs that part of the log.
+	bad []logName
+	// owed is how much more was read than the pace allows.
+	owed int64
+}
+
+// plan takes in a listing. It finds what is missing at once, and leaves the rest to step.
+func (r *readBack) plan(e *evidence, snapshot SnapshotName, start, end, random uint64) (*shipping.Damage, error) {
+	m, err := e.vault.getManifest(snapshot)
+	if damaged(err) {
+		return &shipping.Damage{What: err.Error()}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	listed, err := e.vault.store.List(e.vault.root+extentShelf, "")
+	if err != nil {
+		return nil, err
+	}
+	first := r.extents == nil
+	r.extents = slices.Compact(slices.SortedFunc(slices.Values(m.extents()), func(a, b extent) int { return strings.Compare(a.Name, b.Name) }))
+	for _, x := range r.extents {
+		if _, found := slices.BinarySearch(listed, e.vault.root+extentShelf+x.Name); !found { // or the listing lags
+			if damage, err := r.readExtent(e.vault, x); damage != nil || err != nil {
+				return damage, err
+			}
+		}
+	}
+	switch {
+	case first: // so that frequent failovers leave none unread
+		r.nextExtent = r.extents[random%uint64(len(r.extents))].Name
+	case r.nextExtent > r.extents[len(r.extents)-1].Name:
+		r.nextExtent = ""
+	}
+	if r.nextEntry > r.end {
+		r.nextEntry = 0
+	}
+	r.bad = slices.DeleteFunc(r.bad, func(n logName) bool { return n.last <= start })
+	r.objects = slices.DeleteFunc(slices.Clone(e.log), func(n logName) bool { return n.last <= start || slices.Contains(r.bad, n) })
+	r.start, r.end = start, end
+	r.mendLog()
+	return nil, nil
+}
+
+func (r *readBack) mendLog() {
+	if has := reach(r.objects, r.start); has < r.end {
+		r.log.Warn("the vault has lost part of the log, which is sent again", "from", has+1)
+		r.rewind(has)
+	}
+}
+
+// step reads a second's worth.
+func (r *readBack) step(v *Vault) (*shipping.Damage, error) {
+	for budget := int64(readBackBytes); budget > 0; {
+		at := slices.IndexFunc(r.objects, func(n logName) bool { return n.last >= r.nextEntry })
+		if at < 0 {
+			r.nextEntry = max(r.nextEntry, r.end+1)
+			break
+		}
+		object := r.objects[at]
+		entries, err := v.getLog(object)
+		if damaged(err) {
+			r.bad, r.objects = append(r.bad, object), slices.Delete(r.objects, at, at+1)
+			r.mendLog()
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		r.nextEntry, budget = object.last+1, budget-leastRead
+		for _, e := range entries {
+			budget -= int64(len(e.Data))
+		}
+	}
+	for r.owed = max(r.owed-readBackBytes, 0); r.owed < readBackBytes; {
+		at, _ := slices.BinarySearchFunc(r.extents, r.nextExtent, func(x extent, name string) int { return strings.Compare(x.Name, name) })
+		if at == len(r.extents) {
+			break
+		}
+		x := r.extents[at]
+		if damage, err := r.readExtent(v, x); damage != nil || err != nil {
+			return damage, err
+		}
+		r.nextExtent, r.owed = x.Name+"\x00", r.owed+max(x.Size, leastRead)
+	}
+	return nil, nil
+}
+
+// readExtent reports a damaged extent, and those of its successors that are damaged too.
+func (r *readBack) readExtent(v *Vault, x extent) (*shipping.Damage, error) {
+	_, err := v.getExtent(x)
+	if !damaged(err) {
+		return nil, err
+	}
+	damage := &shipping.Damage{What: fmt.Sprint(err), Extents: []string{x.Name}}
+	for _, next := range r.extents[slices.Index(r.extents, x)+1:] {
+		if _, err := v.getExtent(next); !damaged(err) || len(damage.Extents) == maxAvoided {
+			break
+		}
+		damage.Extents = append(damage.Extents, next.Name)
+	}
+	return damage, nil
+}

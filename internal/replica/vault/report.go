@@ -1,0 +1,35 @@
+package vault
+
+import (
+	"time"
+)
+
+// lasting is how long a failure must have lasted to be reported. A single request that fails is only tried again.
+const lasting = 1500 * time.Millisecond
+
+// Report is what a replica tells the others of the vault. Its durations are in wall time.
+type Report struct {
+	// Lag is the age of the oldest command that a restore from the vault would lack. Only a leader knows it.
+	Lag *time.Duration `json:",omitempty"`
+	// Trouble says why this replica can't use the vault, if it can't.
+	Trouble string `json:",omitempty"`
+	// Uploading says that it is sending a snapshot, and getting further.
+	Uploading bool `json:",omitempty"`
+}
+
+// Report doesn't block, even if the store does.
+func (k *Keeper) Report() (r Report) {
+	now := k.Runtime.Now()
+	if at := k.shipper.wholeAt.Load(); at != nil && k.Replica.View().Leading {
+		r.Lag = new(max(now-*at, 0))
+	}
+	if at := k.uploader.steppedAt.Load(); at != nil {
+		r.Uploading = now < *at+k.Options.Round
+	}
+	for _, job := range []string{"upkeep", "files", "log"} {
+		if t, failing := k.troubles.Load(job); failing && now >= t.(trouble).since+lasting {
+			r.Trouble = t.(trouble).text
+		}
+	}
+	return r
+}

@@ -1,0 +1,133 @@
+package vault
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// uploader sends this replica's snapshots while the replicated state asks it to. At every replica
+// it also looks now and then whether the vault is there, since any may be the next leader.
+type uploader struct {
+	*job
+	// steppedAt is when the upload under way last got further, or nil if there is none.
+	steppedAt atomic.Pointer[time.Duration]
+
+	current *upload
+	// sent is the number of the last upload that it finished, and sentAt when.
+	sent   uint64
+	sentAt time.Duration
+	// doubted says that a file was not as the last snapshot of the same origin had it.
+	doubted  bool
+	lookedAt time.Duration
+}
+
+func newUploader(s *site) *uploader {
+	u := &uploader{lookedAt: -s.Options.Round}
+	u.job = s.newJob("files", u.step)
+	return u
+}
+
+func (u *uploader) step() {
+	v, now := u.Replica.View(), u.Runtime.Now()
+	s := &v.State
+	asked := v.shipping() && s.Upload.Slot == u.Slot && s.Upload.Number != u.sent
+	if c := u.current; c != nil && (!asked || c.number != s.Upload.Number || c.lineage != v.Lineage) {
+		u.drop()
+	}
+	var err error
+	pause := shipEvery
+	if v.shipping() && !s.Whole() {
+		pause /= 5
+	}
+	switch _, failing := u.troubles.Load(u.name); {
+	case u.current != nil:
+		pause, err = 0, u.advance()
+	case asked && v.Snapshot >= s.Wanted() && (!s.Whole() || now >= u.sentAt+u.Options.Round):
+		err = u.begin(&v)
+		if u.current != nil {
+			pause = 0
+		}
+	case v.Open && (failing || now >= u.lookedAt+u.Options.Round/2):
+		if u.lookedAt, err = now, u.look(&v); err == nil {
+			u.mended()
+		}
+	}
+	if err != nil {
+		u.drop()
+		u.fail(err)
+		return
+	}
+	u.rest(pause)
+}
+
+// look finds out whether this replica sees the same vault as the leader.
+func (u *uploader) look(v *View) error {
+	vault, err := u.open()
+	if err != nil || !v.shipping() || !v.State.Whole() || v.Leading {
+		return err
+	}
+	names, err := vault.listSnapshots(v.Lineage)
+	if err == nil && !slices.ContainsFunc(names, func(n SnapshotName) bool { return n.Upload >= v.State.Snapshots[len(v.State.Snapshots)-1].Upload }) {
+		return fmt.Errorf("%s lacks the outpost's snapshots here; every replica must reach the same vault", vault)
+	}
+	return err
+}
+
+func (u *uploader) begin(v *View) error {
+	s := &v.State
+	vault, err := u.open()
+	if err != nil {
+		return err
+	}
+	plan := uploadPlan{lineage: v.Lineage, number: s.Upload.Number, trustOrigin: !u.doubted, extentBytes: u.Options.ExtentBytes}
+	for _, kept := range s.Snapshots {
+		plan.bases = append(plan.bases, snapshotName(v.Lineage, kept))
+	}
+	if s.Damage != nil {
+		plan.avoid = s.Damage.Extents
+	}
+	if len(plan.bases) == 0 {
+		if plan.bases, err = vault.foreignBases(*s.Lineage); err != nil {
+			return err
+		}
+	}
+	held, _ := u.Replica.HoldSnapshot()
+	if held == nil { // it is being replaced, or the replica's scrub will find the damage
+		return nil
+	}
+	if now := u.Replica.View(); held.Point.Index < s.Wanted() || !now.Open || now.Lineage != v.Lineage {
+		return held.Close()
+	}
+	if u.current, err = vault.newUpload(plan, held); err != nil {
+		_ = held.Close()
+	}
+	return err
+}
+
+func (u *uploader) advance() error {
+	before := u.current.sent
+	done, err := u.current.step()
+	if err != nil {
+		u.doubted = u.doubted || damaged(err)
+		return err
+	}
+	u.steppedAt.Store(new(u.Runtime.Now()))
+	if u.current.sent > before {
+		u.mended()
+	}
+	if done {
+		u.sent, u.sentAt, u.doubted = u.current.number, u.Runtime.Now(), false
+		u.drop()
+	}
+	return nil
+}
+
+// drop lets go of the snapshot's files, which the replica may have deleted. What has been sent is not sent again.
+func (u *uploader) drop() {
+	if u.current != nil {
+		_ = u.current.held.Close() // they were only read
+	}
+	u.current = nil
+}
