@@ -977,7 +977,9 @@ type GetStatementRequest struct {
 	Page string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	// List only the payments to the account that are "incoming", in the order in which they will
 	// become final, up to the limit. Only its home lists them. It takes no period, and there is no next page.
-	Incoming      bool `protobuf:"varint,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Incoming bool `protobuf:"varint,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// List only the latest payments to the account from other outposts that can be spent, newest first by stamp. The rest is as for `incoming`.
+	Arrivals      bool `protobuf:"varint,7,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1052,13 @@ func (x *GetStatementRequest) GetPage() string {
 func (x *GetStatementRequest) GetIncoming() bool {
 	if x != nil {
 		return x.Incoming
+	}
+	return false
+}
+
+func (x *GetStatementRequest) GetArrivals() bool {
+	if x != nil {
+		return x.Arrivals
 	}
 	return false
 }
@@ -2152,14 +2161,15 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x0fcleared_through\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12*\n" +
 	"\x11spent_ahead_minor\x18\r \x01(\tR\x0fspentAheadMinorB\x12\n" +
 	"\x10_available_minorB\x11\n" +
-	"\x0f_as_of_position\"\xc9\x01\n" +
+	"\x0f_as_of_position\"\xe5\x01\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12(\n" +
 	"\x05since\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
 	"\x05until\x18\x03 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\tR\x04page\x12\x1a\n" +
-	"\bincoming\x18\x06 \x01(\bR\bincoming\"\x9a\x02\n" +
+	"\bincoming\x18\x06 \x01(\bR\bincoming\x12\x1a\n" +
+	"\barrivals\x18\a \x01(\bR\barrivals\"\x9a\x02\n" +
 	"\tStatement\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +

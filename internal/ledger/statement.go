@@ -87,6 +87,16 @@ func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) 
 
 // Incoming gives the first payments to an account that are held here and can't be spent yet, in their final order.
 func (qs *Queries) Incoming(id entry.Account, limit int) (Page, error) {
+	return qs.fromOthers(id, limit, false)
+}
+
+// Arrivals gives the last payments to an account from other outposts that can be spent, newest first.
+func (qs *Queries) Arrivals(id entry.Account, limit int) (Page, error) {
+	return qs.fromOthers(id, limit, true)
+}
+
+// fromOthers lists other outposts' payments to an account, going away from the point up to which they can be spent.
+func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, error) {
 	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.Ahead}
 	if err != nil {
@@ -95,6 +105,7 @@ func (qs *Queries) Incoming(id entry.Account, limit int) (Page, error) {
 	ranges := make([]entry.Range, qs.outposts)
 	for s := range entry.Outpost(qs.outposts) {
 		if s == qs.home {
+			ranges[s] = entry.Range{First: 1}
 			continue
 		}
 		settled := at.tip.Counts[s]
@@ -105,13 +116,15 @@ func (qs *Queries) Incoming(id entry.Account, limit int) (Page, error) {
 			}
 			settled = max(settled, cleared)
 		}
-		ranges[s] = entry.Range{First: settled + 1, Last: unbounded}
+		if ranges[s] = (entry.Range{First: settled + 1, Last: unbounded}); arrived {
+			ranges[s] = entry.Range{First: 1, Last: settled}
+		}
 	}
-	for row, err := range at.postings(id, ranges, stampOf, false) {
+	for row, err := range at.postings(id, ranges, stampOf, arrived) {
 		if err != nil || len(page.Rows) == limit {
 			return page, err
 		}
-		if row.State == StateIncoming && row.To == id {
+		if (row.State == StateIncoming) != arrived && row.To == id {
 			page.Rows = append(page.Rows, row)
 		}
 	}

@@ -88,8 +88,8 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	if err := cmp.Or(accountErr, periodErr, limitErr, cursorErr); err != nil {
 		return nil, err
 	}
-	if in.Incoming && (in.Since != nil || in.Until != nil || in.Page != "" || account.Home() != s.home) {
-		return nil, rpc.Problemf(api.ReasonMalformed, "incoming payments are listed only at the account's home, with no since, until or page")
+	if (in.Incoming || in.Arrivals) && (in.Incoming == in.Arrivals || in.Since != nil || in.Until != nil || in.Page != "" || account.Home() != s.home) {
+		return nil, rpc.Problemf(api.ReasonMalformed, "incoming payments or arrivals are listed one at a time, only at the account's home, and with no since, until or page")
 	}
 	var coverage *api.Coverage
 	var next string
@@ -99,6 +99,9 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 		}
 		if in.Incoming {
 			return l.Incoming(account, limit)
+		}
+		if in.Arrivals {
+			return l.Arrivals(account, limit)
 		}
 		if at.place == nil { // later pages leave out what has arrived since the first
 			if coverage, err = s.periodCoverage(l, at.period); err != nil {
