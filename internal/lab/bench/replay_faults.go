@@ -68,7 +68,8 @@ func (p *replay) heal() error {
 	for _, name := range p.network.Names() {
 		cures = append(cures,
 			trace.Fault{Action: "resume", Target: name}, trace.Fault{Action: "rejoin", Target: name},
-			trace.Fault{Action: "free-disk", Target: name}, trace.Fault{Action: "clock", Target: name, Value: "0"})
+			trace.Fault{Action: "mend-vault", Target: name}, trace.Fault{Action: "free-disk", Target: name},
+			trace.Fault{Action: "clock", Target: name, Value: "0"})
 	}
 	for _, l := range p.network.Links {
 		name := p.network.FormatLink(l.ID())

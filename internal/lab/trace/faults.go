@@ -62,6 +62,9 @@ func (r Recipe) faults(rng *rand.Rand) (all []Fault) {
 		sequence(func() []episode { return replicaEpisodes(o.Name, len(o.Replicas), unlucky, rng) })
 		sequence(func() []episode { return r.linkEpisodes(entry.Outpost(i), rng) })
 	}
+	for _, o := range r.Network.Outposts {
+		sequence(func() []episode { return vaultEpisodes(o.Name) })
+	}
 	slices.SortStableFunc(all, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return all
 }
@@ -90,6 +93,14 @@ func replicaEpisodes(outpost string, replicas int, unlucky string, rng *rand.Ran
 		e := undone("kill", "restart", unlucky)
 		e.begin = append(e.begin, fault(harm, unlucky))
 		episodes = append(episodes, e)
+	}
+	return episodes
+}
+
+func vaultEpisodes(outpost string) []episode {
+	episodes := []episode{{begin: []Fault{fault("flip-vault", outpost+"/1")}}}
+	for _, action := range []string{"fill-vault", "slow-vault", "hang-vault", "unmount-vault", "swap-vault"} {
+		episodes = append(episodes, undone(action, "mend-vault", outpost))
 	}
 	return episodes
 }
