@@ -25,9 +25,6 @@ type batchKeys struct {
 	former *keys.Record
 }
 
-// outpostAnnex is the annex that holds a batch's key in the outpost's scope, apart from the openings' keys.
-const outpostAnnex = 1
-
 // placeKey moves a batch's key to its first payer, unless an earlier format recorded this very batch.
 func (ba *batchApplier) placeKey(b *loggedBatch) error {
 	k := &ba.scratch.keys

@@ -79,7 +79,7 @@ func (ba *batchApplier) turnAway(b *loggedBatch) error {
 		return ErrHalted
 	case ba.keys.Keyless.Next != 0:
 		return ErrGuarding
-	case ba.hasStaleVerdict(b):
+	case b.hasStaleVerdict(ba.accounts):
 		return ErrStaleVerdict
 	}
 	return nil
@@ -117,7 +117,7 @@ func (ba *batchApplier) deliver(p *Proposal) error {
 		row++
 	}
 	if t.batch.atomic {
-		p.Receipt.Batch = BatchAnswer{t.verdict.Outcome, t.verdict.Reason, t.verdict.Replayed}
+		p.Receipt.Batch = BatchAnswer{Outcome: t.verdict.Outcome, Reason: t.verdict.Reason, Replayed: t.verdict.Replayed}
 	}
 	if relied := ba.accounts.Relied; relied != nil {
 		p.Receipt.Cleared = relied.Through

@@ -74,16 +74,13 @@ func (l *Ledger) controlOnce(c *Control) (answer, err error) {
 	if answer = l.control(c); answer != nil {
 		record.Code = callRefused
 	} else if c.LoadContacts != nil {
-		l.keys.LastLoad = lastLoad{c.Call.Fields, l.contacts.Version().Sum}
+		l.keys.LastLoad = lastLoad{Fields: c.Call.Fields, Sum: l.contacts.Version().Sum}
 	}
 	if !found && (answer == nil || c.Call.Key != "") { // a refusal has set nothing, so with no key it binds no later call
 		l.keys.Put(&key, record)
 	}
 	return answer, nil
 }
-
-// lastLoad is the call that loaded a contact plan here last, and that plan's sum.
-type lastLoad struct{ Fields, Sum uint64 }
 
 // mayUndo reports whether what a command once set has been changed since.
 func (l *Ledger) mayUndo(c *Control) bool {
@@ -93,7 +90,7 @@ func (l *Ledger) mayUndo(c *Control) bool {
 	case c.Plan != nil:
 		return !slices.ContainsFunc(l.order.Plans, c.Plan.Repeats)
 	case c.LoadContacts != nil:
-		return l.keys.LastLoad != lastLoad{c.Call.Fields, l.contacts.Version().Sum}
+		return l.keys.LastLoad != lastLoad{Fields: c.Call.Fields, Sum: l.contacts.Version().Sum}
 	}
 	return false
 }

@@ -1,27 +1,12 @@
 package ledger
 
 import (
-	"encoding/json"
-
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/storage/keys"
 )
-
-const (
-	batchesCommand = iota + 1
-	stepCommand
-	controlCommand
-	tailCommand
-	deliveryCommand
-)
-
-// header begins a command: its format, its kind and the leader's clock reading.
-func header(format Format, kind byte, reading entry.Time, size int) []byte {
-	return wire.Int(append(make([]byte, 0, size+16), byte(format), kind), reading.Reading())
-}
 
 // Proposal is a batch on its way through the log.
 type Proposal struct {
@@ -89,7 +74,7 @@ const (
 )
 
 // batchFlags is the flags that a batch may have.
-func (f Format) batchFlags() byte {
+func batchFlags(f Format) byte {
 	flags := byte(atomicFlag | rowKeysFlag)
 	if f >= Format2 {
 		flags |= allowedFlag
@@ -140,7 +125,7 @@ func (p *Proposal) append(buf []byte, format Format) []byte {
 		return buf
 	}
 	if p.anyPayer {
-		buf[flagsAt] |= anyPayerFlag & format.batchFlags()
+		buf[flagsAt] |= anyPayerFlag & batchFlags(format)
 	}
 	if buf = p.appendVerdicts(buf); len(p.allowed) == 0 {
 		return buf
@@ -206,24 +191,4 @@ func (ps Proposals) Command(format Format, reading entry.Time) []byte {
 		buf = p.append(buf, format)
 	}
 	return buf
-}
-
-// Command encodes c. Its tag is a func(error), which gets the answer.
-func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
-	if format < Format5 && c.Part != nil {
-		return nil, ErrOldFormat
-	}
-	if format < Format4 {
-		if hasLongFavor(c.LoadContacts) || hasLongFavor(c.AdoptContacts) {
-			return nil, ErrOldFormat
-		}
-		old := *c
-		old.ByLife, old.Call, old.Accepted = nil, nil, 0
-		c, reading = &old, max(reading, c.Accepted)
-	}
-	body, err := json.Marshal(c)
-	if err == nil && format.checkControl(body) != nil {
-		return nil, ErrOldFormat
-	}
-	return append(header(format, controlCommand, reading, len(body)), body...), err
 }

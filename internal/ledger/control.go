@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -46,21 +47,6 @@ type Control struct {
 
 	// applyPart is Part, decoded.
 	applyPart func(part.Env) error
-}
-
-// Fork is evidence of a fork (R5).
-type Fork struct {
-	Why string
-	// Own means that this outpost's own stream is at fault. It then accepts
-	// nothing more, as no peer would take it.
-	Own bool `json:",omitempty"`
-	// PeerHolds, if set, is the evidence: what a peer holds of this outpost's
-	// own stream. It counts only if it is more than the log has, since the
-	// proposer may have been out of date.
-	PeerHolds *entry.Watermark `json:",omitempty"`
-	// From format 2, it counts only under this Lineage, and ends once the Suspects have been restored.
-	Lineage  uint64          `json:",omitempty"`
-	Suspects []entry.Outpost `json:",omitempty"`
 }
 
 func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
@@ -116,16 +102,16 @@ func (l *Ledger) control(c *Control) error {
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.recovering(): // peers are expected to hold more
 	case l.tokenEnded(c):
 		return ErrRevoked
-	case l.recovery.tokensInDoubt() && (c.IssueToken != nil || l.recoverer.keeps(c.By)):
+	case l.keeper.tokensInDoubt() && (c.IssueToken != nil || l.keeper.keeps(c.By)):
 		refusal = errTokensInDoubt
 	case c.Part != nil:
 		refusal = c.applyPart(l.partEnv(l.applying.Load()))
 	case c.IssueToken != nil:
-		refusal = l.issueToken(c.IssueToken)
+		refusal = l.keeper.issueToken(c.IssueToken, l.order.Reading)
 	case c.RevokeToken != 0:
-		l.recoverer.revoke(c.RevokeToken)
+		l.keeper.revoke(c.RevokeToken)
 	case c.Revocations != nil:
-		l.recovery.hearRevocations(c.Revocations)
+		l.keeper.hearRevocations(c.Revocations)
 	case c.Plan != nil:
 		refusal = l.order.AddPlan(*c.Plan)
 	case c.CancelPlan != 0:
@@ -165,4 +151,24 @@ func (l *Ledger) logControl(c *command, refusal error) {
 	}
 	v := l.contacts.Version()
 	l.log.Info("contact plan", "loaded", v.Loaded.UTC(), "at_outpost", v.By, "contacts", l.contacts.Len(), "refusal", refusal)
+}
+
+// Command encodes c. Its tag is a func(error), which gets the answer.
+func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
+	if format < Format5 && c.Part != nil {
+		return nil, ErrOldFormat
+	}
+	if format < Format4 {
+		if hasLongFavor(c.LoadContacts) || hasLongFavor(c.AdoptContacts) {
+			return nil, ErrOldFormat
+		}
+		old := *c
+		old.ByLife, old.Call, old.Accepted = nil, nil, 0
+		c, reading = &old, max(reading, c.Accepted)
+	}
+	body, err := json.Marshal(c)
+	if err == nil && checkControl(format, body) != nil {
+		return nil, ErrOldFormat
+	}
+	return append(header(format, controlCommand, reading, len(body)), body...), err
 }

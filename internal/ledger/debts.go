@@ -15,6 +15,7 @@ const maxDebt = 100 * 365 * 24 * time.Hour
 // debts counts recorded answers against their tokens' shares, from Format4 on. Every replica counts, so
 // that a new leader knows what the old one let in. No answer depends on them, so they are in no digest.
 type debts struct {
+	// speed is the mission seconds in a wall second.
 	speed float64
 
 	mu sync.Mutex
@@ -53,12 +54,15 @@ func (d *debts) forgetPaid(now entry.Time) {
 	}
 }
 
-// Recorded reports whether the answer is a new one that its key will keep.
-func (a *Answer) Recorded() bool { return a.Outcome != Invalid && !a.Replayed }
-
-// DebtPaidAt is when a token will have its whole share of answers again, or 0. It doesn't wait for Apply.
-func (l *Ledger) DebtPaidAt(id TokenID) entry.Time {
-	l.debts.mu.Lock()
-	defer l.debts.mu.Unlock()
-	return l.debts.paidAt[id]
+// PaidAt is when a token will have its whole share of answers again, or 0.
+func (d *debts) PaidAt(id TokenID) entry.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.paidAt[id]
 }
+
+// Save gives the debts for a snapshot. Only the apply loop may call it.
+func (d *debts) Save() map[TokenID]entry.Time { return maps.Clone(d.paidAt) }
+
+// Load takes the debts of a snapshot, before any command is applied.
+func (d *debts) Load(saved map[TokenID]entry.Time) { d.paidAt = saved }

@@ -3,10 +3,8 @@ package ledger
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"strings"
 
-	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -25,12 +23,6 @@ type command struct {
 	control *Control
 }
 
-// unknown is the error of a command that only a later release can apply. The
-// replica must stop, since those that can apply it will.
-func unknown(format string, args ...any) error {
-	return fmt.Errorf("%w: upgrade needed: it has %s; run the release that wrote it, or a later one", disk.ErrVersion, fmt.Sprintf(format, args...))
-}
-
 // readHeader reads a command up to its body.
 func readHeader(data []byte) (c command, err error) {
 	r := wire.Reader{Rest: data}
@@ -43,7 +35,7 @@ func readHeader(data []byte) (c command, err error) {
 }
 
 // readCommand needs no state, so any loop may call it.
-func (m membership) readCommand(data []byte, space *batchSpace) (c command, err error) {
+func readCommand(m membership, data []byte, space *batchSpace) (c command, err error) {
 	if c, err = readHeader(data); err != nil {
 		return c, err
 	}
@@ -67,7 +59,7 @@ func (m membership) readCommand(data []byte, space *batchSpace) (c command, err 
 }
 
 func readControl(body []byte, format Format) (*Control, error) {
-	if err := format.checkControl(body); err != nil {
+	if err := checkControl(format, body); err != nil {
 		return nil, err
 	}
 	c := new(Control)

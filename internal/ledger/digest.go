@@ -1,13 +1,12 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"encoding/json"
 
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/storage/keys"
+	"meridian.example/meridian/internal/base/wire"
 )
 
 // From Format2 on, each command ends in a digest that replicas compare (R13).
@@ -21,36 +20,6 @@ func (l *Ledger) Digest() uint64 { return l.digest }
 // Applying is the index of the latest command that any read can have seen the
 // effects of, or 0 if that command has no digest. It takes no lock.
 func (l *Ledger) Applying() uint64 { return l.applying.Load() }
-
-// keyStore is the key store, and a transcript of what the current command has recorded and answered.
-type keyStore struct {
-	*keys.Store
-	transcript []byte
-}
-
-// Put records a key's first answer.
-func (s *keyStore) Put(key *keys.Key, record keys.Record) {
-	s.transcript = keys.AppendCanonical(s.transcript, key, record)
-	s.Store.Put(key, record)
-}
-
-// answered covers replays too, which are what would show a record that has changed since it was made.
-func (s *keyStore) answered(answers []Answer) {
-	for _, a := range answers {
-		var replayed uint64
-		if a.Replayed {
-			replayed = 1
-		}
-		s.transcript = appendWords(s.transcript, uint64(a.Account)<<32|uint64(a.FirstRefusal)<<24|replayed<<16|uint64(a.Reason)<<8|uint64(a.Outcome), uint64(a.Number))
-	}
-}
-
-func appendWords(dst []byte, words ...uint64) []byte {
-	for _, w := range words {
-		dst = binary.LittleEndian.AppendUint64(dst, w)
-	}
-	return dst
-}
 
 // foldTranscript moves the transcript into the digest, where a snapshot can keep it.
 func (l *Ledger) foldTranscript() {
@@ -67,7 +36,7 @@ func (l *Ledger) updateDigest(kind byte) (err error) {
 	accounts := l.accounts.Hash()
 	l.mu.Unlock()
 	t := &l.keys.transcript
-	*t = appendWords(*t, accounts, uint64(l.streams.ownCount()), uint64(l.order.Watermark), uint64(l.order.Reading))
+	*t = wire.Words(*t, accounts, uint64(l.streams.ownCount()), uint64(l.order.Watermark), uint64(l.order.Reading))
 	if kind != batchesCommand && kind != deliveryCommand && l.format.get() >= Format2 {
 		*t, err = l.appendState(*t)
 	}
@@ -83,15 +52,15 @@ func (l *Ledger) appendState(dst []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		dst = append(appendWords(dst, uint64(count)), chain[:]...)
+		dst = append(wire.Words(dst, uint64(count)), chain[:]...)
 	}
 	hash := l.streams.tip.Hash()
-	dst = append(appendWords(dst, uint64(l.streams.tip.Position), uint64(l.tokens.Len())), hash[:]...)
+	dst = append(wire.Words(dst, uint64(l.streams.tip.Position), uint64(l.tokens.Len())), hash[:]...)
 	for _, gross := range l.streams.tip.Gross {
-		dst = appendWords(dst, gross.Hi, gross.Lo)
+		dst = wire.Words(dst, gross.Hi, gross.Lo)
 	}
 	if l.format.get() >= Format3 {
-		dst = appendWords(dst, l.accounts.CreditsHash())
+		dst = wire.Words(dst, l.accounts.CreditsHash())
 	}
 	dst = l.parts.AppendHashes(dst)
 	small := l.smallState()

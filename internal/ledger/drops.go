@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
@@ -32,7 +33,7 @@ func (ds drops) with(kept, count entry.Number) drops {
 // origin gives the last rewind before held entry n was made, and the highest
 // number that is left of the entries made between that rewind and the next.
 func (ds drops) origin(n entry.Number) (before dropped, last entry.Number) {
-	last = unbounded
+	last = closing.Uncut
 	for _, d := range slices.Backward(ds) {
 		if d.Kept < n {
 			return d, last
@@ -50,7 +51,7 @@ func (ds drops) serial(n entry.Number) uint64 {
 
 // number gives the number of the entry with a serial, unless it was dropped.
 func (ds drops) number(serial uint64) (n entry.Number, held bool) {
-	n, last := entry.Number(serial), unbounded
+	n, last := entry.Number(serial), closing.Uncut
 	for _, d := range slices.Backward(ds) {
 		if d.Serial < serial {
 			n = d.Kept + entry.Number(serial-d.Serial)

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/keys"
 )
@@ -25,8 +23,8 @@ import (
 const guardWindow = 60 * 24 * time.Hour
 
 // guards reports whether an entry that was accepted at some time is still guarded.
-func (f Format) guards(accepted, now entry.Time) bool {
-	return f >= Format4 || now.Sub(accepted) < guardWindow
+func (ix *keyIndex) guards(accepted, now entry.Time) bool {
+	return ix.format.get() >= Format4 || now.Sub(accepted) < guardWindow
 }
 
 // ErrGuarding is the error of a batch that came before the guards were complete.
@@ -87,13 +85,6 @@ func rangesUpTo(ranges []entry.Range, last entry.Number) (kept []entry.Range) {
 	return kept
 }
 
-// guardedFields is the fingerprint of the fields that a request shares with its entry.
-func (r *Request) guardedFields() uint64 {
-	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
-	var buf [entry.MaxMemoBytes + 32]byte
-	return xxh3.Hash(fields.appendFields(buf[:0]))
-}
-
 // guardSeries is the guards of the entries that have the same fields. The newest entry has the rank 0.
 type guardSeries struct {
 	scope              entry.Account
@@ -130,7 +121,7 @@ func (k *keyless) appendSeries(dst []guardSeries, e *entry.Entry, format Format)
 
 // stillGuards reports whether a guard holds. It has its entry's time of acceptance where a key has a fingerprint.
 func (ix *keyIndex) stillGuards(guard keys.Record, now entry.Time) bool {
-	return ix.format.get().guards(entry.Time(guard.Fields), now)
+	return ix.guards(entry.Time(guard.Fields), now)
 }
 
 // checkDuplicate answers a request whose key is new if it matches a guard. Otherwise it gives the zero Answer.

@@ -1,6 +1,10 @@
 package ledger
 
-import "meridian.example/meridian/internal/base/entry"
+import (
+	"errors"
+
+	"meridian.example/meridian/internal/base/entry"
+)
 
 // fork stops finality. Restoring all the suspects lifts that.
 func (s *recoveryState) fork(why string, suspects ...entry.Outpost) {
@@ -70,3 +74,21 @@ func (s *recoveryState) forkIfSuspected() {
 		}
 	}
 }
+
+// Fork is evidence of a fork (R5).
+type Fork struct {
+	Why string
+	// Own means that this outpost's own stream is at fault. It then accepts
+	// nothing more, as no peer would take it.
+	Own bool `json:",omitempty"`
+	// PeerHolds, if set, is the evidence: what a peer holds of this outpost's
+	// own stream. It counts only if it is more than the log has, since the
+	// proposer may have been out of date.
+	PeerHolds *entry.Watermark `json:",omitempty"`
+	// From format 2, it counts only under this Lineage, and ends once the Suspects have been restored.
+	Lineage  uint64          `json:",omitempty"`
+	Suspects []entry.Outpost `json:",omitempty"`
+}
+
+// ErrHalted is the error of a call at an outpost whose state can't be trusted yet, or any longer.
+var ErrHalted = errors.New("this outpost is recovering from a backup, or has found a fork; see the alarms in `meridian status`")

@@ -1,10 +1,12 @@
 package ledger
 
 import (
-	"fmt"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // Format is the version of the commands and snapshots that an outpost writes,
@@ -28,15 +30,6 @@ const (
 	NewestFormat = Format5
 )
 
-// ErrOldFormat is the error of a command that the outpost's format doesn't have yet.
-var ErrOldFormat = fmt.Errorf("%w: this needs a newer format, which begins once every replica of the outpost runs this release", ErrControl)
-
-// Format is the outpost's format as of the last command applied. It takes no lock.
-func (qs *Queries) Format() Format { return qs.format.get() }
-
-// EveryOutpostReads reports whether what f adds to entries and datagrams may be used. Once true, it stays so.
-func (s *Summary) EveryOutpostReads(f Format) bool { return s.CommonFormat >= f }
-
 // readFormat checks the version byte of a command or a snapshot.
 func readFormat(what string, version byte) (Format, error) {
 	if f := Format(version); f >= Format1 && f <= NewestFormat {
@@ -45,40 +38,33 @@ func readFormat(what string, version byte) (Format, error) {
 	return 0, disk.CheckVersion(what, version, byte(NewestFormat))
 }
 
-// raiseFormat is where a new format takes effect, just before the command that
-// brings it. The last step's work is installed under the old rules, so no
-// background work runs while the state is migrated.
-func (l *Ledger) raiseFormat(to Format) error {
-	if err := l.endStep(); err != nil {
-		return err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.format.get() < Format2 {
-		l.keys.adoptKeyless()
-		l.recoverer.restartV1Restore()
-	}
-	l.keys.completeGuards(to)
-	if l.format.get() < Format3 && to >= Format3 {
-		l.adviser.countAgain()
-	}
-	l.format.set(to)
-	l.log.Info("the outpost's format has risen", "format", to)
-	return nil
-}
-
-// followFormat tells the stores which formats they may read and write. No background work may be running.
-func (l *Ledger) followFormat() {
-	l.streams.store.SetReadable(l.format.get().readable())
-	l.streams.store.SetWritable(l.streams.commonFormat.blocks())
-	if l.format.get() >= Format4 {
-		l.streams.store.LiftCaps()
-		l.keys.PlaceSeals()
-	}
-}
-
 // currentFormat is the outpost's format, which the parts share. It is atomic so that reading it never waits for Apply.
 type currentFormat struct{ value atomic.Uint32 }
 
 func (c *currentFormat) get() Format  { return Format(c.value.Load()) }
 func (c *currentFormat) set(f Format) { c.value.Store(uint32(f)) }
+
+// lastKind is the last kind of entry that an outpost of this format knows. It
+// names the kind, so that a release with more doesn't take them in too early.
+func (f Format) lastKind() entry.Kind {
+	if f < Format4 {
+		return entry.Unfreeze
+	}
+	return entry.Cover
+}
+
+// blocks is the newest version of blocks that an outpost of this format knows.
+func (f Format) blocks() block.Format {
+	if f < Format3 {
+		return block.Format1
+	}
+	return block.Format2
+}
+
+// readable is what an outpost of this format takes in from the links. Format1 had no such rule.
+func (f Format) readable() *streamstore.Readable {
+	if f < Format2 {
+		return nil
+	}
+	return &streamstore.Readable{BlockVersion: f.blocks(), LastKind: f.lastKind()}
+}

@@ -59,7 +59,7 @@ func (ix *keyIndex) buildGuards() error {
 		done += len(entries)
 		*ix.work += requestWork * len(entries)
 		// No entry was accepted after its stamp, and earlier entries have lower stamps.
-		if k.Next = first - 1; k.Next < k.Ranges[0].First || !ix.format.get().guards(entry.Time(entries[0].Stamp), ix.stamps.Reading) {
+		if k.Next = first - 1; k.Next < k.Ranges[0].First || !ix.guards(entry.Time(entries[0].Stamp), ix.stamps.Reading) {
 			k.Next = 0
 		}
 	}

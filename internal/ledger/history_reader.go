@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/storage/block"
 )
@@ -116,7 +117,7 @@ func (r *HistoryReader) next(limit int, add func(frontier entry.Stamp, limit int
 func (r *HistoryReader) mark() uint64 {
 	var ids []byte
 	for s, count := range r.merge.Counts() {
-		ids = appendWords(ids, uint64(count), uint64(r.page.Lineage.Incarnation(entry.Outpost(s), count)))
+		ids = wire.Words(ids, uint64(count), uint64(r.page.Lineage.Incarnation(entry.Outpost(s), count)))
 	}
 	return xxh3.Hash(ids)
 }

@@ -39,7 +39,7 @@ type keyState struct {
 func (ix *keyIndex) guarding() bool { return ix.guardingAt(ix.stamps.Reading) }
 
 func (ix *keyIndex) guardingAt(now entry.Time) bool {
-	return ix.Keyless.Newest != 0 && ix.format.get().guards(ix.Keyless.Newest, now)
+	return ix.Keyless.Newest != 0 && ix.guards(ix.Keyless.Newest, now)
 }
 
 // prefetch fetches a batch's keys together, which is faster than one by one.

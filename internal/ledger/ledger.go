@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/backlog"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
@@ -108,6 +109,7 @@ type Ledger struct {
 	ingester  *ingester
 	recoverer *recoverer
 	adviser   *adviser
+	keeper    *tokenKeeper
 	upkeep    upkeep
 	debts     debts
 
@@ -126,11 +128,11 @@ type Ledger struct {
 
 // newLedger makes the parts, with no state, and gives each the others that it uses.
 func newLedger(c Config, table *tokens.Table) *Ledger {
-	m, format := membership{c.Home, len(c.Names), c.Names, c.Genesis}, new(currentFormat)
+	m, format := membership{home: c.Home, outposts: len(c.Names), names: c.Names, genesis: c.Genesis}, new(currentFormat)
 	l := &Ledger{
 		membership: m, config: c, log: c.Log, fs: disk.Record(c.FS), format: format,
 		order: new(order.State), accounts: money.New(c.Home), tokens: table, parts: part.NewSet(parts),
-		recovery: &recoveryState{membership: m, format: format},
+		recovery: newRecoveryState(m, format),
 		streams:  &streams{membership: m},
 		ingester: &ingester{membership: m, format: format},
 		upkeep:   upkeep{onError: c.OnError},
@@ -149,14 +151,12 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		membership: m, format: format, order: l.order, accounts: l.accounts, streams: l.streams, recovery: l.recovery,
 		author: advising.Author{Home: c.Home},
 	}
+	l.keeper = newTokenKeeper(table, &l.recovery.tokenLives, &l.recovery.revocationState, m.outposts, format, l.log)
 	l.recoverer = &recoverer{
 		membership: m, mu: &l.mu, log: l.log, format: format, work: &l.work, state: l.recovery,
-		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, adviser: l.adviser,
+		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, adviser: l.adviser, keeper: l.keeper,
 	}
-	l.Queries = &Queries{
-		membership: m, mu: &l.mu, format: format, summary: &l.summary, closed: &l.upkeep.stopped,
-		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, streams: l.streams, recovery: l.recovery, parts: l.parts,
-	}
+	l.Queries = newQueries(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)
 	return l
 }
 
@@ -189,10 +189,10 @@ func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 
 func (l *Ledger) openParts(saved *savedState) (err error) {
 	c := &l.config
-	streams, keyOptions := c.Options.Store, c.Options.Keys
-	streams.Streams, streams.Home, streams.Parallel = l.outposts, l.home, c.Runtime.Parallel
+	storeOptions, keyOptions := c.Options.Store, c.Options.Keys
+	storeOptions.Streams, storeOptions.Home, storeOptions.Parallel = l.outposts, l.home, c.Runtime.Parallel
 	keyOptions.Parallel, keyOptions.Seed = c.Runtime.Parallel, c.Runtime.Uint64()
-	if l.streams.store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), streams, saved.Streams); err != nil {
+	if l.streams.store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), storeOptions, saved.Streams); err != nil {
 		return err
 	}
 	if l.keys.Store, err = keys.Open(l.fs, l.fs.PathJoin(c.Dir, keysDir), keyOptions, saved.Keys); err != nil {
@@ -297,4 +297,12 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		return nil, err
 	}
 	return answer, l.updateDigest(c.kind)
+}
+
+// DebtPaidAt is when a token will have its whole share of answers again, or 0. It doesn't wait for Apply.
+func (l *Ledger) DebtPaidAt(id TokenID) entry.Time { return l.debts.PaidAt(id) }
+
+// TailAfter is closing.Leader's. It is safe beside Apply.
+func (l *Ledger) TailAfter(c *closing.Closing) ([]entry.Entry, error) {
+	return l.recoverer.TailAfter(c)
 }

@@ -69,7 +69,7 @@ func extend[T any](s *[]T, n int) []T {
 func (b *loggedBatch) read(r *wire.Reader, space *batchSpace, format Format, home entry.Outpost) error {
 	b.token = TokenID(r.Uint())
 	flags := r.Byte()
-	if flags&^format.batchFlags() != 0 {
+	if flags&^batchFlags(format) != 0 {
 		return unknown("a batch with the flags %#x", flags)
 	}
 	b.atomic, b.rowKeys, b.anyPayer = flags&atomicFlag != 0, flags&rowKeysFlag != 0, flags&anyPayerFlag != 0
@@ -137,3 +137,6 @@ func readKey(key *keys.Key, r *wire.Reader, scope entry.Account) {
 		r.Fail()
 	}
 }
+
+// requestWork is what a request costs to replay, in units of one entry taken in or made final.
+const requestWork = 4

@@ -7,28 +7,6 @@ import (
 	"meridian.example/meridian/internal/storage/keys"
 )
 
-// MaxListedMatches is how many of a request's matches are listed. All are counted.
-const MaxListedMatches = 10
-
-// FullyListedRows is how many possible duplicates of one batch have that many listed. The
-// rest list only the newest, or a full batch's answer would be twenty times its request.
-const FullyListedRows = 16
-
-// Matches is the guarded entries that have a request's fields. Nothing tells which of
-// them the request made, if any.
-type Matches struct {
-	// Count is 0 before Format3, which guards only the newest and so can't count.
-	Count int
-	// Newest lists them, newest first. It is empty if there are none.
-	Newest []Match
-}
-
-// Match is one guarded entry.
-type Match struct {
-	ID         entry.ID
-	AcceptedAt entry.Time
-}
-
 // matches gives the entries for which r is a possible duplicate, and lists up to most. It needs the read lock.
 func (ix *keyIndex) matches(r *Request, now entry.Time, most int) (m Matches, err error) {
 	series := ix.Keyless.seriesOf(r)
@@ -40,7 +18,7 @@ func (ix *keyIndex) matches(r *Request, now entry.Time, most int) (m Matches, er
 		if !found || !ix.stillGuards(guard, now) {
 			break
 		}
-		m.Newest = append(m.Newest, Match{ix.recovery.Lineage.Name(ix.home, entry.Number(guard.Number)), entry.Time(guard.Fields)})
+		m.Newest = append(m.Newest, Match{ID: ix.recovery.Lineage.Name(ix.home, entry.Number(guard.Number)), AcceptedAt: entry.Time(guard.Fields)})
 	}
 	if ix.format.get() < Format3 {
 		return m, nil

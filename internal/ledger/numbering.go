@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/money"
 )
 
@@ -25,7 +26,7 @@ const (
 
 // drawNumber gives an incarnation's nth choice of a place.
 func drawNumber(life entry.Incarnation, n uint64) uint32 {
-	return lowestDrawn + uint32(xxh3.Hash(appendWords(nil, uint64(life), n))%(entry.MaxAccountNumber-numbersSkipped-lowestDrawn))
+	return lowestDrawn + uint32(xxh3.Hash(wire.Words(nil, uint64(life), n))%(entry.MaxAccountNumber-numbersSkipped-lowestDrawn))
 }
 
 // skipLostNumbers moves automatic numbering on, as the outpost's current life opens its incarnation.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -23,7 +24,9 @@ type ownStream struct {
 
 // append stamps an authorized request and makes it the next entry, whose number it gives too.
 func (own *ownStream) append(r *Request) (*entry.Entry, entry.Number) {
-	e := &extend(&own.unflushed, 1)[0] // filled in place, which spares a stalling copy
+	n := len(own.unflushed)
+	own.unflushed = slices.Grow(own.unflushed, 1)[:n+1]
+	e := &own.unflushed[n] // filled in place, which spares a stalling copy
 	e.Stamp, e.AcceptedAt = own.stamps.NextStamp(), own.stamps.Reading
 	e.Kind, e.From, e.To, e.Amount, e.Memo = r.Kind, r.From, r.To, r.Amount, r.Memo
 	if e.Kind == entry.Open && e.To.None() {

@@ -10,13 +10,6 @@ var parts = []part.Kind{
 	shipping.Part,
 }
 
-// ReadParts implements part.Reader.
-func (qs *Queries) ReadParts(read func(*part.Set)) {
-	qs.mu.RLock()
-	defer qs.mu.RUnlock()
-	read(qs.parts)
-}
-
 // partEnv is what a part knows while the command at index is applied.
 func (l *Ledger) partEnv(index uint64) part.Env {
 	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.home, Outposts: l.outposts, Own: l.streams.ownCount()}

@@ -34,6 +34,17 @@ type Queries struct {
 	caller   streamstore.Caller // or nil
 }
 
+// newQueries reads the ledger's state, which mu guards.
+func newQueries(
+	mu *sync.RWMutex, format *currentFormat, summary *atomic.Pointer[Summary], closed *atomic.Bool,
+	order *order.State, accounts *money.Accounts, tokens *tokens.Table, keys *keyIndex, held *streams, recovery *recoveryState, parts *part.Set,
+) *Queries {
+	return &Queries{
+		membership: held.membership, mu: mu, format: format, summary: summary, closed: closed,
+		order: order, accounts: accounts, tokens: tokens, keys: keys, streams: held, recovery: recovery, parts: parts,
+	}
+}
+
 // For gives the same queries, whose long searches work for c.
 func (qs *Queries) For(c streamstore.Caller) *Queries {
 	own := *qs
@@ -49,7 +60,7 @@ type moment struct {
 	archive *history.Archive
 	backlog *backlog.Sums
 	lineage closing.Lineage
-	// common is the newest format that every outpost reads. It is set in a moment for a read.
+	// common is the newest format that every outpost reads.
 	common Format
 	// cleared is set in a read about one account.
 	cleared clearedFor
@@ -69,8 +80,9 @@ func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 
 // moment needs the lock.
 func (qs *Queries) moment() moment {
-	m := qs.streams.moment(qs.recovery.Lineage)
-	if m.common = qs.streams.commonFormat; qs.caller != nil {
+	ss := qs.streams
+	m := moment{home: ss.home, view: ss.view, tip: ss.tip, archive: ss.archive, backlog: ss.backlog, lineage: qs.recovery.Lineage, common: ss.commonFormat}
+	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}
 	return m
@@ -115,4 +127,14 @@ func (qs *Queries) Rehearse(r history.Rehearsal) ([]history.Shortfall, error) {
 	at, balances := qs.moment(), qs.accounts.OpenBalances(qs.mu.RLocker())
 	qs.mu.Unlock()
 	return r.Play(at.view, at.tip.Point, balances)
+}
+
+// Format is the outpost's format as of the last command applied. It takes no lock.
+func (qs *Queries) Format() Format { return qs.format.get() }
+
+// ReadParts implements part.Reader.
+func (qs *Queries) ReadParts(read func(*part.Set)) {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	read(qs.parts)
 }

@@ -126,3 +126,11 @@ func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {
 	}
 	return result, nil
 }
+
+// JudgeNames reaches the verdicts on a proposal's payee names. It is safe beside Apply.
+func (qs *Queries) JudgeNames(p *Proposal) {
+	p.Judge(func(id entry.Account) (string, error) {
+		holder, _, err := qs.about(id)
+		return holder, err
+	})
+}

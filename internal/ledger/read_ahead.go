@@ -57,7 +57,7 @@ func (r *commandReader) readAhead() {
 	if r.ahead == nil && len(r.expected) > 0 {
 		data, spare := r.expected[0].data, r.spare
 		r.ahead = loop.Start(r.loop, func() (d decoded) {
-			d.command, d.err = r.readCommand(data, spare)
+			d.command, d.err = readCommand(r.membership, data, spare)
 			return d
 		}, nil)
 	}
@@ -74,7 +74,7 @@ func (r *commandReader) read(index uint64, data []byte) (command, error) {
 			return d.command, d.err
 		}
 	}
-	return r.readCommand(data, r.space)
+	return readCommand(r.membership, data, r.space)
 }
 
 // advance takes over what has been read ahead, and reports whether that is the command at index.

@@ -11,8 +11,8 @@ import (
 // recoveryState is the replicated state of forks, restores and closings (R5, R14).
 // The other parts ask it whether the outpost may serve, and the recoverer moves it on.
 type recoveryState struct {
-	membership
-	format *currentFormat
+	membership `json:"-"`
+	format     *currentFormat
 
 	// Fork stops finalization (R5), until the outposts at fault have been restored.
 	Fork string
@@ -21,12 +21,8 @@ type recoveryState struct {
 	// Lineage is the closings that this outpost knows to be decided.
 	Lineage closing.Lineage `json:",omitempty"`
 	lifeState
-	// TokenLife is the Life of the latest restore. Giving up a branch begins another life, and leaves this as it is.
-	TokenLife entry.Incarnation `json:",omitempty"`
-	// AdminLife is the Life of the latest restore that ended the admin folder's tokens. Every one does, from Format4 on.
-	AdminLife entry.Incarnation `json:",omitempty"`
-	// TokenFloor is the expiry before which revocations have been forgotten. A restore leaves it as the backup has it.
-	TokenFloor entry.Time `json:",omitempty"`
+	// The keeper of tokens has two pieces of state here, because the order of these fields is part of the digest.
+	tokenLives
 	// V1Restores holds each stream's latest restore by format 1, or is nil if none is known.
 	V1Restores []V1Restore `json:"Eras,omitempty"`
 	// KeysUpTo is the length of the own stream in the backup last restored.
@@ -63,6 +59,17 @@ type lifeState struct {
 	Suspects uint64 `json:",omitempty"`
 	// SkippedTo is the highest account number that a lost opening is taken to have had, before Format4.
 	SkippedTo uint32 `json:",omitempty"`
+}
+
+// newRecoveryState is the state of an outpost that has had no part in any fork or restore.
+func newRecoveryState(m membership, format *currentFormat) *recoveryState {
+	return &recoveryState{membership: m, format: format}
+}
+
+// load takes the state from a snapshot.
+func (s *recoveryState) load(saved recoveryState) {
+	saved.membership, saved.format = s.membership, s.format
+	*s = saved
 }
 
 // recovering reports whether the outpost is waiting for its peers to send its
@@ -105,4 +112,40 @@ func (s *recoveryState) setUnchecked(stream entry.Outpost, count entry.Number) {
 		s.Unchecked = slices.Clone(s.Unchecked)
 		s.Unchecked[stream] = count
 	}
+}
+
+// Restoration is what one restore cost this outpost.
+type Restoration struct {
+	// Ended is the outpost's clock when it learned of the cut.
+	Ended entry.Time
+	// Proposed dates it alike for every later life. It is 0 before Format4.
+	Proposed entry.Time `json:",omitempty"`
+	// Entries after Backup, up to Recovered, came back from peers without their keys.
+	Backup, Recovered entry.Number
+	// KeysUnknown means that only a life which has since been lost knew its Backup, which is then given as Recovered.
+	KeysUnknown bool `json:",omitempty"`
+	// Entries after Recovered, up to Issued, are known to have been acknowledged
+	// and are lost. So are any later ones, of which no peer had heard.
+	Issued entry.Number
+	// Remade counts the entries after Recovered that were made again from a last disk's tail, under new ids.
+	Remade entry.Number `json:",omitempty"`
+}
+
+// Standing places a copy of an outpost's data among that outpost's restores (R20).
+type Standing struct {
+	// Closings has the ids of the closings that have cut the outpost's stream, oldest first.
+	Closings []uint64 `json:",omitempty"`
+	// Tentative means that the last of those was accepted, and is not known to be decided.
+	Tentative bool `json:",omitempty"`
+	// Life names the restore that began the copy's log, or is 0 if the genesis did. Later lives have a higher Rank.
+	Life entry.Incarnation `json:",omitempty"`
+	Rank uint64            `json:",omitempty"`
+	// Term and Index are those of the last entry of that life's log.
+	Term  uint64 `json:",omitempty"`
+	Index uint64 `json:",omitempty"`
+}
+
+// rankAfter gives a life at least the rank that it asks for, and more than the last life's. Two restores at one instant must not have one rank.
+func rankAfter(last uint64, life entry.Incarnation, asked uint64) uint64 {
+	return max(asked, last+1) + uint64(life)%(1<<20)
 }

@@ -52,3 +52,6 @@ func (ix *keyIndex) dropLaterAnswers(b *loggedBatch, answers []Answer) error {
 	}
 	return nil
 }
+
+// outpostAnnex is the annex that holds a batch's key in the outpost's scope, apart from the openings' keys.
+const outpostAnnex = 1

@@ -4,7 +4,7 @@ import "time"
 
 // checkControl fails if an encoded control has a field that a released format lacks. The release of
 // version 1 would pass over such a field, and that of version 2 would exit.
-func (f Format) checkControl(body []byte) error {
+func checkControl(f Format, body []byte) error {
 	switch f {
 	case Format1:
 		return decodeStrictly(body, new(format1Control))

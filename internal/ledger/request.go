@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/money"
@@ -234,4 +236,14 @@ func (b *Batch) check() error {
 		}
 	}
 	return nil
+}
+
+// Recorded reports whether the answer is a new one that its key will keep.
+func (a *Answer) Recorded() bool { return a.Outcome != Invalid && !a.Replayed }
+
+// guardedFields is the fingerprint of the fields that a request shares with its entry.
+func (r *Request) guardedFields() uint64 {
+	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
+	var buf [entry.MaxMemoBytes + 32]byte
+	return xxh3.Hash(fields.appendFields(buf[:0]))
 }

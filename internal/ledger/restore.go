@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"log/slog"
 	"sync"
 
@@ -11,9 +10,6 @@ import (
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
-
-// ErrHalted is the error of a call at an outpost whose state can't be trusted yet, or any longer.
-var ErrHalted = errors.New("this outpost is recovering from a backup, or has found a fork; see the alarms in `meridian status`")
 
 // Restore is the first command of an outpost that was restored, from a backup or from the genesis.
 type Restore struct {
@@ -34,23 +30,6 @@ type Restore struct {
 	V1ID uint64 `json:"Era,omitempty"`
 }
 
-// Restoration is what one restore cost this outpost.
-type Restoration struct {
-	// Ended is the outpost's clock when it learned of the cut.
-	Ended entry.Time
-	// Proposed dates it alike for every later life. It is 0 before Format4.
-	Proposed entry.Time `json:",omitempty"`
-	// Entries after Backup, up to Recovered, came back from peers without their keys.
-	Backup, Recovered entry.Number
-	// KeysUnknown means that only a life which has since been lost knew its Backup, which is then given as Recovered.
-	KeysUnknown bool `json:",omitempty"`
-	// Entries after Recovered, up to Issued, are known to have been acknowledged
-	// and are lost. So are any later ones, of which no peer had heard.
-	Issued entry.Number
-	// Remade counts the entries after Recovered that were made again from a last disk's tail, under new ids.
-	Remade entry.Number `json:",omitempty"`
-}
-
 // recoverer applies restores and the moves of a closing (R14). It is the only part
 // that takes entries back, so it reaches into most of the others. It runs between
 // steps, and takes the lock only around the changes that readers could see.
@@ -64,6 +43,7 @@ type recoverer struct {
 	order    *order.State
 	accounts *money.Accounts
 	tokens   *tokens.Table
+	keeper   *tokenKeeper
 	keys     *keyIndex
 	own      *ownStream
 	streams  *streams
@@ -91,9 +71,9 @@ func (rc *recoverer) restore(r *Restore) error {
 	// A plan may have been cancelled since, and its promise could not be taken back.
 	rc.order.ForgetUnpromised()
 	rc.streams.linkCursor = nil
-	rc.doubtTokens(r)
+	rc.keeper.doubtTokens(r.Life, r.KeepTokens)
 	for _, id := range r.Revoke {
-		rc.revoke(id)
+		rc.keeper.revoke(id)
 	}
 	if r.Life == 0 {
 		s.beginV1Restore(r.V1ID)
@@ -101,8 +81,8 @@ func (rc *recoverer) restore(r *Restore) error {
 	}
 	rc.beginLife(r.Life, r.Rank)
 	s.From = r.From
-	rc.restoreTokens(r)
-	rc.countKept()
+	rc.keeper.restoreTokens(r.Life, r.KeepTokens, r.Operator)
+	rc.keeper.countKept()
 	return nil
 }
 
@@ -115,11 +95,6 @@ func (rc *recoverer) beginLife(life entry.Incarnation, rank uint64) {
 	}
 	rc.accounts.ForgetAdvices()
 	rc.order.Heard, s.Halted, s.Fork = make([]order.Heard, rc.outposts), false, ""
-}
-
-// rankAfter gives a life at least the rank that it asks for, and more than the last life's. Two restores at one instant must not have one rank.
-func rankAfter(last uint64, life entry.Incarnation, asked uint64) uint64 {
-	return max(asked, last+1) + uint64(life)%(1<<20)
 }
 
 // putBack extends the own stream with entries that have their stamps, and that no client's key leads to. It needs the lock.

@@ -77,7 +77,7 @@ func (rc *recoverer) learn(m *closing.Move) error {
 	if err := rc.rewind(rewindTo{Keep: keep, Latest: floor, FinalStays: survivor}); err != nil {
 		return err
 	}
-	sound, err := rc.streams.moment(rc.state.Lineage).soundPosition(rc.streams.counts(), history.Endless)
+	sound, err := rc.streams.soundPosition(rc.streams.counts(), history.Endless)
 	if err != nil {
 		return err
 	}
@@ -100,10 +100,10 @@ func (rc *recoverer) learn(m *closing.Move) error {
 			return err
 		}
 		if s.Closing.Opens(c, rc.home) {
-			rc.confirmTokens(cut.Revoked)
+			rc.keeper.confirmTokens(cut.Revoked)
 		} else {
 			rc.tailOutlives(cut, c.KnowsTails())
-			rc.followTokens(cut)
+			rc.keeper.followTokens(cut)
 		}
 	}
 	if s.Closing.Opens(c, rc.home) {
@@ -197,7 +197,7 @@ func (rc *recoverer) answer() closing.Answer {
 		Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Extended: s.Lineage.Extended(),
 	}
 	if s.Closing.Recovering {
-		a.Keyed, a.Keeps = s.KeysUpTo, s.keepsAll()
+		a.Keyed, a.Keeps = s.KeysUpTo, rc.keeper.keepsAll()
 	}
 	if s.Tail != nil && s.Closing.Recovering {
 		a.Tail, a.Keyed = s.Tail.Told, max(a.Keyed, s.Tail.Keyed)

@@ -58,17 +58,17 @@ func (p *tailPlace) goesOn(count entry.Number) bool {
 }
 
 // place finds the tail's entries among the own stream's first count, be it under their own ids or as an earlier life made them again.
-func (t *tail) place(at moment, count entry.Number) (*tailPlace, error) {
+func (rc *recoverer) place(t *tail, count entry.Number) (*tailPlace, error) {
 	p := &tailPlace{tail: t, last: t.After, renumbered: map[entry.Account]entry.Account{}}
 	for p.held < len(t.Entries) && p.last < count {
-		entries, err := at.view.Read(at.home, p.last+1)
+		entries, err := rc.streams.view.Read(rc.home, p.last+1)
 		if err != nil || len(entries) == 0 {
 			return p, err
 		}
 		entries = entries[:min(entry.Number(len(entries)), count-p.last)]
 		for i := 0; i < len(entries) && p.held < len(t.Entries); i++ {
 			e, want := entries[i], t.Entries[p.held]
-			if e != want && at.lineage.BeginsWithTail(at.home, p.last+1) {
+			if e != want && rc.state.Lineage.BeginsWithTail(rc.home, p.last+1) {
 				if want = p.next(); want.Kind == entry.Open && want.To.None() {
 					want.To = e.To
 				}
@@ -84,25 +84,25 @@ func (t *tail) place(at moment, count entry.Number) (*tailPlace, error) {
 }
 
 // TailAfter is closing.Leader's. It stops where remake would. An opening that is to get a new number has a stand-in for it.
-func (qs *Queries) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
-	qs.mu.RLock()
-	defer qs.mu.RUnlock()
-	t, at, count := qs.recovery.Tail, qs.moment(), c.Needs[qs.home].Count
+func (rc *recoverer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
+	rc.mu.RLock()
+	defer rc.mu.RUnlock()
+	t, count := rc.state.Tail, c.Needs[rc.home].Count
 	if t == nil {
 		return nil, nil
 	}
-	p, err := t.place(at, count)
+	p, err := rc.place(t, count)
 	if err != nil || !p.goesOn(count) {
 		return nil, err
 	}
-	kept := make([]entry.Stamp, qs.outposts) // an opening beyond these may yet be dropped
+	kept := make([]entry.Stamp, rc.outposts) // an opening beyond these may yet be dropped
 	for s := range kept {
-		last, _, err := at.view.Get(entry.Outpost(s), c.Needs[s].Count)
+		last, _, err := rc.streams.view.Get(entry.Outpost(s), c.Needs[s].Count)
 		if kept[s] = last.Stamp; err != nil {
 			return nil, err
 		}
 	}
-	paid, spare := qs.accounts.PaidButNotOpen(), entry.NewAccount(qs.home, entry.MaxAccountNumber)
+	paid, spare := rc.accounts.PaidButNotOpen(), entry.NewAccount(rc.home, entry.MaxAccountNumber)
 	used := map[entry.Account]bool{}
 	for _, e := range t.Entries {
 		used[e.To] = true
@@ -110,14 +110,14 @@ func (qs *Queries) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
 	for ; p.held < t.live(); p.held++ {
 		e := p.next()
 		if e.Kind == entry.Open && e.To.None() {
-			for used[spare] || qs.accounts.Known(spare) != nil || slices.Contains(paid, spare) {
+			for used[spare] || rc.accounts.Known(spare) != nil || slices.Contains(paid, spare) {
 				spare--
 			}
 			e.To, p.renumbered[t.Entries[p.held].To], used[spare] = spare, spare, true
 		}
-		payee := qs.accounts.Known(e.To)
+		payee := rc.accounts.Known(e.To)
 		if e.Kind == entry.Open && (payee != nil || slices.Contains(paid, e.To)) ||
-			e.Kind == entry.Payment && e.To.Home() != qs.home && (payee == nil || payee.Opened > min(kept[e.To.Home()], e.Stamp-1)) {
+			e.Kind == entry.Payment && e.To.Home() != rc.home && (payee == nil || payee.Opened > min(kept[e.To.Home()], e.Stamp-1)) {
 			break
 		}
 		rest = append(rest, e)
@@ -130,7 +130,7 @@ func (rc *recoverer) renumberTail(n int) (entries []entry.Entry, _ error) {
 	if n == 0 {
 		return nil, nil
 	}
-	p, err := rc.state.Tail.place(rc.streams.moment(rc.state.Lineage), rc.streams.ownCount())
+	p, err := rc.place(rc.state.Tail, rc.streams.ownCount())
 	for err == nil && len(entries) < n && p.held < p.live() {
 		e := p.next()
 		if e.Kind == entry.Open && e.To.None() {
@@ -149,7 +149,7 @@ func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
 	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Halted {
 		return nil
 	}
-	p, err := t.place(rc.streams.moment(s.Lineage), rc.streams.ownCount())
+	p, err := rc.place(t, rc.streams.ownCount())
 	if err != nil {
 		return err
 	}
@@ -185,17 +185,17 @@ func (rc *recoverer) remake(p *tailPlace, authorize func(*loggedRequest) Reason)
 	}
 	for p.held < p.live() {
 		e := p.next()
-		request := loggedRequest{Request: Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
+		again := loggedRequest{Request: Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
 		var reason Reason
 		if e.Kind != entry.Cover {
-			reason = authorize(&request)
+			reason = authorize(&again)
 		}
 		if reason == InsufficientFunds && rc.format.get() >= Format4 { // it spent a credit that another outpost has lost
-			request.Request = Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.accounts.Known(e.From).Available, Memo: entry.CoverMemo}
+			again.Request = Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.accounts.Known(e.From).Available, Memo: entry.CoverMemo}
 		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
 			return
 		}
-		made, _ := rc.own.append(&request.Request)
+		made, _ := rc.own.append(&again.Request)
 		p.take(made)
 	}
 }

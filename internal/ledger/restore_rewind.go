@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -128,7 +127,7 @@ func (rc *recoverer) planRewind(to rewindTo) (r rewinding, err error) {
 	if to.FinalStays {
 		return r, nil
 	}
-	position, err := rc.streams.moment(rc.state.Lineage).soundPosition(kept, to.Latest)
+	position, err := rc.streams.soundPosition(kept, to.Latest)
 	if err != nil || position == rc.streams.tip.Position {
 		return r, err
 	}
@@ -194,44 +193,6 @@ func frozenAfter(view *streamstore.View, id entry.Account, n entry.Number) (bool
 		}
 	}
 	return false, nil
-}
-
-// soundPosition is how much of the final history stays right if each stream ends at kept, and no stamp above latest is final.
-func (m moment) soundPosition(kept []entry.Number, latest entry.Stamp) (entry.Position, error) {
-	// The history is right up to the first entry that it has and must not, or lacks and must have.
-	var wrong []Row
-	if m.tip.Stamp > latest {
-		wrong = append(wrong, Row{Entry: entry.Entry{Stamp: latest + 1}})
-	}
-	for s := range entry.Outpost(len(kept)) {
-		if kept[s] == m.tip.Counts[s] {
-			continue
-		}
-		next, err := m.view.Read(s, min(kept[s], m.tip.Counts[s])+1)
-		if err != nil {
-			return 0, err
-		}
-		if next[0].Stamp <= m.tip.Stamp {
-			wrong = append(wrong, Row{Entry: next[0], Outpost: s})
-		}
-	}
-	if len(wrong) == 0 {
-		return m.tip.Position, nil
-	}
-	first := slices.MinFunc(wrong, func(a, b Row) int { return cmp.Compare(a.Stamp, b.Stamp) }) // the lowest outpost wins a tie
-	var position entry.Position
-	for s := range entry.Outpost(len(kept)) {
-		before := first.Stamp
-		if s >= first.Outpost {
-			before--
-		}
-		count, err := m.view.CountAt(s, before)
-		if err != nil {
-			return 0, err
-		}
-		position += entry.Position(min(count, m.tip.Counts[s]))
-	}
-	return position, nil
 }
 
 // drop removes a suffix that is not final, and undoes its effects. It needs the lock.

@@ -9,20 +9,6 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 )
 
-// Standing places a copy of an outpost's data among that outpost's restores (R20).
-type Standing struct {
-	// Closings has the ids of the closings that have cut the outpost's stream, oldest first.
-	Closings []uint64 `json:",omitempty"`
-	// Tentative means that the last of those was accepted, and is not known to be decided.
-	Tentative bool `json:",omitempty"`
-	// Life names the restore that began the copy's log, or is 0 if the genesis did. Later lives have a higher Rank.
-	Life entry.Incarnation `json:",omitempty"`
-	Rank uint64            `json:",omitempty"`
-	// Term and Index are those of the last entry of that life's log.
-	Term  uint64 `json:",omitempty"`
-	Index uint64 `json:",omitempty"`
-}
-
 // Descent is what stored data shows of its outpost's restores.
 type Descent struct {
 	// Own is the standing of the data's own log. The ledger knows no terms, so it leaves Term and Index to the caller.

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 )
@@ -18,61 +16,6 @@ import (
 // committed. It has the oldest version, so that those after it are applied as they would have been.
 // Its body tells it from one that format 3 wrote, after which less is noted.
 func TailMark() []byte { return append(header(Format1, tailCommand, 0, 1), byte(Format4)) }
-
-// tailState is the replicated state of a last disk's tail.
-type tailState struct {
-	// Marked lasts from the TailMark until the Restore. FirstMarked is the first own entry made meanwhile, or 0.
-	Marked      bool         `json:",omitempty"`
-	FirstMarked entry.Number `json:",omitempty"`
-	// TailMarks counts the marks of Format4, and Noting lasts from one until its Restore. Numbered lists
-	// the accounts that the ledger has chosen numbers for meanwhile.
-	TailMarks uint64          `json:",omitempty"`
-	Noting    bool            `json:",omitempty"`
-	Numbered  []entry.Account `json:",omitempty"`
-	// Tail lasts from the Restore until the outpost serves again.
-	Tail *tail `json:",omitempty"`
-}
-
-// tail is the entries that followed number After, and the drops that matched keys to them.
-type tail struct {
-	After   entry.Number
-	Entries []entry.Entry
-	Drops   drops
-	// Numbered accounts get new numbers if their openings are made again, since the other replicas may have given theirs out too.
-	Numbered []entry.Account `json:",omitempty"`
-	// Told is what the closer must know of it. It is zero before Format4.
-	Told closing.Tail `json:",omitzero"`
-	// Keyed is the number up to which entries that come back will get their keys from it. It is 0 before Format4.
-	Keyed entry.Number `json:",omitempty"`
-	// Overlooked counts its last entries that a closing has gone on without. They only give keys back.
-	Overlooked int `json:",omitempty"`
-}
-
-// live is how many of its entries may be made again.
-func (t *tail) live() int { return len(t.Entries) - t.Overlooked }
-
-func (t *tail) end() entry.Number { return t.After + entry.Number(len(t.Entries)) }
-
-// mark applies a tail command with that body. It needs the lock.
-func (s *tailState) mark(body []byte) {
-	if s.Marked = true; len(body) > 0 {
-		s.TailMarks, s.Noting = s.TailMarks+1, true
-	}
-}
-
-// noteNumbered follows the choice of an account's number.
-func (s *tailState) noteNumbered(id entry.Account) {
-	if s.Noting {
-		s.Numbered = append(slices.Clip(s.Numbered), id)
-	}
-}
-
-// noteMade follows the making of own entry n.
-func (s *tailState) noteMade(n entry.Number) {
-	if s.Marked && s.FirstMarked == 0 {
-		s.FirstMarked = n
-	}
-}
 
 // setTailAside takes the entries that were made since the TailMark out of the own stream.
 func (rc *recoverer) setTailAside() error {
@@ -134,7 +77,7 @@ func (rc *recoverer) followTail() error {
 		return nil
 	}
 	t, count := *rc.state.Tail, rc.streams.ownCount()
-	p, err := t.place(rc.streams.moment(rc.state.Lineage), count)
+	p, err := rc.place(&t, count)
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"time"
-
 	"meridian.example/meridian/internal/base/entry"
 )
 
@@ -19,17 +17,4 @@ func (l *Ledger) recordRise(last entry.Time) {
 	if l.format.get() >= Format4 {
 		l.order.Running.Record(last, l.order.Reading, l.genesis, !l.recovery.unfit())
 	}
-}
-
-// Skipped is the sum of the clock's leaps.
-func (s *Summary) Skipped() time.Duration { return s.running.Skipped() }
-
-// Recent makes a search cover all that may have been accepted in a span of time before now.
-func (qs *Queries) Recent(q *Search, now entry.Time, span time.Duration) {
-	s := qs.Summary()
-	if s.Reading > qs.genesis { // the clock may have made a leap that is not committed yet
-		now = min(now, s.Reading)
-	}
-	q.Since = s.running.Back(now, span)
-	q.undatedAreOld = q.Stream == qs.home && s.running.Dated != 0 && s.running.Dated < q.Since
 }

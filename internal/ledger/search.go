@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -234,4 +235,14 @@ func (f *finder) inAll(view *streamstore.View, span entry.Range, take func(entry
 		}
 	}
 	return n - 1, nil
+}
+
+// Recent makes a search cover all that may have been accepted in a span of time before now.
+func (qs *Queries) Recent(q *Search, now entry.Time, span time.Duration) {
+	s := qs.Summary()
+	if s.Reading > qs.genesis { // the clock may have made a leap that is not committed yet
+		now = min(now, s.Reading)
+	}
+	q.Since = s.running.Back(now, span)
+	q.undatedAreOld = q.Stream == qs.home && s.running.Dated != 0 && s.running.Dated < q.Since
 }

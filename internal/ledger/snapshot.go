@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 
@@ -21,7 +20,6 @@ import (
 
 // What things cost to replay, in units of one entry taken in or made final.
 const (
-	requestWork   = 4
 	commandWork   = 200
 	bytesPerWork  = 16
 	summedPerWork = 4
@@ -66,7 +64,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	}
 	l.work = 0
 	saved := savedState{Names: l.names, Home: l.home, State: l.smallState(), Tip: l.streams.tip, Digest: l.digest, Step: step.append(nil, l.format.get())}
-	saved.Contacts, saved.Debts = l.contacts.Encoded(), maps.Clone(l.debts.paidAt)
+	saved.Contacts, saved.Debts = l.contacts.Encoded(), l.debts.Save()
 	format, table, archive := l.format.get(), l.tokens.Clone(), l.streams.archive
 	drafts := l.adviser.author.Copy()
 	l.mu.Lock()
@@ -217,7 +215,7 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 		return nil, nil, err
 	}
 	l.setSmallState(saved.State)
-	l.debts.paidAt = saved.Debts
+	l.debts.Load(saved.Debts)
 	l.format.set(format)
 	table.SetLives(saved.State.TokenLife, saved.State.AdminLife)
 	table.SetFloor(saved.State.TokenFloor)

@@ -49,6 +49,5 @@ func (l *Ledger) setSmallState(s smallState) {
 	l.accounts.Totals, l.keys.keyState, l.streams.linkCursor = s.Totals, s.keyState, s.LinkCursor
 	l.streams.commonFormat = s.CommonFormat
 	l.adviser.coverage, l.adviser.recount = s.Coverage, s.Recount
-	s.membership, s.format = l.membership, l.format
-	*l.recovery = s.recoveryState
+	l.recovery.load(s.recoveryState)
 }

@@ -1,10 +1,7 @@
 package ledger
 
 import (
-	"slices"
-
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // A cut can drop an account's opening after another outpost has paid that account.
@@ -22,13 +19,6 @@ func (rc *recoverer) reopenUnclaimed() {
 	rc.own.flush()
 }
 
-// noteReopened follows an opening of the outpost's own stream, be it new or back from its peers.
-func (s *recoveryState) noteReopened(opening *entry.Entry) {
-	if s.format.get() >= Format2 && opening.Memo == entry.UnclaimedName && !slices.Contains(s.Reopened, opening.To) {
-		s.Reopened = append(slices.Clone(s.Reopened), opening.To)
-	}
-}
-
 // unclaimed lists the reopened accounts that still have money.
 func (rc *recoverer) unclaimed() (ids []entry.Account) {
 	for _, id := range rc.state.Reopened {
@@ -37,12 +27,4 @@ func (rc *recoverer) unclaimed() (ids []entry.Account) {
 		}
 	}
 	return ids
-}
-
-// madeSinceARestore reports whether an own entry follows a cut. An account that doesn't had its name from an operator, as earlier releases allowed.
-func (s *recoveryState) madeSinceARestore(stamp entry.Stamp) bool {
-	return slices.ContainsFunc(s.Lineage, func(c closing.Closing) bool {
-		cut, ok := c.Cut(s.home)
-		return ok && stamp > cut.Floor
-	})
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/loop"
-	"meridian.example/meridian/internal/ledger/backlog"
 )
 
 // maxUnsealed bounds the bytes of full blocks that wait in memory to be written.
@@ -99,10 +98,6 @@ func (l *Ledger) startUpkeep() {
 	start(&l.upkeep.streams, l.config.Loops.Streams, l.streams.store.Maintain)
 	start(&l.upkeep.keys, l.config.Loops.Keys, l.keys.Maintain)
 	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.backlog.Work(l.Summary().backlog()), nil })
-}
-
-func (s *Summary) backlog() backlog.State {
-	return backlog.State{View: s.View, Final: s.Final.Counts, Accounts: s.Accounts}
 }
 
 // keepUp wakes the background tasks, except for a small command of batches, since

@@ -67,10 +67,10 @@ func (v verdict) isOn(holder string) bool {
 }
 
 // hasStaleVerdict reports whether a payee is open now under a name that the leader didn't see.
-func (ba *batchApplier) hasStaleVerdict(b *loggedBatch) bool {
+func (b *loggedBatch) hasStaleVerdict(accounts *money.Accounts) bool {
 	for i := 0; b.judged && i < len(b.rows); i++ {
 		if o := &b.rows[i]; o.PayeeName != "" {
-			if payee := ba.accounts.Known(o.To); payee != nil && !o.verdict.isOn(ba.accounts.Name(payee)) {
+			if payee := accounts.Known(o.To); payee != nil && !o.verdict.isOn(accounts.Name(payee)) {
 				return true
 			}
 		}
@@ -95,11 +95,11 @@ func (o *loggedRequest) checkName(holder string) money.Refusal {
 	return money.PayeeNameMismatch
 }
 
-// JudgeNames reaches the verdicts on a proposal's payee names. It is safe beside Apply.
-func (qs *Queries) JudgeNames(p *Proposal) {
+// Judge reaches the verdicts on the proposal's payee names. holderOf fails for an account that isn't open.
+func (p *Proposal) Judge(holderOf func(entry.Account) (string, error)) {
 	for i := range p.named {
 		row := &p.named[i]
-		if holder, _, err := qs.about(row.payee); err != nil {
+		if holder, err := holderOf(row.payee); err != nil {
 			row.verdict = verdict{kind: payeeNotFound}
 		} else if words.SameName(row.name, holder) {
 			row.verdict = verdict{namesMatch, xxh3.HashString(holder)}
