@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
@@ -53,7 +54,7 @@ func (l *Ledger) controlOnce(c *Control) (answer, err error) {
 	if c.Call.Key != "" && !ValidKey(c.Call.Key) {
 		return fmt.Errorf("%w: the key is invalid", ErrControl), nil
 	}
-	key := c.Call.key(l.home)
+	key := c.Call.key(l.Home)
 	record, found, err := l.keys.Get(&key)
 	switch {
 	case err != nil:
@@ -74,7 +75,7 @@ func (l *Ledger) controlOnce(c *Control) (answer, err error) {
 	if answer = l.control(c); answer != nil {
 		record.Code = callRefused
 	} else if c.LoadContacts != nil {
-		l.keys.LastLoad = lastLoad{Fields: c.Call.Fields, Sum: l.contacts.Version().Sum}
+		l.keys.LastLoad = keying.LastLoad{Fields: c.Call.Fields, Sum: l.contacts.Version().Sum}
 	}
 	if !found && (answer == nil || c.Call.Key != "") { // a refusal has set nothing, so with no key it binds no later call
 		l.keys.Put(&key, record)
@@ -90,7 +91,7 @@ func (l *Ledger) mayUndo(c *Control) bool {
 	case c.Plan != nil:
 		return !slices.ContainsFunc(l.order.Plans, c.Plan.Repeats)
 	case c.LoadContacts != nil:
-		return l.keys.LastLoad != lastLoad{Fields: c.Call.Fields, Sum: l.contacts.Version().Sum}
+		return l.keys.LastLoad != keying.LastLoad{Fields: c.Call.Fields, Sum: l.contacts.Version().Sum}
 	}
 	return false
 }

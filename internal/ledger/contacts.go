@@ -7,7 +7,7 @@ import "meridian.example/meridian/internal/base/contacts"
 func (l *Ledger) loadContacts(encoded []byte) error {
 	plan, err := contacts.Decode(encoded)
 	if err == nil {
-		l.contacts = plan.Replacing(l.contacts, l.home, l.order.Reading)
+		l.contacts = plan.Replacing(l.contacts, l.Home, l.order.Reading)
 	}
 	return err
 }
@@ -37,5 +37,5 @@ func (l *Ledger) followFavor(s *Step) {
 		l.order.PlannedLead = 0
 		return
 	}
-	l.order.FollowContacts(s.PlannedLead, s.Promise, l.streams.ownCount())
+	l.order.FollowContacts(s.PlannedLead, s.Promise, l.streams.OwnCount())
 }

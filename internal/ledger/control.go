@@ -8,7 +8,10 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/revoking"
 	"meridian.example/meridian/internal/ledger/shipping"
 )
 
@@ -53,12 +56,12 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	switch {
 	case c.Restore != nil:
 		return nil, l.betweenSteps(index, func() error {
-			if err := l.recoverer.restore(c.Restore); err != nil {
+			if err := l.recoverer.Restore(c.Restore); err != nil {
 				return err
 			}
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			if l.format.get() >= Format5 {
+			if l.format.Get() >= Format5 {
 				l.parts.Restore(l.partEnv(index))
 			}
 			return nil
@@ -66,7 +69,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	case c.Move != nil:
 		return nil, l.betweenSteps(index, func() error {
 			defer l.recordRise(l.order.Reading) // a closing may pull the clock
-			return l.recoverer.move(c.Move)
+			return l.recoverer.Move(c.Move)
 		})
 	}
 	l.mu.Lock()
@@ -80,7 +83,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 
 // betweenSteps makes a change that needs the streams and the history to stand still, and publishes it at once.
 func (l *Ledger) betweenSteps(index uint64, change func() error) error {
-	l.delivered = deliveries{} // the links offer those pieces again, if they may still be taken in
+	l.delivered = intake.Deliveries{} // the links offer those pieces again, if they may still be taken in
 	if err := l.endStep(); err != nil {
 		return err
 	}
@@ -96,22 +99,22 @@ func (l *Ledger) control(c *Control) error {
 	var refusal error
 	switch {
 	case c.V1Update != nil:
-		if l.format.get() == Format1 {
-			l.recoverer.followV1Restore(c.V1Update)
+		if l.format.Get() == Format1 {
+			l.recoverer.FollowV1Restore(c.V1Update)
 		}
-	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.recovering(): // peers are expected to hold more
+	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.Recovering(): // peers are expected to hold more
 	case l.tokenEnded(c):
 		return ErrRevoked
-	case l.keeper.tokensInDoubt() && (c.IssueToken != nil || l.keeper.keeps(c.By)):
-		refusal = errTokensInDoubt
+	case l.keeper.InDoubt() && (c.IssueToken != nil || l.keeper.Keeps(c.By)):
+		refusal = revoking.ErrInDoubt
 	case c.Part != nil:
 		refusal = c.applyPart(l.partEnv(l.applying.Load()))
 	case c.IssueToken != nil:
-		refusal = l.keeper.issueToken(c.IssueToken, l.order.Reading)
+		refusal = l.keeper.Issue(c.IssueToken, l.order.Reading)
 	case c.RevokeToken != 0:
-		l.keeper.revoke(c.RevokeToken)
+		l.keeper.Revoke(c.RevokeToken)
 	case c.Revocations != nil:
-		l.keeper.hearRevocations(c.Revocations)
+		l.keeper.Hear(c.Revocations)
 	case c.Plan != nil:
 		refusal = l.order.AddPlan(*c.Plan)
 	case c.CancelPlan != 0:
@@ -123,7 +126,7 @@ func (l *Ledger) control(c *Control) error {
 	case c.AdoptContacts != nil:
 		refusal = l.adoptContacts(c.AdoptContacts)
 	case c.Fork != nil:
-		l.recovery.reportFork(c.Fork, entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark})
+		l.recovery.ReportFork(c.Fork, entry.Watermark{Count: l.streams.OwnCount(), Time: l.order.Watermark})
 	case c.AcceptClock:
 		l.observe(c.Accepted)
 	default:
@@ -170,5 +173,5 @@ func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 	if err == nil && checkControl(format, body) != nil {
 		return nil, ErrOldFormat
 	}
-	return append(header(format, controlCommand, reading, len(body)), body...), err
+	return append(formats.Header(format, formats.ControlCommand, reading, len(body)), body...), err
 }

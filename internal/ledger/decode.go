@@ -7,6 +7,10 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/ledger/streams"
 )
 
 // command is a command as read from the log. It is read whole before any of it
@@ -18,7 +22,7 @@ type command struct {
 	body    []byte
 
 	// One of these is set, by kind.
-	batches []loggedBatch
+	batches []request.LoggedBatch
 	step    *Step
 	control *Control
 }
@@ -26,7 +30,7 @@ type command struct {
 // readHeader reads a command up to its body.
 func readHeader(data []byte) (c command, err error) {
 	r := wire.Reader{Rest: data}
-	if c.format, err = readFormat("a command in the log", r.Byte()); err != nil {
+	if c.format, err = formats.Read("a command in the log", r.Byte()); err != nil {
 		return c, err
 	}
 	c.kind, c.reading = r.Byte(), entry.Time(r.Int())
@@ -35,25 +39,25 @@ func readHeader(data []byte) (c command, err error) {
 }
 
 // readCommand needs no state, so any loop may call it.
-func readCommand(m membership, data []byte, space *batchSpace) (c command, err error) {
+func readCommand(m streams.Membership, data []byte, space *request.BatchSpace) (c command, err error) {
 	if c, err = readHeader(data); err != nil {
 		return c, err
 	}
 	switch c.kind {
-	case batchesCommand:
-		c.batches, err = space.read(&wire.Reader{Rest: c.body}, c.format, m.home)
-	case stepCommand:
-		c.step, err = readStep(c.body, c.format, m.outposts)
-	case deliveryCommand:
+	case formats.BatchesCommand:
+		c.batches, err = space.Read(&wire.Reader{Rest: c.body}, c.format, m.Home)
+	case formats.StepCommand:
+		c.step, err = intake.ReadStep(c.body, c.format, m.Outposts)
+	case formats.DeliveryCommand:
 		if c.format < Format3 {
-			return c, unknown("the kind %d", c.kind)
+			return c, formats.Unknown("the kind %d", c.kind)
 		}
-		c.step, err = readStep(c.body, c.format, m.outposts)
-	case controlCommand:
+		c.step, err = intake.ReadStep(c.body, c.format, m.Outposts)
+	case formats.ControlCommand:
 		c.control, err = readControl(c.body, c.format)
-	case tailCommand:
+	case formats.TailCommand:
 	default:
-		err = unknown("the kind %d", c.kind)
+		err = formats.Unknown("the kind %d", c.kind)
 	}
 	return c, err
 }
@@ -67,7 +71,7 @@ func readControl(body []byte, format Format) (*Control, error) {
 		return nil, err
 	}
 	if c.Part != nil && format < Format5 {
-		return nil, unknown("a part's command in version %d", format)
+		return nil, formats.Unknown("a part's command in version %d", format)
 	}
 	return c, nil
 }
@@ -79,5 +83,5 @@ func decodeStrictly(body []byte, into any) error {
 	if err == nil {
 		return nil
 	}
-	return unknown("a control that this release can't read (%s)", strings.TrimPrefix(err.Error(), "json: "))
+	return formats.Unknown("a control that this release can't read (%s)", strings.TrimPrefix(err.Error(), "json: "))
 }

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // From Format2 on, each command ends in a digest that replicas compare (R13).
@@ -23,10 +24,10 @@ func (l *Ledger) Applying() uint64 { return l.applying.Load() }
 
 // foldTranscript moves the transcript into the digest, where a snapshot can keep it.
 func (l *Ledger) foldTranscript() {
-	if l.format.get() >= Format2 {
-		l.digest = xxh3.HashSeed(l.keys.transcript, l.digest)
+	if l.format.Get() >= Format2 {
+		l.digest = xxh3.HashSeed(l.keys.Transcript, l.digest)
 	}
-	l.keys.transcript = l.keys.transcript[:0]
+	l.keys.Transcript = l.keys.Transcript[:0]
 }
 
 // updateDigest ends a command. Batches and deliveries are many, so their digests leave out
@@ -35,9 +36,9 @@ func (l *Ledger) updateDigest(kind byte) (err error) {
 	l.mu.Lock()
 	accounts := l.accounts.Hash()
 	l.mu.Unlock()
-	t := &l.keys.transcript
-	*t = wire.Words(*t, accounts, uint64(l.streams.ownCount()), uint64(l.order.Watermark), uint64(l.order.Reading))
-	if kind != batchesCommand && kind != deliveryCommand && l.format.get() >= Format2 {
+	t := &l.keys.Transcript
+	*t = wire.Words(*t, accounts, uint64(l.streams.OwnCount()), uint64(l.order.Watermark), uint64(l.order.Reading))
+	if kind != formats.BatchesCommand && kind != formats.DeliveryCommand && l.format.Get() >= Format2 {
 		*t, err = l.appendState(*t)
 	}
 	l.foldTranscript()
@@ -46,20 +47,20 @@ func (l *Ledger) updateDigest(kind byte) (err error) {
 
 // appendState appends the streams' chains, the history's hash and the small state.
 func (l *Ledger) appendState(dst []byte) ([]byte, error) {
-	for s := range entry.Outpost(l.outposts) {
-		count := l.streams.view.Count(s)
-		chain, err := l.streams.view.Chain(s, count)
+	for s := range entry.Outpost(l.Outposts) {
+		count := l.streams.View.Count(s)
+		chain, err := l.streams.View.Chain(s, count)
 		if err != nil {
 			return nil, err
 		}
 		dst = append(wire.Words(dst, uint64(count)), chain[:]...)
 	}
-	hash := l.streams.tip.Hash()
-	dst = append(wire.Words(dst, uint64(l.streams.tip.Position), uint64(l.tokens.Len())), hash[:]...)
-	for _, gross := range l.streams.tip.Gross {
+	hash := l.streams.Tip.Hash()
+	dst = append(wire.Words(dst, uint64(l.streams.Tip.Position), uint64(l.tokens.Len())), hash[:]...)
+	for _, gross := range l.streams.Tip.Gross {
 		dst = wire.Words(dst, gross.Hi, gross.Lo)
 	}
-	if l.format.get() >= Format3 {
+	if l.format.Get() >= Format3 {
 		dst = wire.Words(dst, l.accounts.CreditsHash())
 	}
 	dst = l.parts.AppendHashes(dst)

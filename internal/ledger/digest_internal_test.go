@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
@@ -58,7 +59,7 @@ func TestEachKindOfDivergenceShowsInTheDigestForGood(t *testing.T) {
 		"a bit of a balance":        {0, 1, func(l *Ledger) { l.accounts.Known(payer).Available ^= 1 }},
 		"a recorded answer":         {0, 1, func(l *Ledger) { l.keys.Put(new(keys.Make(payer, "other")), keys.Record{Code: 1}) }},
 		"a record that is replayed": {0, 1, func(l *Ledger) { l.keys.Store.Put(new(keys.Make(payer, "k")), keys.Record{Code: 1}) }},
-		"a stream":                  {2, 3, func(l *Ledger) { l.streams.store.Append(1, []entry.Entry{{Stamp: 1 << 62}}) }},
+		"a stream":                  {2, 3, func(l *Ledger) { l.streams.Store.Append(1, []entry.Entry{{Stamp: 1 << 62}}) }},
 		"the small state":           {2, 3, func(l *Ledger) { l.accounts.Deposited++ }},
 	} {
 		for i, digest := range digests(t, c.after, c.plant) {
@@ -69,8 +70,8 @@ func TestEachKindOfDivergenceShowsInTheDigestForGood(t *testing.T) {
 	}
 	digests(t, 4, func(l *Ledger) {
 		before, _ := l.appendState(nil)
-		l.streams.tip.Digest = slices.Clone(l.streams.tip.Digest)
-		l.streams.tip.Digest[10]++
+		l.streams.Tip.Digest = slices.Clone(l.streams.Tip.Digest)
+		l.streams.Tip.Digest[10]++
 		if after, _ := l.appendState(nil); slices.Equal(before, after) {
 			t.Error("the digest leaves out the history's hash")
 		}
@@ -91,7 +92,7 @@ func TestFormat2DigestsNeverChange(t *testing.T) {
 // These decide what a command does, so other values must wait for a new Format.
 func TestLimitsChangeOnlyWithTheFormat(t *testing.T) {
 	const day = 24 * time.Hour
-	got := []any{MaxBatch, MaxPlans, tokens.Max, order.MaxWaiting, MaxPromise, guardWindow, network.MaxLead}
+	got := []any{MaxBatch, MaxPlans, tokens.Max, order.MaxWaiting, MaxPromise, keying.GuardWindow, network.MaxLead}
 	if want := []any{10_000, 16, 1_000_000, 32, 30 * day, 60 * day, day}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

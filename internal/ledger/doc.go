@@ -16,7 +16,7 @@
 // behind, and closing decides where a restore cuts the streams.
 //
 // This package has the parts that join those rules to storage, and Ledger wires them:
-//   - batchApplier answers batches, with keyIndex for keys and ownStream for new entries;
+//   - Applier answers batches, with Index for keys and OwnStream for new entries;
 //   - ingester takes in what the links brought, and streams holds it;
 //   - adviser says when credit advices are written and spent by (R15);
 //   - recoverer applies restores and closings, and membership lists the outposts;

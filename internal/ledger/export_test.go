@@ -4,8 +4,10 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/restoring"
 )
 
 // AddPart lists one more part in every ledger of this package's tests.
@@ -17,13 +19,13 @@ func (l *Ledger) Rewind(index uint64, keep []entry.Number) error {
 	if err := l.endStep(); err != nil {
 		return err
 	}
-	if err := l.recoverer.rewind(rewindTo{Keep: keep, Latest: history.Endless}); err != nil {
+	if err := l.recoverer.Rewind(restoring.RewindTo{Keep: keep, Latest: history.Endless}); err != nil {
 		return err
 	}
 	l.recovery.Fork, l.recovery.Suspects, l.order.Heard = "", 0, append([]order.Heard(nil), l.order.Heard...)
-	for s := range entry.Outpost(l.outposts) {
+	for s := range entry.Outpost(l.Outposts) {
 		if keep[s] != closing.Uncut {
-			l.order.Heard[s] = order.Heard{Usable: l.streams.view.LastStamp(s)}
+			l.order.Heard[s] = order.Heard{Usable: l.streams.View.LastStamp(s)}
 		}
 	}
 	l.publish(index)
@@ -32,19 +34,19 @@ func (l *Ledger) Rewind(index uint64, keep []entry.Number) error {
 
 // Load gives a new ledger the streams, whole, and makes them final up to a position.
 func (l *Ledger) Load(streams [][]entry.Entry, position entry.Position) error {
-	for s := range entry.Outpost(l.outposts) {
-		entries := streams[s][l.streams.view.Count(s):]
-		l.streams.store.Append(s, entries)
+	for s := range entry.Outpost(l.Outposts) {
+		entries := streams[s][l.streams.View.Count(s):]
+		l.streams.Store.Append(s, entries)
 		for i := range entries {
-			if l.accounts.Pend(&entries[i]); s == l.home {
-				l.own.book(&entries[i])
+			if l.accounts.Pend(&entries[i]); s == l.Home {
+				l.own.Book(&entries[i])
 			} else if entries[i].Kind == entry.Open {
 				l.accounts.Open(&entries[i])
 			}
 		}
 	}
-	l.streams.view = l.streams.store.View()
-	final, err := l.streams.finalizer.Advance(l.streams.view, history.Endless, int(position-l.streams.tip.Position), 0)
+	l.streams.View = l.streams.Store.View()
+	final, err := l.streams.Finalizer.Advance(l.streams.View, history.Endless, int(position-l.streams.Tip.Position), 0)
 	l.settle(final)
 	l.publish(0)
 	return err
@@ -59,10 +61,10 @@ func (l *Ledger) ComeBack(s Step) error {
 		return err
 	}
 	s.Limit = 1 << 20
-	in := l.ingester.ingest(&s, l.order.Heard)
+	in := l.ingester.Ingest(&s, l.order.Heard)
 	l.step.Store(&step{
-		ingest: func() ingestResult { return in },
-		final:  func() finality { return finality{Step: history.Step{Tip: l.streams.tip}} },
+		ingest: func() intake.Result { return in },
+		final:  func() finality { return finality{Step: history.Step{Tip: l.streams.Tip}} },
 	})
 	defer l.step.Store(nil)
 	return l.install()
@@ -75,12 +77,12 @@ func (l *Ledger) Restored(r Restoration, lineage closing.Lineage) {
 
 // BeginRead takes the moment of a read about an account. The result ends that read, with one entry as its page.
 func (l *Ledger) BeginRead(id entry.Account, s entry.Outpost, n entry.Number) func() (Row, error) {
-	_, at, err := l.about(id)
+	_, at, err := l.About(id)
 	return func() (Row, error) {
 		if err != nil {
 			return Row{}, err
 		}
-		found, err := l.paymentAt(at, s, n)
+		found, err := l.PaymentAt(at, s, n)
 		return found.Row, err
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/order"
 )
 
@@ -15,18 +16,18 @@ const openingsAtOnce = 1 << 16
 // final. Every replica of every outpost derives them from the same list, so
 // they cross no link.
 func (l *Ledger) applyGenesis() error {
-	end := entry.OpeningsEnd(l.genesis)
-	l.order.Heard = make([]order.Heard, l.outposts)
-	l.format.set(Format1)
+	end := entry.OpeningsEnd(l.Genesis)
+	l.order.Heard = make([]order.Heard, l.Outposts)
+	l.format.Set(Format1)
 	if err := l.config.eachOpeningRun(l.openAccounts); err != nil {
 		return err
 	}
 	for s := range l.order.Heard {
 		l.order.Heard[s].Usable = end
 	}
-	l.order.Watermark, l.streams.view = end, l.streams.store.View()
+	l.order.Watermark, l.streams.View = end, l.streams.Store.View()
 	for more := true; more; {
-		final, err := l.streams.finalizer.Advance(l.streams.view, end, openingsAtOnce, 0)
+		final, err := l.streams.Finalizer.Advance(l.streams.View, end, openingsAtOnce, 0)
 		if err != nil {
 			return err
 		}
@@ -34,13 +35,13 @@ func (l *Ledger) applyGenesis() error {
 		l.accounts.Hash() // so that the list of changed accounts stays short
 		more = final.More
 	}
-	l.ingester.arrivals.Begin(l.accounts.FinalBalances)
+	l.ingester.Arrivals.Begin(l.accounts.FinalBalances)
 	if founded := l.config.Founded; founded != 0 {
-		if _, err := readFormat("the network", byte(founded)); err != nil {
+		if _, err := formats.Read("the network", byte(founded)); err != nil {
 			return err
 		}
-		l.format.set(founded)
-		l.streams.commonFormat = founded
+		l.format.Set(founded)
+		l.streams.CommonFormat = founded
 		l.followFormat()
 	}
 	l.publish(0)
@@ -50,19 +51,19 @@ func (l *Ledger) applyGenesis() error {
 func (l *Ledger) openAccounts(s entry.Outpost, entries []entry.Entry) (err error) {
 	for i := range entries {
 		e := &entries[i]
-		if s == l.home && l.accounts.AuthorizeDeposit(e.Amount) != 0 {
+		if s == l.Home && l.accounts.AuthorizeDeposit(e.Amount) != 0 {
 			return badOpening(e.To)
 		}
-		if l.accounts.Pend(e); s == l.home {
-			l.own.book(e)
+		if l.accounts.Pend(e); s == l.Home {
+			l.own.Book(e)
 		} else {
 			l.accounts.Open(e)
 		}
 	}
 	l.accounts.Hash()
-	l.streams.store.Append(s, entries)
+	l.streams.Store.Append(s, entries)
 	for more := len(entries) == openingsAtOnce; more && err == nil; {
-		more, err = l.streams.store.Maintain()
+		more, err = l.streams.Store.Maintain()
 	}
 	return err
 }

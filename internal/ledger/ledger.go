@@ -18,10 +18,19 @@ import (
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/paying"
+	"meridian.example/meridian/internal/ledger/query"
+	"meridian.example/meridian/internal/ledger/recovery"
+	"meridian.example/meridian/internal/ledger/restoring"
+	"meridian.example/meridian/internal/ledger/revoking"
+	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
 	"meridian.example/meridian/internal/storage/streamstore"
@@ -86,38 +95,38 @@ type Options struct {
 // and applies commands to them. Reads are safe beside Apply.
 type Ledger struct {
 	*Queries
-	membership
+	streams.Membership
 	config Config
 	log    *slog.Logger
 	fs     *disk.Recorder
-	format *currentFormat
+	format *formats.Current
 
 	// mu guards the state that readers see, which is the parts down to streams. Only Apply changes it.
 	mu       sync.RWMutex
 	order    *order.State
 	accounts *money.Accounts
 	tokens   *tokens.Table
-	recovery *recoveryState
+	recovery *recovery.State
 	contacts *contacts.Plan
 	parts    *part.Set
-	keys     *keyIndex
-	streams  *streams
+	keys     *keying.Index
+	streams  *streams.Held
 
-	own       *ownStream
+	own       *paying.OwnStream
 	reader    *commandReader
-	batches   *batchApplier
-	ingester  *ingester
-	recoverer *recoverer
-	adviser   *adviser
-	keeper    *tokenKeeper
+	batches   *paying.Applier
+	ingester  *intake.Ingester
+	recoverer *restoring.Restorer
+	adviser   *advising.Adviser
+	keeper    *revoking.Keeper
 	upkeep    upkeep
-	debts     debts
+	debts     paying.Debts
 
 	step    atomic.Pointer[step]
 	summary atomic.Pointer[Summary]
 	digest  uint64
 	// delivered belongs to the apply loop.
-	delivered deliveries
+	delivered intake.Deliveries
 	// reached is the last step's stamp up to which all is final, or 0. It is only announced, and belongs to the apply loop.
 	reached  entry.Stamp
 	applying atomic.Uint64
@@ -128,35 +137,35 @@ type Ledger struct {
 
 // newLedger makes the parts, with no state, and gives each the others that it uses.
 func newLedger(c Config, table *tokens.Table) *Ledger {
-	m, format := membership{home: c.Home, outposts: len(c.Names), names: c.Names, genesis: c.Genesis}, new(currentFormat)
+	m, format := streams.Membership{Home: c.Home, Outposts: len(c.Names), Names: c.Names, Genesis: c.Genesis}, new(formats.Current)
 	l := &Ledger{
-		membership: m, config: c, log: c.Log, fs: disk.Record(c.FS), format: format,
+		Membership: m, config: c, log: c.Log, fs: disk.Record(c.FS), format: format,
 		order: new(order.State), accounts: money.New(c.Home), tokens: table, parts: part.NewSet(parts),
-		recovery: newRecoveryState(m, format),
-		streams:  &streams{membership: m},
-		ingester: &ingester{membership: m, format: format},
+		recovery: recovery.NewState(m, format),
+		streams:  &streams.Held{Membership: m},
+		ingester: &intake.Ingester{Membership: m, Format: format},
 		upkeep:   upkeep{onError: c.OnError},
-		debts:    debts{speed: cmp.Or(c.Speed, 1)},
+		debts:    paying.Debts{Speed: cmp.Or(c.Speed, 1)},
 	}
-	l.streams.spare = l.spare
+	l.streams.Spare = l.spare
 	stamps := &l.order.Stamps
-	l.keys = &keyIndex{home: c.Home, format: format, stamps: stamps, accounts: l.accounts, streams: l.streams, recovery: l.recovery, work: &l.work}
-	l.own = &ownStream{stamps: stamps, accounts: l.accounts, streams: l.streams, recovery: l.recovery}
+	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
+	l.own = &paying.OwnStream{Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
 	l.reader = newCommandReader(m, c.Loops.Decode)
-	l.batches = &batchApplier{
-		log: l.log, format: format, work: &l.work, debts: &l.debts,
-		stamps: stamps, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, recovery: l.recovery,
+	l.batches = &paying.Applier{
+		Log: l.log, Format: format, Work: &l.work, Debts: &l.debts,
+		Stamps: stamps, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Recovery: l.recovery,
 	}
-	l.adviser = &adviser{
-		membership: m, format: format, order: l.order, accounts: l.accounts, streams: l.streams, recovery: l.recovery,
-		author: advising.Author{Home: c.Home},
+	l.adviser = &advising.Adviser{
+		Membership: m, Format: format, Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
+		Author: advising.Author{Home: c.Home},
 	}
-	l.keeper = newTokenKeeper(table, &l.recovery.tokenLives, &l.recovery.revocationState, m.outposts, format, l.log)
-	l.recoverer = &recoverer{
-		membership: m, mu: &l.mu, log: l.log, format: format, work: &l.work, state: l.recovery,
-		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, adviser: l.adviser, keeper: l.keeper,
+	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
+	l.recoverer = &restoring.Restorer{
+		Membership: m, Mu: &l.mu, Log: l.log, Format: format, Work: &l.work, State: l.recovery,
+		Order: l.order, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Adviser: l.adviser, Keeper: l.keeper,
 	}
-	l.Queries = newQueries(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)
+	l.Queries = query.New(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)
 	return l
 }
 
@@ -190,22 +199,22 @@ func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 func (l *Ledger) openParts(saved *savedState) (err error) {
 	c := &l.config
 	storeOptions, keyOptions := c.Options.Store, c.Options.Keys
-	storeOptions.Streams, storeOptions.Home, storeOptions.Parallel = l.outposts, l.home, c.Runtime.Parallel
+	storeOptions.Streams, storeOptions.Home, storeOptions.Parallel = l.Outposts, l.Home, c.Runtime.Parallel
 	keyOptions.Parallel, keyOptions.Seed = c.Runtime.Parallel, c.Runtime.Uint64()
-	if l.streams.store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), storeOptions, saved.Streams); err != nil {
+	if l.streams.Store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), storeOptions, saved.Streams); err != nil {
 		return err
 	}
 	if l.keys.Store, err = keys.Open(l.fs, l.fs.PathJoin(c.Dir, keysDir), keyOptions, saved.Keys); err != nil {
 		return err
 	}
-	if l.streams.archive, err = history.OpenArchive(l.fs, l.fs.PathJoin(c.Dir, historyDir), c.Options.History, saved.Tip); err != nil {
+	if l.streams.Archive, err = history.OpenArchive(l.fs, l.fs.PathJoin(c.Dir, historyDir), c.Options.History, saved.Tip); err != nil {
 		return err
 	}
-	l.streams.backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), l.outposts, cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
-	l.streams.view, l.streams.tip = l.streams.store.View(), saved.Tip
-	l.streams.startFinalizer(l.accounts)
-	l.ingester.store = l.streams.store
-	l.ingester.arrivals.Begin(l.accounts.FinalBalances)
+	l.streams.Backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), l.Outposts, cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
+	l.streams.View, l.streams.Tip = l.streams.Store.View(), saved.Tip
+	l.streams.StartFinalizer(l.accounts)
+	l.ingester.Store = l.streams.Store
+	l.ingester.Arrivals.Begin(l.accounts.FinalBalances)
 	return nil
 }
 
@@ -222,14 +231,14 @@ func (l *Ledger) Close() error {
 }
 
 func (l *Ledger) closeParts() (err error) {
-	if l.streams.store != nil {
-		err = l.streams.store.Close()
+	if l.streams.Store != nil {
+		err = l.streams.Store.Close()
 	}
 	if l.keys.Store != nil {
 		err = errors.Join(err, l.keys.Close())
 	}
-	if l.streams.archive != nil {
-		err = errors.Join(err, l.streams.archive.Close())
+	if l.streams.Archive != nil {
+		err = errors.Join(err, l.streams.Archive.Close())
 	}
 	return err
 }
@@ -262,10 +271,10 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 			return nil, err
 		}
 	}
-	if max(c.format, l.format.get()) >= Format2 {
+	if max(c.format, l.format.Get()) >= Format2 {
 		l.applying.Store(index)
 	}
-	if c.format > l.format.get() {
+	if c.format > l.format.Get() {
 		if err := l.raiseFormat(c.format); err != nil {
 			return nil, err
 		}
@@ -276,21 +285,21 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		return nil, err
 	}
 	switch c.kind {
-	case batchesCommand:
+	case formats.BatchesCommand:
 		l.mu.Lock()
-		err = l.batches.apply(c.batches, proposals)
+		err = l.batches.Apply(c.batches, proposals)
 		l.mu.Unlock()
-	case stepCommand:
+	case formats.StepCommand:
 		err = l.applyStep(index, c.step, len(c.body))
-	case deliveryCommand:
-		l.delivered.add(c.step, len(c.body))
+	case formats.DeliveryCommand:
+		l.delivered.Add(c.step, len(c.body))
 		l.work += len(c.body) / bytesPerWork
-	case controlCommand:
+	case formats.ControlCommand:
 		answer, err = l.applyControl(index, c.control)
 		l.logControl(&c, answer)
-	case tailCommand:
+	case formats.TailCommand:
 		l.mu.Lock()
-		l.recovery.mark(c.body)
+		l.recovery.Mark(c.body)
 		l.mu.Unlock()
 	}
 	if err != nil {

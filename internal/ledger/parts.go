@@ -12,5 +12,5 @@ var parts = []part.Kind{
 
 // partEnv is what a part knows while the command at index is applied.
 func (l *Ledger) partEnv(index uint64) part.Env {
-	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.home, Outposts: l.outposts, Own: l.streams.ownCount()}
+	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.Home, Outposts: l.Outposts, Own: l.streams.OwnCount()}
 }

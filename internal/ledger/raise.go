@@ -14,25 +14,25 @@ func (l *Ledger) raiseFormat(to Format) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.format.get() < Format2 {
-		l.keys.adoptKeyless()
-		l.recoverer.restartV1Restore()
+	if l.format.Get() < Format2 {
+		l.keys.AdoptKeyless()
+		l.recoverer.RestartV1Restore()
 	}
-	l.keys.completeGuards(to)
-	if l.format.get() < Format3 && to >= Format3 {
-		l.adviser.countAgain()
+	l.keys.CompleteGuards(to)
+	if l.format.Get() < Format3 && to >= Format3 {
+		l.adviser.CountAgain()
 	}
-	l.format.set(to)
+	l.format.Set(to)
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil
 }
 
 // followFormat tells the stores which formats they may read and write. No background work may be running.
 func (l *Ledger) followFormat() {
-	l.streams.store.SetReadable(l.format.get().readable())
-	l.streams.store.SetWritable(l.streams.commonFormat.blocks())
-	if l.format.get() >= Format4 {
-		l.streams.store.LiftCaps()
+	l.streams.Store.SetReadable(l.format.Get().Readable())
+	l.streams.Store.SetWritable(l.streams.CommonFormat.Blocks())
+	if l.format.Get() >= Format4 {
+		l.streams.Store.LiftCaps()
 		l.keys.PlaceSeals()
 	}
 }

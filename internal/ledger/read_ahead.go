@@ -5,12 +5,15 @@ import (
 	"sync"
 
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/ledger/streams"
 )
 
 // commandReader decodes commands for the apply loop. While that applies one large command,
 // another loop decodes the next, as soon as it is known.
 type commandReader struct {
-	membership
+	streams.Membership
 	loop loop.Loop
 
 	mu sync.Mutex
@@ -18,7 +21,7 @@ type commandReader struct {
 	expected []expectedCommand
 	current  uint64
 	// space holds the current command, and spare the first that is expected, if ahead is set.
-	space, spare *batchSpace
+	space, spare *request.BatchSpace
 	ahead        loop.Future[decoded]
 }
 
@@ -32,13 +35,13 @@ type decoded struct {
 	err error
 }
 
-func newCommandReader(m membership, on loop.Loop) *commandReader {
-	return &commandReader{membership: m, loop: on, space: new(batchSpace), spare: new(batchSpace)}
+func newCommandReader(m streams.Membership, on loop.Loop) *commandReader {
+	return &commandReader{Membership: m, loop: on, space: new(request.BatchSpace), spare: new(request.BatchSpace)}
 }
 
 // Expect says that a committed command is on its way to Apply. It is only a hint, which any loop may give.
 func (l *Ledger) Expect(index uint64, data []byte) {
-	if c, err := readHeader(data); err == nil && c.kind == batchesCommand && len(data) >= worthWaking {
+	if c, err := readHeader(data); err == nil && c.kind == formats.BatchesCommand && len(data) >= worthWaking {
 		l.reader.expect(expectedCommand{index, data})
 	}
 }
@@ -57,7 +60,7 @@ func (r *commandReader) readAhead() {
 	if r.ahead == nil && len(r.expected) > 0 {
 		data, spare := r.expected[0].data, r.spare
 		r.ahead = loop.Start(r.loop, func() (d decoded) {
-			d.command, d.err = readCommand(r.membership, data, spare)
+			d.command, d.err = readCommand(r.Membership, data, spare)
 			return d
 		}, nil)
 	}
@@ -74,7 +77,7 @@ func (r *commandReader) read(index uint64, data []byte) (command, error) {
 			return d.command, d.err
 		}
 	}
-	return readCommand(r.membership, data, r.space)
+	return readCommand(r.Membership, data, r.space)
 }
 
 // advance takes over what has been read ahead, and reports whether that is the command at index.

@@ -7,6 +7,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/recovery"
 )
 
 // Descent is what stored data shows of its outpost's restores.
@@ -48,11 +50,11 @@ func (s *Survey) Snapshot(snapshot *Snapshot) error {
 	if err != nil {
 		return err
 	}
-	state, format1 := &saved.State, saved.State.v1Restore(s.Home).ID
+	state, format1 := &saved.State, saved.State.V1Restore(s.Home).ID
 	s.Reading = max(s.Reading, state.Reading)
 	s.life, s.rank, s.from = cmp.Or(state.TokenLife, entry.Incarnation(format1)), max(state.Rank, format1), state.From
 	s.closing, s.lineage = state.Closing, state.Lineage
-	s.restoring, s.halted = state.Closing.Recovering || state.catchingUp(), state.Halted
+	s.restoring, s.halted = state.Closing.Recovering || state.CatchingUp(), state.Halted
 	return nil
 }
 
@@ -60,8 +62,8 @@ func (s *Survey) Snapshot(snapshot *Snapshot) error {
 func (s *Survey) Command(data []byte) (requested bool, _ error) {
 	c, err := readHeader(data)
 	s.Reading = max(s.Reading, c.reading)
-	if err != nil || c.kind != controlCommand {
-		return c.kind == batchesCommand, err
+	if err != nil || c.kind != formats.ControlCommand {
+		return c.kind == formats.BatchesCommand, err
 	}
 	control, err := readControl(c.body, c.format)
 	if err != nil {
@@ -69,7 +71,7 @@ func (s *Survey) Command(data []byte) (requested bool, _ error) {
 	}
 	switch r := control.Restore; {
 	case r != nil:
-		s.life, s.rank, s.from = cmp.Or(r.Life, entry.Incarnation(r.V1ID)), rankAfter(s.rank, r.Life, max(r.Rank, r.V1ID)), r.From
+		s.life, s.rank, s.from = cmp.Or(r.Life, entry.Incarnation(r.V1ID)), recovery.RankAfter(s.rank, r.Life, max(r.Rank, r.V1ID)), r.From
 		s.closing, s.restoring, s.halted = closing.State{Life: r.Life, Recovering: r.Life != 0}, true, false
 	case control.Move != nil:
 		s.move(control.Move)

@@ -14,7 +14,7 @@ func (l *Ledger) observe(reading entry.Time) {
 // recordRise notes how far the reading has risen. A restore's jump is a leap like any other,
 // since nothing tells for how much of it the outpost ran, or whether its backup's clock was behind. So is the time for which the restore waits.
 func (l *Ledger) recordRise(last entry.Time) {
-	if l.format.get() >= Format4 {
-		l.order.Running.Record(last, l.order.Reading, l.genesis, !l.recovery.unfit())
+	if l.format.Get() >= Format4 {
+		l.order.Running.Record(last, l.order.Reading, l.Genesis, !l.recovery.Unfit())
 	}
 }

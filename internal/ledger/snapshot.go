@@ -13,7 +13,9 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
@@ -63,12 +65,12 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		return
 	}
 	l.work = 0
-	saved := savedState{Names: l.names, Home: l.home, State: l.smallState(), Tip: l.streams.tip, Digest: l.digest, Step: step.append(nil, l.format.get())}
+	saved := savedState{Names: l.Names, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest, Step: step.Append(nil, l.format.Get())}
 	saved.Contacts, saved.Debts = l.contacts.Encoded(), l.debts.Save()
-	format, table, archive := l.format.get(), l.tokens.Clone(), l.streams.archive
-	drafts := l.adviser.author.Copy()
+	format, table, archive := l.format.Get(), l.tokens.Clone(), l.streams.Archive
+	drafts := l.adviser.Author.Copy()
 	l.mu.Lock()
-	accounts, streams, keys := l.accounts.Copy(l.mu.RLocker()), l.streams.store.Checkpoint(), l.keys.Checkpoint()
+	accounts, streams, keys := l.accounts.Copy(l.mu.RLocker()), l.streams.Store.Checkpoint(), l.keys.Checkpoint()
 	encodeParts := l.parts.Freeze()
 	var credits money.CreditsCopy
 	if format >= Format3 {
@@ -158,7 +160,7 @@ func (s *savedState) encode(format Format, accounts money.Copy, credits money.Cr
 
 // readSaved reads a snapshot's state up to its tokens.
 func readSaved(r *wire.Reader) (Format, *savedState, error) {
-	format, err := readFormat("the ledger's snapshot", r.Byte())
+	format, err := formats.Read("the ledger's snapshot", r.Byte())
 	if err != nil {
 		return 0, nil, err
 	}
@@ -199,10 +201,10 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	l := newLedger(c, table)
 	var credits []byte
 	if format >= Format3 {
-		l.adviser.author.Read(saved.State.Drafts, &r)
+		l.adviser.Author.Read(saved.State.Drafts, &r)
 		credits = r.Bytes()
 	}
-	if l.accounts.Read(&r); format >= Format3 && l.accounts.ReadCredits(credits, l.outposts) != nil {
+	if l.accounts.Read(&r); format >= Format3 && l.accounts.ReadCredits(credits, l.Outposts) != nil {
 		r.Fail()
 	}
 	if saved.Contacts != nil && l.adoptContacts(saved.Contacts) != nil {
@@ -216,7 +218,7 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	}
 	l.setSmallState(saved.State)
 	l.debts.Load(saved.Debts)
-	l.format.set(format)
+	l.format.Set(format)
 	table.SetLives(saved.State.TokenLife, saved.State.AdminLife)
 	table.SetFloor(saved.State.TokenFloor)
 	return l, saved, nil
@@ -224,14 +226,14 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 
 // resume begins the work of the step at which the snapshot was cut.
 func (l *Ledger) resume(index uint64, saved *savedState) error {
-	next, err := readStep(slices.Clone(saved.Step), l.format.get(), l.outposts)
+	next, err := intake.ReadStep(slices.Clone(saved.Step), l.format.Get(), l.Outposts)
 	if err != nil {
 		return err
 	}
-	if l.format.get() >= Format2 {
+	if l.format.Get() >= Format2 {
 		l.applying.Store(index)
 	}
 	l.digest = saved.Digest
 	l.begin(index, next)
-	return l.updateDigest(stepCommand)
+	return l.updateDigest(formats.StepCommand)
 }

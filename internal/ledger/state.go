@@ -4,8 +4,10 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
 
@@ -17,9 +19,9 @@ import (
 type smallState struct {
 	order.Stamps
 	money.Totals
-	keyState
+	keying.Saved
 	Heard []order.Heard `json:"Marks"`
-	recoveryState
+	recovery.State
 	order.Schedule
 	// Tokens is set only in a snapshot of Format1. Later ones have the tokens apart.
 	Tokens     *tokens.Table
@@ -36,18 +38,18 @@ type smallState struct {
 // smallState collects the parts' state, without the tokens.
 func (l *Ledger) smallState() smallState {
 	return smallState{
-		Stamps: l.order.Stamps, Totals: l.accounts.Totals, keyState: l.keys.keyState, Heard: l.order.Heard,
-		recoveryState: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.linkCursor, ContactsVersion: l.contacts.Version(),
-		Drafts: l.adviser.author.Drafts, Coverage: l.adviser.coverage, Recount: l.adviser.recount,
-		CommonFormat: l.streams.commonFormat, Running: l.order.Running,
+		Stamps: l.order.Stamps, Totals: l.accounts.Totals, Saved: l.keys.Saved, Heard: l.order.Heard,
+		State: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.LinkCursor, ContactsVersion: l.contacts.Version(),
+		Drafts: l.adviser.Author.Drafts, Coverage: l.adviser.InForce, Recount: l.adviser.Recount,
+		CommonFormat: l.streams.CommonFormat, Running: l.order.Running,
 	}
 }
 
 // setSmallState gives each part its state from a snapshot.
 func (l *Ledger) setSmallState(s smallState) {
 	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard, Running: s.Running}
-	l.accounts.Totals, l.keys.keyState, l.streams.linkCursor = s.Totals, s.keyState, s.LinkCursor
-	l.streams.commonFormat = s.CommonFormat
-	l.adviser.coverage, l.adviser.recount = s.Coverage, s.Recount
-	l.recovery.load(s.recoveryState)
+	l.accounts.Totals, l.keys.Saved, l.streams.LinkCursor = s.Totals, s.Saved, s.LinkCursor
+	l.streams.CommonFormat = s.CommonFormat
+	l.adviser.InForce, l.adviser.Recount = s.Coverage, s.Recount
+	l.recovery.Load(s.State)
 }

@@ -6,14 +6,16 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/storage/block"
 )
 
 // step is the background work of the last Step command. Both halves are pure
 // functions of the state at that command, and neither touches what readers see.
 type step struct {
-	ingest  loop.Future[ingestResult]
+	ingest  loop.Future[intake.Result]
 	final   loop.Future[finality]
 	running atomic.Int32
 	// guarding says that the step left guards to build.
@@ -26,7 +28,7 @@ type finality struct {
 	// reached is a stamp up to which all is final.
 	reached entry.Stamp
 	// summed is the work on advices, which shares the job.
-	summed summed
+	summed advising.Summed
 	err    error
 }
 
@@ -52,24 +54,24 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		return err
 	}
 	l.mu.Lock()
-	if err = l.recoverer.clearStreams(); err == nil {
-		l.recovery.forkIfSuspected()
+	if err = l.recoverer.ClearStreams(); err == nil {
+		l.recovery.ForkIfSuspected()
 		l.tick(next)
-		err = l.recoverer.endTail(l.batches.authorize)
+		err = l.recoverer.EndTail(l.batches.Authorize)
 	}
 	if err == nil {
-		err = l.keys.buildGuards()
+		err = l.keys.BuildGuards()
 	}
 	if err == nil {
-		err = l.adviser.follow(next)
+		err = l.adviser.Follow(next)
 	}
 	l.mu.Unlock()
 	if err != nil {
 		return err
 	}
 	l.work += size / bytesPerWork
-	l.delivered.handTo(next)
-	l.debts.forgetPaid(l.order.Reading)
+	l.delivered.HandTo(next)
+	l.debts.ForgetPaid(l.order.Reading)
 	l.foldTranscript()
 	l.snapshotIfDue(index, next)
 	l.begin(index, next)
@@ -80,39 +82,39 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 func (l *Ledger) tick(next *Step) {
 	l.order.FollowFile(next.FileLead)
 	if len(next.LinkCursor) > 0 {
-		l.streams.linkCursor = slices.Clone(next.LinkCursor)
+		l.streams.LinkCursor = slices.Clone(next.LinkCursor)
 	}
-	l.streams.commonFormat = max(l.streams.commonFormat, min(next.CommonFormat, l.format.get()))
-	if !l.recovery.recovering() {
+	l.streams.CommonFormat = max(l.streams.CommonFormat, min(next.CommonFormat, l.format.Get()))
+	if !l.recovery.Recovering() {
 		l.followFavor(next)
-		l.order.Advance(l.streams.ownCount())
+		l.order.Advance(l.streams.OwnCount())
 	}
 }
 
 // begin publishes the state at a step, and starts that step's work.
 func (l *Ledger) begin(index uint64, next *Step) {
 	summary := l.publish(index)
-	if l.streams.backlog.Due(summary.backlog()) {
+	if l.streams.Backlog.Due(summary.Backlog()) {
 		l.upkeep.backlog.wake()
 	}
 	l.screen(next)
 	l.followFormat()
-	s := &step{guarding: l.keys.guardsDue()}
+	s := &step{guarding: l.keys.GuardsDue()}
 	s.running.Store(2)
 	done := func() {
 		if s.running.Add(-1) == 0 {
 			l.config.OnReady()
 		}
 	}
-	known, tip, sum := l.order.Heard, l.streams.tip, l.adviser.begin(next.Limit)
-	s.ingest = loop.Start(l.config.Loops.Ingest, func() ingestResult { return l.ingester.ingest(next, known) }, done)
+	known, tip, sum := l.order.Heard, l.streams.Tip, l.adviser.Begin(next.Limit)
+	s.ingest = loop.Start(l.config.Loops.Ingest, func() intake.Result { return l.ingester.Ingest(next, known) }, done)
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
 		if f.summed, f.err = sum(); f.err != nil || summary.Fork != "" || summary.Answer.Frozen() {
 			f.Tip = tip
 			return f
 		}
-		limit, further := next.finalLimits(summary.Format)
-		f.Step, f.err = l.streams.finalizer.Advance(summary.View, summary.Frontier, limit, further)
+		limit, further := next.FinalLimits(summary.Format)
+		f.Step, f.err = l.streams.Finalizer.Advance(summary.View, summary.Frontier, limit, further)
 		if f.reached = summary.Frontier; f.More || f.Fault != "" {
 			f.reached = f.Tip.Stamp - 1
 		}
@@ -128,8 +130,8 @@ func (l *Ledger) install() error {
 		return nil
 	}
 	in, final := s.ingest(), s.final()
-	if in.err != nil {
-		return in.err
+	if in.Err != nil {
+		return in.Err
 	}
 	if final.err != nil {
 		return final.err
@@ -137,7 +139,7 @@ func (l *Ledger) install() error {
 	if err := l.takeEffect(&in, &final); err != nil || !l.recovery.Closing.Recovering {
 		return err
 	}
-	return l.recoverer.checkArrivals(in.conflicts)
+	return l.recoverer.CheckArrivals(in.Conflicts)
 }
 
 // endStep is install for a command that begins no step of its own. No background work runs after it.
@@ -150,46 +152,46 @@ func (l *Ledger) endStep() error {
 	return nil
 }
 
-func (l *Ledger) takeEffect(in *ingestResult, final *finality) error {
+func (l *Ledger) takeEffect(in *intake.Result, final *finality) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.accounts.PendAll(in.flows)
-	l.work += in.seen
-	for i := range in.openings {
-		l.accounts.Open(&in.openings[i])
+	l.accounts.PendAll(in.Flows)
+	l.work += in.SeenEntries
+	for i := range in.Openings {
+		l.accounts.Open(&in.Openings[i])
 	}
 	for _, run := range in.Held {
 		// A piece that extends a backup's chain confirms it, unless it may come from that backup.
-		if !run.Parked || l.format.get() < Format4 {
-			l.recovery.setUnchecked(run.Stream, 0)
+		if !run.Parked || l.format.Get() < Format4 {
+			l.recovery.SetUnchecked(run.Stream, 0)
 		}
-		if run.Stream == l.home { // it has come back after a restore
-			l.keys.cameBack(run.First, run.Count)
+		if run.Stream == l.Home { // it has come back after a restore
+			l.keys.CameBack(run.First, run.Count)
 			for _, e := range run.Entries.Unpack(nil) {
-				l.own.book(&e)
+				l.own.Book(&e)
 			}
 		}
 	}
-	l.streams.view, l.order.Heard = l.streams.store.View(), in.heard
-	l.streams.noteUnreadable(in.Unreadable)
-	l.streams.noteRefuted(&in.OfferResult)
+	l.streams.View, l.order.Heard = l.streams.Store.View(), in.Heard
+	l.streams.NoteUnreadable(in.Unreadable)
+	l.streams.NoteRefuted(&in.OfferResult)
 	l.settle(final.Step)
 	l.reached = final.reached
-	l.adviser.install(&final.summed, final.reached)
+	l.adviser.Install(&final.summed, final.reached)
 	l.work += final.summed.Entries / summedPerWork
 	if final.reached >= l.recovery.Shown {
 		l.recovery.Shown = 0
 	}
 	// Format 1 reported only the last conflict, so we take that one first in order to agree with its replicas.
-	for _, c := range slices.Backward(in.conflicts) {
-		if l.recovery.unchecked(c.stream) == 0 {
-			l.recovery.blame(c)
+	for _, c := range slices.Backward(in.Conflicts) {
+		if l.recovery.UncheckedOf(c.Stream) == 0 {
+			l.recovery.Blame(c)
 		}
-		if l.format.get() >= Format2 { // the wrong piece may be a parked one, which would stop the stream for good
-			if err := l.streams.store.DiscardParked(c.stream, 0, l.accounts.Unpend); err != nil {
+		if l.format.Get() >= Format2 { // the wrong piece may be a parked one, which would stop the stream for good
+			if err := l.streams.Store.DiscardParked(c.Stream, 0, l.accounts.Unpend); err != nil {
 				return err
 			}
-			l.streams.view = l.streams.store.View()
+			l.streams.View = l.streams.Store.View()
 		}
 	}
 	return nil
@@ -201,19 +203,19 @@ func (l *Ledger) screen(next *Step) {
 		next.Pieces, next.Watermarks = nil, nil
 	}
 	next.Pieces = slices.DeleteFunc(next.Pieces, func(p block.Piece) bool {
-		return int(p.Stream) >= l.outposts || p.Stream == l.home && !l.recovery.recovering()
+		return int(p.Stream) >= l.Outposts || p.Stream == l.Home && !l.recovery.Recovering()
 	})
-	if l.format.get() == Format1 {
-		l.recovery.screenSealed(next)
+	if l.format.Get() == Format1 {
+		l.recovery.ScreenSealed(next)
 	}
 }
 
 func (l *Ledger) settle(final history.Step) {
 	l.accounts.Settle(final.Flows)
-	l.work += int(final.Tip.Position - l.streams.tip.Position)
-	l.streams.tip = final.Tip
+	l.work += int(final.Tip.Position - l.streams.Tip.Position)
+	l.streams.Tip = final.Tip
 	if final.Fault != "" {
-		l.recovery.fork(final.Fault)
-		l.streams.startFinalizer(l.accounts) // the last one has run past the fault, and a restore may lift the fork
+		l.recovery.RaiseFork(final.Fault)
+		l.streams.StartFinalizer(l.accounts) // the last one has run past the fault, and a restore may lift the fork
 	}
 }

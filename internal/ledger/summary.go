@@ -5,24 +5,24 @@ import (
 )
 
 // Unpublished reports whether there are entries that the Summary doesn't show yet.
-func (l *Ledger) Unpublished() bool { return l.own.unpublished.Load() }
+func (l *Ledger) Unpublished() bool { return l.own.Unpublished.Load() }
 
 func (l *Ledger) publish(index uint64) *Summary {
 	st := l.recovery
 	s := &Summary{
-		Index: index, Format: l.format.get(), Reading: l.order.Reading, View: l.streams.view, Final: l.streams.tip.Point,
-		Watermark: entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark},
-		Usable:    l.order.Usable(l.home), Heard: l.order.Heard,
-		Lead: l.order.CurrentLead(), Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: l.streams.linkCursor,
-		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.recoverer.unclaimed(),
-		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.catchingUp(), Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
+		Index: index, Format: l.format.Get(), Reading: l.order.Reading, View: l.streams.View, Final: l.streams.Tip.Point,
+		Watermark: entry.Watermark{Count: l.streams.OwnCount(), Time: l.order.Watermark},
+		Usable:    l.order.Usable(l.Home), Heard: l.order.Heard,
+		Lead: l.order.CurrentLead(), Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.ForkEnding(), Halted: st.Halted, LinkCursor: l.streams.LinkCursor,
+		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.recoverer.Unclaimed(),
+		Answer: l.recoverer.Answer(), Recovering: l.recovery.Recovering(), CatchingUp: st.CatchingUp(), Rank: l.recovery.CurrentRank(), Fit: !l.recovery.Unfit(),
 	}
-	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.refuted, l.streams.commonFormat
-	s.Accounts, s.NameBytes, s.Advising = l.accounts.Len(), l.accounts.NameBytes(), l.adviser.summary()
+	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.Refuted, l.streams.CommonFormat
+	s.Accounts, s.NameBytes, s.Summary = l.accounts.Len(), l.accounts.NameBytes(), l.adviser.Summary()
 	s.Owed, s.HeldAtPromise = l.accounts.Covered-l.accounts.Settled, st.HeldAtPromise
-	s.Revoked, s.revokedAt = st.Revoked, st.RevokedAt
-	s.running = l.order.Running
-	s.Unreadable = l.streams.describeUnreadable(l.format.get())
+	s.Revoked, s.Tallies = st.Revoked, st.RevokedAt
+	s.Running = l.order.Running
+	s.Unreadable = l.streams.DescribeUnreadable(l.format.Get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise
 	}
@@ -32,8 +32,8 @@ func (l *Ledger) publish(index uint64) *Summary {
 	if !s.Recovering {
 		s.FinalThrough = max(l.reached, s.Final.Stamp-1, 0)
 	}
-	s.Frontier, s.HeldBackBy = st.frontier(l.order)
-	l.own.unpublished.Store(false)
+	s.Frontier, s.HeldBackBy = st.Frontier(l.order)
+	l.own.Unpublished.Store(false)
 	l.summary.Store(s)
 	return s
 }
@@ -43,7 +43,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 func (l *Ledger) publishSettings(index uint64) {
 	s := *l.Summary()
 	s.Index, s.Lead, s.Plans, s.Contacts = index, l.order.CurrentLead(), l.order.Plans, l.contacts
-	s.Revoked, s.revokedAt = l.recovery.Revoked, l.recovery.RevokedAt
+	s.Revoked, s.Tallies = l.recovery.Revoked, l.recovery.RevokedAt
 	s.ControlReading = l.order.Reading
 	l.summary.Store(&s)
 }

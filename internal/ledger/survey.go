@@ -11,6 +11,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -44,7 +46,7 @@ func NewGenesisCheck(c Config) (_ *GenesisCheck, err error) {
 	if g.genesis, err = streamstore.Open(vfs.NewMem(), "", g.storeOptions(), nil); err != nil {
 		return nil, err
 	}
-	g.genesis.SetReadable(NewestFormat.readable())
+	g.genesis.SetReadable(NewestFormat.Readable())
 	return g, c.eachOpeningRun(func(s entry.Outpost, entries []entry.Entry) error {
 		g.genesis.Append(s, entries)
 		return nil
@@ -109,12 +111,12 @@ func (g *GenesisCheck) Command(data []byte) error {
 		return err
 	}
 	switch c.kind {
-	case controlCommand:
+	case formats.ControlCommand:
 		control, err := readControl(c.body, c.format)
 		g.restored = g.restored || err == nil && control.Restore != nil && control.Restore.Life == 0
 		return err
-	case stepCommand, deliveryCommand:
-		step, err := readStep(c.body, c.format, len(g.config.Names))
+	case formats.StepCommand, formats.DeliveryCommand:
+		step, err := intake.ReadStep(c.body, c.format, len(g.config.Names))
 		if err != nil { // intact, so it names a stream that this network lacks
 			return fmt.Errorf("%w: its log doesn't fit a network of %d outposts", ErrForeign, len(g.config.Names))
 		}
@@ -175,7 +177,7 @@ func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
 	_, saved, err := readSaved(&wire.Reader{Rest: snapshot.State})
 	if err == nil {
 		r.Time = max(r.Time, saved.State.Reading)
-		r.Restored = saved.State.Closing.Recovering || saved.State.catchingUp()
+		r.Restored = saved.State.Closing.Recovering || saved.State.CatchingUp()
 		if saved.State.Closing.Recovering {
 			r.awaited = saved.State.Closing.Life
 		}
@@ -187,7 +189,7 @@ func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
 func (r *LastReading) Command(data []byte) error {
 	c, err := readHeader(data)
 	r.Time = max(r.Time, c.reading)
-	if err == nil && c.kind == controlCommand {
+	if err == nil && c.kind == formats.ControlCommand {
 		control, err := readControl(c.body, c.format)
 		switch {
 		case err != nil:
@@ -216,7 +218,7 @@ func (s *LastSteps) Command(index uint64, data []byte) error {
 	if s.after == nil {
 		s.after = []uint64{index}
 	}
-	if c.kind == stepCommand {
+	if c.kind == formats.StepCommand {
 		s.after = append(s.after[max(len(s.after)-doubtedSteps, 0):], index+1)
 	}
 	return err

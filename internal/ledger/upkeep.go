@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // maxUnsealed bounds the bytes of full blocks that wait in memory to be written.
@@ -95,21 +96,21 @@ func (l *Ledger) startUpkeep() {
 			})
 		})
 	}
-	start(&l.upkeep.streams, l.config.Loops.Streams, l.streams.store.Maintain)
+	start(&l.upkeep.streams, l.config.Loops.Streams, l.streams.Store.Maintain)
 	start(&l.upkeep.keys, l.config.Loops.Keys, l.keys.Maintain)
-	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.backlog.Work(l.Summary().backlog()), nil })
+	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.Backlog.Work(l.Summary().Backlog()), nil })
 }
 
 // keepUp wakes the background tasks, except for a small command of batches, since
 // those are many and a step soon follows. If the tasks are far behind, it slows the
 // apply loop down to their pace, which bounds memory.
 func (l *Ledger) keepUp(kind byte, size int) error {
-	if kind != batchesCommand || size >= worthWaking {
+	if kind != formats.BatchesCommand || size >= worthWaking {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
 	}
 	if err := l.upkeep.streams.catchUp(func() bool {
-		return l.streams.store.UnsealedBytes() > l.config.Options.Store.MemoryShort.Cut(maxUnsealed)
+		return l.streams.Store.UnsealedBytes() > l.config.Options.Store.MemoryShort.Cut(maxUnsealed)
 	}); err != nil {
 		return err
 	}

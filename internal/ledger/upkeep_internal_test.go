@@ -42,7 +42,7 @@ func TestFewerBlocksWaitToBeSealedWhileMemoryIsShort(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return l.streams.store.UnsealedBytes()
+		return l.streams.Store.UnsealedBytes()
 	}
 	for unsealed := 0; unsealed <= maxUnsealed/4; {
 		if unsealed = pay(block.Size); index > 20 {

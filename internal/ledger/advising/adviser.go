@@ -1,0 +1,176 @@
+package advising
+
+import (
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/base/advice"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/recovery"
+	"meridian.example/meridian/internal/ledger/streams"
+)
+
+// Adviser says when the outpost may write credit advices, and when it may act on one (R15).
+// Package advising does the sums, and package money spends by them. Its methods need the lock.
+type Adviser struct {
+	streams.Membership
+	Format   *formats.Current
+	Order    *order.State
+	Accounts *money.Accounts
+	Streams  *streams.Held
+	Recovery *recovery.State
+
+	Author Author
+	// InForce is that of the chunks that are in force.
+	InForce advice.Coverage
+	// Recount is set until the final credits include those from before Format3.
+	Recount *Recount
+}
+
+// Summed is the result of the adviser's part of a step's background work.
+type Summed struct {
+	Result
+	// recounted is set if the step recounted, and recount is then what is left.
+	recounted []history.Flow
+	recount   *Recount
+}
+
+// sound reports whether the outpost's state is fit to write advices from, or to spend by them.
+func (ad *Adviser) sound() bool {
+	s := ad.Recovery
+	return ad.Format.Get() >= formats.V3 && ad.Recount == nil && s.Fork == "" && s.Suspects == 0 && !s.Closing.Frozen() && !s.Unfit()
+}
+
+// Follow takes in a step, before its work begins.
+func (ad *Adviser) Follow(next *intake.Step) error {
+	if !ad.sound() {
+		ad.Withdraw()
+		return ad.draft(&intake.Step{})
+	}
+	for _, chunk := range next.Advices {
+		c, credits, err := advice.Read(chunk, ad.Outposts)
+		// A debit must sort after the credits that it spends, so the own watermark must have passed them.
+		if err == nil && c.Receiver == ad.Home && c.Lineage == ad.Recovery.Lineage.ID() && c.Through <= ad.Order.Watermark && c.Through >= ad.Streams.Tip.Stamp {
+			ad.Accounts.Clear(c.Header, credits)
+			ad.InForce = ad.InForce.With(c)
+		}
+	}
+	if next.Lineage != ad.Recovery.Lineage.ID() { // the leader judged reports by another lineage
+		return nil
+	}
+	return ad.draft(next)
+}
+
+// Withdraw takes back the advised money that is unspent.
+func (ad *Adviser) Withdraw() {
+	ad.Accounts.Withdraw()
+	ad.InForce = nil
+}
+
+func (ad *Adviser) draft(next *intake.Step) error {
+	if next.Behind == 0 && ad.Author.Drafts == nil {
+		return nil
+	}
+	view := ad.Streams.View
+	return ad.Author.Plan(&Outlook{
+		Behind: next.Behind, Usable: ad.Order.Usable(ad.Home), Now: ad.Order.Reading, StepEntries: next.Limit,
+		Streams: view, Final: ad.Streams.Tip.Point, Accounts: ad.Accounts,
+		// Promises put watermarks weeks ahead, where the receiver's own would not be. And money
+		// that only this outpost knows of would be lost with it.
+		Limit: func() (entry.Stamp, error) {
+			clock := entry.Stamp(ad.Order.Reading)
+			if next.Seconded >= view.Count(ad.Home) {
+				return clock, nil
+			}
+			alone, _, err := view.Get(ad.Home, next.Seconded+1)
+			return min(clock, alone.Stamp-1), err
+		},
+	})
+}
+
+// Begin gives a step's work. It runs without the lock.
+func (ad *Adviser) Begin(limit int) func() (Summed, error) {
+	view, recount := ad.Streams.View, ad.Recount
+	work := ad.Author.Begin(view, ad.Recovery.Lineage.ID(), limit)
+	return func() (s Summed, err error) {
+		if recount == nil {
+			s.Result, err = work()
+			return s, err
+		}
+		s.recounted, s.recount, err = recount.Next(view, limit)
+		s.Entries, s.More = limit, s.recount != nil
+		return s, err
+	}
+}
+
+// Install gives effect to that work, once all up to the stamp reached has been settled.
+func (ad *Adviser) Install(s *Summed, reached entry.Stamp) {
+	ad.Author.Install(&s.Result)
+	ad.Accounts.CountCredits(s.recounted)
+	ad.Recount = s.recount
+	if !ad.InForce.Passes(reached) {
+		ad.InForce = nil
+	}
+	if reached < ad.Recovery.CoveredBy {
+		return
+	}
+	if short, by := ad.Accounts.Confirm(reached); by != nil {
+		ad.Recovery.RaiseFork(fmt.Sprintf("%s advised more credits for account %s:%d than the final history has", ad.Names[by.Author], ad.Names[ad.Home], short.Number()))
+	}
+}
+
+// CountAgain starts the final credits afresh. No advice may be in force.
+func (ad *Adviser) CountAgain() {
+	ad.Accounts.ForgetCredits()
+	ad.Recount = NewRecount(ad.Streams.Tip.Point)
+}
+
+// Summary is a Summary's part about credit advices (R15).
+type Summary struct {
+	// Behind has a bit for each outpost that advices are written for, and Advices the chunks of the newest for each.
+	Behind  uint64
+	Advices [][]advice.Chunk
+	// Cleared is a stamp up to which advices have made every own account's credits spendable, or 0.
+	Cleared entry.Stamp
+}
+
+// Summary describes the advices that are written and in force.
+func (ad *Adviser) Summary() Summary {
+	if !ad.sound() {
+		return Summary{}
+	}
+	return Summary{Behind: ad.Author.Behind(), Advices: ad.Author.Advices(), Cleared: ad.InForce.Through()}
+}
+
+// ReliedOn gives the history as far as the outpost must keep it: what is final, and what a debit has relied on.
+func (ad *Adviser) ReliedOn() (counts []entry.Number, stamp entry.Stamp) {
+	tip, relied := &ad.Streams.Tip, ad.Accounts.Relied
+	if relied == nil {
+		return tip.Counts, tip.Stamp
+	}
+	for s, count := range tip.Counts {
+		counts = append(counts, max(count, relied.Counts[s]))
+	}
+	return counts, max(tip.Stamp, relied.Through)
+}
+
+// FollowCovers follows a closing that has made up for the advised credits that were spent and are lost.
+// The advice then stands for what is kept, with the covers.
+func (ad *Adviser) FollowCovers(c *closing.Closing) {
+	if c.Spendable == nil || ad.Accounts.Relied == nil {
+		return
+	}
+	h := *ad.Accounts.Relied
+	h.Counts = slices.Clone(h.Counts)
+	for _, cut := range c.Cuts {
+		h.Counts[cut.Stream] = cut.Count + cut.Covers
+	}
+	ad.Accounts.RelyOn(&h)
+	ad.Recovery.CoveredBy = c.Spendable[ad.Home]
+}

@@ -1,0 +1,29 @@
+package formats
+
+import (
+	"fmt"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// The kinds of command.
+const (
+	BatchesCommand = iota + 1
+	StepCommand
+	ControlCommand
+	TailCommand
+	DeliveryCommand
+)
+
+// Header begins a command: its format, its kind and the leader's clock reading.
+func Header(format Format, kind byte, reading entry.Time, size int) []byte {
+	return wire.Int(append(make([]byte, 0, size+16), byte(format), kind), reading.Reading())
+}
+
+// Unknown is the error of a command that only a later release can apply. The
+// replica must stop, since those that can apply it will.
+func Unknown(format string, args ...any) error {
+	return fmt.Errorf("%w: upgrade needed: it has %s; run the release that wrote it, or a later one", disk.ErrVersion, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,107 @@
+package intake
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/streams"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// Ingester is the half of a step's background work that takes in pieces and watermarks from the links.
+type Ingester struct {
+	streams.Membership
+	Format *formats.Current
+	Store  *streamstore.Store
+	// Arrivals sums the new entries by account.
+	Arrivals history.Flows
+}
+
+// Result is the result of taking in what the links brought.
+type Result struct {
+	streamstore.OfferResult
+	// Flows sums the entries that were seen. openings are those of other outposts that are now held.
+	Flows       []history.Flow
+	SeenEntries int
+	Openings    []entry.Entry
+	Heard       []order.Heard
+	Conflicts   []Conflict
+	Err         error
+}
+
+// Conflict is a piece or a watermark that can't belong to a stream. number is the entry at which that showed.
+type Conflict struct {
+	Stream entry.Outpost
+	Number entry.Number
+	Why    string
+	// AgainstHeld means that the fault may lie with the entries that are held.
+	AgainstHeld bool
+}
+
+// Ingest stores the pieces, and works out which watermarks have become usable.
+func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
+	// Beside a large backlog a live stream's share would be next to nothing, and its watermark would
+	// fall minutes behind (journal/advices.md).
+	least := 0
+	if ig.Format.Get() >= formats.V3 {
+		least = next.Limit / (4 * ig.Outposts)
+	}
+	if in.OfferResult, in.Err = ig.Store.Offer(next.Pieces, next.Limit, least); in.Err != nil {
+		return in
+	}
+	for _, run := range in.Seen {
+		ig.Arrivals.AddPacked(run.Entries)
+		in.SeenEntries += run.Count
+	}
+	in.Flows = ig.Arrivals.Take()
+	report := func(s entry.Outpost, n entry.Number, againstHeld bool, format string, args ...any) {
+		in.Conflicts = append(in.Conflicts, Conflict{s, n, ig.Names[s] + fmt.Sprintf(format, args...), againstHeld})
+	}
+	for _, f := range in.Forks {
+		report(f.Stream, f.Number, f.AgainstHeld, "'s stream forks at entry %d: %s", f.Number, f.Why)
+	}
+	in.Heard = slices.Clone(known)
+	for _, run := range in.Held {
+		if run.Opens && run.Stream != ig.Home {
+			others := func(e entry.Entry) bool { return e.Kind != entry.Open }
+			in.Openings = append(in.Openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
+		}
+		if run.Entries.First().Stamp() <= known[run.Stream].Usable {
+			report(run.Stream, run.First, true, " stamped entry %d below a watermark that it had advertised", run.First)
+			if m := &in.Heard[run.Stream]; ig.Format.Get() >= formats.V2 {
+				m.Broken = cmp.Or(m.Broken, entry.Watermark{Count: run.First - 1, Time: m.Usable})
+			}
+		}
+	}
+	view := ig.Store.View()
+	for _, m := range next.Watermarks {
+		in.Heard[m.Stream] = in.Heard[m.Stream].With(m.Watermark).WithClock(order.ClockReport{Count: m.Count, Clock: m.Clock}, view.Count(m.Stream))
+	}
+	for s := range entry.Outpost(ig.Outposts) {
+		if s == ig.Home {
+			in.Heard[s] = order.Heard{}
+			continue
+		}
+		in.Heard[s] = in.Heard[s].WithClock(order.ClockReport{}, view.Count(s))
+		stampOf := func(n entry.Number) (entry.Stamp, error) {
+			if n == view.Count(s) {
+				return view.LastStamp(s), nil
+			}
+			e, _, err := view.Get(s, n)
+			return e.Stamp, err
+		}
+		var broken bool
+		if in.Heard[s], broken, in.Err = in.Heard[s].Use(view.Count(s), stampOf); in.Err != nil {
+			return in
+		}
+		if broken {
+			report(s, in.Heard[s].Waiting[0].Count+1, true, " advertised a watermark that its own entries contradict")
+		}
+	}
+	return in
+}

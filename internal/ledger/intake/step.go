@@ -1,0 +1,135 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// StreamWatermark is a watermark heard of a stream.
+type StreamWatermark struct {
+	Stream entry.Outpost
+	entry.Watermark
+	// Clock is carried from Format3 on. Unless it is 0, the entries that the watermark
+	// counts are all that the stream's home accepted before then.
+	Clock entry.Time
+}
+
+// Step is a tick of the clock, with whatever the links have brought.
+type Step struct {
+	// Limit bounds the entries that the step takes in, and so those that it makes final. It
+	// is in the log so that replicas of different releases agree on it.
+	Limit    int
+	FileLead time.Duration
+	// LinkCursor replaces the stored hint, unless it is empty.
+	LinkCursor []byte
+	Watermarks []StreamWatermark
+	Pieces     []block.Piece
+
+	// The rest is carried from Format2 on.
+
+	// Lineage names the closings that the leader knew of when it gathered the step (R14).
+	Lineage uint64
+	// PlannedLead and Promise are what the leader has drawn from the contact plan's favor, or 0.
+	PlannedLead time.Duration
+	Promise     entry.Time
+
+	// The rest is carried from Format3 on.
+
+	// CommonFormat is the newest format that every outpost has reported reading, as far as the leader knows.
+	CommonFormat formats.Format
+	// Advices are the encoded chunks of credit advices that the links have brought (R15).
+	Advices [][]byte
+	// Behind has a bit for each outpost that this one should write advices for. Seconded is the most of
+	// the own stream that another outpost of this Lineage has reported holding unbroken.
+	Behind   uint64
+	Seconded entry.Number
+}
+
+// Command encodes s. Its tag is a func(error), called with nil once it is applied.
+func (s *Step) Command(format formats.Format, reading entry.Time) []byte {
+	return s.command(formats.StepCommand, format, reading)
+}
+
+func (s *Step) command(kind byte, format formats.Format, reading entry.Time) []byte {
+	size := len(s.LinkCursor) + 32*len(s.Watermarks)
+	for _, p := range s.Pieces {
+		size += len(p.Data) + 40
+	}
+	return s.Append(formats.Header(format, kind, reading, size+64), format)
+}
+
+// Append appends the body of the step as a command of that format has it.
+func (s *Step) Append(buf []byte, format formats.Format) []byte {
+	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
+	if format >= formats.V2 {
+		buf = wire.Int(wire.Int(wire.Uint(buf, s.Lineage), s.PlannedLead), s.Promise)
+	}
+	if format >= formats.V3 {
+		buf = wire.Uint(wire.Uint(append(buf, byte(s.CommonFormat)), s.Behind), s.Seconded)
+		buf = wire.Uint(buf, len(s.Advices))
+		for _, chunk := range s.Advices {
+			buf = wire.Bytes(buf, chunk)
+		}
+	}
+	buf = wire.Uint(buf, len(s.Watermarks))
+	for _, m := range s.Watermarks {
+		buf = wire.Int(wire.Uint(wire.Uint(buf, m.Stream), m.Count), m.Time)
+		if format >= formats.V3 {
+			buf = wire.Int(buf, m.Clock)
+		}
+	}
+	for _, p := range s.Pieces {
+		buf = p.Append(buf)
+	}
+	return buf
+}
+
+// ReadStep reads a step's or a delivery's body. The result shares its bytes.
+func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
+	r := wire.Reader{Rest: body}
+	s := &Step{Limit: int(r.Below(1 << 30)), FileLead: time.Duration(r.Int()), LinkCursor: r.Bytes()}
+	if format >= formats.V2 {
+		s.Lineage, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
+	}
+	if format >= formats.V3 {
+		s.CommonFormat, s.Behind, s.Seconded = formats.Format(r.Byte()), r.Uint(), entry.Number(r.Uint())
+		for range r.Count() {
+			s.Advices = append(s.Advices, r.Bytes())
+		}
+	}
+	for range r.Count() {
+		m := StreamWatermark{Stream: entry.Outpost(r.Below(uint64(outposts)))}
+		m.Count, m.Time = entry.Number(r.Uint()), entry.Stamp(r.Int())
+		if format >= formats.V3 {
+			m.Clock = entry.Time(r.Int())
+		}
+		s.Watermarks = append(s.Watermarks, m)
+	}
+	for len(r.Rest) > 0 {
+		piece, rest, err := block.ReadPiece(r.Rest)
+		if err != nil {
+			return nil, err
+		}
+		s.Pieces, r.Rest = append(s.Pieces, piece), rest
+	}
+	return s, r.Err()
+}
+
+// FinalLimits bound the entries that the step makes final. limit is above Limit, so that the merge
+// keeps up with the intake and finds its blocks still decoded.
+//
+// Installing costs the same for any step that touches most accounts, so going further saves CPU.
+// But the next pieces wait for the step, and so do the outposts that those are relayed to. It
+// therefore goes further only while no backlog is arriving (journal/finalizing.md).
+func (s *Step) FinalLimits(f formats.Format) (limit, further int) {
+	limit = s.Limit + s.Limit/2
+	if f < formats.V3 || slices.ContainsFunc(s.Pieces, func(p block.Piece) bool { return p.Count == block.Size }) {
+		return limit, 0
+	}
+	return limit, 4*s.Limit - limit
+}

@@ -1,0 +1,122 @@
+package keying
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/recovery"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/ledger/streams"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// Index remembers the first answer to every key (R7), and guards the entries whose keys a restore has lost.
+type Index struct {
+	keyStore
+	Saved
+
+	Home     entry.Outpost
+	Format   *formats.Current
+	Stamps   *order.Stamps
+	Accounts *money.Accounts
+	Streams  *streams.Held
+	Recovery *recovery.State
+	Work     *int
+	// scratch is space for the keys that are fetched together.
+	scratch []keys.Key
+	// nextRanks has the ranks that the build of guards has reached, from Format3 on. It only
+	// shortens searches, so it is not replicated, and may be forgotten at any time.
+	nextRanks map[guardSeries]int
+}
+
+// Saved is what restores have done to the match between keys and entries, and what calls need beside their keys.
+type Saved struct {
+	// Drops tells which keys have lost their entries.
+	Drops recovery.Drops `json:",omitempty"`
+	// Keyless tells which entries have lost their keys.
+	Keyless  keyless  `json:",omitzero"`
+	LastLoad LastLoad `json:",omitzero"`
+}
+
+// Guarding reports whether new requests must be checked against the guards.
+func (ix *Index) Guarding() bool { return ix.GuardingAt(ix.Stamps.Reading) }
+
+// GuardingAt is Guarding at some reading of the clock.
+func (ix *Index) GuardingAt(now entry.Time) bool {
+	return ix.Keyless.Newest != 0 && ix.guards(ix.Keyless.Newest, now)
+}
+
+// PrefetchBatch fetches a batch's keys together, which is faster than one by one.
+func (ix *Index) PrefetchBatch(b *request.LoggedBatch) {
+	if !ix.Guarding() || b.Atomic {
+		ix.Prefetch(b.Keys)
+		return
+	}
+	ix.scratch = ix.scratch[:0]
+	for i := range b.Rows {
+		ix.scratch = append(ix.scratch, b.Keys[i], ix.Keyless.seriesOf(&b.Rows[i].Request).key(0))
+	}
+	ix.Prefetch(ix.scratch)
+}
+
+// Rewind follows a rewind of the own stream from count entries to kept.
+func (k *Saved) Rewind(kept, count entry.Number) {
+	k.Drops = k.Drops.With(kept, count)
+	k.Keyless.Rewind(kept)
+}
+
+// Recall gives the answer that settled the key of some rows, or the zero Answer if it is new.
+// It moves the key past answers whose entries were dropped, ready for record.
+func (ix *Index) Recall(key *keys.Key, fields uint64, rows []request.Logged) (request.Answer, error) {
+	record, found, err := ix.Find(key)
+	if err != nil || !found {
+		return request.Answer{}, err
+	}
+	return ix.Replay(key, record, fields, rows)
+}
+
+// Find gives a key's record, and moves the key on to where that is, or where a new one belongs.
+func (ix *Index) Find(key *keys.Key) (keys.Record, bool, error) { return ix.FindBy(key, ix.Get) }
+
+// Replay answers rows whose key has a record.
+func (ix *Index) Replay(key *keys.Key, record keys.Record, fields uint64, rows []request.Logged) (request.Answer, error) {
+	switch {
+	case record.Fields != fields:
+		return ix.Reused(rows[0].Scope(), key, record)
+	case record.Code != 0:
+		return ix.replayRefusal(record, rows)
+	}
+	return request.Answer{Outcome: request.Accepted, Replayed: true, Number: entry.Number(record.Number)}, nil
+}
+
+// Reused answers a request whose key has the record of other fields.
+func (ix *Index) Reused(scope entry.Account, key *keys.Key, record keys.Record) (request.Answer, error) {
+	answer := request.Answer{Outcome: request.Invalid, Reason: request.KeyReused}
+	if ix.Format.Get() < formats.V3 {
+		return answer, nil
+	}
+	if record.Code == 0 {
+		answer.Number = entry.Number(record.Number)
+		return answer, nil
+	}
+	stands, err := ix.RefusalStands(scope, key, record)
+	if stands {
+		answer.FirstRefusal = request.Reason(record.Code)
+	}
+	return answer, err
+}
+
+// Record keeps the first answer to some rows, under the key that Find or Recall has moved.
+func (ix *Index) Record(key *keys.Key, fields uint64, rows []request.Logged, a *request.Answer) {
+	record := keys.Record{Fields: fields, Code: uint8(a.Reason)}
+	if a.Outcome == request.Accepted {
+		record.Number = ix.Drops.Serial(a.Number)
+	} else {
+		r := ix.newRefusal(a.Number, fields, rows)
+		if record.Number = r.pack(); !r.plain && len(rows) == 1 && ix.Format.Get() >= formats.V4 {
+			ix.Put(new(key.Annex(guardedAnnex)), keys.Record{Fields: rows[0].GuardedFields(), Code: record.Code})
+		}
+	}
+	ix.Put(key, record)
+}

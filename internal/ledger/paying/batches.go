@@ -1,0 +1,203 @@
+package paying
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/keying"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/recovery"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/ledger/streams"
+	"meridian.example/meridian/internal/ledger/tokens"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// Applier answers batches: it replays a key's first answer (R7), or else has
+// the request authorized (R6), stamped and recorded. Its methods need the lock.
+type Applier struct {
+	Log      *slog.Logger
+	Format   *formats.Current
+	Stamps   *order.Stamps
+	Accounts *money.Accounts
+	Tokens   *tokens.Table
+	Keys     *keying.Index
+	Own      *OwnStream
+	Streams  *streams.Held
+	Recovery *recovery.State
+	Debts    *Debts
+	Work     *int
+
+	scratch batchScratch
+}
+
+// batchScratch is space that every command of batches uses again.
+type batchScratch struct {
+	batch   *request.LoggedBatch // the one being answered
+	answers []request.Answer
+	verdict request.Answer // the batch's own, if it is atomic
+	keys    batchKeys
+}
+
+// Apply answers every request of a command.
+func (ba *Applier) Apply(batches []request.LoggedBatch, proposals request.Proposals) error {
+	if err := ba.Keys.BuildGuards(); err != nil {
+		return err
+	}
+	t := &ba.scratch
+	for i := range batches {
+		t.batch = &batches[i]
+		if err := ba.turnAway(t.batch); err != nil {
+			if proposals != nil {
+				proposals[i].Err = err
+			}
+			continue
+		}
+		if err := ba.answerBatch(t.batch); err != nil {
+			return err
+		}
+		ba.Keys.Answered(t.answers)
+		if by, found := ba.Tokens.Get(t.batch.Token); found && ba.Format.Get() >= formats.V4 {
+			ba.Debts.charge(&by, t.answers, ba.Stamps.Reading)
+		}
+		*ba.Work += request.Work * len(t.batch.Rows)
+		if proposals != nil {
+			if err := ba.deliver(proposals[i]); err != nil {
+				return err
+			}
+		}
+	}
+	ba.Own.Flush()
+	return nil
+}
+
+// turnAway gives the reason, if there is one, why a batch gets no answer at all.
+func (ba *Applier) turnAway(b *request.LoggedBatch) error {
+	switch {
+	case ba.Tokens.Revoked(b.Token):
+		return request.ErrRevoked
+	case ba.Recovery.Recovering(), ba.Recovery.Unfit() && ba.Format.Get() >= formats.V2:
+		return recovery.ErrHalted
+	case ba.Keys.Keyless.Next != 0:
+		return keying.ErrGuarding
+	case b.HasStaleVerdict(ba.Accounts):
+		return request.ErrStaleVerdict
+	}
+	return nil
+}
+
+// deliver fills in the rows that Prepare left unanswered.
+func (ba *Applier) deliver(p *request.Proposal) error {
+	t, row := &ba.scratch, 0
+	for i := range p.Receipt.Answers {
+		answer := &p.Receipt.Answers[i]
+		if answer.Outcome != 0 {
+			continue
+		}
+		*answer = t.answers[row]
+		answer.Incarnation = ba.Recovery.Lineage.Incarnation(ba.Streams.Home, answer.Number)
+		if t.batch.Rows[row].Kind == entry.Open && answer.Outcome == request.Accepted {
+			ba.Own.Flush()
+			opening, _, err := ba.Streams.View.Get(ba.Streams.Home, answer.Number)
+			if err != nil {
+				return err
+			}
+			answer.Account = opening.To
+		}
+		if answer.Reason == request.PossibleDuplicate {
+			most := request.MaxListedMatches
+			if len(p.Receipt.Matches) >= request.FullyListedRows {
+				most = 1
+			}
+			matches, err := ba.Keys.Matches(&t.batch.Rows[row].Request, ba.Stamps.Reading, most)
+			if err != nil {
+				return err
+			}
+			p.Receipt.Matches = append(p.Receipt.Matches, matches)
+		}
+		row++
+	}
+	if t.batch.Atomic {
+		p.Receipt.Batch = request.BatchAnswer{Outcome: t.verdict.Outcome, Reason: t.verdict.Reason, Replayed: t.verdict.Replayed}
+	}
+	if relied := ba.Accounts.Relied; relied != nil {
+		p.Receipt.Cleared = relied.Through
+	}
+	p.Receipt.FinalPosition, p.Receipt.Lineage = ba.Streams.Tip.Position, ba.Recovery.Lineage
+	return nil
+}
+
+func (ba *Applier) answerBatch(b *request.LoggedBatch) (err error) {
+	t := &ba.scratch
+	t.answers = slices.Grow(t.answers[:0], len(b.Rows))[:len(b.Rows)]
+	clear(t.answers)
+	guarding := ba.Keys.Guarding()
+	if b.RowKeys && len(b.Rows) > 1 {
+		ba.Keys.PrefetchBatch(b)
+	}
+	if b.Atomic {
+		t.verdict, err = ba.answerAtomic(b, t.answers)
+		return err
+	}
+	for i := range b.Rows {
+		soon, later := money.Upcoming(b.Rows, i)
+		ba.Accounts.Warm(soon.From, later.From)
+		ba.Accounts.Warm(soon.To, later.To)
+		if err := ba.answerRow(&t.answers[i], &b.Keys[i], b.Rows[i:i+1], guarding); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// answerRow fills in a zero Answer to the one request in row. A new request's is written field by field,
+// since Go copies an Answer through the stack, which stalls until all earlier stores are done.
+func (ba *Applier) answerRow(a *request.Answer, key *keys.Key, row []request.Logged, guarding bool) error {
+	o := &row[0]
+	record, found, err := ba.Keys.Find(key)
+	switch {
+	case err != nil:
+	case found:
+		*a, err = ba.Keys.Replay(key, record, o.Fields, row)
+	case guarding:
+		*a, err = ba.Keys.CheckDuplicate(&o.Request)
+	}
+	if err != nil || a.Outcome != 0 {
+		return err
+	}
+	if a.Reason = ba.Authorize(o); a.Reason != 0 {
+		a.Outcome = request.Refused
+	} else {
+		a.Outcome, a.Number = request.Accepted, ba.accept(&o.Request)
+	}
+	ba.Keys.Record(key, o.Fields, row, a)
+	return nil
+}
+
+// Authorize gives the reason, if any, why r may not be the stream's next entry.
+func (ba *Applier) Authorize(r *request.Logged) request.Reason {
+	terms := money.Terms{Stamp: ba.Stamps.NextStamp(), Numbering: ba.Recovery.Numbering(), CheckPayee: func(payee *money.Account) money.Refusal {
+		switch {
+		case ba.Recovery.MayCut(r.To.Home(), payee.Opened, ba.Streams.Tip.Stamp):
+			return money.UnknownPayee
+		case r.PayeeName != "":
+			return r.CheckName(ba.Accounts.Name(payee))
+		}
+		return 0
+	}}
+	return request.Reason(ba.Accounts.Authorize(r.Kind, r.From, r.To, r.Amount, &terms))
+}
+
+// accept makes the entry of an authorized request, and gives its number.
+func (ba *Applier) accept(r *request.Request) entry.Number {
+	e, number := ba.Own.Append(r)
+	if e.Kind != entry.Payment {
+		ba.Log.Info("operator entry", "kind", e.Kind.String(), "number", number, "token", fmt.Sprintf("%016x", ba.scratch.batch.Token),
+			"account", max(e.From, e.To).Number(), "amount_minor", e.Amount)
+	}
+	return number
+}

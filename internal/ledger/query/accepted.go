@@ -1,0 +1,78 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// Acceptance times never fall within a stream, so what was accepted by some
+// time is a prefix of each stream. Unlike the entries up to a stamp, those
+// prefixes are not a prefix of the final history.
+
+// countAccepted is how many held entries of a stream were accepted at or before t.
+func countAccepted(view *streamstore.View, s entry.Outpost, t entry.Time) (entry.Number, error) {
+	// No entry is stamped before it is accepted, and most are stamped just then,
+	// so the first block that is tried usually has the answer.
+	low, err := view.CountAt(s, entry.Stamp(t))
+	for high, probe := view.Count(s), low+1; err == nil && low < high; probe = low + (high-low+1)/2 {
+		var entries []entry.Entry
+		if entries, err = view.Read(s, probe); err != nil {
+			break
+		}
+		within := sort.Search(len(entries), func(i int) bool { return entries[i].AcceptedAt > t })
+		if within > 0 {
+			low = probe - 1 + entry.Number(within)
+		}
+		if within < len(entries) {
+			high = probe - 1 + entry.Number(within)
+		}
+	}
+	return low, err
+}
+
+// balanceAccepted works from whichever has fewer entries between it and t: the
+// stored balances before t, or the running totals. In a blackout the first may be
+// weeks of entries back.
+func (qs *Queries) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, error) {
+	qs.mu.RLock()
+	a, at := qs.accounts.Known(id), qs.moment()
+	result := PastBalance{FinalPosition: at.tip.Position}
+	if a != nil {
+		result.Name, result.Final = qs.accounts.Name(a), a.Final+entry.Amount(a.In.Lo-a.Out.Lo)
+	}
+	if qs.mu.RUnlock(); a == nil {
+		return result, ErrNotFound
+	}
+	p := qs.past(at)
+	counts, countsErr := p.countsAt(Bound{Accepted: t}, 0)
+	start, startErr := p.pointAt(Bound{Stamp: entry.Stamp(t)}) // all stamped by then were accepted by then
+	if err := cmp.Or(countsErr, startErr); err != nil {
+		return result, err
+	}
+	stored, from, err := p.archive.BalanceBefore(start.Position, id)
+	if err != nil {
+		return result, err
+	}
+	var forward, back entry.Number
+	// The totals count entries behind gaps, which can be found only for an account at home.
+	totalsUsable, upTo := true, slices.Clone(counts)
+	for s := range entry.Outpost(qs.Outposts) {
+		forward, back = forward+counts[s]-from.Counts[s], back+at.view.Count(s)-counts[s]
+		totalsUsable = totalsUsable && (id.Home() == qs.Home || len(at.view.Ahead(s)) == 0)
+		if counts[s] == at.view.Count(s) {
+			upTo[s] = unbounded
+		}
+	}
+	if totalsUsable && back < forward {
+		later, err := at.change(id, counts, slices.Repeat([]entry.Number{unbounded}, qs.Outposts), func(e *entry.Entry) bool { return e.AcceptedAt > t })
+		result.Final -= later
+		return result, err
+	}
+	earlier, err := at.change(id, from.Counts, upTo, func(e *entry.Entry) bool { return e.AcceptedAt <= t })
+	result.Final = stored + earlier
+	return result, err
+}

@@ -1,0 +1,91 @@
+package query
+
+import (
+	"math"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/order"
+)
+
+// maxStampAhead is the most by which a stamp can follow its entry's acceptance.
+const maxStampAhead = order.MaxPromise + network.MaxLead
+
+// ClockReport says which entries an outpost had accepted by some time.
+type ClockReport = order.ClockReport
+
+// Coverage says how much an outpost holds of a period that ends at a time.
+type Coverage struct {
+	// CompleteBefore is the time before which every outpost's entries are held. It is
+	// a stamp or a time of acceptance, as the period's end is.
+	CompleteBefore entry.Time
+	// Awaited lists the outposts from which more entries of the period may come.
+	Awaited []entry.Outpost
+	// Final means that none is awaited, and that all the period's entries are final.
+	Final bool
+}
+
+// heldUpTo compares last with the time before which each stream's entries are held. It leaves Final unset.
+func heldUpTo(last entry.Time, heldBefore []entry.Time) Coverage {
+	c := Coverage{CompleteBefore: math.MaxInt64}
+	for s, before := range heldBefore {
+		if c.CompleteBefore = min(c.CompleteBefore, before); before <= last {
+			c.Awaited = append(c.Awaited, entry.Outpost(s))
+		}
+	}
+	return c
+}
+
+// StampCoverage judges the entries stamped up to and including last. It holds for every read made after it.
+func (qs *Queries) StampCoverage(last entry.Stamp) (_ Coverage, err error) {
+	p := qs.past(qs.current())
+	heldBefore := make([]entry.Time, qs.Outposts)
+	for s, usable := range p.summary.Usable {
+		heldBefore[s] = entry.Time(max(usable+1, p.tip.Stamp))                   // a restore forgets watermarks, and keeps what is final
+		if a := &p.summary.Answer; a.HasPromised() && a.Promised.Lives[s] != 0 { // the closing may cut it, or put covers or a tail in it
+			heldBefore[s] = entry.Time(max(min(usable, p.summary.Frontier)+1, p.tip.Stamp))
+		}
+	}
+	c := heldUpTo(entry.Time(last), heldBefore)
+	if len(c.Awaited) == 0 {
+		c.Final, err = p.final(Bound{Stamp: last})
+	}
+	return c, err
+}
+
+// Coverage judges the entries accepted up to and including last. It holds for every read made after it.
+//
+// From Format3 on it depends only on replicated state. Earlier steps carry no
+// clocks, so until then it uses the latest report that this replica has heard of each stream.
+func (qs *Queries) Coverage(last entry.Time, uncommitted []ClockReport) (Coverage, error) {
+	summary := qs.Summary()
+	view := summary.View
+	heldBefore := make([]entry.Time, qs.Outposts)
+	for s := range entry.Outpost(qs.Outposts) {
+		if s == qs.Home {
+			heldBefore[s] = summary.Reading
+			continue
+		}
+		newest, _, err := view.Get(s, view.Count(s))
+		if err != nil {
+			return Coverage{}, err
+		}
+		heard := summary.Heard[s]
+		if summary.Format < formats.V3 && int(s) < len(uncommitted) {
+			heard = heard.WithClock(uncommitted[s], view.Count(s))
+		}
+		heldBefore[s] = max(heard.Clock, newest.AcceptedAt, entry.Time(heard.Usable).Add(-maxStampAhead), qs.Genesis.Reading())
+	}
+	c := heldUpTo(last, heldBefore)
+	if len(c.Awaited) > 0 {
+		return c, nil
+	}
+	for s := range entry.Outpost(qs.Outposts) {
+		if count, err := countAccepted(view, s, last); err != nil || count > summary.Final.Counts[s] {
+			return c, err
+		}
+	}
+	c.Final = true
+	return c, nil
+}

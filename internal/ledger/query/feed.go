@@ -1,0 +1,102 @@
+package query
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// FeedCursor starts a feed at a position or time, or with what is pending now if since is open.
+func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
+	p := qs.past(qs.current())
+	counts := p.tip.Counts
+	if since != (Bound{}) {
+		var err error
+		if counts, err = p.countsAt(Period{Since: since}.before(), 0); err != nil {
+			return nil, err
+		}
+	}
+	if since.Accepted != 0 {
+		if err := qs.rewindToUndated(p.view, counts); err != nil {
+			return nil, err
+		}
+		return p.encodeCursor(acceptedFeedCursor, counts, counts, []entry.Number{entry.Number(since.Accepted)}), nil
+	}
+	return p.encodeCursor(feedCursor, counts, counts, []entry.Number{entry.Number(max(since.Stamp, 0))}), nil
+}
+
+// rewindToUndated lowers each count that ends in entries whose dates are in doubt, since those may be from any time until the next.
+func (qs *Queries) rewindToUndated(view *streamstore.View, counts []entry.Number) error {
+	for s := range entry.Outpost(len(counts)) {
+		last, found, err := view.Get(s, counts[s])
+		if err == nil && found && last.DateInDoubt(qs.Genesis) {
+			counts[s], err = view.CountAt(s, entry.OpeningsEnd(qs.Genesis))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Feed gives an account's next events. Each entry comes exactly once as final,
+// in final order. Before that it comes once as pending, unless it is final by
+// then or a later entry of its stream was seen first. A cursor is good on
+// every replica of the outpost, and after any restore. The page then says what that took back.
+func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {
+	_, at, err := qs.About(id)
+	page := Page{FinalPosition: at.tip.Position}
+	if err != nil {
+		return page, err
+	}
+	tag, timeOf := byte(feedCursor), stampOf
+	if len(cursor) > 0 && cursor[0] == acceptedFeedCursor {
+		tag, timeOf = acceptedFeedCursor, acceptanceOf
+	}
+	numbers, cuts, err := at.decodeCursor(tag, cursor, 2*qs.Outposts+1)
+	if err != nil {
+		return page, err
+	}
+	final, seen := numbers[:qs.Outposts], numbers[qs.Outposts:2*qs.Outposts]
+	for s := range entry.Outpost(qs.Outposts) {
+		// Even if the cursor is below the cut: its reader may have handled a later page, and not saved that one's.
+		if kept := cuts.Kept(s); kept != closing.Uncut {
+			page.TakenBack = append(page.TakenBack, entry.ID{Stream: s, Number: kept + 1})
+		}
+	}
+	clampToCuts(final, cuts)
+	clampToCuts(seen, cuts)
+	// Entries from before a feed's starting time can arrive after it has started.
+	since := int64(numbers[2*qs.Outposts])
+	// drain reports the entries after done, up to top, and moves done past them.
+	drain := func(done []entry.Number, top func(s entry.Outpost) (scan, covered entry.Number)) error {
+		ranges := make([]entry.Range, qs.Outposts)
+		for s := range ranges {
+			ranges[s].First = done[s] + 1
+			ranges[s].Last, _ = top(entry.Outpost(s))
+		}
+		for row, err := range at.postings(id, ranges, stampOf, false) {
+			if err != nil || len(page.Rows) == limit {
+				return err
+			}
+			if done[row.Outpost] = row.Number; timeOf(&row) >= since || tag == acceptedFeedCursor && row.DateInDoubt(qs.Genesis) {
+				page.Rows = append(page.Rows, row)
+			}
+		}
+		for s := range done {
+			_, covered := top(entry.Outpost(s))
+			done[s] = max(done[s], covered)
+		}
+		return nil
+	}
+	err = drain(final, func(s entry.Outpost) (_, _ entry.Number) { return at.tip.Counts[s], at.tip.Counts[s] })
+	if err == nil && len(page.Rows) < limit {
+		for s := range seen {
+			seen[s] = max(seen[s], final[s])
+		}
+		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) { return unbounded, at.view.Count(s) })
+	}
+	qs.markCleared(at, page.Rows)
+	page.Next = at.encodeCursor(tag, numbers)
+	return page, err
+}

@@ -1,0 +1,71 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// KeysAfter gives the keys of the outpost's own payments after a number. A payment has none if a restore has lost it, or
+// if its only key is that of an atomic batch. This reads every key, and holds up Apply meanwhile, so it is for a stopped copy.
+func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry.Number]string, error) {
+	type scoped struct {
+		payer entry.Account
+		text  string
+	}
+	var candidates []scoped
+	qs.mu.RLock()
+	err := qs.keys.Scan(func(k *keys.Key, r keys.Record) error {
+		// A key whose first entry was dropped may have paid a later one since.
+		if n, held := qs.keys.Drops.Number(r.Number); r.Code == 0 && (n > after || !held) && request.ValidKey(k.Text()) {
+			candidates = append(candidates, scoped{k.Scope(), k.Text()})
+		}
+		return ctx.Err()
+	})
+	qs.mu.RUnlock()
+	if err != nil {
+		return nil, err
+	}
+	// A key whose fingerprint is not its entry's is that of a request with a payee name, or else a batch's.
+	type otherKey struct {
+		text        string
+		fingerprint uint64
+	}
+	own, others, uses, reader := map[entry.Number]string{}, map[entry.Number]otherKey{}, map[otherKey]int{}, qs.KeyReader()
+	for _, c := range candidates {
+		found, err := reader.Find(c.payer, c.text)
+		if err = errors.Join(err, ctx.Err()); err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
+		row := found.Row
+		switch request := (request.Request{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo}); {
+		case err != nil || found.Refusal != 0 || row.Number <= after || row.Kind != entry.Payment || row.From != c.payer:
+		case request.Fingerprint() == found.Fingerprint:
+			own[row.Number] = c.text
+		default:
+			key := otherKey{c.text, found.Fingerprint}
+			others[row.Number] = key
+			uses[key]++
+		}
+	}
+	// A batch's key is kept at the first row of each of its payers, and its other rows have none.
+	named := map[entry.Number]string{}
+	for n, key := range others {
+		next, _, err := qs.current().view.Get(qs.Home, n+1)
+		if err != nil {
+			return nil, err
+		}
+		_, hasOwn := own[n+1]
+		_, hasOther := others[n+1]
+		if _, plain := own[n]; !plain && uses[key] == 1 && (next.Kind != entry.Payment || hasOwn || hasOther) {
+			named[n] = key.text
+		}
+	}
+	for n, text := range named {
+		own[n] = text
+	}
+	return own, nil
+}

@@ -1,0 +1,144 @@
+package query
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/backlog"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/keying"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/recovery"
+	"meridian.example/meridian/internal/ledger/streams"
+	"meridian.example/meridian/internal/ledger/tokens"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// Queries answers reads. They are safe beside Apply, and change nothing. Most hold
+// the read lock just long enough to take a moment, and then work from that.
+type Queries struct {
+	streams.Membership
+	mu      *sync.RWMutex
+	format  *formats.Current
+	summary *atomic.Pointer[Summary]
+	closed  *atomic.Bool
+
+	order    *order.State
+	accounts *money.Accounts
+	tokens   *tokens.Table
+	keys     *keying.Index
+	streams  *streams.Held
+	recovery *recovery.State
+	parts    *part.Set
+	caller   streamstore.Caller // or nil
+}
+
+// New reads the ledger's state, which mu guards.
+func New(
+	mu *sync.RWMutex, format *formats.Current, summary *atomic.Pointer[Summary], closed *atomic.Bool,
+	order *order.State, accounts *money.Accounts, tokens *tokens.Table, keys *keying.Index, held *streams.Held, recovery *recovery.State, parts *part.Set,
+) *Queries {
+	return &Queries{
+		Membership: held.Membership, mu: mu, format: format, summary: summary, closed: closed,
+		order: order, accounts: accounts, tokens: tokens, keys: keys, streams: held, recovery: recovery, parts: parts,
+	}
+}
+
+// For gives the same queries, whose long searches work for c.
+func (qs *Queries) For(c streamstore.Caller) *Queries {
+	own := *qs
+	own.caller = c
+	return &own
+}
+
+// moment is one consistent state, which a read can use without a lock.
+type moment struct {
+	home    entry.Outpost
+	view    *streamstore.View
+	tip     history.Tip
+	archive *history.Archive
+	backlog *backlog.Sums
+	lineage closing.Lineage
+	// common is the newest format that every outpost reads.
+	common formats.Format
+	// cleared is set in a read about one account.
+	cleared clearedFor
+}
+
+// clearedFor is what an advice lets an account spend (R15).
+type clearedFor struct {
+	account entry.Account
+	money.Ahead
+}
+
+// Closed reports whether the ledger has been closed, which explains a failed read.
+func (qs *Queries) Closed() bool { return qs.closed.Load() }
+
+// Summary gives the state as of the last of those commands. It takes no lock.
+func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
+
+// moment needs the lock.
+func (qs *Queries) moment() moment {
+	ss := qs.streams
+	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, lineage: qs.recovery.Lineage, common: ss.CommonFormat}
+	if qs.caller != nil {
+		m.view = m.view.For(qs.caller)
+	}
+	return m
+}
+
+func (qs *Queries) current() moment {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return qs.moment()
+}
+
+// Serves reports whether reads and payments may be answered.
+func (qs *Queries) Serves() bool {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return !qs.recovery.Unfit()
+}
+
+// FinalPosition is the length of the final history.
+func (qs *Queries) FinalPosition() entry.Position { return qs.current().tip.Position }
+
+// Plans lists this outpost's planned conjunctions that are not over.
+func (qs *Queries) Plans() []order.Plan {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return qs.order.Plans
+}
+
+// Bytes is the disk space that the history and the keys take.
+func (qs *Queries) Bytes() (history, keys int64) {
+	at := qs.current()
+	history = at.view.Bytes()
+	for _, f := range at.archive.Files(at.tip) {
+		history += f.Size
+	}
+	return history, qs.keys.Bytes()
+}
+
+// Rehearse plays r from the end of the final history. It may take as long as making those entries final.
+func (qs *Queries) Rehearse(r history.Rehearsal) ([]history.Shortfall, error) {
+	qs.mu.Lock()
+	at, balances := qs.moment(), qs.accounts.OpenBalances(qs.mu.RLocker())
+	qs.mu.Unlock()
+	return r.Play(at.view, at.tip.Point, balances)
+}
+
+// Format is the outpost's format as of the last command applied. It takes no lock.
+func (qs *Queries) Format() formats.Format { return qs.format.Get() }
+
+// ReadParts implements part.Reader.
+func (qs *Queries) ReadParts(read func(*part.Set)) {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	read(qs.parts)
+}

@@ -1,0 +1,137 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/request"
+)
+
+// About gives an account's name, and the moment at which it was known.
+func (qs *Queries) About(id entry.Account) (name string, at moment, err error) { //nolint:revive // a test holds a moment
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	a := qs.accounts.Known(id)
+	if a == nil {
+		return "", qs.moment(), ErrNotFound
+	}
+	at = qs.moment()
+	at.cleared = clearedFor{id, qs.accounts.Ahead(id)}
+	return qs.accounts.Name(a), at, nil
+}
+
+func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
+	e.Memo = strings.Clone(e.Memo) // or one row would keep all its block's memos alive
+	row := Row{Entry: e, Outpost: s, Number: n, Incarnation: m.lineage.Incarnation(s, n), State: StateAccepted}
+	switch {
+	case n <= m.tip.Counts[s]:
+		row.State = StateFinal
+	case s != m.home && e.To == m.cleared.account && e.Stamp <= m.cleared.Through:
+		row.State = StateSpendable
+	case s != m.home:
+		row.State = StateIncoming
+	case !e.To.None() && e.To.Home() == m.home:
+		row.State = StateSpendable
+	}
+	return row
+}
+
+// Balance gives an account's running totals.
+func (qs *Queries) Balance(id entry.Account) (Balance, error) {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	a := qs.accounts.Known(id)
+	if a == nil {
+		return Balance{FinalPosition: qs.streams.Tip.Position}, ErrNotFound
+	}
+	if err := a.Verify(id); err != nil {
+		return Balance{}, err
+	}
+	return Balance{
+		Name: qs.accounts.Name(a), Final: a.Final, PendingIn: a.In, PendingOut: a.Out,
+		AtHome: id.Home() == qs.Home, Available: a.Available, Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
+		FinalPosition: qs.streams.Tip.Position,
+	}, nil
+}
+
+// Payment finds the entry that has a number now.
+func (qs *Queries) Payment(s entry.Outpost, n entry.Number) (Found, error) {
+	return qs.PaymentAt(qs.current(), s, n)
+}
+
+// PaymentByKey finds what settled a key. An atomic batch's key gives its first entry.
+func (qs *Queries) PaymentByKey(payer entry.Account, key string) (Found, error) {
+	found, number, at, err := qs.lookUp(payer, key)
+	if err != nil || found.Refusal != 0 {
+		return found, err
+	}
+	return at.payment(qs.Home, number)
+}
+
+// PaymentAt finds an entry of any stream.
+func (qs *Queries) PaymentAt(at moment, s entry.Outpost, n entry.Number) (Found, error) {
+	found, err := at.payment(s, n)
+	rows := []Row{found.Row}
+	qs.markCleared(at, rows)
+	found.Row = rows[0]
+	return found, err
+}
+
+// markCleared makes the incoming rows of a moment spendable if their payees can spend them (R15). Only the rows
+// tell whose advices matter, so these are read later than the moment, when finality may have taken an advice's place.
+func (qs *Queries) markCleared(at moment, rows []Row) {
+	awaited := func(row Row) bool { // the moment has judged the credits of the account that it is about
+		return row.State == StateIncoming && !row.To.None() && row.To.Home() == qs.Home && row.To != at.cleared.account
+	}
+	if !slices.ContainsFunc(rows, awaited) {
+		return
+	}
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	if qs.recovery.Lineage.ID() != at.lineage.ID() {
+		return
+	}
+	for i, row := range rows {
+		if awaited(row) && (row.Number <= qs.streams.Tip.Counts[row.Outpost] || row.Stamp <= qs.accounts.Ahead(row.To).Through) {
+			rows[i].State = StateSpendable
+		}
+	}
+}
+
+func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {
+	result := Found{FinalPosition: m.tip.Position}
+	if int(s) >= len(m.tip.Counts) || n == 0 {
+		return result, ErrNotFound
+	}
+	e, found, err := m.view.Get(s, n)
+	if err != nil || !found {
+		return result, cmp.Or(err, ErrNotFound)
+	}
+	if result.Row = m.row(s, n, e); result.Row.State != StateFinal {
+		return result, nil
+	}
+	// Its position is the number of entries that don't sort after it.
+	for other := range entry.Outpost(len(m.tip.Counts)) {
+		count := n
+		if other < s {
+			count, err = m.view.CountAt(other, e.Stamp)
+		} else if other > s {
+			count, err = m.view.CountAt(other, e.Stamp-1)
+		}
+		if err != nil {
+			return result, err
+		}
+		result.Row.Position += entry.Position(count)
+	}
+	return result, nil
+}
+
+// JudgeNames reaches the verdicts on a proposal's payee names. It is safe beside Apply.
+func (qs *Queries) JudgeNames(p *request.Proposal) {
+	p.Judge(func(id entry.Account) (string, error) {
+		holder, _, err := qs.About(id)
+		return holder, err
+	})
+}

@@ -1,0 +1,144 @@
+package request
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/tokens"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// Logged is a request as read from the log.
+type Logged struct {
+	Request
+	Fields  uint64
+	verdict verdict
+}
+
+// LoggedBatch is a batch as read from the log.
+type LoggedBatch struct {
+	Token           tokens.ID
+	Atomic, RowKeys bool
+	AnyPayer        bool
+	judged          bool // some row has a verdict
+	Rows            []Logged
+	Keys            []keys.Key // one for each row, if RowKeys is set
+	// Key and fields are an atomic batch's own. The key is read in its scope before Format3, from the start of keyText.
+	Key     keys.Key
+	keyText []byte
+	Fields  uint64
+}
+
+// BatchSeed seeds an atomic batch's fingerprint, which keeps a batch of one from passing for the same single payment.
+const BatchSeed = 1
+
+// KeyOf is an atomic batch's key in some scope.
+func (b *LoggedBatch) KeyOf(scope entry.Account) (key keys.Key) {
+	readKey(&key, &wire.Reader{Rest: b.keyText}, scope)
+	return key
+}
+
+// BatchSpace holds the batches of one command, and is used again for a later one.
+type BatchSpace struct {
+	batches []LoggedBatch
+	rows    []Logged
+	keys    []keys.Key
+}
+
+// Read gives the batches of a command, which are valid until the next call.
+func (s *BatchSpace) Read(r *wire.Reader, format formats.Format, home entry.Outpost) ([]LoggedBatch, error) {
+	s.batches, s.rows, s.keys = s.batches[:0], s.rows[:0], s.keys[:0]
+	for len(r.Rest) > 0 {
+		s.batches = append(s.batches, LoggedBatch{})
+		if err := s.batches[len(s.batches)-1].read(r, s, format, home); err != nil {
+			return nil, err
+		}
+	}
+	return s.batches, nil
+}
+
+// extend lengthens a slice by n items of any content, and gives them.
+func extend[T any](s *[]T, n int) []T {
+	first := len(*s)
+	*s = slices.Grow(*s, n)[:first+n]
+	return (*s)[first:]
+}
+
+func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.Format, home entry.Outpost) error {
+	b.Token = tokens.ID(r.Uint())
+	flags := r.Byte()
+	if flags&^batchFlags(format) != 0 {
+		return formats.Unknown("a batch with the flags %#x", flags)
+	}
+	b.Atomic, b.RowKeys, b.AnyPayer = flags&atomicFlag != 0, flags&rowKeysFlag != 0, flags&anyPayerFlag != 0
+	count := int(r.Below(MaxBatch + 1))
+	if b.Rows = extend(&space.rows, count); b.RowKeys {
+		b.Keys = extend(&space.keys, count)
+	}
+	start := r.Rest
+	for i := range b.Rows {
+		o := &b.Rows[i]
+		if o.read(r, home); o.Kind > format.LastKind() {
+			return formats.Unknown("a request of kind %d", o.Kind)
+		}
+		if b.RowKeys {
+			readKey(&b.Keys[i], r, o.Scope())
+		}
+	}
+	if len(b.Rows) == 0 {
+		r.Fail()
+	} else if b.Atomic {
+		scope := b.Rows[0].From
+		for i := range b.Rows {
+			if b.Rows[i].From != scope {
+				scope = entry.NewAccount(home, 0)
+			}
+		}
+		b.Fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], BatchSeed)
+		b.keyText = r.Rest
+		readKey(&b.Key, r, scope)
+	}
+	if format >= formats.V2 {
+		b.readVerdicts(r)
+	}
+	if flags&allowedFlag != 0 && r.Err() == nil {
+		for range r.Count() {
+			b.Rows[r.Below(uint64(len(b.Rows)))].AllowDuplicate = true
+		}
+	}
+	return r.Err()
+}
+
+func (o *Logged) read(r *wire.Reader, home entry.Outpost) {
+	*o = Logged{}
+	start := r.Rest
+	tag := r.Byte()
+	o.Kind = entry.Kind(tag &^ (memoFlag | nameFlag))
+	if from := uint32(r.Below(entry.MaxAccountNumber + 1)); from != 0 {
+		o.From = entry.NewAccount(home, from)
+	}
+	to := uint32(r.Below(1 << 32))
+	o.To = entry.NewAccount(entry.Outpost(to%entry.MaxOutposts), to/entry.MaxOutposts)
+	o.Amount = entry.Amount(r.Below(1 << 63))
+	if tag&memoFlag != 0 {
+		o.Memo = string(r.Bytes())
+	}
+	if tag&nameFlag != 0 {
+		o.PayeeName = string(r.Bytes())
+	}
+	o.Fields = xxh3.Hash(start[:len(start)-len(r.Rest)])
+}
+
+func readKey(key *keys.Key, r *wire.Reader, scope entry.Account) {
+	rest, err := key.Read(scope, r.Rest)
+	if r.Rest = rest; err != nil {
+		r.Fail()
+	}
+}
+
+// Work is what a request costs to replay, in units of one entry taken in or made final.
+const Work = 4

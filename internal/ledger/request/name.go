@@ -1,0 +1,45 @@
+package request
+
+import (
+	"strings"
+	"sync"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+	"golang.org/x/text/unicode/rangetable"
+
+	"meridian.example/meridian/internal/base/words"
+)
+
+func singleSpaced(s string) string { return strings.Join(strings.Fields(s), " ") }
+
+// Fold gives text in one letter case and one Unicode composition.
+func Fold(s string) string { return cases.Fold().String(norm.NFC.String(s)) }
+
+// sameNameInFormat1 compares names as the release that wrote version 1 commands did: whatever their letter case,
+// spacing or composition, by the tables of Unicode 15.0. Later commands carry the leader's verdict (R13).
+func sameNameInFormat1(a, b string) bool {
+	return a == b || foldAsUnicode15(singleSpaced(a)) == foldAsUnicode15(singleSpaced(b))
+}
+
+var unicode15 = sync.OnceValue(func() *unicode.RangeTable { return rangetable.Assigned("15.0.0") })
+
+// foldAsUnicode15 leaves alone the characters that Unicode 15.0 didn't have, as
+// its tables did. Later tables treat the text between them as it did, and a
+// test holds every build to that.
+func foldAsUnicode15(s string) string {
+	var folded strings.Builder
+	start := 0
+	for i, r := range s {
+		if !unicode.Is(unicode15(), r) {
+			folded.WriteString(Fold(s[start:i]))
+			n, _ := folded.WriteRune(r)
+			start = i + n
+		}
+	}
+	return folded.String() + Fold(s[start:])
+}
+
+// SameName is the leader's verdict on two names.
+func SameName(a, b string) bool { return words.SameName(a, b) }

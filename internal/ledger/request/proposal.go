@@ -1,0 +1,195 @@
+package request
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// Proposal is a batch on its way through the log.
+type Proposal struct {
+	// Receipt and Err are the result, once Done has been called.
+	Receipt Receipt
+	Err     error
+	// Done is the proposer's. Apply calls it, holding no lock.
+	Done func()
+
+	encoded []byte
+	// flagsAt is where encoded has its flags. allowed lists the encoded rows that allow a duplicate.
+	flagsAt int
+	allowed []int
+	// AnyPayer says that the batch has anyPayerFlag, in a format that knows it.
+	anyPayer bool
+	// named lists the encoded rows that have a payee name.
+	named []namedPayee
+}
+
+// Prepare checks and encodes a batch, which needs no state, so that callers
+// can do it side by side. Invalid rows are answered at once.
+func Prepare(b *Batch, home entry.Outpost, outposts int) (*Proposal, error) {
+	if err := b.check(); err != nil {
+		return nil, err
+	}
+	answers, valid := make([]Answer, len(b.Requests)), 0
+	for i := range b.Requests {
+		r := &b.Requests[i]
+		flaw := r.flaw(home, outposts)
+		if flaw == 0 && !ValidKey(r.Key) && (!b.Atomic || r.Key != "") {
+			flaw = InvalidKey
+		}
+		if flaw != 0 {
+			answers[i] = Answer{Outcome: Invalid, Reason: flaw}
+		} else {
+			valid++
+		}
+	}
+	p := &Proposal{Receipt: Receipt{Answers: answers}}
+	if b.Atomic && valid < len(answers) {
+		p.Receipt.Batch = BatchAnswer{Outcome: Invalid, Reason: InvalidBatch}
+		for i := range answers {
+			if answers[i].Outcome == 0 {
+				answers[i] = Answer{Outcome: Invalid, Reason: InvalidBatch}
+			}
+		}
+	} else if valid > 0 {
+		p.encode(b, valid)
+	}
+	return p, nil
+}
+
+// Size is the proposal's bytes in the log. It is 0 if every row is answered already.
+func (p *Proposal) Size() int { return len(p.encoded) }
+
+// Flags of an encoded batch.
+const (
+	atomicFlag = 1 << iota
+	rowKeysFlag
+	// allowedFlag, from Format2 on, says that the batch ends with the rows that allow
+	// a duplicate. They stand apart from the rows so as to change no fingerprint.
+	allowedFlag
+	// anyPayerFlag, from Format4 on, marks an atomic batch that has AnyPayer.
+	anyPayerFlag
+)
+
+// batchFlags is the flags that a batch may have.
+func batchFlags(f formats.Format) byte {
+	flags := byte(atomicFlag | rowKeysFlag)
+	if f >= formats.V2 {
+		flags |= allowedFlag
+	}
+	if f >= formats.V4 {
+		flags |= anyPayerFlag
+	}
+	return flags
+}
+
+func (p *Proposal) encode(b *Batch, valid int) {
+	var flags byte
+	if b.Atomic {
+		flags |= atomicFlag
+	}
+	if !b.Atomic || b.Requests[0].Key != "" {
+		flags |= rowKeysFlag
+	}
+	buf := append(wire.Uint(make([]byte, 0, 32+32*valid), b.Token), flags)
+	p.flagsAt = len(buf) - 1
+	buf = wire.Uint(buf, valid)
+	row := 0
+	for i := range b.Requests {
+		if r := &b.Requests[i]; p.Receipt.Answers[i].Outcome == 0 {
+			buf = r.AppendFields(buf)
+			if flags&rowKeysFlag != 0 {
+				buf = keys.AppendText(buf, r.Key)
+			}
+			if r.AllowDuplicate {
+				p.allowed = append(p.allowed, row)
+			}
+			if r.PayeeName != "" {
+				p.named = append(p.named, namedPayee{payee: r.To, name: r.PayeeName})
+			}
+			row++
+		}
+	}
+	if b.Atomic {
+		buf = keys.AppendText(buf, b.Key)
+	}
+	p.encoded, p.anyPayer = buf, b.Atomic && b.AnyPayer
+}
+
+// append appends the batch as a command of that format has it.
+func (p *Proposal) append(buf []byte, format formats.Format) []byte {
+	flagsAt := len(buf) + p.flagsAt
+	if buf = append(buf, p.encoded...); format < formats.V2 {
+		return buf
+	}
+	if p.anyPayer {
+		buf[flagsAt] |= anyPayerFlag & batchFlags(format)
+	}
+	if buf = p.appendVerdicts(buf); len(p.allowed) == 0 {
+		return buf
+	}
+	buf[flagsAt] |= allowedFlag
+	buf = wire.Uint(buf, len(p.allowed))
+	for _, row := range p.allowed {
+		buf = wire.Uint(buf, row)
+	}
+	return buf
+}
+
+// Flags beside an encoded request's kind.
+const (
+	memoFlag = 1 << (7 - iota)
+	nameFlag
+)
+
+// AppendFields encodes all but the key. Keys are stored with a hash of these
+// bytes, so the encoding can never change.
+func (r *Request) AppendFields(dst []byte) []byte {
+	tag := byte(r.Kind)
+	if r.Memo != "" {
+		tag |= memoFlag
+	}
+	if r.PayeeName != "" {
+		tag |= nameFlag
+	}
+	dst = wire.Uint(append(dst, tag), r.From.Number())
+	dst = wire.Uint(dst, r.To.Number()*entry.MaxOutposts+uint32(r.To.Home()))
+	dst = wire.Uint(dst, uint64(r.Amount))
+	if r.Memo != "" {
+		dst = wire.Bytes(dst, r.Memo)
+	}
+	if r.PayeeName != "" {
+		dst = wire.Bytes(dst, r.PayeeName)
+	}
+	return dst
+}
+
+// Fingerprint is the hash that is stored with the request's key.
+func (r *Request) Fingerprint() uint64 { return xxh3.Hash(r.AppendFields(nil)) }
+
+// Proposals is the tag of a command of batches, on the replica that proposed it.
+type Proposals []*Proposal
+
+// Fail ends the batches with an error.
+func (ps Proposals) Fail(err error) {
+	for _, p := range ps {
+		p.Err = err
+		p.Done()
+	}
+}
+
+// Command encodes the batches as one command.
+func (ps Proposals) Command(format formats.Format, reading entry.Time) []byte {
+	size := 0
+	for _, p := range ps {
+		size += p.Size()
+	}
+	buf := formats.Header(format, formats.BatchesCommand, reading, size)
+	for _, p := range ps {
+		buf = p.append(buf, format)
+	}
+	return buf
+}

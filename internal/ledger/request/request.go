@@ -1,0 +1,250 @@
+package request
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/tokens"
+)
+
+// MaxBatch is the most requests that one batch may hold.
+const MaxBatch = 10_000
+
+// Errors about a whole batch. Nothing of such a batch is recorded.
+var (
+	ErrBadBatch = errors.New("invalid batch")
+	ErrRevoked  = errors.New("the token has been revoked")
+)
+
+// Request asks for one entry. From and To are set as in the entry. An Open
+// whose To has the number 0 takes the next free number.
+type Request struct {
+	Kind      entry.Kind
+	From, To  entry.Account
+	Amount    entry.Amount
+	Key       string
+	Memo      string
+	PayeeName string // if set, it must match the payee's name, letter case and spacing aside
+	// AllowDuplicate says that the request is new, even if an entry without its key has the same fields.
+	AllowDuplicate bool
+}
+
+// Batch is one client call.
+//
+// An atomic batch holds payments only, has one Key, and is accepted whole or
+// not at all. That key is a key of each payer. Its rows may all have keys of
+// their own too: rows that were paid before are then replayed, and the rest are
+// paid or refused together. A refusal is recorded under the batch's key alone.
+type Batch struct {
+	Token    tokens.ID
+	Atomic   bool
+	Key      string
+	Requests []Request
+	// AnyPayer says that the sender may pay from every account of the outpost. It could send an atomic
+	// batch again with other payers, so from Format4 on the batch uses its key up for all such senders.
+	AnyPayer bool
+	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
+	Prompt bool
+	// Incarnation, if set, asks the leader to turn the batch away unless that is the outpost's. It is not logged.
+	Incarnation *entry.Incarnation
+}
+
+// Outcome is what became of a request.
+type Outcome uint8
+
+// Accepted and Refused are recorded and never change. Invalid is an error in
+// the request, and records nothing.
+const (
+	Accepted Outcome = iota + 1
+	Refused
+	Invalid
+)
+
+// Reason says why a request was not accepted.
+type Reason uint8
+
+// Reasons for Refused. They are stored with keys, so their values are fixed.
+const (
+	InsufficientFunds        = Reason(money.InsufficientFunds)
+	UnknownPayee             = Reason(money.UnknownPayee)
+	UnknownAccount           = Reason(money.UnknownAccount)
+	Frozen                   = Reason(money.Frozen)
+	PayeeNameMismatch        = Reason(money.PayeeNameMismatch)
+	AccountExists            = Reason(money.AccountExists)
+	DepositLimit             = Reason(money.DepositLimit)
+	NoAccountNumbers         = Reason(money.NoAccountNumbers)
+	BatchRefused      Reason = 9 // another row of an atomic batch was refused
+)
+
+// Reasons for Invalid.
+const (
+	KeyReused Reason = iota + 64
+	WrongOutpost
+	InvalidKey
+	InvalidAmount
+	InvalidMemo
+	InvalidAccount
+	InvalidBatch      // another row of an atomic batch was invalid
+	PossibleDuplicate // the answer's Number is the newest entry that has the same fields and has lost its key, or 0 for a refusal in doubt
+)
+
+var reasonNames = map[Reason]string{
+	InsufficientFunds: "insufficient_funds",
+	UnknownPayee:      "unknown_payee",
+	UnknownAccount:    "unknown_account",
+	Frozen:            "frozen",
+	PayeeNameMismatch: "payee_name_mismatch",
+	AccountExists:     "account_exists",
+	DepositLimit:      "deposit_limit",
+	NoAccountNumbers:  "no_account_numbers",
+	BatchRefused:      "batch_refused",
+	KeyReused:         "key_reused",
+	WrongOutpost:      "wrong_outpost",
+	InvalidKey:        "invalid_key",
+	InvalidAmount:     "invalid_amount",
+	InvalidMemo:       "invalid_memo",
+	InvalidAccount:    "invalid_account",
+	InvalidBatch:      "invalid_batch",
+	PossibleDuplicate: "possible_duplicate",
+}
+
+// String is the reason's stable name in the API. The zero Reason has none.
+func (r Reason) String() string { return reasonNames[r] }
+
+// Answer is the result of one request.
+type Answer struct {
+	Outcome  Outcome
+	Reason   Reason
+	Replayed bool
+	// With KeyReused, the key's first request was refused with FirstRefusal, or accepted as Number.
+	// Neither is set before Format3, or for a refusal that may have been paid and then lost its key.
+	FirstRefusal Reason
+	Account      entry.Account // the account that an accepted Open opened
+	Number       entry.Number  // an accepted entry's number in the outpost's stream
+	// Incarnation is that of Number. It is set in a Receipt, so that an answer names its entry wherever it is copied.
+	Incarnation entry.Incarnation
+}
+
+// ID names the entry that the answer is about. home is the outpost that gave it.
+func (a Answer) ID(home entry.Outpost) entry.ID {
+	return entry.ID{Stream: home, Number: a.Number, Incarnation: a.Incarnation}
+}
+
+// BatchAnswer is the result of an atomic batch as a whole. A refused one may have accepted rows: those paid before it.
+type BatchAnswer struct {
+	Outcome  Outcome
+	Reason   Reason
+	Replayed bool
+}
+
+// Receipt answers a batch, row by row.
+type Receipt struct {
+	Answers []Answer
+	// Batch is set if the batch is atomic.
+	Batch BatchAnswer
+	// Matches has an element for each answer of PossibleDuplicate, in order.
+	Matches       []Matches
+	FinalPosition entry.Position
+	// Cleared is the latest advised time that a debit here has relied on, or 0 once that is final (R15).
+	Cleared entry.Stamp
+	// Lineage is the restores that the outpost knew of as it answered.
+	Lineage closing.Lineage
+}
+
+// Scope is the account that the request acts on, which scopes its key. Opens
+// share the outpost's scope, since their account may have no number yet.
+func (r *Request) Scope() entry.Account {
+	switch r.Kind {
+	case entry.Open:
+		return entry.NewAccount(r.To.Home(), 0)
+	case entry.Deposit:
+		return r.To
+	default:
+		return r.From
+	}
+}
+
+// flaw finds what is wrong with a request whatever the state of the ledger.
+func (r *Request) flaw(home entry.Outpost, outposts int) Reason {
+	var accountsOK, amountOK bool
+	switch r.Kind {
+	case entry.Payment:
+		accountsOK, amountOK = !r.From.None() && !r.To.None(), r.Amount > 0
+	case entry.Open:
+		accountsOK, amountOK = r.From == 0, r.Amount >= 0
+	case entry.Deposit:
+		accountsOK, amountOK = r.From == 0 && !r.To.None(), r.Amount > 0
+	case entry.Withdrawal:
+		accountsOK, amountOK = !r.From.None() && r.To == 0, r.Amount > 0
+	case entry.Freeze, entry.Unfreeze:
+		accountsOK, amountOK = !r.From.None() && r.To == 0, r.Amount == 0
+	}
+	switch {
+	case !accountsOK || int(r.To.Home()) >= outposts:
+		return InvalidAccount
+	case r.Scope().Home() != home:
+		return WrongOutpost
+	case !amountOK:
+		return InvalidAmount
+	case !entry.ValidText(r.Memo) || !entry.ValidText(r.PayeeName) || r.Kind == entry.Open && r.Memo == entry.UnclaimedName:
+		return InvalidMemo
+	}
+	return 0
+}
+
+// ValidKey reports whether key is 1 to 64 printable ASCII characters.
+func ValidKey(key string) bool {
+	for i := range len(key) {
+		if key[i]-' ' > '~'-' ' {
+			return false
+		}
+	}
+	return len(key) > 0 && len(key) <= entry.MaxKeyBytes
+}
+
+// check finds what is wrong with the batch as a whole.
+func (b *Batch) check() error {
+	if n := len(b.Requests); n == 0 || n > MaxBatch {
+		return fmt.Errorf("%w: it has %d rows, and needs 1 to %d", ErrBadBatch, n, MaxBatch)
+	}
+	if !b.Atomic {
+		return nil
+	}
+	if !ValidKey(b.Key) {
+		return fmt.Errorf("%w: an atomic batch needs a key of 1 to %d printable ASCII characters", ErrBadBatch, entry.MaxKeyBytes)
+	}
+	type scopedKey struct {
+		scope entry.Account
+		key   string
+	}
+	seen := map[scopedKey]bool{}
+	for i := range b.Requests {
+		r := &b.Requests[i]
+		switch key := (scopedKey{r.From, r.Key}); {
+		case r.Kind != entry.Payment:
+			return fmt.Errorf("%w: an atomic batch holds payments only", ErrBadBatch)
+		case (r.Key == "") != (b.Requests[0].Key == ""):
+			return fmt.Errorf("%w: give every row of an atomic batch a key, or none", ErrBadBatch)
+		case r.Key == b.Key || seen[key]:
+			return fmt.Errorf("%w: the key %q is used twice", ErrBadBatch, r.Key)
+		case r.Key != "":
+			seen[key] = true
+		}
+	}
+	return nil
+}
+
+// Recorded reports whether the answer is a new one that its key will keep.
+func (a *Answer) Recorded() bool { return a.Outcome != Invalid && !a.Replayed }
+
+// GuardedFields is the fingerprint of the fields that a request shares with its entry.
+func (r *Request) GuardedFields() uint64 {
+	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
+	var buf [entry.MaxMemoBytes + 32]byte
+	return xxh3.Hash(fields.AppendFields(buf[:0]))
+}

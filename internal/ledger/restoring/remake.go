@@ -1,0 +1,204 @@
+package restoring
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/recovery"
+	"meridian.example/meridian/internal/ledger/request"
+)
+
+// tailPlace says how much of a tail the own stream has again, and under which numbers.
+type tailPlace struct {
+	*recovery.Tail
+	// held entries of the tail are there, and the stream agrees with it up to number last.
+	held int
+	last entry.Number
+	// moves leads their keys past the covers that lie before or among them. split is the first that lies among them, or 0.
+	moves recovery.Drops
+	split entry.Number
+	// renumbered gives the new numbers of the accounts whose openings have been made again.
+	renumbered map[entry.Account]entry.Account
+}
+
+// next is the tail's next entry as it is made again. If that is an opening which needs a new number, it names no account.
+func (p *tailPlace) next() entry.Entry {
+	e := p.Entries[p.held]
+	if e.Kind == entry.Open && slices.Contains(p.Numbered, e.To) {
+		e.To = entry.NewAccount(e.To.Home(), 0)
+	}
+	e.From, e.To = cmp.Or(p.renumbered[e.From], e.From), cmp.Or(p.renumbered[e.To], e.To)
+	return e
+}
+
+// take notes that the stream's next entry is the tail's next, or else a cover.
+func (p *tailPlace) take(e *entry.Entry) {
+	if p.last++; e.Kind == p.Entries[p.held].Kind {
+		if e.Kind == entry.Open {
+			p.renumbered[p.Entries[p.held].To] = e.To
+		}
+		p.held++
+		return
+	}
+	// The first move ends the run of numbers that an atomic batch can have, and the second begins the next.
+	p.moves = append(p.moves, p.move(p.last-1, p.held), p.move(p.last, p.held))
+	if p.held > 0 && p.split == 0 {
+		p.split = p.last
+	}
+}
+
+// move gives the number after kept to the key that follows so many of the tail's.
+func (p *tailPlace) move(kept entry.Number, passed int) recovery.Dropped {
+	return p.Drops.With(kept, p.After+entry.Number(passed))[len(p.Drops)]
+}
+
+// goesOn reports whether there is more to make again, after a stream of so many entries. That must end with what the rest follows.
+func (p *tailPlace) goesOn(count entry.Number) bool {
+	return p.last == count && p.held < p.Live()
+}
+
+// place finds the tail's entries among the own stream's first count, be it under their own ids or as an earlier life made them again.
+func (rc *Restorer) place(t *recovery.Tail, count entry.Number) (*tailPlace, error) {
+	p := &tailPlace{Tail: t, last: t.After, renumbered: map[entry.Account]entry.Account{}}
+	for p.held < len(t.Entries) && p.last < count {
+		entries, err := rc.Streams.View.Read(rc.Home, p.last+1)
+		if err != nil || len(entries) == 0 {
+			return p, err
+		}
+		entries = entries[:min(entry.Number(len(entries)), count-p.last)]
+		for i := 0; i < len(entries) && p.held < len(t.Entries); i++ {
+			e, want := entries[i], t.Entries[p.held]
+			if e != want && rc.State.Lineage.BeginsWithTail(rc.Home, p.last+1) {
+				if want = p.next(); want.Kind == entry.Open && want.To.None() {
+					want.To = e.To
+				}
+				want.Stamp, want.AcceptedAt = e.Stamp, e.AcceptedAt
+			}
+			if e != want && (e.Kind != entry.Cover || want.Kind == entry.Cover) {
+				return p, nil
+			}
+			p.take(&e)
+		}
+	}
+	return p, nil
+}
+
+// TailAfter is closing.Leader's. It stops where remake would. An opening that is to get a new number has a stand-in for it.
+func (rc *Restorer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
+	rc.Mu.RLock()
+	defer rc.Mu.RUnlock()
+	t, count := rc.State.Tail, c.Needs[rc.Home].Count
+	if t == nil {
+		return nil, nil
+	}
+	p, err := rc.place(t, count)
+	if err != nil || !p.goesOn(count) {
+		return nil, err
+	}
+	kept := make([]entry.Stamp, rc.Outposts) // an opening beyond these may yet be dropped
+	for s := range kept {
+		last, _, err := rc.Streams.View.Get(entry.Outpost(s), c.Needs[s].Count)
+		if kept[s] = last.Stamp; err != nil {
+			return nil, err
+		}
+	}
+	paid, spare := rc.Accounts.PaidButNotOpen(), entry.NewAccount(rc.Home, entry.MaxAccountNumber)
+	used := map[entry.Account]bool{}
+	for _, e := range t.Entries {
+		used[e.To] = true
+	}
+	for ; p.held < t.Live(); p.held++ {
+		e := p.next()
+		if e.Kind == entry.Open && e.To.None() {
+			for used[spare] || rc.Accounts.Known(spare) != nil || slices.Contains(paid, spare) {
+				spare--
+			}
+			e.To, p.renumbered[t.Entries[p.held].To], used[spare] = spare, spare, true
+		}
+		payee := rc.Accounts.Known(e.To)
+		if e.Kind == entry.Open && (payee != nil || slices.Contains(paid, e.To)) ||
+			e.Kind == entry.Payment && e.To.Home() != rc.Home && (payee == nil || payee.Opened > min(kept[e.To.Home()], e.Stamp-1)) {
+			break
+		}
+		rest = append(rest, e)
+	}
+	return rest, nil
+}
+
+// renumberTail gives the tail's next n entries as they are made again, but for their stamps. It needs the lock.
+func (rc *Restorer) renumberTail(n int) (entries []entry.Entry, _ error) {
+	if n == 0 {
+		return nil, nil
+	}
+	p, err := rc.place(rc.State.Tail, rc.Streams.OwnCount())
+	for err == nil && len(entries) < n && p.held < p.Live() {
+		e := p.next()
+		if e.Kind == entry.Open && e.To.None() {
+			e.To = rc.State.NumberAccount(rc.Accounts)
+		}
+		p.take(&e)
+		entries = append(entries, e)
+	}
+	return entries, err
+}
+
+// EndTail gives the tail its keys back, as far as the stream agrees with it, and makes the rest of it again. It
+// waits until the credits that the tail spends are final. It needs the lock, and authorize is that of new requests.
+func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) error {
+	s, t := rc.State, rc.State.Tail
+	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Halted {
+		return nil
+	}
+	p, err := rc.place(t, rc.Streams.OwnCount())
+	if err != nil {
+		return err
+	}
+	s.Restorations = slices.Clone(s.Restorations)
+	r, cut, found := &s.Restorations[len(s.Restorations)-1], rc.Streams.OwnCount(), p.held
+	if found > 0 {
+		r.Backup = min(p.last, r.Recovered)
+		rc.Keys.Keyless.Rewind(t.After)
+		rc.Keys.Keyless.Add(p.last, r.Recovered)
+	}
+	if p.goesOn(cut) {
+		rc.remake(p, authorize)
+		r.Remade += entry.Number(p.held - found)
+	}
+	if p.split != 0 { // an atomic batch may lie on both sides, and only its guards can then stop its retry
+		rc.Keys.Keyless.Add(p.split, max(p.last, cut))
+	}
+	if p.held > 0 {
+		rc.Keys.Drops = slices.Concat(t.Drops, p.moves, recovery.Drops{p.move(p.last, len(t.Entries))})
+	}
+	rc.Log.Warn("the last disk's newest entries are settled", "entries", len(t.Entries), "kept", p.held, "made_again", r.Remade)
+	s.Tail = nil
+	rc.reopenUnclaimed()
+	return nil
+}
+
+// remake appends the rest of a tail. It stops where it can't tell who would get the money: at a payment to an
+// account whose opening another outpost has lost, and at the opening of an account that was paid, perhaps as someone else's.
+func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request.Reason) {
+	var paid []entry.Account
+	if rc.Format.Get() >= formats.V4 {
+		paid = rc.Accounts.PaidButNotOpen()
+	}
+	for p.held < p.Live() {
+		e := p.next()
+		again := request.Logged{Request: request.Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
+		var reason request.Reason
+		if e.Kind != entry.Cover {
+			reason = authorize(&again)
+		}
+		if reason == request.InsufficientFunds && rc.Format.Get() >= formats.V4 { // it spent a credit that another outpost has lost
+			again.Request = request.Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.Accounts.Known(e.From).Available, Memo: entry.CoverMemo}
+		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
+			return
+		}
+		made, _ := rc.Own.Append(&again.Request)
+		p.take(made)
+	}
+}
