@@ -29,20 +29,20 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
 	"\n" +
-	"GetPayment\x12\x1e.meridian.v1.GetPaymentRequest\x1a\x1f.meridian.v1.GetPaymentResponse\"\x03\x90\x02\x01\x12R\n" +
+	"GetPayment\x12\x1e.meridian.v1.GetPaymentRequest\x1a\x1f.meridian.v1.GetPaymentResponse\"\x03\x90\x02\x02\x12R\n" +
 	"\n" +
-	"LookUpKeys\x12\x1e.meridian.v1.LookUpKeysRequest\x1a\x1f.meridian.v1.LookUpKeysResponse\"\x03\x90\x02\x01\x12Q\n" +
-	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x01\x12G\n" +
+	"LookUpKeys\x12\x1e.meridian.v1.LookUpKeysRequest\x1a\x1f.meridian.v1.LookUpKeysResponse\"\x03\x90\x02\x02\x12Q\n" +
+	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x02\x12G\n" +
 	"\n" +
-	"GetBalance\x12\x1e.meridian.v1.GetBalanceRequest\x1a\x14.meridian.v1.Balance\"\x03\x90\x02\x01\x12M\n" +
-	"\fGetStatement\x12 .meridian.v1.GetStatementRequest\x1a\x16.meridian.v1.Statement\"\x03\x90\x02\x01\x12T\n" +
-	"\x0eGetAccountFeed\x12\x1f.meridian.v1.AccountFeedRequest\x1a\x1c.meridian.v1.AccountFeedPage\"\x03\x90\x02\x01\x12P\n" +
+	"GetBalance\x12\x1e.meridian.v1.GetBalanceRequest\x1a\x14.meridian.v1.Balance\"\x03\x90\x02\x02\x12M\n" +
+	"\fGetStatement\x12 .meridian.v1.GetStatementRequest\x1a\x16.meridian.v1.Statement\"\x03\x90\x02\x02\x12T\n" +
+	"\x0eGetAccountFeed\x12\x1f.meridian.v1.AccountFeedRequest\x1a\x1c.meridian.v1.AccountFeedPage\"\x03\x90\x02\x02\x12P\n" +
 	"\rFollowAccount\x12\x1f.meridian.v1.AccountFeedRequest\x1a\x1c.meridian.v1.AccountFeedPage0\x01\x12H\n" +
 	"\n" +
-	"GetHistory\x12\x1b.meridian.v1.HistoryRequest\x1a\x18.meridian.v1.HistoryPage\"\x03\x90\x02\x01\x12H\n" +
+	"GetHistory\x12\x1b.meridian.v1.HistoryRequest\x1a\x18.meridian.v1.HistoryPage\"\x03\x90\x02\x02\x12H\n" +
 	"\rFollowHistory\x12\x1b.meridian.v1.HistoryRequest\x1a\x18.meridian.v1.HistoryPage0\x01\x12I\n" +
-	"\aGetHash\x12\x1b.meridian.v1.GetHashRequest\x1a\x1c.meridian.v1.GetHashResponse\"\x03\x90\x02\x01\x12P\n" +
-	"\rGetSettlement\x12!.meridian.v1.GetSettlementRequest\x1a\x17.meridian.v1.Settlement\"\x03\x90\x02\x01\x12C\n" +
+	"\aGetHash\x12\x1b.meridian.v1.GetHashRequest\x1a\x1c.meridian.v1.GetHashResponse\"\x03\x90\x02\x02\x12P\n" +
+	"\rGetSettlement\x12!.meridian.v1.GetSettlementRequest\x1a\x17.meridian.v1.Settlement\"\x03\x90\x02\x02\x12C\n" +
 	"\vOpenAccount\x12\x1f.meridian.v1.OpenAccountRequest\x1a\x13.meridian.v1.Answer\x128\n" +
 	"\aDeposit\x12\x18.meridian.v1.CashRequest\x1a\x13.meridian.v1.Answer\x129\n" +
 	"\bWithdraw\x12\x18.meridian.v1.CashRequest\x1a\x13.meridian.v1.Answer\x129\n" +
@@ -51,21 +51,21 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"IssueToken\x12\x1e.meridian.v1.IssueTokenRequest\x1a\x1f.meridian.v1.IssueTokenResponse\x12R\n" +
 	"\n" +
-	"ListTokens\x12\x1e.meridian.v1.ListTokensRequest\x1a\x1f.meridian.v1.ListTokensResponse\"\x03\x90\x02\x01\x12A\n" +
+	"ListTokens\x12\x1e.meridian.v1.ListTokensRequest\x1a\x1f.meridian.v1.ListTokensResponse\"\x03\x90\x02\x02\x12A\n" +
 	"\vRevokeToken\x12\x1f.meridian.v1.RevokeTokenRequest\x1a\x11.meridian.v1.Done\x12A\n" +
 	"\x06SignIn\x12\x1a.meridian.v1.SignInRequest\x1a\x1b.meridian.v1.SignInResponse\x12I\n" +
 	"\x0fPlanConjunction\x12#.meridian.v1.PlanConjunctionRequest\x1a\x11.meridian.v1.Plan\x12d\n" +
-	"\x10ListConjunctions\x12$.meridian.v1.ListConjunctionsRequest\x1a%.meridian.v1.ListConjunctionsResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\x10ListConjunctions\x12$.meridian.v1.ListConjunctionsRequest\x1a%.meridian.v1.ListConjunctionsResponse\"\x03\x90\x02\x02\x12M\n" +
 	"\x11CancelConjunction\x12%.meridian.v1.CancelConjunctionRequest\x1a\x11.meridian.v1.Done\x12S\n" +
 	"\fLoadContacts\x12 .meridian.v1.LoadContactsRequest\x1a!.meridian.v1.LoadContactsResponse\x12V\n" +
 	"\x0fPreviewContacts\x12 .meridian.v1.LoadContactsRequest\x1a!.meridian.v1.LoadContactsResponse\x12E\n" +
 	"\rClearContacts\x12!.meridian.v1.ClearContactsRequest\x1a\x11.meridian.v1.Done\x12M\n" +
-	"\vGetContacts\x12\x1f.meridian.v1.GetContactsRequest\x1a\x18.meridian.v1.ContactPlan\"\x03\x90\x02\x01\x129\n" +
+	"\vGetContacts\x12\x1f.meridian.v1.GetContactsRequest\x1a\x18.meridian.v1.ContactPlan\"\x03\x90\x02\x02\x129\n" +
 	"\aSetLead\x12\x1b.meridian.v1.SetLeadRequest\x1a\x11.meridian.v1.Done\x12P\n" +
 	"\vAcceptClock\x12\x1f.meridian.v1.AcceptClockRequest\x1a .meridian.v1.AcceptClockResponse\x125\n" +
 	"\x05Vouch\x12\x19.meridian.v1.VouchRequest\x1a\x11.meridian.v1.Done\x12D\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x13.meridian.v1.Status\"\x03\x90\x02\x01\x12@\n" +
-	"\x06Locate\x12\x1a.meridian.v1.LocateRequest\x1a\x15.meridian.v1.Location\"\x03\x90\x02\x01B\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x13.meridian.v1.Status\"\x03\x90\x02\x02\x12@\n" +
+	"\x06Locate\x12\x1a.meridian.v1.LocateRequest\x1a\x15.meridian.v1.Location\"\x03\x90\x02\x02B\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*Payment)(nil),                  // 0: meridian.v1.Payment

@@ -40,7 +40,7 @@ func (t transport) NewClientStream(ctx context.Context, spec connect.Spec) (conn
 	if spec.StreamType != connect.StreamTypeUnary {
 		return nil, errors.New("client: a stream would not survive a failover; use the Client's own FollowHistory or FollowAccount")
 	}
-	return &call{client: t.c, ctx: ctx, procedure: spec.Procedure, writes: spec.IdempotencyLevel != connect.IdempotencyNoSideEffects}, nil
+	return &call{client: t.c, ctx: ctx, procedure: spec.Procedure, writes: spec.IdempotencyLevel == connect.IdempotencyUnknown}, nil
 }
 
 // call is one unary call with all of its attempts.

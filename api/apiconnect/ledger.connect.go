@@ -114,7 +114,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetPayment"),
 			Procedure:        LedgerGetPaymentProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerLookUpKeysSpec = sync.OnceValue(func() connect.Spec {
@@ -122,7 +122,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("LookUpKeys"),
 			Procedure:        LedgerLookUpKeysProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerFindPaymentsSpec = sync.OnceValue(func() connect.Spec {
@@ -130,7 +130,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("FindPayments"),
 			Procedure:        LedgerFindPaymentsProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerGetBalanceSpec = sync.OnceValue(func() connect.Spec {
@@ -138,7 +138,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetBalance"),
 			Procedure:        LedgerGetBalanceProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerGetStatementSpec = sync.OnceValue(func() connect.Spec {
@@ -146,7 +146,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetStatement"),
 			Procedure:        LedgerGetStatementProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerGetAccountFeedSpec = sync.OnceValue(func() connect.Spec {
@@ -154,7 +154,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetAccountFeed"),
 			Procedure:        LedgerGetAccountFeedProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerFollowAccountSpec = sync.OnceValue(func() connect.Spec {
@@ -169,7 +169,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetHistory"),
 			Procedure:        LedgerGetHistoryProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerFollowHistorySpec = sync.OnceValue(func() connect.Spec {
@@ -184,7 +184,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetHash"),
 			Procedure:        LedgerGetHashProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerGetSettlementSpec = sync.OnceValue(func() connect.Spec {
@@ -192,7 +192,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetSettlement"),
 			Procedure:        LedgerGetSettlementProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerOpenAccountSpec = sync.OnceValue(func() connect.Spec {
@@ -242,7 +242,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListTokens"),
 			Procedure:        LedgerListTokensProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerRevokeTokenSpec = sync.OnceValue(func() connect.Spec {
@@ -271,7 +271,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListConjunctions"),
 			Procedure:        LedgerListConjunctionsProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerCancelConjunctionSpec = sync.OnceValue(func() connect.Spec {
@@ -307,7 +307,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetContacts"),
 			Procedure:        LedgerGetContactsProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerSetLeadSpec = sync.OnceValue(func() connect.Spec {
@@ -336,7 +336,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetStatus"),
 			Procedure:        LedgerGetStatusProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerLocateSpec = sync.OnceValue(func() connect.Spec {
@@ -344,7 +344,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Locate"),
 			Procedure:        LedgerLocateProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 )

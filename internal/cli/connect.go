@@ -64,8 +64,11 @@ func (env *Env) Client(ctx context.Context, outpost string) (*client.Client, err
 	if err != nil {
 		return nil, err
 	}
-	watched := config
-	watched.OnAttempt = func(a client.Attempt) { env.inDoubt.CompareAndSwap(false, a.InDoubt()) }
+	watched, trip := config, env.roundTripTo(outpostName(outpost, config))
+	watched.OnAttempt = func(a client.Attempt) {
+		env.inDoubt.CompareAndSwap(false, a.InDoubt())
+		trip.note(a)
+	}
 	c, err := env.Open(watched)
 	if err == nil {
 		env.reportOutages(ctx, outpost, config)

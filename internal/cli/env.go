@@ -48,7 +48,9 @@ type Env struct {
 	location *api.Location
 	probes   map[string]context.CancelFunc // by outpost
 	probing  sync.WaitGroup
-	inDoubt  atomic.Bool // an attempt at a write got no answer
+	// roundTrips has a *roundTrip for each outpost.
+	roundTrips sync.Map
+	inDoubt    atomic.Bool // an attempt at a write got no answer
 }
 
 // Print gives a command's result: as JSON if that was asked for, or else by calling text.

@@ -9,11 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab"
 )
 
-func TestKnownIssueAFarOutpostIsSaidNotToAnswer(t *testing.T) {
+func TestAFarOutpostIsNotSaidToBeSilent(t *testing.T) {
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	l, err := lab.Attach(o.path(".meridian"))
@@ -28,5 +27,7 @@ func TestKnownIssueAFarOutpostIsSaidNotToAnswer(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, said)
 	}
-	knowntest.ExpectFailure(t, !strings.Contains(string(said), "is not answering"), "with every call answered in 4 s, it said:\n%s", said)
+	if strings.Contains(string(said), "is not answering") {
+		t.Errorf("with every call answered in 4 s, it said:\n%s", said)
+	}
 }

@@ -56,7 +56,9 @@ func (c *historyCommand) Run(ctx context.Context, env *Env) error {
 	}
 	out, summary := env.newListing(export.Encoder{Network: n}, c.Format, c.Follow), &historySummary{At: at}
 	remote := env.Remote() || n.Outposts[home].Remote() // --api on loopback may be a tunnel
-	err = c.export(ctx, env, outpost, remote, out, summary)
+	if err = c.export(ctx, env, outpost, remote, out, summary); c.Follow {
+		err = feedEnd(ctx, err)
+	}
 	switch {
 	case c.Follow && errors.Is(ctx.Err(), context.Canceled):
 		err = nil // Ctrl-C is how a feed ends

@@ -86,7 +86,7 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	out.text = !env.JSON && !c.exporting()
 	if c.Follow {
 		if err := c.follow(ctx, env, outpost, out); !errors.Is(ctx.Err(), context.Canceled) {
-			return err
+			return feedEnd(ctx, err)
 		}
 		return nil // Ctrl-C is how a feed ends
 	}

@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/alecthomas/kong"
+
+	"meridian.example/meridian/client"
 )
 
 // timeoutFlag belongs to every command that calls the API, or to its parent. Run applies it.
@@ -22,4 +25,14 @@ func withTimeout(ctx context.Context, parsed *kong.Context) (context.Context, co
 		}
 	}
 	return context.WithCancel(ctx)
+}
+
+var errFeedTimedOut = &exitError{code: exitUnsettled, err: errors.New("--timeout has passed, so the feed ends here")}
+
+// feedEnd explains a feed's error. When --timeout passes, a request is usually waiting for news, which says nothing against the outpost.
+func feedEnd(ctx context.Context, err error) error {
+	if client.Unsettled(err) && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return errFeedTimedOut
+	}
+	return err
 }

@@ -53,7 +53,11 @@ func TestEveryCallGoesThroughTheGate(t *testing.T) {
 		if status, body := request(t, n, http.MethodGet, path, secret, nil); status != http.StatusBadRequest || !strings.Contains(body, "POST") {
 			t.Errorf("%s, with its request in the URL, got %d %.100s", method.Name(), status, body)
 		}
-		writes := method.Options().(*descriptorpb.MethodOptions).GetIdempotencyLevel() != descriptorpb.MethodOptions_NO_SIDE_EFFECTS
+		level := method.Options().(*descriptorpb.MethodOptions).GetIdempotencyLevel()
+		if level == descriptorpb.MethodOptions_NO_SIDE_EFFECTS {
+			t.Errorf("the schema tells Connect's clients that %s takes a GET; mark it IDEMPOTENT", method.Name())
+		}
+		writes := level == descriptorpb.MethodOptions_IDEMPOTENCY_UNKNOWN
 		if writes && !method.IsStreamingServer() || small[method.Name()] {
 			continue
 		}

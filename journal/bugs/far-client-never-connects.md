@@ -10,5 +10,5 @@
 
 **Cost.** If no replica answered for over 2 s because packets were dropped, a call can notice their return a few seconds later, as TCP backs off. We reasoned that, and didn't measure it.
 
-**Still open.** A command's own probe has 2 s, so it still prints that the outpost "is not answering" before it succeeds. The manual promises that note within three seconds of an outage, and in that time a far outpost
-and a dead one look alike. The probe could go by how long the command's own calls have taken, which would end all but the first note. That was not tried. `cli.TestKnownIssueAFarOutpostIsSaidNotToAnswer` is expected to fail.
+**The note that the outpost "is not answering".** A command's probe had 2 s, in which a far outpost and a dead one look alike. Now attempts that fail still count after 2 s, but silence gets five of the command's quickest answers more,
+and 30 s if nothing has answered yet. `cli.TestAFarOutpostIsNotSaidToBeSilent` is the test. The cost is a later note about an outpost that was silent from the start.
