@@ -12,9 +12,8 @@ import (
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
-// The network begins on the second release, so the first advice rests on a count of older credits.
 func TestMarsSpendsItsWagesBehindABacklogAfterAnUpgrade(t *testing.T) {
-	u := &upgrade{operator: newOperator(t), old: labtest.SecondRelease(t), new: labtest.Binary(t), entries: 3}
+	u := &upgrade{operator: newOperator(t), old: labtest.PreviousRelease(t), new: labtest.Binary(t), entries: 3}
 	u.write("network.toml", strings.Replace(threeOutposts, "2 Mbit/s", "8 kbit/s", 1))
 	u.write("accounts.csv", "account,name,balance\nearth:1,Depot,900000000.00\nmars:1,Miner,0\nceres:1,Mine,0\n")
 	u.install(u.old)

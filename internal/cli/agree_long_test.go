@@ -15,24 +15,15 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/ledger"
 )
 
 func (o *operator) logged(r lab.Replica, text string) bool {
 	log, err := os.ReadFile(r.LogPath())
 	o.check(err)
 	return strings.Contains(string(log), text)
-}
-
-// awaitNewestFormat waits for a new network to be healthy, and for Mars to leave the format in which it starts.
-func (o *operator) awaitNewestFormat() {
-	o.t.Helper()
-	o.awaitHealth(openings)
-	for _, r := range o.lab().ReplicasAt(mars) {
-		labtest.Await(o.t, r.Name+" to move to the newest format", func() bool { return o.logged(r, "format has risen") })
-	}
 }
 
 // requireAgreement fails if any replica came to a different state from its outpost's other replicas.
@@ -60,10 +51,10 @@ func (o *operator) payAt(r lab.Replica, request *api.Payment, limit time.Duratio
 func TestEveryReplicaGivesOneAnswerOnAName(t *testing.T) {
 	const holder, payee = "Ba\u0264a", "BA\uA7CBA"
 	o := newRunbook(t)
-	o.awaitNewestFormat()
+	o.awaitHealth(openings)
 	o.run("account open mars:2 --name "+holder, 0, "")
 	reason, paid := "payee_name_mismatch", 0
-	if ledger.SameName(holder, payee) {
+	if words.SameName(holder, payee) {
 		reason = ""
 	}
 	var requests []*api.Payment
@@ -116,7 +107,7 @@ func TestEveryReplicaGivesOneAnswerOnAName(t *testing.T) {
 
 func TestAnOutpostThatHaltsOnAForkAcceptsNoPayment(t *testing.T) {
 	o := newRunbook(t)
-	o.awaitNewestFormat()
+	o.awaitHealth(openings)
 	o.run("fault save mars", 0, "")
 	o.pay(payments("first", 3))
 	o.awaitHealth(openings + 3)

@@ -215,8 +215,7 @@ func TestCappedCatchUp(t *testing.T) {
 			c.awaitStatus("ALARM at mars: receiver")
 		}},
 		{name: "no receiver and leader killed", midway: (*capped).killMarsLeader},
-		{name: "first release and a replica down", release: labtest.FirstRelease, before: (*capped).killMarsLeader},
-		{name: "second release and leader killed", release: labtest.SecondRelease, midway: (*capped).killMarsLeader},
+		{name: "previous release and a replica down", release: labtest.PreviousRelease, before: (*capped).killMarsLeader},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			o, program := newOperator(t), labtest.Binary(t)

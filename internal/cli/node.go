@@ -22,7 +22,10 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-type nodeCommand struct{ childFlags }
+type nodeCommand struct {
+	AllUpgraded bool `env:"MERIDIAN_ALL_UPGRADED" help:"Your word that no outpost runs a release from before format 4 any more, as after the whole network was stopped."`
+	childFlags
+}
 
 func (*nodeCommand) Help() string {
 	return `Runs the replica whose folder is --dir, and logs to stderr (as JSON with --json). On SIGTERM or Ctrl-C it hands over leadership and exits. A new outpost serves once all its replicas have started.
@@ -37,6 +40,7 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	local.AllUpgraded = c.AllUpgraded
 	log := env.Logger().With("replica", local.Name())
 	return c.claim(ctx, local.Dir, func(ctx context.Context) error { return runNode(ctx, local, log, env.logQueue) })
 }

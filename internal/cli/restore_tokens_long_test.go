@@ -7,12 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/token"
-	"meridian.example/meridian/internal/lab/labtest"
 )
 
 const adminToken = ".meridian/admin/mars.token"
@@ -145,16 +143,4 @@ func TestAWaitingReplicaTakesVouchOnlyFromAFolder(t *testing.T) {
 	o.run("replica vouch --dir .meridian/mars-1 --yes", 0, "mars/1 now votes")
 	o.run("replica vouch mars/2 --yes", 0, "mars/2")
 	o.run(payBefore, 0, "accepted")
-}
-
-func TestRevokeClaimsNoTokenOfAnEarlierReleasesRestore(t *testing.T) {
-	u := newUpgrade(t, labtest.ThirdRelease(t))
-	u.awaitHealth(u.entries)
-	u.runInstalled("backup create monday --replica mars/leader")
-	u.restoreMarsAsInstalled()
-	u.payOnceRecovered("restored")
-	u.upgradeAll("mars")
-	if out := u.run("token revoke .meridian/admin/mars.token", 0, "was restored by an earlier release"); strings.Contains(string(out), "the last restore wrote") {
-		t.Errorf("it claims to have ended a token that never was:\n%s", out)
-	}
 }

@@ -106,7 +106,7 @@ func (o *operator) awaitMars(what string, repeat func(), done func(held uint64, 
 
 func TestUnknownDataOnALinkWaitsForAnUpgrade(t *testing.T) {
 	o := newRunbook(t)
-	o.awaitNewestFormat()
+	o.awaitHealth(openings)
 	o.run("fault blackout earth>mars", 0, "")
 	depot := entry.NewAccount(earth, 1)
 	opening := o.earthEntry("earth-1", entry.Entry{Kind: entry.Open, To: depot, Amount: 100000_00, Memo: "Depot"})
@@ -178,7 +178,7 @@ func (o *operator) stored(r lab.Replica) (all [][]byte) {
 // The outpost's other replicas are up, so this one would rebuild from them if it mistook the command for damage.
 func TestAnUnknownControlStopsAReplicaAndDeletesNothing(t *testing.T) {
 	o := newRunbook(t)
-	o.awaitNewestFormat()
+	o.awaitHealth(openings)
 	o.pay(payments("before", 10))
 	o.awaitHealth(openings + 10)
 	o.run("fault stop mars/2", 0, "")

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -33,6 +33,12 @@ func newUpgrade(t *testing.T, old string) *upgrade {
 	u.write("accounts.csv", runbookAccounts)
 	u.install(u.old)
 	u.upInstalled(".meridian")
+	u.explainFailure()
+	return u
+}
+
+func (u *upgrade) explainFailure() {
+	t := u.t
 	t.Cleanup(func() {
 		if t.Failed() {
 			out, _ := u.command("status").CombinedOutput()
@@ -43,7 +49,6 @@ func newUpgrade(t *testing.T, old string) *upgrade {
 			}
 		}
 	})
-	return u
 }
 
 func (u *upgrade) install(program string) {
@@ -148,8 +153,8 @@ func (u *upgrade) payUntilSnapshot(replica string) {
 }
 
 // hashAt asks an outpost for the history's hash at a position.
-func (u *upgrade) hashAt(outpost int, position uint64) string {
-	c, err := u.lab().Client(u.lab().Replicas()[3*outpost].Home)
+func (u *upgrade) hashAt(outpost entry.Outpost, position uint64) string {
+	c, err := u.lab().Client(outpost)
 	u.check(err)
 	defer c.Close()
 	answer, err := c.GetHash(u.t.Context(), &api.GetHashRequest{Position: &position})
@@ -157,23 +162,63 @@ func (u *upgrade) hashAt(outpost int, position uint64) string {
 	return answer.Hash
 }
 
-// requireHash requires every outpost to have the history that it had before.
-func (u *upgrade) requireHash(position uint64, hash string) {
-	for outpost := range 3 {
-		if got := u.hashAt(outpost, position); got != hash {
-			u.t.Errorf("outpost %d has the hash %s at %d, which was %s", outpost, got, position, hash)
+// marks is what leaveMarks has done, for a later release to find.
+type marks struct {
+	NamedID  string
+	Position uint64
+	Hash     string
+}
+
+const (
+	namedPayment    = "mars:1 earth:1 10.00 --key named --payee-name DEPOT"
+	misnamedPayment = "pay mars:1 earth:1 10.00 --key misnamed --payee-name Depo --json"
+)
+
+// leaveMarks gives Mars an answer and a refusal to replay, a token and a revocation, and notes the history's hash.
+func (u *upgrade) leaveMarks() marks {
+	id := u.pay(namedPayment)
+	u.run(misnamedPayment, 1, "payee_name_mismatch")
+	u.runInstalled("token issue --account mars:1 --expires 3650d --out kept.token")
+	u.runInstalled("token issue --account mars:1 --expires 3650d --out leaked.token")
+	u.runInstalled("token revoke leaked.token")
+	u.awaitHealth(u.entries)
+	return marks{id, uint64(u.entries), u.hashAt(mars, uint64(u.entries))}
+}
+
+func (u *upgrade) requireMarks(was marks) {
+	u.t.Helper()
+	for outpost := range entry.Outpost(len(outpostNames)) {
+		if got := u.hashAt(outpost, was.Position); got != was.Hash {
+			u.t.Errorf("outpost %d has the hash %s at %d, which was %s", outpost, got, was.Position, was.Hash)
+		}
+	}
+	u.run("pay --json "+namedPayment, 0, `"replayed":true`)
+	u.run("pay --json "+namedPayment, 0, `"`+was.NamedID+`"`)
+	u.run(misnamedPayment, 1, `"replayed":true`)
+	u.run("balance mars:1 --token-file kept.token", 0, "Greenhouse")
+	u.run("balance mars:1 --token-file leaked.token", 1, "revoked")
+}
+
+func (u *upgrade) requireNoRejoin() {
+	for _, r := range u.lab().Replicas() {
+		if strings.Contains(u.log(r.Name), "rejoining the group") {
+			u.t.Errorf("%s gave up its data", r.Name)
 		}
 	}
 }
 
-func (u *upgrade) restoreMars(run func(line string), flags ...string) {
-	u.loseDisks("mars/1", "mars/2", "mars/3")
-	run("backup restore monday --replica mars/1 --yes " + strings.Join(flags, " "))
-	run("fault restart mars")
+// awaitNewestFormat waits until every outpost says that it is in the newest format.
+func (u *upgrade) awaitNewestFormat() {
+	labtest.Await(u.t, "every outpost to move to the newest format", func() bool {
+		out, _ := u.command("status --json").Output() // it is tried again
+		return strings.Count(string(out), fmt.Sprintf(`"reads_format":%d`, ledger.NewestFormat)) == len(outpostNames)
+	})
 }
 
 func (u *upgrade) restoreMarsAsInstalled(flags ...string) {
-	u.restoreMars(func(line string) { u.runInstalled(line) }, flags...)
+	u.loseDisks("mars/1", "mars/2", "mars/3")
+	u.runInstalled("backup restore monday --replica mars/1 --yes " + strings.Join(flags, " "))
+	u.runInstalled("fault restart mars")
 }
 
 // payOnceRecovered waits until Mars takes a new payment.
@@ -184,32 +229,50 @@ func (u *upgrade) payOnceRecovered(key string) {
 	u.entries++
 }
 
-func TestUpgradeFromTheFirstRelease(t *testing.T)  { upgradeUnderLoad(t, labtest.FirstRelease(t)) }
-func TestUpgradeFromTheSecondRelease(t *testing.T) { upgradeUnderLoad(t, labtest.SecondRelease(t)) }
-func TestUpgradeFromTheThirdRelease(t *testing.T)  { upgradeUnderLoad(t, labtest.ThirdRelease(t)) }
+// cursorWalk reads earth:1's feed a row at a time, each from another replica, with the cursor that the last one gave.
+type cursorWalk struct {
+	*upgrade
+	feed *api.AccountFeedRequest
+	ids  []string
+}
 
-func upgradeUnderLoad(t *testing.T, old string) {
-	u := newUpgrade(t, old)
-	const (
-		named   = "mars:1 earth:1 10.00 --key named --payee-name DEPOT"
-		refused = "pay mars:1 earth:1 10.00 --key misnamed --payee-name Depo --json"
-	)
-	id := u.pay(named)
-	u.run(refused, 1, "payee_name_mismatch")
-	u.runInstalled("token issue --account mars:1 --out kept.token")
-	u.runInstalled("token issue --account mars:1 --out leaked.token")
-	u.runInstalled("token revoke leaked.token")
+func (u *upgrade) newCursorWalk(rows int) *cursorWalk {
+	w := &cursorWalk{upgrade: u, feed: &api.AccountFeedRequest{Account: "earth:1", Since: api.AtPosition(4), Limit: 1}}
+	for row := range rows {
+		w.ids = append(w.ids, u.pay(fmt.Sprint("mars:1 earth:1 1.00 --key walk-", row)))
+	}
+	return w
+}
+
+func (w *cursorWalk) aroundMars() {
+	w.t.Helper()
+	for _, r := range w.lab().ReplicasAt(mars) {
+		c, err := w.lab().Pinned(r)
+		w.check(err)
+		defer c.Close()
+		page, err := c.GetAccountFeed(w.t.Context(), w.feed)
+		if w.check(err); len(page.Entries) != 1 || page.Entries[0].Id != w.ids[0] {
+			w.t.Fatalf("%s gave %v in place of %s", r.Name, page, w.ids[0])
+		}
+		w.feed.Cursor, w.feed.Since, w.ids = page.Cursor, nil, w.ids[1:]
+	}
+}
+
+func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {
+	u := newUpgrade(t, labtest.PreviousRelease(t))
+	walk := u.newCursorWalk(9)
+	was := u.leaveMarks()
 	u.payUntilSnapshot("mars/1")
-	u.awaitHealth(u.entries)
-	position := uint64(u.entries)
-	hash := u.hashAt(mars, position)
 	u.runInstalled("backup create monday --replica mars/leader")
+	walk.aroundMars()
+	u.run("fault blackout mars", 0, "")
 	stop := u.keepPaying()
 
 	// Until the last replica is upgraded, the old program reads all that the new one writes.
 	u.restartOn(u.new, "mars/1")
 	u.restartOn(u.new, "mars/2")
 	u.restartOn(u.old, "mars/3") // so that a new one becomes the leader
+	walk.aroundMars()
 	u.pay("mars:1 earth:1 1.00 --key mixed --payee-name depot")
 	u.run("token issue --account mars:1 --out mixed.token", 0, "")
 	u.run("lead set mars 1s", 0, "")
@@ -219,26 +282,21 @@ func upgradeUnderLoad(t *testing.T, old string) {
 		t.Fatal("Mars moved to the newest format beside an old replica")
 	}
 
-	// Mars goes first, in the dark. Earth follows, and old Ceres hears Mars only through it.
-	u.run("fault blackout mars", 0, "")
-	u.upgradeAll("mars", "earth")
+	// Earth goes first, and trades with old Ceres. Mars comes back on the old program, goes dark again, and follows.
+	u.upgradeAll("earth")
 	u.pay("earth:1 mars:1 2.00 --key dark --payee-name greenhouse")
+	u.awaitOutput("payment --at ceres "+u.pay("earth:1 ceres:1 3.00 --key new-to-old"), 0, "")
 	u.run("fault restore mars", 0, "")
-	u.pay("ceres:1 mars:1 3.00 --key old --wait final")
+	u.pay("ceres:1 mars:1 1.00 --key old --wait final")
+	u.run("fault blackout mars", 0, "")
+	u.upgradeAll("mars")
+	walk.aroundMars()
+	u.run("fault restore mars", 0, "")
+	u.pay("ceres:1 mars:1 1.00 --key relayed --wait final")
 	u.upgradeAll("ceres")
 	u.entries += stop()
-	u.awaitHealth(u.entries)
-
-	u.requireHash(position, hash)
-	intact := func() {
-		t.Helper()
-		u.run("pay --json "+named, 0, `"replayed":true`)
-		u.run("pay --json "+named, 0, `"`+id+`"`)
-		u.run(refused, 1, `"replayed":true`)
-		u.run("balance mars:1 --token-file kept.token", 0, "Greenhouse")
-		u.run("balance mars:1 --token-file leaked.token", 1, "revoked")
-	}
-	intact()
+	u.awaitCalm(u.entries)
+	u.requireMarks(was)
 	u.run("balance mars:1 --token-file mixed.token", 0, "Greenhouse")
 
 	// The old program refuses the data now, and harms none of it.
@@ -249,124 +307,53 @@ func upgradeUnderLoad(t *testing.T, old string) {
 	}
 	u.run("fault restart mars/3", 0, "")
 	u.awaitHealth(u.entries)
-	for _, r := range u.lab().Replicas() {
-		if strings.Contains(u.log(r.Name), "rejoining the group") {
-			t.Errorf("%s gave up its data", r.Name)
-		}
-	}
+	u.requireNoRejoin()
 
 	u.restoreMarsAsInstalled("--keep-tokens")
 	u.payOnceRecovered("restored")
 	u.awaitHealth(u.entries)
-	intact()
+	u.requireMarks(was)
 	u.requireAgreement()
 }
 
-func TestUpgradeAfterAVersion1Restore(t *testing.T) {
-	u := newUpgrade(t, labtest.FirstRelease(t))
-	u.pay("mars:1 earth:1 10.00 --key before")
-	u.runInstalled("backup create monday --replica mars/leader")
-	u.pay("mars:1 earth:1 20.00 --key after")
-	u.awaitHealth(u.entries)
-	u.restoreMarsAsInstalled()
-	u.payOnceRecovered("restored")
-	u.awaitHealth(u.entries)
-	position := uint64(u.entries)
-	hash := u.hashAt(mars, position)
+func TestANetworkThatThePreviousReleaseStoppedOpensWithTheSameHashes(t *testing.T) {
+	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u.payUntilSnapshot("mars/1")
+	was := u.leaveMarks()
+	u.run("fault blackout mars", 0, "")
+	u.pay("mars:1 earth:1 5.00 --key pending")
+	u.runInstalled("down")
 
-	// No snapshot has been cut since, so each replica replays the whole restore from its log.
-	u.restartOn(u.new, "mars/2")
-	for _, name := range []string{"earth", "mars", "ceres"} {
-		u.upgradeAll(name)
-		u.pay("mars:1 ceres:1 5.00 --wait final --key out-" + name)
-		u.awaitHealth(u.entries)
-		u.pay("ceres:1 mars:1 1.00 --key back-" + name)
-		u.awaitHealth(u.entries)
-	}
-	u.requireHash(position, hash)
-	u.run("status", 0, "mars recovered from a backup")
-	u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
-	u.run("pay mars:1 earth:1 10.00 --key before --json", 0, `"replayed":true`)
+	u.run("up --detach", 0, "")
+	u.requireMarks(was)
+	u.run("fault restore mars", 0, "")
+	u.awaitCalm(u.entries)
+	u.awaitNewestFormat()
+	u.requireNoRejoin()
 	u.requireAgreement()
 }
 
-// openBriefly ends the blackout of one link for a few light times.
-func (u *upgrade) openBriefly(link string) {
-	u.run("fault restore "+link, 0, "")
-	time.Sleep(time.Second)
-	u.run("fault blackout "+link, 0, "")
-}
-
-// advanceRestoreTo brings a dark Mars to a step of its restore, and leaves it dark. A step ends only
-// after a round trip, and the test checks Mars between opening each direction, so it can't miss a
-// step.
-func (u *upgrade) advanceRestoreTo(step string) {
-	l := u.lab()
-	reached := func() (found bool) {
-		for _, r := range l.ReplicasAt(mars) {
-			labtest.Await(u.t, r.Name+" to show its restore", func() bool {
-				s, _ := l.Status(u.t.Context(), r)
-				found = found || strings.Contains(s.String(), step)
-				return strings.Contains(s.String(), "restored from backup")
-			})
-		}
-		return found
-	}
-	links := []string{"mars>earth", "earth>mars"}
-	labtest.Await(u.t, "the restore to reach "+step, func() bool {
-		if reached() {
-			return true
-		}
-		u.openBriefly(links[0])
-		slices.Reverse(links)
-		return false
-	})
-}
-
-func TestUpgradeDuringAVersion1Restore(t *testing.T) {
-	for name, c := range map[string]struct {
-		reached   string
-		announced bool // to Earth
-	}{
-		"gathering": {"step 1 of 2", false}, "gathering and announced": {"step 1 of 2", true},
-		"sealed": {"step 2 of 2", false}, "sealed and announced": {"step 2 of 2", true},
-	} {
+// Each release is restored among outposts that run the other.
+func TestAnOutpostIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
+	for name, upgraded := range map[string][]string{"among old ones": {"mars"}, "among new ones": {"earth", "ceres"}} {
 		t.Run(name, func(t *testing.T) {
-			u := newUpgrade(t, labtest.FirstRelease(t))
-			u.pay("mars:1 earth:1 10.00 --key before")
+			u := newUpgrade(t, labtest.PreviousRelease(t))
+			if u.upgradeAll(upgraded...); upgraded[0] != "mars" {
+				u.install(u.old)
+			}
 			u.runInstalled("backup create monday --replica mars/leader")
 			u.pay("mars:1 earth:1 20.00 --key after")
 			u.awaitHealth(u.entries)
-			u.run("fault blackout mars", 0, "")
 			u.restoreMarsAsInstalled()
-			u.advanceRestoreTo(c.reached)
-			if c.announced {
-				u.openBriefly("mars>earth")
-			}
-			u.awaitVoters()
-
-			u.upgradeAll("ceres", "mars", "earth")
-			u.run("pay mars:1 earth:1 7.77 --timeout 1s --key restored", 3, "")
-			u.run("fault restore mars", 0, "")
 			u.payOnceRecovered("restored")
 			u.awaitHealth(u.entries)
-			u.run("pay mars:1 earth:1 10.00 --key before --json", 0, `"replayed":true`)
+			u.install(u.new)
+			for _, name := range outpostNames {
+				u.run("replica restart "+name, 0, "Restarted")
+			}
+			u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
+			u.awaitNewestFormat()
 			u.requireAgreement()
 		})
 	}
-}
-
-// A restore that makes no entries of its own needs no outpost to be upgraded.
-func TestUpgradedOutpostIsRestoredAmongThoseOfTheThirdRelease(t *testing.T) {
-	u := newUpgrade(t, labtest.ThirdRelease(t))
-	u.upgradeAll("mars")
-	u.run("backup create monday --replica mars/leader", 0, "")
-	u.pay("mars:1 earth:1 20.00 --key after")
-	u.awaitHealth(u.entries)
-	u.restoreMars(func(line string) { u.run(line, 0, "") })
-	u.payOnceRecovered("restored")
-	u.awaitHealth(u.entries)
-	u.upgradeAll("earth", "ceres")
-	u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
-	u.requireAgreement()
 }

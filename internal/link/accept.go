@@ -13,9 +13,9 @@ import (
 func (l *Links) accept(p payload, lane frame.Lane) {
 	h, now := l.Ledger.Holdings(), l.now()
 	recovering := h != nil && h.Recovering
-	l.followNames(h)
+	l.followIncarnations(h)
 	for _, piece := range p.pieces {
-		if !l.names.admits(p.labels, piece.Stream) {
+		if !l.incarnations.admits(p.labels, piece.Stream) {
 			continue
 		}
 		if piece.Stream != l.Home || recovering {
@@ -26,7 +26,7 @@ func (l *Links) accept(p payload, lane frame.Lane) {
 		}
 	}
 	for _, m := range p.watermarks {
-		if !l.names.admits(p.labels, m.Stream) {
+		if !l.incarnations.admits(p.labels, m.Stream) {
 			continue
 		}
 		if m.Stream != l.Home && l.announcer.hearWatermark(m) {

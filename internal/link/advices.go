@@ -13,11 +13,9 @@ import (
 // A credit advice (R15) goes from its author towards its receiver, dark or not. Each outpost on
 // the way keeps the newest chunk of each index, whoever wrote it, until the receiver reports
 // holding the entries that the chunk sums up.
-const (
-	advicesFormat = 3
-	// maxTakenAdvices bounds the chunks in one step.
-	maxTakenAdvices = 1024
-)
+
+// maxTakenAdvices bounds the chunks in one step.
+const maxTakenAdvices = 1024
 
 // adviceShares keeps advices and their parity under 1% of a link. Large ones then come less often.
 // A busy link sends a small one in every second live stripe (journal/advices.md).
@@ -92,7 +90,7 @@ func (a *advices) take() (chunks []advice.Chunk) {
 // followAdvices takes in the outpost's own advices, and forgets the chunks that are of no more use.
 func (l *Links) followAdvices(h *Holdings) {
 	a := &l.advices
-	a.lineage = h.Names.Lineage.ID()
+	a.lineage = h.Incarnations.Lineage.ID()
 	outdated := func(c advice.Chunk) bool { return c.Author == l.Home || !l.adviceNeeded(c.Header) }
 	for to := range l.in {
 		a.passing[to].remove(outdated)
@@ -129,7 +127,7 @@ func (s *sender) leadsTowards(o entry.Outpost) bool {
 
 // appendAdviceChunks adds the chunks that are due. Advices for several outposts share one rotation.
 func (s *sender) appendAdviceChunks(payload []byte, now time.Duration) []byte {
-	if s.format.Load() < advicesFormat || now < s.adviceRotation.due {
+	if now < s.adviceRotation.due {
 		return payload
 	}
 	var chunks []advice.Chunk

@@ -70,17 +70,6 @@ func TestAdvicesTakeUnderAHundredthOfALinkAndEndWithTheBacklog(t *testing.T) {
 	}
 }
 
-func TestNoAdviceIsSentUntilEveryOutpostReadsFormat3(t *testing.T) {
-	w := newWorld(t, pair(time.Minute, 2_000_000), 1, 1, Options{})
-	w.format = 2
-	chunks := w.advise(earth1, earth2, 1<<40, 10)
-	if w.run(10 * time.Minute); len(w.outposts[earth2].advices) > 0 {
-		t.Fatal("an advice was sent in format 2")
-	}
-	w.format = 3
-	w.until(3*time.Minute, w.advised(chunks))
-}
-
 // A round of this advice takes ten minutes, and no leader lasts one.
 func TestALargeAdviceOutlastsTheSendersLeaders(t *testing.T) {
 	w := newWorld(t, pair(time.Minute, 200_000), 3, 1, Options{})

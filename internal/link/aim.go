@@ -86,7 +86,7 @@ func (s *sender) takeAim(now time.Duration) {
 		if s.doubtedSince != pending && !s.searching && s.entranceOf != nil && far.kept.gainedOn(s.entranceOf.kept) {
 			s.doubtedSince = now
 		}
-		s.entrance, s.entranceOf, s.toFirstRelease = s.Entrance(far.status), far, s.ReadsFormat(far.status) == 1
+		s.entrance, s.entranceOf = s.Entrance(far.status), far
 	}
 	if best := s.bestAddress(); best != s.first {
 		s.first, s.givenUp, s.doubtedSince = best, 0, pending

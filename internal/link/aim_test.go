@@ -17,7 +17,7 @@ func (o *outpost) arrive(to network.Destination, datagram []byte) {
 	}
 	if to != network.ToReceiver {
 		i := slices.IndexFunc(o.replicas, func(r *replica) bool { return r.slot == int(to) })
-		if i < 0 || !o.replicas[i].Deliver(datagram) || o.copiesNothing {
+		if i < 0 || !o.replicas[i].Deliver(datagram) {
 			return
 		}
 	}
@@ -89,7 +89,6 @@ func TestOneCopyDeliversTheRateWhateverDies(t *testing.T) {
 		{"no receiver, a follower dies", false, func(w *world) { w.outposts[earth2].loseReplica(1) }, 1.15},
 		{"no receiver, the leader dies", false, func(w *world) { w.outposts[earth2].loseReplica(0) }, 1.2},
 		{"no receiver, both leaders die", false, func(w *world) { w.outposts[earth1].loseReplica(0); w.outposts[earth2].loseReplica(0) }, 1.2},
-		{"first release, the leader dies", false, func(w *world) { w.outposts[earth2].copiesNothing = true; w.outposts[earth2].loseReplica(0) }, 1.2},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -108,23 +108,10 @@ func (s *sender) ownReportDue(r *report, now time.Duration) bool {
 // appendReport adds a report, and the records that complete it.
 func (s *sender) appendReport(payload []byte, r *report, now time.Duration) []byte {
 	payload = r.append(append(payload, tagReport), now)
-	if s.toFirstRelease {
-		return payload
-	}
 	if payload = r.appendContactsVersion(payload); r.measured {
 		payload = r.appendMeasurements(payload)
 	}
-	// Only a sender that knows of format 3 everywhere can have begun a group.
-	if s.format.Load() >= groupsFormat || len(r.kept.groups) > 0 {
-		payload = r.kept.append(payload)
-	}
-	if s.format.Load() >= rollCallFormat {
-		payload = r.appendMissed(payload)
-	}
-	if s.format.Load() >= verdictsFormat {
-		payload = r.appendVerdicts(payload)
-	}
-	return payload
+	return r.appendVerdicts(r.appendMissed(r.kept.append(payload)))
 }
 
 // size is about how many bytes a report takes while nothing is missing.

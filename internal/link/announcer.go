@@ -127,21 +127,3 @@ func (l *Links) report(h *Holdings, now time.Duration) *report {
 	}
 	return r
 }
-
-// commonFormat is the newest format that every outpost, this one included, is known to read.
-func (l *Links) commonFormat() byte {
-	// An outpost that this process has no status of may run the second release, unless the cursor's version
-	// shows that an earlier leader knew better.
-	format, unheard := byte(Format), byte(oldestFormat)
-	if len(l.committed.data) > 0 {
-		unheard = l.committed.data[0]
-	}
-	for _, r := range l.announcer.reports {
-		if r == nil || len(r.status) == 0 {
-			format = min(format, unheard)
-		} else {
-			format = min(format, l.ReadsFormat(r.status))
-		}
-	}
-	return max(format, oldestFormat)
-}

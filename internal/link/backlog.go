@@ -31,7 +31,7 @@ func (s *sender) busy() bool {
 // prompt reports whether the link repairs gaps at once, and not at the next round. That pays where
 // a repair takes only seconds. A recovering outpost doesn't hurry, so that the report with its
 // ballot goes ahead of the entries from its backup.
-func (s *sender) prompt() bool { return s.belief.lit && !s.long() && !s.names.Recovering }
+func (s *sender) prompt() bool { return s.belief.lit && !s.long() && !s.incarnations.Recovering }
 
 // feedBacklog starts building the next stripe or run of shards, if the pacer will soon need one.
 func (s *sender) feedBacklog(now time.Duration, round bool) {

@@ -44,19 +44,21 @@ type measurement struct {
 	delay time.Duration // zero if unknown
 	// delayAge is how long ago the delay was measured, or maxAge if it never was.
 	delayAge time.Duration
+	// callAge is how long ago the last call came, while any slot is missed. It is maxAge otherwise, and from the previous release.
+	callAge time.Duration
 }
 
-var unmeasured = measurement{delayAge: maxAge}
+var unmeasured = measurement{delayAge: maxAge, callAge: maxAge}
 
-// append ends with the rate that the second release found by probing, and its age, as never measured.
+// append writes a zero before callAge, in a field that is no longer used.
 func (m measurement) append(dst []byte) []byte {
 	dst = appendAge(appendAge(wire.Int(dst, m.seen), m.delay), m.delayAge)
-	return appendAge(wire.Uint(dst, 0), maxAge)
+	return appendAge(wire.Uint(dst, 0), m.callAge)
 }
 
 func readMeasurement(r *wire.Reader) measurement {
 	m := measurement{seen: entry.Time(r.Int()), delay: readAge(r), delayAge: readAge(r)}
-	_, _ = r.Uint(), readAge(r)
+	_, m.callAge = r.Uint(), readAge(r)
 	return m
 }
 

@@ -85,25 +85,6 @@ func TestTheLargestPlanCrossesALossyLinkAndIsThenLeftAlone(t *testing.T) {
 	}
 }
 
-// The first release drops a payload with any of these. So it never had a report, and sent everything again for ever.
-func TestAFarEndOfFormat1GetsNoPlanAndNoMeasurements(t *testing.T) {
-	w := production(t, 2, 10*time.Second, false, nil)
-	w.format = 1
-	w.run(time.Minute)
-	plan := w.loadPasses(earth1, 10)
-	w.run(5 * time.Minute)
-	far := w.outposts[earth2]
-	s := far.leader.out[0]
-	if h, _ := s.far().inboundState(earth2); far.holdings.Contacts != nil || s.far().contacts != (contacts.Version{}) || h.measurement != unmeasured {
-		t.Errorf("the far end has the plan %+v, and the report %+v", far.holdings.Contacts.Version(), s.far())
-	}
-	if s.givenUp > 0 || s.searching {
-		t.Error("reports with no measurements were taken for a dead address")
-	}
-	w.format = 2
-	w.until(2*time.Minute, w.havePlan(plan, earth2))
-}
-
 func (o *outpost) adoptContacts(p *contacts.Plan) {
 	o.after(commitLatency, func() {
 		if p.Version().After(o.holdings.Contacts.Version()) {

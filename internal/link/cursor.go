@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	cursorVersion = 3
 	// To stay small, a cursor merges a link's flights into cursorSteps for each light time.
 	cursorSteps = 12
 	// maxCursorRanges bounds each set in a cursor. A coarsened set claims entries that were not
@@ -22,9 +23,8 @@ const (
 // round trip of data that no report shows yet. It is only a hint: a wrong or missing cursor costs
 // time and nothing else.
 type cursor struct {
-	version byte         // 3 adds each link's groups
-	live    entry.Number // own entries up to here have left by the live lane
-	links   []linkCursor
+	live  entry.Number // own entries up to here have left by the live lane
+	links []linkCursor
 }
 
 type linkCursor struct {
@@ -51,7 +51,7 @@ func (l *Links) publishCursor() {
 	if !l.live.started {
 		return
 	}
-	c := &cursor{version: byte(min(l.format.Load(), groupsFormat)), live: l.aged[l.Home].Prefix()}
+	c := &cursor{live: l.aged[l.Home].Prefix()}
 	for _, s := range l.out {
 		c.links = append(c.links, s.cursor())
 	}
@@ -89,7 +89,7 @@ func (s *sender) cursor() linkCursor {
 }
 
 func (c *cursor) append(dst []byte, now time.Duration) []byte {
-	dst = wire.Uint(wire.Uint(append(dst, c.version), c.live), len(c.links))
+	dst = wire.Uint(wire.Uint(append(dst, cursorVersion), c.live), len(c.links))
 	for _, link := range c.links {
 		if dst = wire.Bool(wire.Uint(dst, link.to), link.far != nil); link.far != nil {
 			dst = link.far.append(dst, now)
@@ -98,22 +98,20 @@ func (c *cursor) append(dst []byte, now time.Duration) []byte {
 		for _, f := range link.flights {
 			dst = appendSets(appendAge(appendAge(dst, now-f.End), f.End-f.Start), f.entries)
 		}
-		if dst = link.memory.append(dst, now); c.version >= groupsFormat {
-			dst = appendGroups(dst, link.groups, now)
-		}
+		dst = appendGroups(link.memory.append(dst, now), link.groups, now)
 	}
 	return dst
 }
 
 func readCursor(data []byte, outposts int, written time.Duration) (*cursor, error) {
-	if len(data) == 0 || data[0] < oldestFormat { // it is only a hint
-		return &cursor{version: oldestFormat}, nil
+	if len(data) == 0 || data[0] < cursorVersion { // it is only a hint, so an older one is not read
+		return &cursor{}, nil
 	}
-	if err := disk.CheckVersion("link cursor", data[0], groupsFormat); err != nil && data[0] != oldestFormat {
+	if err := disk.CheckVersion("link cursor", data[0], cursorVersion); err != nil {
 		return nil, err
 	}
 	r := &wire.Reader{Rest: data[1:]}
-	c := &cursor{version: data[0], live: entry.Number(r.Uint())}
+	c := &cursor{live: entry.Number(r.Uint())}
 	for range r.Below(uint64(outposts)) {
 		link := linkCursor{to: readOutpost(r, outposts)}
 		if r.Bool() {
@@ -125,9 +123,8 @@ func readCursor(data []byte, outposts int, written time.Duration) (*cursor, erro
 			f.Start, f.entries = f.End-readAge(r), readSets(r, outposts)
 			link.flights = append(link.flights, f)
 		}
-		if link.memory = readLinkMemory(r, written); c.version >= groupsFormat {
-			link.groups = readGroups(r, outposts, written)
-		}
+		link.memory = readLinkMemory(r, written)
+		link.groups = readGroups(r, outposts, written)
 		c.links = append(c.links, link)
 	}
 	return c, r.Close()

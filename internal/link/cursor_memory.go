@@ -81,7 +81,7 @@ func (s *sender) rememberGroups() (groups []*sentGroup) {
 // recallGroups takes over the last leader's groups. Any whose bytes differ here is found out when it
 // is first read.
 func (s *sender) recallGroups(groups []*sentGroup, h *Holdings) {
-	s.groupLabels = h.Names.appendLabels(nil, len(s.in))
+	s.groupLabels = h.Incarnations.appendLabels(nil, len(s.in))
 	for _, old := range groups {
 		g := s.newGroup(old.layout.Cell)
 		g.layout, g.next, g.Lacks, g.Flights = old.layout, old.next, old.layout.Shards, old.Flights

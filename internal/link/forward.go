@@ -39,7 +39,7 @@ func (b *inbox) overdue(now, commitTimeout time.Duration) (payload []byte) {
 	if payload == nil {
 		return nil
 	}
-	return b.names.appendLabels(payload, len(b.statuses))
+	return b.incarnations.appendLabels(payload, len(b.statuses))
 }
 
 // AcceptForwarded takes a payload that another replica of this outpost gave to Config.Forward. It

@@ -12,7 +12,7 @@ import (
 
 func TestAPieceIsForwardedEverLessOften(t *testing.T) {
 	b := newInbox(1, 1<<20)
-	b.addPiece(heardPiece{Piece: fakePiece(0, 1, 10), lane: frame.Backlog}, labels{}, false)
+	b.addPiece(heardPiece{Piece: fakePiece(0, 1, 10), lane: frame.Backlog}, nil, false)
 	forwards := 0
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
 		if b.overdue(now, time.Minute) == nil {
@@ -27,38 +27,32 @@ func TestAPieceIsForwardedEverLessOften(t *testing.T) {
 	}
 }
 
-func TestAForwardedPieceIsTakenOnlyUnderTheLeadersNames(t *testing.T) {
-	closed := func(opens ...entry.Incarnation) (n Names) {
+func TestAForwardedPieceIsTakenOnlyUnderTheLeadersIncarnations(t *testing.T) {
+	closed := func(opens ...entry.Incarnation) (n Incarnations) {
 		for _, life := range opens {
 			n.Lineage = append(n.Lineage, closing.Closing{ID: uint64(life), Cuts: []closing.Cut{{Stream: earth2, Opens: life}}})
 		}
 		return n
 	}
-	staged := func(s Stage) Names { return Names{Stages: []Stage{earth2: s}} }
 	for name, test := range map[string]struct {
-		follower, leader Names
+		follower, leader Incarnations
 		taken            bool
 	}{
-		"before the closing":          {Names{}, closed(7), false},
-		"during it":                   {Names{Closing: true}, closed(7), false},
+		"before the closing":          {Incarnations{}, closed(7), false},
+		"during it":                   {Incarnations{Restored: true}, closed(7), false},
 		"after it":                    {closed(7), closed(7), true},
 		"after a later one":           {closed(7, 9), closed(7), false},
 		"before a later one":          {closed(7), closed(7, 9), false},
-		"unlabelled, to the restored": {Names{}, Names{Recovering: true}, false},
-		"labelled, to the restored":   {Names{Closing: true}, Names{Recovering: true}, true},
-
-		"before a restore by format 1": {Names{}, staged(Stage{3, 3}), false},
-		"before its seal":              {staged(Stage{2, 0}), staged(Stage{3, 3}), false},
-		"after its seal":               {staged(Stage{3, 3}), staged(Stage{3, 3}), true},
-		"during the next":              {staged(Stage{4, 0}), staged(Stage{3, 3}), true},
+		"unlabelled, to the restored": {Incarnations{}, Incarnations{Recovering: true}, false},
+		"labelled, to the restored":   {Incarnations{Restored: true}, Incarnations{Recovering: true}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, network.Scaled(2, 1), 1, 1, Options{})
 			w.rate = 0
 			o, follower := w.outposts[earth1], newInbox(2, 1<<20)
-			o.holdings.Names = test.leader
+			o.holdings.Incarnations = test.leader
 			w.run(time.Minute)
-			follower.followNames(&Holdings{Names: test.follower})
+			follower.followIncarnations(&Holdings{Incarnations: test.follower})
 			follower.pieces = []heardPiece{{Piece: fakePiece(earth2, 1, 10)}}
 			o.leader.AcceptForwarded(follower.overdue(time.Hour, time.Minute))
 			w.run(time.Minute)

@@ -81,7 +81,7 @@ func (r *receiver) measureDelay(b beacon, clock entry.Time, now time.Duration) {
 	g.delay, g.delayAt = min(max(inward+g.skew, time.Millisecond), maxAge), now
 }
 
-// hearBeacon takes a datagram of the Beacon lane. Introductions and the second release's probes come there too.
+// hearBeacon takes a datagram of the Beacon lane. Introductions come there too.
 func (r *receiver) hearBeacon(shard frame.Shard, now time.Duration) error {
 	if shard.Data > 1 {
 		return nil

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	groupsFormat, partialGroupsFormat = 3, 4
 	// The smallest group has 1/groupSizes of Options.GroupBlocks. One of up to 1/urgentSizes of a link's largest is
 	// urgent.
 	groupSizes, urgentSizes = 64, 8
@@ -128,7 +127,7 @@ func (s *sender) takenIn(d time.Duration) int {
 
 func (s *sender) sendable(g *sentGroup) bool {
 	stream := g.cell.Stream
-	return s.format.Load() >= groupsFormat && bytes.Equal(s.labels, s.groupLabels) && s.maySend(stream) &&
+	return bytes.Equal(s.labels, s.groupLabels) && s.maySend(stream) &&
 		s.held[stream].Covers(g.cell.Entries()) && !s.farHolds(stream).Covers(g.cell.Entries())
 }
 
@@ -176,12 +175,9 @@ func (s *sender) regroup(unsent []selection, unsure []spans.Set) (grouped []span
 	}
 	for _, sel := range unsent {
 		stream := sel.stream
-		if portions[stream] = sel.portion; s.format.Load() >= groupsFormat {
-			add(stream, grid.Cut(stream, grid.Widen(sel.entries).Within(s.held[stream]).Minus(grouped[stream])))
-		}
-		if s.format.Load() >= partialGroupsFormat {
-			add(stream, grid.CutRest(stream, s.overdueRuns(stream, unsure[stream].Minus(grouped[stream]))))
-		}
+		portions[stream] = sel.portion
+		add(stream, grid.Cut(stream, grid.Widen(sel.entries).Within(s.held[stream]).Minus(grouped[stream])))
+		add(stream, grid.CutRest(stream, s.overdueRuns(stream, unsure[stream].Minus(grouped[stream]))))
 	}
 	for _, g := range s.groups {
 		g.Urgent = g.Urgent && !afresh && !s.waited(g.cell) || s.urgent(g.cell)

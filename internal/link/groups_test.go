@@ -76,7 +76,7 @@ func TestAnyLinkDeliversNearItsFloor(t *testing.T) {
 				o.holdings.Status = o.holdings.Status[:40]
 			}
 			w.setDelay(delay, earth2)
-			w.run(delay + 2*time.Minute) // to hear of the format
+			w.run(delay + 2*time.Minute) // to hear a report
 			w.setRate(stated/slower, earth2)
 			for _, m := range w.models {
 				m.Weather.Loss = loss
@@ -167,24 +167,6 @@ func TestGroupsWaitOnDiskWhileTheInboxIsFull(t *testing.T) {
 	w.until(time.Minute, w.caughtUp())
 	if dropped := far.leader.Status().Refused.Overflow; dropped > 0 {
 		t.Errorf("%d pieces were dropped", dropped)
-	}
-}
-
-func TestABacklogGoesAsStripesUntilEveryOutpostReadsFormat3(t *testing.T) {
-	t.Parallel()
-	for format, want := range map[byte]bool{2: false, 3: true} {
-		w := newWorld(t, pair(time.Minute, 500_000), 1, 1, Options{})
-		w.format = format
-		w.run(3 * time.Minute)
-		w.setRate(100_000, earth2)
-		w.grow(earth1, 5e5)
-		outageAt(3*time.Minute, time.Minute, bothWays)(w)
-		t.Log(format, w.until(30*time.Minute, w.caughtUp()))
-		near := w.outposts[earth1].leader
-		sent := &near.out[0].paced.Sent
-		if groups := sent[frame.Group].Load() > 0; groups != want || near.Cursor()[0] != format {
-			t.Errorf("at format %d it sent groups %v, and wrote cursor version %d", format, groups, near.Cursor()[0])
-		}
 	}
 }
 

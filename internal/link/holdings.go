@@ -20,8 +20,8 @@ type Holdings struct {
 	Streams Streams
 	// Watermarks has the outpost's own watermark, and its promise if it has made one. It has other
 	// streams' watermarks too, so that relaying them resumes after a restart.
-	Watermarks []StreamWatermark
-	Names      Names
+	Watermarks   []StreamWatermark
+	Incarnations Incarnations
 	// Withheld is indexed by stream, or is nil. It is true for a stream whose entries must not be
 	// sent yet.
 	Withheld   []bool
@@ -34,8 +34,6 @@ type Holdings struct {
 	Contacts *contacts.Plan
 	// Advices has the chunks of each credit advice that the outpost stands by (R15).
 	Advices [][]advice.Chunk
-	// CommonFormat is the highest Inbound.CommonFormat that was committed, or 0.
-	CommonFormat byte
 }
 
 // Streams is a view of every stream, safe for concurrent use.
@@ -91,6 +89,4 @@ type Inbound struct {
 	Outranked []PeerStatus
 	// Lineage is the ID of the lineage by which the pieces and watermarks were admitted.
 	Lineage uint64
-	// CommonFormat is the newest format that every outpost has reported reading.
-	CommonFormat byte
 }

@@ -28,17 +28,17 @@ const (
 // inbox is what this replica has heard and its outpost has not yet committed. Followers keep one
 // too, in case they become the leader or the leader misses a piece.
 type inbox struct {
-	mu         sync.Mutex
-	limit      int
-	short      memory.Short
-	bytes      int
-	pieces     []heardPiece // in the order heard
-	watermarks []offer[StreamWatermark]
-	relayed    []offer[StreamWatermark] // by stream
-	statuses   []offer[PeerStatus]
-	outranked  []offer[PeerStatus]
-	names      Names           // as of the last call of followNames
-	sampled    []time.Duration // by stream: when next to look for a fork
+	mu           sync.Mutex
+	limit        int
+	short        memory.Short
+	bytes        int
+	pieces       []heardPiece // in the order heard
+	watermarks   []offer[StreamWatermark]
+	relayed      []offer[StreamWatermark] // by stream
+	statuses     []offer[PeerStatus]
+	outranked    []offer[PeerStatus]
+	incarnations Incarnations    // as of the last call of followIncarnations
+	sampled      []time.Duration // by stream: when next to look for a fork
 }
 
 type heardPiece struct {
@@ -72,7 +72,7 @@ func (b *inbox) addPiece(p heardPiece, by labels, leading bool) (dropped int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	const lookBack = 64 // copies from a flood arrive close together
-	if !b.names.admits(by, p.Stream) || listed(b.pieces[max(len(b.pieces)-lookBack, 0):], p.Piece) {
+	if !b.incarnations.admits(by, p.Stream) || listed(b.pieces[max(len(b.pieces)-lookBack, 0):], p.Piece) {
 		return 0
 	}
 	b.pieces = append(b.pieces, p)
@@ -144,7 +144,7 @@ func (b *inbox) leastNeeded() (least int) {
 func (b *inbox) addWatermark(m StreamWatermark, by labels) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if old := b.watermarks[m.slot()].value; b.names.admits(by, m.Stream) && (old == nil || !old.newerThan(m)) {
+	if old := b.watermarks[m.slot()].value; b.incarnations.admits(by, m.Stream) && (old == nil || !old.newerThan(m)) {
 		b.watermarks[m.slot()] = offer[StreamWatermark]{value: &m}
 	}
 }
@@ -155,7 +155,7 @@ func (b *inbox) addRelayed(m StreamWatermark, by labels) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	old := b.relayed[m.Stream]
-	if b.names.admits(by, m.Stream) && (!old.waiting() || m.Watermark.Count < old.value.Watermark.Count || m.Watermark.Count == old.value.Watermark.Count && m.newerThan(*old.value)) {
+	if b.incarnations.admits(by, m.Stream) && (!old.waiting() || m.Watermark.Count < old.value.Watermark.Count || m.Watermark.Count == old.value.Watermark.Count && m.newerThan(*old.value)) {
 		b.relayed[m.Stream] = offer[StreamWatermark]{value: &m}
 	}
 }
@@ -220,7 +220,7 @@ func (b *inbox) takePieces(maxBytes int, now time.Duration, lanes ...frame.Lane)
 			in.Pieces = append(in.Pieces, p.Piece)
 		}
 	}
-	in.Lineage = b.names.Lineage.ID()
+	in.Lineage = b.incarnations.Lineage.ID()
 	return in, more && len(in.Pieces) > 0
 }
 

@@ -60,7 +60,7 @@ func TestDelayIsLearnedWhateverTheClocksSay(t *testing.T) {
 	near, far := w.outposts[earth1], w.outposts[earth2]
 	far.skew = -3 * time.Hour
 	w.setDelay(5*time.Minute, earth2)
-	w.run(16 * time.Minute) // a light time to hear of the format, and a round trip
+	w.run(16 * time.Minute) // a light time to hear a report, and a round trip
 	near.knows(outward, 5*time.Minute, 500_000)
 
 	near.skew += 24 * time.Hour
@@ -92,7 +92,7 @@ func TestAWrongDelayCostsAFailoverNothing(t *testing.T) {
 		w := newWorld(t, pair(file, 250_000), 2, 1, Options{})
 		w.rate = 0
 		w.setDelay(truth, earth2)
-		w.run(2*truth + time.Minute) // a light time to hear of the format, and one for the first beacon
+		w.run(2*truth + time.Minute) // a light time to hear a report, and one for the first beacon
 		w.grow(earth1, 6e6)
 		w.after(10*time.Minute, func() { w.outposts[earth1].killLeader(failoverGap) })
 		return w.until(2*time.Hour, w.caughtUp())

@@ -16,14 +16,6 @@ import (
 	"meridian.example/meridian/internal/link/spans"
 )
 
-// Format is the newest format that this release reads on links. The one number covers every record
-// and datagram that crosses them. docs/formats/README.md says when a sender may move on to a new
-// format.
-const Format = 5
-
-// oldestFormat is what is sent until every outpost is known to read more. A far end that reads less gets reports bare, and no plan.
-const oldestFormat = 2
-
 // Config is what Start needs.
 type Config struct {
 	Runtime loop.Runtime
@@ -56,8 +48,6 @@ type Config struct {
 	// AdoptContacts, if set, should commit a newer contact plan that the leader has heard. It is
 	// called again until Holdings show that plan.
 	AdoptContacts func(*contacts.Plan)
-	// ReadsFormat finds in an outpost's Holdings.Status the newest Format that it reads.
-	ReadsFormat func(status []byte) byte
 	// Damaged, if set, is given errors from reading held entries.
 	Damaged func(error)
 	Log     *slog.Logger
@@ -84,29 +74,28 @@ type Links struct {
 	warnings                     warnings
 	status                       atomic.Pointer[Status]
 	hint                         atomic.Pointer[cursor]
-	format                       atomic.Uint32 // the newest that every outpost reads, as of the last round
 
-	out         []*sender
-	announcer   *announcer
-	routes      *routes
-	schedule    schedule // as of the last tick
-	verdicts    verdicts
-	learned     map[network.LinkID]*learned
-	live        liveSource
-	streams     Streams // as of the last call of refreshHeld
-	labels      []byte  // the records that name its incarnations
-	labelled    bool
-	withheld    []bool
-	usable      []StreamWatermark // of other streams, in those Holdings
-	held        []spans.Set       // in streams, by stream, with what is behind a gap
-	openings    []spans.Set       // by stream: what every outpost has from genesis
-	aged, aging []spans.Set       // what was held two rounds and one round ago
-	names       Names             // as of the last call of followNames
-	leading     bool
-	started     time.Duration
-	nextReport  time.Duration
-	nextRound   time.Duration
-	committed   seenCursor
+	out          []*sender
+	announcer    *announcer
+	routes       *routes
+	schedule     schedule // as of the last tick
+	verdicts     verdicts
+	learned      map[network.LinkID]*learned
+	live         liveSource
+	streams      Streams // as of the last call of refreshHeld
+	labels       []byte  // the records that name its incarnations
+	labelled     bool
+	withheld     []bool
+	usable       []StreamWatermark // of other streams, in those Holdings
+	held         []spans.Set       // in streams, by stream, with what is behind a gap
+	openings     []spans.Set       // by stream: what every outpost has from genesis
+	aged, aging  []spans.Set       // what was held two rounds and one round ago
+	incarnations Incarnations      // as of the last call of followIncarnations
+	leading      bool
+	started      time.Duration
+	nextReport   time.Duration
+	nextRound    time.Duration
+	committed    seenCursor
 
 	committedContacts *contacts.Plan // as of the last tick
 	heardContacts     heardContacts
@@ -146,9 +135,7 @@ func Start(c Config) *Links {
 		}
 	}
 	l.status.Store(&Status{Network: c.Network})
-	if len(c.Network.Links) == 0 { // there is nothing to do, and nobody to wait for
-		l.format.Store(Format)
-	} else {
+	if len(c.Network.Links) > 0 {
 		l.control.Post(l.tick)
 	}
 	return l
@@ -181,24 +168,24 @@ func (l *Links) SetLeading(leading bool) {
 // been given, and about maxBytes of pieces, live ones first. When pieces pile up it returns more
 // than maxBytes, up to 4 MiB. If maxBytes is zero it returns no pieces.
 func (l *Links) Take(maxBytes int) Inbound {
-	l.inbox.followNames(l.Ledger.Holdings())
+	l.inbox.followIncarnations(l.Ledger.Holdings())
 	return l.withNews(l.taken(l.inbox.take(maxBytes, l.now())))
 }
 
 // TakeLive is Take without the backlog's pieces.
 func (l *Links) TakeLive(maxBytes int) Inbound {
-	l.inbox.followNames(l.Ledger.Holdings())
+	l.inbox.followIncarnations(l.Ledger.Holdings())
 	return l.withNews(l.taken(l.inbox.takeWith(maxBytes, l.now(), frame.Live)))
 }
 
 // TakeBacklog is Take with only the backlog's pieces, and their Lineage.
 func (l *Links) TakeBacklog(maxBytes int) Inbound {
-	l.inbox.followNames(l.Ledger.Holdings())
+	l.inbox.followIncarnations(l.Ledger.Holdings())
 	return l.taken(l.inbox.takeBacklog(maxBytes, l.now()))
 }
 
 func (l *Links) withNews(in Inbound) Inbound {
-	in.CommonFormat, in.Advices = byte(l.format.Load()), l.advices.take()
+	in.Advices = l.advices.take()
 	return in
 }
 

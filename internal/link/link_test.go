@@ -245,7 +245,7 @@ func TestSlowCommitsKeepUpWithTheLink(t *testing.T) {
 	for range 100 {
 		for heard := 0; heard < linkBytesPerCommit; next += 4096 {
 			p := fakePiece(0, next, next+4095)
-			if heard += len(p.Data); b.addPiece(heardPiece{Piece: p, lane: frame.Backlog}, labels{}, true) > 0 {
+			if heard += len(p.Data); b.addPiece(heardPiece{Piece: p, lane: frame.Backlog}, labels(nil), true) > 0 {
 				t.Fatal("dropped a piece")
 			}
 		}
@@ -259,7 +259,7 @@ func TestTheInboxGivesMemoryBackWhileItIsShort(t *testing.T) {
 	b.short = func() bool { return short }
 	add := func() (dropped int) {
 		next += 4096
-		return b.addPiece(heardPiece{Piece: fakePiece(0, next, next+4095), lane: frame.Backlog}, labels{}, true)
+		return b.addPiece(heardPiece{Piece: fakePiece(0, next, next+4095), lane: frame.Backlog}, labels(nil), true)
 	}
 	for full := false; !full; {
 		full = add() > 0
@@ -272,8 +272,8 @@ func TestTheInboxGivesMemoryBackWhileItIsShort(t *testing.T) {
 func TestLivePiecesAreTakenBeforeTheBacklog(t *testing.T) {
 	b := newInbox(2, 1<<20)
 	old, live := fakePiece(0, 1, 4096), fakePiece(0, 9000, 9001)
-	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, labels{}, true)
-	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, labels{}, true)
+	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, labels(nil), true)
+	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, labels(nil), true)
 	if in, _ := b.take(1<<20, 0); len(in.Pieces) != 2 || in.Pieces[0].First != live.First {
 		t.Fatalf("took %d pieces, and not the live one first", len(in.Pieces))
 	}
@@ -300,13 +300,13 @@ func TestARestoredOutpostGetsItsOwnStreamBack(t *testing.T) {
 	o := w.outposts[luna]
 	had := w.outposts[earth1].streams().Count(luna)
 	o.killLeader(0)
-	o.holdings = Holdings{Streams: make(fakeStreams, 3), Rank: 1, Recovering: true, Names: Names{Recovering: true}}
+	o.holdings = Holdings{Streams: make(fakeStreams, 3), Rank: 1, Recovering: true, Incarnations: Incarnations{Recovering: true}}
 	w.run(time.Minute)
 	if count := o.streams().Count(luna); count != 0 {
 		t.Fatalf("it took %d entries from peers that had not promised its ballot", count)
 	}
 	for _, each := range w.outposts {
-		each.holdings.Names.Closing = true
+		each.holdings.Incarnations.Restored = true
 	}
 	w.until(5*time.Minute, func() bool { return o.streams().Count(luna) >= had && o.streams().Count(earth1) > 0 })
 	if _, ok := o.watermarks[2*int(luna)]; ok {
@@ -403,9 +403,9 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 func TestTheBacklogCanBeTakenApartFromTheRest(t *testing.T) {
 	b := newInbox(2, 1<<20)
 	old, live := fakePiece(0, 1, 4096), fakePiece(0, 9000, 9001)
-	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, labels{}, true)
-	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, labels{}, true)
-	b.addWatermark(StreamWatermark{}, labels{})
+	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, labels(nil), true)
+	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, labels(nil), true)
+	b.addWatermark(StreamWatermark{}, labels(nil))
 	if in, _ := b.takeBacklog(1<<20, 0); len(in.Pieces) != 1 || in.Pieces[0].First != old.First || len(in.Watermarks) != 0 {
 		t.Fatalf("the backlog came as %d pieces and %d watermarks", len(in.Pieces), len(in.Watermarks))
 	}

@@ -150,7 +150,7 @@ func (s *sender) flushLive(now time.Duration) {
 	if len(payload) == 0 {
 		return
 	}
-	payload = s.names.appendLabels(payload, len(s.in))
+	payload = s.incarnations.appendLabels(payload, len(s.in))
 	k := s.ShardsFor(len(payload))
 	parity := s.liveParity(k, entries, period/2)
 	if overfull {

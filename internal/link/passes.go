@@ -66,7 +66,7 @@ func (s *sender) sendGapProbe(now time.Duration) {
 	s.nextFlush = now + s.timing.silenceOn(s.link)/probesPerSilence - s.timing.tick/2
 	payload := []byte{tagEnd}
 	if now >= s.nextFlood {
-		payload = append(s.names.appendLabels(s.appendAnnouncements(nil, now), len(s.in)), tagEnd)
+		payload = append(s.incarnations.appendLabels(s.appendAnnouncements(nil, now), len(s.in)), tagEnd)
 		s.nextFlood = now + gapFloods*s.timing.flood
 	}
 	st := &pace.Job{Stripe: s.Cut(frame.Live, payload, 0)}

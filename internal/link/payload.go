@@ -14,33 +14,24 @@ import (
 )
 
 // A payload is what a stripe carries: records that each start with one of these tags, then zeros
-// as padding.
+// as padding. Those from tagMeasurements to tagContactsVersion complete the report that they follow.
 const (
 	tagEnd byte = iota
 	tagPiece
 	tagWatermark
 	tagReport
-	tagStage
+	tagStage // skipped; the previous release sends it where an outpost was restored in format 1
 	tagIncarnation
-	tagRow          // only the second release sends it
-	tagMeasurements // follows a report
+	_
+	tagMeasurements
+	tagKept
+	tagMissed
+	tagVerdicts
+	_
+	tagContactsVersion
+	tagContactsChunk
+	tagAdviceChunk
 )
-
-// These records carry the contact plan.
-const (
-	tagContactsVersion byte = 12
-	tagContactsChunk   byte = 13
-)
-
-// These are from format 3. tagKept and tagMissed follow a report.
-const (
-	tagKept        byte = 8
-	tagMissed      byte = 9
-	tagAdviceChunk byte = 14
-)
-
-// tagVerdicts follows a report, from format 4.
-const tagVerdicts byte = 10
 
 type payload struct {
 	pieces     []block.Piece
@@ -48,7 +39,7 @@ type payload struct {
 	reports    []*report
 	chunks     []chunk
 	advices    []advice.Chunk
-	labels
+	labels     labels
 }
 
 func (m StreamWatermark) newerThan(old StreamWatermark) bool {
@@ -145,11 +136,9 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 		case tagKept:
 			p.lastReport(r).kept = readKeptReport(r)
 		case tagStage:
-			readLabel(r, &p.stages, outposts)
+			_, _ = r.Uint(), r.Uint()
 		case tagIncarnation:
-			readLabel(r, &p.incarnations, outposts)
-		case tagRow:
-			skipRow(r)
+			p.labels.read(r, outposts)
 		default:
 			r.Fail()
 		}
@@ -164,12 +153,4 @@ func (p *payload) lastReport(r *wire.Reader) *report {
 		return &report{}
 	}
 	return p.reports[len(p.reports)-1]
-}
-
-// skipRow passes over parity across stripes. Its sender also retransmits whatever it would repair.
-func skipRow(r *wire.Reader) {
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		_, _, _, _ = r.Uint(), r.Uint(), r.Uint(), r.Fixed(4)
-	}
-	r.Bytes()
 }

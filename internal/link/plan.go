@@ -16,7 +16,7 @@ const (
 	thirdCopyUse   = 0.25
 	thirdCopyAfter = 40 * time.Second
 	// On a starved link, the entries that have filled no group since the time before go batchesPerDelay times in a
-	// light time. From format 4 they are overdue at once, and until then they go as stripes.
+	// light time. They are overdue at once.
 	batchesPerDelay = 3
 )
 

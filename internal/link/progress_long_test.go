@@ -69,7 +69,7 @@ func TestTheOldestEntryCrossesAnyLinkThatCarriesDatagrams(t *testing.T) {
 			for _, o := range w.outposts {
 				o.holdings.Status = o.holdings.Status[:40]
 			}
-			w.run(delay + 2*time.Minute) // to hear of the format
+			w.run(delay + 2*time.Minute) // to hear a report
 			w.setRate(truth, earth2)
 
 			lit := time.Duration(30+r.IntN(300)) * time.Second

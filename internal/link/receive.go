@@ -82,7 +82,9 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 		r.assembler.Clear()
 		h.lit, h.lasted, h.loss = false, h.quiet, priorLoss(r.link).Clamp()
 	}
-	h.missed = r.roll.missed(r.callers, h.loss.Rate)
+	if h.missed = r.roll.missed(r.callers, h.loss.Rate); h.missed != 0 {
+		h.callAge = now - r.answer.at
+	}
 	return h
 }
 
@@ -133,7 +135,7 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 		return nil, err
 	}
 	if shard.Lane == frame.Call {
-		r.answer = answer{slots(shard.Bytes[1]), now}
+		r.answer = readAnswer(shard.Bytes[1:], now)
 		return nil, r.roll.hear(shard.Bytes[0])
 	}
 	if now-r.lastHeard > r.silence {

@@ -25,7 +25,7 @@ type report struct {
 	recovering bool
 	held       []spans.Set // by stream
 	inbound    []inboundState
-	measured   bool // their measurements are known, which the first release neither makes nor reads
+	measured   bool // their measurements are known, as they are not in a report that a cursor kept
 	status     []byte
 	kept       keptReport       // it travels in a record of its own
 	contacts   contacts.Version // of the committed plan; it travels in a record of its own

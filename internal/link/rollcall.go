@@ -14,11 +14,9 @@ import (
 
 // Every replica, leader or not, calls its slot on each link, and the far end reports the slots that it
 // misses while it hears others. So a leader that alone can't reach an outpost finds out, and can hand
-// over (R19). Only leaders send reports, and the far one may be cut off too, so from answeringFormat the
+// over (R19). Only leaders send reports, and the far one may be cut off too, so the
 // calls in the other direction also carry those slots. Calls neither light a link nor count towards its loss.
 const (
-	rollCallFormat, answeringFormat = 3, 4
-
 	callBytes = frame.Overhead + 2 + network.HeaderBytes
 	// Calls are at least callWall of wall time apart, so that emulation doesn't multiply their cost, nor make
 	// a short stall look like a cut. All replicas' together take at most 1/callShare of a link, which fits in the pace's headroom.
@@ -50,8 +48,24 @@ type caller struct {
 
 // answer is the slots of this outpost that a far replica's call said it misses, and when that call came.
 type answer struct {
-	missed slots
-	at     time.Duration
+	missed      slots
+	callAge, at time.Duration
+}
+
+// appendAnswer ends a call with what this outpost misses of the far end's. A datagram's length must be even.
+func appendAnswer(call []byte, h inboundState) []byte {
+	if call = append(call, byte(h.missed)); h.missed != 0 {
+		call = appendAge(call, h.callAge)
+	}
+	return append(call, make([]byte, len(call)%2)...)
+}
+
+func readAnswer(data []byte, now time.Duration) answer {
+	a := answer{missed: slots(data[0]), callAge: maxAge, at: now}
+	if len(data) > 1 {
+		a.callAge = readAge(&wire.Reader{Rest: data[1:]})
+	}
+	return a
 }
 
 func (s *sender) callPeriod() time.Duration {
@@ -66,29 +80,33 @@ func (s *sender) callPeriod() time.Duration {
 // call sends this replica's call if one is due, and notes whether the far end hears them.
 func (s *sender) call(now time.Duration) {
 	period := s.callPeriod()
-	if s.format.Load() >= rollCallFormat && s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
+	if s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
 		if now > s.nextCall+period || s.callingSince == 0 {
 			s.callingSince = now
 		}
 		s.nextCall = now + period - s.timing.tick/2
-		var own inboundState
-		if s.format.Load() >= answeringFormat {
-			own, _ = s.announcer.reports[s.Home].inboundState(s.link.To)
+		own, _ := s.announcer.reports[s.Home].inboundState(s.link.To)
+		if own.missed != 0 {
+			own.callAge += now - s.announcer.reports[s.Home].made
 		}
-		s.paced.SendAtOnce(frame.Shard{Lane: frame.Call, Data: 1, Bytes: []byte{byte(s.Slot), byte(own.missed)}})
+		s.paced.SendAtOnce(frame.Shard{Lane: frame.Call, Data: 1, Bytes: appendAnswer([]byte{byte(s.Slot)}, own)})
 	}
 	far := s.far()
 	h, _ := far.inboundState(s.Home)
-	// Calls that this process never made, as before a restart, say nothing of its way to the far end.
-	among := func(missed slots, arrivedBy time.Duration) bool {
+	// Calls that this process never made, as before a restart, say nothing of its way to the far end. A verdict
+	// stands still while no calls arrive, so it dates from the last that did.
+	among := func(missed slots, arrivedBy, callAge time.Duration) bool {
+		if callAge < maxAge {
+			arrivedBy -= callAge
+		}
 		return missed&(1<<s.Slot) != 0 && s.callingSince > 0 && arrivedBy > s.callingSince+time.Duration(missedCallsAt(h.loss.Rate))*period
 	}
 	if far != s.checked {
-		s.checked, s.missedInReport = far, among(h.missed, s.arrivedBy(far, now))
+		s.checked, s.missedInReport = far, among(h.missed, s.arrivedBy(far, now), h.callAge)
 	}
-	// An answer never overrules a report that misses this replica, since a zero is also what an older format sends.
+	// An answer never overrules a report that misses this replica, since a zero may only mean that the far replica has just started.
 	a, made := s.in[s.link.To].answerInTheDark()
-	if s.missedInReport || a.at > s.announcer.arrived[s.link.To] && among(a.missed, made-s.delay()) {
+	if s.missedInReport || a.at > s.announcer.arrived[s.link.To] && among(a.missed, made-s.delay(), a.callAge) {
 		s.missedAt.CompareAndSwap(0, int64(now))
 	} else {
 		s.missedAt.Store(0)

@@ -63,32 +63,32 @@ func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
 	}
 }
 
-// Only the time until the link's return can be known is marked. After it, no slot may be unanswered.
-func TestKnownIssueAReplicaThatWasDownAsALinkWentDarkIsUnanswered(t *testing.T) {
+// The far end's verdict on the replica is from before the outage. With the far leader cut off too, it comes in its followers' calls.
+func TestAReplicaThatWasDownAsALinkWentDarkIsNotUnanswered(t *testing.T) {
 	t.Parallel()
 	const outage = 15 * time.Minute
-	for _, delay := range []time.Duration{time.Second, 3 * time.Minute} {
-		w := production(t, 2, delay, true, nil)
-		w.run(3*delay + 2*time.Minute)
-		down := w.outposts[earth1].replicas[2].process
-		down.Pause()
-		w.run(2 * time.Minute)
-		outageAt(0, outage, forwardOnly)(w)
-		known := w.now() + outage + 2*delay + 30*time.Second
-		w.run(10 * time.Second)
-		down.Resume()
-		var wronged time.Duration
-		for range 25 * 60 {
-			w.run(time.Second)
-			slots := w.unanswered(0)
-			if len(slots) > 0 && (w.now() > known || !slices.Equal(slots, []int{2})) {
-				t.Fatalf("%v away, at %v, slots %v are unanswered", delay, w.now(), slots)
+	for delay, limit := range map[time.Duration]time.Duration{time.Second: 12 * time.Second, 3 * time.Minute: 7*time.Minute + 30*time.Second} {
+		for farLeaderCutOff := range 2 {
+			w := production(t, 2, delay, true, nil)
+			w.rate = 4
+			w.run(3*delay + 2*time.Minute)
+			near := w.outposts[earth1]
+			near.replicas[2].process.Pause()
+			w.run(2 * time.Minute)
+			outageAt(0, outage, forwardOnly)(w)
+			if farLeaderCutOff == 1 {
+				w.outposts[earth2].mute = 1
 			}
-			if len(w.unanswered(15*time.Second)) > 0 {
-				wronged += time.Second
+			w.run(10 * time.Second)
+			near.replicas[2].process.Resume()
+			for range 25 * 60 { // through the outage and the link's return
+				if w.run(time.Second); len(w.unanswered(0)) > 0 {
+					t.Fatalf("%v away, at %v, slots %v are unanswered", delay, w.now(), w.unanswered(0))
+				}
 			}
+			near.mute = 1 << 2
+			w.until(limit, func() bool { return slices.Equal(w.unanswered(0), []int{2}) })
 		}
-		knowntest.ExpectFailure(t, wronged == 0, "%v away, the replica is unanswered for %v", delay, wronged)
 	}
 }
 

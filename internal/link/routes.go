@@ -75,8 +75,6 @@ func (l *Links) weighEvidence(id network.LinkID, now time.Duration) belief {
 // to an outpost with no lit link can still be ranked.
 const darkCost = 1000 * time.Hour
 
-const sharingFormat = 3
-
 // routes is the quickest paths, given which links are believed lit.
 type routes struct {
 	links   []network.Link
@@ -86,14 +84,12 @@ type routes struct {
 	light   distances    // if all links were lit
 	timed   []timedRoute // by index in links, or nil with no contact plan
 	roles   [][]role     // by index in links and then by origin, for this outpost's own links
-	// shared means that equally quick links share the origins. Until format 3 the first takes them all.
-	shared bool
 }
 
 type distances [][]time.Duration
 
 func (l *Links) newRoutes(now time.Duration) *routes {
-	r := &routes{links: l.Network.Links, shared: l.format.Load() >= sharingFormat}
+	r := &routes{links: l.Network.Links}
 	for _, link := range r.links {
 		r.beliefs = append(r.beliefs, l.believe(link.ID(), now))
 		r.delays = append(r.delays, l.conditions(link, now).delay)
@@ -200,10 +196,7 @@ func (r *routes) steadyRole(link int, origin entry.Outpost) role {
 
 // turn orders the equally quick links into an outpost. Every sender must come to the same order.
 func (r *routes) turn(link int, origin entry.Outpost) int {
-	if r.shared {
-		return int(r.links[link].From ^ origin)
-	}
-	return link
+	return int(r.links[link].From ^ origin)
 }
 
 // outranks reports whether link a, and not link b, sends a shared backlog oldest first. The faster

@@ -36,10 +36,8 @@ type sender struct {
 	caller
 	ages         ages
 	contactsCopy contactsCopy
-	// toFirstRelease means that the far end reads only format 1. It drops any payload that has a later record.
-	toFirstRelease bool
-	missedAt       atomic.Int64 // see Unanswered
-	nextBeacon     time.Duration
+	missedAt     atomic.Int64 // see Unanswered
+	nextBeacon   time.Duration
 	leaderState
 }
 

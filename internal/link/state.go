@@ -40,6 +40,12 @@ type trust struct {
 
 func (s *sender) roundTrip() time.Duration { return 2*s.delay() + s.timing.slackOn(s.link) }
 
+// tooEarlyToTell reports whether the far end has never been heard, and could not have been if it started with this process.
+// That silence casts no doubt on the link, and going round the backlog in it would hold up a new network's live entries.
+func (s *sender) tooEarlyToTell(now time.Duration) bool {
+	return s.far() == nil && s.long() && now < s.started+s.delay()+s.timing.slack
+}
+
 // observe updates what is believed of the link, and ends the flights that are over. It reports whether
 // the link has gone dark, come back, or begun or ended a rest.
 func (s *sender) observe(now time.Duration) (changed bool) {
@@ -51,13 +57,14 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	s.noteHeld(now)
 	s.weighSilences(now)
 	switch missed, ok := s.missedPass(now); {
+	case s.tooEarlyToTell(now):
 	case s.belief.outage():
 		s.unseen = now - s.belief.asOf
 		s.doubt(policy.Span{Start: s.belief.since, End: s.belief.asOf})
 		if s.belief.asOf-s.belief.since > s.roundTrip() { // a blackout, in which all but the newest entries are backlog
 			s.rested = s.ages.held[0]
 		}
-	case was.outage() && s.belief.lit && s.belief.since > was.since:
+	case was.outage() && s.belief.lit && s.belief.since > was.since && len(s.silences) > 0: // with none, it was too early to tell
 		s.doubt(policy.Span{Start: was.since, End: s.belief.since})
 	case ok:
 		s.doubt(missed)
@@ -81,6 +88,8 @@ func (s *sender) nextState(now time.Duration) state {
 	switch unheard := now - s.announcer.arrived[s.link.To]; {
 	case s.belief.gap:
 		return resting
+	case s.tooEarlyToTell(now):
+		return steady
 	case !s.apart && (s.belief.outage() || unheard > 4*s.timing.slack):
 		return silent
 	case len(doubts) > 0 && now-doubts[len(doubts)-1].End < s.roundTrip()+s.delay():

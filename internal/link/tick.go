@@ -12,7 +12,7 @@ import (
 // report. Doing this at every commit would cost too much, because a catch-up leaves tens of
 // thousands of pieces behind a gap.
 func (l *Links) refreshHeld(h *Holdings, now time.Duration) {
-	l.labels, l.labelled, l.withheld = h.Names.appendLabels(nil, len(l.in)), h.Names.labelled(), h.Withheld
+	l.labels, l.labelled, l.withheld = h.Incarnations.appendLabels(nil, len(l.in)), h.Incarnations.labelled(), h.Withheld
 	l.streams, l.held = h.Streams, heldIn(h.Streams, len(l.in))
 	l.usable = slices.DeleteFunc(slices.Clone(h.Watermarks), func(m StreamWatermark) bool { return m.Stream == l.Home })
 	l.inbox.sweep(l.held, now-l.timing.commitTimeout)
@@ -59,7 +59,7 @@ func (l *Links) tick() {
 		l.findOpenings(h.Streams)
 	}
 	l.committed.observe(h.Cursor, now)
-	l.followNames(h)
+	l.followIncarnations(h)
 	l.followContacts(h, now)
 	l.followAdvices(h)
 	l.forgetVerdicts(h.Contacts)
@@ -81,9 +81,6 @@ func (l *Links) tick() {
 	}
 	// A new process may lead within seconds, so it doesn't wait a round to show what it has heard.
 	round, young := now >= l.nextRound, now < l.started+l.timing.round
-	if round || young {
-		l.format.Store(uint32(max(l.commonFormat(), h.CommonFormat)))
-	}
 	if round {
 		l.nextRound = now + l.timing.round
 		l.aged, l.aging = l.aging, l.held

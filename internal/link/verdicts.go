@@ -13,8 +13,6 @@ import (
 // A link that is heard in a planned gap proves the plan wrong. Its receiver says so in every later report, since
 // the sender may hear none until long after.
 
-const verdictsFormat = 4
-
 // verdicts is what has been found wrong with one contact plan.
 type verdicts struct {
 	plan  contacts.Version

@@ -51,7 +51,6 @@ type world struct {
 	outposts []*outpost
 	rate     float64          // entries a second, over all outposts
 	wordy    int              // how many times more bytes than usual its entries take, for their memos
-	format   byte             // that every outpost says it reads
 	moved    *network.Network // the network file, once it has changed
 	tap      func(network.LinkID, []byte)
 	shortest int // shorter datagrams are lost
@@ -76,10 +75,9 @@ type outpost struct {
 	seen       []progress    // by stream: held at all
 	usable     []progress    // by stream: held without a gap
 
-	mute          slots // the replicas whose datagrams are all lost
-	receiverDown  bool
-	blocked       []network.Destination // the addresses that no link reaches, unknown to the outpost
-	copiesNothing bool                  // its replicas pass no datagrams to each other, as in the first release
+	mute         slots // the replicas whose datagrams are all lost
+	receiverDown bool
+	blocked      []network.Destination // the addresses that no link reaches, unknown to the outpost
 }
 
 type replica struct {
@@ -102,7 +100,7 @@ type progress struct {
 }
 
 func newWorld(t testing.TB, net *network.Network, replicas int, seed uint64, options Options) *world {
-	w := &world{t: t, sim: loop.NewSim(seed), net: net, open: net, options: options, models: map[network.LinkID]*emulator.Model{}, rate: peakRate, format: Format}
+	w := &world{t: t, sim: loop.NewSim(seed), net: net, open: net, options: options, models: map[network.LinkID]*emulator.Model{}, rate: peakRate}
 	net.ID = "test"
 	if net.Genesis.IsZero() {
 		net.Genesis = time.Unix(-1, 0) // so that no entry is an opening
@@ -170,7 +168,7 @@ func (o *outpost) startOn(fs vfs.FS, slot int) *replica {
 		Clock:     func() entry.Time { return clockOrigin.Add(o.now() + o.skew) },
 		Damaged:   func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
 
-		AdoptContacts: o.adoptContacts, ReadsFormat: func([]byte) byte { return o.format },
+		AdoptContacts: o.adoptContacts,
 	})}
 }
 

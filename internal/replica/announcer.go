@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,8 +61,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 	}
 	a.holdings.Store(&link.Holdings{
 		Streams: s.View, Watermarks: a.watermarks(s), Seq: s.Index, Status: a.status, Cursor: s.LinkCursor,
-		Names: names(s), Withheld: s.Unchecked, Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
-		CommonFormat: byte(s.CommonFormat),
+		Incarnations: incarnations(s), Withheld: withheld(s), Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
 	})
 	if s.Answer.Frozen() {
 		a.onFrozen()
@@ -111,9 +111,6 @@ func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
 // encodeStatus gives the outpost's status, or nil if its streams can't be read.
 func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 	own := peerStatus{OutpostStatus: a.describe(s), answer: a.answer(s), revoked: s.Revoked}
-	if s.CommonFormat < ledger.Format4 {
-		own.FinalThrough = 0
-	}
 	for stream, count := range own.Held {
 		chain, err := chainOf(s.View, entry.Outpost(stream), count)
 		if a.check(err) != nil {
@@ -124,16 +121,17 @@ func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 	return own.encode()
 }
 
-// names tells the links which incarnations to carry.
-func names(s *ledger.Summary) link.Names {
-	n := link.Names{Lineage: s.Lineage, Closing: s.Answer.HasPromised(), Recovering: s.Answer.Recovering}
-	for _, e := range s.V1Restores {
-		var stage link.Stage
-		if cleared := e.LastCleared(); cleared != 0 {
-			stage.Least = 2*cleared + 1
-		}
-		stage.Own = max(2*e.ID, stage.Least)
-		n.Stages = append(n.Stages, stage)
+// incarnations tells the links which incarnations to carry.
+func incarnations(s *ledger.Summary) link.Incarnations {
+	// After a restore in format 1, the previous release takes no payload that has no label.
+	restored := s.Answer.HasPromised() || len(s.V1Restores) > 0
+	return link.Incarnations{Lineage: s.Lineage, Restored: restored, Recovering: s.Answer.Recovering}
+}
+
+// withheld tells the links which streams not to send yet.
+func withheld(s *ledger.Summary) []bool {
+	if !s.EveryOutpostReads(oldestFormat) {
+		return slices.Repeat([]bool{true}, len(s.Usable))
 	}
-	return n
+	return s.Unchecked
 }

@@ -73,7 +73,7 @@ func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
 			if fork := a.compare(l, heard, &peer); fork != nil && isNewFork(fork, l.Summary()) {
 				a.commit(ledger.Control{Fork: fork}, func(error) {}) // if it fails, the next status brings it up again
 			}
-			if own := l.Summary(); own.Format >= ledger.Format4 && peer.revoked.Adds(own.RevokedAt(heard.From)) {
+			if peer.revoked.Adds(l.Summary().RevokedAt(heard.From)) {
 				a.commit(ledger.Control{Revocations: &ledger.HeardRevocations{Outpost: heard.From, Tally: peer.revoked}}, func(error) {})
 			}
 		}
@@ -93,7 +93,7 @@ func (a *auditor) compare(l *ledger.Ledger, heard link.PeerStatus, peer *peerSta
 		return nil
 	}
 	fork := a.difference(l, own, heard, peer)
-	if fork != nil && own.Format >= ledger.Format2 {
+	if fork != nil {
 		fork.Lineage, fork.Suspects = own.Lineage.ID(), []entry.Outpost{heard.From}
 	}
 	return fork

@@ -39,7 +39,7 @@ type backlogView struct {
 // fill adds what is known to a step, with the chunks that the links have brought.
 func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary) {
 	step.Behind = own.Behind // until there is news of them
-	if v := b.latest.Load(); v != nil && v.lineage == step.Lineage && step.CommonFormat >= ledger.Format3 {
+	if v := b.latest.Load(); v != nil && v.lineage == step.Lineage {
 		step.Behind, step.Seconded = b.nearest(v.behind|own.Behind&^v.heard), v.seconded
 	}
 	for _, c := range in.Advices {
@@ -82,7 +82,25 @@ func (b *backlogs) look() {
 			v.behind |= 1 << from
 		}
 	}
+	for o := range entry.Outpost(len(b.net.Outposts)) {
+		if o != b.home && v.heard&(1<<o) == 0 && b.neverHeard(own, o) {
+			if far, err := b.darkSinceGenesis(own, o, links.Network); b.check(err) == nil && far {
+				v.behind |= 1 << o
+			}
+		}
+	}
 	b.latest.Store(v)
+}
+
+// darkSinceGenesis is farBehind for an outpost that has sent no report yet, and so is only known to hold the openings.
+func (b *backlogs) darkSinceGenesis(own *ledger.Summary, o entry.Outpost, known *network.Network) (far bool, err error) {
+	held := make([]entry.Number, len(own.Usable))
+	for s := range held {
+		if held[s], err = own.View.CountAt(entry.Outpost(s), b.openingsEnd()); err != nil {
+			return false, err
+		}
+	}
+	return farBehind(own, o, held, min(known.LightTime(b.home, o), network.MaxDelay)+min(known.LightTime(o, b.home), network.MaxDelay))
 }
 
 // farBehind reports whether an advice would be smaller than the overdue entries that it could sum up.

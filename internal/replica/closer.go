@@ -83,9 +83,12 @@ func (c *closer) idle(own *ledger.Summary) bool {
 
 // hear takes in a peer's status.
 func (c *closer) hear(heard link.PeerStatus, n *peerStatus) {
-	peer := &closing.Peer{Answer: n.answer, Outdated: n.ReadsFormat < byte(ledger.Format2), Before4: n.ReadsFormat < byte(ledger.Format4)}
+	least := oldestFormat
+	if l := c.state.ledger.Load(); l != nil {
+		least = max(least, l.Summary().CommonFormat)
+	}
+	peer := &closing.Peer{Answer: n.answer, Outdated: ledger.Format(n.ReadsFormat) < least}
 	peer.Stamping = entry.Stamp(n.Clock.Add(n.Lead))
-	peer.Halted = peer.Halted || heard.Recovering && !peer.Recovering // a restore that began in format 1 must start again
 	for s, count := range n.Held {
 		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.chains[s][:]})
 		peer.Holds = append(peer.Holds, heard.Holds[s])
@@ -126,11 +129,11 @@ func (c *closer) move() {
 	c.mu.Lock()
 	peers, ranks, moving := slices.Clone(c.peers), slices.Clone(c.ranks), c.moving
 	c.mu.Unlock()
-	if moving || l == nil || !c.state.leading.Load() || l.Format() < ledger.Format2 {
+	if moving || l == nil || !c.state.leading.Load() || l.Format() < oldestFormat {
 		return
 	}
 	s := l.Summary()
-	peers[c.home] = &closing.Peer{Answer: s.Answer, Before4: s.Format < ledger.Format4, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}
+	peers[c.home] = &closing.Peer{Answer: s.Answer, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}
 	peers[c.home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
 		peers[c.home].Holds = append(peers[c.home].Holds, s.View.Ahead(stream))
@@ -143,9 +146,6 @@ func (c *closer) move() {
 	move, wait, err := leader.Next()
 	if c.check(err) != nil {
 		return
-	}
-	if move != nil && move.NeedsFormat4() && s.Format < ledger.Format4 { // every replica reads it, so the next step brings it
-		move = nil
 	}
 	c.mu.Lock()
 	c.wait, c.moving = wait, move != nil
@@ -168,7 +168,7 @@ const chooseASide = "; restore the side whose payments are to be given up again,
 
 var awaited = map[closing.Reason]string{
 	closing.Unheard:      "waiting to hear from %s",
-	closing.Outdated:     "waiting for every replica of %s to be upgraded, since this restore needs a newer format everywhere",
+	closing.Outdated:     "waiting for every replica of %s to be upgraded",
 	closing.Halted:       "waiting for %s to be restored too",
 	closing.Unanswered:   "step 1 of 3, waiting for an answer from %s",
 	closing.Checking:     "step 2 of 3, waiting for %s to compare its backup with the other copies; see its alarm",
@@ -202,8 +202,6 @@ func (c *closer) progress() string {
 // alarm describes the outpost's part in a restore, if it has one.
 func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 	switch {
-	case s.Recovering && s.Format < ledger.Format2:
-		return Alarm{AlarmRecovering, "restored by an earlier release; the restore starts again once every replica here has been upgraded"}, true
 	case s.Recovering:
 		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away" + c.progress()}, true
 	case s.CatchingUp:
@@ -217,18 +215,18 @@ func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 		}
 		return Alarm{AlarmClosing, "finality waits for the restore of " + strings.Join(lost, ", ") + c.progress()}, true
 	}
-	if names := c.steppedBack(s); names != nil {
+	if names := c.steppedBack(); names != nil {
 		return Alarm{AlarmClosing, fmt.Sprintf("finality waits for %s, which is being restored with an earlier release than the network has moved to; upgrade every replica there", strings.Join(names, ", "))}, true
 	}
 	return Alarm{}, false
 }
 
 // steppedBack names the restored outposts that can't read what this one sends, and so can't begin a closing. Only the leader knows.
-func (c *closer) steppedBack(s *ledger.Summary) (names []string) {
+func (c *closer) steppedBack() (names []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for o, p := range c.peers {
-		if p != nil && p.Recovering && p.Before4 && s.CommonFormat >= ledger.Format4 && c.state.leading.Load() {
+		if p != nil && p.Recovering && p.Outdated && c.state.leading.Load() {
 			names = append(names, c.net.Name(entry.Outpost(o)))
 		}
 	}

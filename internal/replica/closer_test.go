@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/link"
 )
 
 func TestTheCloserIsIdleOnlyOnceEveryRestoreIsOver(t *testing.T) {
@@ -35,20 +36,18 @@ func TestTheCloserIsIdleOnlyOnceEveryRestoreIsOver(t *testing.T) {
 
 func TestAnOutpostThatIsRestoredWithAnEarlierReleaseIsNamed(t *testing.T) {
 	for name, c := range map[string]struct {
-		common       ledger.Format
-		reads        ledger.Format
+		reads        byte
 		restored, is bool
 	}{
-		"after the network has moved on": {ledger.Format4, 3, true, true},
-		"in the middle of an upgrade":    {ledger.Format3, 3, true, false},
-		"with this release":              {ledger.Format4, 4, true, false},
-		"a report from before it":        {ledger.Format4, 3, false, false},
+		"with an outdated release":  {3, true, true},
+		"with the previous release": {4, true, false},
+		"a report from before it":   {3, false, false},
 	} {
 		closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1)}, state: new(state)})
+		closer.wake = func() {}
 		closer.state.leading.Store(true)
-		closer.peers[1] = &closing.Peer{Before4: c.reads < ledger.Format4}
-		closer.peers[1].Recovering = c.restored
-		a, raised := closer.alarm(&ledger.Summary{Format: ledger.Format4, CommonFormat: c.common})
+		closer.hear(link.PeerStatus{From: 1}, &peerStatus{OutpostStatus: OutpostStatus{ReadsFormat: c.reads}, answer: closing.Answer{State: closing.State{Recovering: c.restored}}})
+		a, raised := closer.alarm(&ledger.Summary{Format: ledger.Format4, CommonFormat: ledger.Format4})
 		if raised != c.is || raised && (!strings.Contains(a.Detail, closer.net.Name(1)) || !strings.Contains(a.Detail, "upgrade")) {
 			t.Errorf("%s: the alarm is %+v", name, a)
 		}

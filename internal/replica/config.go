@@ -38,6 +38,9 @@ type Config struct {
 	Openings network.Openings
 	LinkKeys map[network.LinkID][32]byte
 
+	// AllUpgraded is an operator's word that no outpost runs a release from before format 4, whatever it last reported.
+	AllUpgraded bool
+
 	Transport raftgroup.Transport
 	Witness   raftgroup.Witness
 	// SendDatagram and FlushDatagrams are link.Config's Send and Flush.

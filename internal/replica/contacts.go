@@ -49,12 +49,3 @@ func runningOut(p *contacts.Plan, now entry.Time) string {
 func (r *Replica) adoptContacts(p *contacts.Plan) {
 	r.controller.commit(ledger.Control{AdoptContacts: p.Encoded()}, func(error) {})
 }
-
-// formatRead is the newest link format that an outpost's status says it reads, or 0 if it doesn't say.
-func (r *Replica) formatRead(status []byte) byte {
-	peer, err := decodePeerStatus(status, len(r.net.Outposts))
-	if err != nil {
-		return 0
-	}
-	return peer.ReadsFormat
-}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -51,7 +50,7 @@ func newGossip(g *gossip) *gossip {
 
 // survey looks at the machine and the ledger's files, and may block.
 func (g *gossip) survey() *MemberStatus {
-	s := &MemberStatus{Slot: g.slot, ReadsFormat: link.Format}
+	s := &MemberStatus{Slot: g.slot, ReadsFormat: byte(ledger.NewestFormat)}
 	if l := g.state.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
 		g.growth.observe(size{s.HistoryBytes + s.KeyBytes, l.Summary().Reading, g.net.Mission(g.now())})
@@ -138,33 +137,13 @@ func (g *gossip) wrongClocks(replicas []MemberStatus) []time.Duration {
 	return wrong
 }
 
-// readFormat is the newest format that every replica has said it reads. One that was never heard may run any release.
+// readFormat is the newest format that every replica has said it reads. One that was never heard may run the previous release.
 func (g *gossip) readFormat() ledger.Format {
-	return g.formatOf(func(int) int { return int(ledger.Format1) })
-}
-
-// heardFormat is like readFormat, but leaves out a replica that has not been heard.
-func (g *gossip) heardFormat() ledger.Format {
-	up := g.groupStatus().Up
-	return g.formatOf(func(slot int) int {
-		if up[slot] {
-			return int(ledger.Format4)
-		}
-		return int(ledger.NewestFormat)
-	})
-}
-
-// formatOf is the newest format that all replicas read, given that of one which has not described itself.
-func (g *gossip) formatOf(undescribed func(slot int) int) ledger.Format {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	format := ledger.NewestFormat
-	for slot := range g.latest {
-		reads := int(g.latest[slot].ReadsFormat)
-		if g.latest[slot].Role == "" {
-			reads = undescribed(slot)
-		}
-		format = min(format, max(ledger.Format(reads), ledger.Format1))
+	for _, s := range g.latest {
+		format = min(format, ledger.Format(s.ReadsFormat))
 	}
-	return format
+	return max(format, oldestFormat)
 }

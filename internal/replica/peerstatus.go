@@ -15,9 +15,7 @@ import (
 )
 
 const (
-	// A status has the second version only if it ends in a closing.Answer, so that releases of format 1 can read all the others.
-	// It has the third only if an advice is in force, which shows that every outpost reads format 3.
-	// It has the fourth if it has a FinalThrough, which waits for format 4.
+	// A status has the least version that holds it. The second adds a closing.Answer, the third Cleared, and the fourth FinalThrough.
 	statusVersion, closingStatusVersion, advisedStatusVersion, finalStatusVersion = 1, 2, 3, 4
 	// statusPlans is how many of the nearest plans a status carries.
 	statusPlans = 3
@@ -135,7 +133,7 @@ func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 	if version == advisedStatusVersion || version == finalStatusVersion && r.Bool() {
 		o.Cleared = entry.Stamp(since())
 	}
-	if version == closingStatusVersion || version >= advisedStatusVersion && len(r.Rest) > 0 { // what follows in version 1 is about that format's restores
+	if version == closingStatusVersion || version >= advisedStatusVersion && len(r.Rest) > 0 {
 		o.answer = closing.ReadAnswer(&r, outposts)
 	}
 	return o, r.Err()

@@ -36,6 +36,7 @@ type Replica struct {
 	digests    *digests
 	announcer  *announcer
 	closer     *closer
+	formats    *peerFormats
 	gossip     *gossip
 	hearing    hearing
 	favor      favorWatch

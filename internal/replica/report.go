@@ -11,7 +11,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -48,15 +47,14 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	g, replicas := r.group.status(), r.gossip.all()
 	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas[r.slot].Version, DiskDays: r.gossip.growth.daysUntilUsed(r.space.spare())}
 	replicas[r.slot].Role = string(g.Role)
-	o.ReadsFormat = link.Format
+	o.ReadsFormat = byte(oldestFormat)
 	for _, replica := range replicas {
-		o.ReadsFormat = min(o.ReadsFormat, max(replica.ReadsFormat, 1)) // one that was never heard may run any release
 		o.Roles = append(o.Roles, replica.Role)
 		if expires := replica.CertsExpire; !expires.IsZero() && (o.CertsExpire.IsZero() || expires.Before(o.CertsExpire)) {
 			o.CertsExpire = expires
 		}
 	}
-	if s != nil { // no earlier release can run here any more
+	if s != nil { // until its format has risen, the outpost may yet go back to the previous release
 		o.ReadsFormat = max(o.ReadsFormat, byte(s.Format))
 	}
 	alarm := func(kind AlarmKind, format string, args ...any) {
@@ -78,6 +76,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		}
 		if s.Unreadable != "" {
 			alarm(AlarmUpgrade, "finality waits, since %s; upgrade every replica of this outpost", s.Unreadable)
+		}
+		if detail := r.formats.alarm(s); detail != "" {
+			alarm(AlarmUpgrade, "%s", detail)
 		}
 		if detail := cmp.Or(r.favor.alarm(s.Contacts, r.net, r.home, o.Clock), runningOut(s.Contacts, o.Clock)); detail != "" {
 			alarm(AlarmContacts, "%s", detail)

@@ -19,25 +19,26 @@ type place struct {
 // replicas is how many replicas the outpost has.
 func (p place) replicas() int { return len(p.net.Outposts[p.home].Replicas) }
 
+// neverHeard reports whether nothing of an outpost's stream has come since the genesis.
+func (p place) neverHeard(s *ledger.Summary, o entry.Outpost) bool {
+	return s.Usable[o] <= p.openingsEnd()
+}
+
+func (p place) openingsEnd() entry.Stamp { return entry.OpeningsEnd(entry.TimeOf(p.net.Genesis)) }
+
 // state is what the machine sets on the apply loop, and the other parts read from any loop.
 type state struct {
 	// ledger is nil while the Raft group replaces it.
 	ledger  atomic.Pointer[ledger.Ledger]
 	leading atomic.Bool
-	// heardFormat is the newest format that the replicas which have been heard all read.
-	heardFormat func() ledger.Format
 }
 
 // format is the format in which to write a command. A stale answer is harmless, since the ledger reads older formats.
 func (s *state) format() ledger.Format {
-	l := s.ledger.Load()
-	switch {
-	case l == nil:
-		return ledger.Format1
-	case l.Summary().Reading == 0: // a new outpost has no release to stay with, so it waits for no replica
-		return max(l.Format(), s.heardFormat())
+	if l := s.ledger.Load(); l != nil {
+		return max(l.Format(), oldestFormat)
 	}
-	return l.Format()
+	return oldestFormat
 }
 
 // proposeFunc is raftgroup.Group.Propose.

@@ -44,7 +44,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		place: here, state: state, host: c.Host, now: now, log: c.Log,
 		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, onReplica: r.heardOf, onReplicas: r.space.update,
 	})
-	state.heardFormat = r.gossip.heardFormat
+	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}
 	r.digests = &digests{
 		place: here, leading: state.leading.Load, log: c.Log,
 		leader: group.leader, sendTo: group.sendDigest, rebuild: group.rebuild, onMayStep: wakeStepper, onQuickest: group.setQuickest,
@@ -74,7 +74,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,
-		clock: r.time, outposts: r.outposts, forecast: r.forecast, space: r.space.ofOutpost, readFormat: r.gossip.readFormat,
+		clock: r.time, outposts: r.outposts, forecast: r.forecast, space: r.space.ofOutpost, readFormat: r.gossip.readFormat, commonFormat: r.formats.common,
 		announced: r.announcer.summary, busy: r.proposer.busy, audit: auditor.audit, advise: backlogs.fill,
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
@@ -84,8 +84,8 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
 		Addresses: c.Addresses, Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
 		Entrance: here.entrance, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
-		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) }, ReadsFormat: r.formatRead,
-		Log: c.Log, Options: c.Options.Link,
+		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) },
+		Log:           c.Log, Options: c.Options.Link,
 	})
 	r.stepper.links = r.links
 
@@ -95,7 +95,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		state: state, apply: apply, log: c.Log,
 		config: ledger.Config{
 			FS: c.FS, Names: c.Network.Names(), Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
-			Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
+			Founded: ledger.Format(c.Network.Format), Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
 		clock: r.time, digests: r.digests, announcer: r.announcer,
 		saveSnapshot: group.saveSnapshot, onApplied: r.monitor.Applied, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,

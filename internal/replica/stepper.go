@@ -50,6 +50,8 @@ type stepper struct {
 	space    func() raftgroup.Space
 	// readFormat is the newest format that every replica reads.
 	readFormat func() ledger.Format
+	// commonFormat is the newest that every outpost reads.
+	commonFormat func(*ledger.Summary) ledger.Format
 	// announced is the last summary that the links were given.
 	announced func() *ledger.Summary
 	// busy reports whether clients' batches are under way.
@@ -140,14 +142,17 @@ func (s *stepper) step() {
 	}
 	step := s.gather(l, now)
 	s.last = now
-	format := max(s.state.format(), s.readFormat()) // a step in a newer format raises the outpost's
+	format := s.state.format()
+	if step.CommonFormat >= oldestFormat { // a step in a newer format raises the outpost's
+		format = max(format, s.readFormat())
+	}
 	s.send(step.Command(format, s.clock.reading()), &s.inFlight)
 }
 
 // deliver proposes some of the backlog for the next step, while that step has to wait.
 func (s *stepper) deliver(l *ledger.Ledger) {
 	full := s.delivered.entries >= deliveredLimit(s.limit, l.Summary().Accounts) || s.delivered.bytes >= maxDelivered
-	if full || s.delivering || l.Format() < ledger.Format3 || s.space() == raftgroup.SpaceCritical {
+	if full || s.delivering || !l.Summary().EveryOutpostReads(oldestFormat) || s.space() == raftgroup.SpaceCritical {
 		return
 	}
 	if _, err := s.mayPropose(); err != nil {
@@ -209,8 +214,8 @@ func deliveredLimit(most, accounts int) int {
 // gather builds a step from what the links have brought.
 func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	summary := l.Summary()
-	room := stepBytes
-	if s.space() == raftgroup.SpaceCritical {
+	room, common := stepBytes, s.commonFormat(summary)
+	if s.space() == raftgroup.SpaceCritical || common < oldestFormat {
 		room = 0
 	}
 	s.hasWork.Store(false)
@@ -219,7 +224,10 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		take, limit = s.links.TakeLive, deliveredLimit
 	}
 	in := take(room)
-	step := &ledger.Step{Limit: limit(s.limit, summary.Accounts), FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage, CommonFormat: ledger.Format(in.CommonFormat)}
+	if common < oldestFormat { // the links offer them again
+		in.Watermarks, in.Advices = nil, nil
+	}
+	step := &ledger.Step{Limit: limit(s.limit, summary.Accounts), FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage, CommonFormat: common}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}

@@ -113,7 +113,7 @@ func (c *conjunction) choosePaths(n *network.Network) error {
 }
 
 func (c *conjunction) drive() error {
-	if err := c.awaitFormats(); err != nil {
+	if err := c.awaitFirstReports(); err != nil {
 		return err
 	}
 	samples := newSampler(c.payments)
@@ -149,22 +149,21 @@ func (c *conjunction) drive() error {
 	return nil
 }
 
-// awaitFormats waits until every outpost has heard which format each other one reads, as in a network
-// that has run for an hour. Until then they all send the first format, and would for the whole blackout.
-func (c *conjunction) awaitFormats() error {
+// awaitFirstReports waits until every outpost has heard from each other one, as in a network that has run for an hour.
+func (c *conjunction) awaitFirstReports() error {
 	c.enter("greeting", "waiting for the outposts to hear from each other")
-	reads := func(at, of entry.Outpost) (format uint32) {
+	heard := func(at, of entry.Outpost) bool {
 		for _, p := range c.replicas[at] {
-			if outposts := p.status.Load().GetOutposts(); len(outposts) > int(of) {
-				format = max(format, outposts[of].ReadsFormat)
+			if outposts := p.status.Load().GetOutposts(); len(outposts) > int(of) && outposts[of].ReadsFormat != 0 {
+				return true
 			}
 		}
-		return format
+		return false
 	}
 	return c.await("the outposts to hear from each other", func() (bool, error) {
 		for at := range c.outposts() {
 			for of := range c.outposts() {
-				if heard := reads(at, of); heard == 0 || heard < reads(of, of) {
+				if !heard(at, of) {
 					return false, nil
 				}
 			}

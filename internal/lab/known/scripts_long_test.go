@@ -28,9 +28,7 @@ func TestKnownIssues(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	env := append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1", "MERIDIAN_SRC="+source, "MERIDIAN="+forAnyUser(t, labtest.Binary(t)),
-		"MERIDIAN_V1="+forAnyUser(t, labtest.FirstRelease(t)), "MERIDIAN_V2="+forAnyUser(t, labtest.SecondRelease(t)),
-		"MERIDIAN_V3="+forAnyUser(t, labtest.ThirdRelease(t)))
+	env := append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1", "MERIDIAN_SRC="+source, "MERIDIAN="+forAnyUser(t, labtest.Binary(t)))
 	for _, name := range listed(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

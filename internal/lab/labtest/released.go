@@ -7,17 +7,11 @@ import (
 	"testing"
 )
 
-// FirstRelease builds the program that wrote version 1 of the formats.
-func FirstRelease(t testing.TB) string { return buildRelease(t, "858b617") }
+// PreviousRelease builds the program that wrote format 4, the only one that may run beside this one.
+func PreviousRelease(t testing.TB) string { return Release(t, "6cd1a65") }
 
-// SecondRelease builds the program that wrote version 2 of the formats.
-func SecondRelease(t testing.TB) string { return buildRelease(t, "3bbeb9b") }
-
-// ThirdRelease builds the program that wrote version 3 of the formats.
-func ThirdRelease(t testing.TB) string { return buildRelease(t, "3c9c54b") }
-
-// buildRelease builds a commit from this checkout's git history.
-func buildRelease(t testing.TB, commit string) string {
+// Release builds a commit from this checkout's git history.
+func Release(t testing.TB, commit string) string {
 	t.Helper()
 	run := func(dir string, command ...string) string {
 		t.Helper()

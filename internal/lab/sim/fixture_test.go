@@ -54,7 +54,11 @@ func fixtureWorld(t *testing.T, format ledger.Format) *World {
 	if format >= ledger.Format4 {
 		outposts = 3 // a cover takes two that are lost, and one that is not
 	}
-	return NewWorld(t, loop.NewSim(1), SmallNetwork(outposts, 1, func() time.Duration { return lightTime }))
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(outposts, 1, func() time.Duration { return lightTime }))
+	if format < ledger.Format5 {
+		w.Net.Format = 0
+	}
+	return w
 }
 
 // fixtureBatch is requests that are sent early, so that their keys are on disk, or late, so that they are in the log.

@@ -138,7 +138,7 @@ func (m *Machine) Start() {
 			}
 			return hook(op)
 		})),
-		Network: w.Net, Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), LinkKeys: linkKeys,
+		Network: w.Net, Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), LinkKeys: linkKeys, AllUpgraded: w.allUpgraded,
 		Transport: port{m, process}.transport(), Witness: m.witness, SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.Options,
 	})

@@ -54,6 +54,8 @@ type World struct {
 	stalled map[network.LinkID]func([]byte) bool
 	// tap, if set, sees each datagram as it is sent.
 	tap func(network.LinkID, []byte)
+	// allUpgraded is replica.Config's.
+	allUpgraded bool
 	// planted says that the test has made a replica diverge. Otherwise one that does so fails the test.
 	planted bool
 	// tamper, if set, may replace a message between replicas.
@@ -100,6 +102,7 @@ func SmallNetwork(outposts, replicas int, delay func() time.Duration) *network.N
 // NewWorld makes the machines of a network, with 12 accounts at each outpost. Heal starts them.
 func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 	net.ID, net.Genesis = "simulated", time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
+	net.Format = int(ledger.NewestFormat)
 	w := &World{t: t, Sim: sim, rand: sim.Rand, Net: net, links: map[network.LinkID]*emulator.Model{}}
 	w.stalled = map[network.LinkID]func([]byte) bool{}
 	w.Options = replica.Options{

@@ -74,11 +74,11 @@ type Lane uint8
 const (
 	Live Lane = iota
 	Backlog
-	// Beacon has the datagrams that measure the link, from format 2. They make no stripes.
+	// Beacon has the datagrams that measure the link. They make no stripes.
 	Beacon
-	// Group has the shards of groups, from format 3. They go in the short form, which names no lane.
+	// Group has the shards of groups. They go in the short form, which names no lane.
 	Group
-	// Call has the datagrams by which any replica shows that it can reach the far end, from format 3.
+	// Call has the datagrams by which any replica shows that it can reach the far end.
 	// They have a session of their own, and say nothing of the link's loss.
 	Call
 )

@@ -14,7 +14,7 @@ import (
 // These bound the memory that one link's incoming stripes can take.
 const (
 	maxAssemblies = 64
-	MaxBytes      = 36 << 20 // three of the second release's largest
+	MaxBytes      = 36 << 20 // several of the largest stripes
 )
 
 // Assembler collects one link's shards into stripes. It is not safe for concurrent use.

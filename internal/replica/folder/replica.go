@@ -27,6 +27,8 @@ type Replica struct {
 	TokenKey [32]byte                    // signs Home's tokens
 	TLS      *TLS
 	Anchor   Anchor // zero in production
+	// AllUpgraded is replica.Config's. No file holds it, so it is the caller's to set.
+	AllUpgraded bool
 }
 
 type replicaSecrets struct {

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link"
+)
+
+// oldestFormat is that of the previous release, the only one that may run beside this one. Older data is raised to it unasked.
+const oldestFormat = ledger.Format4
+
+// peerFormats works out from their reports which format the other outposts read.
+//
+// While one of them may be below oldestFormat, this outpost waits. It takes payments and exchanges reports, but exchanges no
+// entries, which that peer might misread. It also stays in oldestFormat, so that it can go back to the previous release.
+type peerFormats struct {
+	place
+	// allUpgraded is Config.AllUpgraded.
+	allUpgraded bool
+	reports     func() []link.OutpostStatus
+}
+
+// reads gives, by outpost, the newest format that it is known to read, or 0 if that is not known.
+func (f *peerFormats) reads(s *ledger.Summary) []ledger.Format {
+	reads := make([]ledger.Format, len(f.net.Outposts))
+	for o := range reads {
+		// An outpost that was never heard has reported no older format, so a network that starts in the dark doesn't wait.
+		if s.EveryOutpostReads(oldestFormat) || f.neverHeard(s, entry.Outpost(o)) {
+			reads[o] = oldestFormat
+		}
+	}
+	for _, heard := range f.reports() {
+		if peer, err := decodePeerStatus(heard.Peer.Data, len(reads)); err == nil {
+			reads[heard.Peer.From] = ledger.Format(peer.ReadsFormat)
+		}
+	}
+	for o := range reads {
+		if f.allUpgraded { // even a report may be from before the upgrade, since it can be on its way for long
+			reads[o] = max(reads[o], oldestFormat)
+		}
+	}
+	reads[f.home] = ledger.NewestFormat
+	return reads
+}
+
+// common is the newest format that every outpost is known to read. It never falls.
+func (f *peerFormats) common(s *ledger.Summary) ledger.Format {
+	common := ledger.NewestFormat
+	if !s.EveryOutpostReads(common) {
+		for _, reads := range f.reads(s) {
+			common = min(common, reads)
+		}
+	}
+	return max(common, s.CommonFormat)
+}
+
+// alarm names the outposts that run a release which is too old, or else those that are awaited. It gives "" if there are none.
+func (f *peerFormats) alarm(s *ledger.Summary) string {
+	if f.net.Format != 0 { // no older release can read its network file
+		return ""
+	}
+	var outdated, awaited []string
+	for o, reads := range f.reads(s) {
+		if name := f.net.Name(entry.Outpost(o)); reads == 0 {
+			awaited = append(awaited, name)
+		} else if reads < oldestFormat {
+			outdated = append(outdated, name)
+		}
+	}
+	switch {
+	case outdated != nil && s.EveryOutpostReads(oldestFormat):
+		return fmt.Sprintf("finality waits for %s, where a release from before format 4 runs; restart every replica there on this release", strings.Join(outdated, ", "))
+	case outdated != nil:
+		return fmt.Sprintf("finality waits for %s, where a release from before format 4 runs; upgrade every replica there, "+
+			"or go back to the fourth release (6cd1a65) here until that is done", strings.Join(outdated, ", "))
+	case awaited != nil:
+		return fmt.Sprintf("entries wait until %s can be heard, since not every outpost had reported format 4; "+
+			"if no older release runs anywhere, restart the replicas here with `meridian node --all-upgraded`", strings.Join(awaited, ", "))
+	}
+	return ""
+}
