@@ -109,3 +109,17 @@ A page of a statement or a search stops at what its outpost holds, so its label 
 is missing, so its cursor means the same everywhere, and we left it free to move. Labels wait for format 3, because the second
 release refuses any extra byte and a client may go to any replica. An old cursor can't be checked, but the next one has a label.
 `TestUpgradeKeepsCursorsGood` moves a feed and a statement among replicas of both releases.
+
+## One meaning for a bound in time
+
+A model made this change and wrote this section. `--as-of T` included T and `--until T` left it out. Dates are rounded to 250 ms,
+so at peak about 100 payments bear the date of every midnight, and an opening balance plus a statement was not the closing balance.
+
+| Option | Outcome |
+|---|---|
+| Include T in `until`, and leave it out of `since` | Rejected: a month would run from just after one midnight to the next, and every export made so far would change |
+| Finer dates | Rejected: it costs bytes on every link, and only makes the clash rarer |
+| Leave T out of `as_of` | Chosen. A time then always stands just before the entries that bear it. Only a program that passes an entry's own time sees a change |
+
+`--since 2027` was read as a position with no word. Refusing numbers that look like dates would break an export that resumes at such a
+position, and a list of date shapes would miss some, such as 010327 or Unix seconds. So every number of four digits or more gets a note on standard error.

@@ -186,6 +186,9 @@ func numbered(i int) ledger.Request {
 
 // More entries than one command guards, so that the work spans a snapshot and a crash.
 func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
+	}
 	lost := newOutpost(t, mars)
 	const count = 140_000
 	rows := make([]ledger.Request, count)

@@ -27,6 +27,9 @@ func TestARetryNeverPaysTwiceHoweverLate(t *testing.T) {
 }
 
 func TestAFormatThatRisesWhileGuardsAreBuiltCountsEachEntryOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
+	}
 	lost, r := newOutpost(t, mars), ledger.Request{From: account(mars, 1), To: account(mars, 1), Amount: 1}
 	lost.format = ledger.Format3
 	var paid []ledger.Match
