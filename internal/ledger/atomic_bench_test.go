@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
 // BenchmarkAtomicBatches times the apply loop's work for batches of 1,000 rows, by how many payers each has.
@@ -17,7 +18,7 @@ func BenchmarkAtomicBatches(b *testing.B) {
 		b.Run(fmt.Sprint("payers=", payers), func(b *testing.B) {
 			l, batch := startCatchingUp(b, people), ledger.Batch{Atomic: true, Requests: make([]ledger.Request, 1000)}
 			for i := range batch.Requests {
-				payer := account(benchHome, uint32(1+i%payers))
+				payer := Account(benchHome, uint32(1+i%payers))
 				batch.Requests[i] = ledger.Request{From: payer, To: payer, Amount: 1}
 			}
 			var applying time.Duration
@@ -25,10 +26,10 @@ func BenchmarkAtomicBatches(b *testing.B) {
 				l.index++
 				batch.Key = strconv.FormatUint(l.index, 10)
 				p, err := ledger.Prepare(&batch, benchHome, people.Outposts())
-				must(b, err)
-				command := ledger.Proposals{p}.Command(ledger.NewestFormat, genesis.Add(time.Hour))
+				Must(b, err)
+				command := ledger.Proposals{p}.Command(ledger.NewestFormat, GenesisTime.Add(time.Hour))
 				start := time.Now()
-				must(b, l.Apply(l.index, command, nil))
+				Must(b, l.Apply(l.index, command, nil))
 				applying += time.Since(start)
 			}
 			b.ReportMetric(float64(applying)/float64(b.N*len(batch.Requests)), "ns/payment")

@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -39,15 +40,15 @@ func startCatchingUp(b *testing.B, people *workload.Population) *catchingUp {
 	c, rt := &catchingUp{b: b, ready: make(chan struct{}, 1)}, loop.NewReal()
 	var err error
 	c.Ledger, err = ledger.Open(ledger.Config{
-		FS: vfs.Default, Dir: b.TempDir(), Names: network.Reference().Names(), Home: benchHome, Genesis: genesis, Openings: network.Listed(people.Openings()),
+		FS: vfs.Default, Dir: b.TempDir(), Names: network.Reference().Names(), Home: benchHome, Genesis: GenesisTime, Openings: network.Listed(people.Openings()),
 		Loops: ledger.NewLoops(rt), Runtime: rt, Log: slog.New(slog.DiscardHandler),
 		OnReady:    func() { c.ready <- struct{}{} },
 		OnError:    func(err error) { b.Error(err) },
 		OnSnapshot: func(_ ledger.Snapshot, done func(error)) { done(nil) },
 	}, nil)
-	must(b, err)
+	Must(b, err)
 	b.Cleanup(func() {
-		must(b, c.Close())
+		Must(b, c.Close())
 		rt.Stop()
 	})
 	return c
@@ -59,7 +60,7 @@ func (c *catchingUp) run(pieces []block.Piece, clock entry.Time) {
 		n := min(len(pieces), stepBlocks)
 		step := ledger.Step{Limit: stepBlocks * block.Size, Pieces: pieces[:n]}
 		c.index, pieces = c.index+1, pieces[n:]
-		must(c.b, c.Apply(c.index, step.Command(ledger.NewestFormat, clock), nil))
+		Must(c.b, c.Apply(c.index, step.Command(ledger.NewestFormat, clock), nil))
 		<-c.ready
 		undone, result := c.Behind()
 		behind = undone || result
@@ -70,22 +71,22 @@ func (c *catchingUp) run(pieces []block.Piece, clock entry.Time) {
 func backlog(b *testing.B, people *workload.Population) (pieces []block.Piece) {
 	openings := startCatchingUp(b, people).Summary().View
 	streams, err := streamstore.Open(vfs.NewMem(), "/streams", streamstore.Options{Streams: people.Outposts()}, nil)
-	must(b, err)
+	Must(b, err)
 	for s := range entry.Outpost(people.Outposts()) {
 		for n := entry.Number(1); s != benchHome && n <= openings.Count(s); n += block.Size {
 			entries, err := openings.Read(s, n)
-			must(b, err)
+			Must(b, err)
 			streams.Append(s, entries)
 		}
 		if share := people.Share(s) / (1 - people.Share(benchHome)); s != benchHome {
-			streams.Append(s, people.Stream(s, int(share*float64(*benchEntries)), genesis.Add(time.Second), workload.PeakRate))
+			streams.Append(s, people.Stream(s, int(share*float64(*benchEntries)), GenesisTime.Add(time.Second), workload.PeakRate))
 		}
-		for more := true; more; must(b, err) {
+		for more := true; more; Must(b, err) {
 			more, err = streams.Maintain()
 		}
 		for view, n := streams.View(), entry.Number(1); n+block.Size <= view.Count(s); n += block.Size {
 			p, err := view.Piece(s, n, view.Count(s), false)
-			must(b, err)
+			Must(b, err)
 			pieces = append(pieces, p)
 		}
 	}
@@ -98,7 +99,7 @@ func backlog(b *testing.B, people *workload.Population) (pieces []block.Piece) {
 
 func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	Must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -117,12 +118,12 @@ func BenchmarkCatchUp(b *testing.B) {
 				b.StopTimer()
 				c, arriving := startCatchingUp(b, people), pieces
 				if name == "held" {
-					c.run(pieces, genesis) // Mars's own watermark holds finality back
+					c.run(pieces, GenesisTime) // Mars's own watermark holds finality back
 					arriving = nil
 				}
 				cpu -= cpuTime(b)
 				b.StartTimer()
-				c.run(arriving, genesis.Add(365*24*time.Hour))
+				c.run(arriving, GenesisTime.Add(365*24*time.Hour))
 				cpu += cpuTime(b)
 				s := c.Summary()
 				if final += s.Final.Position; s.Fork != "" || int(s.Final.Position) < *benchEntries*9/10 {

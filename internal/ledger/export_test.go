@@ -1,88 +1,8 @@
 package ledger
 
 import (
-	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/closing"
-	"meridian.example/meridian/internal/ledger/history"
-	"meridian.example/meridian/internal/ledger/intake"
-	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/part"
-	"meridian.example/meridian/internal/ledger/restoring"
 )
 
 // AddPart lists one more part in every ledger of this package's tests.
 func AddPart(k part.Kind) { parts = append(parts, k) }
-
-// Rewind is rewind after the command at index, with its caller's duties: it
-// forgets the watermarks of the streams that it cuts, and any fork.
-func (l *Ledger) Rewind(index uint64, keep []entry.Number) error {
-	if err := l.endStep(); err != nil {
-		return err
-	}
-	if err := l.recoverer.Rewind(restoring.RewindTo{Keep: keep, Latest: history.Endless}); err != nil {
-		return err
-	}
-	l.recovery.Fork, l.recovery.Suspects, l.order.Heard = "", 0, append([]order.Heard(nil), l.order.Heard...)
-	for s := range entry.Outpost(l.Outposts) {
-		if keep[s] != closing.Uncut {
-			l.order.Heard[s] = order.Heard{Usable: l.streams.View.LastStamp(s)}
-		}
-	}
-	l.publish(index)
-	return nil
-}
-
-// Load gives a new ledger the streams, whole, and makes them final up to a position.
-func (l *Ledger) Load(streams [][]entry.Entry, position entry.Position) error {
-	for s := range entry.Outpost(l.Outposts) {
-		entries := streams[s][l.streams.View.Count(s):]
-		l.streams.Store.Append(s, entries)
-		for i := range entries {
-			if l.accounts.Pend(&entries[i]); s == l.Home {
-				l.own.Book(&entries[i])
-			} else if entries[i].Kind == entry.Open {
-				l.accounts.Open(&entries[i])
-			}
-		}
-	}
-	l.streams.View = l.streams.Store.View()
-	final, err := l.streams.Finalizer.Advance(l.streams.View, history.Endless, int(position-l.streams.Tip.Position), 0)
-	l.settle(final)
-	l.publish(0)
-	return err
-}
-
-// Deposited is all that the outpost has brought into the ledger.
-func (l *Ledger) Deposited() entry.Amount { return l.accounts.Deposited }
-
-// ComeBack gives the ledger entries of its own stream, as peers do after a restore.
-func (l *Ledger) ComeBack(s Step) error {
-	if err := l.install(); err != nil {
-		return err
-	}
-	s.Limit = 1 << 20
-	in := l.ingester.Ingest(&s, l.order.Heard)
-	l.step.Store(&step{
-		ingest: func() intake.Result { return in },
-		final:  func() finality { return finality{Step: history.Step{Tip: l.streams.Tip}} },
-	})
-	defer l.step.Store(nil)
-	return l.install()
-}
-
-// Restored notes a restore that has ended, and the closings that are decided.
-func (l *Ledger) Restored(r Restoration, lineage closing.Lineage) {
-	l.recovery.Restorations, l.recovery.Lineage = append(l.recovery.Restorations, r), lineage
-}
-
-// BeginRead takes the moment of a read about an account. The result ends that read, with one entry as its page.
-func (l *Ledger) BeginRead(id entry.Account, s entry.Outpost, n entry.Number) func() (Row, error) {
-	_, at, err := l.About(id)
-	return func() (Row, error) {
-		if err != nil {
-			return Row{}, err
-		}
-		found, err := l.PaymentAt(at, s, n)
-		return found.Row, err
-	}
-}

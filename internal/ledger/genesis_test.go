@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
 // Genesis takes the openings in runs, and writes blocks as it goes. A second start finds those.
@@ -20,8 +21,8 @@ func TestALargeGenesisHasTheHistoryThatItsOpeningsDefine(t *testing.T) {
 	var encoded []byte
 	for n := range counts[0] {
 		for home := range entry.Outpost(len(counts)) {
-			if o := (network.Opening{Account: account(home, n+1), Name: "Holder", Balance: entry.Amount(n)}); n < counts[home] {
-				e := entry.Entry{Stamp: entry.Stamp(genesis) + entry.Stamp(n), AcceptedAt: genesis, Kind: entry.Open, To: o.Account, Amount: o.Balance, Memo: o.Name}
+			if o := (network.Opening{Account: Account(home, n+1), Name: "Holder", Balance: entry.Amount(n)}); n < counts[home] {
+				e := entry.Entry{Stamp: entry.Stamp(GenesisTime) + entry.Stamp(n), AcceptedAt: GenesisTime, Kind: entry.Open, To: o.Account, Amount: o.Balance, Memo: o.Name}
 				list, encoded = append(list, o), e.AppendCanonical(encoded, home)
 			}
 		}
@@ -30,12 +31,12 @@ func TestALargeGenesisHasTheHistoryThatItsOpeningsDefine(t *testing.T) {
 	for range 2 {
 		process := loop.NewSim(1).NewProcess()
 		l, err := ledger.Open(ledger.Config{
-			FS: fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Genesis: genesis, Openings: network.Listed(list),
+			FS: fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Genesis: GenesisTime, Openings: network.Listed(list),
 			Loops: ledger.NewLoops(process), Runtime: process, Log: slog.New(slog.DiscardHandler),
 		}, nil)
-		must(t, err)
-		want(t, "the accounts", l.Summary().Accounts, len(list))
-		want(t, "the hash", l.Summary().Final.Hash(), entry.Hash(sha256.Sum256(encoded)))
-		must(t, l.Close())
+		Must(t, err)
+		Want(t, "the accounts", l.Summary().Accounts, len(list))
+		Want(t, "the hash", l.Summary().Final.Hash(), entry.Hash(sha256.Sum256(encoded)))
+		Must(t, l.Close())
 	}
 }

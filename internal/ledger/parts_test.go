@@ -8,10 +8,11 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/ledger"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/part"
 )
 
-// counter is the smallest part: a sum that a restore marks.
+// counterOf is the smallest part: a sum that a restore marks.
 type counter struct {
 	Sum, Index uint64
 	Restored   bool
@@ -35,64 +36,64 @@ var counterPart = part.Define[counter, addToCounter]("counter")
 
 func init() { ledger.AddPart(counterPart) }
 
-func (o *outpost) counter() (c counter) {
+func counterOf(o *Outpost) (c counter) {
 	counterPart.Read(o, func(state *counter) { c = *state })
 	return c
 }
 
 func TestAPartsStateLastsThroughTheLogAndSnapshots(t *testing.T) {
-	o := newOutpost(t, earth)
+	o := NewOutpost(t, Earth)
 	add := ledger.Control{Part: counterPart.Command(addToCounter{3}), Call: &ledger.Call{Key: "once"}}
-	must(t, o.control(add))
-	wanted := counter{Sum: 3, Index: uint64(len(o.log))}
-	must(t, o.control(add))
-	if err := o.control(ledger.Control{Part: counterPart.Command(addToCounter{})}); !errors.Is(err, errZero) || !errors.Is(err, ledger.ErrControl) {
+	Must(t, o.Control(add))
+	wanted := counter{Sum: 3, Index: uint64(len(o.Log))}
+	Must(t, o.Control(add))
+	if err := o.Control(ledger.Control{Part: counterPart.Command(addToCounter{})}); !errors.Is(err, errZero) || !errors.Is(err, ledger.ErrControl) {
 		t.Errorf("a refusal is %v", err)
 	}
-	o.crash()
-	want(t, "after a replay", o.counter(), wanted)
-	o.untilSnapshot()
-	o.crash()
-	want(t, "after a snapshot", o.counter(), wanted)
-	must(t, o.control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
-	want(t, "the part was told of the restore", o.counter().Restored, true)
+	o.Crash()
+	Want(t, "after a replay", counterOf(o), wanted)
+	o.UntilSnapshot()
+	o.Crash()
+	Want(t, "after a snapshot", counterOf(o), wanted)
+	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
+	Want(t, "the part was told of the restore", counterOf(o).Restored, true)
 }
 
 func TestAPartIsInTheDigest(t *testing.T) {
-	a, b := newOutpost(t, earth), newOutpost(t, earth)
-	must(t, a.control(ledger.Control{Part: counterPart.Command(addToCounter{1})}))
-	must(t, b.control(ledger.Control{Part: counterPart.Command(addToCounter{2})}))
-	want(t, "the digests agree", a.Digest() == b.Digest(), false)
+	a, b := NewOutpost(t, Earth), NewOutpost(t, Earth)
+	Must(t, a.Control(ledger.Control{Part: counterPart.Command(addToCounter{1})}))
+	Must(t, b.Control(ledger.Control{Part: counterPart.Command(addToCounter{2})}))
+	Want(t, "the digests agree", a.Digest() == b.Digest(), false)
 }
 
 func TestAnUnknownPartOrCommandNeedsAnUpgradeAndChangesNothing(t *testing.T) {
-	o := newOutpost(t, earth)
-	o.tick(time.Second)
+	o := NewOutpost(t, Earth)
+	o.Tick(time.Second)
 	for _, c := range []part.Command{{Name: "mint", Body: json.RawMessage(`{}`)}, {Name: "counter", Body: json.RawMessage(`{"Add":1,"Twice":true}`)}} {
-		command, err := (&ledger.Control{Part: &c}).Command(o.format, o.clock.Add(time.Hour))
-		must(t, err)
-		if err := o.Apply(uint64(len(o.log)+1), command, nil); !errors.Is(err, disk.ErrVersion) {
+		command, err := (&ledger.Control{Part: &c}).Command(o.Writes, o.Clock.Add(time.Hour))
+		Must(t, err)
+		if err := o.Apply(uint64(len(o.Log)+1), command, nil); !errors.Is(err, disk.ErrVersion) {
 			t.Errorf("%s %s: %v", c.Name, c.Body, err)
 		}
 	}
-	o.tick(time.Second)
-	want(t, "the clock", o.Summary().Reading, o.clock)
-	o.crash() // the log has neither, and must give the same digest
+	o.Tick(time.Second)
+	Want(t, "the clock", o.Summary().Reading, o.Clock)
+	o.Crash() // the log has neither, and must give the same digest
 }
 
 func TestAPartsCommandWaitsForFormat5(t *testing.T) {
-	_, err := (&ledger.Control{Part: counterPart.Command(addToCounter{1})}).Command(ledger.Format4, genesis)
-	want(t, "the error", err, ledger.ErrOldFormat)
+	_, err := (&ledger.Control{Part: counterPart.Command(addToCounter{1})}).Command(ledger.Format4, GenesisTime)
+	Want(t, "the error", err, ledger.ErrOldFormat)
 }
 
 func TestANewNetworkIsInFormat5FromItsGenesis(t *testing.T) {
-	o := newOutpost(t, earth)
-	want(t, "an older network", o.Summary().EveryOutpostReads(ledger.Format5), false)
-	o = &outpost{t: t, sim: o.sim, fs: o.fs, clock: o.clock, format: ledger.Format5, founded: ledger.Format5}
-	o.open()
-	want(t, "the format", o.Format(), ledger.Format5)
-	want(t, "before any command", o.Summary().EveryOutpostReads(ledger.Format5), true)
-	o.untilSnapshot()
-	o.crash()
-	want(t, "after a restart, with no peer heard", o.Summary().EveryOutpostReads(ledger.Format5), true)
+	o := NewOutpost(t, Earth)
+	Want(t, "an older network", o.Summary().EveryOutpostReads(ledger.Format5), false)
+	o = &Outpost{T: t, Sim: o.Sim, FS: o.FS, Clock: o.Clock, Writes: ledger.Format5, Founded: ledger.Format5}
+	o.Start()
+	Want(t, "the format", o.Format(), ledger.Format5)
+	Want(t, "before any command", o.Summary().EveryOutpostReads(ledger.Format5), true)
+	o.UntilSnapshot()
+	o.Crash()
+	Want(t, "after a restart, with no peer heard", o.Summary().EveryOutpostReads(ledger.Format5), true)
 }

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
 // BenchmarkPayments times the apply loop's work for ordinary payments, by the size of a batch.
@@ -29,14 +30,14 @@ func BenchmarkPayments(b *testing.B) {
 					paid++
 				}
 				p, err := ledger.Prepare(&batch, benchHome, people.Outposts())
-				must(b, err)
-				command := ledger.Proposals{p}.Command(ledger.NewestFormat, genesis.Add(time.Hour))
+				Must(b, err)
+				command := ledger.Proposals{p}.Command(ledger.NewestFormat, GenesisTime.Add(time.Hour))
 				start := time.Now()
 				err = l.Apply(index, command, nil)
 				applying += time.Since(start)
-				must(b, err)
+				Must(b, err)
 			}
-			want(b, "the entries", l.Count(benchHome), entry.Number(len(own)+paid))
+			Want(b, "the entries", l.Count(benchHome), entry.Number(len(own)+paid))
 			b.ReportMetric(float64(applying)/float64(paid), "ns/payment")
 		})
 	}

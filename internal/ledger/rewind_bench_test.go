@@ -8,13 +8,14 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger/closing"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
 // BenchmarkRewind drops the ends of a backlog's streams, once all of it is final.
 func BenchmarkRewind(b *testing.B) {
 	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5})
 	c := startCatchingUp(b, people)
-	c.run(backlog(b, people), genesis.Add(365*24*time.Hour))
+	c.run(backlog(b, people), GenesisTime.Add(365*24*time.Hour))
 	for _, part := range []struct {
 		name string
 		keep func(count entry.Number) entry.Number
@@ -30,7 +31,7 @@ func BenchmarkRewind(b *testing.B) {
 			}
 		}
 		start := time.Now() // a rewind can't be repeated, so each is timed once
-		must(b, c.Rewind(c.index, keep))
+		Must(b, c.Hooks().Rewind(c.index, keep))
 		b.Logf("%s: %v, and %d entries are final no longer", part.name, time.Since(start), before-c.FinalPosition())
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -32,7 +31,7 @@ func richLeader(t *testing.T) (n *rig.Network, nodes []*replica.Node, leader int
 			continue
 		}
 		if l, err := nodes[leader].Read(ctx); err == nil && l.Format() == ledger.NewestFormat {
-			ledgertest.AddInMemory(l, entry.NewAccount(0, 1), 1000)
+			l.Hooks().AddInMemory(entry.NewAccount(0, 1), 1000)
 			return n, nodes, leader
 		}
 	}

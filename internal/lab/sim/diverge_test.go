@@ -10,7 +10,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -81,7 +80,7 @@ func TestABalanceThatDivergesIsNeverSpent(t *testing.T) {
 	onLeaderAndFollower(t, func(w *World, leader, odd *Machine) {
 		payer, id, held := entry.NewAccount(Far, 1), odd.raftID(), w.count[Far]
 		l := w.ledgerOf(odd)
-		ledgertest.AddInMemory(l, payer, 1000)
+		l.Hooks().AddInMemory(payer, 1000)
 		c := w.newCall(&ledger.Batch{Requests: []ledger.Request{w.Payment(payer, w.RichAccount(Near), poor+1)}})
 		w.send(leader, c, func() {})
 		for end := w.Sim.Now() + time.Second; ; w.Sim.Run(20 * time.Microsecond) {
@@ -107,7 +106,7 @@ func TestABalanceThatDivergesWhileIdleIsNeverRead(t *testing.T) {
 	t.Parallel()
 	onLeaderAndFollower(t, func(w *World, _, odd *Machine) {
 		account := entry.NewAccount(Far, 1)
-		ledgertest.AddInMemory(w.ledgerOf(odd), account, 1)
+		w.ledgerOf(odd).Hooks().AddInMemory(account, 1)
 		w.keepReading(odd, odd.raftID(), func() {
 			serve(odd, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(account) }, func(b ledger.Balance, _ error) {
 				w.Require(b.Available == poor, "a balance of %d was served", b.Available)
@@ -160,9 +159,9 @@ func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 			if thirdIs == "down" {
 				last.Kill()
 			} else {
-				ledgertest.AddInMemory(w.ledgerOf(last), payer, 2)
+				w.ledgerOf(last).Hooks().AddInMemory(payer, 2)
 			}
-			ledgertest.AddInMemory(w.ledgerOf(leader), payer, 1)
+			w.ledgerOf(leader).Hooks().AddInMemory(payer, 1)
 			held, batch := w.count[Far], &ledger.Batch{Requests: []ledger.Request{w.Payment(payer, w.RichAccount(Near), 1)}}
 			c := w.newCall(batch)
 			w.send(leader, c, func() {})
@@ -195,7 +194,7 @@ func TestAStateThatDivergesIsNeverSavedAsASnapshot(t *testing.T) {
 	w := plantedWorld(t)
 	leader, _, last := w.Roles(Far)
 	last.Kill()
-	ledgertest.AddInMemory(w.ledgerOf(leader), entry.NewAccount(Far, accountsEach), 1)
+	w.ledgerOf(leader).Hooks().AddInMemory(entry.NewAccount(Far, accountsEach), 1)
 	saved := leader.sizes("/snapshot")
 	batch := w.Bulk(Far, 6000) // enough for a snapshot at the next step
 	w.send(leader, w.newCall(batch), func() {})

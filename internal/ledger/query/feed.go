@@ -44,7 +44,7 @@ func (qs *Queries) rewindToUndated(view *streamstore.View, counts []entry.Number
 // then or a later entry of its stream was seen first. A cursor is good on
 // every replica of the outpost, and after any restore. The page then says what that took back.
 func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {
-	_, at, err := qs.About(id)
+	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position}
 	if err != nil {
 		return page, err

@@ -24,7 +24,7 @@ func (r *Row) ID() entry.ID {
 func (qs *Queries) PaymentByID(id entry.ID) (Found, error) {
 	switch at := qs.current(); {
 	case at.lineage.Name(id.Stream, id.Number) == id:
-		return qs.PaymentAt(at, id.Stream, id.Number)
+		return qs.paymentAt(at, id.Stream, id.Number)
 	case at.lineage.Lost(id) && (at.lineage.MayBeRemade(id) || qs.remade(id)):
 		return Found{FinalPosition: at.tip.Position}, ErrRemade
 	case at.lineage.Lost(id):

@@ -120,7 +120,7 @@ func (qs *Queries) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 	if b.Accepted != 0 {
 		return qs.balanceAccepted(id, b.Accepted)
 	}
-	name, at, err := qs.About(id)
+	name, at, err := qs.about(id)
 	result := PastBalance{Name: name, FinalPosition: at.tip.Position}
 	if err != nil {
 		return result, err

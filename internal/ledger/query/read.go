@@ -9,8 +9,8 @@ import (
 	"meridian.example/meridian/internal/ledger/request"
 )
 
-// About gives an account's name, and the moment at which it was known.
-func (qs *Queries) About(id entry.Account) (name string, at moment, err error) { //nolint:revive // a test holds a moment
+// about gives an account's name, and the moment at which it was known.
+func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
 	a := qs.accounts.Known(id)
@@ -58,7 +58,7 @@ func (qs *Queries) Balance(id entry.Account) (Balance, error) {
 
 // Payment finds the entry that has a number now.
 func (qs *Queries) Payment(s entry.Outpost, n entry.Number) (Found, error) {
-	return qs.PaymentAt(qs.current(), s, n)
+	return qs.paymentAt(qs.current(), s, n)
 }
 
 // PaymentByKey finds what settled a key. An atomic batch's key gives its first entry.
@@ -70,8 +70,8 @@ func (qs *Queries) PaymentByKey(payer entry.Account, key string) (Found, error) 
 	return at.payment(qs.Home, number)
 }
 
-// PaymentAt finds an entry of any stream.
-func (qs *Queries) PaymentAt(at moment, s entry.Outpost, n entry.Number) (Found, error) {
+// paymentAt finds an entry of any stream.
+func (qs *Queries) paymentAt(at moment, s entry.Outpost, n entry.Number) (Found, error) {
 	found, err := at.payment(s, n)
 	rows := []Row{found.Row}
 	qs.markCleared(at, rows)
@@ -131,7 +131,7 @@ func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {
 // JudgeNames reaches the verdicts on a proposal's payee names. It is safe beside Apply.
 func (qs *Queries) JudgeNames(p *request.Proposal) {
 	p.Judge(func(id entry.Account) (string, error) {
-		holder, _, err := qs.About(id)
+		holder, _, err := qs.about(id)
 		return holder, err
 	})
 }

@@ -97,7 +97,7 @@ func (qs *Queries) Arrivals(id entry.Account, limit int) (Page, error) {
 
 // fromOthers lists other outposts' payments to an account, going away from the point up to which they can be spent.
 func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, error) {
-	_, at, err := qs.About(id)
+	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.Ahead}
 	if err != nil {
 		return page, err
@@ -135,7 +135,7 @@ func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, 
 // first: by acceptance time if either bound is one, and else by stamp. An empty
 // cursor asks for the first page.
 func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, limit int) (Page, error) {
-	_, at, err := qs.About(id)
+	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.Ahead}
 	if err != nil {
 		return page, err

@@ -1,0 +1,43 @@
+package query_test
+
+import (
+	"maps"
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
+)
+
+func TestAnOldCopyGivesTheKeysOfItsPayments(t *testing.T) {
+	o, want := NewOutpost(t, Earth), map[entry.Number]string{}
+	pay := func(key string, change func(*ledger.Request)) entry.Number {
+		r := RowFrom(1, 10)
+		r.Key = key
+		change(&r)
+		a := o.Submit(&ledger.Batch{Requests: []ledger.Request{r}})[0]
+		if a.Outcome == ledger.Accepted {
+			want[a.Number] = key
+		}
+		return a.Number
+	}
+	plain := func(*ledger.Request) {}
+	shared := pay("shared", plain)
+	pay("paid again after a restore", plain)
+	Must(t, o.Hooks().Rewind(uint64(len(o.Log)), []entry.Number{shared, closing.Uncut, closing.Uncut}))
+	clear(want)
+	pay("0190c5a1-7b2e-7c3d-8e4f-5a6b7c8d9e0f", plain)
+	pay("paid again after a restore", plain)
+	pay("refused", func(r *ledger.Request) { r.Amount = 1 << 50 })
+	pay("named", func(r *ledger.Request) { r.PayeeName = o.Row(Mars, 1).Memo })
+	for key, rows := range map[string][]ledger.Request{"one payer": {RowFrom(1, 1), RowFrom(1, 2)}, "two payers": {RowFrom(1, 3), RowFrom(2, 4)}} {
+		if r := o.Receipt(&ledger.Batch{Atomic: true, Key: key, Requests: rows}); r.Batch.Outcome != ledger.Accepted {
+			t.Fatalf("the batch got %+v", r.Batch)
+		}
+	}
+	pay("last", plain)
+	if got, err := o.KeysAfter(t.Context(), shared); err != nil || len(want) != 4 || !maps.Equal(got, want) {
+		t.Errorf("it gives %v and %v, want %v", got, err, want)
+	}
+}
