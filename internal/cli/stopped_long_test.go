@@ -140,13 +140,14 @@ func TestANetworkThatAnyReleaseStoppedStarts(t *testing.T) {
 			}
 			u.pay("earth:1 mars:1 1.00 --key upgraded --wait final")
 			u.requireStored(n, facts)
+			u.requireMarks(facts.Marks)
 			u.awaitNewestFormat()
 			u.requireNoRejoin()
 			if n.restoreReached != "" {
 				return
 			}
 			u.run("backup verify monday --replica mars/1", 0, "can be restored")
-			u.restoreMarsAsInstalled("--keep-tokens")
+			u.restoreMarsAsInstalled()
 			u.payOnceRecovered("again --memo again")
 			u.requireStored(n, facts)
 		})
@@ -156,7 +157,7 @@ func TestANetworkThatAnyReleaseStoppedStarts(t *testing.T) {
 func (u *upgrade) requireStored(n stoppedNetwork, facts stoppedFacts) {
 	u.t.Helper()
 	u.awaitHealth(u.entries)
-	u.requireMarks(facts.Marks)
+	u.requireHistoryAndKeys(facts.Marks)
 	u.run("pay "+lunch+"monday", 1, "2 entries with the same fields")
 	if n.format > 1 {
 		if again, changed := u.payAtomically("mars:1", "mars:2"), u.payAtomically("mars:2"); again != facts.Batch || changed != "invalid key_reused" {

@@ -187,6 +187,13 @@ func (u *upgrade) leaveMarks() marks {
 
 func (u *upgrade) requireMarks(was marks) {
 	u.t.Helper()
+	u.requireHistoryAndKeys(was)
+	u.run("balance mars:1 --token-file kept.token", 0, "Greenhouse")
+	u.run("balance mars:1 --token-file leaked.token", 1, "revoked")
+}
+
+func (u *upgrade) requireHistoryAndKeys(was marks) {
+	u.t.Helper()
 	for outpost := range entry.Outpost(len(outpostNames)) {
 		if got := u.hashAt(outpost, was.Position); got != was.Hash {
 			u.t.Errorf("outpost %d has the hash %s at %d, which was %s", outpost, got, was.Position, was.Hash)
@@ -195,8 +202,6 @@ func (u *upgrade) requireMarks(was marks) {
 	u.run("pay --json "+namedPayment, 0, `"replayed":true`)
 	u.run("pay --json "+namedPayment, 0, `"`+was.NamedID+`"`)
 	u.run(misnamedPayment, 1, `"replayed":true`)
-	u.run("balance mars:1 --token-file kept.token", 0, "Greenhouse")
-	u.run("balance mars:1 --token-file leaked.token", 1, "revoked")
 }
 
 func (u *upgrade) requireNoRejoin() {
