@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -69,14 +68,6 @@ func (f byFlag) bound(p point) *api.Bound {
 		return api.AtAcceptance(t.AsTime())
 	}
 	return p.bound
-}
-
-// checkCoverage detects a replica of the first release, which ignores a start that is given as an acceptance time.
-func checkCoverage(since, until *api.Bound, c *api.Coverage) error {
-	if since.GetAcceptedAt() != nil && until == nil && c == nil {
-		return errors.New("the replica's release has no periods by acceptance time; upgrade it, or add --by stamp")
-	}
-	return nil
 }
 
 // coverageReport says in JSON whether an answer by time may be incomplete.

@@ -58,9 +58,6 @@ func (c *settlementCommand) Run(ctx context.Context, env *Env) error {
 	}
 	request := &api.GetSettlementRequest{Since: c.bound(c.Since), Until: c.bound(c.Until)}
 	s, err := outpost.GetSettlement(ctx, request)
-	if err == nil {
-		err = checkCoverage(request.Since, request.Until, s.Coverage)
-	}
 	if err != nil {
 		return err
 	}

@@ -124,7 +124,6 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 		request.Limit = uint32(min(limit-out.rows, api.MaxPage))
 		page, err := outpost.GetStatement(ctx, request)
 		if err == nil && request.Page == "" {
-			err = checkCoverage(request.Since, request.Until, page.Coverage)
 			c.noteCoverage(env, summary, page.Coverage)
 			summary.noteAhead(page, request.Since == nil && request.Until == nil && page.NextPage == "")
 		}

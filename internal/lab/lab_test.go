@@ -186,7 +186,7 @@ func TestAFailedStartNamesTheCauseAndLeavesNothingRunning(t *testing.T) {
 			t.Errorf("got %v, want %q; running: %v", err, want, l.PIDs())
 		}
 	}
-	refused(lab.Options{Dir: l.Dir(), Outposts: 3}, "never change")
+	refused(lab.Options{Dir: l.Dir(), Outposts: 3}, "disagrees with the roster: luna is not a member")
 	refused(lab.Options{Dir: l.Dir(), Openings: network.Listed(labtest.Openings(2, 1))}, "began with other accounts")
 
 	last := l.Replica(1, 2)

@@ -14,6 +14,8 @@ import (
 
 const (
 	loopback = "127.0.0.1"
+	// From firstEphemeralPort on, the kernel may hand a port to another process at any moment, so it is asked for one.
+	firstEphemeralPort = 32768
 	// portWait allows for a socket that we have closed, but that a child still holds between its fork and its exec.
 	portWait = 500 * time.Millisecond
 )
@@ -30,6 +32,28 @@ func Place(n *network.Network, base int) (err error) {
 			*e.Address = net.JoinHostPort(loopback, strconv.Itoa(base+i))
 		} else if err := pickPort(e); err != nil {
 			return fmt.Errorf("find a free port: %w", err)
+		}
+	}
+	return nil
+}
+
+// keepPorts gives n the addresses that they had in was. One that is new, as for a new link, gets the first free port above those.
+func keepPorts(n, was *network.Network) error {
+	had, highest := map[string]string{}, 0
+	for _, e := range was.Endpoints() {
+		_, port, _ := net.SplitHostPort(*e.Address)
+		number, _ := strconv.Atoi(port) // the folder's addresses have been checked
+		had[e.What], highest = *e.Address, max(highest, number)
+	}
+	for _, e := range n.Endpoints() {
+		for *e.Address = had[e.What]; *e.Address == ""; {
+			if highest++; highest >= firstEphemeralPort {
+				if err := pickPort(e); err != nil {
+					return fmt.Errorf("find a free port: %w", err)
+				}
+			} else if *e.Address = net.JoinHostPort(loopback, strconv.Itoa(highest)); tryPort(e) != nil {
+				*e.Address = ""
+			}
 		}
 	}
 	return nil

@@ -131,11 +131,12 @@ func resume(admin *folder.Admin, o Options) (*Lab, error) {
 		return nil, err
 	}
 	n.ID, n.Genesis, n.Format = was.ID, was.Genesis, was.Format
-	if old := was.Endpoints(); o.BasePort == 0 && len(old) == len(n.Endpoints()) {
-		for i, e := range n.Endpoints() {
-			*e.Address = *old[i].Address
-		}
-	} else if err := Place(n, o.BasePort); err != nil {
+	if o.BasePort == 0 {
+		err = keepPorts(n, was)
+	} else {
+		err = Place(n, o.BasePort)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := checkPorts(n); err != nil {

@@ -40,6 +40,9 @@ func (l *Ledger) applyGenesis() error {
 		if _, err := formats.Read("the network", byte(founded)); err != nil {
 			return err
 		}
+		if err := l.foundRoster(); err != nil {
+			return err
+		}
 		l.format.Set(founded)
 		l.streams.CommonFormat = founded
 		l.followFormat()

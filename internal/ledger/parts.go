@@ -2,12 +2,20 @@ package ledger
 
 import (
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/shipping"
 )
 
 // parts lists the packages that add state and commands to the ledger, one a line.
 var parts = []part.Kind{
+	roster.Part,
 	shipping.Part,
+}
+
+// foundRoster lists the outposts that the genesis was made for, as format 5 begins.
+func (l *Ledger) foundRoster() (err error) {
+	*roster.Part.In(l.parts), err = roster.Of(l.Names)
+	return err
 }
 
 // partEnv is what a part knows while the command at index is applied.

@@ -22,6 +22,11 @@ func (l *Ledger) raiseFormat(to Format) error {
 	if l.format.Get() < Format3 && to >= Format3 {
 		l.adviser.CountAgain()
 	}
+	if l.format.Get() < Format5 && to >= Format5 {
+		if err := l.foundRoster(); err != nil {
+			return err
+		}
+	}
 	l.format.Set(to)
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil

@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
 
@@ -175,9 +176,17 @@ func readSaved(r *wire.Reader) (Format, *savedState, error) {
 	return format, saved, nil
 }
 
+// checkHome comes before the rest of a snapshot is read, which takes the number of outposts. Names is the roster's, in any format.
 func (s *savedState) checkHome(c *Config) error {
-	if s.Home != c.Home || !slices.Equal(s.Names, c.Names) {
-		return fmt.Errorf("%w: it is of outpost %d of %v, and the outposts in a network file can't be changed or reordered", ErrForeign, s.Home+1, s.Names)
+	members, err := roster.Of(s.Names)
+	if err == nil {
+		err = members.Check(c.Names)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrForeign, err)
+	}
+	if s.Home != c.Home {
+		return fmt.Errorf("%w: it is of outpost %d of %v", ErrForeign, s.Home+1, s.Names)
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func (s *service) readContacts(ctx context.Context, in *api.LoadContactsRequest)
 	}
 	promise, err := s.longestPromise(plan, in, now)
 	if err == nil {
-		plan, err = s.allowLong(ctx, plan, in, promise)
+		plan, err = allowLong(plan, in, promise)
 	}
 	return plan, &api.LoadContactsResponse{Notes: notes, LongestPromise: promise}, err
 }

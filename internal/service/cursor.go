@@ -47,13 +47,10 @@ func (s *service) pageLabel(account entry.Account) label {
 	return l
 }
 
-// encode gives "" if there is no place. It leaves out the label while a replica of the outpost may run a release that
-// can't read one: in format 2, or if such a replica made the last cursor. A new outpost is in format 1 too, for a moment.
-// A period is never left out: the next request may rely on the label for that, and a refusal is better than a page from outside it.
-func (c cursor) encode(format ledger.Format) string {
+// encode gives "" if there is no place.
+func (c cursor) encode() string {
 	var buf []byte
-	old := format == ledger.Format2 || format < ledger.Format2 && c.bare
-	if len(c.place) > 0 && (!old || c.period != ledger.Period{}) {
+	if len(c.place) > 0 {
 		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint([]byte{labelTag}, c.network), c.outpost), c.account), c.search)
 		for _, b := range []ledger.Bound{c.period.Since, c.period.Until} {
 			buf = wire.Uint(wire.Uint(wire.Uint(buf, uint64(b.Position)), uint64(b.Stamp)), uint64(b.Accepted))
@@ -90,14 +87,14 @@ func resume(text string, read label) (cursor, error) {
 	return cursor{label: found, place: r.Rest}, nil
 }
 
-// trusted refuses a cursor that may be another read's. Labels are left out only for the first two releases,
-// which may be running until format 3. The error has the same place with this read's label, for a caller who is sure.
-func (c cursor) trusted(format ledger.Format) error {
-	if !c.bare || format < ledger.Format3 {
+// trusted refuses a cursor that may be another read's. The first two releases wrote no labels.
+// The error has the same place with this read's label, for a caller who is sure.
+func (c cursor) trusted() error {
+	if !c.bare {
 		return nil
 	}
 	return fmt.Errorf("%w: an earlier release made it, so it doesn't say which account or read it belongs to; if you are sure that it is this one's, use %s in its place",
-		ledger.ErrBadCursor, c.encode(format))
+		ledger.ErrBadCursor, c.encode())
 }
 
 func (l label) difference(other label) string {
@@ -118,9 +115,9 @@ func (l label) difference(other label) string {
 
 // pageAfterToken goes on with the list of tokens. An id's 16 digits are valid base64, and are read as
 // that, so a page with no label is just the id.
-func (s *service) pageAfterToken(id string, format ledger.Format) string {
+func (s *service) pageAfterToken(id string) string {
 	place, _ := base64.RawURLEncoding.DecodeString(id)
-	return cursor{label: s.pageLabel(0), place: place}.encode(format)
+	return cursor{label: s.pageLabel(0), place: place}.encode()
 }
 
 // tokenBeforePage undoes pageAfterToken. It gives 0 for the first page.

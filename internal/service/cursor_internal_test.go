@@ -1,7 +1,9 @@
 package service
 
 import (
+	"encoding/base64"
 	"errors"
+	"regexp"
 	"testing"
 
 	"meridian.example/meridian/internal/base/network"
@@ -11,10 +13,7 @@ import (
 func TestAPageOfTokensNamesItsOutpost(t *testing.T) {
 	const id = "bf00112233445566"
 	here := &service{net: &network.Network{ID: "real"}}
-	if page := here.pageAfterToken(id, ledger.Format2); page != id {
-		t.Errorf("in format 2 the page is %q", page)
-	}
-	page := here.pageAfterToken(id, ledger.Format3)
+	page := here.pageAfterToken(id)
 	for _, page := range []string{page, id} {
 		if after, err := here.tokenBeforePage(page); err != nil || after.String() != id {
 			t.Errorf("%s goes on after %v: %v", page, after, err)
@@ -27,13 +26,23 @@ func TestAPageOfTokensNamesItsOutpost(t *testing.T) {
 	}
 }
 
-func TestAPageKeepsItsPeriodInEveryFormat(t *testing.T) {
+func TestAPageKeepsItsPeriod(t *testing.T) {
 	open := (&service{net: &network.Network{ID: "real"}}).pageLabel(1)
 	march := open
 	march.period.Since.Position = 4
-	for format := ledger.Format1; format <= ledger.NewestFormat; format++ {
-		if at, err := resume(cursor{label: march, place: []byte("s")}.encode(format), open); err != nil || at.period != march.period {
-			t.Errorf("in format %d the next page is of %+v: %v", format, at.period, err)
-		}
+	if at, err := resume(cursor{label: march, place: []byte("s")}.encode(), open); err != nil || at.period != march.period {
+		t.Errorf("the next page is of %+v: %v", at.period, err)
+	}
+}
+
+func TestACursorWithNoLabelIsRefusedWithOneToUseInItsPlace(t *testing.T) {
+	read := (&service{net: &network.Network{ID: "real"}}).feedLabel(1)
+	old, err := resume(base64.RawURLEncoding.EncodeToString([]byte("f123")), read)
+	if err != nil || !errors.Is(old.trusted(), ledger.ErrBadCursor) {
+		t.Fatalf("it gave %v, and then %v", err, old.trusted())
+	}
+	offered := regexp.MustCompile(`use (\S+) in its place`).FindStringSubmatch(old.trusted().Error())[1]
+	if at, err := resume(offered, read); err != nil || at.trusted() != nil || string(at.place) != "f123" {
+		t.Errorf("the one in its place gave %+v, %v", at, err)
 	}
 }

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -65,16 +64,9 @@ func (s *service) longestPromise(plan *contacts.Plan, in *api.LoadContactsReques
 }
 
 // allowLong writes the operator's consent into a plan that needs a promise of over two days. No replica makes one without it.
-func (s *service) allowLong(ctx context.Context, plan *contacts.Plan, in *api.LoadContactsRequest, longest *api.PlannedPromise) (*contacts.Plan, error) {
+func allowLong(plan *contacts.Plan, in *api.LoadContactsRequest, longest *api.PlannedPromise) (*contacts.Plan, error) {
 	if longest.GetUntil().AsTime().Sub(longest.GetPromiseAt().AsTime()) <= contacts.DefaultLongestPromise {
 		return plan, nil
-	}
-	common, err := inspect(ctx, s, func(l *ledger.Ledger) (ledger.Format, error) { return l.Summary().CommonFormat, nil })
-	if err != nil {
-		return nil, err
-	}
-	if common < ledger.Format4 {
-		return nil, fmt.Errorf("%w: a favor that promises over two days ahead needs this release at every outpost, and not all have reported it yet; upgrade them and wait until each is heard, or use `meridian conjunction plan`", ledger.ErrControl)
 	}
 	favor, _ := plan.Favor()
 	favor.Longest = in.LongestPromise.AsDuration()

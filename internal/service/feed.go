@@ -32,7 +32,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 	watch := balanceWatch{account: account}
 	err := s.await(ctx, in.Wait.AsDuration(), watch.moved, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Queries) (_ ledger.Page, err error) {
-			if err := at.trusted(l.Format()); err != nil {
+			if err := at.trusted(); err != nil {
 				return ledger.Page{}, err
 			}
 			watch.reset(l)
@@ -40,10 +40,10 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				if at.place, err = l.FeedCursor(since); err != nil {
 					return ledger.Page{}, err
 				}
-				start = at.encode(l.Format())
+				start = at.encode()
 			}
 			page, err := l.Feed(account, at.place, limit)
-			next = cursor{at.label, page.Next, at.bare}.encode(l.Format())
+			next = cursor{label: at.label, place: page.Next}.encode()
 			return page, err
 		})
 		at.place = page.Next

@@ -94,7 +94,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	var coverage *api.Coverage
 	var next string
 	page, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.Page, err error) {
-		if err := at.trusted(l.Format()); err != nil {
+		if err := at.trusted(); err != nil {
 			return none, err
 		}
 		if in.Incoming {
@@ -109,7 +109,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 			}
 		}
 		page, err := l.Statement(account, at.period, at.place, limit)
-		next = cursor{at.label, page.Next, at.bare}.encode(l.Format())
+		next = cursor{label: at.label, place: page.Next}.encode()
 		return page, err
 	})
 	if err != nil {

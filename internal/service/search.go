@@ -46,12 +46,12 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	}
 	var next string
 	page, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Page, error) {
-		if err := at.trusted(l.Format()); err != nil {
+		if err := at.trusted(); err != nil {
 			return ledger.Page{}, err
 		}
 		l.Recent(&search, s.node.Now(), in.Within.AsDuration())
 		page, err := l.FindPayments(search, at.place, api.MaxPage)
-		next = cursor{at.label, page.Next, at.bare}.encode(l.Format())
+		next = cursor{label: at.label, place: page.Next}.encode()
 		return page, err
 	})
 	if err != nil {

@@ -193,7 +193,7 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 				continue // the mark of a used link
 			}
 			if len(out.Tokens) == api.MaxPage {
-				out.NextPage = s.pageAfterToken(out.Tokens[api.MaxPage-1].Id, l.Format())
+				out.NextPage = s.pageAfterToken(out.Tokens[api.MaxPage-1].Id)
 				break
 			}
 			out.Tokens = append(out.Tokens, s.tokenMessage(&t))

@@ -89,9 +89,6 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 		return nil, Wait{}, err
 	}
 	c.Spendable = spendable
-	if wait := l.awaitFormat4(c); wait.Reason != 0 {
-		return nil, wait, nil
-	}
 	if slices.ContainsFunc(short, func(s history.Shortfall) bool {
 		cut, lost := c.Cut(s.Account.Home())
 		return lost && (l.HeldAtPromise == nil || l.HeldAtPromise[cut.Stream] < cut.Count)

@@ -18,8 +18,8 @@ type Streams interface {
 // Peer is the newest information from an outpost.
 type Peer struct {
 	Answer
-	// Outdated means that it runs a release that knows no closings, and Before4 that it doesn't read format 4.
-	Outdated, Before4 bool
+	// Outdated means that it may not read all of a closing, since it runs an older release than the network has moved to.
+	Outdated bool
 	// Stamping is its clock plus its lead, which is where it stamps unless it has made a promise.
 	Stamping entry.Stamp
 	// Prefixes and Holds are by stream: what it holds without a gap, and all that it holds.

@@ -139,9 +139,6 @@ func TestTheLeadersNextMove(t *testing.T) {
 			l.Peers[ceres].Final[mars], l.Peers[ceres].Holds[mars] = 6, nil
 		}, nil, waitFor(Disputed, ceres)},
 
-		{"it waits for upgrades if it has a tail to make again", promised(mars), func(l *Leader) {
-			l.Peers[mars].Tail, l.Peers[earth].Before4 = Tail{Last: 7, Leads: 7}, true
-		}, nil, waitFor(Outdated, earth)},
 		{"it waits for entries that its tail may lead up to", promised(mars), func(l *Leader) {
 			l.Peers[mars].Tail, l.Peers[earth].Holds[mars] = Tail{Last: 7, Leads: 7}, []entry.Range{{First: 8, Last: 9}}
 		}, nil, waitFor(Gathering, mars)},

@@ -151,8 +151,3 @@ func (l Lineage) Current(stream entry.Outpost) entry.Incarnation {
 func (l Lineage) BeginsWithTail(stream entry.Outpost, n entry.Number) bool {
 	return l.opening(stream, n).Remade != 0
 }
-
-// NeedsFormat4 reports whether c has a part that earlier formats lack.
-func (c *Closing) NeedsFormat4() bool {
-	return c.Spendable != nil || slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 || cut.Keyless != 0 })
-}

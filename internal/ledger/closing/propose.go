@@ -31,15 +31,7 @@ func (l *Leader) propose() (*Move, Wait, error) {
 	if move, wait, err := l.cover(c); move != nil || wait.Reason != 0 || err != nil {
 		return move, wait, err
 	}
-	if wait := l.awaitFormat4(c); wait.Reason != 0 {
-		return nil, wait, nil
-	}
 	return &Move{Accept: &Proposal{ballot, *c}}, Wait{}, nil
-}
-
-// awaitFormat4 lists the outposts that could not read all of c.
-func (l *Leader) awaitFormat4(c *Closing) Wait {
-	return l.await(Outdated, func(_ entry.Outpost, p *Peer) bool { return p.Before4 && c.NeedsFormat4() })
 }
 
 // mayBeDecided gives the closing that an earlier ballot may have decided, or nil. A decision needs
@@ -143,9 +135,6 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 
 // newID draws the ID of a closing, by the rule of KnowsTails.
 func (l *Leader) newID() uint64 {
-	if slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p.Recovering && p.Before4 }) {
-		return l.Random() | 1
-	}
 	return max(l.Random()&^1, 2)
 }
 
@@ -202,9 +191,6 @@ func (l *Leader) cut(s entry.Outpost, count entry.Number, last *entry.Entry) Cut
 	}
 	for _, p := range l.Peers {
 		cut.Floor, cut.Issued = max(cut.Floor, p.Heard[s].Time, p.FinalStamp), max(cut.Issued, p.Heard[s].Count)
-	}
-	if slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p.Before4 }) {
-		return cut
 	}
 	cut.Keyless, cut.Dated = min(l.Peers[s].Keyed, count)+1, max(last.AcceptedAt, before.Dated)
 	for _, p := range l.Peers {

@@ -92,11 +92,6 @@ type Move struct {
 	Rank uint64 `json:",omitempty"`
 }
 
-// NeedsFormat4 reports whether m has a part that earlier formats lack.
-func (m *Move) NeedsFormat4() bool {
-	return m.Accept != nil && m.Accept.NeedsFormat4() || m.Learn != nil && m.Learn.NeedsFormat4()
-}
-
 // Evidence is the start of a stream's chained hash at a count, as some outpost holds it.
 type Evidence struct {
 	Stream entry.Outpost

@@ -75,14 +75,12 @@ func TestKnownIssueATailIsCoveredIfNoStreamHasRoomForEveryCover(t *testing.T) {
 	knowntest.ExpectFailure(t, c.Cuts[0].InPlace, "the cuts are %+v", c.Cuts)
 }
 
-func TestAClosingKnowsOfTailsUnlessALostOutpostRunsAnEarlierRelease(t *testing.T) {
-	for old, want := range map[entry.Outpost]bool{earth: true, mars: false} {
-		for _, random := range []uint64{0, 1, 1000, 1001} {
-			l := promised(mars)
-			l.Peers[old].Before4, l.Random = true, func() uint64 { return random }
-			if c := propose(t, l); c.KnowsTails() != want || c.ID == 0 || c.NeedsFormat4() {
-				t.Errorf("with outpost %d on an earlier release, it proposes %+v", old, c)
-			}
+func TestANewClosingKnowsOfTails(t *testing.T) {
+	for _, random := range []uint64{0, 1, 1000, 1001} {
+		l := promised(mars)
+		l.Random = func() uint64 { return random }
+		if c := propose(t, l); !c.KnowsTails() || c.ID == 0 {
+			t.Errorf("it proposes %+v", c)
 		}
 	}
 }

@@ -8,13 +8,12 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/closing"
-	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // A cursor is a tag, a number for each stream or two, and a stamp. Entries reach
 // an outpost late and out of stamp order, so the stamp alone would not do. It
-// ends with the ID of the lineage that its numbers belong to, unless that is 0. Once every outpost reads Format4,
-// that lineage's cuts follow, in case every outpost is restored from backups that predate them.
+// ends with the ID of the lineage that its numbers belong to, unless that is 0.
+// That lineage's cuts follow, in case every outpost is restored from backups that predate them.
 // It doesn't say which read it belongs to: the caller must keep track of that.
 const (
 	statementCursor = 's'
@@ -35,12 +34,10 @@ func (m moment) encodeCursor(tag byte, numbers ...[]entry.Number) []byte {
 	if id := m.lineage.ID(); id != 0 {
 		buf = wire.Uint(buf, id)
 	}
-	if m.common >= formats.V4 {
-		for _, c := range m.lineage {
-			buf = wire.Uint(wire.Uint(buf, c.ID), len(c.Cuts))
-			for _, cut := range c.Cuts {
-				buf = wire.Uint(wire.Uint(buf, cut.Stream), cut.Count)
-			}
+	for _, c := range m.lineage {
+		buf = wire.Uint(wire.Uint(buf, c.ID), len(c.Cuts))
+		for _, cut := range c.Cuts {
+			buf = wire.Uint(wire.Uint(buf, cut.Stream), cut.Count)
 		}
 	}
 	return buf

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -10,16 +11,24 @@ import (
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
-// A feed may go on at any outpost, and earlier releases refuse a cursor with anything after its closing's id.
-func TestACursorHasCutsOnlyOnceEveryOutpostReadsThem(t *testing.T) {
-	const id = 77
-	o := NewOutpost(t, Earth)
-	decided := &closing.Closing{ID: id, Cuts: []closing.Cut{{Stream: Mars, Count: AccountsEach, Opens: 7, Floor: entry.Stamp(o.Clock)}}, Needs: make([]closing.Prefix, 3)}
-	Must(t, o.Control(ledger.Control{Move: &closing.Move{Learn: decided}}))
-	for _, common := range []ledger.Format{ledger.Format3, ledger.Format4} {
-		o.Step(ledger.Step{CommonFormat: common})
-		cursor, err := o.FeedCursor(ledger.Bound{})
-		Must(t, err)
-		Want(t, "whether it ends with the id", bytes.HasSuffix(cursor, []byte{id}), common < ledger.Format4)
+// Before format 4 a cursor ended with its closing's id. It can't be placed if no outpost knows that closing any more.
+func TestAnOldCursorIsRefusedOnlyIfItsRestoreIsForgotten(t *testing.T) {
+	restored := func(id uint64) *Outpost {
+		o := NewOutpost(t, Earth)
+		decided := &closing.Closing{ID: id, Cuts: []closing.Cut{{Stream: Mars, Count: AccountsEach, Opens: 7, Floor: entry.Stamp(o.Clock)}}, Needs: make([]closing.Prefix, 3)}
+		Must(t, o.Control(ledger.Control{Move: &closing.Move{Learn: decided}}))
+		return o
 	}
+	const id = 77
+	knows, forgot := restored(id), restored(id+2)
+	cursor, err := knows.FeedCursor(ledger.Bound{})
+	Must(t, err)
+	old := cursor[:bytes.IndexByte(cursor, id)+1]
+	refused := func(o *Outpost, cursor []byte) bool {
+		_, err := o.Feed(Account(Earth, 1), cursor, 1)
+		return errors.Is(err, ledger.ErrBadCursor)
+	}
+	Want(t, "a cursor of today is refused", refused(forgot, cursor), false)
+	Want(t, "an old one is refused where its restore is known", refused(knows, old), false)
+	Want(t, "an old one is refused where its restore is forgotten", refused(forgot, old), true)
 }

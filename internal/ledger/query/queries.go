@@ -64,8 +64,6 @@ type moment struct {
 	archive *history.Archive
 	backlog *backlog.Sums
 	lineage closing.Lineage
-	// common is the newest format that every outpost reads.
-	common formats.Format
 	// cleared is set in a read about one account.
 	cleared clearedFor
 }
@@ -85,7 +83,7 @@ func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 // moment needs the lock.
 func (qs *Queries) moment() moment {
 	ss := qs.streams
-	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, lineage: qs.recovery.Lineage, common: ss.CommonFormat}
+	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, lineage: qs.recovery.Lineage}
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}

@@ -23,12 +23,13 @@ var ErrNoNetwork = errors.New("no network")
 type Admin struct {
 	Dir     string // absolute
 	Network *network.Network
+	madeFor MadeFor
 	seed    key
 }
 
 type adminSecrets struct {
-	Network string `toml:"network"`
-	Seed    *key   `toml:"seed"`
+	MadeFor
+	Seed *key `toml:"seed"`
 }
 
 // LoadAdmin reads an admin folder, given either itself or the folder that Create filled.
@@ -47,11 +48,11 @@ func LoadAdmin(dir string) (*Admin, error) {
 	if secrets.Seed == nil {
 		return nil, fmt.Errorf("%w in %s", ErrNoNetwork, dir)
 	}
-	n, err := loadNetwork(root, secrets.Network)
+	n, err := loadNetwork(root, secrets.MadeFor)
 	if err != nil {
 		return nil, err
 	}
-	return &Admin{Dir: root, Network: n, seed: *secrets.Seed}, nil
+	return &Admin{Dir: root, Network: n, madeFor: secrets.migrated(), seed: *secrets.Seed}, nil
 }
 
 // Root is the folder that holds the admin folder, and the others until they are moved.
@@ -110,8 +111,8 @@ func (a *Admin) Openings() ([]network.Opening, error) {
 // SetNetwork changes the admin folder's addresses, links, leads or speed. The
 // other folders get the change when they are written again.
 func (a *Admin) SetNetwork(n *network.Network) error {
-	if identity(n) != identity(a.Network) {
-		return fmt.Errorf("the network in %s is [%s] and can't become [%s]: its outposts, their order and their numbers of replicas never change", a.Root(), identity(a.Network), identity(n))
+	if err := a.madeFor.check(n); err != nil {
+		return fmt.Errorf("the network in %s can't take this file: %w", a.Root(), err)
 	}
 	if err := checkRunnable(n); err != nil {
 		return err
@@ -139,7 +140,7 @@ func (a *Admin) WriteReplica(dir string, home entry.Outpost, slot int) error {
 // secretsOf has a key for every link that home could have, so that adding one takes only the network file.
 func (a *Admin) secretsOf(home entry.Outpost, slot int) replicaSecrets {
 	n := a.Network
-	secrets := replicaSecrets{Network: identity(n), Outpost: n.Name(home), Replica: slot + 1, TokenKey: a.TokenKey(home), LinkKeys: map[string]key{}}
+	secrets := replicaSecrets{MadeFor: a.madeFor, Outpost: n.Name(home), Replica: slot + 1, TokenKey: a.TokenKey(home), LinkKeys: map[string]key{}}
 	for far := range entry.Outpost(len(n.Outposts)) {
 		for _, id := range []network.LinkID{{From: home, To: far}, {From: far, To: home}} {
 			if name := n.FormatLink(id); far != home {
@@ -167,7 +168,7 @@ func (a *Admin) RenewCertificate(dir string, home entry.Outpost, slot int) error
 
 // WriteEmulator writes or rewrites the emulator's folder.
 func (a *Admin) WriteEmulator(dir string) error {
-	secrets := emulatorSecrets{Network: identity(a.Network), Token: a.EmulatorToken()}
+	secrets := emulatorSecrets{MadeFor: a.madeFor, Token: a.EmulatorToken()}
 	if err := a.writeFolder(dir, secrets, []string{NetworkFile}); err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 	n.ID = strings.ToLower(rand.Text()[:16])
 	n.Genesis = time.Now().UTC().Truncate(time.Second)
 	n.Format = int(ledger.NewestFormat)
-	a := &Admin{Dir: AdminDir(root), Network: n}
+	a := &Admin{Dir: AdminDir(root), Network: n, madeFor: madeFor(n)}
 	rand.Read(a.seed[:])
 	if err := a.found(openings); err != nil {
 		for _, dir := range dirs {
@@ -105,7 +105,7 @@ func (a *Admin) found(openings []network.Opening) error {
 		return err
 	}
 	// This comes last, because it is what makes LoadAdmin see a network.
-	return WriteTOML(filepath.Join(a.Dir, secretsFile), adminSecrets{Network: identity(n), Seed: &a.seed})
+	return WriteTOML(filepath.Join(a.Dir, secretsFile), adminSecrets{MadeFor: a.madeFor, Seed: &a.seed})
 }
 
 // WriteAll writes or rewrites every other folder, beside the admin folder. Data is kept.

@@ -98,8 +98,8 @@ type Emulator struct {
 }
 
 type emulatorSecrets struct {
-	Network string `toml:"network"`
-	Token   string `toml:"control_token"`
+	MadeFor
+	Token string `toml:"control_token"`
 }
 
 // LoadEmulator reads the emulator's folder.
@@ -113,7 +113,7 @@ func LoadEmulator(dir string) (*Emulator, error) {
 		return nil, err
 	}
 	e := &Emulator{Dir: dir, Token: secrets.Token}
-	if e.Network, err = loadNetwork(dir, secrets.Network); err != nil {
+	if e.Network, err = loadNetwork(dir, secrets.MadeFor); err != nil {
 		return nil, err
 	}
 	e.TLS, err = loadTLS(dir, emulatorName, e.Network.Emulator.Control, "", 0)

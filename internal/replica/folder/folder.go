@@ -9,7 +9,6 @@
 package folder
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -155,40 +154,6 @@ func readOptional(path string, v any) error {
 		return err
 	}
 	return nil
-}
-
-// identity sums up the parts of a network file that must never change once folders are made from
-// it, because accounts, stamps and hashes depend on them. Every folder keeps it beside its
-// secrets.
-func identity(n *network.Network) string {
-	id := bytes.NewBufferString(fmt.Sprintf("%s %d", n.ID, n.Genesis.UnixNano()))
-	if n.Format != 0 {
-		fmt.Fprintf(id, " format=%d", n.Format)
-	}
-	if n.Emulator != nil {
-		id.WriteString(" emulated")
-	}
-	for _, o := range n.Outposts {
-		fmt.Fprintf(id, " %s/%d", o.Name, len(o.Replicas))
-	}
-	return id.String()
-}
-
-// loadNetwork reads a folder's network file, and checks that it is the one that
-// the folder was made for.
-func loadNetwork(dir, madeFor string) (*network.Network, error) {
-	path := filepath.Join(dir, NetworkFile)
-	n, err := network.Load(path)
-	if err != nil {
-		return nil, err
-	}
-	if identity(n) != madeFor {
-		return nil, fmt.Errorf("%s is the wrong network file: the folder was made for [%s] and the file describes [%s]; the id, the genesis, the format, the outposts and their order never change", path, madeFor, identity(n))
-	}
-	if err := checkRunnable(n); err != nil {
-		return nil, fmt.Errorf("network file %s: %w", path, err)
-	}
-	return n, nil
 }
 
 func checkRunnable(n *network.Network) error {

@@ -172,7 +172,7 @@ func TestLoadRefusesWhatWouldMisleadAReplica(t *testing.T) {
 	dir := admin.load(network.Mars, 0).Dir
 	for _, c := range []struct{ file, old, changed, want string }{
 		{NetworkFile, admin.Network.ID, "another", "wrong network file"},
-		{NetworkFile, "luna", "moon", "wrong network file"},
+		{NetworkFile, "luna", "moon", "disagrees with the roster: moon is not a member"},
 		{NetworkFile, "speed = 1.0", "speed = 60", "without an [emulator]"},
 		{secretsFile, "version = 1", "version = 2", disk.ErrVersion.Error()},
 		{secretsFile, "replica = 1", "replica = 4", "no replica 4"},

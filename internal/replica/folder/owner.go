@@ -26,7 +26,7 @@ type owner struct{ network, outpost string }
 
 func ownerOf(n *network.Network, home entry.Outpost) owner { return owner{identity(n), n.Name(home)} }
 
-func (r *Replica) owner() owner { return ownerOf(r.Network, r.Home) }
+func (r *Replica) owner() owner { return owner{r.madeFor.Network, r.Network.Name(r.Home)} }
 
 func (o owner) write(path string) error {
 	return disk.WriteFile(vfs.Default, path, version, wire.Bytes(wire.Bytes(nil, o.network), o.outpost))
@@ -45,7 +45,7 @@ func (o owner) mark(data string) error {
 // owns fails unless o is the replica's own network and outpost. what begins the error's text.
 func (r *Replica) owns(what string, o owner) error {
 	switch own := r.owner(); {
-	case o.network != own.network:
+	case !sameIdentity(o.network, own.network):
 		return fmt.Errorf("%w: %s of the network [%s], and this is [%s]", ledger.ErrForeign, what, o.network, own.network)
 	case o.outpost != own.outpost:
 		return fmt.Errorf("%w: %s of %s, and this replica is %s", ledger.ErrForeign, what, o.outpost, r.Name())

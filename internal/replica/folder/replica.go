@@ -29,10 +29,12 @@ type Replica struct {
 	Anchor   Anchor // zero in production
 	// AllUpgraded is replica.Config's. No file holds it, so it is the caller's to set.
 	AllUpgraded bool
+
+	madeFor MadeFor
 }
 
 type replicaSecrets struct {
-	Network  string         `toml:"network"`
+	MadeFor
 	Outpost  string         `toml:"outpost"`
 	Replica  int            `toml:"replica"`
 	TokenKey key            `toml:"token_key"`
@@ -65,8 +67,8 @@ func loadSettings(dir string) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Dir: dir, DataDir: filepath.Join(dir, DataFolder)}
-	if r.Network, err = loadNetwork(dir, secrets.Network); err != nil {
+	r := &Replica{Dir: dir, DataDir: filepath.Join(dir, DataFolder), madeFor: secrets.MadeFor}
+	if r.Network, err = loadNetwork(dir, secrets.MadeFor); err != nil {
 		return nil, err
 	}
 	if err := r.adopt(secrets); err != nil {
@@ -117,7 +119,7 @@ func (r *Replica) adopt(secrets replicaSecrets) (err error) {
 
 // RereadNetwork gives the network as the folder's file has it now, if the replica could start with that.
 func (r *Replica) RereadNetwork() (*network.Network, error) {
-	n, err := loadNetwork(r.Dir, identity(r.Network))
+	n, err := loadNetwork(r.Dir, r.madeFor)
 	if err != nil || reflect.DeepEqual(n.Links, r.Network.Links) {
 		return n, err
 	}
