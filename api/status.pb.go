@@ -782,6 +782,8 @@ type OutpostStatus struct {
 	Alarms     []*OutpostStatus_Alarm  `protobuf:"bytes,16,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	// Until its fullest disk fills. Unset if that isn't growing.
 	DiskDays *float64 `protobuf:"fixed64,17,opt,name=disk_days,json=diskDays,proto3,oneof" json:"disk_days,omitempty"`
+	// The wall age of the oldest command that its vault lacks. Only the outpost itself knows it, and only if it ships to a vault.
+	VaultLag *durationpb.Duration `protobuf:"bytes,70,opt,name=vault_lag,json=vaultLag,proto3" json:"vault_lag,omitempty"`
 	// In wall time.
 	CertificatesExpireAt *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=certificates_expire_at,json=certificatesExpireAt,proto3" json:"certificates_expire_at,omitempty"`
 	// The newest link format that all its replicas are known to read.
@@ -971,6 +973,13 @@ func (x *OutpostStatus) GetDiskDays() float64 {
 		return *x.DiskDays
 	}
 	return 0
+}
+
+func (x *OutpostStatus) GetVaultLag() *durationpb.Duration {
+	if x != nil {
+		return x.VaultLag
+	}
+	return nil
 }
 
 func (x *OutpostStatus) GetCertificatesExpireAt() *timestamppb.Timestamp {
@@ -1689,7 +1698,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xbd\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xf5\r\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1711,7 +1720,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04lead\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\x04lead\x12'\n" +
 	"\x05plans\x18\x0f \x03(\v2\x11.meridian.v1.PlanR\x05plans\x128\n" +
 	"\x06alarms\x18\x10 \x03(\v2 .meridian.v1.OutpostStatus.AlarmR\x06alarms\x12 \n" +
-	"\tdisk_days\x18\x11 \x01(\x01H\x00R\bdiskDays\x88\x01\x01\x12P\n" +
+	"\tdisk_days\x18\x11 \x01(\x01H\x00R\bdiskDays\x88\x01\x01\x126\n" +
+	"\tvault_lag\x18F \x01(\v2\x19.google.protobuf.DurationR\bvaultLag\x12P\n" +
 	"\x16certificates_expire_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\x14certificatesExpireAt\x12!\n" +
 	"\freads_format\x18\x1e \x01(\rR\vreadsFormat\x12<\n" +
 	"\frestorations\x18\x1f \x03(\v2\x18.meridian.v1.RestorationR\frestorations\x123\n" +
@@ -1839,28 +1849,29 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	16, // 27: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
 	17, // 28: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
 	13, // 29: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	15, // 30: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	8,  // 31: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	16, // 32: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	15, // 33: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	15, // 34: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
-	16, // 35: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
-	15, // 36: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	15, // 37: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	14, // 38: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	15, // 39: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	16, // 40: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	16, // 41: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	16, // 42: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	16, // 43: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	15, // 44: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	16, // 45: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	15, // 46: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	16, // 30: meridian.v1.OutpostStatus.vault_lag:type_name -> google.protobuf.Duration
+	15, // 31: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	8,  // 32: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	16, // 33: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	15, // 34: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	15, // 35: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
+	16, // 36: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
+	15, // 37: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	15, // 38: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	14, // 39: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	15, // 40: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	16, // 41: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	16, // 42: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	16, // 43: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	16, // 44: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	15, // 45: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	16, // 46: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	15, // 47: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }

@@ -983,6 +983,18 @@ func (m *OutpostStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VaultLag != nil {
+		size, err := (*durationpb.Duration)(m.VaultLag).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.FinalThrough != nil {
 		size, err := (*timestamppb.Timestamp)(m.FinalThrough).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2040,6 +2052,10 @@ func (m *OutpostStatus) SizeVT() (n int) {
 	}
 	if m.FinalThrough != nil {
 		l = (*timestamppb.Timestamp)(m.FinalThrough).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VaultLag != nil {
+		l = (*durationpb.Duration)(m.VaultLag).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5834,6 +5850,42 @@ func (m *OutpostStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.FinalThrough = &timestamppb1.Timestamp{}
 			}
 			if err := (*timestamppb.Timestamp)(m.FinalThrough).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VaultLag", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VaultLag == nil {
+				m.VaultLag = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.VaultLag).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
 )
 
 // Host is the machine that a replica runs on. Its methods must be safe for concurrent use.
@@ -49,6 +50,10 @@ type Config struct {
 	// Addresses is link.Config's.
 	Addresses func() *network.Network
 
+	// Vault is the store of the outpost's vault, or nil. NeedsVault makes it an alarm to have none.
+	Vault      vault.Store
+	NeedsVault bool
+
 	Log *slog.Logger
 	// OnFatal is called when the replica can't go on. The process should exit.
 	OnFatal func(error)
@@ -68,4 +73,5 @@ type Options struct {
 	Ledger    ledger.Options
 	Group     raftgroup.Options
 	Link      link.Options
+	Vault     vault.Options
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,8 @@ type controller struct {
 	reading func() entry.Time
 	leader  func() int
 	propose proposeFunc
+	// guard says why nothing may be proposed, if the vault shows that the disks may be old (R20).
+	guard func() error
 }
 
 // confirmer is what the controller needs of digests.
@@ -35,7 +38,7 @@ func (c *controller) mayPropose() (entry.Time, error) {
 		}
 		return 0, ErrNoMajority
 	}
-	if err := c.digests.stalled(); err != nil {
+	if err := cmp.Or(c.guard(), c.digests.stalled()); err != nil {
 		return 0, err
 	}
 	if now := c.reading(); now != 0 {

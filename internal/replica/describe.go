@@ -130,6 +130,9 @@ func (r *Replica) describeOutpost(outpost entry.Outpost, o *OutpostStatus, now e
 			Name: r.net.Name(entry.Outpost(i)), Held: uint64(o.Held[i]), Watermark: entry.Timestamp(o.Watermarks[i]), Behind: i < len(o.Behind) && o.Behind[i],
 		})
 	}
+	if o.VaultLag != nil {
+		out.VaultLag = durationpb.New(*o.VaultLag)
+	}
 	if o.DiskDays >= 0 {
 		out.DiskDays = &o.DiskDays
 	}

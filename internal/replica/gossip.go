@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
 )
 
 // roleUnreachable is the role of a replica that has not been heard lately.
@@ -27,6 +28,7 @@ type gossip struct {
 	vote        func() clock.Vote
 	hearing     func() Hearing
 	standstill  func() Standstill
+	vault       func() vault.Report
 	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
 	onReplica  func(*MemberStatus)
 	onReplicas func([]MemberStatus)
@@ -71,7 +73,7 @@ func (g *gossip) self() MemberStatus {
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
 	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.vote(), g.hearing(), g.unreached.Load()
-	s.Standstill = g.standstill()
+	s.Standstill, s.Vault = g.standstill(), g.vault()
 	return s
 }
 

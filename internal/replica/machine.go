@@ -22,6 +22,7 @@ type machine struct {
 	clock        committedClock
 	digests      digestTracker
 	announcer    publisher
+	vault        vaultTracker
 	saveSnapshot func(raftgroup.Snapshot, func(error))
 	// onChange is called when the ledger has changed, and onUnpublished when the leader has entries for a step to publish.
 	onChange, onUnpublished func()
@@ -48,6 +49,13 @@ type digestTracker interface {
 	applied(p agreement.Point, report bool)
 	stepEnded()
 	await(*ledger.Ledger, waiter)
+}
+
+// vaultTracker is what the machine needs of vaulting.
+type vaultTracker interface {
+	follow(l *ledger.Ledger, opened bool)
+	lead()
+	check() error
 }
 
 // publisher is what the machine needs of the announcer.
@@ -77,6 +85,7 @@ func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 		return err
 	}
 	m.clock.recall(dir)
+	m.vault.follow(l, true)
 	m.state.ledger.Store(l)
 	m.digests.follow(l)
 	m.recordDigest(l, true)
@@ -132,6 +141,7 @@ func (m *machine) Apply(entries []raftgroup.Committed) error {
 			return err
 		}
 		m.onApplied()
+		m.vault.follow(l, false)
 		m.publish(l)
 		m.recordDigest(l, len(entries)-i <= reportLast)
 	}
@@ -169,24 +179,25 @@ func (m *machine) publish(l *ledger.Ledger) {
 		m.publishing = nil
 		m.announcer.publish(s)
 		m.publish(l)
-		m.startSending()
+		m.updateSending()
 		m.wakeStepper()
 	})
 }
 
 func (m *machine) SetLeading(leading bool) {
 	m.state.leading.Store(leading)
-	if leading {
-		m.startSending()
-	} else if m.sending {
-		m.send(false)
-	}
+	m.vault.lead()
+	m.updateSending()
 }
 
-// startSending waits for the latest summary, so that the links resume from where the last leader's left off.
-func (m *machine) startSending() {
-	if m.state.leading.Load() && !m.sending && m.publishing == nil {
+// updateSending starts or stops the leader's work. A start waits for the latest summary, so that the links resume
+// from where the last leader's left off.
+func (m *machine) updateSending() {
+	switch may := m.state.leading.Load() && m.vault.check() == nil; {
+	case may && !m.sending && m.publishing == nil:
 		m.send(true)
+	case !may && m.sending:
+		m.send(false)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -34,6 +35,8 @@ type Node struct {
 	resources []io.Closer
 
 	failure chan error
+	// stopVault ends the calls to the vault, which may hang.
+	stopVault func()
 	// givingUp is the Replica's, which can halt before Start has returned it. It is fixed once the replica answers no more.
 	givingUp *latch
 }
@@ -41,8 +44,11 @@ type Node struct {
 // Open starts the replica that f describes.
 func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err error) {
 	n := &Node{runtime: loop.NewReal(), failure: make(chan error, 1), givingUp: newLatch()}
+	stopping := make(chan struct{})
+	n.stopVault = sync.OnceFunc(func() { close(stopping) })
 	defer func() {
 		if err != nil {
+			n.stopVault()
 			n.runtime.Stop()
 			err = errors.Join(err, n.release())
 		}
@@ -76,7 +82,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, LinkKeys: f.LinkKeys, AllUpgraded: f.AllUpgraded,
 		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, Addresses: socket.Addresses,
-		Log: log, OnFatal: n.halt,
+		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt,
 	}, n.givingUp)
 	if err != nil {
 		return nil, err
@@ -171,6 +177,7 @@ func (n *Node) HandOver() {
 func (n *Node) Close() error {
 	n.HandOver()
 	n.links.Stop()
+	n.stopVault()
 	n.runtime.Stop()
 	n.Group().Stop()
 	n.givingUp.fix()
@@ -263,13 +270,24 @@ func (n *Node) Control(ctx context.Context, c ledger.Control) error {
 // Unlike other calls it outwaits a stuck loop, since no other replica could take it.
 func (n *Node) Vouch(ctx context.Context) error {
 	result := make(chan error, 1)
-	n.Group().Vouch(func(err error) { result <- err })
+	n.VouchAsync(func(err error) { result <- err })
 	select {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
 		return errors.Join(ErrUnknown, ctx.Err())
 	}
+}
+
+// AwaitVault is AwaitVaultAsync, blocking. It gives api.VaultStored, api.VaultPending, or "" if the outpost has no vault.
+func (n *Node) AwaitVault(ctx context.Context) string {
+	if n.vault.keeper == nil {
+		return ""
+	}
+	if stored, _ := await(ctx, n, ErrUnknown, func(done func(bool, error)) { n.AwaitVaultAsync(func(stored bool) { done(stored, nil) }) }); stored {
+		return api.VaultStored
+	}
+	return api.VaultPending
 }
 
 // AcceptClock is AcceptClockAsync, blocking.

@@ -44,6 +44,7 @@ type Replica struct {
 	loads      loads
 	time       *timekeeper
 	space      *diskSpace
+	vault      *vaulting
 }
 
 // Group gives the Raft group, for delivering its messages and for upkeep.
@@ -68,6 +69,9 @@ func (r *Replica) Wall() entry.Time { return r.time.wall() }
 // acknowledged when the call was made (R8). What is read from it needs ConfirmAsync.
 func (r *Replica) ReadAsync(done func(*ledger.Ledger, error)) {
 	r.InspectAsync(func(l *ledger.Ledger, err error) {
+		if err == nil {
+			err = r.vault.check()
+		}
 		if err == nil && !l.Serves() {
 			err = ErrHalted
 		}

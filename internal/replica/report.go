@@ -107,6 +107,10 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if detail := r.space.alarm(); detail != "" {
 		alarm(AlarmDisk, "%s", detail)
 	}
+	o.VaultLag = r.vault.lag(replicas)
+	if detail := r.vault.alarm(replicas, o.VaultLag); detail != "" {
+		alarm(AlarmVault, "%s", detail)
+	}
 	if replicas[r.slot].ReceiverSilent {
 		alarm(AlarmReceiver, "the receiver is not heard, so other outposts are asked to send straight to the leader; start `meridian receiver` on its machine")
 	}

@@ -38,11 +38,12 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.Watch("final", loops.Final)
 	wakeStepper := loop.Trigger(proposing, r.stepper.step)
 
+	r.vault = &vaulting{place: here, state: state, group: group, now: now}
 	r.time = newTimekeeper(here, c.Host, c.FS, c.Log)
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.gossip = newGossip(&gossip{
 		place: here, state: state, host: c.Host, now: now, log: c.Log,
-		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, onReplica: r.heardOf, onReplicas: r.space.update,
+		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, vault: r.vault.report, onReplica: r.heardOf, onReplicas: r.space.update,
 	})
 	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}
 	r.digests = &digests{
@@ -51,7 +52,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	r.controller = &controller{
 		slot: c.Slot, state: state, digests: r.digests, reading: r.time.reading,
-		leader: group.leader, propose: group.proposeUrgent,
+		leader: group.leader, propose: group.proposeUrgent, guard: r.vault.check,
 	}
 	r.proposer = newProposer(&proposer{
 		loop: proposing, chores: chores, now: now, state: state,
@@ -97,7 +98,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 			FS: c.FS, Names: c.Network.Names(), Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
 			Founded: ledger.Format(c.Network.Format), Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
-		clock: r.time, digests: r.digests, announcer: r.announcer,
+		clock: r.time, digests: r.digests, announcer: r.announcer, vault: r.vault,
 		saveSnapshot: group.saveSnapshot, onApplied: r.monitor.Applied, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
 		setSending: func(on bool) {
 			r.links.SetLeading(on)
@@ -105,11 +106,12 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 			r.stepper.setLeading(on)
 		},
 	}
+	r.vault.connect(&c, chores, *r.controller, r.time.now, r.gossip.all, func() { apply.Post(machine.updateSending) })
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: here.replicas(),
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica,
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
-		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, OnFatal: c.OnFatal,
+		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, OnFatal: c.OnFatal,
 		Log: c.Log, Options: c.Options.Group,
 	})
 	if err != nil {
@@ -118,6 +120,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	group.Store(g)
 	apply.resume()
+	r.vault.start()
 
 	watch := linkWatch{place: here, links: r.links, at: now()}
 	loop.Every(chores, raftgroup.AboutEvery, func() {

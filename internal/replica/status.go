@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/vault"
 )
 
 // MemberStatus is one of the outpost's replicas, as it last described itself. Heartbeats carry it as JSON, which other releases read.
@@ -45,6 +46,8 @@ type MemberStatus struct {
 	Hearing Hearing `json:",omitzero"`
 	// Standstill is the latest that it has counted or heard of.
 	Standstill Standstill `json:",omitzero"`
+	// Vault is how it finds the outpost's vault.
+	Vault vault.Report `json:",omitzero"`
 	// CPU and Faults reach the others among the health figures.
 	CPU    health.CPU    `json:"-"`
 	Faults health.Faults `json:"-"`
@@ -89,6 +92,8 @@ type OutpostStatus struct {
 	CertsExpire time.Time
 	// ReadsFormat is the newest link format that all its replicas are known to read.
 	ReadsFormat byte
+	// VaultLag is the wall age of the oldest command that its vault lacks, or nil if it ships to none. It doesn't cross links.
+	VaultLag *time.Duration
 	// Restorations lists what each restore from backup cost. It doesn't cross links.
 	Restorations []ledger.Restoration
 }
@@ -123,10 +128,11 @@ const (
 	AlarmContacts     AlarmKind = "contact_plan"
 	AlarmOverload     AlarmKind = "overload"
 	AlarmStalled      AlarmKind = "stalled"
+	AlarmVault        AlarmKind = "vault"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

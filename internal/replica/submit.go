@@ -54,6 +54,9 @@ func (r *Replica) admit(urgent bool) error {
 	case r.Overloaded() && !urgent:
 		return ErrOverloaded
 	}
+	if err := r.vault.check(); err != nil {
+		return err
+	}
 	switch l := r.ledger.Load(); {
 	case r.space.ofOutpost() != raftgroup.SpaceEnough && !urgent:
 		return ErrDiskFull

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// osLike lets the links read a ledger that has just been closed, and fails that
+// osLike lets the links read a ledger that has just been closed, and the shipper a log, and fails that
 // read as a real disk does. Any other read of a closed file panics, as in a
 // MemFS: it is a bug, and a caller that logs or retries an error would hide it.
 type osLike struct{ vfs.FS }
@@ -47,7 +47,7 @@ func (f *osLikeFile) ReadAt(p []byte, offset int64) (int, error) {
 	switch {
 	case f.closedBy == nil:
 		return f.File.ReadAt(p, offset)
-	case f.closedBy.has("/internal/ledger.(*Ledger).Close") && callers().has("/internal/link."):
+	case callers().has("raftlog.(*Log).Fetch"), f.closedBy.has("/internal/ledger.(*Ledger).Close") && callers().has("/internal/link."):
 		return 0, os.ErrClosed
 	}
 	panic("read of a closed file")

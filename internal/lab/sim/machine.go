@@ -33,7 +33,10 @@ type Machine struct {
 	// onWrite sees each operation that changes the disk, and may fail it.
 	onWrite func(errorfs.Op) error
 	// onRead does the same for the other operations.
-	onRead       func(errorfs.Op) error
+	onRead func(errorfs.Op) error
+	// onVaultWrite does the same for the changes to its vault.
+	onVaultWrite func(errorfs.Op) error
+	VaultFault   VaultFault
 	diskDelay    time.Duration
 	diskFree     int64
 	clockOffset  time.Duration
@@ -139,7 +142,7 @@ func (m *Machine) Start() {
 			return hook(op)
 		})),
 		Network: w.Net, Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), LinkKeys: linkKeys, AllUpgraded: w.allUpgraded,
-		Transport: port{m, process}.transport(), Witness: m.witness, SendDatagram: port{m, process}.sendDatagram,
+		Transport: port{m, process}.transport(), Witness: m.witness, Vault: m.mountVault(process), SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.Options,
 	})
 	m.lastID = m.raftID()

@@ -21,6 +21,9 @@ func TestRoughMachines(t *testing.T) { runSeeds(t, (*Storm).roughFaults) }
 // of an outpost too. Their data is sound, so none may be taken for damaged.
 func TestFailingDisks(t *testing.T) { runSeeds(t, (*Storm).diskErrors) }
 
+// TestFailingVaults adds vaults that are full, slow, out of reach, unmounted, another's or damaged, and replicas that die as they write to one.
+func TestFailingVaults(t *testing.T) { runSeeds(t, (*Storm).VaultFaults) }
+
 func runSeeds(t *testing.T, extra func(*Storm, *Machine) []Fault) {
 	EachSeed(t, func(t *testing.T, v Variant) { RunStorm(t, v, extra) })
 }

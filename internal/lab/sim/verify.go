@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -43,6 +44,7 @@ func (w *World) Watch() {
 		}
 		for _, alarm := range own.Alarms {
 			w.Require(alarm.Kind != replica.AlarmFork, "%v sees a fork: %s", m, alarm.Detail)
+			w.Require(!strings.Contains(alarm.Detail, "from the past"), "%v is taken for an old disk: %s", m, alarm.Detail)
 		}
 	}
 	w.requireNoFindings()
@@ -116,6 +118,10 @@ func (w *World) Finish() entry.Hash {
 	w.supervised = true
 	w.Sim.After(time.Second, func() { w.supervised = false })
 	w.Converge()
+	for home := range w.Vaults {
+		w.AwaitVault(entry.Outpost(home))
+		w.CheckVault(entry.Outpost(home))
+	}
 	var first []byte
 	for _, m := range w.Machines() {
 		packed := w.export(m)

@@ -47,7 +47,9 @@ type World struct {
 	openings []network.Opening
 	Options  replica.Options
 	Outposts [][]*Machine
-	links    map[network.LinkID]*emulator.Model
+	// Vaults is by outpost, and nil until AddVaults.
+	Vaults []*Vault
+	links  map[network.LinkID]*emulator.Model
 	// severed links stay dark when all else is healed.
 	severed []network.LinkID
 	// stalled picks out the datagrams of a link that are lost.

@@ -67,7 +67,7 @@ func (c *curator) pause(v *View) time.Duration {
 func (c *curator) tend(v *View) error {
 	vault, err := c.open()
 	if err != nil {
-		c.verified.Store(nil) // the shipper must not confirm what it puts in a store that has lost its marker
+		c.verified.Store(nil) // whatever is there when it comes back must be compared with the log again
 		return err
 	}
 	if len(c.garbage) > 0 {
@@ -146,7 +146,7 @@ func (c *curator) reassignment(v *View) *shipping.Command {
 	}
 	slot := c.Slot
 	if s.Upload.Slot == slot {
-		slot = (slot + 1) % c.Replicas
+		slot = (slot + 1) % len(reports)
 	}
 	return &shipping.Command{Reassign: &shipping.Reassign{Number: s.Upload.Number, Slot: slot}}
 }

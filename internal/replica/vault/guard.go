@@ -1,25 +1,13 @@
 package vault
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
-
-	"meridian.example/meridian/internal/ledger/shipping"
 )
 
 // patience is how long a start or a vouch waits for a vault that doesn't answer. The leader makes the same check when it can.
 const patience = 3 * time.Second
-
-// Why a replica may not serve.
-var (
-	ErrUnchecked = errors.New("this replica has yet to find that its data is as new as its vault's")
-	ErrOldDisks  = errors.New("this outpost's disks are from the past")
-)
-
-// OldDisksAdvice says what to do about ErrOldDisks.
-const OldDisksAdvice = "stop its replicas, and put the newer disks back or run `meridian backup restore --from-vault`"
 
 // guard keeps a replica from serving until its state is known to explain the vault, and for good if it doesn't.
 type guard struct {
@@ -28,26 +16,21 @@ type guard struct {
 	cleared atomic.Bool
 	// found is what the vault showed at the start.
 	found atomic.Pointer[evidence]
-	// verdict is the difference that this replica has found as the leader, and halt is the one in the replicated state.
-	verdict, halt atomic.Pointer[string]
+	// verdict is the difference that this replica has found as the leader.
+	verdict atomic.Pointer[string]
 }
 
-func newGuard(s *site) *guard {
-	g := &guard{site: s}
-	var begin func()
-	begin = func() {
-		if !s.Replica.View().Open {
-			s.Timers.After(soon, begin)
-			return
-		}
-		s.Timers.After(patience, func() {
-			if g.found.Load() == nil {
-				g.clear()
-			}
-		})
+// limitWait lets the replica go on if the vault hasn't answered soon after its ledger was opened.
+func (g *guard) limitWait() {
+	if !g.Replica.View().Open {
+		g.Timers.After(soon, g.limitWait)
+		return
 	}
-	s.Timers.Post(begin)
-	return g
+	g.Timers.After(patience, func() {
+		if g.found.Load() == nil {
+			g.clear()
+		}
+	})
 }
 
 func (g *guard) clear() {
@@ -67,7 +50,7 @@ func (g *guard) look(v *View) {
 		}
 		g.found.Store(e)
 	}
-	_ = g.check()
+	g.passes()
 }
 
 func confirmed(v *View) uint64 {
@@ -78,28 +61,20 @@ func confirmed(v *View) uint64 {
 }
 
 func (g *guard) reason() string {
-	for _, why := range []*string{g.halt.Load(), g.verdict.Load()} {
-		if why != nil {
-			return *why
-		}
+	if why := g.verdict.Load(); why != nil {
+		return *why
 	}
 	return ""
 }
 
-func (g *guard) check() error {
-	if why := g.reason(); why != "" {
-		return fmt.Errorf("%w: %s", ErrOldDisks, why)
+// passes reports whether the check at the start is over. A replica that lagged passes once it has caught up.
+func (g *guard) passes() bool {
+	if e := g.found.Load(); e != nil && !g.cleared.Load() {
+		if v := g.Replica.View(); v.Open && v.Lineage == e.lineage && e.difference(&v) == "" {
+			g.clear()
+		}
 	}
-	if g.cleared.Load() {
-		return nil
-	}
-	if e, v := g.found.Load(), g.Replica.View(); e != nil && v.Open && v.Lineage == e.lineage && e.difference(&v) == "" {
-		g.clear()
-	}
-	if !g.cleared.Load() {
-		return ErrUnchecked
-	}
-	return nil
+	return g.cleared.Load()
 }
 
 // compare calls agreed on the job's loop if the committed log explains the evidence. Otherwise it halts the outpost.
@@ -118,7 +93,7 @@ func (g *guard) compare(j *job, e *evidence, agreed func(View)) {
 			return
 		}
 		if g.verdict.Swap(&why) == nil {
-			g.Log.Error(ErrOldDisks.Error(), "because", why)
+			g.Log.Error("the disks are from the past, so the outpost halts", "because", why)
 			g.verified.Store(nil)
 			g.OnChange()
 		}
@@ -126,18 +101,10 @@ func (g *guard) compare(j *job, e *evidence, agreed func(View)) {
 	}))
 }
 
-// Check says why the replica must serve and send nothing, if it must. It doesn't block.
-func (k *Keeper) Check() error { return k.guard.check() }
-
-// Follow tells the Keeper of a change to the replicated state.
-func (k *Keeper) Follow(s *shipping.State) {
-	var halt *string
-	if s.Halt != "" {
-		halt = new(s.Halt)
-	}
-	if was := k.guard.halt.Swap(halt); (was == nil) != (halt == nil) {
-		k.OnChange()
-	}
+// Verdict says whether the replica has passed the check at its start, and what difference it has found since, if any.
+// It must serve and send nothing unless it has passed and found none. Verdict doesn't block.
+func (k *Keeper) Verdict() (passed bool, difference string) {
+	return k.guard.passes(), k.guard.reason()
 }
 
 // MayVouch refuses if the vault shows more than any disk in reach has. It gives up on a vault that doesn't answer.
@@ -172,5 +139,5 @@ func (g *guard) judgeVouch() error {
 	if why == "" {
 		return nil
 	}
-	return fmt.Errorf("%w: %s; start the replica that has the rest, or run `meridian backup restore --from-vault`", ErrOldDisks, why)
+	return fmt.Errorf("this disk is from the past: %s; start the replica that has the rest, or run `meridian backup restore --from-vault`", why)
 }

@@ -17,6 +17,8 @@ import (
 // Replica is what a Keeper needs of the replica that it runs in. Only HoldSnapshot may block.
 type Replica interface {
 	View() View
+	// Lacks is the wall time since the state's WholeAt, or since the genesis.
+	Lacks() time.Duration
 	// Barrier calls done once the replica has applied all that its outpost had committed.
 	Barrier(done func(error))
 	// Commit commits a command, even while the Keeper keeps the replica from serving. View shows it by the time of done(nil).
@@ -40,8 +42,6 @@ type View struct {
 	// Restores counts the outpost's restores, with the one that it is Recovering from.
 	Restores   int
 	Recovering bool
-	// Lacks is the wall time since State.WholeAt, or since the genesis.
-	Lacks time.Duration
 }
 
 // shipping reports whether the lineage has begun to ship, and may go on.
@@ -51,12 +51,12 @@ func (v *View) shipping() bool { return v.Open && v.State.Ships(v.Lineage) && v.
 type Config struct {
 	Runtime loop.Runtime
 	// Timers is a loop that the store never holds up.
-	Timers         loop.Loop
-	Store          Store
-	Owner          Owner
-	Replica        Replica
-	Slot, Replicas int
-	// OnChange is called when Check may give another answer.
+	Timers  loop.Loop
+	Store   Store
+	Owner   Owner
+	Replica Replica
+	Slot    int
+	// OnChange is called when Verdict may give another answer.
 	OnChange func()
 	Log      *slog.Logger
 	Options  Options
@@ -94,6 +94,7 @@ type Keeper struct {
 	guard    *guard
 	shipper  *shipper
 	uploader *uploader
+	curator  *curator
 }
 
 // site is what the jobs share.
@@ -105,16 +106,24 @@ type site struct {
 	verified atomic.Pointer[uint64]
 }
 
-// Start starts the jobs.
-func Start(c Config) *Keeper {
+// NewKeeper makes a Keeper, which calls nothing until Start.
+func NewKeeper(c Config) *Keeper {
 	o := &c.Options
 	o.LogBytes, o.ExtentBytes, o.Round = cmp.Or(o.LogBytes, logObjectBytes), cmp.Or(o.ExtentBytes, extentBytes), cmp.Or(o.Round, 10*time.Second)
 	s := &site{Config: c}
-	k := &Keeper{site: s, guard: newGuard(s)}
+	k := &Keeper{site: s, guard: &guard{site: s}}
 	k.shipper = newShipper(s, k.guard)
 	k.uploader = newUploader(s)
-	newCurator(s, k.guard, k.shipper)
+	k.curator = newCurator(s, k.guard, k.shipper)
 	return k
+}
+
+// Start starts the jobs.
+func (k *Keeper) Start() {
+	k.Timers.Post(k.guard.limitWait)
+	for _, j := range []*job{k.shipper.job, k.uploader.job, k.curator.job} {
+		j.loop.Post(j.task)
+	}
 }
 
 func (s *site) open() (*Vault, error) { return openAs(s.Store, s.Owner, KindVault) }
@@ -131,9 +140,7 @@ type job struct {
 }
 
 func (s *site) newJob(name string, task func()) *job {
-	j := &job{site: s, name: name, loop: s.Runtime.NewLoop("vault-" + name), task: task}
-	j.loop.Post(func() { j.rest(0) })
-	return j
+	return &job{site: s, name: name, loop: s.Runtime.NewLoop("vault-" + name), task: task}
 }
 
 func (j *job) rest(d time.Duration) {

@@ -73,7 +73,16 @@ func (v *Vault) put(name string, data []byte) error {
 	if len(data) > maxObject {
 		return fmt.Errorf("%s would have %d bytes, which is more than an object may", name, len(data))
 	}
-	return v.store.Put(v.root+name, data)
+	// Another share can be mounted in the vault's place at any time. The first look keeps the object out of it,
+	// and the second keeps an object that went there after all from counting as stored.
+	if _, err := openAs(v.store, v.Owner, v.Kind); err != nil {
+		return err
+	}
+	if err := v.store.Put(v.root+name, data); err != nil {
+		return err
+	}
+	_, err := openAs(v.store, v.Owner, v.Kind)
+	return err
 }
 
 // get takes an object that is missing for damage, since a listing or another object has named it.

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,7 +63,7 @@ func (s *shipper) step() {
 	if r := s.run; r != nil && (!v.Leading || v.Term != r.term || s.verified.Load() == nil) {
 		s.stop()
 	}
-	switch why := s.guard.reason(); {
+	switch why := cmp.Or(v.State.Halt, s.guard.reason()); {
 	case !v.Leading:
 		s.wholeAt.Store(nil)
 		s.mended()
@@ -72,7 +73,7 @@ func (s *shipper) step() {
 	case why != "" || !v.Ships && s.guard.cleared.Load():
 		s.rest(shipEvery)
 	case s.run == nil:
-		s.wholeAt.CompareAndSwap(nil, new(s.Runtime.Now()-v.Lacks))
+		s.wholeAt.CompareAndSwap(nil, new(s.Runtime.Now()-s.Replica.Lacks()))
 		s.begin(&v)
 	default:
 		s.ship(&v)

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+const vaultDir = "/vault"
+
+// VaultFault is what is wrong with a machine's way to its outpost's vault.
+type VaultFault int
+
+// The faults of a vault. A slow one is a slow loop.
+const (
+	VaultWell VaultFault = iota
+	VaultFull
+	VaultUnreachable
+	VaultUnmounted
+	VaultSwapped
+	// VaultLagging leaves the newest objects out of listings.
+	VaultLagging
+	// VaultForgetful stores an object, and says that it failed.
+	VaultForgetful
+)
+
+// Vault is an outpost's vault. It is a folder on a disk of its own.
+type Vault struct {
+	// Store is the vault as an operator finds it, whatever the machines' faults.
+	vault.Store
+	disk *vfs.MemFS
+	// Sent counts the bytes that replicas have put, by kind of object, such as "log" and "files".
+	Sent map[string]int64
+	// putAt has when each object was stored.
+	putAt map[string]time.Duration
+	// promised has, by lineage, the last index that a replica has said the vault to have. harmed says that a test has damaged it.
+	promised map[uint64]uint64
+	harmed   bool
+}
+
+// AddVaults gives each outpost a vault, which replicas use from their next start.
+func (w *World) AddVaults() {
+	w.Options.Vault = vault.Options{LogBytes: 32 << 10, ExtentBytes: 8 << 10, Round: time.Second}
+	for home := range entry.Outpost(len(w.Outposts)) {
+		w.Vaults = append(w.Vaults, nil)
+		w.NewVault(home)
+	}
+}
+
+// NewVault replaces an outpost's vault with an empty one.
+func (w *World) NewVault(home entry.Outpost) {
+	v := &Vault{disk: vfs.NewMem(), Sent: map[string]int64{}, putAt: map[string]time.Duration{}, promised: map[uint64]uint64{}}
+	v.Store = vault.Folder(v.disk, vaultDir)
+	_, err := vault.Create(v.Store, vault.OwnerOf(w.Net, home), vault.KindVault)
+	w.Must(err)
+	w.Vaults[home] = v
+}
+
+// OpenVault opens an outpost's vault, as a restore would.
+func (w *World) OpenVault(home entry.Outpost) *vault.Vault {
+	v, err := vault.Open(w.Vaults[home], vault.OwnerOf(w.Net, home))
+	w.Must(err)
+	return v
+}
+
+// SpoilVault gives every machine of an outpost a fault of its vault, or VaultWell.
+func (w *World) SpoilVault(home entry.Outpost, fault VaultFault) {
+	for _, m := range w.Outposts[home] {
+		m.VaultFault = fault
+	}
+}
+
+// mount is one process's way to its outpost's vault.
+type mount struct {
+	m       *Machine
+	process *loop.Process
+	stores  map[*Vault]vault.Store
+}
+
+func (m *Machine) mountVault(process *loop.Process) vault.Store {
+	if m.w.Vaults == nil {
+		return nil
+	}
+	return &mount{m, process, map[*Vault]vault.Store{}}
+}
+
+func (t *mount) String() string { return vaultDir }
+
+func (t *mount) reach() (*Vault, vault.Store) {
+	m, vaults := t.m, t.m.w.Vaults
+	v := vaults[m.Home]
+	switch m.VaultFault {
+	case VaultUnreachable:
+		return v, vault.Broken(vaultDir, os.ErrDeadlineExceeded)
+	case VaultUnmounted:
+		return v, vault.Folder(vfs.NewMem(), vaultDir)
+	case VaultSwapped:
+		v = vaults[(int(m.Home)+1)%len(vaults)]
+	}
+	if t.stores[v] == nil {
+		t.stores[v] = vault.Folder(errorfs.Wrap(v.disk, errorfs.InjectorFunc(t.inject)), vaultDir)
+	}
+	return v, t.stores[v]
+}
+
+func (t *mount) inject(op errorfs.Op) error {
+	switch m := t.m; {
+	case m.process != t.process:
+		return errorfs.ErrInjected // the rest of the task in which it died
+	case m.VaultFault == VaultFull && op.Kind == errorfs.OpFileWrite:
+		return syscall.ENOSPC
+	case m.onVaultWrite != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite:
+		return m.onVaultWrite(op)
+	}
+	return nil
+}
+
+func (t *mount) Put(name string, data []byte) error {
+	w := t.m.w
+	v, store := t.reach()
+	if err := store.Put(name, data); err != nil {
+		return err
+	}
+	v.putAt[name] = w.Sim.Now()
+	v.Sent[path.Base(path.Dir(name))] += int64(len(data))
+	if t.m.VaultFault == VaultForgetful {
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+func (t *mount) Get(name string) ([]byte, error) {
+	_, store := t.reach()
+	return store.Get(name)
+}
+
+func (t *mount) List(prefix, after string) ([]string, error) {
+	v, store := t.reach()
+	names, err := store.List(prefix, after)
+	if t.m.VaultFault == VaultLagging {
+		names = slices.DeleteFunc(names, func(name string) bool { return v.putAt[name] > t.m.w.Sim.Now()-700*ms })
+	}
+	return names, err
+}
+
+func (t *mount) Delete(name string) error {
+	v, store := t.reach()
+	t.m.w.Require(v == t.m.w.Vaults[t.m.Home] || !v.has(name), "%v deletes %s from another outpost's vault", t.m, name)
+	return store.Delete(name)
+}
+
+func (v *Vault) has(name string) bool {
+	_, err := v.disk.Stat(path.Join(vaultDir, name))
+	return err == nil
+}
+
+// Objects lists the vault's objects of one kind, such as "log", in order.
+func (v *Vault) Objects(kind string) (names []string) {
+	owners, _ := v.disk.List(vaultDir)
+	slices.Sort(owners)
+	for _, owner := range owners {
+		if strings.HasSuffix(owner, ".simulated") {
+			found, _ := v.List(owner+"/"+kind+"/", "")
+			names = append(names, found...)
+		}
+	}
+	return names
+}
+
+// Damage flips a bit in an object, or deletes it.
+func (v *Vault) Damage(name string, random *rand.Rand) {
+	v.harmed = true
+	if data, err := v.Get(name); err == nil && random.IntN(3) > 0 {
+		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+		_ = v.Put(name, data)
+	} else {
+		_ = v.Delete(name)
+	}
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// dieInVault calls die in one of the machine's next few operations on its vault, of those that pick chooses.
+func (m *Machine) dieInVault(left int, pick func(errorfs.Op) bool, die func()) {
+	m.onVaultWrite = func(op errorfs.Op) error {
+		if !pick(op) {
+			return nil
+		}
+		if left--; left >= 0 {
+			return nil
+		}
+		m.onVaultWrite = nil
+		die()
+		return errorfs.ErrInjected
+	}
+}
+
+// VaultFaults lists what can befall m's vault.
+func (s *Storm) VaultFaults(m *Machine) []Fault {
+	fault := pick(s.Sim, VaultFull, VaultUnreachable, VaultUnmounted, VaultSwapped, VaultLagging, VaultForgetful)
+	job, wait := pick(s.Sim, "vault-log", "vault-files", "vault-upkeep"), pick(s.Sim, 50*ms, time.Second, 5*time.Second)
+	dying := func(pick func(errorfs.Op) bool, among int) func() {
+		return m.everywhere(func(m *Machine) {
+			m.dieInVault(s.rand.IntN(among), pick, func() {
+				for _, peer := range s.Outposts[m.Home] {
+					peer.onVaultWrite = nil
+				}
+				m.Kill()
+				s.Sim.After(s.upTo(time.Second), m.Start)
+			})
+		})
+	}
+	mend := Fault{"mend the vault", func() { s.SpoilVault(m.Home, VaultWell) }}
+	return []Fault{
+		mend, mend, mend,
+		{"damage an object", func() {
+			v := s.Vaults[m.Home]
+			if names := v.Objects(pick(s.Sim, "log", "files", "snapshots", "lineages")); len(names) > 0 && s.rand.IntN(3) == 0 {
+				v.Damage(pick(s.Sim, names...), s.rand)
+			}
+		}},
+		{fmt.Sprint("vault fault ", fault), func() { m.VaultFault = fault }},
+		{fmt.Sprint("vault fault ", fault, " in the outpost"), func() { s.SpoilVault(m.Home, fault) }},
+		{fmt.Sprint("its ", job, " loop waits up to ", wait), func() { s.slowLoops[m.loopName(job)] = wait }},
+		{"kill in mid-object", dying(func(errorfs.Op) bool { return true }, 40)},
+		{"kill while pruning", dying(func(op errorfs.Op) bool { return op.Kind == errorfs.OpRemove }, 5)},
+	}
+}

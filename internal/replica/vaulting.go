@@ -1,0 +1,277 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/shipping"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+const (
+	// vaultWait is how long a freeze or a revocation waits for the vault.
+	vaultWait = 2 * time.Second
+	// vaultBehind is the lag that raises the alarm, once it has lasted vaultBehindFor. A failover and a first snapshot take less.
+	vaultBehind, vaultBehindFor = 3 * time.Second, 2 * time.Second
+)
+
+// vaulting joins a replica to the vault.Keeper of its outpost's vault (R20). It also serves a replica that has no vault.
+type vaulting struct {
+	place
+	state *state
+	group *groupRef
+	now   func() time.Duration
+	clock func() entry.Time
+	// commit is a controller's that the guard doesn't hold back.
+	commit  func(ledger.Control, func(error))
+	members func() []MemberStatus
+	hold    func() (*raftgroup.HeldSnapshot, error)
+	// onChange is called when check may give another answer.
+	onChange func()
+
+	// required says that having no vault is an alarm.
+	required bool
+	// keeper is nil if the outpost has no vault.
+	keeper *vault.Keeper
+	// shipped is the vault's part of the ledger, as of the last command.
+	shipped atomic.Pointer[shipping.State]
+	// behindSince is when the lag was first seen to be too long, or nil.
+	behindSince atomic.Pointer[time.Duration]
+}
+
+// connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
+func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, clock func() entry.Time, members func() []MemberStatus, onChange func()) {
+	control.guard = func() error { return nil }
+	v.commit, v.clock, v.members, v.onChange = control.commit, clock, members, onChange
+	v.hold = func() (*raftgroup.HeldSnapshot, error) { return raftgroup.HoldSnapshot(c.FS, c.Dir) }
+	v.required = c.NeedsVault
+	v.shipped.Store(new(shipping.State))
+	if c.Vault != nil {
+		v.keeper = vault.NewKeeper(vault.Config{
+			Runtime: c.Runtime, Timers: timers, Store: c.Vault, Owner: vault.OwnerOf(v.net, v.home), Replica: v,
+			Slot: v.slot, OnChange: v.onChange, Log: c.Log, Options: c.Options.Vault,
+		})
+	}
+}
+
+func (v *vaulting) start() {
+	if v.keeper != nil {
+		v.keeper.Start()
+	}
+}
+
+// follow takes in the ledger's state after a command, or after it was opened.
+func (v *vaulting) follow(l *ledger.Ledger, opened bool) {
+	was, now := v.shipped.Load(), (*shipping.State)(nil)
+	shipping.Part.Read(l, func(s *shipping.State) {
+		if opened || s.Changed != was.Changed {
+			now = new(*s)
+		}
+	})
+	if now != nil {
+		if v.shipped.Store(now); now.Halt != was.Halt {
+			v.onChange()
+		}
+	}
+}
+
+func (v *vaulting) lead() {
+	if v.keeper != nil {
+		v.keeper.Lead()
+	}
+}
+
+// check says why the replica must serve and send nothing, if it must.
+func (v *vaulting) check() error {
+	why := v.shipped.Load().Halt
+	if why == "" && v.keeper != nil {
+		var checked bool
+		if checked, why = v.keeper.Verdict(); !checked && why == "" {
+			return uncheckedError{}
+		}
+	}
+	if why != "" {
+		return oldDisksError(why)
+	}
+	return nil
+}
+
+// uncheckedError is an ErrNoMajority, since callers should wait it out as they would an election.
+type uncheckedError struct{}
+
+func (uncheckedError) Unwrap() error { return ErrNoMajority }
+
+func (uncheckedError) Error() string {
+	return "this replica has yet to find that its data is as new as its vault's"
+}
+
+// oldDisksError is an ErrHalted that says what the vault showed.
+type oldDisksError string
+
+func (e oldDisksError) Unwrap() error { return ErrHalted }
+
+func (e oldDisksError) Error() string {
+	return "this outpost's disks are from the past, so it serves and sends nothing: " + string(e) +
+		"; stop its replicas, and put the newer disks back or run `meridian backup restore --from-vault`"
+}
+
+// wanted is raftgroup.Config's Shipped.
+func (v *vaulting) wanted() (index uint64, wanted bool) {
+	s := v.shipped.Load()
+	return max(s.Confirmed, s.From), v.keeper != nil && s.Lineage != nil
+}
+
+// View implements vault.Replica.
+func (v *vaulting) View() vault.View {
+	g, l := v.group.status(), v.state.ledger.Load()
+	if l == nil || !g.Extent.Open {
+		return vault.View{}
+	}
+	s := l.Summary()
+	view := vault.View{
+		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Applied: g.Applied, Recovering: s.Recovering,
+		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5,
+	}
+	for _, closing := range s.Lineage {
+		for _, cut := range closing.Cuts {
+			if cut.Stream == v.home {
+				view.Restores++
+			}
+		}
+	}
+	if s.Recovering {
+		view.Restores++
+	}
+	return view
+}
+
+// Lacks implements vault.Replica.
+func (v *vaulting) Lacks() time.Duration {
+	return v.net.Wall(max(v.clock().Sub(max(v.shipped.Load().WholeAt, entry.TimeOf(v.net.Genesis))), 0))
+}
+
+// Barrier implements vault.Replica.
+func (v *vaulting) Barrier(done func(error)) { v.group.Load().Read(done) }
+
+// Commit implements vault.Replica. A halt is a fork too, which is how a restore and the other parts know it.
+func (v *vaulting) Commit(c shipping.Command, done func(error)) {
+	v.commit(ledger.Control{Part: shipping.Part.Command(c)}, func(err error) {
+		if l := v.state.ledger.Load(); err == nil && l != nil && c.Halt != "" {
+			v.commit(ledger.Control{Fork: &ledger.Fork{Own: true, Why: c.Halt, Lineage: l.Summary().Lineage.ID()}}, done)
+			return
+		}
+		done(err)
+	})
+}
+
+// FetchCommitted implements vault.Replica.
+func (v *vaulting) FetchCommitted(first, last uint64, maxBytes int64, done func(raftgroup.Extent, func() ([]*pb.Entry, error))) {
+	v.group.Load().FetchCommitted(first, last, maxBytes, done)
+}
+
+// HoldSnapshot implements vault.Replica.
+func (v *vaulting) HoldSnapshot() (*raftgroup.HeldSnapshot, error) { return v.hold() }
+
+// Reports implements vault.Replica.
+func (v *vaulting) Reports() (reports []vault.Report) {
+	for _, m := range v.members() {
+		reports = append(reports, m.Vault)
+	}
+	return reports
+}
+
+// report is what this replica tells the others.
+func (v *vaulting) report() vault.Report {
+	if v.keeper == nil {
+		if v.shipped.Load().Lineage != nil || v.required {
+			return vault.Report{Trouble: noVault}
+		}
+		return vault.Report{}
+	}
+	return v.keeper.Report()
+}
+
+const noVault = "its network file names no vault"
+
+// lag is the wall age of the oldest command that the vault lacks, or nil if nothing is being shipped.
+func (v *vaulting) lag(members []MemberStatus) *time.Duration {
+	if l := v.state.ledger.Load(); v.keeper == nil || l == nil || l.Format() < ledger.Format5 || v.check() != nil {
+		return nil
+	}
+	lag := v.keeper.Report().Lag
+	if leader := v.group.leader(); lag == nil && leader >= 0 && leader < len(members) {
+		lag = members[leader].Vault.Lag
+	}
+	return cmp.Or(lag, new(v.Lacks()))
+}
+
+// alarm says what is wrong with the vault, if anything.
+func (v *vaulting) alarm(members []MemberStatus, lag *time.Duration) string {
+	if err := v.check(); errors.Is(err, ErrHalted) {
+		return err.Error()
+	}
+	if lag == nil || *lag < vaultBehind {
+		v.behindSince.Store(nil)
+	} else {
+		v.behindSince.CompareAndSwap(nil, new(v.now()))
+	}
+	var trouble string
+	unable := 0
+	for _, m := range members {
+		if m.Vault.Trouble != "" {
+			unable++
+			if trouble == "" || m.Role == string(raftgroup.RoleLeader) {
+				trouble = fmt.Sprintf("replica %d can't use the vault: %s", m.Slot+1, m.Vault.Trouble)
+			}
+		}
+	}
+	s, since := v.shipped.Load(), v.behindSince.Load()
+	switch {
+	case v.keeper == nil && unable > 0:
+		return "this replica has no vault, so losing the outpost's disks would lose payments; name one in the network file, and run `meridian vault create`"
+	case trouble != "":
+		return trouble
+	case v.keeper == nil:
+		return ""
+	case s.Damage != nil:
+		return "the vault is damaged, and is being mended: " + s.Damage.What
+	case since == nil || v.now() < *since+vaultBehindFor:
+		return ""
+	case !s.Whole():
+		return fmt.Sprintf("the vault lacks the last %v, until it has been sent a snapshot", lag.Round(time.Second))
+	}
+	return fmt.Sprintf("the vault lacks the last %v", lag.Round(time.Second))
+}
+
+// AwaitVaultAsync says whether the vault has all that this replica has applied. It waits two seconds at most.
+func (r *Replica) AwaitVaultAsync(done func(stored bool)) {
+	if l := r.ledger.Load(); r.vault.keeper != nil && l != nil && l.Format() >= ledger.Format5 {
+		r.vault.keeper.Await(l.Applying(), vaultWait, done)
+	} else {
+		done(false)
+	}
+}
+
+// VouchAsync is how an operator declares that this replica's disk is current (R10). It asks the vault first.
+func (r *Replica) VouchAsync(done func(error)) {
+	if r.vault.keeper == nil {
+		r.Group().Vouch(done)
+		return
+	}
+	r.vault.keeper.MayVouch(func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			r.Group().Vouch(done)
+		}
+	})
+}
