@@ -103,6 +103,7 @@ const (
 // Reasons that are errors in the request.
 const (
 	ReasonKeyReused    = "key_reused"
+	ReasonPayerChanged = "payer_changed" // a sheet's reference has been paid from another account
 	ReasonWrongOutpost = "wrong_outpost"
 	ReasonMalformed    = "malformed"
 	ReasonTooLarge     = "too_large"

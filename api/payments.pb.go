@@ -392,7 +392,10 @@ type PayBatchRequest struct {
 	// If set, the call fails with "too_late" once the outpost's clock has passed this. It is for a caller whose checks go stale.
 	NotAfter *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
 	// If set, the call fails with "too_late" unless this is still the incarnation that GetStatus gave. A restore forgets keys, so it makes checks stale too.
-	Incarnation   string `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation string `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Says that the keys are those of a sheet's run: UUIDs whose first 12 bytes stand for the run and the row's reference. A row with a new key is
+	// then invalid, as "payer_changed", if this outpost has paid its reference to the same payee, or for the same token, from any account.
+	RunKeys       bool `protobuf:"varint,6,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +463,13 @@ func (x *PayBatchRequest) GetIncarnation() string {
 		return x.Incarnation
 	}
 	return ""
+}
+
+func (x *PayBatchRequest) GetRunKeys() bool {
+	if x != nil {
+		return x.RunKeys
+	}
+	return false
 }
 
 type PayBatchResponse struct {
@@ -725,13 +735,14 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\vFirstAnswer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xc8\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xe3\x01\n" +
 	"\x0fPayBatchRequest\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.meridian.v1.PaymentR\bpayments\x12\x16\n" +
 	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x127\n" +
 	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\tR\vincarnation\"\xb6\x01\n" +
+	"\vincarnation\x18\x05 \x01(\tR\vincarnation\x12\x19\n" +
+	"\brun_keys\x18\x06 \x01(\bR\arunKeys\"\xb6\x01\n" +
 	"\x10PayBatchResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.meridian.v1.AnswerR\aanswers\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x18\n" +

@@ -655,8 +655,10 @@ func (x *GetPaymentResponse) GetClearedAtPayee() bool {
 }
 
 type LookUpKeysRequest struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Keys          []*LookUpKeysRequest_Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState   `protogen:"open.v1"`
+	Keys  []*LookUpKeysRequest_Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// They count towards the limit on keys.
+	References    []*LookUpKeysRequest_Reference `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +700,13 @@ func (x *LookUpKeysRequest) GetKeys() []*LookUpKeysRequest_Key {
 	return nil
 }
 
+func (x *LookUpKeysRequest) GetReferences() []*LookUpKeysRequest_Reference {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
 type LookUpKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each key, in order.
@@ -707,8 +716,10 @@ type LookUpKeysResponse struct {
 	// Set if the outpost has lost keys in a restore. A request that was sent up to this
 	// time may have been paid although its key has no answer.
 	KeysLostUntil *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=keys_lost_until,json=keysLostUntil,proto3" json:"keys_lost_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The references that this outpost has paid, to that payee or for this token.
+	PaidReferences []*LookUpKeysResponse_Paid `protobuf:"bytes,4,rep,name=paid_references,json=paidReferences,proto3" json:"paid_references,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookUpKeysResponse) Reset() {
@@ -758,6 +769,13 @@ func (x *LookUpKeysResponse) GetFinalPosition() uint64 {
 func (x *LookUpKeysResponse) GetKeysLostUntil() *timestamppb.Timestamp {
 	if x != nil {
 		return x.KeysLostUntil
+	}
+	return nil
+}
+
+func (x *LookUpKeysResponse) GetPaidReferences() []*LookUpKeysResponse_Paid {
+	if x != nil {
+		return x.PaidReferences
 	}
 	return nil
 }
@@ -1895,6 +1913,59 @@ func (x *LookUpKeysRequest_Key) GetMemo() string {
 	return ""
 }
 
+// Reference is a row of a batch with run_keys. Its payer may be at any outpost.
+type LookUpKeysRequest_Reference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpKeysRequest_Reference) Reset() {
+	*x = LookUpKeysRequest_Reference{}
+	mi := &file_meridian_v1_reads_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpKeysRequest_Reference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpKeysRequest_Reference) ProtoMessage() {}
+
+func (x *LookUpKeysRequest_Reference) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_reads_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpKeysRequest_Reference.ProtoReflect.Descriptor instead.
+func (*LookUpKeysRequest_Reference) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6, 1}
+}
+
+func (x *LookUpKeysRequest_Reference) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LookUpKeysRequest_Reference) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 type LookUpKeysResponse_Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "accepted" or "refused". Empty if the key has no answer so far. A request that was sent with it may
@@ -1917,7 +1988,7 @@ type LookUpKeysResponse_Result struct {
 
 func (x *LookUpKeysResponse_Result) Reset() {
 	*x = LookUpKeysResponse_Result{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[22]
+	mi := &file_meridian_v1_reads_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2000,7 @@ func (x *LookUpKeysResponse_Result) String() string {
 func (*LookUpKeysResponse_Result) ProtoMessage() {}
 
 func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[22]
+	mi := &file_meridian_v1_reads_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,6 +2065,60 @@ func (x *LookUpKeysResponse_Result) GetInDoubt() bool {
 	return false
 }
 
+type LookUpKeysResponse_Paid struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The reference's place in the request, from 0.
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Set if the token may read the payer's account.
+	Entry         *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpKeysResponse_Paid) Reset() {
+	*x = LookUpKeysResponse_Paid{}
+	mi := &file_meridian_v1_reads_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpKeysResponse_Paid) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpKeysResponse_Paid) ProtoMessage() {}
+
+func (x *LookUpKeysResponse_Paid) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_reads_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpKeysResponse_Paid.ProtoReflect.Descriptor instead.
+func (*LookUpKeysResponse_Paid) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7, 1}
+}
+
+func (x *LookUpKeysResponse_Paid) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LookUpKeysResponse_Paid) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 // Flow is what the accounts of one outpost paid to those of another.
 type Settlement_Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2008,7 +2133,7 @@ type Settlement_Flow struct {
 
 func (x *Settlement_Flow) Reset() {
 	*x = Settlement_Flow{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[23]
+	mi := &file_meridian_v1_reads_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2145,7 @@ func (x *Settlement_Flow) String() string {
 func (*Settlement_Flow) ProtoMessage() {}
 
 func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[23]
+	mi := &file_meridian_v1_reads_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,19 +2245,26 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x0efinal_position\x18\t \x01(\x04R\rfinalPosition\x12$\n" +
 	"\x0efinal_at_payee\x18\x14 \x01(\bR\ffinalAtPayee\x12N\n" +
 	"\x15expected_spendable_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x13expectedSpendableAt\x12(\n" +
-	"\x10cleared_at_payee\x18\x16 \x01(\bR\x0eclearedAtPayee\"\xc1\x01\n" +
+	"\x10cleared_at_payee\x18\x16 \x01(\bR\x0eclearedAtPayee\"\xba\x02\n" +
 	"\x11LookUpKeysRequest\x126\n" +
-	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x1at\n" +
+	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x12H\n" +
+	"\n" +
+	"references\x18\x02 \x03(\v2(.meridian.v1.LookUpKeysRequest.ReferenceR\n" +
+	"references\x1at\n" +
 	"\x03Key\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12!\n" +
 	"\famount_minor\x18\x04 \x01(\x03R\vamountMinor\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\tR\x04memo\"\xb8\x03\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memo\x1a-\n" +
+	"\tReference\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\xcf\x04\n" +
 	"\x12LookUpKeysResponse\x12@\n" +
 	"\aresults\x18\x01 \x03(\v2&.meridian.v1.LookUpKeysResponse.ResultR\aresults\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12B\n" +
-	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x1a\xf4\x01\n" +
+	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x12M\n" +
+	"\x0fpaid_references\x18\x04 \x03(\v2$.meridian.v1.LookUpKeysResponse.PaidR\x0epaidReferences\x1a\xf4\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12(\n" +
@@ -2140,7 +2272,10 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12!\n" +
 	"\fduplicate_of\x18\x05 \x01(\tR\vduplicateOf\x12.\n" +
 	"\amatches\x18\x06 \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12\x19\n" +
-	"\bin_doubt\x18\a \x01(\bR\ainDoubt\"V\n" +
+	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x1aF\n" +
+	"\x04Paid\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12(\n" +
+	"\x05entry\x18\x02 \x01(\v2\x12.meridian.v1.EntryR\x05entry\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
 	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xc1\x04\n" +
@@ -2249,81 +2384,86 @@ func file_meridian_v1_reads_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_reads_proto_rawDescData
 }
 
-var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_meridian_v1_reads_proto_goTypes = []any{
-	(*Entry)(nil),                     // 0: meridian.v1.Entry
-	(*Bound)(nil),                     // 1: meridian.v1.Bound
-	(*Coverage)(nil),                  // 2: meridian.v1.Coverage
-	(*DoubtSpan)(nil),                 // 3: meridian.v1.DoubtSpan
-	(*GetPaymentRequest)(nil),         // 4: meridian.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),        // 5: meridian.v1.GetPaymentResponse
-	(*LookUpKeysRequest)(nil),         // 6: meridian.v1.LookUpKeysRequest
-	(*LookUpKeysResponse)(nil),        // 7: meridian.v1.LookUpKeysResponse
-	(*GetBalanceRequest)(nil),         // 8: meridian.v1.GetBalanceRequest
-	(*Balance)(nil),                   // 9: meridian.v1.Balance
-	(*GetStatementRequest)(nil),       // 10: meridian.v1.GetStatementRequest
-	(*Statement)(nil),                 // 11: meridian.v1.Statement
-	(*AccountFeedRequest)(nil),        // 12: meridian.v1.AccountFeedRequest
-	(*AccountFeedPage)(nil),           // 13: meridian.v1.AccountFeedPage
-	(*TakenBack)(nil),                 // 14: meridian.v1.TakenBack
-	(*HistoryRequest)(nil),            // 15: meridian.v1.HistoryRequest
-	(*HistoryPage)(nil),               // 16: meridian.v1.HistoryPage
-	(*GetHashRequest)(nil),            // 17: meridian.v1.GetHashRequest
-	(*GetHashResponse)(nil),           // 18: meridian.v1.GetHashResponse
-	(*GetSettlementRequest)(nil),      // 19: meridian.v1.GetSettlementRequest
-	(*Settlement)(nil),                // 20: meridian.v1.Settlement
-	(*LookUpKeysRequest_Key)(nil),     // 21: meridian.v1.LookUpKeysRequest.Key
-	(*LookUpKeysResponse_Result)(nil), // 22: meridian.v1.LookUpKeysResponse.Result
-	(*Settlement_Flow)(nil),           // 23: meridian.v1.Settlement.Flow
-	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 25: google.protobuf.Duration
-	(*Matches)(nil),                   // 26: meridian.v1.Matches
+	(*Entry)(nil),                       // 0: meridian.v1.Entry
+	(*Bound)(nil),                       // 1: meridian.v1.Bound
+	(*Coverage)(nil),                    // 2: meridian.v1.Coverage
+	(*DoubtSpan)(nil),                   // 3: meridian.v1.DoubtSpan
+	(*GetPaymentRequest)(nil),           // 4: meridian.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),          // 5: meridian.v1.GetPaymentResponse
+	(*LookUpKeysRequest)(nil),           // 6: meridian.v1.LookUpKeysRequest
+	(*LookUpKeysResponse)(nil),          // 7: meridian.v1.LookUpKeysResponse
+	(*GetBalanceRequest)(nil),           // 8: meridian.v1.GetBalanceRequest
+	(*Balance)(nil),                     // 9: meridian.v1.Balance
+	(*GetStatementRequest)(nil),         // 10: meridian.v1.GetStatementRequest
+	(*Statement)(nil),                   // 11: meridian.v1.Statement
+	(*AccountFeedRequest)(nil),          // 12: meridian.v1.AccountFeedRequest
+	(*AccountFeedPage)(nil),             // 13: meridian.v1.AccountFeedPage
+	(*TakenBack)(nil),                   // 14: meridian.v1.TakenBack
+	(*HistoryRequest)(nil),              // 15: meridian.v1.HistoryRequest
+	(*HistoryPage)(nil),                 // 16: meridian.v1.HistoryPage
+	(*GetHashRequest)(nil),              // 17: meridian.v1.GetHashRequest
+	(*GetHashResponse)(nil),             // 18: meridian.v1.GetHashResponse
+	(*GetSettlementRequest)(nil),        // 19: meridian.v1.GetSettlementRequest
+	(*Settlement)(nil),                  // 20: meridian.v1.Settlement
+	(*LookUpKeysRequest_Key)(nil),       // 21: meridian.v1.LookUpKeysRequest.Key
+	(*LookUpKeysRequest_Reference)(nil), // 22: meridian.v1.LookUpKeysRequest.Reference
+	(*LookUpKeysResponse_Result)(nil),   // 23: meridian.v1.LookUpKeysResponse.Result
+	(*LookUpKeysResponse_Paid)(nil),     // 24: meridian.v1.LookUpKeysResponse.Paid
+	(*Settlement_Flow)(nil),             // 25: meridian.v1.Settlement.Flow
+	(*timestamppb.Timestamp)(nil),       // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 27: google.protobuf.Duration
+	(*Matches)(nil),                     // 28: meridian.v1.Matches
 }
 var file_meridian_v1_reads_proto_depIdxs = []int32{
-	24, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
-	24, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
-	24, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	24, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
-	24, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
+	26, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
+	26, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
+	26, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	26, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
+	26, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
 	3,  // 5: meridian.v1.Coverage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	24, // 6: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
-	24, // 7: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
-	25, // 8: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	26, // 6: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
+	26, // 7: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
+	27, // 8: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 9: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	24, // 10: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	24, // 11: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	24, // 12: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	24, // 13: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
+	26, // 10: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	26, // 11: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	26, // 12: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	26, // 13: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
 	21, // 14: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	22, // 15: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	24, // 16: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	1,  // 17: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	2,  // 18: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
-	24, // 19: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 20: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 21: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
-	0,  // 22: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	2,  // 23: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
-	24, // 24: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 25: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	25, // 26: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 27: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	14, // 28: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
-	1,  // 29: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 30: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	25, // 31: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 32: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	1,  // 33: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 34: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	23, // 35: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 36: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 37: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	26, // 38: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	22, // 15: meridian.v1.LookUpKeysRequest.references:type_name -> meridian.v1.LookUpKeysRequest.Reference
+	23, // 16: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	26, // 17: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	24, // 18: meridian.v1.LookUpKeysResponse.paid_references:type_name -> meridian.v1.LookUpKeysResponse.Paid
+	1,  // 19: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	2,  // 20: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
+	26, // 21: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 22: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 23: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	0,  // 24: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
+	2,  // 25: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
+	26, // 26: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 27: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	27, // 28: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 29: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	14, // 30: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
+	1,  // 31: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 32: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	27, // 33: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 34: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	1,  // 35: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 36: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	25, // 37: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 38: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 39: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	28, // 40: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	0,  // 41: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -2345,7 +2485,7 @@ func file_meridian_v1_reads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_reads_proto_rawDesc), len(file_meridian_v1_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,6 +62,7 @@ const (
 	MaxListedMatches  = request.MaxListedMatches
 	NoAccountNumbers  = request.NoAccountNumbers
 	PayeeNameMismatch = request.PayeeNameMismatch
+	PayerChanged      = request.PayerChanged
 	PossibleDuplicate = request.PossibleDuplicate
 	Refused           = request.Refused
 	UnknownAccount    = request.UnknownAccount
@@ -75,7 +76,6 @@ var (
 	ErrRevoked      = request.ErrRevoked
 	ErrStaleVerdict = request.ErrStaleVerdict
 	Prepare         = request.Prepare
-	SameName        = request.SameName
 	ValidKey        = request.ValidKey
 )
 
@@ -103,6 +103,7 @@ type (
 	Coverage    = query.Coverage
 	Found       = query.Found
 	HistoryPage = query.HistoryPage
+	KeyReader   = query.KeyReader
 	Page        = query.Page
 	PastBalance = query.PastBalance
 	Period      = query.Period

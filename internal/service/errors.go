@@ -103,5 +103,6 @@ var advice = map[ledger.Reason]string{
 	ledger.InvalidAmount:     "an amount is a positive whole number of minor units",
 	ledger.InvalidMemo:       `a memo or name is up to 140 characters of valid UTF-8, and only a restore may name an account "` + entry.UnclaimedName + `"`,
 	ledger.InvalidAccount:    "an account is <outpost>:<number>",
+	ledger.PayerChanged:      "this run's reference has been paid from another account; if that was another payment, give the row a new reference",
 	ledger.InvalidBatch:      "another payment of the atomic batch is invalid",
 }

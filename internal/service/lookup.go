@@ -126,7 +126,7 @@ func (s *service) keyScope(ctx context.Context, account, key string) (entry.Acco
 }
 
 func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ *api.LookUpKeysResponse, err error) {
-	if len(in.Keys) > api.MaxLookUps {
+	if len(in.Keys)+len(in.References) > api.MaxLookUps {
 		return nil, rpc.Problemf(api.ReasonTooLarge, "one call looks up at most %d keys", api.MaxLookUps)
 	}
 	requests := make([]ledger.Request, len(in.Keys))
@@ -163,7 +163,8 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			}
 			out.Results = append(out.Results, result)
 		}
-		return out, nil
+		out.PaidReferences, err = s.paidReferences(ctx, reader, in.References)
+		return out, err
 	})
 }
 

@@ -10,13 +10,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"meridian.example/meridian/internal/sheet/xlsx"
 )
 
 // A column that the layout has no use for may still say that a row is not meant as it stands.
 // Such a column stops the sheet until the clerk says to ignore it, so a false alarm costs one flag.
 
-// Headings are as header.names has them. Cells are in lower case.
+// Headings are as header.names has them. Cells are as plainCell gives them.
 var (
 	statusHeading = regexp.MustCompile(`stat(us|ut|o$)|estado|статус|状态|状態|^(is_)?(pay\?|ok|approv(e|ed|al)|authori[sz]ed|paid|(on_)?hold|cancell?ed|void|active|skip|(ex|in)clude|(pay(ment)?|approval|row|account)_state)\??$`)
 	notStatus     = regexp.MustCompile(`marital|civil|tax|filing|date|_(at|on|by)$`)
@@ -30,7 +32,7 @@ var (
 
 	signHeading  = regexp.MustCompile(`^(dr?\W?_?cr?|cr?\W?_?dr?|s\W?_?h|\+\W*)$|debit.*credit|credit.*debit|soll|(^|_)(sign|side|type|direction|indicator|dc|drcr)($|_)`)
 	debitHeading = regexp.MustCompile(`^(dr|debits?|soll|débit|debe|overdrawn|owes|owing)(_(amount|balance))?\??$`)
-	debitWord    = regexp.MustCompile(`^(dr\.?|dbit|d[eé]bit|soll|debe|overdrawn|借方?)$`)
+	debitWord    = regexp.MustCompile(`^(dr|dbit|d[eé]bit|soll|debe|overdrawn|借方?)$`)
 	debitLetter  = regexp.MustCompile(`^(db?|s|[-−–]1?|neg(ative)?|direct debit)$`)
 	titleHeading = regexp.MustCompile(`tit(le|el|re)|salutation|prefix|honorific|anrede|initials`)
 
@@ -110,7 +112,7 @@ func (x *extraColumns) see(r record) {
 }
 
 func (c *extraColumn) see(cell cellAt, now func() time.Time) {
-	if what := c.objectTo(strings.ToLower(cell.text), now); what != "" {
+	if what := c.objectTo(plainCell(cell.text), now); what != "" {
 		c.objection = fmt.Errorf("the column %q has %s: %q in row %d", c.name, what, cell.text, cell.row)
 	}
 	if len(c.harmless) < maxHarmless {
@@ -122,9 +124,14 @@ func (c *extraColumn) see(cell cellAt, now func() time.Time) {
 	c.notCurrency = c.notCurrency || !xlsx.OnlyCurrency(cell.text, "")
 	if c.first == nil {
 		c.first = &cell
-	} else if c.other == nil && !strings.EqualFold(cell.text, c.first.text) {
+	} else if c.other == nil && plainCell(cell.text) != plainCell(c.first.text) {
 		c.other = &cell
 	}
+}
+
+// plainCell leaves out what two people would type differently for one word.
+func plainCell(text string) string {
+	return strings.TrimRight(Identity(norm.NFKC.String(text)), ".!")
 }
 
 // objectTo says what is wrong with a cell, whatever the other rows have.

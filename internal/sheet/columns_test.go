@@ -33,7 +33,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "unit / $ / €", "code / EUR / EUR / CHF", "Währung / Euro / Franken"},
 		"a debit":                   {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "x / Dr.", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
 		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / ", "approved / AB / ", "Statut / validé / en attente"},
-		"holds its row back":        {"status / Cancelled", "note /  / ON HOLD", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N"},
+		"holds its row back":        {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N"},
 	} {
 		for _, column := range columns {
 			text, heading := withColumn(column)
@@ -52,7 +52,7 @@ func TestOtherColumnsAreIgnored(t *testing.T) {
 		"pay_date / 2027-03-10 / 15/02/2027 / 9 March 2027 / 03/03/27 /  / -", "release_at / 2027-03-10T09:00Z", "contract end / 2090-01-01", "pay period end / 2027-03-31",
 		"next pay date / 2027-04-10", "net pay / 46522 / 1.250.00 / 20270515", "payment method / wire / cash", "payment ref / 2090-01-01", "days paid / 20 / 21",
 		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ", "debit account / 4100 / 4200",
-		"status / approved / Approved", "status / pending", "marital status / single / married", "state / CA / NY", "approved by / Ann / Bo", "approved / yes / yes", "paid / no / no",
+		"status / approved / Approved. / ａｐｐｒｏｖｅｄ", "statut / validé / valide\u0301", "status / pending", "marital status / single / married", "state / CA / NY", "approved by / Ann / Bo", "approved / yes / yes", "paid / no / no",
 		"role / payee / payer", "key / 1 / 2",
 	} {
 		text, _ := withColumn(column)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,6 +17,8 @@ import (
 // Attempt is one sending of a payment, repeated until it had an answer.
 type Attempt struct {
 	Key string
+	// Reference is set for a row of a sheet's run, and is the same for all its keys and payers.
+	Reference string
 	Fields
 	Answer
 	// First is what an answer of key_reused said of the key's first answer: its Number or its Reason.
@@ -72,7 +75,7 @@ func (a *Attempts) Close() error {
 
 // Add records an attempt.
 func (a *Attempts) Add(t *Attempt) error {
-	part := &a.parts[xxh3.HashString(t.Key)%uint64(len(a.parts))]
+	part := &a.parts[xxh3.HashString(cmp.Or(t.Reference, t.Key))%uint64(len(a.parts))]
 	part.mu.Lock()
 	defer part.mu.Unlock()
 	_, err := part.writer.Write(t.appendTo(part.writer.AvailableBuffer()))
@@ -80,7 +83,7 @@ func (a *Attempts) Add(t *Attempt) error {
 }
 
 func (t *Attempt) appendTo(b []byte) []byte {
-	b = wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Memo), t.Reason)
+	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Reference), t.Memo), t.Reason)
 	b = wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount)
 	b = wire.Int(wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor), t.Cleared)
 	b = wire.Bytes(wire.Uint(b, t.First.Number), t.First.Reason)
@@ -88,7 +91,7 @@ func (t *Attempt) appendTo(b []byte) []byte {
 }
 
 func readAttempt(r *wire.Reader) (t Attempt) {
-	t.Key, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
+	t.Key, t.Reference, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
 	t.From, t.To, t.Amount = entry.Account(r.Uint()), entry.Account(r.Uint()), entry.Amount(r.Int())
 	t.Number, t.Final, t.Floor = entry.Number(r.Uint()), entry.Position(r.Uint()), entry.Position(r.Uint())
 	t.Cleared = entry.Stamp(r.Int())
@@ -112,18 +115,25 @@ func (a *Attempts) Settle() error {
 		if err != nil {
 			return err
 		}
-		byKey := map[scopedKey][]Attempt{}
+		byKey, byReference := map[scopedKey][]Attempt{}, map[string][]Attempt{}
 		r := wire.Reader{Rest: data}
 		for len(r.Rest) > 0 {
 			t := readAttempt(&r)
-			key := scopedKey{t.From, t.Key}
-			byKey[key] = append(byKey[key], t)
+			if t.Reference != "" {
+				byReference[t.Reference] = append(byReference[t.Reference], t)
+			}
+			if key := (scopedKey{t.From, t.Key}); t.Reason != reasonPayerChanged { // which leaves its key unused
+				byKey[key] = append(byKey[key], t)
+			}
 		}
 		if err := r.Close(); err != nil {
 			return fmt.Errorf("%s: %w", a.parts[i].file.Name(), err)
 		}
 		for _, attempts := range byKey {
 			a.checker.settle(attempts)
+		}
+		for _, attempts := range byReference {
+			a.checker.settleReference(attempts)
 		}
 	}
 	return nil

@@ -243,6 +243,10 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"retry is not replayed", RuleRetry, "false", func(r *run) { r.attempts[1].Replayed = false }},
 		{"reused key is taken", RuleRetry, "both", func(r *run) { r.attempts[5].Answer = r.attempts[1].Answer }},
 		{"true retry is refused", RuleRetry, "said to be reused", func(r *run) { r.attempts[5].Fields = r.attempts[0].Fields }},
+		{"reference paid twice", RuleRetry, "and then again", func(r *run) {
+			r.attempts[0].Reference, r.attempts[4].Reference, r.attempts[4].To, r.rows[5].To = "r", "r", bob, bob
+		}},
+		{"unpaid reference is turned away", RuleRetry, "said to be paid", func(r *run) { r.attempts[3].Reference, r.attempts[3].Reason = "r", reasonPayerChanged }},
 		{"wrong first answer", RuleRetry, "said to be accepted as number 4", func(r *run) { r.attempts[5].First.Number = 4 }},
 		{"refusal changes", RuleRetry, "key c", func(r *run) { r.Retried("c", r.attempts[3].Answer, r.attempts[1].Answer) }},
 		{"position shrinks", RuleGrowth, "4 after it had shown 5", func(r *run) {

@@ -130,7 +130,11 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 			w.accepted[home], w.count[home] = check.Receipt{Number: a.Number, Fields: fields}, max(w.count[home], a.Number)
 		}
 		if r.Kind == entry.Payment {
-			w.Must(w.attempts.Add(&check.Attempt{Key: r.Key, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}))
+			attempt := check.Attempt{Key: r.Key, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}
+			if c.batch.RunKeys {
+				attempt.Reference = r.Key[:len(r.Key)-8] // the rest counts the row's attempts
+			}
+			w.Must(w.attempts.Add(&attempt))
 		} else if first {
 			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared}, w.accepted[home])
 			w.opened = append(w.opened, a.Account)

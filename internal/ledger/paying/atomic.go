@@ -37,6 +37,11 @@ func (ba *Applier) answerAtomic(b *request.LoggedBatch, answers []request.Answer
 		}
 		verdict = request.Answer{Outcome: request.Invalid, Reason: request.InvalidBatch}
 	} else if verdict.Outcome == 0 {
+		for i := range answers {
+			if err := ba.checkReference(b, i, &answers[i]); err != nil {
+				return verdict, err
+			}
+		}
 		if verdict = ba.decide(b, answers); verdict.Outcome != request.Invalid {
 			ba.recordKey(b, verdict, answers)
 		}
@@ -121,6 +126,7 @@ func (ba *Applier) decide(b *request.LoggedBatch, answers []request.Answer) requ
 			answers[i] = request.Answer{Outcome: request.Accepted, Number: ba.accept(&o.Request)}
 			if b.RowKeys {
 				ba.Keys.Record(&b.Keys[i], o.Fields, b.Rows[i:i+1], &answers[i])
+				ba.useReference(b, i, &answers[i])
 			}
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
-	"meridian.example/meridian/internal/storage/keys"
 )
 
 // Applier answers batches: it replays a key's first answer (R7), or else has
@@ -41,6 +40,8 @@ type batchScratch struct {
 	answers []request.Answer
 	verdict request.Answer // the batch's own, if it is atomic
 	keys    batchKeys
+	// references has those of the rows that are being decided, if the batch is of a sheet's run.
+	references []keying.Reference
 }
 
 // Apply answers every request of a command.
@@ -147,17 +148,17 @@ func (ba *Applier) answerBatch(b *request.LoggedBatch) (err error) {
 		soon, later := money.Upcoming(b.Rows, i)
 		ba.Accounts.Warm(soon.From, later.From)
 		ba.Accounts.Warm(soon.To, later.To)
-		if err := ba.answerRow(&t.answers[i], &b.Keys[i], b.Rows[i:i+1], guarding); err != nil {
+		if err := ba.answerRow(&t.answers[i], b, i, guarding); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// answerRow fills in a zero Answer to the one request in row. A new request's is written field by field,
+// answerRow fills in a zero Answer to row i. A new request's is written field by field,
 // since Go copies an Answer through the stack, which stalls until all earlier stores are done.
-func (ba *Applier) answerRow(a *request.Answer, key *keys.Key, row []request.Logged, guarding bool) error {
-	o := &row[0]
+func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, guarding bool) error {
+	key, row, o := &b.Keys[i], b.Rows[i:i+1], &b.Rows[i]
 	record, found, err := ba.Keys.Find(key)
 	switch {
 	case err != nil:
@@ -165,6 +166,9 @@ func (ba *Applier) answerRow(a *request.Answer, key *keys.Key, row []request.Log
 		*a, err = ba.Keys.Replay(key, record, o.Fields, row)
 	case guarding:
 		*a, err = ba.Keys.CheckDuplicate(&o.Request)
+	}
+	if err == nil {
+		err = ba.checkReference(b, i, a)
 	}
 	if err != nil || a.Outcome != 0 {
 		return err
@@ -175,6 +179,7 @@ func (ba *Applier) answerRow(a *request.Answer, key *keys.Key, row []request.Log
 		a.Outcome, a.Number = request.Accepted, ba.accept(&o.Request)
 	}
 	ba.Keys.Record(key, o.Fields, row, a)
+	ba.useReference(b, i, a)
 	return nil
 }
 

@@ -26,7 +26,8 @@ type LoggedBatch struct {
 	AnyPayer        bool
 	judged          bool // some row has a verdict
 	Rows            []Logged
-	Keys            []keys.Key // one for each row, if RowKeys is set
+	Keys            []keys.Key  // one for each row, if RowKeys is set
+	Stems           []keys.Stem // one for each row, if the batch has RunKeys
 	// Key and fields are an atomic batch's own. The key is read in its scope before Format3, from the start of keyText.
 	Key     keys.Key
 	keyText []byte
@@ -87,6 +88,12 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		}
 		if b.RowKeys {
 			readKey(&b.Keys[i], r, o.Scope())
+		}
+	}
+	if flags&runKeysFlag != 0 && b.RowKeys {
+		b.Stems = make([]keys.Stem, count)
+		for i, key := range b.Keys {
+			b.Stems[i], _ = key.Stem() // Prepare lets only UUIDs through
 		}
 	}
 	if len(b.Rows) == 0 {

@@ -8,8 +8,6 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 	"golang.org/x/text/unicode/rangetable"
-
-	"meridian.example/meridian/internal/base/words"
 )
 
 func singleSpaced(s string) string { return strings.Join(strings.Fields(s), " ") }
@@ -40,6 +38,3 @@ func foldAsUnicode15(s string) string {
 	}
 	return folded.String() + Fold(s[start:])
 }
-
-// SameName is the leader's verdict on two names.
-func SameName(a, b string) bool { return words.SameName(a, b) }

@@ -21,8 +21,8 @@ type Proposal struct {
 	// flagsAt is where encoded has its flags. allowed lists the encoded rows that allow a duplicate.
 	flagsAt int
 	allowed []int
-	// AnyPayer says that the batch has anyPayerFlag, in a format that knows it.
-	anyPayer bool
+	// laterFlags are those that the batch has only in a format that knows them.
+	laterFlags byte
 	// named lists the encoded rows that have a payee name.
 	named []namedPayee
 }
@@ -72,6 +72,8 @@ const (
 	allowedFlag
 	// anyPayerFlag, from Format4 on, marks an atomic batch that has AnyPayer.
 	anyPayerFlag
+	// runKeysFlag, from Format5 on, marks a batch that has RunKeys.
+	runKeysFlag
 )
 
 // batchFlags is the flags that a batch may have.
@@ -82,6 +84,9 @@ func batchFlags(f formats.Format) byte {
 	}
 	if f >= formats.V4 {
 		flags |= anyPayerFlag
+	}
+	if f >= formats.V5 {
+		flags |= runKeysFlag
 	}
 	return flags
 }
@@ -116,7 +121,12 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	if b.Atomic {
 		buf = keys.AppendText(buf, b.Key)
 	}
-	p.encoded, p.anyPayer = buf, b.Atomic && b.AnyPayer
+	if p.encoded = buf; b.Atomic && b.AnyPayer {
+		p.laterFlags |= anyPayerFlag
+	}
+	if b.RunKeys {
+		p.laterFlags |= runKeysFlag
+	}
 }
 
 // append appends the batch as a command of that format has it.
@@ -125,9 +135,7 @@ func (p *Proposal) append(buf []byte, format formats.Format) []byte {
 	if buf = append(buf, p.encoded...); format < formats.V2 {
 		return buf
 	}
-	if p.anyPayer {
-		buf[flagsAt] |= anyPayerFlag & batchFlags(format)
-	}
+	buf[flagsAt] |= p.laterFlags & batchFlags(format)
 	if buf = p.appendVerdicts(buf); len(p.allowed) == 0 {
 		return buf
 	}

@@ -48,6 +48,8 @@ type Batch struct {
 	// AnyPayer says that the sender may pay from every account of the outpost. It could send an atomic
 	// batch again with other payers, so from Format4 on the batch uses its key up for all such senders.
 	AnyPayer bool
+	// RunKeys says that the keys are those of a sheet's run. From Format5 on, an outpost pays each of its references from only one account.
+	RunKeys bool
 	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
 	Prompt bool
 	// Incarnation, if set, asks the leader to turn the batch away unless that is the outpost's. It is not logged.
@@ -91,6 +93,7 @@ const (
 	InvalidAccount
 	InvalidBatch      // another row of an atomic batch was invalid
 	PossibleDuplicate // the answer's Number is the newest entry that has the same fields and has lost its key, or 0 for a refusal in doubt
+	PayerChanged      // the reference that a run's key stands for has been paid under another key
 )
 
 var reasonNames = map[Reason]string{
@@ -111,6 +114,7 @@ var reasonNames = map[Reason]string{
 	InvalidAccount:    "invalid_account",
 	InvalidBatch:      "invalid_batch",
 	PossibleDuplicate: "possible_duplicate",
+	PayerChanged:      "payer_changed",
 }
 
 // String is the reason's stable name in the API. The zero Reason has none.
@@ -211,6 +215,11 @@ func ValidKey(key string) bool {
 func (b *Batch) check() error {
 	if n := len(b.Requests); n == 0 || n > MaxBatch {
 		return fmt.Errorf("%w: it has %d rows, and needs 1 to %d", ErrBadBatch, n, MaxBatch)
+	}
+	if b.RunKeys {
+		if err := b.checkRunKeys(); err != nil {
+			return err
+		}
 	}
 	if !b.Atomic {
 		return nil

@@ -86,6 +86,8 @@ func (r jsonReader) batch(b *api.PayBatchRequest, objects int) error {
 			return 4, r.time(&b.NotAfter)
 		case "incarnation":
 			return 5, r.text(&b.Incarnation)
+		case "run_keys", "runKeys":
+			return 6, r.flag(&b.RunKeys)
 		}
 		return 0, nil
 	})

@@ -11,7 +11,8 @@ import (
 
 // list is a request's repeated field of messages, or its map.
 type list struct {
-	number protowire.Number
+	// number is the field's. If the request has two lists, they count as one, and second is the other's.
+	number, second protowire.Number
 	// mark comes once for each row in JSON. It may also be in a string, which counts too many.
 	mark byte
 	// most is how many rows the decoder stops at. If it stops at none that bounds its memory, tooMany refuses more than api.MaxBatch.
@@ -27,7 +28,7 @@ func listOf(msg any) (_ list, has bool) {
 	case *api.PayBatchRequest:
 		return list{number: 1, mark: '{', most: api.MaxBatch}, true
 	case *api.LookUpKeysRequest: // its body is small
-		return list{number: 1, mark: '{', most: math.MaxInt}, true
+		return list{number: 1, second: 2, mark: '{', most: math.MaxInt}, true
 	case *api.LoadContactsRequest:
 		return list{number: 2, mark: ',', most: api.MaxBatch, tooMany: errTooManyNodes}, true
 	}
@@ -43,7 +44,7 @@ func countBinary(data []byte, l list) (rows int) {
 		if n < 0 {
 			break
 		}
-		if data = data[n:]; number == l.number {
+		if data = data[n:]; number == l.number || number == l.second {
 			rows++
 		}
 	}

@@ -5,9 +5,10 @@
 // attempt number. An attempt is sent only once the ledger has recorded the one
 // before as refused, so at most one in a chain is ever accepted.
 //
-// The ledger scopes keys to the payer, so each payer has a chain of its own.
-// Payers records whose chain a reference is using, and a row moves to another
-// payer only after its old chain has been closed with a refusal.
+// The ledger scopes keys to the payer, so each payer has a chain of its own. An
+// outpost keeps the references that it has paid, and lets no second payer pay one.
+// It can't know another outpost's, so Payers also records whose chain a reference is
+// using, and a row moves on only after its old chain has been closed with a refusal.
 //
 // Keys can't tell that a run was renamed or its references were. So nothing is
 // sent until every row has been looked up, and compared with recent payments.
@@ -15,7 +16,7 @@
 // and so does a check that doesn't finish.
 // Two runs could pass that check at the same moment, so each then reserves its rows.
 //
-// The caller's duty is to give every run of one name the same Payers.
+// If a run's payers move between outposts that it can't all call, every command of it needs the same Payers.
 package payrun
 
 import (
@@ -61,8 +62,6 @@ func (s Status) String() string { return [...]string{"unsettled", "new", "replay
 
 // Reasons for a refused row, beside those of the API.
 const (
-	// ReasonPayerChanged means that this token can't ask about the row's earlier payer.
-	ReasonPayerChanged = "payer_changed"
 	// ReasonRunStopped means that the row was not sent, because another one stopped the run.
 	ReasonRunStopped = "run_stopped"
 	// ReasonInDoubt means that the row has a refusal which, since a restore, the outpost can't vouch for.
@@ -110,7 +109,7 @@ func (r *Row) settle(status Status, id, reason, message string) {
 
 // Conflicts reports whether the row's reference has been used in its run for another payment, or may have been.
 func (r *Row) Conflicts() bool {
-	return r.Status == Refused && (r.ID != "" || r.Reason == ReasonPayerChanged)
+	return r.Status == Refused && (r.ID != "" || r.Reason == api.ReasonPayerChanged)
 }
 
 // Stops reports whether the row keeps its whole run from being paid.
@@ -208,6 +207,9 @@ func (r *Run) Preview(ctx context.Context, rows []*Row) error {
 // check is Preview. With reserve, it also keeps other runs from paying the New rows.
 func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved [entry.MaxOutposts][]*reservation, _ error) {
 	s, stuck := r.recallAndSearch(ctx, rows)
+	if stuck == nil {
+		stuck = r.findPaidReferences(ctx, rows)
+	}
 	r.warnOfLostKeys(rows)
 	if stuck == nil {
 		reserved = reservations(rows)
@@ -280,7 +282,7 @@ func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	}
 	advance := r.counter(Paying, len(ready))
 	return cmp.Or(r.byOutpost(ready, func(batch []*Row) error {
-		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, advance: advance, until: r.terms[batch[0].From.Home()].ends}).send(ctx, batch)
+		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, paying: true, advance: advance, until: r.terms[batch[0].From.Home()].ends}).send(ctx, batch)
 	}), stuck)
 }
 
@@ -338,7 +340,7 @@ func (r *Row) closed() bool {
 func (r *Run) earlierPayer(row *Row) entry.Account {
 	old := cmp.Or(r.Payers.get(row.chain), row.From)
 	if old != row.From && r.MayPay(old) != nil {
-		row.settle(Refused, "", ReasonPayerChanged, fmt.Sprintf(
+		row.settle(Refused, "", api.ReasonPayerChanged, fmt.Sprintf(
 			"this reference was sent from %s before, and this token can't tell whether it was paid; if it was not, give the row a new reference", r.Network.FormatAccount(old)))
 	}
 	return old

@@ -35,6 +35,7 @@ var (
 type sender struct {
 	*Run
 	atomic, retry bool
+	paying        bool // the rows are the sheet's
 	closing       bool // the rows only use keys up
 	advance       func(rows int)
 	until         *timestamppb.Timestamp // the end of the run's reservations, if these rows need them
@@ -84,6 +85,8 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 	request := &api.PayBatchRequest{Payments: make([]*api.Payment, len(rows)), Atomic: s.atomic, NotAfter: s.until}
 	request.Incarnation = s.terms[rows[0].From.Home()].incarnation
+	// A key that the sheet gives may be a UUID too, but its start stands for no reference.
+	request.RunKeys = s.paying && !slices.ContainsFunc(rows, func(row *Row) bool { return row.OriginalKey != "" })
 	slab := make([]api.Payment, len(rows))
 	for i, row := range rows {
 		p := &slab[i]

@@ -1,0 +1,86 @@
+package payrun
+
+import (
+	"context"
+	"maps"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/lab/rig"
+)
+
+// Each command of a desk runs as if on another machine, so none of these has a record of payers.
+
+func TestAnOutpostKnowsARunsReferences(t *testing.T) {
+	d := newDesk(t)
+	d.expect("new", "march", "r,a:1,a:9,1.00,Salary")
+	for _, edited := range []string{"R,a:2,a:9,2.00,Wage", "r,a:2,a:7,2.00,Wage", "r,b:2,a:9,1.00,Salary", "r,b:2,b:7,2.00,Wage"} {
+		d.expect("run_stopped key_reused", "march", "s,a:2,a:8,1.00,Salary", edited)
+	}
+	d.expect("new", "april", "r,a:2,a:9,2.00,Wage")
+
+	// A refusal doesn't use the reference up.
+	d.expect("unknown_account", "may", "r,a:999,a:9,3.00,Wage")
+	d.expect("new", "may", "r,a:2,a:9,3.00,Wage")
+}
+
+func TestOfTwoPayersOnTheirWayOnlyOnePays(t *testing.T) {
+	for _, atomic := range []bool{false, true} {
+		d := newDesk(t)
+		d.atomic = atomic
+		through := func(m meddler) *desk {
+			other := d.through(m)
+			other.atomic = atomic
+			return other
+		}
+		var held *api.PayBatchRequest
+		through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }}).expect("unsettled", "march", "r,a:1,a:9,1.00,Salary")
+		// The first request arrives after the second command has made all its checks.
+		through(meddler{beforePay: func(*api.PayBatchRequest) error {
+			_, err := d.outposts[0].PayBatch(t.Context(), held)
+			return err
+		}}).expect("payer_changed", "march", "r,a:2,a:9,1.00,Salary")
+
+		through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }}).expect("unsettled", "april", "r,a:1,a:9,2.00,Salary")
+		d.expect("new", "april", "r,a:2,a:9,2.00,Salary")
+		if late := rig.Must(d.outposts[0].PayBatch(t.Context(), held))(t).Answers[0]; late.Outcome != api.OutcomeInvalid || late.Reason != api.ReasonPayerChanged {
+			t.Errorf("atomic %v: the old payer's late request got %v", atomic, late)
+		}
+	}
+}
+
+// silent is an outpost that is out of reach.
+type silent struct{ Outpost }
+
+func (silent) LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
+	return nil, errLost
+}
+
+func TestAnOutpostWithNoPayerDoesNotHoldASheetUp(t *testing.T) {
+	d := newDesk(t)
+	d.outposts = maps.Clone(d.outposts)
+	d.outposts[1] = silent{d.outposts[1]}
+	d.expect("new", "march", "r,a:1,b:9,1.00,Salary")
+	if warnings := d.last.Warnings(); len(warnings) != 1 || !strings.HasPrefix(warnings[0], d.net.Name(1)+" didn't answer") {
+		t.Errorf("the warnings are %q", warnings)
+	}
+}
+
+// The previous release sent the same keys, and left the outpost no reference.
+func TestARunThatThePreviousReleaseBeganPaysOnce(t *testing.T) {
+	for _, recorded := range []bool{false, true} {
+		d := newDesk(t)
+		if recorded {
+			d.dir = t.TempDir()
+		}
+		released := d.through(meddler{beforePay: func(r *api.PayBatchRequest) error { r.RunKeys = false; return nil }})
+		released.dir = d.dir
+		released.expect("new", "march", "r,a:1,a:9,1.00,Salary")
+		d.expect("key_reused", "march", "r,a:2,a:9,1.00,Salary")
+		if recorded {
+			d.expect("key_reused", "march", "r,b:2,a:8,2.00,Wage")
+		}
+		d.expect("replayed new", "march", "r,a:1,a:9,1.00,Salary", "s,a:1,a:8,1.00,Salary")
+	}
+}

@@ -1,0 +1,61 @@
+# Control totals, other columns, names and a run's references
+
+A model wrote this entry, the code and the tests.
+
+## The problem
+
+On real processes, the fourth release (6cd1a65) paid a CSV file that was cut from `1350` to `13`, a "Total wages" row with a payee, a `pay_date` in 2090
+and a mix of yen and euros. `init` opened `500.00,DR` in credit. `Ada O’Quill` didn't match `Ada O'Quill`. A paid row with another payer was paid again on another machine.
+
+The reader guessed from a file's other rows whether a separator was stray (303 lines) and whether a row was a total (132 lines). It erred both ways, and a clerk had no way
+to overrule it: one right sheet of 2.5 million rows was refused for three Chinese memos.
+
+## Two readings
+
+`Invoices 12,13,and 14,1310` is byte for byte what a spreadsheet saves for a payment of 13.00. No rule can tell which was meant, so we ask for a fact that the file lacks.
+
+| Option | Verdict |
+|---|---|
+| Always require a total | Breaks every script, and teaches clerks to paste the sum. Not built |
+| Require it if rows differ in length | A slip that leaves out a last cell has the right length, and would pay wrongly. Not built |
+| Require it only for a separator between two digits | `Smith,John,300.00,1200.00` would pay the tax. Not built |
+| Require it wherever a row has a second reading | Chosen. Of 2,000 made-up payrolls, all are read with their total, and no planted slip pays a wrong amount with or without it |
+
+The price is that a CSV file with `gross,amount,tax` after its accounts needs a total, although a spreadsheet saved it. A filled `payee_name` just before the amount is exempt,
+since part of a name fails the ledger's check. A total can't show that `mars:12` was cut to `mars:1`, so a file that ends in an account or a reference needs its line end.
+No refusal prints the sum, and a wrong Total row no longer does either.
+
+For totals with a payee, a rule with no words at all (the last row is the sum of the others) would stop 100, 200, 300. A rule with no sums (any cell mentions a total) would stop
+every sheet with one memo such as "Total due". So a label in the reference, or a cell that says only "total", is enough, and a mention elsewhere counts only if the amount is the sum of a whole section.
+That can still be a coincidence, but it now costs a total and not the sheet. A subtotal that has a payee, has its word in a longer memo and sums one row, or part of a section, is no longer noticed without a total.
+
+## Other columns
+
+Stopping for every unknown column would stop nearly every export. So four kinds stop a sheet, by short lists of headings and words, and a false alarm costs one flag.
+The lists are model-written, cover English best, and can't be complete. Single letters count as a debit only under a heading such as `D/C`, because grades have a `D` too.
+A date ahead counts only under a heading about paying, because contracts end in the future.
+
+The script that re-saves files made 252 variants of three sheets and an accounts file. None was misread. It showed that `approved`, `approved.` and the same word in wide letters or decomposed accents
+counted as a mix of statuses, which is fixed. Scientific notation stays refused.
+
+## Names
+
+Unicode's table of confusable characters equates `1` with `l` and `rn` with `m`, so Arnie would pass for Amie. We use golang.org/x/text's compatibility forms and case folding instead, and Unicode's
+properties for dashes, quotes and invisible characters. Folding all four Turkish i's together would equate Sıla and Sila, so only the capital I matches both.
+The verdict already travelled in the command, so no format changed.
+
+## References
+
+| Scope of a reference | Verdict |
+|---|---|
+| The outpost | Every business that copies `payroll-2027-03` and `emp-001` from the guide would stop the others. Not built |
+| The token | Misses a payer that is changed along with its holder's token |
+| The payee | Misses a row whose payer and payee both change |
+| The token, and also the payee | Chosen. It costs two more keys on disk for each paid row, and no memory |
+
+Two tenants who pay one landlord under the same run name and reference now collide, and the second must change either. That is the same input as a changed payer, and stopping is the safe answer.
+The second learns only that someone has paid that payee under that name and reference. Markers that the command writes, as reservations are, would have needed a scope that holders share, and could not stop a request that is still on its way.
+The ledger's own check does, and only an accepted payment uses a reference up.
+
+The folder of records is not dead, so it stays. Two outposts that can't hear each other must both pay ([the argument](bugs/n15-changed-payer.md#why-no-fix-can-be-whole)), and a token is good at one outpost.
+The folder is all that catches a row which moves between them. It also knows the runs that the fourth release began, and lists the references that have left a sheet.
