@@ -14,7 +14,7 @@ import (
 	"meridian.example/meridian/internal/service"
 )
 
-func TestALongFavorWaitsForAnOutpostThatHasNotReportedItsRelease(t *testing.T) {
+func TestALongFavorNeedsConsentButNoOtherOutpost(t *testing.T) {
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Outposts: 2, Replicas: 1, Node: func(t testing.TB, r *folder.Replica) service.Node {
 		if r.Home != 0 {
@@ -28,11 +28,10 @@ func TestALongFavorWaitsForAnOutpostThatHasNotReportedItsRelease(t *testing.T) {
 		File:  []byte("from,to,start,end,rate,delay\nearth-2,earth-1,0,28800,,\nearth-2,earth-1,400000,500000,,\n"),
 		Favor: &api.Favor{Outpost: "earth-1"}, LongestPromise: durationpb.New(240 * time.Hour),
 	}
-	_, previewed := c.PreviewContacts(ctx, request)
-	_, loaded := c.LoadContacts(ctx, request)
-	for _, err := range []error{previewed, loaded} {
-		if client.Reason(err) != api.ReasonRejected || !strings.Contains(err.Error(), "not all have reported") {
-			t.Errorf("got %v, want a refusal", err)
-		}
+	rig.Must(c.PreviewContacts(ctx, request))(t)
+	rig.Must(c.LoadContacts(ctx, request))(t)
+	request.LongestPromise = nil
+	if _, err := c.LoadContacts(ctx, request); client.Reason(err) != api.ReasonMalformed || !strings.Contains(err.Error(), "--longest-promise") {
+		t.Errorf("with no consent it got %v", err)
 	}
 }
