@@ -25,7 +25,9 @@ const (
 
 // Done says that an operator's change is committed.
 type Done struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by RevokeToken, as in an Answer.
+	Vault         string `protobuf:"bytes,1,opt,name=vault,proto3" json:"vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,6 +60,13 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Done) GetVault() string {
+	if x != nil {
+		return x.Vault
+	}
+	return ""
 }
 
 type OpenAccountRequest struct {
@@ -1355,8 +1364,9 @@ var File_meridian_v1_operations_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\n" +
-	"\x1cmeridian/v1/operations.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xa2\x01\n" +
+	"\x1cmeridian/v1/operations.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1c\n" +
+	"\x04Done\x12\x14\n" +
+	"\x05vault\x18\x01 \x01(\tR\x05vault\"\xa2\x01\n" +
 	"\x12OpenAccountRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +

@@ -51,7 +51,8 @@ type outpostReport struct {
 	HeldBackBy      string              `json:"held_back_by"`
 	Lead            float64             `json:"lead_s"`
 	Alarms          []alarmReport       `json:"alarms"`
-	DiskDays        *float64            `json:"disk_days"` // null if the disk isn't filling
+	DiskDays        *float64            `json:"disk_days"`   // null if the disk isn't filling
+	VaultLag        *float64            `json:"vault_lag_s"` // in wall time; null if it ships to no vault, or wasn't reached
 	CertificateDays *float64            `json:"certificate_days"`
 	Replicas        []replicaReport     `json:"replicas"`
 	ReadsFormat     uint32              `json:"reads_format"`
@@ -210,6 +211,9 @@ func (o *outpostReport) takeStatus(reported *api.OutpostStatus) {
 	o.FinalPosition, o.FinalHash, o.Pending, o.HeldBackBy = reported.FinalPosition, reported.FinalHash, reported.Pending, reported.HeldBackBy
 	o.Lead, o.DiskDays = reported.Lead.AsDuration().Seconds(), reported.DiskDays
 	o.Clock, o.Frontier = optionalTime(reported.Clock), optionalTime(reported.Frontier)
+	if reported.VaultLag != nil {
+		o.VaultLag = new(reported.VaultLag.AsDuration().Seconds())
+	}
 	if reported.CertificatesExpireAt != nil {
 		o.CertificateDays = new(time.Until(reported.CertificatesExpireAt.AsTime()).Hours() / 24)
 	}

@@ -26,10 +26,10 @@ func (r *statusReport) write(w io.Writer) {
 func (r *statusReport) writeOutposts(w io.Writer) {
 	rows := newTable(w)
 	defer rows.Flush()
-	fmt.Fprintln(rows, "OUTPOST\tLEADER\tFINAL\tHASH\tPENDING\tHELD BACK BY\tDISK\tCERTS\tNEWS")
+	fmt.Fprintln(rows, "OUTPOST\tLEADER\tFINAL\tHASH\tPENDING\tHELD BACK BY\tDISK\tCERTS\tVAULT\tNEWS")
 	for _, o := range r.Outposts {
 		if !o.Reached && o.ReportedBy == "" {
-			fmt.Fprintf(rows, "%s\t%snone\n", o.Name, strings.Repeat(nothing+"\t", 7))
+			fmt.Fprintf(rows, "%s\t%snone\n", o.Name, strings.Repeat(nothing+"\t", 8))
 			continue
 		}
 		leader, age, heldBack := "none", "now", o.HeldBackBy
@@ -46,7 +46,11 @@ func (r *statusReport) writeOutposts(w io.Writer) {
 		if o.FinalHash == "" {
 			history = strings.Repeat(nothing+"\t", 3) + "starting"
 		}
-		fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\t%s\n", o.Name, leader, history, daysLeft(o.DiskDays), daysLeft(o.CertificateDays), age)
+		vault := nothing
+		if o.VaultLag != nil {
+			vault = fmt.Sprintf("%.1fs", *o.VaultLag)
+		}
+		fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", o.Name, leader, history, daysLeft(o.DiskDays), daysLeft(o.CertificateDays), vault, age)
 	}
 }
 

@@ -43,6 +43,8 @@ type revokeReport struct {
 	Restored string `json:"restored,omitempty"`
 	// Renewed is the file of the admin folder that was given a new token.
 	Renewed string `json:"renewed,omitempty"`
+	// Vault says whether the outpost's vault has the revocations.
+	Vault string `json:"vault,omitempty"`
 	// wholeFile says that the user named that file, and so means every token of it.
 	wholeFile bool
 }
@@ -76,12 +78,15 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 	// The named token goes last, since it may be the one that makes these calls.
 	for _, id := range append(slices.Clone(r.Earlier), r.Restored, r.ID) {
 		if err == nil && id != "" {
-			_, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id})
+			var done *api.Done
+			done, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id})
+			r.Vault = done.GetVault()
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("the token %s may still work: %w", r.ID, err)
 	}
+	warnIfPending(env, r.Vault, "revocation")
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprintf(w, "Revoked %s at %s.\n", r.ID, r.Outpost)
 		for _, id := range r.Earlier {

@@ -110,6 +110,9 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	g.set("history_bytes", "Disk used by streams and their indexes.", float64(self.HistoryBytes))
 	g.set("key_bytes", "Disk used by keys.", float64(self.KeyBytes))
 	g.set("disk_days", "Mission days until the outpost's fullest disk fills.", *cmp.Or(here.DiskDays, new(math.Inf(1))))
+	if here.VaultLag != nil {
+		g.set("vault_lag_seconds", "Wall age of the oldest command that the outpost's vault lacks.", here.VaultLag.AsDuration().Seconds())
+	}
 	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertificatesExpireAt.AsTime()).Seconds())
 	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(s.shares.heldCalls()))
 	for _, kind := range replica.AlarmKinds {

@@ -48,6 +48,7 @@ type Node interface {
 	Control(context.Context, ledger.Control) error
 	AcceptClock(context.Context, ledger.Control) (entry.Time, error)
 	Vouch(context.Context) error
+	AwaitVault(context.Context) string
 	Read(context.Context) (*ledger.Ledger, error)
 	Inspect(context.Context) (*ledger.Ledger, error)
 	Confirm(context.Context, *ledger.Ledger) error

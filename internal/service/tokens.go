@@ -209,6 +209,9 @@ func (s *service) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest) (
 	}
 	const procedure = apiconnect.LedgerRevokeTokenProcedure
 	return write(ctx, s, procedure, in, func() (*api.Done, error) {
-		return &api.Done{}, s.control(ctx, procedure, in, ledger.Control{RevokeToken: ledger.TokenID(id)})
+		if err := s.control(ctx, procedure, in, ledger.Control{RevokeToken: ledger.TokenID(id)}); err != nil {
+			return nil, err
+		}
+		return &api.Done{Vault: s.node.AwaitVault(ctx)}, nil
 	})
 }
