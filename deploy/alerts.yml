@@ -89,7 +89,7 @@ groups:
         expr: max by (outpost) (meridian_alarm{kind="upgrade_needed"}) == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.outpost }} can't read another outpost's entries, and makes nothing final until it is upgraded"
+          summary: "{{ $labels.outpost }} makes nothing final until it or another outpost is upgraded"
 
       - alert: MeridianRecovering
         expr: max by (outpost) (meridian_alarm{kind="recovering"}) == 1

@@ -131,7 +131,13 @@ func TestANetworkThatAnyReleaseStoppedStarts(t *testing.T) {
 			if n.format == 2 {
 				u.requireUnmarkedDataIsChecked()
 			}
-			u.run("up --detach", 0, "")
+			up := u.command("up --detach")
+			if n.format == 3 { // with no word that all are upgraded, the outposts wait only until they hear each other
+				up.Env = append(os.Environ(), "MERIDIAN_ALL_UPGRADED=false")
+			}
+			if out, err := up.CombinedOutput(); err != nil {
+				t.Fatalf("up: %v\n%s", err, out)
+			}
 			u.explainFailure()
 			if n.restoreReached != "" {
 				u.run("pay mars:1 earth:1 7.77 --timeout 1s --key restored", 3, "")

@@ -1,6 +1,6 @@
 # A replica that was down as a link went dark is called sick
 
-**Open.** Found by a tester (a model). One of Mars's replicas was down for some seconds, in which the link to Ceres went dark. Earth still relayed Ceres's reports. Once the replica was back, `slow_replica` said
+**Fixed.** Found by a tester (a model). One of Mars's replicas was down for some seconds, in which the link to Ceres went dark. Earth still relayed Ceres's reports. Once the replica was back, `slow_replica` said
 that it alone was not heard by Ceres, for as long as the link stayed dark. No payment was affected. 3c9c54b does the same.
 
 **Cause.** The far end misses a slot once it has heard a peer's calls four times since that slot's last. When no calls come at all the count stands still, and its last verdict went on being reported.
@@ -11,6 +11,6 @@ up together, the verdict was erased before any report could carry it. A leader t
 
 Disregarding the verdict while the link is dark would be as bad. Only the leader lights a link, so one whose leader alone is cut off is dark too.
 
-**A fix.** The report should say when the last call was heard, and a replica should disregard a verdict from before it began to call. That is a new field, and there was no time to test it.
+**The fix.** A report and a call say when the last call was heard, and a replica disregards a verdict from before it began to call. [The field](../one-release-back.md#a-replica-that-was-down-as-a-link-went-dark) needed no new format.
 
-**Test.** `TestKnownIssueAReplicaThatWasDownAsALinkWentDarkIsUnanswered`.
+**Test.** `TestAReplicaThatWasDownAsALinkWentDarkIsNotUnanswered`, on a short and a long link, through the link's return.

@@ -1,6 +1,6 @@
 # A cursor from before format 4 is refused for good after a restore that forgets an earlier one
 
-Still open. A model that tested the operator's tools showed it across an upgrade.
+Ended for this release's cursors, [which always carry their cuts](../one-release-back.md). A model that tested the operator's tools showed it across an upgrade.
 
 [The fix](cursor-refused-after-second-restore.md) puts the cuts that a cursor has seen into the cursor, from format 4 on. An older cursor names only an incarnation.
 Once every outpost has forgotten that incarnation, nothing says where its stream left the one that survives. Resuming would be a guess that can skip entries, so the
@@ -17,4 +17,4 @@ A till that began at entry 9 would be given entries 1 to 8, which it never had a
 
 The script's cursor comes from this release in the middle of an upgrade. It could carry the cuts, but a replica of the last release [would then refuse it](cursor-refused-by-old-release.md), which needs only a failover.
 
-The script `upgrade/old-cursor-refused-after-forgotten-restore` is expected to fail.
+`query.TestAnOldCursorIsRefusedOnlyIfItsRestoreIsForgotten` holds the refusal.

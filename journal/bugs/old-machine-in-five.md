@@ -1,5 +1,7 @@
 # With five replicas, a leader of the third release counts an old machine
 
+**Ended.** [No release before format 4 runs beside this one](../one-release-back.md), so what follows is history.
+
 Still open. The third release loses the same payments, and the window closes once no peer of the old machine runs it.
 
 **Found by** a model that checked [the rule for upgrades](old-machine-beside-an-unaware-peer.md), on real processes. mars/2 was moved under the third release, and all but mars/4 are upgraded. mars/4 and mars/5 miss 20 payments, and the other three go down.

@@ -1,5 +1,7 @@
 # An old machine and a peer that both run the third release can serve
 
+**Ended.** [No release before format 4 runs beside this one](../one-release-back.md), so what follows is history.
+
 Still open, and no fix is possible in this release. It is what remains of [old-machine-beside-an-unaware-peer.md](old-machine-beside-an-unaware-peer.md), and a model found it while fixing that.
 
 A replica is moved under the third release, and its old machine is not rebooted. Later that machine starts again with that release, beside a peer that has not been upgraded either and has missed some payments.

@@ -20,3 +20,5 @@ In the last two a payroll is told that its key has moved money, and it has not. 
 
 Format 3 wrote the same record and the same entries for a holder's batch as for a gateway's. The gateway's next batch with that key must be paid after the first, since holders can't use up others' keys, and refused after the second.
 No rule does both. The one that is kept is the one under which the first batch was sent.
+
+`sim.TestKnownIssueABatchOfTheThirdReleasePaysAgainWithOtherPayers` shows it on stored data.

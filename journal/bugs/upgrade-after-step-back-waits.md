@@ -1,5 +1,7 @@
 # After a step back and a reboot, the next upgrade waited for every peer
 
+**Ended.** [No release before format 4 runs beside this one](../one-release-back.md), so what follows is history.
+
 **Open again, and wider.** The fix below was undone, since [not waiting could lose payments](old-machine-beside-an-unaware-peer.md). Until format 4, every start now waits for all the peers or a vouch.
 An old machine looks just like the right one to a peer that missed the move, so no rule can spare the wait in every case. The first test below is now `TestKnownIssueAnUpgradeWaitsForAPeerThatIsDown`, which is expected to fail. The second still passes.
 
