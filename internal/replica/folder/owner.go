@@ -26,7 +26,9 @@ type owner struct{ network, outpost string }
 
 func ownerOf(n *network.Network, home entry.Outpost) owner { return owner{identity(n), n.Name(home)} }
 
-func (r *Replica) owner() owner { return owner{r.madeFor.Network, r.Network.Name(r.Home)} }
+func (r *Replica) owner() owner {
+	return owner{cmp.Or(r.madeFor.Network, identity(r.Network)), r.Network.Name(r.Home)}
+}
 
 func (o owner) write(path string) error {
 	return disk.WriteFile(vfs.Default, path, version, wire.Bytes(wire.Bytes(nil, o.network), o.outpost))
