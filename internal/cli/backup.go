@@ -22,10 +22,10 @@ import (
 )
 
 type backupCommand struct {
-	Create  createBackupCommand  `cmd:"" help:"Copy an outpost's data from one of its replicas."`
+	Create  createBackupCommand  `cmd:"" help:"Copy an outpost's data from one of its replicas, or add what is new to an earlier backup."`
 	Verify  verifyBackupCommand  `cmd:"" help:"Check that a backup is whole, without restoring it."`
-	Restore restoreBackupCommand `cmd:"" help:"Start an outpost again from a backup or from its peers, when most of its disks are gone."`
-	Compare compareBackupCommand `cmd:"" help:"List the entries that only an old copy of an outpost's data has."`
+	Restore restoreBackupCommand `cmd:"" help:"Start an outpost again from its vault, its backups and its peers, when most of its disks are gone."`
+	Compare compareBackupCommand `cmd:"" help:"List the entries that only an old copy of an outpost's data has, or write them as a sheet to pay again."`
 }
 
 // localReplica names a replica whose folder is on this machine.
@@ -61,37 +61,35 @@ func (f localReplica) load(ctx context.Context, env *Env) (*folder.Replica, erro
 	return folder.Load(r.Dir)
 }
 
-type backupReport struct {
-	Backup  string    `json:"backup,omitempty"`
+type createdBackup struct {
+	Backup  string    `json:"backup"`
 	Outpost string    `json:"outpost"`
-	MadeAt  time.Time `json:"made_at,omitzero"`
+	MadeAt  time.Time `json:"made_at"`
 	Index   uint64    `json:"index"`
 	Replica string    `json:"replica"`
-	OldData string    `json:"old_data,omitempty"`
-}
-
-type createdBackup struct {
-	backupReport
+	Written int64     `json:"written_bytes"`
 	// NoMajority says that the outpost could not say what it had committed, so the backup has what the disk had.
 	NoMajority bool `json:"no_majority"`
+	// SameDisk says that the backup would be lost with the replica's data.
+	SameDisk bool `json:"same_disk"`
 }
 
 // catchUpWait is how long a backup waits for its replica to have all that is committed. It outlasts an election.
 const catchUpWait = 5 * time.Second
 
 type createBackupCommand struct {
-	To string `arg:"" help:"A new folder for the backup."`
+	To string `arg:"" help:"A new folder, or an earlier backup of this outpost. The folder above it must exist."`
 	localReplica
 }
 
 func (*createBackupCommand) Help() string {
-	return `Copies the replica's data, and checks every byte on the way. Payments carry on meanwhile. The backup holds every stream and the outpost's keys, and no secrets. It holds all that was acknowledged when the command began. A replica that doesn't have that within a few seconds, as when it is stopped or low on disk, is refused. So is an outpost that is being restored or has halted.
+	return `Copies the replica's data, and checks every byte on the way. Into an earlier backup it adds only what is new, and a run that was cut off goes on where it stopped. Payments carry on meanwhile. The backup holds every stream and the outpost's keys, and no secrets. It holds all that was acknowledged when the command began. A replica that doesn't have that within a few seconds, as when it is stopped or low on disk, is refused. So is an outpost that is being restored or has halted.
 
 If the outpost has no majority, the replica need not run. The backup then holds all that reached this disk, acknowledged or not, and is dated by the last of it.
 
 Examples:
 
-	meridian backup create /backups/mars-monday --dir /var/lib/meridian
+	meridian backup create /backups/mars --dir /var/lib/meridian
 	meridian backup create mars-monday --replica mars/leader`
 }
 
@@ -104,24 +102,27 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	var b folder.Backup
+	var b folder.Created
 	if serving == "" {
-		b, err = r.Salvage(c.To, func(b folder.Backup) error { return checkRestoreEnded(ctx, r, b) })
+		b, err = r.Salvage(ctx, c.To, func() error { return checkRestoreEnded(ctx, r, filepath.Dir(filepath.Clean(c.To))) })
 	} else if b, err = c.backUp(ctx, r); errors.Is(err, folder.ErrBehind) {
 		err = fmt.Errorf("%w; back up another replica, such as the leader", err)
 	}
 	if err != nil {
 		return err
 	}
-	return env.Print(createdBackup{backupReport{c.To, b.Outpost, b.Made, b.Index, r.Name(), ""}, serving == ""}, func(w io.Writer) {
+	return env.Print(createdBackup{c.To, b.Outpost, b.Made, b.Index, r.Name(), b.Bytes, serving == "", b.SameDisk}, func(w io.Writer) {
 		fmt.Fprintf(w, "Backed %s up to %s, from %s as of log entry %d.\n", b.Outpost, c.To, r.Name(), b.Index)
 		if serving == "" {
 			fmt.Fprintf(w, "No majority of %s answers, so this is only what reached this disk. It ends at %s.\n", b.Outpost, words.Time(b.Made))
 		}
+		if b.SameDisk {
+			fmt.Fprintf(w, "It is on the same disk as the data of %s, so copy it elsewhere.\n", r.Name())
+		}
 	})
 }
 
-func (c *createBackupCommand) backUp(ctx context.Context, r *folder.Replica) (folder.Backup, error) {
+func (c *createBackupCommand) backUp(ctx context.Context, r *folder.Replica) (folder.Created, error) {
 	// An idle outpost writes its log once a mission second.
 	return r.BackUp(ctx, c.To, catchUpWait+r.Network.Wall(time.Second), func() (uint64, error) { return committedAt(ctx, r) })
 }
@@ -162,9 +163,9 @@ func committedAt(ctx context.Context, r *folder.Replica) (index uint64, err erro
 var errIncomplete = errors.New("its outpost is being restored or has halted, so its data may lack payments that were acknowledged; " +
 	"keep the backups that you have, and make the next when `meridian status` shows no such alarm")
 
-// checkRestoreEnded fails if a copy is of an outpost that stopped in the middle of a restore.
-func checkRestoreEnded(ctx context.Context, r *folder.Replica, b folder.Backup) error {
-	return replica.Inspect(ctx, r, b, filepath.Dir(b.Data), func(l *ledger.Ledger) error {
+// checkRestoreEnded fails if the replica stopped in the middle of a restore. It works in a copy under room.
+func checkRestoreEnded(ctx context.Context, r *folder.Replica, room string) error {
+	return replica.Inspect(ctx, r, r.DataDir, room, func(l *ledger.Ledger) error {
 		if s := l.Summary(); s.Recovering || s.CatchingUp {
 			return errIncomplete
 		}

@@ -25,19 +25,22 @@ import (
 )
 
 type compareBackupCommand struct {
-	Old string `arg:"" help:"A backup, or a data folder that a restore set aside."`
+	Old string `arg:"" help:"A backup, a data folder that a restore set aside, or 'vault' for what the vault had before the last restore."`
 	localReplica
 	Format string `enum:",text,csv,jsonl" default:"" placeholder:"text|csv|jsonl" help:"text is the default. csv is safe to open in a spreadsheet. jsonl is lossless."`
+	Sheet  string `placeholder:"FILE" help:"Also write the payments to this new file, with their original keys, for 'pay --file'."`
 	timeoutFlag
 }
 
 func (*compareBackupCommand) Help() string {
-	return `Lists the entries that an outpost made in an old copy of its data, and that the running outpost doesn't have. They moved no money, even if they were acknowledged, but a retry may have. A payment with the fields of one that came back without its key is marked, since that may be its retry. Run it on a replica's machine once the restore has ended. It leaves the old copy as it is, and needs room for another in $TMPDIR.
+	return `Lists the entries that an outpost made in an old copy of its data, and that the running outpost doesn't have. They moved no money, even if they were acknowledged, but a retry may have. A payment with the fields of one that came back without its key is marked, since that may be its retry. Run it on a replica's machine once the restore has ended. It leaves the old copy as it is, and needs room for two more in $TMPDIR.
+
+Paying the sheet pays no row twice: a row whose key has been paid since is passed over, and a client that sends its request again afterwards gets the sheet's payment as its answer. Remove the rows that were made good in some other way first.
 
 Examples:
 
 	meridian backup compare /var/lib/meridian/data.old-20310302T101500.000 --dir /var/lib/meridian
-	meridian backup compare mars-monday --replica mars/1 --format csv > missing.csv`
+	meridian backup compare mars-monday --replica mars/1 --sheet missing.csv`
 }
 
 type comparison struct {
@@ -47,6 +50,8 @@ type comparison struct {
 	Missing entry.Number `json:"missing"`
 	// MayBePaid counts the missing payments that have the fields of a later entry which came back without its key.
 	MayBePaid entry.Number `json:"may_be_paid,omitempty"`
+	// Sheet is set if one was asked for.
+	Sheet *writtenSheet `json:"sheet,omitempty"`
 }
 
 func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
@@ -54,10 +59,16 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	b, err := r.ReadBackup(c.Old)
+	scratch, err := os.MkdirTemp("", "meridian-copy-")
 	if err != nil {
 		return err
 	}
+	defer os.RemoveAll(scratch)
+	data, err := r.OpenCopy(ctx, c.Old, scratch)
+	if err != nil {
+		return err
+	}
+	name := r.Network.Name(r.Home)
 	config, err := directConfig(r, token.Auditor)
 	if err != nil {
 		return err
@@ -69,19 +80,24 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	// The outpost is asked first, since copying may take minutes.
 	page, err := outpost.GetHistory(ctx, &api.HistoryRequest{Limit: 1})
 	if err != nil {
-		return fmt.Errorf("%s must be serving, with its restore at an end, to be compared: %w", b.Outpost, err)
+		return fmt.Errorf("%s must be serving, with its restore at an end, to be compared: %w", name, err)
 	}
 	firsts, err := r.Network.ParseIDs(page.Incarnations)
 	if err != nil {
 		return err
 	}
 	out := env.newListing(export.Encoder{Network: r.Network, ByID: true}, c.Format, false)
-	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: b.Outpost}
-	err = replica.Inspect(ctx, r, b, os.TempDir(), func(old *ledger.Ledger) (err error) {
+	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: name}
+	err = replica.Inspect(ctx, r, data, scratch, func(old *ledger.Ledger) (err error) {
 		if result.Shared, err = sharedEntries(ctx, r, old, outpost, closing.FromFirstIDs(firsts)); err != nil {
 			return err
 		}
 		result.Missing = old.Count(r.Home) - result.Shared
+		if c.Sheet != "" {
+			if result.Sheet, err = writeSheet(ctx, c.Sheet, r, old, result.Shared); err != nil {
+				return err
+			}
+		}
 		return result.listMissing(ctx, old, outpost, r.Home, out, text)
 	})
 	switch {
@@ -89,14 +105,14 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 		return out.end(result, err)
 	case err != nil:
 	case result.Missing == 0:
-		fmt.Fprintf(env.Stdout, "%s has all %d entries that it made in %s.\n", b.Outpost, result.Shared, c.Old)
+		fmt.Fprintf(env.Stdout, "%s has all %d entries that it made in %s.\n", name, result.Shared, c.Old)
 	default:
 		verdict := "They moved no money."
 		if result.MayBePaid > 0 {
 			verdict = fmt.Sprintf("%d of them may have been paid by a retry, as marked.", result.MayBePaid)
 		}
-		fmt.Fprintf(env.Stdout, "\n%d entries are only in %s, after %d that %s has too. %s\n", result.Missing, c.Old, result.Shared, b.Outpost, verdict)
-		fmt.Fprintln(env.Stdout, "Before you make one again, look in its payer's statement: a client may have done so already.")
+		fmt.Fprintf(env.Stdout, "\n%d entries are only in %s, after %d that %s has too. %s\n", result.Missing, c.Old, result.Shared, name, verdict)
+		result.Sheet.describe(env.Stdout)
 	}
 	return err
 }

@@ -21,7 +21,7 @@ func TestCompareListsLostPaymentsWithTheLongestMemos(t *testing.T) {
 	o.run("pay --file wages.csv --run march --timeout 2m", 0, "")
 	o.awaitBackup("after", "mars/1")
 	o.run("fault kill mars", 0, "")
-	o.run("backup restore before --replica mars/1 --yes", 0, "")
+	o.run("backup restore before --discard data --discard vault --replica mars/1 --yes", 0, "")
 	o.run("fault restart mars", 0, "")
 	o.run("fault restore mars", 0, "")
 	o.awaitBackup("restored", "mars/1")

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +17,7 @@ import (
 
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -49,13 +49,19 @@ func (o *operator) awaitBackup(to, replica string) {
 	labtest.Await(o.t, "a backup of "+replica, func() bool { return o.command("backup create "+to+" --replica "+replica).Run() == nil })
 }
 
-// requireEveryHarmIsFound cuts, changes and removes each file of a backup in turn.
+// requireEveryHarmIsFound cuts, changes and removes in turn each file that a backup needs.
 func (o *operator) requireEveryHarmIsFound(backup, restore string) {
 	o.t.Helper()
-	for name, text := range o.contentsOf(backup + "/data") {
+	for name, text := range o.contentsOf(backup) {
+		if base := filepath.Base(name); base == "backup.toml" || base == "lock" || strings.Contains(name, "/lineages/") {
+			continue
+		}
 		refused := func() {
 			o.run("backup verify "+backup, 1, "is not a whole backup")
 			o.run(restore, 1, "is not a whole backup")
+		}
+		if strings.HasSuffix(name, ".json") {
+			text = strings.TrimSpace(text)
 		}
 		if text != "" {
 			flipped := []byte(text)
@@ -91,15 +97,10 @@ func TestABackupProvesThatItIsWhole(t *testing.T) {
 	o.write(description, strings.Replace(text, "made = 2", "made = 3", 1))
 	o.run(restore, 1, "fails its checksum")
 
-	// With no checksum, as in an older backup, the index must still be the log's last.
-	older := regexp.MustCompile(`checksum = \d+\n`).ReplaceAllString(text, "")
-	head, last, _ := strings.Cut(older, "index = ")
-	index, err := strconv.Atoi(strings.TrimSpace(last))
-	o.check(err)
-	o.write(description, fmt.Sprintln(head+"index =", index-1))
-	o.run(restore, 1, "should end at")
+	o.write(description, regexp.MustCompile(`checksum = \d+\n`).ReplaceAllString(text, ""))
+	o.run(restore, 1, "is cut short")
 	o.requireUnchanged(".meridian/earth-1/data", before)
-	o.write(description, older)
+	o.write(description, text)
 	o.run(restore, 0, "Restored earth/1")
 }
 
@@ -132,6 +133,39 @@ func TestABackupHasAllThatWasCommittedOrSaysHowOldItIs(t *testing.T) {
 	if last.MadeAt.After(paused) || last.MadeAt.Before(first.MadeAt.Add(-time.Second)) {
 		t.Errorf("a disk that stopped between %v and %v is dated %v", first.MadeAt, paused, last.MadeAt)
 	}
+}
+
+// writeOldBackup backs a stopped replica up as the releases before format 3 did, and gives the backup's last index.
+func (o *operator) writeOldBackup(to, replica, outpost string) uint64 {
+	index, err := raftgroup.Salvage(vfs.Default, o.path(replica+"/data"), o.path(to+"/data"))
+	o.check(err)
+	var secrets struct{ Network string }
+	o.check(folder.ReadTOML(o.path(replica+"/secrets.toml"), &secrets))
+	o.check(folder.WriteTOML(o.path(to+"/backup.toml"), folder.Backup{Network: secrets.Network, Outpost: outpost, Made: time.Now(), Index: index}))
+	return index
+}
+
+func TestABackupOfAnEarlierReleaseStillRestores(t *testing.T) {
+	o := newFundedMars(t)
+	o.run("fault blackout mars", 0, "")
+	o.run("pay mars:1 earth:1 1 --key kept --timeout 2m", 0, "")
+	o.run("fault kill mars", 0, "")
+	index := o.writeOldBackup("old", ".meridian/mars-1", "mars")
+	o.run("backup create old --replica mars/1", 1, "choose another name")
+	o.run("fault wipe mars", 0, "")
+
+	const restore = "backup restore old --discard vault --replica mars/1 --yes"
+	o.requireEveryHarmIsFound("old", restore)
+	// With no checksum, the index must still be the log's last.
+	const description = "/old/backup.toml"
+	text := o.contentsOf("old")[description]
+	o.write(description, strings.Replace(text, fmt.Sprint("index = ", index), fmt.Sprint("index = ", index-1), 1))
+	o.run(restore, 1, "should end at")
+	o.write(description, text)
+	o.run(restore, 0, "nothing in it proves")
+	o.run("fault restart mars", 0, "")
+	o.run("fault restore mars", 0, "")
+	o.run("pay mars:1 earth:1 1 --key kept --timeout 2m --json", 0, `"replayed":true`)
 }
 
 // requireForeign puts a copy of the data in from under mars/1, which is stopped, and has everything that opens it stop.
@@ -178,13 +212,12 @@ func TestForeignDataIsRefused(t *testing.T) {
 	}
 	o.run("backup verify rehearsed --dir rehearsal/admin", 0, "is whole")
 	o.run("backup verify rejoined --dir .meridian/mars-1", 1, "is a backup of earth")
+	o.run("backup create rejoined --replica mars/1", 1, "holds the data of earth")
 	// An earlier release named a backup after the folder around its source.
-	const description = "/rejoined/backup.toml"
-	older := regexp.MustCompile(`checksum = \d+\n`).ReplaceAllString(o.contentsOf("rejoined")[description], "")
-	o.write(description, older)
-	o.run("backup verify rejoined", 0, "is whole")
-	o.write(description, strings.Replace(older, "'earth'", "'mars'", 1))
-	o.run("backup verify rejoined", 1, "it is another outpost's")
+	o.writeOldBackup("old", ".meridian/earth-1", "earth")
+	o.run("backup verify old", 0, "is whole")
+	o.writeOldBackup("mislabelled", ".meridian/earth-1", "mars")
+	o.run("backup verify mislabelled", 1, "it is another outpost's")
 
 	// Earlier releases wrote no mark.
 	for _, dir := range []string{"rehearsal/mars-1", ".meridian/earth-2", ".meridian/mars-1"} {
@@ -196,102 +229,4 @@ func TestForeignDataIsRefused(t *testing.T) {
 	o.run("pay mars:1 earth:1 1 --wait final --timeout 2m", 0, "")
 	o.run("down", 0, "")
 	o.requireForeign(".meridian/earth-2/data", "holds the data of earth")
-}
-
-// Nothing at a disk tells of a backup that another replica made later, so the operator has to choose.
-func TestARestoreSaysHowFarADiskGoes(t *testing.T) {
-	o := newOperator(t)
-	o.run(upSmall+" --detach", 0, "")
-	o.awaitBackup("early", "earth/1")
-	o.run("fault stop earth/1", 0, "")
-	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
-	o.awaitBackup("late", "earth/2")
-	o.run("fault kill earth", 0, "")
-	ends := regexp.MustCompile(`(?s)This starts earth again from .*?(\d{4}-\d\d-\d\dT\S+Z), up to log entry (\d+) of term [1-9]`)
-	var last int
-	for _, from := range []string{"early", ".meridian/earth-1/data", "late"} {
-		out, _ := o.command("backup restore --replica earth/1 " + from).CombinedOutput()
-		said := ends.FindSubmatch(out)
-		if said == nil {
-			t.Fatalf("%s is not dated: %s", from, out)
-		}
-		index, _ := strconv.Atoi(string(said[2]))
-		if index < last || from == "late" && index == last {
-			t.Errorf("%s ends at %d, and the copy before it at %d", from, index, last)
-		}
-		if last = index; strings.Contains(string(out), "own data goes further") && from != "early" {
-			t.Errorf("%s is called older than the disk: %s", from, out)
-		}
-	}
-	o.run("backup restore early --replica earth/2 --yes", 0, "own data goes further")
-}
-
-// In a blackout, a restore that waits adds a step to its log each second, and no payment.
-func TestAWaitingRestoreInTheDarkGoesNoFurtherThanItsCopy(t *testing.T) {
-	o := newOperator(t)
-	o.run(upSmall+" --detach", 0, "")
-	o.run("fault blackout mars", 0, "")
-	o.awaitBackup("newer", "mars/1")
-	var newer struct{ Index uint64 }
-	o.check(json.Unmarshal(o.run("backup verify newer --json", 0, ""), &newer))
-	o.run("fault kill mars", 0, "")
-	o.run("backup restore --from-peers --replica mars/1 --yes", 0, "")
-	o.run("fault restart mars", 0, "")
-	labtest.Await(t, "a longer log", func() bool {
-		last, _ := raftgroup.LastHeld(vfs.Default, o.path(".meridian/mars-1/data"))
-		return last.Index > newer.Index+10
-	})
-	o.run("fault stop mars", 0, "")
-	if out, _ := o.command("backup restore newer --replica mars/1").CombinedOutput(); strings.Contains(string(out), "goes further") {
-		t.Errorf("it asks: %s", out)
-	}
-	o.run("backup restore .meridian/mars-1/data --replica mars/1", 1, "all that other outposts have sent back")
-
-	o.run("fault restart mars", 0, "")
-	o.run("fault restore mars", 0, "")
-	o.awaitBackup("ended", "mars/1")
-	o.run("fault stop mars", 0, "")
-	o.run("backup restore newer --replica mars/1", 1, "own data goes further")
-}
-
-// While one outpost is down, a restore can't end, but takes its entries back from another.
-func TestAWaitingRestoreThatHasGatheredPaymentsGoesFurtherThanABackup(t *testing.T) {
-	o := newOperator(t)
-	o.write("network.toml", twoOutposts+"[[outpost]]\nname = \"luna\"\nreplicas = 1\n[[link]]\nbetween = [\"earth\", \"luna\"]\ndelay = \"10s\"\nrate = \"2 Mbit/s\"\n")
-	o.write("accounts.csv", "account,name,balance\nearth:1,Depot,0\nmars:1,Greenhouse,100.00\n")
-	o.run(upSmall+" --detach", 0, "")
-	o.awaitBackup("backup", "mars/1")
-	o.run("pay mars:1 earth:1 1 --wait final --timeout 2m", 0, "")
-	labtest.Await(t, "earth to hold the payment", func() bool { return o.status("")[0].FinalPosition == 3 })
-	o.run("fault kill luna", 0, "")
-	o.run("fault kill mars", 0, "")
-	o.run("backup restore backup --replica mars/1 --yes", 0, "")
-	o.run("fault restart mars", 0, "")
-	labtest.Await(t, "mars to take it back", func() bool {
-		mars := o.status("")[1]
-		return mars.ReportedBy == "" && mars.FinalPosition+mars.Pending == 3
-	})
-	o.run("fault stop mars", 0, "")
-	o.run("backup restore backup --replica mars/1", 1, "own data goes further: its waiting restore has 2 of mars's entries, and this copy has 1.")
-}
-
-// What it takes in of another outpost's stream is the last copy, if that outpost is lost next.
-func TestAWaitingRestoreThatHasAPeersPaymentsGoesFurtherThanABackup(t *testing.T) {
-	o := newOperator(t)
-	o.write("network.toml", twoOutposts+"[[outpost]]\nname = \"luna\"\nreplicas = 1\n[[link]]\nbetween = [\"earth\", \"luna\"]\ndelay = \"10s\"\nrate = \"2 Mbit/s\"\n")
-	o.write("accounts.csv", "account,name,balance\nearth:1,Depot,100.00\nmars:1,Greenhouse,0\n")
-	o.run(upSmall+" --detach", 0, "")
-	o.awaitBackup("backup", "mars/1")
-	o.run("fault kill luna", 0, "")
-	o.run("fault kill mars", 0, "")
-	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
-	o.run("backup restore backup --replica mars/1 --yes", 0, "")
-	o.run("fault restart mars", 0, "")
-	labtest.Await(t, "mars to take it in", func() bool {
-		mars := o.status("")[1]
-		return mars.ReportedBy == "" && mars.FinalPosition+mars.Pending == 3
-	})
-	o.run("fault stop mars", 0, "")
-	o.run("backup restore backup --replica mars/1", 1, "own data goes further: its waiting restore has 2 of earth's entries")
-	o.run("backup restore backup --replica mars/1", 1, "This copy has 1 of mars's entries, and the waiting restore in mars/1's own data has 1.")
 }

@@ -64,7 +64,7 @@ func (c *verifyBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	b, err := folder.VerifyBackup(c.Backup)
+	b, err := folder.VerifyBackup(ctx, c.Backup)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (c *verifyBackupCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	return env.Print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "%s is whole. It holds %s of the network %s %s.\n", c.Backup, words.Printable(b.Outpost), words.Printable(result.Network), describeEnd(b.End()))
+		fmt.Fprintf(w, "%s is whole. It holds %s of the network %s %s.\n", c.Backup, words.Printable(b.Outpost), words.Printable(result.Network), describeEnd(b.Made, b.Term, b.Index))
 		if r != nil {
 			fmt.Fprintf(w, "%s can be restored from it.\n", r.Name())
 		}

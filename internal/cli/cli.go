@@ -200,7 +200,8 @@ func (env *Env) finish(err error) int {
 	fmt.Fprintf(env.Stderr, "meridian: %s\n", words.PrintableLines(err.Error()))
 	// A script that asked for JSON gets its one object, whatever happened.
 	if env.JSON && !env.printed {
-		_ = env.Print(failure{err.Error(), client.Reason(err)}, nil) // there is nowhere left to report to
+		answer, _ := errors.AsType[*client.Error](err)
+		_ = env.Print(failure{err.Error(), client.Reason(err), answer != nil && answer.KeyMayBeLost}, nil) // there is nowhere left to report to
 	}
 	return code
 }
@@ -213,4 +214,6 @@ func badValue(reason string) bool {
 type failure struct {
 	Error  string `json:"error"`
 	Reason string `json:"reason,omitempty"`
+	// KeyMayBeLost can come with not_found.
+	KeyMayBeLost bool `json:"key_may_be_lost,omitempty"`
 }

@@ -82,7 +82,7 @@ func TestRetriesAndIDsAfterARestore(t *testing.T) {
 	for _, at := range []string{"mars", "ceres"} {
 		o.run("payment "+lost+" --at "+at, 1, "was lost when mars was restored")
 		o.run("payment "+again+" --at "+at, 0, again+" is final")
-		o.run("history --at "+at, 0, ","+again+"\n")
+		o.run("history --at "+at, 0, ","+again+",")
 		o.run("history --format jsonl --at "+at, 0, `"id":"`+second+`"`)
 	}
 	o.run("statement mars:1 --format csv", 0, "\n"+again+",final,")

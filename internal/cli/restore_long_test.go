@@ -346,7 +346,7 @@ func TestRunbookFork(t *testing.T) {
 	o.run("fault stop mars", 0, "")
 	o.run("fault wipe mars/2", 0, "")
 	o.run("fault wipe mars/3", 0, "")
-	compare := suggestedCompare.FindSubmatch(o.run("backup restore --from-peers --replica mars/1 --yes", 0, "backup compare"))[1]
+	compare := suggestedCompare.FindSubmatch(o.run("backup restore --from-peers --discard data --replica mars/1 --yes", 0, "backup compare"))[1]
 	o.run("fault restart mars", 0, "")
 	o.mustGuard(first, firstIDs)
 	o.awaitCalm(openings + 3)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -42,9 +43,14 @@ loss = "2%"
 
 const runbookAccounts = "account,name,balance\nearth:1,Depot,100000.00\nmars:1,Greenhouse,100000.00\nceres:1,Mine,0\n"
 
+// newRunbook has no vaults, so that a restore has only what the test gives it.
 func newRunbook(t *testing.T) *operator {
+	return newRunbookOn(t, regexp.MustCompile(`name = .*`).ReplaceAllString(threeOutposts, "$0\nvault = \"none\""))
+}
+
+func newRunbookOn(t *testing.T, network string) *operator {
 	o := newOperator(t)
-	o.write("network.toml", threeOutposts)
+	o.write("network.toml", network)
 	o.write("accounts.csv", runbookAccounts)
 	o.run(upSmall+" --detach", 0, "")
 	t.Cleanup(func() {
@@ -172,7 +178,6 @@ func threeDeadDisks(t *testing.T, dark bool) {
 	o.check(json.Unmarshal(o.run("token issue --account mars:1 --out leaked.token --json", 0, ""), &leaked))
 	stop := o.keepPaying()
 	o.run("backup create monday --replica mars/leader", 0, "Backed mars up")
-	o.run("backup create monday --replica mars/leader", 1, "never overwritten")
 	o.run("token revoke "+leaked.ID, 0, "")
 	paid := stop()
 	o.run(payAfter, 0, "accepted")
@@ -220,12 +225,7 @@ func TestRunbookADamagedBackupIsRefused(t *testing.T) {
 	o.run("down", 0, "")
 	o.run("backup restore monday --dir .meridian/earth-1 --yes", 1, "is a backup of mars")
 	o.run("backup restore .meridian --dir .meridian/mars-1 --yes", 1, "not a whole backup")
-	snapshot := filepath.Join("monday", "data", "snapshot")
-	data, err := os.ReadFile(filepath.Join(o.dir, snapshot))
-	o.check(err)
-	data[len(data)/2] ^= 1
-	o.write(snapshot, string(data))
-	o.run("backup restore monday --dir .meridian/mars-1 --yes", 1, "snapshot fails its checksum")
+	o.requireEveryHarmIsFound("monday", "backup restore monday --dir .meridian/mars-1 --yes")
 	o.run("up --detach", 0, "")
 	o.run(payBefore, 0, `"replayed":true`)
 }

@@ -112,7 +112,7 @@ func TestAPaymentThatWasRefusedBeforeARestoreCanBeMade(t *testing.T) {
 	})
 	labtest.Fault(t, l, "kill", "earth-1", "")
 	labtest.Fault(t, l, "wipe", "earth-1", "")
-	runBackup(t, l, "restore", backup, "--keep-tokens", "--yes")
+	runBackup(t, l, "restore", backup, "--discard=vault", "--keep-tokens", "--yes")
 	labtest.Fault(t, l, "restart", "earth-1", "")
 	home := rig.Must(l.Client(network.Earth1))(t)
 	defer home.Close()

@@ -54,7 +54,7 @@ func TestAHolderAfterARestore(t *testing.T) {
 
 	labtest.Fault(t, l, "kill", "earth-1", "")
 	labtest.Fault(t, l, "wipe", "earth-1", "")
-	runBackup(t, l, "restore", backup, "--keep-tokens", "--yes")
+	runBackup(t, l, "restore", backup, "--discard=vault", "--keep-tokens", "--yes")
 	labtest.Fault(t, l, "restart", "earth-1", "")
 	kept.await("#account-problem", "The outpost is being repaired")
 	kept.payTen("rent")

@@ -16,9 +16,9 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// Inspect calls read with the ledger of a backup of r's outpost, as of the last
-// command that it has. It works in a temporary copy under room, and only reads the backup.
-func Inspect(ctx context.Context, r *folder.Replica, b folder.Backup, room string, read func(*ledger.Ledger) error) (err error) {
+// Inspect calls read with the ledger in a data folder of r's outpost, as of the last
+// command that it has. It works in a temporary copy under room, and only reads the folder.
+func Inspect(ctx context.Context, r *folder.Replica, data, room string, read func(*ledger.Ledger) error) (err error) {
 	scratch, err := os.MkdirTemp(room, "meridian-copy-")
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func Inspect(ctx context.Context, r *folder.Replica, b folder.Backup, room strin
 		l, err = ledger.Open(c, (*ledger.Snapshot)(snapshot))
 		return err
 	}
-	err = raftgroup.Replay(vfs.Default, b.Data, scratch, open, func(index uint64, command []byte) error {
+	err = raftgroup.Replay(vfs.Default, data, scratch, open, func(index uint64, command []byte) error {
 		if err := context.Cause(ctx); err != nil {
 			return err
 		}
@@ -48,7 +48,7 @@ func Inspect(ctx context.Context, r *folder.Replica, b folder.Backup, room strin
 		defer func() { err = errors.Join(err, l.Close()) }()
 	}
 	if err != nil {
-		return fmt.Errorf("read %s through a copy in %s: %w", b.Data, room, err)
+		return fmt.Errorf("read %s through a copy in %s: %w", data, room, err)
 	}
 	return read(l)
 }

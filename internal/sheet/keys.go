@@ -3,6 +3,7 @@ package sheet
 import (
 	"fmt"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"meridian.example/meridian/internal/ledger"
@@ -24,6 +25,33 @@ func originalKey(cell string) (string, error) {
 		return key, nil
 	}
 	return "", fmt.Errorf("the original_key %q is not %s and then a payment's key, with %%20 for a space and %%25 for %%", cell, keyPrefix)
+}
+
+// memoPrefix marks a memo that is escaped like a key.
+const memoPrefix = "memo:"
+
+// plainMemo matches the memos that neither a spreadsheet nor a sheet's reader changes, or takes for anything but text.
+var plainMemo = regexp.MustCompile(`^(\pL\pL+( \pL+)*)?$`)
+
+// MemoCell gives the memo's cell in a row that has an original_key. A key repeats a request only with the very same memo.
+func MemoCell(memo string) string {
+	if plainMemo.MatchString(memo) {
+		return memo
+	}
+	return memoPrefix + url.QueryEscape(memo)
+}
+
+// originalMemo undoes MemoCell.
+func originalMemo(cell string) (string, error) {
+	escaped, marked := strings.CutPrefix(cell, memoPrefix)
+	if !marked {
+		return cell, nil
+	}
+	memo, err := url.QueryUnescape(escaped)
+	if err != nil {
+		return "", fmt.Errorf("the memo %q is not as `backup compare` wrote it: %w", cell, err)
+	}
+	return memo, nil
 }
 
 // checkKeys finds a payer's key that two rows have.

@@ -73,7 +73,9 @@ func readPayments(t *table, n *network.Network) ([]Payment, error) {
 func readPayment(n *network.Network, cells []string) (Payment, error) {
 	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[5]}
 	var badFrom, badTo, badAmount, badKey error
-	p.OriginalKey, badKey = originalKey(cells[6])
+	if p.OriginalKey, badKey = originalKey(cells[6]); p.OriginalKey != "" {
+		p.Memo, badKey = originalMemo(p.Memo)
+	}
 	p.From, badFrom = account(n, "from", cells[1])
 	p.To, badTo = account(n, "to", cells[2])
 	if p.Amount, badAmount = ParseAmount(cells[3]); badAmount == nil && p.Amount == 0 {

@@ -3,6 +3,7 @@ package folder
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +12,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // counting gives first, and then so much more at each call.
@@ -22,10 +23,26 @@ func counting(first, step uint64) CommitIndex {
 	}
 }
 
+// restoreOf restores a replica from nothing but the named copies.
+func restoreOf(t *testing.T, r *Replica, named ...string) (aside string, err error) {
+	set := r.NewCopies(t.Context(), t.TempDir(), nil)
+	for _, name := range named {
+		if err := set.add(t.Context(), name); err != nil {
+			return "", err
+		}
+	}
+	set.AddGenesis(PeersName)
+	choice, err := set.Choose(t.Context())
+	if err != nil {
+		return "", err
+	}
+	return set.Restore(t.Context(), choice, ledger.Restore{Life: closing.NewLife(rand.Uint64())})
+}
+
 // After a restore, the replica that answers at this folder's address counts another log.
 func TestDataThatStandsStillGivesNoCurrentBackup(t *testing.T) {
 	r, to := create(t).load(0, 0), filepath.Join(t.TempDir(), "backup")
-	must(r.Restore(t.Context(), Backup{}, new(ledger.Step).Command(ledger.Format2, 0)))
+	must(restoreOf(t, r))
 	_, err := r.BackUp(t.Context(), to, 300*time.Millisecond, counting(1, 1))
 	if _, missing := os.Stat(to); !errors.Is(err, ErrBehind) || missing == nil {
 		t.Errorf("it gave %v, and its folder %v", err, missing)
@@ -47,25 +64,21 @@ func TestABackupThatIsHeldUpSaysThatItsTimeRanOut(t *testing.T) {
 // The disk follows the outpost's log until the copy begins, and then shows less.
 func TestACopyThatEndsBeforeWhatWasCommittedIsRefused(t *testing.T) {
 	r, to := create(t).load(0, 0), filepath.Join(t.TempDir(), "backup")
-	step := new(ledger.Step).Command(ledger.Format2, 0)
-	restore := func(from string) error {
-		_, err := r.Restore(t.Context(), Backup{Data: from}, step) // which adds an entry
-		return err
-	}
+	restore := func(from ...string) error { return errorOf(restoreOf(t, r, from...)) } // which adds an entry
 	synctest.Test(t, func(t *testing.T) {
 		answers := 0
-		err := restore("")
+		err := restore()
 		if err == nil {
 			_, err = r.BackUp(t.Context(), to, time.Second, func() (uint64, error) {
 				if answers++; answers == 1 {
 					time.AfterFunc(time.Millisecond, func() { _ = restore(r.DataDir) })
 					return 2, nil
 				}
-				return 2, restore("")
+				return 2, restore()
 			})
 		}
-		if _, missing := os.Stat(to); answers != 2 || !errors.Is(err, ErrBehind) || missing == nil {
-			t.Errorf("after %d answers it gave %v, and its folder %v", answers, err, missing)
+		if _, missing := os.Stat(filepath.Join(to, backupFile)); answers != 2 || !errors.Is(err, ErrBehind) || missing == nil {
+			t.Errorf("after %d answers it gave %v, and its description %v", answers, err, missing)
 		}
 	})
 }
@@ -84,26 +97,6 @@ func TestADiskThatIsAheadOfItsOutpostHasAnotherLog(t *testing.T) {
 		})
 		if cancel(); !errors.Is(err, want) {
 			t.Errorf("a disk that counts from %d gives %v", onDisk, err)
-		}
-	}
-}
-
-func TestWhichCopyGoesFurther(t *testing.T) {
-	end := func(minute int64, term, index uint64) End {
-		return End{At: time.Unix(60*minute, 0), Point: raftlog.Point{Term: term, Index: index}}
-	}
-	backup := end(5, 3, 100)
-	for name, c := range map[string]struct {
-		disk End
-		want bool
-	}{
-		"a later disk":              {end(6, 3, 101), true},
-		"a deposed leader's":        {end(6, 2, 150), false},
-		"its successor's":           {end(6, 4, 90), true},
-		"one from before a restore": {end(4, 9, 900), false},
-	} {
-		if got := c.disk.Beyond(backup); got != c.want {
-			t.Errorf("%s goes further: %t", name, got)
 		}
 	}
 }

@@ -23,6 +23,7 @@ const (
 	buildingFolder = "restoring" // new content that isn't whole yet
 	incomingFolder = "restored"  // new content that takes over
 	outgoingFolder = "outgoing"  // old content, until all of it has been moved here
+	scratchFolder  = "reading"   // what a restore reads from vaults, before it has chosen
 	asidePrefix    = DataFolder + ".old-"
 )
 
@@ -39,6 +40,7 @@ func SetDataAside(dir string) (aside string, err error) {
 // FinishReplacing completes a restore or a replacement that a crash cut short, if there is one.
 // The caller must hold the folder's lock.
 func (r *Replica) FinishReplacing() error {
+	_ = os.RemoveAll(filepath.Join(r.DataDir, scratchFolder)) // it only takes room
 	_, err := finishReplacing(vfs.Default, r.DataDir)
 	return err
 }
@@ -152,7 +154,7 @@ func moveContent(fs vfs.FS, from, to string) error {
 func content(fs vfs.FS, data string) ([]string, error) {
 	names, err := fs.List(data)
 	return slices.DeleteFunc(names, func(name string) bool {
-		return slices.Contains([]string{buildingFolder, incomingFolder, outgoingFolder, "lost+found"}, name) || strings.HasPrefix(name, asidePrefix)
+		return slices.Contains([]string{buildingFolder, incomingFolder, outgoingFolder, scratchFolder, "lost+found"}, name) || strings.HasPrefix(name, asidePrefix)
 	}), err
 }
 

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -41,6 +42,13 @@ func logEnds(log *raftlog.Log, snapshot raftlog.Point) (commit, end uint64, err 
 		return 0, 0, disk.Corruptf("the log doesn't reach back to the snapshot")
 	}
 	return snapshot.Index, snapshot.Index, nil
+}
+
+// Vacant reports whether dir has no log of a replica's: it is empty, or its replica had given its data up to rejoin.
+func Vacant(fs vfs.FS, dir string) bool {
+	_, identity := fs.Stat(fs.PathJoin(dir, identityName))
+	_, log := fs.Stat(fs.PathJoin(dir, logName))
+	return errors.Is(identity, os.ErrNotExist) && errors.Is(log, os.ErrNotExist)
 }
 
 // LastCommitted is the index up to which Export would copy dir.

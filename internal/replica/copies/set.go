@@ -1,0 +1,222 @@
+package copies
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+// Set is the copies that a restore can see. It only reads them.
+type Set struct {
+	FS   vfs.FS
+	Home entry.Outpost
+	// Scratch is a folder for what is read from vaults, on the disk that is to be restored. The caller removes it.
+	Scratch string
+	// Count gives the Copy.Held of a Folder.
+	Count func(dir string) ([]entry.Number, error)
+	// Discarded reports whether the operator has given up the part of a vault that has that name.
+	Discarded func(name string) bool
+
+	All     []*Copy
+	sources map[*Copy]*source
+	gaps    []gap
+	// passed has the vaults' lineages that a later one was begun in knowledge of.
+	passed []uint64
+	laid   int
+}
+
+// source is where a copy is.
+type source struct {
+	// dir has its snapshot and its log. If it comes from a vault, dir has its files only once whole is set.
+	dir   string
+	vault *vault.Vault
+	whole bool
+	// lineage is nil for a backup that an earlier release wrote.
+	lineage *uint64
+}
+
+// GapSuffix ends the name by which an operator gives up what lies beyond a gap.
+const GapSuffix = "-gap"
+
+// gap is a lineage of which a vault shows more to have been committed than it can give.
+type gap struct {
+	vault          *vault.Vault
+	name           string
+	lineage, shown uint64
+	damage         error
+}
+
+// Unreadable is the error of a copy that can't be read. A restore goes on only if the operator discards it.
+type Unreadable struct {
+	Name string
+	Err  error
+}
+
+func (u *Unreadable) Error() string { return u.Err.Error() }
+func (u *Unreadable) Unwrap() error { return u.Err }
+
+func (s *Set) add(c *Copy, from *source) {
+	if s.sources == nil {
+		s.sources = map[*Copy]*source{}
+	}
+	s.All, s.sources[c] = append(s.All, c), from
+}
+
+// AddGenesis lets the restore begin with nothing.
+func (s *Set) AddGenesis(name string) { s.add(Genesis(name), &source{}) }
+
+// AddFolder adds a stopped replica's data, or that of a backup from before format 5.
+func (s *Set) AddFolder(name, dir string) (*Copy, error) {
+	c, err := Read(s.FS, dir, name, s.Home)
+	if err != nil {
+		return nil, err
+	}
+	from := &source{dir: dir}
+	if lineage, err := raftgroup.LineageOf(s.FS, dir); err == nil {
+		from.lineage = &lineage
+	}
+	s.add(c, from)
+	return c, nil
+}
+
+// AddVault adds every lineage of a vault or a backup. If there are several, each has a name of its own.
+func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
+	lineages, err := v.Lineages()
+	if err != nil {
+		return err
+	}
+	for _, l := range lineages {
+		part := name
+		if len(lineages) > 1 {
+			part += ":" + strconv.FormatUint(l.ID, 16)
+		}
+		if s.Discarded != nil && s.Discarded(part) {
+			continue
+		}
+		c, err := s.lay(ctx, part, &source{vault: v, lineage: &l.ID})
+		if err != nil {
+			return err
+		}
+		if c != nil {
+			s.passed = append(s.passed, l.Earlier...)
+		}
+	}
+	return nil
+}
+
+// lay reads a lineage from a vault, and adds it. It gives nil if damage leaves nothing to add.
+func (s *Set) lay(ctx context.Context, name string, from *source) (*Copy, error) {
+	s.laid++
+	from.dir = s.FS.PathJoin(s.Scratch, strconv.Itoa(s.laid))
+	read := from.vault.LayLog
+	if from.whole {
+		read = from.vault.Lay
+	}
+	laid, err := read(ctx, *from.lineage, s.FS, from.dir)
+	if err != nil && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, vault.ErrNoSnapshot) {
+		return nil, err
+	}
+	// A backup's description says how far it goes. Anything beyond that is from a run that was cut off.
+	if (err != nil || laid.Shown > laid.Commit) && from.vault.Kind == vault.KindVault {
+		s.gaps = append(s.gaps, gap{from.vault, name + GapSuffix, *from.lineage, laid.Shown, cmp.Or(err, cmp.Or(laid.Damage...))})
+	}
+	if err != nil {
+		return nil, nil //nolint:nilerr // The gap stands for it.
+	}
+	c, err := Read(s.FS, from.dir, name, s.Home)
+	if err == nil {
+		s.add(c, from)
+	}
+	return c, err
+}
+
+// ErrNoCopy is the error of a choice among nothing.
+var ErrNoCopy = errors.New("there is no copy to restore")
+
+// Choose is the function Choose, once it has all that it asks for. The chosen copy is then whole in its Folder.
+func (s *Set) Choose(ctx context.Context) (Choice, error) {
+	for {
+		if len(s.All) == 0 {
+			return Choice{}, cmp.Or(s.checkGaps(Choice{}), ErrNoCopy)
+		}
+		choice, err := Choose(s.All)
+		needed := []*Copy{choice.Copy}
+		if conflict := new(Conflict); errors.As(err, &conflict) && len(conflict.Uncounted) > 0 {
+			needed = conflict.Uncounted
+		} else if err = cmp.Or(err, s.checkGaps(choice)); err != nil {
+			return Choice{}, err
+		}
+		c := needed[0]
+		switch from := s.sources[c]; {
+		case from.vault != nil && !from.whole:
+			// Its files may turn out to be damaged, so the choice is made again with what there really is.
+			s.All = slices.DeleteFunc(s.All, func(other *Copy) bool { return other == c })
+			_, err = s.lay(ctx, c.Name, &source{vault: from.vault, lineage: from.lineage, whole: true})
+			slices.SortStableFunc(s.All, func(a, b *Copy) int { return s.wholeFirst(a) - s.wholeFirst(b) })
+		case choice.Copy != nil:
+			return choice, nil
+		default:
+			c.Held, err = s.Count(from.dir)
+		}
+		if err != nil {
+			return Choice{}, &Unreadable{c.Name, err}
+		}
+	}
+}
+
+// wholeFirst orders copies so that, of two that are equal, the one that has been read already is chosen.
+func (s *Set) wholeFirst(c *Copy) int {
+	if s.sources[c].whole {
+		return 0
+	}
+	return 1
+}
+
+// checkGaps fails if a vault shows commands to have been committed that the choice lacks, and that could have been kept.
+func (s *Set) checkGaps(choice Choice) error {
+	for _, g := range s.gaps {
+		covered := g.shown == 0 || slices.Contains(s.passed, g.lineage) || s.Discarded != nil && s.Discarded(g.name)
+		for c, from := range s.sources {
+			ofLineage := from.lineage != nil && *from.lineage == g.lineage && slices.Contains(s.All, c)
+			covered = covered || ofLineage && (c.Last().Index >= g.shown || slices.Contains(choice.Earlier, c.Name))
+		}
+		if !covered {
+			err := fmt.Errorf("%s shows that log entry %d was committed, and can't give all up to there", g.vault, g.shown)
+			if g.damage != nil {
+				err = fmt.Errorf("%w: %w", err, g.damage)
+			}
+			return &Unreadable{g.name, err}
+		}
+	}
+	return nil
+}
+
+// Folder is where a chosen copy can be read. It is empty for the genesis.
+func (s *Set) Folder(c *Copy) string { return s.sources[c].dir }
+
+// Restore makes dir the data of the first replica of a new Raft group, whose log is the chosen one followed by the command.
+// The set can't be used afterwards.
+func (s *Set) Restore(choice Choice, dir string, slot, replicas int, restore ledger.Restore) error {
+	restore.From = choice.Standing
+	// The outpost's clock is not this machine's to set, so the command has no reading.
+	command, err := (&ledger.Control{Restore: &restore}).Command(ledger.NewestFormat, 0)
+	if err != nil {
+		return err
+	}
+	from := s.sources[choice.Copy]
+	return raftgroup.Restore(s.FS, dir, raftgroup.Restoration{
+		From: from.dir, Take: from.vault != nil, Slot: slot, Replicas: replicas, Lineage: uint64(restore.Life),
+		Mark: ledger.TailMark(), Doubt: choice.Committed + 1, Entry: command,
+	})
+}

@@ -1,0 +1,227 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/copies"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+// The names of the copies that are not folders.
+const (
+	VaultName = "vault"
+	PeersName = "peers"
+)
+
+// Copies is a set of copies of a replica's outpost, each of which has been found to be that outpost's.
+type Copies struct {
+	copies.Set
+	// Unproven names those that an earlier release wrote, in which nothing proves whose they are.
+	Unproven []string
+
+	replica *Replica
+	// discard says of each name that the operator has given up whether it has matched a copy.
+	discard map[string]bool
+}
+
+// NewCopies begins an empty set, which keeps what it reads from vaults in the folder scratch. It leaves out the copies that discard names.
+func (r *Replica) NewCopies(ctx context.Context, scratch string, discard []string) *Copies {
+	s := &Copies{replica: r, discard: map[string]bool{}}
+	for _, name := range discard {
+		s.discard[name] = false
+	}
+	s.Set = copies.Set{FS: interruptible{vfs.Default, ctx}, Home: r.Home, Scratch: scratch, Discarded: s.discarded}
+	return s
+}
+
+// discarded takes a folder by any path to it, and one in the replica's folder by its name there too.
+func (s *Copies) discarded(name string) (found bool) {
+	for given := range s.discard {
+		if given == name || name != VaultName && (sameFile(given, name) || sameFile(filepath.Join(s.replica.Dir, given), name)) {
+			s.discard[given], found = true, true
+		}
+	}
+	return found
+}
+
+// Unmatched lists the names to discard that no copy has had.
+func (s *Copies) Unmatched() (names []string) {
+	for name, matched := range s.discard {
+		if !matched && name != VaultName && !strings.HasSuffix(name, copies.GapSuffix) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Gather adds every copy that a restore can see: those that are named, the vault, and the replica's own data, set aside or not.
+// The caller must hold the folder's lock. If a copy can't be read, the error is a *copies.Unreadable.
+func (s *Copies) Gather(ctx context.Context, named []string) error {
+	r, names := s.replica, slices.Clone(named)
+	if r.Network.Outposts[r.Home].HasVault() {
+		names = append(names, VaultName)
+	}
+	for _, data := range append([]string{r.DataDir}, r.OldData()...) {
+		if !s.discarded(data) && !raftgroup.Vacant(vfs.Default, data) {
+			names = append(names, data)
+		}
+	}
+	for i, name := range names {
+		if slices.ContainsFunc(names[:i], func(earlier string) bool { return earlier == name || sameFile(earlier, name) }) || s.discarded(name) {
+			continue
+		}
+		if err := s.add(ctx, name); err != nil {
+			return &copies.Unreadable{Name: name, Err: err}
+		}
+	}
+	// The data of a replica that never ran is no more than the genesis, which only the operator may settle for.
+	s.All = slices.DeleteFunc(s.All, func(c *copies.Copy) bool { return c.Last().Index == 0 })
+	return nil
+}
+
+func (s *Copies) add(ctx context.Context, name string) error {
+	b, err := s.replica.findCopy(ctx, name)
+	if err != nil {
+		return err
+	}
+	if b.Unproven {
+		s.Unproven = append(s.Unproven, name)
+	}
+	if b.vault != nil {
+		return s.AddVault(ctx, name, b.vault)
+	}
+	c, err := s.AddFolder(name, b.data)
+	if err != nil || b.Made.IsZero() || b.Checksum != nil {
+		return err
+	}
+	// The releases that wrote no checksum called all that they salvaged committed.
+	var last ledger.LastSteps
+	err = raftgroup.Scan(s.FS, b.data, func(string, *raftgroup.Snapshot) error { return nil }, last.Command)
+	if doubt := last.Doubt(); doubt > c.Base {
+		c.Commit = min(c.Commit, doubt-1)
+	}
+	return err
+}
+
+// OpenCopy gives a data folder with the content of a copy, which it may have to lay out under scratch.
+// Of a vault it gives what that had before its last restore, since the rest is the running outpost's.
+func (r *Replica) OpenCopy(ctx context.Context, name, scratch string) (data string, _ error) {
+	b, err := r.findCopy(ctx, name)
+	if err != nil || b.vault == nil {
+		return b.data, err
+	}
+	s := copies.Set{FS: vfs.Default, Home: r.Home, Scratch: scratch, Discarded: func(name string) bool { return strings.HasSuffix(name, copies.GapSuffix) }}
+	if err := s.AddVault(ctx, name, b.vault); err != nil {
+		return "", err
+	}
+	// A restore that waited has added nothing to the copy that it began with.
+	s.All = slices.DeleteFunc(s.All, func(c *copies.Copy) bool { return c.Waiting })
+	slices.SortFunc(s.All, func(a, b *copies.Copy) int { return cmp.Compare(b.Own.Rank, a.Own.Rank) })
+	if b.vault.Kind == vault.KindVault && len(s.All) > 1 {
+		s.All = s.All[1:]
+	}
+	s.All = s.All[:min(len(s.All), 1)]
+	choice, err := s.Choose(ctx)
+	if err != nil {
+		return "", err
+	}
+	return s.Folder(choice.Copy), nil
+}
+
+// findCopy takes the outpost's vault, a backup, the folder of a vault, or the data folder inside a replica's folder.
+// Only a backup has a Made.
+func (r *Replica) findCopy(ctx context.Context, name string) (Backup, error) {
+	if name == VaultName && r.Network.Outposts[r.Home].HasVault() {
+		store, err := r.VaultStore()
+		if err != nil {
+			return Backup{}, err
+		}
+		return r.findVault(store)
+	}
+	b, err := VerifyBackup(ctx, name)
+	if err == nil {
+		err = r.CheckOwner(name, &b)
+	}
+	if !errors.Is(err, errNoBackup) {
+		return b, err
+	}
+	store := vault.Folder(vfs.Default, name)
+	if _, kind, _ := vault.Identify(store); kind == vault.KindVault {
+		return r.findVault(store)
+	}
+	return r.findData(name, err)
+}
+
+func (r *Replica) findVault(store vault.Store) (b Backup, err error) {
+	if b.vault, err = vault.Open(store, vault.OwnerOf(r.Network, r.Home)); err == nil {
+		b.vault.Parallel = inParallel
+	}
+	return b, err
+}
+
+// findData takes a data folder only where a replica left it, since it can't prove that it is whole.
+func (r *Replica) findData(name string, notBackup error) (b Backup, err error) {
+	b.data, err = filepath.Abs(name)
+	home := filepath.Dir(b.data)
+	if filepath.Base(home) == DataFolder && strings.HasPrefix(filepath.Base(b.data), asidePrefix) {
+		home = filepath.Dir(home)
+	}
+	var around replicaSecrets
+	if err := cmp.Or(err, readOptional(filepath.Join(home, secretsFile), &around)); err != nil {
+		return b, err
+	}
+	if around.Outpost == "" || !hasData(vfs.Default, b.data) {
+		return b, fmt.Errorf("%w, nor a data folder within a replica's folder", notBackup)
+	}
+	if err := checkNotReplacing(b.data); err != nil {
+		return b, err
+	}
+	if marks, err := r.checkMark(b.data); marks > 0 || err != nil {
+		return b, err
+	}
+	if err := r.owns(name+" is in the folder of a replica", owner{around.Network, around.Outpost}); err != nil {
+		return b, err
+	}
+	b.Unproven = true
+	return b, r.checkGenesis(b.data)
+}
+
+// RestoreScratch is the scratch folder for the copies of a restore. The caller must hold the folder's lock, and call done.
+func (r *Replica) RestoreScratch() (dir string, done func(), err error) {
+	if err := cmp.Or(r.CheckMounted(), r.FinishReplacing()); err != nil {
+		return "", nil, err
+	}
+	if !present(vfs.Default, r.DataDir, "") {
+		err = cmp.Or(makeDir(r.DataDir), ownLike(r.DataDir, r.Dir))
+	}
+	dir = filepath.Join(r.DataDir, scratchFolder)
+	return dir, func() { _ = os.RemoveAll(dir) }, cmp.Or(err, makeDir(dir))
+}
+
+// Restore makes the replica the first of a new Raft group, whose log is the chosen copy's followed by the command.
+// Existing data is set aside, but only once the copy has proved sound, and not if ctx has ended by then.
+func (s *Copies) Restore(ctx context.Context, choice copies.Choice, command ledger.Restore) (aside string, err error) {
+	r := s.replica
+	return replaceData(vfs.Default, r.DataDir, func(dir string) error {
+		err := s.Set.Restore(choice, dir, r.Slot, len(r.Peers()), command)
+		if errors.Is(err, disk.ErrCorrupt) || raftgroup.UnreadableFile(err) != "" {
+			return &copies.Unreadable{Name: choice.Name, Err: err}
+		} else if err != nil {
+			return err
+		}
+		return cmp.Or(r.owner().mark(dir), ctx.Err())
+	})
+}
