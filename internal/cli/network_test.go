@@ -37,11 +37,12 @@ type operator struct {
 	t   *testing.T
 	dir string
 	ids map[string]bool // of the payments that had to be new
+	env []string        // for its commands, beside the test's own
 }
 
 func newOperator(t *testing.T) *operator {
 	t.Parallel()
-	o := &operator{t, t.TempDir(), map[string]bool{}}
+	o := &operator{t: t, dir: t.TempDir(), ids: map[string]bool{}}
 	o.write("network.toml", twoOutposts)
 	o.write("accounts.csv", "account,name,balance\nearth:1,Depot,100.00\nmars:1,Greenhouse,0\n")
 	t.Cleanup(func() {
@@ -65,7 +66,7 @@ func (o *operator) write(name, text string) {
 
 func (o *operator) command(line string) *exec.Cmd {
 	cmd := exec.Command(labtest.Binary(o.t), strings.Fields(line)...)
-	cmd.Dir = o.dir
+	cmd.Dir, cmd.Env = o.dir, append(os.Environ(), o.env...)
 	return cmd
 }
 

@@ -68,6 +68,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 	for _, lives := range r.lives {
 		for _, l := range lives {
 			lr.checkKeys(l)
+			lr.checkVault(l)
 			lr.checkOverruling(l)
 			lr.checkBranch(l)
 			if l.ended != never {

@@ -31,6 +31,8 @@ type Life struct {
 	index int
 	// served is when it was first seen to serve.
 	served, ended int64
+	// vaulted is the time before which its vault had every answer, or 0.
+	vaulted int64
 	// branch is the restores before its own, if that is known to have opened it.
 	branch            Branch
 	openedBy          uint64

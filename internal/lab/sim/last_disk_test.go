@@ -9,7 +9,6 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -433,33 +432,6 @@ func TestATailBringsBackNothingThatAnEarlierRestoreCalledLost(t *testing.T) {
 			}
 			again := w.payUnchecked(Far, late)
 			w.Require(again.Outcome == ledger.Accepted && !again.Replayed && again.Number == kept+1, "a lost payment's retry gets %+v", again)
-		})
-	}
-}
-
-// The survivor's disk is the same whether or not a newer backup exists, so nothing can refuse it.
-func TestKnownIssueRestoringAStaleDiskLosesWhatANewerBackupHas(t *testing.T) {
-	for name, staleFirst := range map[string]bool{"the backup alone": false, "the disk, and then the backup": true} {
-		t.Run(name, func(t *testing.T) {
-			w := CalmWorld(t)
-			w.opened = nil
-			w.Blackout(Far, true)
-			_, _, survivor := w.Roles(Far)
-			survivor.Isolate(true)
-			b := w.fromFar(31)
-			first := w.payUnchecked(Far, b)
-			backup := w.backUp(Far)
-			if stale := w.salvageLastDisk(survivor); staleFirst {
-				w.rebuildFar(stale)
-			}
-			w.rebuildFar(backup)
-			w.requireOneLedger()
-			again := w.payUnchecked(Far, b)
-			if kept := again.Replayed && again.Number == first.Number; staleFirst {
-				knowntest.ExpectFailure(t, kept, "the backup has the payment %+v, whose retry gets %+v", first, again)
-			} else {
-				w.Require(kept, "the backup alone gives %+v for %+v", again, first)
-			}
 		})
 	}
 }

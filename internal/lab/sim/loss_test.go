@@ -39,6 +39,9 @@ type lossStorm struct {
 	ledgers map[*Machine]*ledger.Ledger
 	// answered is the last own entry that each machine has answered for.
 	answered map[*Machine]entry.Number
+	// vaultsAlone has restores see nothing but healthy vaults. aSecondAgo is then a tick from at least that long ago.
+	vaultsAlone bool
+	aSecondAgo  int64
 	// recorded is datagrams to replay.
 	recorded map[network.LinkID][][]byte
 }
@@ -58,6 +61,8 @@ type site struct {
 	// source is what its current life was restored from, and sure how many own entries that has at least.
 	source *backup
 	sure   entry.Number
+	// began is when its current life first answered.
+	began time.Duration
 }
 
 // lostOutpost is an outpost that has lost its disks and awaits a restore.
@@ -65,8 +70,9 @@ type lostOutpost struct {
 	site
 	life *check.Life
 	// disk is the backup of a disk that survived, or nil.
-	disk *backup
-	home entry.Outpost
+	disk  *backup
+	home  entry.Outpost
+	ended time.Duration
 	// with has the outposts that were lost before this one was restored, and so take part in its closing with a later life.
 	with []*lostOutpost
 }
@@ -79,7 +85,7 @@ type backup struct {
 }
 
 // beginLosses starts a random network, and its users until stop is called.
-func beginLosses(t *testing.T, v Variant) (_ *lossStorm, stop func()) {
+func beginLosses(t *testing.T, v Variant, prepare ...func(*World)) (_ *lossStorm, stop func()) {
 	sim := loop.NewSim(v.Seed)
 	net := SmallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
 		return pick(sim, 1300*ms, 1300*ms, 20*time.Second, 70*time.Second)
@@ -92,6 +98,9 @@ func beginLosses(t *testing.T, v Variant) (_ *lossStorm, stop func()) {
 	}
 	w := NewWorld(t, sim, net)
 	w.Options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
+	for _, f := range prepare {
+		f(w)
+	}
 	s := newLossStorm(w)
 	s.changes = rand.New(rand.NewPCG(v.Seed, 1))
 	w.Heal()
@@ -109,8 +118,8 @@ func beginLosses(t *testing.T, v Variant) (_ *lossStorm, stop func()) {
 }
 
 // runLosses makes one of the extra faults, if there are any, before each of its own.
-func runLosses(t *testing.T, v Variant, extra func(*Storm, *Machine) []Fault) check.Outcome {
-	s, stop := beginLosses(t, v)
+func runLosses(t *testing.T, v Variant, extra func(*Storm, *Machine) []Fault, prepare ...func(*World)) check.Outcome {
+	s, stop := beginLosses(t, v, prepare...)
 	w, sim := s.World, s.Sim
 	losing := pick(sim, 8, 15, 30)
 	for range 40 {
@@ -231,6 +240,9 @@ func branchOf(lineage closing.Lineage) (b check.Branch) {
 // serves records the lineage under which a machine of a current life has answered.
 func (s *lossStorm) serves(m *Machine, lineage closing.Lineage) {
 	site, branch := s.sites[m.Home], branchOf(lineage)
+	if !site.open {
+		site.began = s.Sim.Now()
+	}
 	site.lineage, site.open = lineage, true
 	for i, c := range slices.Backward(lineage) {
 		if _, opens := c.Cut(m.Home); opens {
@@ -346,7 +358,10 @@ func (s *lossStorm) lose(m *Machine) {
 	}
 	s.thaw(home)
 	s.observe()
-	lost := &lostOutpost{site: *site, life: s.users.evidence.Life(home), home: home}
+	lost := &lostOutpost{site: *site, life: s.users.evidence.Life(home), home: home, ended: s.Sim.Now()}
+	if s.vaultsAlone {
+		lost.life.Vaulted(s.aSecondAgo)
+	}
 	if s.rand.IntN(3) == 0 {
 		if lost.disk = s.copyOut(m, true); lost.disk != nil {
 			lost.disk.Count = s.answered[m]
@@ -438,8 +453,29 @@ func (s *lossStorm) thawAll() {
 	}
 }
 
-// bringBack restores a lost outpost from its surviving disk, from any of its backups, or from its peers.
+// bringBack restores a lost outpost on one of its machines, and starts them all.
 func (s *lossStorm) bringBack(home entry.Outpost) {
+	site, restore := s.sites[home], s.restoreFromEveryCopy
+	if s.Vaults == nil {
+		restore = s.chooseOneCopy(home)
+	}
+	first := pick(s.Sim, s.Outposts[home]...)
+	if first == site.frozen {
+		first = s.Outposts[home][(first.Slot+1)%len(s.Outposts[home])]
+	}
+	s.replace(first)
+	restore(first, ledger.Restore{Rank: pick(s.Sim, 0, uint64(s.Sim.Now()), s.rand.Uint64N(1<<40))})
+	site.lost = nil
+	for _, m := range s.Outposts[home] {
+		m.Start()
+	}
+	if s.rand.IntN(2) == 0 {
+		s.Blackout(home, false)
+	}
+}
+
+// chooseOneCopy gives a restore from an outpost's surviving disk, from any of its backups, or from its peers.
+func (s *lossStorm) chooseOneCopy(home entry.Outpost) func(*Machine, ledger.Restore) {
 	site := s.sites[home]
 	lost := site.lost
 	from, again := lost.disk, false
@@ -467,21 +503,11 @@ func (s *lossStorm) bringBack(home entry.Outpost) {
 			other.life.HeldBy(s.users.evidence.Life(home), other.heldIn(other.home, from.has)...)
 		}
 	}
-	first := pick(s.Sim, s.Outposts[home]...)
-	if first == site.frozen {
-		first = s.Outposts[home][(first.Slot+1)%len(s.Outposts[home])]
-	}
-	if *narrate {
-		fmt.Printf("at=%v RESTORE %v: backup %t, salvaged %t, sure of %d, frozen %v\n", s.Sim.Now(), first, from.disk != nil, from.Salvaged, described.Count, site.frozen)
-	}
-	s.replace(first)
-	first.restore(from.disk, ledger.Restore{Rank: pick(s.Sim, 0, uint64(s.Sim.Now()), s.rand.Uint64N(1<<40))})
-	site.lost = nil
-	for _, m := range s.Outposts[home] {
-		m.Start()
-	}
-	if s.rand.IntN(2) == 0 {
-		s.Blackout(home, false)
+	return func(first *Machine, r ledger.Restore) {
+		if *narrate {
+			fmt.Printf("at=%v RESTORE %v: backup %t, salvaged %t, sure of %d, frozen %v\n", s.Sim.Now(), first, from.disk != nil, from.Salvaged, described.Count, site.frozen)
+		}
+		first.restore(from.disk, r)
 	}
 }
 
@@ -550,7 +576,9 @@ func (s *lossStorm) chooseABranch() {
 	for home, site := range s.sites {
 		if site.known != nil && contradicts(site.known) {
 			site.backups = slices.DeleteFunc(site.backups, func(b *backup) bool { return b.has == nil || contradicts(b.has) })
-			site.source = nil
+			if site.source = nil; s.Vaults != nil {
+				s.NewVault(entry.Outpost(home))
+			}
 			s.strike(s.Outposts[home][0], []Fault{{"give up its branch", func() { s.lose(s.Outposts[home][0]) }}})
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -23,6 +22,9 @@ func (w *World) dateAfterLosing(lost ...entry.Outpost) time.Duration {
 	closed := w.missionTime().Add(-3 * lightTime)
 	coverage, err := w.ledgerOf(w.Leader(Far)).Coverage(closed, nil)
 	w.Require(err == nil && coverage.Final, "the period is not final: %+v, %v", coverage, err)
+	if w.Vaults != nil {
+		w.Sim.Run(time.Second) // which is what a vault may lack
+	}
 	for _, home := range lost {
 		w.destroy(home)
 		for _, m := range w.Outposts[home] {
@@ -30,10 +32,14 @@ func (w *World) dateAfterLosing(lost ...entry.Outpost) time.Duration {
 		}
 	}
 	for _, home := range lost {
-		w.restore(home, backups[home], ledger.Restore{})
+		if w.Vaults != nil {
+			w.restoreFromVault(home, ledger.Restore{}, backups[home])
+		} else {
+			w.restore(home, backups[home], ledger.Restore{})
+		}
 	}
+	w.awaitServing(Far)
 	l := w.inspect(w.Leader(Far))
-	w.Require(w.Sim.RunUntil(time.Minute, l.Serves), "far doesn't serve")
 	paid, err := l.Payment(Far, w.payUnchecked(Far, w.Bulk(Far, 1)).Number)
 	w.Must(err)
 	return paid.Row.AcceptedAt.Sub(closed)
@@ -45,7 +51,8 @@ func TestOneSurvivorKeepsNewPaymentsOutOfFinalPeriods(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAPaymentEntersAPeriodThatOnlyLostOutpostsKnewAsFinal(t *testing.T) {
-	after := CalmWorld(t).dateAfterLosing(Near, Far, Third)
-	knowntest.ExpectFailure(t, after > 0, "the payment is dated %v before the period's end", -after)
+func TestVaultsKeepNewPaymentsOutOfPeriodsThatOnlyLostOutpostsKnewAsFinal(t *testing.T) {
+	if after := vaultedWorld(t).dateAfterLosing(Near, Far, Third); after <= 0 {
+		t.Errorf("the payment is dated %v before the period's end", -after)
+	}
 }

@@ -13,10 +13,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -73,22 +71,6 @@ func (w *World) restore(home entry.Outpost, backup *vfs.MemFS, r ledger.Restore)
 func (w *World) beginRestore(home entry.Outpost, backup *vfs.MemFS, r ledger.Restore) {
 	w.Outposts[home][0].restore(backup, r)
 	w.Revive(home)
-}
-
-// restore makes a stopped and wiped machine the first of a new group.
-func (m *Machine) restore(backup *vfs.MemFS, r ledger.Restore) {
-	w := m.w
-	if r.Life = closing.NewLife(w.rand.Uint64()); r.Operator != nil {
-		r.Operator.ID = ledger.TokenID(token.OfRestore(r.Life))
-	}
-	command, err := (&ledger.Control{Restore: &r}).Command(ledger.NewestFormat, 0)
-	w.Must(err)
-	restoration := raftgroup.Restoration{Slot: m.Slot, Replicas: len(w.Outposts[m.Home]), Lineage: 1 + w.rand.Uint64()>>1, Mark: ledger.TailMark(), Entry: command}
-	if backup != nil {
-		m.disk, restoration.From = backup, backupDir
-		m.disk = m.copyDisk()
-	}
-	w.Must(raftgroup.Restore(m.disk, dataDir, restoration))
 }
 
 // recovered waits for the end of a recovery, in which no replica may see a fork.

@@ -75,7 +75,7 @@ func (w *World) AwaitVault(home entry.Outpost) {
 
 // EntriesInVault opens a ledger on what an outpost's vault has of a lineage, and gives the length of its own stream as of its last step.
 // The replay must come to the digests under which the log was shipped.
-func (w *World) EntriesInVault(home entry.Outpost, lineage uint64) (_ entry.Number, err error) {
+func (w *World) EntriesInVault(home entry.Outpost, lineage uint64) (count entry.Number, err error) {
 	fs := vfs.NewMem()
 	if _, err := w.OpenVault(home).Lay(context.Background(), lineage, fs, dataDir); err != nil {
 		return 0, err
@@ -87,11 +87,17 @@ func (w *World) EntriesInVault(home entry.Outpost, lineage uint64) (_ entry.Numb
 			digests[index] = digest
 		}
 	}
+	err = w.replay(fs, dataDir, home, digests, func(l *ledger.Ledger) { count = l.Count(home) })
+	return count, err
+}
+
+// replay calls read with the ledger in a folder, which it changes. The log must come to the given digests, by index.
+func (w *World) replay(fs vfs.FS, dir string, home entry.Outpost, digests map[uint64]uint64, read func(*ledger.Ledger)) error {
 	var l *ledger.Ledger
 	sim := loop.NewSim(0)
 	process, options := sim.NewProcess(), w.Options.Ledger
 	options.SnapshotWork = math.MaxInt / 2
-	err = raftgroup.Scan(fs, dataDir, func(dir string, s *raftgroup.Snapshot) (err error) {
+	err := raftgroup.Scan(fs, dir, func(dir string, s *raftgroup.Snapshot) (err error) {
 		l, err = ledger.Open(ledger.Config{
 			FS: fs, Dir: dir, Names: w.Net.Names(), Home: home, Genesis: entry.TimeOf(w.Net.Genesis), Openings: network.Listed(w.openings),
 			Founded: ledger.Format(w.Net.Format), Speed: w.Net.Speed, Loops: ledger.NewLoops(process), Runtime: process,
@@ -105,7 +111,8 @@ func (w *World) EntriesInVault(home entry.Outpost, lineage uint64) (_ entry.Numb
 		return l.Apply(index, data, nil)
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return l.Count(home), l.Close()
+	read(l)
+	return l.Close()
 }

@@ -187,9 +187,17 @@ func (s *Set) wholeFirst(c *Copy) int {
 func (s *Set) checkGaps(choice Choice) error {
 	for _, g := range s.gaps {
 		covered := g.shown == 0 || slices.Contains(s.passed, g.lineage) || s.Discarded != nil && s.Discarded(g.name)
-		for c, from := range s.sources {
-			ofLineage := from.lineage != nil && *from.lineage == g.lineage && slices.Contains(s.All, c)
-			covered = covered || ofLineage && (c.Last().Index >= g.shown || slices.Contains(choice.Earlier, c.Name))
+		// A restore names its lineage after its life. For any other lineage, only a copy that has both can tell.
+		life := entry.Incarnation(g.lineage)
+		for _, c := range s.All {
+			if lineage := s.sources[c].lineage; lineage != nil && *lineage == g.lineage {
+				life, covered = c.Own.Life, covered || slices.Contains(choice.Earlier, c.Name)
+			}
+		}
+		if c := choice.Copy; c != nil && c.Own.Life == life {
+			covered = covered || c.Last().Index >= g.shown
+		} else if from := choice.Standing; from != nil && from.Life == life {
+			covered = covered || from.Index >= g.shown
 		}
 		if !covered {
 			err := fmt.Errorf("%s shows that log entry %d was committed, and can't give all up to there", g.vault, g.shown)

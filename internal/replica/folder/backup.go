@@ -100,7 +100,7 @@ func (b *Backup) verifyVault(ctx context.Context, dir string) error {
 		return err
 	}
 	lineage, err := strconv.ParseUint(b.Lineage, 16, 64)
-	if err != nil || owner.Outpost != b.Outpost || !strings.HasPrefix(b.Network, fmt.Sprintf("%s %d ", owner.Network, owner.Genesis)) || kind != vault.KindBackup {
+	if err != nil || owner.Outpost != b.Outpost || !strings.HasPrefix(b.Network+" ", fmt.Sprintf("%s %d ", owner.Network, owner.Genesis)) || kind != vault.KindBackup {
 		return disk.Corruptf("%s describes other data", backupFile)
 	}
 	if b.vault, err = vault.Open(store, owner); err != nil {
@@ -170,7 +170,7 @@ func (r *Replica) CheckOwner(dir string, b *Backup) error {
 // CheckOwner fails unless the backup in dir, which VerifyBackup has described, is of the outpost that
 // it names in this network.
 func (a *Admin) CheckOwner(dir string, b *Backup) error {
-	r := &Replica{Network: a.Network, Openings: readOpenings(a.Dir)}
+	r := &Replica{Network: a.Network, Openings: readOpenings(a.Dir), madeFor: a.madeFor}
 	// A name that the network lacks leaves the first outpost, whose it then is not.
 	r.Home, _ = a.Network.Outpost(b.Outpost)
 	return r.CheckOwner(dir, b)

@@ -17,7 +17,7 @@ import (
 // The backup's log has twelve steps, and calls them all committed.
 func TestABackupWithNoChecksumHasATail(t *testing.T) {
 	const steps = 12
-	step, dir, data := new(ledger.Step).Command(ledger.Format2, 0), t.TempDir(), ""
+	step, dir, data := new(ledger.Step).Command(ledger.Format4, 0), t.TempDir(), ""
 	for i := range steps {
 		next := filepath.Join(dir, fmt.Sprint(i), DataFolder)
 		if err := raftgroup.Restore(vfs.Default, next, raftgroup.Restoration{From: data, Replicas: 1, Lineage: 1, Entry: step}); err != nil {

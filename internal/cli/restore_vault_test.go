@@ -1,0 +1,121 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+
+	"meridian.example/meridian/internal/lab/labtest"
+)
+
+// destroyMars ends every machine of Mars, with its disk. Its vault is left.
+func (o *operator) destroyMars() {
+	o.run("fault kill mars", 0, "")
+	o.run("fault wipe mars", 0, "")
+}
+
+// Mars hears Earth and is not heard, so it makes entries final that only its vault has.
+func TestAnOutpostThatIsDestroyedInTheDarkComesBackWholeFromItsVault(t *testing.T) {
+	o := newFundedMars(t)
+	o.run("account open mars:2 --name Bakery --timeout 2m", 0, "")
+	o.run("token issue --account mars:1 --out kept.token", 0, "")
+	o.run("token issue --account mars:1 --out revoked.token", 0, "")
+	o.run("fault blackout mars>earth", 0, "")
+	const rent, refused = "pay mars:1 mars:2 4.50 --memo Rent --json --timeout 2m --key ", "pay mars:2 mars:1 900 --json --key refused"
+	var paid, again struct{ ID string }
+	o.check(json.Unmarshal(o.run(rent+"march --wait final", 0, ""), &paid))
+	o.run(refused, 1, "insufficient_funds")
+	o.run("account deposit mars:2 1000", 0, "")
+	final := o.status("")[1].FinalPosition
+	// These two wait for the vault.
+	o.run("token revoke revoked.token", 0, "")
+	o.run("account freeze mars:2", 0, "")
+	o.destroyMars()
+
+	o.run("backup restore --from-vault --keep-tokens --replica mars/1 --yes", 0, "Restored mars/1 from vault")
+	o.bringMarsBack()
+	o.check(json.Unmarshal(o.run(rent+"march", 0, `"replayed":true`), &again))
+	if now := o.status("")[1].FinalPosition; again != paid || now < final {
+		t.Errorf("%s is now %s, and the final position went from %d to %d", paid.ID, again.ID, final, now)
+	}
+	o.run(refused, 1, `"reason":"insufficient_funds","replayed":true`)
+	o.run("pay mars:2 mars:1 1", 1, "frozen")
+	o.run("balance mars:1 --token-file revoked.token", 1, "revoked")
+	o.run(rent+"april --token-file kept.token", 0, `"replayed":false`)
+}
+
+func TestARestoreNeedsItsVaultUnlessThatIsDiscarded(t *testing.T) {
+	o := newFundedMars(t)
+	o.run("pay mars:1 earth:1 1 --timeout 2m", 0, "")
+	o.awaitBackup("monday", "mars/1")
+	o.run("account freeze mars:1", 0, "")
+	o.destroyMars()
+	const restore, vault = "backup restore monday --replica mars/1 --yes", ".meridian/mars-vault"
+	o.check(os.Rename(o.path(vault), o.path("unmounted")))
+	o.run(restore, 1, "add --discard vault")
+	o.check(os.Rename(o.path(".meridian/earth-vault"), o.path(vault)))
+	o.run(restore, 1, "the wrong vault")
+	o.check(os.Rename(o.path(vault), o.path(".meridian/earth-vault")))
+	// A vault's folder can be named like any other copy.
+	o.run("backup restore monday unmounted --discard vault --replica mars/1 --yes", 0, "Restored mars/1 from unmounted")
+}
+
+// newFork puts Mars's disk back while its vault is away, so that both sides acknowledge a payment under one id.
+// Earth has the first as final if heard is set.
+func newFork(t *testing.T, heard bool) *operator {
+	o := newFundedMars(t)
+	o.run("account open mars:2 --name Bakery --timeout 2m", 0, "")
+	o.run("fault save mars", 0, "")
+	if !heard {
+		o.run("fault blackout mars", 0, "")
+	}
+	o.run(payFirst, 0, `"id":"mars-3"`)
+	o.run("account freeze mars:2", 0, "") // which waits for the vault
+	if heard {
+		labtest.Await(t, "earth to make it final", func() bool { return o.status("")[0].FinalPosition == 5 })
+		o.run("fault blackout mars", 0, "")
+	}
+	o.run("fault kill mars", 0, "")
+	o.check(os.Rename(o.path(".meridian/mars-vault"), o.path("away")))
+	o.run("fault restore-old mars", 0, "")
+	o.run("fault reboot mars", 0, "")
+	o.run(paySecond, 0, `"id":"mars-3"`)
+	o.run("fault stop mars", 0, "")
+	o.check(os.Rename(o.path("away"), o.path(".meridian/mars-vault")))
+	o.run("backup restore --from-vault --replica mars/1 --yes", 1, "the two sides of a fork")
+	return o
+}
+
+const (
+	payFirst  = "pay mars:1 earth:1 4.50 --key first --json --timeout 2m"
+	paySecond = "pay mars:1 earth:1 0.07 --memo =1+1 --key 0190c5a1-7b2e-7c3d-8e4f-5a6b7c8d9e0f --json --timeout 2m"
+)
+
+// payAgain pays the sheet of what only an old copy has, which must be one payment.
+func (o *operator) payAgain(old string) {
+	o.bringMarsBack()
+	o.run("balance mars:1 --timeout 2m", 0, "")
+	o.run("backup compare "+old+" --replica mars/1 --sheet missing.csv", 0, "missing.csv has 1 of them")
+	o.run("pay --file missing.csv --run missing --json", 0, `"new":1,`)
+	o.run("pay --file missing.csv --run once-more --json", 0, `"new":0,`)
+	o.run(payFirst, 0, `"replayed":true`)
+	o.run(paySecond, 0, `"replayed":true`)
+	o.run("balance mars:1 --json", 0, `"available_minor":"99543"`)
+}
+
+func TestTheSideOfAForkThatIsGivenUpIsPaidAgainUnderItsKeys(t *testing.T) {
+	t.Parallel()
+	t.Run("the disk's", func(t *testing.T) {
+		o := newFork(t, true)
+		var report struct {
+			OldData string `json:"old_data"`
+		}
+		o.check(json.Unmarshal(o.run("backup restore --from-vault --discard data --replica mars/1 --yes --json", 0, ""), &report))
+		o.payAgain(report.OldData)
+	})
+	t.Run("the vault's", func(t *testing.T) {
+		o := newFork(t, false)
+		o.run("backup restore --from-vault --discard vault --replica mars/1 --yes", 0, "")
+		o.payAgain("vault")
+	})
+}

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/lab/check"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/copies"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// TestRandomRestoresFromVaults destroys whole outposts under load, in and out of blackouts, and restores them
+// from healthy vaults alone. Every answer that is a second old must stand: its id, its key or its refusal.
+func TestRandomRestoresFromVaults(t *testing.T) {
+	t.Parallel()
+	EachSeed(t, func(t *testing.T, v Variant) {
+		s, stop := beginLosses(t, v, (*World).AddVaults)
+		s.vaultsAlone = true
+		var sample func()
+		sample = func() {
+			now := s.tick()
+			s.Sim.After(time.Second, func() { s.aSecondAgo = now })
+			s.Sim.After(10*ms, sample)
+		}
+		sample()
+		for range 6 {
+			m := pick(s.Sim, s.Machines()...)
+			if leader := s.Leader(m.Home); leader != nil && s.rand.IntN(2) == 0 { // a new shipper takes over
+				s.strike(leader, []Fault{{"restart", func() { leader.Kill(); leader.Start() }}})
+				s.Sim.Run(3 * time.Second)
+			}
+			s.strike(m, s.linkFaults(m))
+			s.Sim.Run(s.upTo(3 * time.Second))
+			s.strike(m, s.losses(m))
+			if s.rand.IntN(3) > 0 { // or else the next loss is likely to overlap this one
+				s.strike(m, []Fault{{"heal all until the recoveries end", s.recover}})
+			}
+		}
+		stop()
+		t.Logf("%+v", s.judge())
+	})
+}
+
+// TestRandomRestoresFromEveryCopy is TestRandomRestores with vaults, which have faults too. Each restore sees the vault,
+// any disk that is left and two backups, and must keep all that any of them has.
+func TestRandomRestoresFromEveryCopy(t *testing.T) {
+	t.Parallel()
+	EachSeed(t, func(t *testing.T, v Variant) {
+		t.Logf("%+v", runLosses(t, v, (*Storm).VaultFaults, (*World).AddVaults))
+	})
+}
+
+// restoreFromEveryCopy plays an operator who discards whatever a refusal names.
+func (s *lossStorm) restoreFromEveryCopy(first *Machine, r ledger.Restore) {
+	home, site := first.Home, s.sites[first.Home]
+	lost, all := site.lost, seen{vault: true}
+	var given []*backup
+	if lost.disk != nil {
+		given = append(given, lost.disk)
+	}
+	for range min(len(site.backups), 2) {
+		given = append(given, pick(s.Sim, site.backups...))
+	}
+	if s.vaultsAlone {
+		given = nil
+	}
+	for _, b := range given {
+		all.backups = append(all.backups, b.disk)
+	}
+	// A refusal excuses the loss of what the copies had, since the operator gives some of them up.
+	described, whole := check.Backup{Salvaged: !s.vaultsAlone && lost.disk != nil}, true
+	for {
+		choice, err := first.restoreFrom(all, r)
+		if conflict, ok := errors.AsType[*copies.Conflict](err); ok {
+			all.discard, whole = append(all.discard, conflict.Sides[0]...), false
+		} else if unreadable, ok := errors.AsType[*copies.Unreadable](err); ok {
+			all.discard = append(all.discard, unreadable.Name)
+		} else {
+			s.Must(err)
+			if *narrate {
+				fmt.Printf("at=%v RESTORE %v from %s, without %v\n", s.Sim.Now(), first, choice.Name, all.discard)
+			}
+			break
+		}
+		// A life's first snapshot may be on its way for as long as any command.
+		s.Require(!s.vaultsAlone || !lost.open || lost.ended-lost.began < time.Second, "a healthy vault is refused: %v", err)
+	}
+	for _, b := range given {
+		if whole && lost.open {
+			described.Count = max(described.Count, lost.shared(home, b.has))
+		}
+		if whole && b == lost.disk && lost.open {
+			described.Count = max(described.Count, b.Count)
+		}
+		if whole && b.Of == lost.life {
+			described.Of = b.Of
+		}
+	}
+	s.users.evidence.Life(home).RestoredFrom(described)
+}
+
+func vaultedWorld(t *testing.T) *World {
+	t.Parallel()
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
+	w.AddVaults()
+	w.Heal()
+	w.payEverywhere()
+	w.Converge()
+	w.opened = nil
+	return w
+}
+
+func TestAStaleDiskLosesNothingThatAnotherCopyHas(t *testing.T) {
+	for _, other := range []string{"a backup", "the vault"} {
+		t.Run(other, func(t *testing.T) {
+			w := vaultedWorld(t)
+			w.Blackout(Far, true)
+			_, _, survivor := w.Roles(Far)
+			survivor.Isolate(true)
+			b := w.fromFar(31)
+			first := w.payUnchecked(Far, b)
+			all := seen{backups: []*vfs.MemFS{nil, w.backUp(Far)}}
+			if other == "the vault" {
+				w.Sim.Run(time.Second)
+				all = seen{backups: []*vfs.MemFS{nil}, vault: true}
+			}
+			all.backups[0] = w.salvageLastDisk(survivor)
+			w.destroy(Far)
+			_, err := w.Outposts[Far][0].restoreFrom(all, ledger.Restore{})
+			w.Must(err)
+			w.Revive(Far)
+			w.Blackout(Far, false)
+			w.awaitServing(Far)
+			again := w.payUnchecked(Far, b)
+			w.Require(again.Replayed && again.ID(Far) == first.ID(Far), "it was answered with %+v, and then with %+v", first, again)
+			w.requireOneLedger()
+		})
+	}
+}
+
+// The last disk doesn't know that its newest entries are committed, and the vault does. They keep their ids, and only the rest is made again.
+func TestALastDisksTailFollowsItsVault(t *testing.T) {
+	w := vaultedWorld(t)
+	w.Blackout(Far, true)
+	leader, _, _ := w.Roles(Far)
+	shipped, unshipped := w.fromFar(31), w.fromFar(32)
+	first := w.payUnchecked(Far, shipped)
+	w.Sim.Run(time.Second)
+	w.SpoilVault(Far, VaultUnreachable)
+	second := w.payUnchecked(Far, unshipped)
+	last := w.salvageLastDisk(leader)
+	w.destroy(Far)
+	w.SpoilVault(Far, VaultWell)
+	w.restoreFromVault(Far, ledger.Restore{}, last)
+	w.Blackout(Far, false)
+	w.awaitServing(Far)
+	a, b := w.payUnchecked(Far, shipped), w.payUnchecked(Far, unshipped)
+	w.Require(a.Replayed && a.ID(Far) == first.ID(Far) && b.Replayed && b.Number == second.Number, "%+v and %+v now get %+v and %+v", first, second, a, b)
+	w.requireOneLedger()
+}
+
+func TestAGapInAVaultStopsARestoreUntilItIsDiscardedOrFilled(t *testing.T) {
+	w := vaultedWorld(t)
+	w.Blackout(Far, true)
+	b := w.fromFar(31)
+	first := w.payUnchecked(Far, b)
+	w.Sim.Run(time.Second)
+	w.Await(time.Minute, "a log that goes well beyond the snapshot", func() bool {
+		head, err := w.OpenVault(Far).Head(0)
+		return err == nil && head.Index > head.Snapshot+40 && head.Index < head.Snapshot+50
+	})
+	backup, _, err := w.Leader(Far).backUp(raftgroup.Salvage)
+	w.Must(err)
+	w.destroy(Far)
+	v, m := w.Vaults[Far], w.Outposts[Far][0]
+	log := v.Objects("log")
+	for _, name := range log[:len(log)-1] {
+		v.Damage(name, w.rand)
+	}
+	_, err = m.restoreFrom(seen{vault: true}, ledger.Restore{})
+	gap, _ := errors.AsType[*copies.Unreadable](err)
+	w.Require(gap != nil && gap.Name == "vault"+copies.GapSuffix, "the restore gives %v", err)
+	_, err = m.restoreFrom(seen{vault: true, discard: []string{gap.Name}}, ledger.Restore{})
+	w.Must(err)
+	m.Wipe()
+	w.restoreFromVault(Far, ledger.Restore{}, backup)
+	w.Blackout(Far, false)
+	w.awaitServing(Far)
+	again := w.payUnchecked(Far, b)
+	w.Require(again.Replayed && again.ID(Far) == first.ID(Far), "it was answered with %+v, and then with %+v", first, again)
+}
+
+func (w *World) awaitServing(home entry.Outpost) {
+	w.Await(2*time.Minute, "the outpost to serve", func() bool { return w.Leader(home) != nil && w.inspect(w.Leader(home)).Serves() })
+}
