@@ -2,6 +2,7 @@ package vaulttest
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -23,12 +24,15 @@ func SeaweedFS(t testing.TB) string {
 	if err := os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	// On a loopback address of its own, no other test can take a port between its choice and its use.
+	host := fmt.Sprintf("127.83.%d.%d", rand.IntN(256), 1+rand.IntN(254))
 	args := []string{
-		"server", "-s3", "-dir=.", "-s3.config=s3.json", "-ip=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0",
+		"server", "-s3", "-dir=.", "-s3.config=s3.json", "-ip=" + host, "-master.telemetry=false", "-s3.port.iceberg=0",
 		"-master.volumeSizeLimitMB=512", "-volume.max=32", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
-	ports := freePorts(t, 8)
-	for i, part := range []string{"s3", "master", "volume", "filer"} {
+	ports := freePorts(t, host, 8)
+	parts := []string{"s3", "master", "volume", "filer"}
+	for i, part := range parts {
 		args = append(args, "-"+part+".port="+ports[2*i], "-"+part+".port.grpc="+ports[2*i+1])
 	}
 	log, err := os.Create(filepath.Join(dir, "log"))
@@ -41,9 +45,14 @@ func SeaweedFS(t testing.TB) string {
 	if err := weed.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = weed.Wait() }) // the test's context has killed it
+	t.Cleanup(func() {
+		_ = weed.Wait() // the test's context has killed it
+		for i, part := range parts {
+			_ = os.Remove("/tmp/seaweedfs-" + part + "-grpc-" + ports[2*i+1] + ".sock") // no flag moves these
+		}
+	})
 
-	address := "127.0.0.1:" + ports[0]
+	address := net.JoinHostPort(host, ports[0])
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(KeyID, KeySecret, ""), Region: "us-east-1", MaxRetries: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -59,9 +68,9 @@ func SeaweedFS(t testing.TB) string {
 	}
 }
 
-func freePorts(t testing.TB, count int) (ports []string) {
+func freePorts(t testing.TB, host string, count int) (ports []string) {
 	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", host+":0")
 		if err != nil {
 			t.Fatal(err)
 		}
