@@ -23,7 +23,7 @@ Three known issues could only happen beside the third release. The gates also co
 | Refuse to start | Rejected. A network that was stopped whole could never hear that all is well, and an upgrade would stop payments |
 | Go on, and trust that unknown data changes nothing | Rejected. Nobody has shown that for a partial group at the third release, or for entries that a restore in format 1 has lost |
 | Mute only the link to that peer | Rejected. Entries are relayed, and finality waits for that peer anyway |
-| Take payments and exchange reports, but no entries, and stay in format 4 | Built. It ends by itself once all have reported, and the outpost can still go back to the fourth release |
+| Take payments and exchange reports, but take in no entries, send no backlog, and stay in format 4 | Built. It ends by itself once all have reported, and the outpost can still go back to the fourth release |
 
 An outpost that was never heard counts as reading format 4, since it has reported nothing less. Otherwise a network that starts with Mars dark would wait for the whole blackout.
 

@@ -290,7 +290,8 @@ func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {
 	// Earth goes first, and trades with old Ceres. Mars comes back on the old program, goes dark again, and follows.
 	u.upgradeAll("earth")
 	u.pay("earth:1 mars:1 2.00 --key dark --payee-name greenhouse")
-	u.awaitOutput("payment --at ceres "+u.pay("earth:1 ceres:1 3.00 --key new-to-old"), 0, "")
+	toCeres := u.pay("earth:1 ceres:1 3.00 --key new-to-old")
+	labtest.Await(t, "Ceres to hold it", func() bool { return u.command("payment --at ceres "+toCeres).Run() == nil })
 	u.run("fault restore mars", 0, "")
 	u.pay("ceres:1 mars:1 1.00 --key old --wait final")
 	u.run("fault blackout mars", 0, "")

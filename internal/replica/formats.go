@@ -14,8 +14,8 @@ const oldestFormat = ledger.Format4
 
 // peerFormats works out from their reports which format the other outposts read.
 //
-// While one of them may be below oldestFormat, this outpost waits. It takes payments and exchanges reports, but exchanges no
-// entries, which that peer might misread. It also stays in oldestFormat, so that it can go back to the previous release.
+// While one of them may be below oldestFormat, this outpost waits. It takes payments and exchanges reports. But it takes in no
+// entries, and sends no groups, which that peer might misread. It also stays in oldestFormat, so that it can go back to the previous release.
 type peerFormats struct {
 	place
 	// allUpgraded is Config.AllUpgraded.
@@ -77,7 +77,7 @@ func (f *peerFormats) alarm(s *ledger.Summary) string {
 		return fmt.Sprintf("finality waits for %s, where a release from before format 4 runs; upgrade every replica there, "+
 			"or go back to the fourth release (6cd1a65) here until that is done", strings.Join(outdated, ", "))
 	case awaited != nil:
-		return fmt.Sprintf("entries wait until %s can be heard, since not every outpost had reported format 4; "+
+		return fmt.Sprintf("finality waits until %s can be heard, since not every outpost had reported format 4; "+
 			"if no older release runs anywhere, restart the replicas here with `meridian node --all-upgraded`", strings.Join(awaited, ", "))
 	}
 	return ""
