@@ -27,9 +27,8 @@ func TestAnOutpostThatIsDestroyedInTheDarkComesBackWholeFromItsVault(t *testing.
 	o.run(refused, 1, "insufficient_funds")
 	o.run("account deposit mars:2 1000", 0, "")
 	final := o.status("")[1].FinalPosition
-	// These two wait for the vault.
-	o.run("token revoke revoked.token", 0, "")
 	o.run("account freeze mars:2", 0, "")
+	o.run("token revoke revoked.token", 0, "") // which waits for the vault
 	o.destroyMars()
 
 	o.run("backup restore --from-vault --keep-tokens --replica mars/1 --yes", 0, "Restored mars/1 from vault")
