@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: "The contact plan at {{ $labels.outpost }} needs replacing; `meridian status` says why"
 
+      - alert: MeridianLinkOverloaded
+        expr: max by (outpost) (meridian_alarm{kind="overload"}) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A link from {{ $labels.outpost }} carries less than is paid; `meridian status` says how much more it needs"
+
       - alert: MeridianFork
         expr: max by (outpost) (meridian_alarm{kind="fork"}) == 1
         labels: {severity: page}

@@ -129,6 +129,17 @@ tests:
           - exp_labels: {severity: ticket, outpost: mars}
             exp_annotations: {summary: "The contact plan at mars needs replacing; `meridian status` says why"}
 
+  - name: a link carries less than is paid
+    interval: 1m
+    input_series:
+      - {series: 'meridian_alarm{instance="e1", outpost="earth", kind="overload"}', values: 0x5 1x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: MeridianLinkOverloaded
+        exp_alerts:
+          - exp_labels: {severity: ticket, outpost: earth}
+            exp_annotations: {summary: "A link from earth carries less than is paid; `meridian status` says how much more it needs"}
+
   - name: a pass of two hours never comes, and the next one does
     interval: 1m
     input_series:

@@ -111,7 +111,7 @@ func (s *sender) appendReport(payload []byte, r *report, now time.Duration) []by
 	if payload = r.appendContactsVersion(payload); r.measured {
 		payload = r.appendMeasurements(payload)
 	}
-	return r.appendVerdicts(r.appendMissed(r.kept.append(payload)))
+	return r.tally.append(r.appendVerdicts(r.appendMissed(r.kept.append(payload))))
 }
 
 // size is about how many bytes a report takes while nothing is missing.

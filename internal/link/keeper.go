@@ -228,7 +228,7 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 func (k *keeper) publish() {
 	progress := make([]groupProgress, len(k.store.Groups))
 	for i, g := range k.store.Groups {
-		progress[i] = groupProgress{g.Hash, g.Lacks}
+		progress[i] = groupProgress{hash: g.Hash, lacks: g.Lacks, cell: g.Cell, share: 1 - float64(g.Lacks)/float64(g.Shards)}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -252,6 +252,9 @@ type keptReport struct {
 type groupProgress struct {
 	hash  uint32
 	lacks int
+	// share is how much of the cell has come. Neither travels.
+	cell  group.Cell
+	share float64
 }
 
 func (k *keeper) report(now time.Duration) keptReport {
@@ -297,7 +300,7 @@ func (r keptReport) append(dst []byte) []byte {
 func readKeptReport(in *wire.Reader) keptReport {
 	r := keptReport{age: readAge(in)}
 	for range in.Below(kept.MaxGroups + 1) {
-		r.groups = append(r.groups, groupProgress{readHash(in), int(in.Below(group.MaxShards + 1))})
+		r.groups = append(r.groups, groupProgress{hash: readHash(in), lacks: int(in.Below(group.MaxShards + 1))})
 	}
 	return r
 }

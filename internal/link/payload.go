@@ -14,7 +14,7 @@ import (
 )
 
 // A payload is what a stripe carries: records that each start with one of these tags, then zeros
-// as padding. Those from tagMeasurements to tagContactsVersion complete the report that they follow.
+// as padding. Those from tagMeasurements to tagContactsVersion, and tagTally, complete the report that they follow.
 const (
 	tagEnd byte = iota
 	tagPiece
@@ -31,6 +31,7 @@ const (
 	tagContactsVersion
 	tagContactsChunk
 	tagAdviceChunk
+	tagTally
 )
 
 type payload struct {
@@ -133,6 +134,8 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 			p.lastReport(r).readMissed(r)
 		case tagVerdicts:
 			p.lastReport(r).readVerdicts(r)
+		case tagTally:
+			p.lastReport(r).tally = readTally(r)
 		case tagKept:
 			p.lastReport(r).kept = readKeptReport(r)
 		case tagStage:

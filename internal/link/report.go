@@ -24,6 +24,7 @@ type report struct {
 	lag        time.Duration // how long the oldest uncommitted piece had waited
 	recovering bool
 	held       []spans.Set // by stream
+	tally      tally       // it travels in a record of its own
 	inbound    []inboundState
 	measured   bool // their measurements are known, as they are not in a report that a cursor kept
 	status     []byte

@@ -33,7 +33,7 @@ type OutboundStatus struct {
 	BacklogBytes   uint64
 	BytesPerEntry  float64
 	CatchUp        time.Duration // for the backlog to arrive, while the link is lit
-	// The far end has reported ConfirmedEntries of the streams that it takes, and lacks UnconfirmedEntries.
+	// The far end has reported ConfirmedEntries of the streams that it takes, parts of groups included, and lacks UnconfirmedEntries.
 	ConfirmedEntries, UnconfirmedEntries uint64
 	// BitsPerEntry is how much of StatedRate an entry of a backlog takes, headers and repair included.
 	BitsPerEntry float64
@@ -136,6 +136,10 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 			}
 			d.BacklogEntries += uint64(lacking.Size())
 		}
+	}
+	if far := s.far(); far != nil {
+		unlisted := min(far.tally.unlisted, d.ConfirmedEntries)
+		d.ConfirmedEntries, d.UnconfirmedEntries = d.ConfirmedEntries-unlisted+far.tally.begun, d.UnconfirmedEntries+unlisted
 	}
 	if !d.Dark {
 		d.BacklogEntries -= min(s.groupsUnderWay(), d.BacklogEntries)

@@ -62,6 +62,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 	a.holdings.Store(&link.Holdings{
 		Streams: s.View, Watermarks: a.watermarks(s), Seq: s.Index, Status: a.status, Cursor: s.LinkCursor,
 		Incarnations: incarnations(s), Withheld: withheld(s), Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
+		Format5: s.EveryOutpostReads(ledger.Format5),
 	})
 	if s.Answer.Frozen() {
 		a.onFrozen()

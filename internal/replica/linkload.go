@@ -107,9 +107,6 @@ type trial struct {
 	bits            float64 // that were booked
 }
 
-// needs is the average rate at which the link would have kept up.
-func (t trial) needs() float64 { return t.made / t.span.Seconds() * t.bits / max(t.delivered, 1) }
-
 // loadGauge follows one link from one word of its far end to the next.
 type loadGauge struct {
 	link network.Link // as the network file has it
@@ -130,15 +127,22 @@ func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.Outboun
 			return load, err
 		}
 	}
-	if g.running.span >= max(shortestTrial, cycle, 2*sender.Delay) {
+	period := max(shortestTrial, cycle, 2*sender.Delay)
+	if g.running.span >= period {
 		g.ended, g.running = append(g.ended[len(g.ended)/trials:], g.running), trial{}
 	}
 	if len(g.ended) < trials || rate == 0 {
 		return load, nil
 	}
+	// The trials are at least a round trip old, and the load may have fallen since.
+	lately, err := g.demand(o, view, period)
+	if err != nil {
+		return load, err
+	}
 	shortfall := float64(nextToNothing)
 	for _, t := range g.ended {
-		if shortfall = min(shortfall, t.needs()/rate-1); shortfall < leastShortfall || t.made*shortfall/(1+shortfall) < leastShortEntries {
+		needs := min(t.made/t.span.Seconds(), lately) * t.bits / max(t.delivered, 1)
+		if shortfall = min(shortfall, needs/rate-1); shortfall < leastShortfall || t.made*shortfall/(1+shortfall) < leastShortEntries {
 			return load, nil
 		}
 	}
@@ -169,13 +173,13 @@ func (g *loadGauge) takeWord(o *outlook, view *streamstore.View, sender link.Out
 		silent = o.unheardBetween(l, last, seen.Since)
 	}
 	stopped := slices.ContainsFunc(far.Alarms, func(a Alarm) bool { return holdsUpFinality(a) || a.Kind == AlarmDisk })
-	if last == 0 || silent > loadsEvery || stopped || g.confirmed < had {
+	if last == 0 || silent > loadsEvery || stopped {
 		return nil
 	}
 	before, err := g.made(o, view, last)
 	g.running.span += seen.AsOf.Sub(last)
 	g.running.made += float64(total(due) - total(before))
-	g.running.delivered += float64(g.confirmed - had)
+	g.running.delivered += float64(g.confirmed) - float64(had)
 	g.running.bits += bookedBits(o.Plan, g.link, last, seen.AsOf)
 	return err
 }

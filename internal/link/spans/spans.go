@@ -85,6 +85,17 @@ func (s Set) Prefix() entry.Number {
 	return s[0].Last
 }
 
+// CountIn is how many entries of a range the set has.
+func (s Set) CountIn(r entry.Range) (count entry.Number) {
+	for _, own := range s[sort.Search(len(s), func(i int) bool { return s[i].Last >= r.First }):] {
+		if own.First > r.Last {
+			break
+		}
+		count += min(own.Last, r.Last) - max(own.First, r.First) + 1
+	}
+	return count
+}
+
 // Coarsen fills the highest gaps of s until it has at most limit ranges.
 func (s Set) Coarsen(limit int) Set {
 	if len(s) <= limit {

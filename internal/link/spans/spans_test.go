@@ -32,6 +32,9 @@ func TestSetsActLikeBitmaps(t *testing.T) {
 			if a.Covers(r) != (len(Set{r}.Minus(a)) == 0) {
 				t.Fatalf("%v is wrong about covering %v", a, r)
 			}
+			if got := a.CountIn(r); got != a.Within(Set{r}).Size() {
+				t.Fatalf("%v is said to have %d of %v", a, got, r)
+			}
 		}
 	})
 }
