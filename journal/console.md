@@ -88,3 +88,17 @@ never been heard could never be dark. That case now uses the outpost's watermark
 **On a phone.** A test that the page doesn't scroll sideways passed while a statement's amounts were
 out of sight, inside a table that scrolled by itself. The test now measures each cell, control and
 caption, and a narrow statement stacks its entries. The operators' tables still scroll.
+
+## Never "Not sent" of a payment that may be paid
+
+The form held one attempt. A payment that was set aside lost its key when anything else was typed, and a retry while offline
+failed at the look-up and said "Not sent". That was true of the retry, and was read as being about the payment.
+
+| Option | Verdict |
+|---|---|
+| Keep doubts in `localStorage`, for all tabs | No. It outlives the tab, so the next person's browser holds them. It also does nothing for another address or device |
+| A list of doubts in the tab, told to open tabs by a `BroadcastChannel` | Chosen. A like payment takes over its doubt's key |
+| Claim nothing when the outpost can't be asked, and keep asking | Chosen as well. It is the only answer that holds on another device |
+
+Signing in used to reload the page, so that nothing of the last person stayed. That failed once the page's own replica was dead. It now ends the
+last session in place, which already had to erase everything for signing out.

@@ -203,7 +203,8 @@ func TestABlackoutShows(t *testing.T) {
 	// For its first light time the sender knows nothing of a cut. This keeps it so, however slow the test.
 	p.intercept(`if (name === "GetStatus") {
 		const status = await (await send()).json();
-		for (const link of status.links) Object.assign(link, {dark: false, backlog_entries: "0"});
+		for (const link of status.link_states) link.state = "up";
+		for (const link of status.links) link.backlog_entries = "0";
 		return Response.json(status);
 	}`)
 	pay(t, l, &api.Payment{From: "earth-1:2", To: "mars:2", AmountMinor: 1})
@@ -219,7 +220,7 @@ func TestABlackoutShows(t *testing.T) {
 	there.await("#figures", "mars is cut off from the others")
 
 	p.fault("restore", "mars")
-	p.await(toMars, "marscatching up1")
+	p.await(toMars, "marsnot known1")
 	p.await("#attention", "Nothing.")
 	p.await(toMars, "marsup0")
 }

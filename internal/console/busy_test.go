@@ -60,3 +60,56 @@ func TestOlderEntriesAreOlderOnABusyAccount(t *testing.T) {
 	h.click("#statement .latest")
 	shows(210, 161)
 }
+
+// At this speed the payment is final, and can be spent, before the page has looked.
+func TestMoneyThatCanBeSpentAtOnceShowsBehindLocalSales(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1})
+	shop := holder{page: &page{t: t}, lab: l, account: "earth-1:1"}
+	pay(t, l, &api.Payment{From: "earth-2:2", To: shop.account, AmountMinor: 310_50, Memo: "wages"})
+	shop.sell(60)
+	h := signIn(t, l, shop.account)
+	h.await("#balance", "1,311.10available")
+	h.await("#arrivals", "310.50 from earth-2:2: wagesSent ")
+	pay(t, l, &api.Payment{From: "earth-2:3", To: shop.account, AmountMinor: 7_00})
+	h.await("#arrivals li:first-child", "7.00 from earth-2:3")
+	if got := h.eval(`document.querySelectorAll("#arrivals li").length`); got != "2" {
+		t.Errorf("%s arrivals are listed, want 2", got)
+	}
+	h.fitsPhones()
+}
+
+func TestAListThatStandsStillKeepsNoOldMark(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, lab.Options{Outposts: 3, Replicas: 1})
+	h := signIn(t, l, "earth-1:1")
+	labtest.Fault(t, l, "blackout", "luna", "")
+	h.sell(120)
+	pay(t, l, &api.Payment{From: "earth-2:2", To: h.account, AmountMinor: 5_00})
+	h.await("#statement", "can't be spent yet")
+	h.click("#statement .older")
+	h.until(`document.querySelectorAll("#statement [data-id]").length === 100`)
+	h.sell(200)
+	h.await("#statement", "Newer entries have come.")
+	h.await("#statement", "can't be spent yet")
+	labtest.Fault(t, l, "restore", "luna", "")
+	h.await("#arrivals", "5.00 from earth-2:2")
+	h.until(`!document.getElementById("statement").textContent.includes("can't be spent yet")`)
+	h.await("#statement", "From earth-2:2")
+}
+
+func TestAPaymentsIdOpensItWhereverItIs(t *testing.T) {
+	t.Parallel()
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
+	h.submit("#pay", "to", "earth-1:99", "amount", ".50")
+	h.await("#paid", "Accepted. 0.50")
+	for range 2 { // a second click doesn't close it
+		h.click("#paid .link")
+		h.await("#statement .details", "Amount0.50")
+	}
+	h.sell(60)
+	h.await("#statement .unlisted", "Amount0.50")
+	h.fitsPhones()
+	h.click("#statement .unlisted .link")
+	h.until(`!document.querySelector("#statement .details")`)
+}

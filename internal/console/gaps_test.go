@@ -30,8 +30,8 @@ func TestAPlannedGapIsNotShownAsAnOutage(t *testing.T) {
 	p.await("#attention", "Nothing.")
 	load("9000000,9003600")
 	p.fault("blackout", "earth-2")
-	p.await("#attention", "earth-2 is in a planned gap. The next contact is due at 20")
-	p.await("#links", "planned gap next contact 20")
+	p.await("#attention", "earth-2 is in a planned gap. News is due again at 20")
+	p.await("#links", "planned gap next contact starts 20")
 	p.await("#figures", "held back by earth-2, which is in a planned gap")
 	p.await("#map .line.gap", "earth-1 → earth-2")
 

@@ -49,7 +49,8 @@ func TestAHolderSeesMoneyArrive(t *testing.T) {
 	h.await("#statement", "From luna:2 can't be spent yet")
 	labtest.Fault(t, l, "restore", "mars", "")
 	h.await("#balance", "1,311.50")
-	h.await("#incoming", "None is known here.")
+	h.await("#incoming", "None is known to be on its way.")
+	h.await("#arrivals", "310.50 from luna:2: wages")
 
 	labtest.Fault(t, l, "blackout", "mars", "")
 	h.await("#delays", "mars is out of contact.")
@@ -208,6 +209,7 @@ func TestADateInDoubtIsShownAsSuch(t *testing.T) {
 	h.intercept(`if (name === "GetStatement" || name === "GetPayment") {
 		const answer = await (await send()).json();
 		for (const entry of answer.entries ?? [answer.entry]) entry.date_in_doubt = true;
+		if (answer.coverage) answer.coverage.dates_in_doubt = [{outpost: "earth-1", from: "2031-01-01T00:00:00Z"}];
 		return Response.json(answer);
 	}`)
 	h.payTen("rent")
@@ -215,4 +217,6 @@ func TestADateInDoubtIsShownAsSuch(t *testing.T) {
 	h.await("#statement .when", "or later")
 	h.click("#statement [data-id]")
 	h.await("#statement .details", "UTC or later")
+	h.eval(`(s => (s.selectedIndex = 1, s.dispatchEvent(new Event("change"))))(document.querySelector("#statement select"))`)
+	h.await("#statement", "Some dates may be too early. earth-1 could not trust its clock from 1 Jan 2031, 00:00 UTC on.")
 }

@@ -99,7 +99,7 @@ func TestAGapIsNoTroubleAndHidesNone(t *testing.T) {
 	if got := p.eval("document.title"); got != "earth-1 · Meridian" {
 		t.Errorf("in a planned gap the title is %q", got)
 	}
-	p.await("#figures", "for the link to luna, from its next contact")
+	p.await("#figures", "for the link to luna, from the start of its next contact")
 
 	p.intercept("")
 	labtest.Fault(t, l, "blackout", "luna>earth-1", "")
@@ -114,7 +114,8 @@ func TestTheTimeToCatchUpGoesByTheDelayThatWasLearned(t *testing.T) {
 	t.Parallel()
 	_, p := start(t, triangle())
 	p.await("#map [data-name=luna]", "old")
-	p.rewriteStatus(`for (const l of status.links) Object.assign(l, {dark: true, backlog_entries: "7", delay: "240s", catch_up: "241s"})`)
+	p.rewriteStatus(`for (const l of status.link_states) l.state = "dark";
+		for (const l of status.links) Object.assign(l, {backlog_entries: "7", delay: "240s", catch_up: "241s"})`)
 	p.await("#figures", "Time to catch up4 minfor the link to")
 	p.await("#map .light-time", "4 min")
 }

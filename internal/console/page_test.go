@@ -97,6 +97,13 @@ func (p *page) lacks(texts ...string) {
 	}
 }
 
+// newTab opens another tab of the same browser.
+func (p *page) newTab() *page {
+	ctx, closeTab := chromedp.NewContext(p.ctx)
+	p.t.Cleanup(closeTab)
+	return &page{p.t, ctx}
+}
+
 // eval gives the value of a script as text.
 func (p *page) eval(format string, args ...any) string {
 	p.t.Helper()

@@ -25,7 +25,7 @@ const (
 	holdRequest = `if (name === "Pay" && !window.resume) await new Promise((resume) => window.resume = resume);`
 )
 
-const inDoubt, asked = "Not known whether it was paid.", "You may have paid this already."
+const inDoubt, asked, unchecked = "Not known whether it was paid.", "You may have paid this already.", "Could not check."
 
 // pay makes a payment as a program would, not through a page.
 func pay(t *testing.T, l *lab.Lab, payment *api.Payment) {
@@ -104,11 +104,12 @@ func TestAPaymentInDoubtIsPaidOnceAtAnyAddress(t *testing.T) {
 		h := signIn(t, l, "earth-1:1")
 		faults(t, "kill", "2", "3")
 		h.payTen("rent")
-		h.await("#paid", "Not sent.")
+		h.await("#paid", unchecked)
 		payElsewhere(h, "rent")
 		h.await("#balance", "990.00")
-		h.click("#pay button")
 		h.await("#paid", asked)
+		h.click("#pay button")
+		h.await("#again", "type its amount again")
 		h.paid(1)
 	})
 	for i, c := range []struct{ memo, says string }{{"rent", "it is paid only once"}, {"Rent, retyped", asked}} {
@@ -258,7 +259,7 @@ func TestAReloadNeverHidesAPayment(t *testing.T) {
 		when, script, says string
 		paid               int64
 	}{
-		{"while it is checked", `if (name === "LookUpKeys") {` + never + `}`, "Not sent.", 0},
+		{"while it is checked", `if (name === "LookUpKeys") {` + never + `}`, "Ready to pay.", 0},
 		{"before it arrives", `if (name === "Pay") {` + never + `}`, "has not saved it so far", 0},
 		{"before the answer", `if (name === "Pay") { await send();` + never + `}`, "Accepted. 10.00", 1},
 		{"as the answer comes", `if (name === "Pay") { const answer = await send(); window.reached = true; return answer; }`, "Accepted. 10.00", 1},
@@ -292,6 +293,7 @@ func TestTheNextPersonSeesNothingOfTheLast(t *testing.T) {
 		h.intercept(loseRequest)
 		h.payTen(private)
 		h.await("#paid", inDoubt)
+		h.intercept("")
 		return h
 	}
 	signedOut := func(h holder) {
@@ -361,17 +363,4 @@ func TestTheNextPersonSeesNothingOfTheLast(t *testing.T) {
 		h.follow(&api.IssueTokenRequest{Account: h.account})
 		h.await("#paid", "has not saved it so far")
 	})
-}
-
-func TestAPaymentThatWasSetAsideIsStillFollowed(t *testing.T) {
-	t.Parallel()
-	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
-	h.intercept(loseAnswer)
-	h.payTen("rent")
-	h.await("#paid", inDoubt)
-	h.click("#drop")
-	h.await("#paid", "Set aside, and still not known.")
-	h.intercept("")
-	h.await("#paid", "What you set aside was paid. 10.00 from earth-1:1")
-	h.paid(1)
 }

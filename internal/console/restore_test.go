@@ -58,7 +58,7 @@ func TestAHolderAfterARestore(t *testing.T) {
 	labtest.Fault(t, l, "restart", "earth-1", "")
 	kept.await("#account-problem", "The outpost is being repaired")
 	kept.payTen("rent")
-	kept.await("#paid", "Not sent. The outpost is being repaired")
+	kept.await("#paid", unchecked+" The outpost is being repaired")
 	labtest.Fault(t, l, "restore", "earth-1", "")
 
 	lost.await("#paid", "Check your statement.")

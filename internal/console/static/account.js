@@ -1,7 +1,7 @@
 // Reads an account again and again, and shows its statement.
 
 import { foreign, html, note, refresh, show } from "./dom.js";
-import { change, details, money, orLater, title } from "./entry.js";
+import { asItStands, change, details, money, orLater, title } from "./entry.js";
 import { explain } from "./problems.js";
 import { date } from "./words.js";
 
@@ -14,6 +14,10 @@ const REREAD_MS = 10000;
 const MONTHS = 36;
 // A bound by acceptance time makes the API sort a statement by that time. Stamps can be weeks ahead of it.
 const ALL_TIME = { since: { accepted_at: new Date(0) } };
+
+// readAt marks a list as read at a balance, and outdated says whether it should be read again.
+export const readAt = (balance) => ({ figures: JSON.stringify({ ...balance, final_position: undefined }), at: Date.now() });
+export const outdated = (read, balance) => read.figures !== readAt(balance).figures || Date.now() - read.at > REREAD_MS;
 
 const MONTH = new Intl.DateTimeFormat("en-GB", { month: "long", year: "numeric", timeZone: "UTC" });
 
@@ -60,9 +64,9 @@ export class Account {
     this.#changed();
   }
 
-  // toggle opens or closes an entry's details.
-  toggle(id) {
-    this.#open = this.#open === id ? undefined : id;
+  // open shows an entry's details, whether it is in the list or not.
+  open(id) {
+    this.#open = id;
     this.#changed();
   }
 
@@ -73,13 +77,14 @@ export class Account {
     const restores = this.#session.lastStatus.outposts.map((o) => o.restorations?.length ?? 0).join();
     if (restores !== this.#restores && this.#view.base) this.#view = { period: this.#view.period };
     this.#restores = restores;
-    const view = this.#view, figures = JSON.stringify({ ...balance, final_position: undefined });
-    if (view !== this.#read.view || figures !== this.#read.figures || Date.now() - this.#read.at > REREAD_MS) {
-      this.#read = { view, figures, shown: await this.#list(view), at: Date.now() };
-    }
+    const view = this.#view;
+    if (view !== this.#read.view || outdated(this.#read, balance)) this.#read = { view, shown: await this.#list(view), ...readAt(balance) };
     const id = this.#open, opened = id && await this.#session.call("GetPayment", { id }).then(
       (found) => details(found, this.#session.lastStatus, this.#style.named, balance.frozen && this.#name), (failure) => note("bad", "No details.", explain(failure)));
-    if (view === this.#view) refresh(this.#body, this.#draw(this.#read.shown, id, opened));
+    const { shown } = this.#read, entries = shown.entries.map((e) => asItStands(e, balance, this.#session.lastStatus));
+    const unlisted = id && !entries.some((e) => e.id === id) && html("div", { class: "details unlisted" },
+      html("div", { class: "heading" }, html("h3", {}, id), html("button", { class: "link", click: () => this.open(undefined) }, "Close")), opened);
+    if (view === this.#view) refresh(this.#body, unlisted, this.#draw({ ...shown, entries }, id, opened));
     return balance;
   }
 
@@ -93,7 +98,10 @@ export class Account {
       return { ...base, entries: [...base.entries, ...entries], next };
     }
     const { shown } = this.#read;
-    if (shown.overtaken) return shown;
+    if (shown.overtaken) {
+      const { coverage, advised } = await this.#entries(period, 1);
+      return { ...shown, coverage, advised };
+    }
     const fresh = await this.#entries(period, base.entries.length + 2 * PAGE);
     if (!shown.next && !fresh.next) return fresh;
     const end = fresh.entries.findIndex((e) => e.id === shown.entries.at(-1).id);
@@ -116,14 +124,17 @@ export class Account {
   #draw({ entries, next, coverage, advised, overtaken }, open, opened) {
     const caveat = coverage && !coverage.complete && note("", "More may still come for this month.",
       coverage.complete_before && `Word has arrived from everywhere up to ${date(coverage.complete_before)} UTC.`);
+    const doubts = coverage?.dates_in_doubt?.map(({ outpost, from, until }) => note("", "Some dates may be too early.",
+      `${outpost} could not trust its clock from ${date(from)} UTC${until ? ` to ${date(until)} UTC` : " on"}. An entry whose date ends in "or later" may belong to a later month.`));
     const ahead = advised && note("", "Some payments may not be listed yet.", [money(advised), " from other outposts has cleared ahead. Each payment will be listed once, when its details arrive."]);
-    if (!entries.length) return [caveat, ahead, html("p", { class: "soft" }, "There are no entries here.")];
+    if (!entries.length) return [caveat, doubts, ahead, html("p", { class: "soft" }, "There are no entries here.")];
     const heads = [["Date (UTC)", ""], ["Description", ""], ["Amount", "number"]];
     const older = () => this.#ask({ period: this.#read.view.period, base: this.#read.shown });
     const latest = () => this.#ask({ period: this.#view.period });
     return [
       overtaken && note("", "Newer entries have come.", "This list stands still while you read it. ", html("button", { class: "link latest", click: latest }, "Show the latest")),
       caveat,
+      doubts,
       ahead,
       html("table", {},
         html("thead", {}, html("tr", {}, heads.map(([text, kind]) => html("th", { scope: "col", class: kind }, text)))),
@@ -136,7 +147,7 @@ export class Account {
   }
 
   #row(entry, open) {
-    const toggle = html("button", { class: "link", "data-id": entry.id, "aria-expanded": open, click: () => this.toggle(entry.id) }, entry.id);
+    const toggle = html("button", { class: "link", "data-id": entry.id, "aria-expanded": open, click: () => this.open(open ? undefined : entry.id) }, entry.id);
     return html("tr", {},
       html("td", { class: "when" }, html("span", {}, date(entry.accepted_at), orLater(entry)), " ", toggle),
       html("td", { class: "prose" }, html("b", {}, title(entry, this.#name, this.#style.named)), " ", this.#style.mark(entry),

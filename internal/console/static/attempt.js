@@ -11,12 +11,19 @@
 // A verdict is the attempt with a stage, and what that stage needs:
 //   paid       id, replayed
 //   refused    why
-//   unsent     why
+//   unsent     why: the outpost turned it away, and had no like payment just before
+//   unchecked  why: nothing was sent, and the outpost could not say whether another page has paid it
 //   duplicate  matches: entries with the same payee and amount, newest first, those of others included
 //   doubt      why, and turnedAway if that is the outpost's own reason
 
 import { explain } from "./problems.js";
 import { homeOf } from "./words.js";
+
+/**
+ * @typedef {{from: string, to: string, amount_minor: string, memo: string, payee_name: string}} Payment
+ * @typedef {{payment?: Payment, key?: string, others?: string[]}} Attempt
+ * @typedef {Attempt & {stage?: string, id?: string, replayed?: boolean, why?: string, turnedAway?: boolean, matches?: any[]}} Verdict
+ */
 
 // A like payment is asked about for this long, so that a weekly one goes through unasked.
 const RECENT_SECONDS = 6 * 86400;
@@ -42,10 +49,11 @@ async function patiently(session, ...call) {
   }
 }
 
-export async function answerTo(session, payer, key) {
-  const { results } = await patiently(session, "LookUpKeys", { keys: [{ payer, key }] });
-  return results[0];
-}
+export const answersTo = (session, keys) => patiently(session, "LookUpKeys", { keys });
+
+export const answerTo = async (session, payer, key) => (await answersTo(session, [{ payer, key }])).results[0];
+
+export const sameMoney = (a, b) => a.from === b.from && a.to === b.to && a.amount_minor === b.amount_minor;
 
 const numberOf = (key) => Number(key.split("-").at(-1));
 
@@ -79,7 +87,7 @@ const newestFirst = (entries) => [...new Map(entries.map((e) => [e.id, e])).valu
 async function matchesOf(session, payment, known) {
   const { entries, next_page } = await patiently(session, "GetStatement", { account: payment.from, limit: RECENT_ENTRIES });
   const own = (e) => e.kind === "payment" && e.from === payment.from;
-  const like = (e) => own(e) && e.to === payment.to && e.amount_minor === payment.amount_minor;
+  const like = (e) => own(e) && sameMoney(e, payment);
   const recent = next_page || entries.some(like) ? await search(session, payment) : [];
   const latest = newestFirst([...entries, ...recent, ...(known ? [known] : [])].filter(own)).slice(0, 1);
   return newestFirst([...recent, ...latest].filter(like));
@@ -92,8 +100,16 @@ async function question(session, attempt, entries) {
   return { ...attempt, stage: "duplicate", matches: newestFirst([...entries, ...await matchesOf(session, attempt.payment)]) };
 }
 
+// check gives the key that a payment would be sent with, and the like payments that it may repeat, if any is not among others.
+/** @param {import("./session.js").Session} session @param {Attempt} attempt */
+export async function check(session, { payment, others }, spent = 0) {
+  const { key, last } = await nextKey(session, payment, spent), matches = await matchesOf(session, payment, last);
+  return { key, matches: anyNew(matches, others) ? matches : undefined };
+}
+
 // review finds out what became of an attempt in doubt, and sends nothing. It gives undefined if
 // the payment has not been saved so far.
+/** @param {import("./session.js").Session} session @param {Attempt} attempt @returns {Promise<Verdict | undefined>} */
 export async function review(session, { payment, others, key }) {
   const { outcome, reason, entry } = await answerTo(session, payment.from, key);
   if (entry?.memo === payment.memo) return { payment, stage: "paid", id: entry.id, replayed: true };
@@ -125,8 +141,8 @@ export async function send(session, attempt, sending, spent = 0) {
       const verdict = await review(session, attempt);
       if (verdict) return verdict;
     } else {
-      const next = await nextKey(session, payment, spent), matches = await matchesOf(session, payment, next.last);
-      if (anyNew(matches, others)) return { payment, others, stage: "duplicate", matches };
+      const next = await check(session, attempt, spent);
+      if (next.matches) return { payment, others, stage: "duplicate", matches: next.matches };
       key = next.key;
     }
     sending({ payment, others, key });
@@ -147,6 +163,6 @@ export async function send(session, attempt, sending, spent = 0) {
   } catch (failure) {
     // Even a clear error, such as an expired token, says nothing of the requests before it.
     const why = explain(failure);
-    return inDoubt ? { payment, others, key, stage: "doubt", why, turnedAway: Boolean(failure.reason) } : { payment, stage: "unsent", why };
+    return inDoubt ? { payment, others, key, stage: "doubt", why, turnedAway: Boolean(failure.reason) } : { payment, others, stage: key ? "unsent" : "unchecked", why };
   }
 }

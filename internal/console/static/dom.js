@@ -1,5 +1,7 @@
 // Builds elements. Strings only ever become text nodes, never markup.
 
+// Which kind of element an id names is up to index.html, which the type check does not read.
+/** @type {(id: string) => any} */
 export const byId = (id) => document.getElementById(id);
 
 export const template = (id) => document.importNode(byId(id).content, true);

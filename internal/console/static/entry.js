@@ -1,11 +1,13 @@
 // Describes one entry: what it was, how far it has come, and when its money can be spent.
 
 import { facts, foreign, html, tag } from "./dom.js";
-import { amount, count, date, homeOf, instant, list, moment, span } from "./words.js";
+import { amount, count, date, homeOf, instant, list, moment, span, upTo } from "./words.js";
 
 const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen", cover: "In place of a lost payment" };
 
 export const money = (minor) => html("span", { class: "amount" }, amount(minor));
+
+export const paymentWords = ({ amount_minor, from, to }) => `${amount(amount_minor)} from ${from} to ${to}`;
 
 // orLater follows the date of an entry whose outpost had no clock that it could trust.
 export const orLater = (entry) => (entry.date_in_doubt ? " or later" : "");
@@ -27,16 +29,21 @@ export function change(entry, account) {
   return html("span", { class: `amount ${credit ? "credit" : ""}` }, (credit ? "+" : "−") + amount(entry.amount_minor));
 }
 
+// asItStands moves an entry that was read some time ago on to the state that it has by now.
+export function asItStands(entry, balance, status) {
+  const here = status.outposts.find((o) => o.name === status.location.outpost);
+  if (upTo(entry.stamp, here.final_through)) return { ...entry, state: "final" };
+  return entry.state === "incoming" && upTo(entry.stamp, balance.cleared_through) ? { ...entry, state: "spendable" } : entry;
+}
+
 // progress tags a payment whose payee is not known to be able to spend it. A payment that is final
 // here counts as final at the payee's home only once that outpost has announced so.
 export function progress(entry, account, status) {
   if (entry.kind !== "payment" || entry.state === "spendable") return undefined;
   const there = status.outposts.find((o) => o.name === homeOf(entry.to));
-  if (there.name !== status.location.outpost && instant(there.cleared_through) > instant(entry.stamp)) return undefined;
+  if (there.name !== status.location.outpost && upTo(entry.stamp, there.cleared_through)) return undefined;
   if (entry.state !== "final") return tag("warn", entry.to === account ? "can't be spent yet" : "on its way");
-  // Until every outpost has been upgraded, there is only the frontier, which runs ahead behind a backlog or in a repair.
-  const final = there.final_through ?? (there.alarms.some((a) => REPAIRS.includes(a.kind)) ? undefined : there.frontier);
-  return there.name !== status.location.outpost && !(instant(final) >= instant(entry.stamp)) && tag("", "arrival not confirmed yet");
+  return there.name !== status.location.outpost && !upTo(entry.stamp, there.final_through) && tag("", "arrival not confirmed yet");
 }
 
 // With one of these alarms an outpost makes nothing final until people have acted.

@@ -4,6 +4,9 @@ import { byId, html, note, show } from "./dom.js";
 import { explain } from "./problems.js";
 import { list } from "./words.js";
 
+// A result is of its moment, and the page shows what is in force since.
+const RESULT_MS = 15000;
+
 const REPORTS = {
   blackout: (outpost) => `The links of ${outpost} are cut. What was already on its way still arrives.`,
   restore: (outpost) => `The links of ${outpost} are back. News of that takes a light time.`,
@@ -14,6 +17,7 @@ const REPORTS = {
 export class Faults {
   #session;
   #possible;
+  #clearing;
   #panel = byId("faults");
   #choice = byId("fault-outpost");
   #result = byId("fault-result");
@@ -43,11 +47,13 @@ export class Faults {
   async #press(request) {
     if (this.#panel.ariaBusy === "true") return;
     this.#panel.ariaBusy = "true";
+    clearTimeout(this.#clearing);
     show(this.#result, note("", "Working…"));
     show(this.#result, await this.#session.fault(request).then(
       ({ hit, down }) => (down ? this.#askFirst(request, down) : note("", "Done.", REPORTS[request.action](request.outpost, hit))),
       (failure) => note("bad", "It may not have been done.", explain(failure))));
     this.#panel.ariaBusy = "false";
+    this.#clearing = setTimeout(() => show(this.#result), RESULT_MS);
   }
 
   #askFirst(request, down) {

@@ -1,8 +1,8 @@
 // An account holder's page: balance, incoming money, statement and the payment form.
 
-import { Account } from "./account.js";
+import { Account, outdated, readAt } from "./account.js";
 import { byId, foreign, html, note, refresh, show, template } from "./dom.js";
-import { FROZEN, money, progress, whenSpendable } from "./entry.js";
+import { FROZEN, money, orLater, progress, whenSpendable } from "./entry.js";
 import { showOverview } from "./overview.js";
 import { PayForm } from "./pay.js";
 import { poll, warnIfOld } from "./poll.js";
@@ -10,6 +10,7 @@ import { date, list } from "./words.js";
 
 // Each costs a call every time that the page is brought up to date.
 const SHOWN_INCOMING = 5;
+const SHOWN_ARRIVALS = 5;
 // The most that are added up, since every row that is read counts against the token's share.
 const SUMMED_INCOMING = 200;
 // Holders are many, so their pages ask less often than an operator's.
@@ -21,11 +22,26 @@ async function readIncoming(session, b) {
   const least = BigInt(b.final_minor) + BigInt(b.pending_in_minor) - BigInt(b.pending_out_minor) - BigInt(b.available_minor);
   // Money that has cleared ahead is available before it is pending, so the balance then doesn't give the sum.
   const ahead = Boolean(b.cleared_through || b.spent_ahead_minor);
-  if (!ahead && least <= 0n) return { payments: [], sum: 0n };
+  if (!ahead && least <= 0n) return { payments: [], sum: 0n, atLeast: false };
   const { entries } = await session.call("GetStatement", { account: b.account, incoming: true, limit: ahead ? SUMMED_INCOMING : SHOWN_INCOMING });
   const listed = entries.reduce((sum, e) => sum + BigInt(e.amount_minor), 0n);
   const payments = await Promise.all(entries.slice(0, SHOWN_INCOMING).map(({ id }) => session.call("GetPayment", { id })));
   return { payments, sum: listed > least ? listed : least, atLeast: entries.length === SUMMED_INCOMING && "at least " };
+}
+
+// Money that can be spent as it arrives is never incoming, and the statement has it by its date, behind all that was paid here since.
+async function readArrivals(session, balance) {
+  const { entries } = await session.call("GetStatement", { account: balance.account, arrivals: true, limit: SHOWN_ARRIVALS });
+  return { entries, ...readAt(balance) };
+}
+
+const payer = (entry) => [html("b", {}, money(entry.amount_minor)), ` from ${entry.from}`, entry.memo && [": ", foreign(entry.memo)]];
+
+function arrivalsCard({ entries }) {
+  return entries.length > 0 && [
+    html("h3", {}, "Latest arrivals from other outposts"),
+    html("ul", {}, entries.map((e) => html("li", {}, payer(e), html("div", { class: "soft" }, `Sent ${date(e.accepted_at)} UTC${orLater(e)}`)))),
+  ];
 }
 
 function balanceCard(balance, { sum, atLeast }) {
@@ -43,12 +59,10 @@ function incomingCard(balance, { payments, sum, atLeast }, status) {
     if (balance.frozen) return FROZEN;
     return found.state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "You", status) : "You can spend it now.";
   };
-  if (!payments.length) return html("p", { class: "soft" }, "None is known here. Money from another outpost shows once word of it has arrived.");
+  if (!payments.length) return html("p", { class: "soft" }, "None is known to be on its way. Money from another outpost shows once word of it has arrived.");
   const rest = payments.reduce((left, { entry }) => left - BigInt(entry.amount_minor), sum);
   return html("ul", {},
-    payments.map((found) => html("li", {},
-      html("b", {}, money(found.entry.amount_minor)), ` from ${found.entry.from}`, found.entry.memo && [": ", foreign(found.entry.memo)],
-      html("div", { class: "soft" }, when(found)))),
+    payments.map((found) => html("li", {}, payer(found.entry), html("div", { class: "soft" }, when(found)))),
     rest > 0n && html("li", {}, "And ", atLeast, html("b", {}, money(String(rest))), " more, in later payments."));
 }
 
@@ -74,18 +88,24 @@ export function holderPage(session) {
 
   const style = { named: (other) => other, mark: (entry) => progress(entry, name, session.lastStatus) };
   const account = new Account(session, name, byId("statement"), style, () => readNow());
+  let arrivals = { entries: [] };
   const read = async () => {
     const balance = await account.update(), incoming = await readIncoming(session, balance);
+    if (outdated(arrivals, balance)) arrivals = await readArrivals(session, balance).catch((failure) => {
+      if (failure.reason !== "malformed") throw failure;
+      return { entries: [], ...readAt(balance) }; // during an upgrade, only replicas of the last release may be answering
+    });
     if (session.ended.aborted) return;
     refresh(byId("balance"), balanceCard(balance, incoming));
     refresh(byId("incoming"), incomingCard(balance, incoming, session.lastStatus));
+    refresh(byId("arrivals"), arrivalsCard(arrivals));
   };
   const report = warnIfOld(byId("account-problem"), byId("holder"), "old", "These figures may be out of date.", "Your account can't be shown.");
   const readNow = poll(session, read, report, { every: HOLDER_POLL_MS });
   new PayForm(session, readNow);
   byId("paid").addEventListener("click", ({ target }) => {
     if (!target.dataset.lookUp) return;
-    account.toggle(target.dataset.lookUp);
+    account.open(target.dataset.lookUp);
     byId("statement").scrollIntoView();
   });
 

@@ -40,7 +40,7 @@ export class Lookup {
     const report = warnIfOld(problem, part, "old", "This may be out of date.", "Could not look that up.");
     try {
       const account = what.includes(":") && parseAccount(what, this.#session.outposts);
-      const read = account && !key ? this.#account(account, answer) : this.#payment(account ? { payer: account, key } : { id: what }, answer);
+      const read = account && !key.trim() ? this.#account(account, answer) : this.#payment(account ? { payer: account, key } : { id: what }, answer);
       this.readNow = poll(this.#session, read, report, { until: this.#question.signal });
     } catch (error) {
       report(error);
@@ -69,7 +69,13 @@ export class Lookup {
 
   #payment(request, place) {
     return async () => {
-      const found = await this.#session.call("GetPayment", request), { entry } = found;
+      // A key may begin or end with a space, but most such spaces come from pasting.
+      const trimmed = request.key?.trim();
+      const found = await this.#session.call("GetPayment", request).catch((failure) => {
+        if (failure.transient || !trimmed || trimmed === request.key) throw failure;
+        return this.#session.call("GetPayment", { ...request, key: trimmed });
+      });
+      const { entry } = found;
       refresh(place, found.outcome === "refused" ? note("bad", "Refused.", `${explain(found)} No money moved.`) : [
         html("h3", {}, `${entry.kind} ${entry.id} `, stateTag(found)),
         details(found, this.#session.lastStatus, link),

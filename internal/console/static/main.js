@@ -3,20 +3,22 @@
 import { byId, note, refresh, show } from "./dom.js";
 import { Faults } from "./faults.js";
 import { HOLDER_POLL_MS, holderPage } from "./holder.js";
-import { record } from "./overview.js";
+import { forgetPlots, record } from "./overview.js";
 import { pictureOf } from "./picture.js";
 import { POLL_MS, poll, warnIfOld } from "./poll.js";
 import { explain } from "./problems.js";
-import { Session } from "./session.js";
+import { Session, otherReplicas } from "./session.js";
 import { staffPage } from "./staff.js";
-import { credentials, dropToken, forgetAll, keepToken, takeLink } from "./tab.js";
+import { credentials, dropToken, forgetAll, keepToken, linkInAddress, takeLink } from "./tab.js";
 import { moment, useDecimals } from "./words.js";
 
-let session;
+// The session that the page shows.
+let current;
 
 function askForToken(problem) {
   dropToken();
   for (const id of ["who", "clock", "contact", "page"]) show(byId(id));
+  forgetPlots();
   document.title = "Meridian";
   byId("sign-out").hidden = true;
   byId("sign-in").hidden = false;
@@ -30,16 +32,19 @@ function showHeader({ location, clock, replica }, holder) {
 }
 
 function begin(secret) {
-  session = new Session(secret);
-  session.ended.addEventListener("abort", () => askForToken(session.failure));
+  const begun = current = new Session(secret);
+  begun.ended.addEventListener("abort", () => askForToken(begun.failure));
+  byId("sign-in").hidden = true;
+  return begun;
 }
 
 // A link stays in the browser's history, so this keeps trying until the link is used up.
 async function signInWith(code) {
-  begin(code);
+  const session = begin(code);
   while (!session.ended.aborted) {
     try {
       const token = await session.signIn();
+      if (session.ended.aborted) return;
       keepToken(token);
       show(byId("contact"));
       return run(token);
@@ -53,7 +58,7 @@ async function signInWith(code) {
 }
 
 function run(token) {
-  begin(token);
+  const session = begin(token);
   const holder = session.claims.role === "holder";
   byId("sign-out").hidden = false;
   if (!holder) show(byId("who"), `Signed in as ${session.claims.role}`);
@@ -77,31 +82,41 @@ function run(token) {
 
 // The second click of a double click lands on whatever the first has put under the pointer.
 addEventListener("click", (event) => {
-  if (event.detail < 2 || !event.target.closest("button")) return;
+  if (event.detail < 2 || !(event.target instanceof Element && event.target.closest("button"))) return;
   event.preventDefault();
   event.stopPropagation();
 }, { capture: true });
 
-// A change of token reloads the page, so that nothing read with one is shown to the next.
-addEventListener("hashchange", () => takeLink() && location.reload());
+/** @param {{token?: string, code?: string}} credentials */
+function start({ token, code }) {
+  try {
+    if (code) signInWith(code).catch(askForToken);
+    else if (token) run(token);
+    else askForToken();
+  } catch (failure) {
+    askForToken(failure);
+  }
+}
+
+// Signing in and out load nothing, since the replica that served the page may be gone. Ending a session erases all that it showed.
+addEventListener("hashchange", () => {
+  if (!linkInAddress()) return;
+  current?.end();
+  start({ code: takeLink() });
+});
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  keepToken(event.target.elements.token.value.trim());
-  location.reload();
+  const token = event.target.elements.token.value.trim();
+  event.target.reset();
+  keepToken(token);
+  start({ token });
 });
-// The page is ended in place, since the replica that served it may be gone.
 byId("sign-out").addEventListener("click", () => {
   forgetAll();
-  session.end();
+  current.end();
 });
 // A browser may keep a page alive for its Back button, with the token in its memory.
-addEventListener("pageshow", (event) => event.persisted && session?.end());
+addEventListener("pageshow", (event) => event.persisted && current?.end());
 
-try {
-  const { token, code } = credentials();
-  if (code) signInWith(code).catch(askForToken);
-  else if (token) run(token);
-  else askForToken();
-} catch (failure) {
-  askForToken(failure);
-}
+otherReplicas();
+start(credentials());

@@ -8,7 +8,7 @@ import { span } from "./words.js";
 const ROOMY = 8;
 // Up to this width in pixels, light times and full captions would crowd the map.
 const NARROW = 480;
-const LINK_WORDS = { up: "no trouble known", behind: "catching up", dark: "dark", gap: "planned gap", unknown: "not known" };
+const LINK_WORDS = { up: "no trouble known", behind: "behind", dark: "dark", gap: "planned gap", unknown: "not known" };
 
 function layOut(count, width) {
   const roomy = count <= ROOMY;

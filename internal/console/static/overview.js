@@ -6,8 +6,13 @@ import { roleTone } from "./picture.js";
 import { Plot, roundCount, roundSeconds } from "./plot.js";
 import { bytes, compact, count, instant, moment, percent, seconds, span } from "./words.js";
 
-const backlog = new Plot("Backlog of each link over time. The table of links has the present values.", compact, roundCount);
-const finality = new Plot("Finality's delay over time. The legend has the present value.", span, roundSeconds);
+let backlog, finality;
+
+export function forgetPlots() {
+  backlog = new Plot("Backlog of each link over time. The table of links has the present values.", compact, roundCount);
+  finality = new Plot("Finality's delay over time. The legend has the present value.", span, roundSeconds);
+}
+forgetPlots();
 
 export function record({ now, outgoing, lag, home }) {
   backlog.add(now, new Map(outgoing.map((l) => [l.to, l.backlog])));
@@ -20,15 +25,17 @@ const figure = (title, value, detail, tone = "") =>
 function catchUpFigure({ outgoing, links }) {
   const title = "Time to catch up";
   if (!outgoing.length) return figure(title, "–", links.length ? "only a leader knows, and none is answering" : "there are no links");
-  const timeFor = (l) => (l.backlog ? Math.max(l.catchUp, l.delay) : 0);
-  const [worst] = outgoing.filter((l) => l.state === "dark" || l.state === "behind" || (l.state === "gap" && l.backlog)).sort((a, b) => timeFor(b) - timeFor(a));
+  const timeFor = (l) => l.catchUp ?? Number.MAX_VALUE;
+  const [worst] = outgoing.filter((l) => l.state !== "up" && (l.state !== "gap" || l.backlog)).sort((a, b) => timeFor(b) - timeFor(a));
   const inbound = links.find((l) => l.state === "behind" && l.to === outgoing[0].from);
-  const tone = (l) => (l.planned && l.state !== "dark" ? "" : "warn");
-  if (inbound && !worst?.backlog) return figure(title, "Catching up", `on entries from ${inbound.from}`, tone(inbound));
+  const tone = (l) => (l.state === "dark" || l.missed || (l.state === "behind" && !l.planned) ? "warn" : "");
+  if (inbound && !worst?.backlog) return figure(title, "Behind", `on entries from ${inbound.from}`, tone(inbound));
   if (!worst) return figure(title, "Keeping up", "no link from here is known to be behind");
-  if (!worst.backlog) return figure(title, "No backlog", `${worst.to} has confirmed all entries so far`, tone(worst));
-  const when = { dark: ", once it is back", gap: ", from its next contact" }[worst.state] ?? "";
-  return figure(title, `${worst.catchUp < worst.delay ? "≥ " : ""}${span(timeFor(worst))}`, `for the link to ${worst.to}${when}`, tone(worst));
+  if (!worst.backlog) return figure(title, "No backlog", `${worst.to} lacks no entry that is held here`, tone(worst));
+  if (worst.sender.shortfall) return figure(title, "Never", `at this load: the link to ${worst.to} needs to carry ${percent(worst.sender.shortfall)} more`, "bad");
+  if (worst.catchUp === undefined) return figure(title, "Not known", `for the link to ${worst.to}, whose bookings don't clear it at the present load`, "warn");
+  const when = worst.gapUntil ? ", from the start of its next contact" : { dark: ", once it is back", unknown: ", if it is up" }[worst.state] ?? "";
+  return figure(title, span(worst.catchUp), `for the link to ${worst.to}${when}`, tone(worst));
 }
 
 function figures(picture) {
@@ -68,19 +75,21 @@ const OUTPOST_COLUMNS = [
   { title: "Held back by", cell: ifHeard((o) => o.held_back_by) },
   { title: "Credits ahead", cell: clearedAhead },
   { title: "Disk left", kind: "number", cell: ifHeard((o) => (o.disk_days === undefined ? "steady" : days(o.disk_days))) },
+  { title: "Vault lag", kind: "number", cell: (o) => (o.vault_lag ? span(seconds(o.vault_lag)) : "–") },
   { title: "Certificates", kind: "number", cell: (o) => (o.certificates_expire_at ? days((instant(o.certificates_expire_at) - Date.now() / 1000) / 86400) : "–") },
 ];
 
-const LINK_TAGS = { up: ["good", "up"], behind: ["warn", "catching up"], dark: ["bad", "dark"], gap: ["", "planned gap"], unknown: ["", "no reply yet"] };
+const LINK_TAGS = { up: ["good", "up"], behind: ["warn", "behind"], dark: ["bad", "dark"], gap: ["", "planned gap"], unknown: ["", "not known"] };
 
 const LINK_COLUMNS = [
   { title: "To", cell: (l) => html("b", {}, l.to) },
-  { title: "State", cell: (l) => [tag(...LINK_TAGS[l.state]), l.gapUntil && html("small", {}, ` next contact ${moment(l.gapUntil)} UTC`)] },
+  { title: "State", cell: (l) => [tag(...LINK_TAGS[l.state]), l.missed && tag("bad", "contact missed"), l.gapUntil && html("small", {}, ` next contact starts ${moment(l.gapUntil)} UTC`)] },
   { title: "Backlog", kind: "number", cell: (l) => count(l.backlog) },
   { title: "Size", kind: "number", cell: (l) => (l.backlog > l.sender.backlog_entries ? "–" : bytes(l.sender.backlog_bytes)) },
   { title: "Use", kind: "number", cell: (l) => percent(l.sender.use) },
   { title: "Loss", kind: "number", cell: (l) => percent(l.sender.loss) },
-  { title: "To catch up", kind: "number", cell: (l) => (l.catchUp >= 1 ? span(l.catchUp) : "–") },
+  { title: "To catch up", kind: "number", cell: (l) => (l.catchUp === undefined ? (l.sender.shortfall ? "never" : "not known") : l.catchUp ? span(l.catchUp) : "–") },
+  { title: "As of", kind: "number", cell: (l) => (l.age === undefined ? "–" : `${span(l.age)} ago`) },
 ];
 
 const describeAdvice = (a) => html("p", {}, html("small", {}, `Advising ${a.to} of its credits up to ${moment(a.through)} UTC, in ${bytes(a.bytes)}.`));

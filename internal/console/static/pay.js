@@ -1,12 +1,13 @@
 // The payment form. It shows the stage that the last payment has reached, which the tab stores
 // at every change, so that a reload shows the same. attempt.js decides what is sent.
 
-import { answerTo, review, send } from "./attempt.js";
+import { answerTo, check, review, send } from "./attempt.js";
 import { byId, foreign, html, note, refresh, template } from "./dom.js";
-import { link, orLater, outlook } from "./entry.js";
+import { Doubts } from "./doubts.js";
+import { link, orLater, outlook, paymentWords } from "./entry.js";
 import { poll } from "./poll.js";
 import { explain } from "./problems.js";
-import { lastPayment } from "./tab.js";
+import { paymentStore } from "./tab.js";
 import { amount, date, homeOf, instant, parseAccount, parseAmount, plainAmount, span } from "./words.js";
 
 const SHOWN_MATCHES = 3;
@@ -15,20 +16,25 @@ const LOCKED = ["checking", "sending", "doubt", "duplicate"];
 
 // What a reload makes of the stages that don't last.
 const RELOADED = {
-  unsent: { why: "The form holds your last attempt, which moved no money." },
-  checking: { stage: "unsent", why: "The page was reloaded first." },
+  unsent: { stage: "unchecked", why: "The form holds your last attempt." },
+  unchecked: { why: "The form holds your last attempt." },
+  checking: { stage: "unchecked", why: "The page was reloaded first." },
   sending: { stage: "doubt", why: "The page was reloaded before an answer came." },
 };
 
 const ago = (seconds) => seconds < 60 ? "under a minute ago" : `${span(seconds)} ago`;
 
+const counted = (matches, { amount_minor, to }) => `The account has ${matches.length > 1 ? `${matches.length} payments` : "a payment"} of ${amount(amount_minor)} to ${to}.`;
+
 export class PayForm {
   #session;
   #onPaid;
   #store;
+  #doubts;
   #form;
   #result;
   // A verdict of attempt.js, or one of the stages that are this form's own.
+  /** @type {import("./attempt.js").Verdict} */
   #state = {};
   // What has been learnt of that state since. It goes out of date, so it isn't stored.
   #update;
@@ -37,7 +43,6 @@ export class PayForm {
   constructor(session, onPaid) {
     this.#session = session;
     this.#onPaid = onPaid;
-    this.#store = lastPayment(session.claims);
     byId("pay-place").append(template("pay-card"));
     this.#form = byId("pay");
     this.#result = byId("paid");
@@ -53,14 +58,34 @@ export class PayForm {
       event.preventDefault();
       this.#submit();
     });
-    if (this.#store.saved?.payment) this.#restore(this.#store.saved);
+    this.#store = paymentStore(session, () => this.#inDoubt(), (attempts) => this.#hearOf(attempts));
+    const { state, doubts } = this.#store.saved;
+    this.#doubts = new Doubts(session, doubts);
+    if (state?.payment) this.#restore(state);
+    this.#draw();
     this.#lookAgain = poll(session, () => this.#follow(), () => {});
   }
 
   #restore(state) {
-    const { amount_minor, ...fields } = state.payment;
-    for (const [name, value] of Object.entries({ ...fields, amount: plainAmount(amount_minor) })) this.#form.elements[name].value = value;
+    this.#fill(state.payment);
     this.#enter({ ...state, ...RELOADED[state.stage] });
+  }
+
+  #fill({ amount_minor, ...fields }) {
+    for (const [name, value] of Object.entries({ ...fields, amount: plainAmount(amount_minor) })) this.#form.elements[name].value = value;
+  }
+
+  // #inDoubt lists every attempt of this tab that may be paid without its having heard.
+  #inDoubt() {
+    const { stage, payment, key, others } = this.#state;
+    return [...this.#doubts.open, ...(key && stage !== "sending" ? [{ payment, key, others }] : [])];
+  }
+
+  // #hearOf takes in the doubts of the owner's other tabs.
+  #hearOf(attempts) {
+    const { payment, key } = this.#state;
+    for (const attempt of attempts) if (attempt.key !== key || attempt.payment.from !== payment.from) this.#doubts.add(attempt, true);
+    this.#save();
   }
 
   #submit() {
@@ -71,11 +96,16 @@ export class PayForm {
         amount_minor: parseAmount(field("amount")), memo: field("memo"), payee_name: field("payee_name"),
       };
       if (homeOf(payment.from) !== home) throw new Error(`This outpost pays only from its own accounts. Sign in at ${homeOf(payment.from)} to pay from ${payment.from}.`);
-      this.#send({ payment, others: [] });
+      this.#pay(payment);
     } catch (error) {
       this.#enter({ stage: "unsent", why: error.message });
     }
     this.#reveal();
+  }
+
+  // A payment that repeats one in doubt is that one again, whatever has been typed in between.
+  #pay(payment) {
+    this.#send({ others: [], ...this.#doubts.take(payment), payment });
   }
 
   async #send(attempt) {
@@ -91,45 +121,55 @@ export class PayForm {
   }
 
   #enter(state) {
-    this.#store.save(state);
     this.#state = state;
     this.#update = undefined;
     this.#form.querySelector("fieldset").disabled = LOCKED.includes(state.stage);
-    if (state.stage === "paid" || state.stage === "dropped") this.#form.reset();
+    if (state.stage === "paid") this.#form.reset();
     if (state.stage === "paid") this.#onPaid();
+    this.#save();
+    this.#store.tellOtherTabs();
+  }
+
+  #save() {
+    this.#store.save({ state: this.#state, doubts: this.#doubts.list });
     this.#draw();
   }
 
-  // #follow asks what became of a payment in doubt, even one that was set aside, and how far an accepted one has come.
+  // #follow asks what became of each payment in doubt, and how far an accepted one has come.
   async #follow() {
     const state = this.#state;
     let verdict, update;
+    await this.#doubts.follow().catch(() => {}); // they stay in doubt, as the page says
     try {
       if (state.stage === "doubt") {
         verdict = await review(this.#session, state);
         update = `The outpost is answering, and has not saved it so far.${state.turnedAway ? ` When it was last sent: ${state.why}` : ""}`;
-      } else if (state.stage === "dropped" && state.key) {
-        const answer = this.#update ?? await answerTo(this.#session, state.payment.from, state.key);
-        update = answer.outcome ? answer : undefined;
+      } else if (state.payment && ["unsent", "unchecked"].includes(state.stage)) {
+        // Another page or device may have sent the same payment, which would have the key that this one was to have.
+        update = this.#update;
+        if (!update || (!update.matches && (await answerTo(this.#session, state.payment.from, update.key)).outcome)) update = await check(this.#session, state);
       } else if (state.stage === "paid") {
         update = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
       }
     } catch (failure) {
       if (["lost", "remade", "not_found"].includes(failure.reason) && state.stage === "paid") verdict = { payment: state.payment, stage: "lost" };
       if (state.stage === "doubt") update = explain(failure);
+      if (state.stage === "unchecked") update = undefined;
     }
-    if (state !== this.#state) return;
-    if (verdict) this.#enter(verdict);
-    this.#update = verdict ? undefined : update;
-    this.#draw();
+    if (state === this.#state) {
+      this.#update = update;
+      if (verdict) this.#enter(verdict);
+    }
+    this.#save();
   }
 
   #draw() {
-    refresh(this.#result, this.#describe(this.#state));
+    refresh(this.#result, this.#describe(this.#state), this.#doubts.describe(LOCKED.includes(this.#state.stage) ? undefined : this.#resend));
   }
 
+  /** @param {import("./attempt.js").Verdict} state */
   #describe({ stage, payment, key, why, id, replayed, matches }) {
-    const what = payment && `${amount(payment.amount_minor)} from ${payment.from} to ${payment.to}`;
+    const what = payment && paymentWords(payment);
     switch (stage) {
       case "checking":
       case "sending":
@@ -140,7 +180,13 @@ export class PayForm {
       case "refused":
         return note("bad", "Refused.", `${why} No money moved.`);
       case "unsent":
-        return note("bad", "Not sent.", why);
+      case "unchecked":
+        if (this.#update?.matches) {
+          return [note("warn", "You may have paid this already.", "This attempt moved no money. ", counted(this.#update.matches, payment)), this.#list(this.#update.matches)];
+        }
+        if (stage === "unsent") return note("bad", "Not sent.", why);
+        if (this.#update) return note("", "Ready to pay.", `The outpost is answering, and has saved no new payment of ${what} so far. Press Pay to make it.`);
+        return note("warn", "Could not check.", `${why} This attempt moved no money, but it is not known whether you have paid ${what} from another page. This page keeps checking.`);
       case "lost":
         return note("warn", "Check your statement.", `The payment of ${what} had been accepted, and its outpost was then restored after a disaster. If the statement has it, it is paid. If not, pay again.`);
       case "doubt":
@@ -154,10 +200,8 @@ export class PayForm {
         ];
       case "duplicate":
         return [
-          note("warn", "You may have paid this already.", `The account has ${matches.length > 1 ? `${matches.length} payments` : "a payment"} of ${amount(payment.amount_minor)} to ${payment.to}.`),
-          html("ul", { class: "matches" }, matches.slice(0, SHOWN_MATCHES).map((e) => html("li", {},
-            html("b", {}, `${date(e.accepted_at)} UTC`), orLater(e) || `, ${ago(this.#session.now - instant(e.accepted_at))}`, ". ",
-            e.memo && ["Memo: ", foreign(e.memo), ". "], html("small", {}, e.id)))),
+          note("warn", "You may have paid this already.", counted(matches, payment)),
+          this.#list(matches),
           html("button", { id: "drop", class: "primary", click: this.#drop }, "Don't pay again"),
           // This appears under the finger that tapped Pay, so no number of taps may be enough to confirm.
           html("form", { id: "again", class: "row", autocomplete: "off", submit: this.#confirm },
@@ -166,14 +210,16 @@ export class PayForm {
             html("button", { id: "pay-anyway" }, "Pay it as well")),
         ];
       case "dropped":
-        if (!key) return note("", "Not paid again.");
-        if (!this.#update) return note("warn", "Set aside, and still not known.", `If the payment of ${what} goes through after all, this page and the statement will show it.`);
-        return this.#update.entry
-          ? note("good", "What you set aside was paid.", `${what} is saved as `, link(this.#update.entry.id), ".")
-          : note("", "What you set aside was refused.", `${explain(this.#update)} No money moved.`);
+        return note("", "Not paid again.");
       default:
         return undefined;
     }
+  }
+
+  #list(matches) {
+    return html("ul", { class: "matches" }, matches.slice(0, SHOWN_MATCHES).map((e) => html("li", {},
+      html("b", {}, `${date(e.accepted_at)} UTC`), orLater(e) || `, ${ago(this.#session.now - instant(e.accepted_at))}`, ". ",
+      e.memo && ["Memo: ", foreign(e.memo), ". "], html("small", {}, e.id))));
   }
 
   // These read the state when they run, since refresh keeps a button from one state to the next.
@@ -194,8 +240,16 @@ export class PayForm {
     this.#send({ payment, key, others: [...others, ...matches.map((e) => e.id)] });
   };
 
+  #resend = (payment) => {
+    this.#fill(payment);
+    this.#pay(payment);
+    this.#reveal();
+  };
+
   #drop = () => {
-    const { payment, key } = this.#state;
-    this.#enter({ stage: "dropped", payment, key });
+    const { key } = this.#state;
+    if (key) this.#doubts.add(this.#state);
+    this.#form.reset();
+    this.#enter(key ? {} : { stage: "dropped" });
   };
 }

@@ -1,13 +1,7 @@
 // Turns a replica's status into the picture that the map, plots and tables share. No DOM here.
-// The replica decides how each outpost is heard, and which holds finality back. This only words that.
+// The replica decides how each outpost and link is heard, and which outpost holds finality back. This only words that.
 
 import { instant, list, moment, seconds, sentence, span } from "./words.js";
-
-// A link is behind if its backlog needs more mission seconds than this, beyond the light time.
-const BEHIND = 30;
-
-// A contact has been missed after this many booked mission seconds of silence, as in deploy/alerts.yml.
-const MISSED = 900;
 
 const ALARMS = {
   fork: "It has seen two versions of one stream.",
@@ -23,6 +17,8 @@ const ALARMS = {
   unclaimed: "It holds money in an account whose opening was lost in a restore.",
   contact_plan: "Its contact plan is about to end, has ended or needs loading again.",
   stalled: "Its finality has stood still for over an hour longer than light times and plans explain.",
+  overload: "One of its links carries less than is paid, so its backlog grows without end.",
+  vault: "Its vault is missing, behind or damaged, so it could lose payments with its disks.",
   receiver: "Its receiver is down, so other outposts send straight to its leader.",
   slow_replica: "One of its machines is stuck, slow or out of touch, so another leads if it can.",
 };
@@ -38,12 +34,9 @@ const STOPPED = {
 
 export const roleTone = (role) => ({ leader: "good", follower: "good", unreachable: "bad", down: "bad" })[role] ?? "warn";
 
-// During an upgrade, the leader may be of a release that gives no verdict.
-const newsOf = (reported) => reported.news || (seconds(reported.overdue) > 300 ? "dark" : reported.gap_until ? "gap" : "current");
-
 function outpostOf(reported, status, faults) {
   const site = status.location.outposts.find((s) => s.name === reported.name);
-  const here = reported.name === status.location.outpost, age = seconds(reported.age), news = newsOf(reported);
+  const here = reported.name === status.location.outpost, age = seconds(reported.age), { news } = reported;
   const silent = !here && ["gap", "conjunction", "dark"].includes(news);
   const roles = site.replicas.map((_, i) => (faults?.down.includes(`${reported.name}/${i + 1}`) ? "down" : reported.roles[i] ?? "unknown"));
   const unwell = roles.some((role) => role !== "unknown" && roleTone(role) !== "good");
@@ -56,30 +49,20 @@ function outpostOf(reported, status, faults) {
   else if (!reported.heard) [tone, state] = ["", "no news yet"];
   if (reported.alarms.length) tone = "bad";
   const brief = silent && news === "dark" ? "dark" : state.replace(/^news /, "");
-  return { ...reported, news, due: reported.due_at ?? reported.gap_until, age, here, silent, roles, tone, state, brief };
+  return { ...reported, due: reported.due_at ?? reported.gap_until, age, here, silent, roles, tone, state, brief };
 }
 
-function linkOf(link, status, named, faults) {
-  const sender = status.links.find((l) => l.from === link.from && l.to === link.to);
-  const from = named.get(link.from), to = named.get(link.to);
+function linkOf(link, status, faults) {
+  const find = (links) => links?.find((l) => l.from === link.from && l.to === link.to);
+  const sender = find(status.links), planned = find(status.planned_links), verdict = find(status.link_states);
+  // The emulator knows of a cut a light time before anyone else can, and until then the sender takes its entries to be on their way.
   const cut = Boolean(faults?.dark.includes(`${link.from}>${link.to}`));
-  const catchUp = seconds(sender?.catch_up), delay = sender?.delay ? seconds(sender.delay) : link.delay_s;
-  const lagging = to.streams.some((s) => s.name === link.from && s.behind);
-  const planned = status.planned_links.find((l) => l.from === link.from && l.to === link.to);
-  const missed = seconds(planned?.missed) > MISSED;
-  const unheard = (o) => o.silent && o.news !== "gap";
-  let state = "up";
-  if (missed) state = "dark";
-  else if (planned?.gap_until) state = "gap";
-  // Outposts relay announcements, so if a silent one could reach any that we hear, we would hear it too.
-  else if (cut || (unheard(from) && to.heard && !to.silent) || (sender && unheard(to))) state = "dark";
-  // A fresh link counts as dark until the first round trip, which is not worth reporting.
-  else if (sender?.dark) state = to.heard || to.silent ? "dark" : "unknown";
-  else if (catchUp - delay > BEHIND || (lagging && !from.silent && !to.silent)) state = "behind";
-  else if (!sender && (from.news === "late" && to.here || [from, to].some((o) => o.silent || !o.heard))) state = "unknown";
-  // For a light time after a link is cut, the sender still believes that its entries are on their way.
-  const backlog = Math.max(Number(sender?.backlog_entries ?? 0), state === "dark" || state === "gap" ? Number(sender?.unconfirmed_entries ?? 0) : 0);
-  return { ...link, sender, cut, catchUp, delay, state, backlog, missed, planned: Boolean(planned), gapUntil: planned?.gap_until };
+  const state = cut && verdict?.state !== "gap" ? "dark" : verdict?.state ?? "unknown";
+  const backlog = Number((cut ? sender?.unconfirmed_entries : sender?.backlog_entries) ?? 0);
+  const delay = sender ? seconds(sender.delay) : link.delay_s;
+  // It is undefined if the backlog would not end.
+  const catchUp = sender?.catch_up && (backlog ? Math.max(seconds(sender.catch_up), delay) : 0);
+  return { ...link, sender, cut, catchUp, delay, state, backlog, age: verdict?.as_of && instant(status.clock) - instant(verdict.as_of), missed: seconds(verdict?.missed) > 0, planned: Boolean(planned), gapUntil: planned?.gap_until };
 }
 
 // silenceOf gives the tone, headline and text for an outpost that is not heard as it should be.
@@ -87,7 +70,7 @@ function silenceOf(o, home) {
   const due = o.due && `${moment(o.due)} UTC.`;
   switch (o.news) {
     case "gap":
-      return ["", `${o.name} is in a planned gap.`, `The next contact is due at ${due}`];
+      return ["", `${o.name} is in a planned gap.`, `News is due again at ${due}`];
     case "conjunction":
       return ["warn", o.conjunction_of === o.name ? `${o.name} is in a planned conjunction.` : `${o.name} is out of reach, because of the planned conjunction of ${o.conjunction_of}.`, `News is due again at ${due}`];
     case "late":
@@ -97,7 +80,7 @@ function silenceOf(o, home) {
       return ["bad", `${o.name} is dark.`, [
         o.heard ? `Its last news left it at ${moment(o.clock)} UTC.` : "No news of it has ever come.",
         home.held_back_by === o.name && "Payments are still saved, but can't become final.",
-        due && `The next contact is due at ${due}`,
+        due && `By the contact plan, news is next due at ${due}`,
       ].filter(Boolean).join(" ")];
   }
 }
@@ -122,8 +105,9 @@ function troublesOf(outposts, links, home, unheard) {
   addLinks("bad", "A planned contact has not come:", (l) => l.missed);
   addLinks("warn", "Cut in the emulator:", (l) => l.cut);
   addLinks("warn", "Nothing is heard to get through:", (l) => l.state === "dark" && !l.cut && !l.missed && !silent.has(l.from) && !silent.has(l.to));
-  addLinks("warn", "Catching up:", (l) => l.state === "behind" && !l.planned);
-  addLinks("", "Catching up in a planned contact:", (l) => l.state === "behind" && l.planned);
+  addLinks("warn", "Behind:", (l) => l.state === "behind" && !l.planned);
+  addLinks("", "Behind, in a planned contact:", (l) => l.state === "behind" && l.planned);
+  addLinks("", "Not known to get through:", (l) => l.state === "unknown" && l.sender && !l.missed && !silent.has(l.to));
   return ["bad", "warn", ""].flatMap((tone) => troubles.filter((t) => t.tone === tone));
 }
 
@@ -144,7 +128,7 @@ function blame(holder, home) {
 export function pictureOf(status, chart, faults) {
   const outposts = status.outposts.map((reported) => outpostOf(reported, status, faults));
   const named = new Map(outposts.map((o) => [o.name, o]));
-  const links = chart.links.map((link) => linkOf(link, status, named, faults));
+  const links = chart.links.map((link) => linkOf(link, status, faults));
   const home = named.get(status.location.outpost), holder = named.get(home.held_back_by), now = instant(status.clock);
   // A cause that lies with this outpost stands for the silence of all the others.
   const unheard = home.news === "current" ? outposts.filter((o) => o.news !== "current") : [home];

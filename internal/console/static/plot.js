@@ -16,7 +16,9 @@ export class Plot {
   #samples = [];
 
   constructor(label, format, round) {
-    Object.assign(this, { label, format, round });
+    this.label = label;
+    this.format = format;
+    this.round = round;
   }
 
   // values maps each series' name to its value. One that is missing leaves a gap in the line.

@@ -37,7 +37,7 @@ export function poll(session, read, report, { every = POLL_MS, until = session.e
       report(failed);
       if (woken) continue;
       await new Promise((resolve) => {
-        wake = resolve;
+        wake = () => resolve(undefined);
         setTimeout(resolve, Math.max(every, 1000 * (failed?.retryAfter ?? 0)));
       });
     }

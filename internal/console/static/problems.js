@@ -23,6 +23,7 @@ const REASONS = {
 };
 
 // explain takes a Failure, a refusal or any Error. Other reasons already have plain messages.
+/** @param {{reason?: string, message?: string, retryAfter?: number, keyMayBeLost?: boolean}} problem */
 export function explain({ reason, message, retryAfter, keyMayBeLost }) {
   if (reason === "rate_limited") {
     return `This token has been used too much in a short time. It has room again ${retryAfter > 0 ? `in ${span(Math.ceil(retryAfter))}` : "in a moment"}.`;

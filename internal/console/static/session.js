@@ -23,7 +23,7 @@ export class Failure extends Error {
     super(words);
     this.status = status;
     this.reason = reason;
-    this.matches = problem.matches?.newest ?? [{ id: problem.duplicate_of }]; // an outpost of the last release names only one
+    this.matches = problem.matches?.newest ?? [];
     this.keyMayBeLost = problem.key_may_be_lost;
     this.retryAfter = seconds(problem.retry_after);
   }
@@ -52,6 +52,18 @@ function claimsOf(token) {
 
 const procedure = (name) => `/meridian.v1.Ledger/${name}`;
 
+let others;
+
+// otherReplicas gives the origins of the outpost's other replicas, or none while that is not known. The page
+// asks as it loads, so that someone can still sign in after the replica that served it has died.
+export function otherReplicas() {
+  others ??= fetch("/console/other-replicas", { signal: AbortSignal.timeout(FIRST_CALL_MS) }).then((response) => response.json()).catch(() => {
+    others = undefined;
+    return [];
+  });
+  return others;
+}
+
 // Only the leader knows the links, and a deposed one has an earlier term.
 const authority = (s) => Number(s.replica.term) * 4 + (s.replica.role === "leader" ? 2 : 0) + (s.has_majority ? 1 : 0);
 
@@ -68,6 +80,9 @@ export class Session {
   // ended is aborted on signing out, or once the token is no longer good, which failure then explains.
   ended = this.#end.signal;
   failure;
+  // What the page needs of the network file, and the best answer to the last round of status.
+  chart;
+  lastStatus;
 
   constructor(token) {
     this.#token = token;
@@ -145,7 +160,7 @@ export class Session {
   }
 
   // call may send a request several times, and tells onFailure of each attempt that fails.
-  call(name, request, onFailure = () => {}) {
+  call(name, request, onFailure = (_failure) => {}) {
     return this.#first(procedure(name), request, this.#callLimit, (failure) => {
       onFailure(failure);
       // During an upgrade, a replica on the last release calls a new field malformed.
@@ -159,13 +174,23 @@ export class Session {
       throw new Error("That link holds a token, which anyone could now take from this browser's history. Ask an operator to withdraw it, and for a link that works once.");
     }
     // The link's own replica may be cut off from the others.
-    this.#origins ??= [location.origin, ...await this.#send(location.origin, "/console/other-replicas", undefined, FIRST_CALL_MS)];
+    this.#origins = [location.origin, ...await otherReplicas()];
     return (await this.#first(procedure("SignIn"), {}, FIRST_CALL_MS, (failure) => failure.transient)).secret;
+  }
+
+  // #readChart takes the first chart that comes. Its slot is that of the replica which served the page.
+  async #readChart() {
+    const elsewhere = await otherReplicas();
+    const read = async (origin) => {
+      const chart = await this.#send(origin, "/signed-in/chart", undefined, FIRST_CALL_MS);
+      return origin === location.origin ? chart : { ...chart, slot: chart.origins.findIndex((o) => !elsewhere.includes(o)) };
+    };
+    return Promise.any([location.origin, ...elsewhere].map(read)).catch(({ errors }) => this.#fail(errors));
   }
 
   // status asks every replica, and gives the answer of the one that knows best.
   async status() {
-    this.chart ??= await this.#send(location.origin, "/signed-in/chart", undefined, FIRST_CALL_MS).catch((failure) => this.#fail([failure]));
+    this.chart ??= await this.#readChart();
     // The page's own replica is reached as the page was, which may be through a tunnel.
     // One that has moved since is left out until a reload: the page may not call its new address, and its old one may be anyone's.
     const now = this.lastStatus?.location.outposts.find((o) => o.name === this.home).replicas ?? this.chart.addresses;

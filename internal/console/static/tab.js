@@ -1,4 +1,4 @@
-// What the browser's tab remembers across a reload: the token, and its owner's last payment.
+// What the browser's tab remembers across a reload: the token, and its owner's payments that are not settled.
 //
 // Each replica's address has its own storage, so nothing here is relied on to prevent a second payment.
 
@@ -6,17 +6,17 @@ const TOKEN = "token", LINK = "link", PAYMENT = "payment", LEFT = "left";
 // A reload that fails leaves the browser's error page, which the tab can leave and come back to unseen.
 const RELOAD_MS = 20000;
 
-let signedOut = false;
-
 // A link carries its code in the fragment, which a browser sends to no server.
-// takeLink moves it out of the address bar, and says whether there was one.
+export const linkInAddress = () => new URLSearchParams(location.hash.slice(1)).get(TOKEN);
+
+// takeLink moves that code out of the address bar, and gives it.
 export function takeLink() {
-  const code = new URLSearchParams(location.hash.slice(1)).get(TOKEN);
-  if (!code) return false;
+  const code = linkInAddress();
+  if (!code) return undefined;
   dropToken();
   sessionStorage.setItem(LINK, code);
   history.replaceState(null, "", location.pathname);
-  return true;
+  return code;
 }
 
 export function keepToken(token) {
@@ -37,29 +37,37 @@ export function credentials() {
   const inPlace = (activation) => Boolean(activation?.from) && ["reload", "replace"].includes(activation.navigationType);
   addEventListener("pageswap", ({ activation }) => inPlace(activation) || dropToken());
   // Not every browser has that event, and a closed tab that is opened again has had none.
-  const stayed = performance.getEntriesByType("navigation")[0]?.type === "reload" || inPlace(window.navigation?.activation) || document.wasDiscarded;
+  const [load] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+  const stayed = load?.type === "reload" || inPlace(window.navigation?.activation) || document.wasDiscarded;
   // The time that this page's own files took to load doesn't count.
-  const left = sessionStorage.getItem(LEFT), startedAt = Date.now() - performance.now();
+  const left = Number(sessionStorage.getItem(LEFT)), startedAt = Date.now() - performance.now();
   if (!takeLink() && (!stayed || (left && startedAt - left > RELOAD_MS))) dropToken();
   sessionStorage.removeItem(LEFT);
-  addEventListener("pagehide", () => sessionStorage.setItem(LEFT, Date.now()));
+  addEventListener("pagehide", () => sessionStorage.setItem(LEFT, String(Date.now())));
   return { token: sessionStorage.getItem(TOKEN), code: sessionStorage.getItem(LINK) };
 }
 
 export function forgetAll() {
-  signedOut = true;
   sessionStorage.clear();
 }
 
-// lastPayment is the store of one person's last payment, and erases anyone else's. A holder is the
-// same person with a new token. Staff tokens name nobody, so each counts as a person of its own.
-export function lastPayment({ iss, aud, role, sub, ro, jti }) {
-  const owner = JSON.stringify([iss, aud, role, ro, sub ?? jti]);
+// paymentStore keeps one person's payments, and erases anyone else's. A holder is the same person with
+// a new token. Staff tokens name nobody, so each counts as a person of its own.
+//
+// That person's open tabs at this address tell each other their doubts: inDoubt() gives this tab's, and hear takes another's.
+export function paymentStore(session, inDoubt, hear) {
+  const { iss, aud, role, sub, ro, jti } = session.claims, owner = JSON.stringify([iss, aud, role, ro, sub ?? jti]);
   const saved = JSON.parse(sessionStorage.getItem(PAYMENT));
   if (saved?.owner !== owner) sessionStorage.removeItem(PAYMENT);
+  const tabs = new BroadcastChannel(owner), ended = session.ended;
+  const tellOtherTabs = () => ended.aborted || tabs.postMessage({ doubts: inDoubt() });
+  tabs.addEventListener("message", ({ data }) => (data.doubts ? hear(data.doubts) : tellOtherTabs()));
+  tabs.postMessage({});
+  ended.addEventListener("abort", () => tabs.close());
   return {
-    saved: saved?.owner === owner ? saved.state : undefined,
+    saved: saved?.owner === owner ? saved : {},
     // A payment that signing out has cut short still reports how it ended.
-    save: (state) => signedOut || sessionStorage.setItem(PAYMENT, JSON.stringify({ owner, state })),
+    save: (payments) => ended.aborted || sessionStorage.setItem(PAYMENT, JSON.stringify({ owner, ...payments })),
+    tellOtherTabs,
   };
 }

@@ -9,10 +9,11 @@ export function useDecimals(n) {
   decimals = n;
 }
 
-// parseAmount turns "12.50" into "1250". Some phones offer only a comma, so it reads "12,50" too,
+// parseAmount turns "12.50" into "1250", and ".50" into "50". Some phones offer only a comma, so it reads "12,50" too,
 // and "1,250.00" as the page prints it. It refuses "1,250", whose meaning depends on the country.
 export function parseAmount(text) {
-  const match = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? /^(\d+),(\d{1,2})$/.exec(text) ?? /^([1-9]\d{0,2}(?:,\d{3})+)\.(\d+)$/.exec(text);
+  const match = /^(\d+)\.?$/.exec(text) ?? /^(\d*)\.(\d+)$/.exec(text) ?? /^(\d*),(\d{1,2})$/.exec(text)
+    ?? /^([1-9]\d{0,2}(?:,\d{3})+)\.(\d+)$/.exec(text);
   if (!match || match[2]?.length > decimals) throw new Error(`Write the amount as digits with at most ${decimals} decimals, such as ${plainAmount("125000")}.`);
   const minor = BigInt(match[1].replaceAll(",", "") + (match[2] ?? "").padEnd(decimals, "0"));
   if (minor === 0n) throw new Error("The amount must be more than 0.");
@@ -57,6 +58,12 @@ export function bytes(digits) {
 // seconds reads the API's durations, such as "90s", and instant its times, as Unix seconds.
 export const seconds = (duration) => parseFloat(duration ?? "0");
 export const instant = (time) => Date.parse(time) / 1000;
+
+// upTo says whether a time is at or before a bound, which may be unset. Stamps differ by nanoseconds, which a Date drops.
+export function upTo(time, bound) {
+  const exact = (t) => t.slice(0, 19) + t.slice(20, -1).padEnd(9, "0");
+  return Boolean(bound) && exact(time) <= exact(bound);
+}
 
 export function span(s) {
   if (s < 1) return `${Math.round(Math.max(s, 0) * 1000)} ms`;

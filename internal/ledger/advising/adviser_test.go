@@ -132,20 +132,23 @@ func TestAPageShowsItsOwnAccountsCreditsAsOfItsMoment(t *testing.T) {
 	Want(t, "in a later read", x.m.Row(Earth, AccountsEach+1).State, ledger.StateSpendable)
 }
 
-func TestIncomingListsOnlyWhatCannotBeSpentYet(t *testing.T) {
+func TestACreditIsIncomingUntilItCanBeSpentAndThenAnArrival(t *testing.T) {
 	x := newConjunction(t)
-	incoming := func(limit int, amounts ...entry.Amount) {
-		t.Helper()
-		page, err := x.m.Incoming(miner, limit)
-		Must(t, err)
-		var got []entry.Amount
-		for _, row := range page.Rows {
-			got = append(got, row.Amount)
-		}
-		if !slices.Equal(got, amounts) {
-			t.Fatalf("%v are incoming, want %v", got, amounts)
+	lists := func(list func(entry.Account, int) (ledger.Page, error)) func(int, ...entry.Amount) {
+		return func(limit int, amounts ...entry.Amount) {
+			t.Helper()
+			page, err := list(miner, limit)
+			Must(t, err)
+			var got []entry.Amount
+			for _, row := range page.Rows {
+				got = append(got, row.Amount)
+			}
+			if !slices.Equal(got, amounts) {
+				t.Fatalf("%v are listed, want %v", got, amounts)
+			}
 		}
 	}
+	incoming, arrivals := lists(x.m.Incoming), lists(x.m.Arrivals)
 	x.wages(1)
 	advice := x.wages(2)
 	x.m.Pay(Account(Mars, 2), miner, 9)
@@ -155,12 +158,15 @@ func TestIncomingListsOnlyWhatCannotBeSpentYet(t *testing.T) {
 	x.wages(4)
 	x.m.Step(x.e.Entries(AccountsEach + 3))
 	incoming(2, 2, 3)
+	arrivals(5)
 	x.m.Step(advice)
+	arrivals(5, 2)
 	incoming(5, 3, 4)
 	x.m.Step(x.e.Entries(AccountsEach + 1))
 	incoming(5, 3, 4)
 	x.end(OpeningBalance + 19)
 	incoming(5)
+	arrivals(3, 4, 3, 2)
 }
 
 func TestAnOldAdviceAfterANewerOne(t *testing.T) {

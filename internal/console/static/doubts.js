@@ -1,0 +1,54 @@
+// The payments in doubt that the form no longer holds: those that were set aside, and those of the
+// owner's other tabs. Each is followed until the outpost has an answer for its key.
+
+import { answersTo, sameMoney } from "./attempt.js";
+import { html, note } from "./dom.js";
+import { link, paymentWords } from "./entry.js";
+import { explain } from "./problems.js";
+
+const sameKey = (a, b) => a.key === b.key && a.payment.from === b.payment.from;
+
+export class Doubts {
+  #session;
+  // Attempts of attempt.js. One that is settled has its answer too, and stays until the next payment.
+  list;
+
+  constructor(session, saved = []) {
+    this.#session = session;
+    this.list = saved;
+  }
+
+  get open() {
+    return this.list.filter((d) => !d.answer);
+  }
+
+  add({ payment, key, others = [] }, otherTab = false) {
+    if (!this.list.some((d) => sameKey(d, { payment, key }))) this.list.push({ payment, key, others, otherTab });
+  }
+
+  // take hands over the doubt that a payment would repeat, if there is one, so that it is sent with that key.
+  take(payment) {
+    const doubt = this.open.find((d) => sameMoney(d.payment, payment));
+    this.list = this.open.filter((d) => d !== doubt);
+    return doubt;
+  }
+
+  async follow() {
+    const { open } = this;
+    if (!open.length) return;
+    const { results, keys_lost_until } = await answersTo(this.#session, open.map(({ payment, key }) => ({ payer: payment.from, key })));
+    open.forEach((doubt, i) => Object.assign(doubt, { answer: results[i].outcome ? results[i] : undefined, keysLost: Boolean(keys_lost_until) }));
+  }
+
+  // describe offers to send an open one again, unless resend is undefined.
+  describe(resend) {
+    return this.list.map(({ payment, key, answer, keysLost, otherTab }) => {
+      const what = paymentWords(payment), which = otherTab ? "What you sent from another tab" : "What you set aside";
+      if (answer?.entry) return note("good", `${which} was paid.`, `${what} is saved as `, link(answer.entry.id), ".");
+      if (answer) return note("", `${which} was refused.`, `${what}: ${explain(answer)} No money moved.`);
+      return note("warn", `${otherTab ? "Sent from another tab" : "Set aside"}, and still not known.`, `The payment of ${what} may or may not go through. `,
+        keysLost ? "The outpost lost some records in a restore, so look for it in the statement. " : "This page keeps checking. ",
+        resend && html("button", { class: "link resend", "data-key": `${payment.from} ${key}`, click: () => resend(payment) }, "Send it again"));
+    });
+  }
+}
