@@ -38,7 +38,7 @@ var (
 
 	payHeading  = regexp.MustCompile(`pay|paid|due|exec|valu|sched|send|releas|settle|transfer|process|effective|not_before|hold|zahl|f(ä|ae)llig|ausf|termin$|pag[oa]|paie|[eé]ch[eé]ance|venc|betaal|оплат|плат[её]ж|支付|付款|支払|振込|^(date|when|datum|fecha|data|дата|日期|日付)$`)
 	dateHeading = regexp.MustCompile(`date|day$|datum|fecha|_(at|on)$|дата|日`)
-	notPayDate  = regexp.MustCompile(`period|(^|_)(end|to|next|last|ref|reference|id|no|number|year)($|_)|expir|days`)
+	notPayDate  = regexp.MustCompile(`period|expir|days|paye[er]|(^|_)(end|next|last)($|_)|_(to|ref|reference|id|no|number|code|year)$`)
 )
 
 // extraColumn watches the cells of one column that is not read.

@@ -32,7 +32,7 @@ func dateReadings(text string, expected bool) (readings []time.Time) {
 	for _, part := range datePart.FindAllString(text, -1) {
 		if n, err := strconv.Atoi(part); err == nil {
 			numbers = append(numbers, n)
-		} else if t, err := time.Parse("Jan", part[:min(len(part), len("Jan"))]); err == nil {
+		} else if t, err := time.Parse("Jan", part[:min(len(part), len("Jan"))]); err == nil && (len(part) == len("Jan") || strings.HasPrefix(strings.ToLower(t.Month().String()), part)) {
 			month = int(t.Month())
 		}
 	}

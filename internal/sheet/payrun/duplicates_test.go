@@ -36,7 +36,9 @@ type desk struct {
 	stuck    error // of the last run
 }
 
+// newDesk also lets its test run beside others, since most of the time is spent waiting.
 func newDesk(t *testing.T) *desk {
+	t.Parallel()
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
 	d := &desk{t: t, net: n.Network}
 	config := client.Config{OnAttempt: func(a client.Attempt) {

@@ -2,6 +2,7 @@ package payrun
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -27,26 +28,28 @@ func TestAnOutpostKnowsARunsReferences(t *testing.T) {
 
 func TestOfTwoPayersOnTheirWayOnlyOnePays(t *testing.T) {
 	for _, atomic := range []bool{false, true} {
-		d := newDesk(t)
-		d.atomic = atomic
-		through := func(m meddler) *desk {
-			other := d.through(m)
-			other.atomic = atomic
-			return other
-		}
-		var held *api.PayBatchRequest
-		through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }}).expect("unsettled", "march", "r,a:1,a:9,1.00,Salary")
-		// The first request arrives after the second command has made all its checks.
-		through(meddler{beforePay: func(*api.PayBatchRequest) error {
-			_, err := d.outposts[0].PayBatch(t.Context(), held)
-			return err
-		}}).expect("payer_changed", "march", "r,a:2,a:9,1.00,Salary")
+		t.Run(fmt.Sprint("atomic=", atomic), func(t *testing.T) {
+			d := newDesk(t)
+			d.atomic = atomic
+			through := func(m meddler) *desk {
+				other := d.through(m)
+				other.atomic = atomic
+				return other
+			}
+			var held *api.PayBatchRequest
+			through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }}).expect("unsettled", "march", "r,a:1,a:9,1.00,Salary")
+			// The first request arrives after the second command has made all its checks.
+			through(meddler{beforePay: func(*api.PayBatchRequest) error {
+				_, err := d.outposts[0].PayBatch(t.Context(), held)
+				return err
+			}}).expect("payer_changed", "march", "r,a:2,a:9,1.00,Salary")
 
-		through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }}).expect("unsettled", "april", "r,a:1,a:9,2.00,Salary")
-		d.expect("new", "april", "r,a:2,a:9,2.00,Salary")
-		if late := rig.Must(d.outposts[0].PayBatch(t.Context(), held))(t).Answers[0]; late.Outcome != api.OutcomeInvalid || late.Reason != api.ReasonPayerChanged {
-			t.Errorf("atomic %v: the old payer's late request got %v", atomic, late)
-		}
+			through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }}).expect("unsettled", "april", "r,a:1,a:9,2.00,Salary")
+			d.expect("new", "april", "r,a:2,a:9,2.00,Salary")
+			if late := rig.Must(d.outposts[0].PayBatch(t.Context(), held))(t).Answers[0]; late.Outcome != api.OutcomeInvalid || late.Reason != api.ReasonPayerChanged {
+				t.Errorf("atomic %v: the old payer's late request got %v", atomic, late)
+			}
+		})
 	}
 }
 
@@ -70,17 +73,19 @@ func TestAnOutpostWithNoPayerDoesNotHoldASheetUp(t *testing.T) {
 // The previous release sent the same keys, and left the outpost no reference.
 func TestARunThatThePreviousReleaseBeganPaysOnce(t *testing.T) {
 	for _, recorded := range []bool{false, true} {
-		d := newDesk(t)
-		if recorded {
-			d.dir = t.TempDir()
-		}
-		released := d.through(meddler{beforePay: func(r *api.PayBatchRequest) error { r.RunKeys = false; return nil }})
-		released.dir = d.dir
-		released.expect("new", "march", "r,a:1,a:9,1.00,Salary")
-		d.expect("key_reused", "march", "r,a:2,a:9,1.00,Salary")
-		if recorded {
-			d.expect("key_reused", "march", "r,b:2,a:8,2.00,Wage")
-		}
-		d.expect("replayed new", "march", "r,a:1,a:9,1.00,Salary", "s,a:1,a:8,1.00,Salary")
+		t.Run(fmt.Sprint("recorded=", recorded), func(t *testing.T) {
+			d := newDesk(t)
+			if recorded {
+				d.dir = t.TempDir()
+			}
+			released := d.through(meddler{beforePay: func(r *api.PayBatchRequest) error { r.RunKeys = false; return nil }})
+			released.dir = d.dir
+			released.expect("new", "march", "r,a:1,a:9,1.00,Salary")
+			d.expect("key_reused", "march", "r,a:2,a:9,1.00,Salary")
+			if recorded {
+				d.expect("key_reused", "march", "r,b:2,a:8,2.00,Wage")
+			}
+			d.expect("replayed new", "march", "r,a:1,a:9,1.00,Salary", "s,a:1,a:8,1.00,Salary")
+		})
 	}
 }
