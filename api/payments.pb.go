@@ -149,8 +149,11 @@ type Answer struct {
 	// Set while the outpost has spent credits ahead of its final history. No payment so far has
 	// spent one that is both beyond final_position and stamped after this time.
 	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by Freeze if the outpost has a vault: "stored" if the vault has the freeze, or "pending" if it still lacked
+	// it after two seconds. The freeze is in force either way, but a pending one would be lost with the outpost's disks.
+	Vault         string `protobuf:"bytes,20,opt,name=vault,proto3" json:"vault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -258,6 +261,13 @@ func (x *Answer) GetClearedThrough() *timestamppb.Timestamp {
 		return x.ClearedThrough
 	}
 	return nil
+}
+
+func (x *Answer) GetVault() string {
+	if x != nil {
+		return x.Vault
+	}
+	return ""
 }
 
 // Matches is the entries that have a request's fields, and whose keys were
@@ -711,7 +721,7 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
 	"payee_name\x18\x06 \x01(\tR\tpayeeName\x12'\n" +
-	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\x96\x03\n" +
+	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\xac\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -724,7 +734,8 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\amatches\x18\t \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12;\n" +
 	"\ffirst_answer\x18\n" +
 	" \x01(\v2\x18.meridian.v1.FirstAnswerR\vfirstAnswer\x12C\n" +
-	"\x0fcleared_through\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\"\xa9\x01\n" +
+	"\x0fcleared_through\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12\x14\n" +
+	"\x05vault\x18\x14 \x01(\tR\x05vault\"\xa9\x01\n" +
 	"\aMatches\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x122\n" +
 	"\x06newest\x18\x02 \x03(\v2\x1a.meridian.v1.Matches.MatchR\x06newest\x1aT\n" +

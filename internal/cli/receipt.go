@@ -36,6 +36,8 @@ type receipt struct {
 	Amount      int64        `json:"amount_minor,string,omitempty"`
 	Memo        string       `json:"memo,omitempty"`
 	State       string       `json:"state,omitempty"`
+	// Vault says whether the outpost's vault has a freeze.
+	Vault string `json:"vault,omitempty"`
 
 	keyIsNew bool // this command made it up
 }
@@ -107,6 +109,8 @@ func (r *receipt) take(env *Env, answer *api.Answer, err error) error {
 		return err
 	}
 	r.Outcome, r.ID, r.Reason, r.Message = answer.Outcome, answer.Id, answer.Reason, answer.Message
+	r.Vault = answer.Vault
+	warnIfPending(env, r.Vault, "freeze")
 	// Under a new key, only this command's own retry can have been replayed.
 	r.Replayed, r.FinalPosition = answer.Replayed && !r.keyIsNew, answer.FinalPosition
 	r.Resent = r.Replayed && env.inDoubt.Load()

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -122,6 +123,16 @@ func (e oldDisksError) Unwrap() error { return ErrHalted }
 func (e oldDisksError) Error() string {
 	return "this outpost's disks are from the past, so it serves and sends nothing: " + string(e) +
 		"; stop its replicas, and put the newer disks back or run `meridian backup restore --from-vault`"
+}
+
+// muffle drops the datagrams that a replica would send while check fails. Even one that doesn't lead sends some.
+func (v *vaulting) muffle(send func(network.LinkID, network.Destination, []byte) int) func(network.LinkID, network.Destination, []byte) int {
+	return func(id network.LinkID, to network.Destination, datagram []byte) int {
+		if v.group.Load() == nil || v.check() != nil { // the links start before the rest is connected
+			return len(datagram) + network.HeaderBytes
+		}
+		return send(id, to, datagram)
+	}
 }
 
 // wanted is raftgroup.Config's Shipped.

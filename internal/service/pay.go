@@ -141,6 +141,9 @@ func (s *service) submitOne(ctx context.Context, procedure string, in proto.Mess
 		if answer.Outcome == api.OutcomeInvalid {
 			return nil, &rpc.Problem{Reason: answer.Reason, Message: answer.Message, DuplicateOf: answer.DuplicateOf, Matches: answer.Matches, FirstAnswer: answer.FirstAnswer}
 		}
+		if request.Kind == entry.Freeze && answer.Outcome == api.OutcomeAccepted {
+			answer.Vault = s.node.AwaitVault(ctx)
+		}
 		return answer, nil
 	})
 }

@@ -54,7 +54,7 @@ func TestRunningNetwork(t *testing.T) {
 }
 
 // TestStorm takes the reference network through every fault, under load. Each
-// outpost has one fault of its replicas and one of its links or time at once.
+// outpost has one fault of its replicas, one of its links or time, and one of its vault at once.
 func TestStorm(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Seed: *seed, Leads: *seed%2 == 0})
 	tr := newTrial(t, l)
@@ -63,8 +63,8 @@ func TestStorm(t *testing.T) {
 	defer cancel()
 	var storms sync.WaitGroup
 	for _, s := range tr.sites {
-		for i, faults := range []func(*storm) []func(){(*storm).replicaFaults, (*storm).outerFaults} {
-			st := &storm{trial: tr, site: s, Rand: rand.New(rand.NewPCG(*seed, uint64(2*int(s.home)+i)))}
+		for i, faults := range []func(*storm) []func(){(*storm).replicaFaults, (*storm).outerFaults, (*storm).vaultFaults} {
+			st := &storm{trial: tr, site: s, Rand: rand.New(rand.NewPCG(*seed, uint64(2*int(s.home)+i%2+i/2<<16)))}
 			storms.Go(func() {
 				for all := faults(st); ctx.Err() == nil; {
 					for _, i := range st.Perm(len(all)) {
@@ -78,6 +78,7 @@ func TestStorm(t *testing.T) {
 	}
 	storms.Wait()
 	tr.finish(stop, *patience)
+	tr.requireWholeVaults()
 }
 
 // storm is one series of faults at one outpost.

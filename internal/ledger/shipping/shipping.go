@@ -28,8 +28,6 @@ type State struct {
 	Changed uint64 `json:",omitempty"`
 	// Lineage is the last that began to ship. After a restore it is the parent, until the new one begins.
 	Lineage *Lineage `json:",omitempty"`
-	// RestoredAt is the clock at the last restore, or 0.
-	RestoredAt entry.Time `json:",omitempty"`
 	// Halt says why the outpost serves nothing until it is restored, if it doesn't.
 	Halt string `json:",omitempty"`
 
@@ -58,9 +56,7 @@ type Lineage struct {
 	// Earlier lists the lineages that are known to have begun before this one.
 	Earlier []uint64 `json:"earlier,omitempty"`
 	// Restores counts the outpost's restores up to the one that began this lineage, as far as it knew them.
-	// RestoredAt is that one's time, if it is known.
-	Restores   int        `json:"restores,omitempty"`
-	RestoredAt entry.Time `json:"restored_at,omitempty,string"`
+	Restores int `json:"restores,omitempty"`
 }
 
 // Parting is an index of a lineage's log. A child has the same commands up to there, and may have some more.
@@ -148,7 +144,10 @@ func (s *State) Apply(env part.Env, c *Command) error {
 	case s.Halt != "":
 		return ErrStale
 	case c.Begin != nil && !s.Ships(c.Begin.ID):
-		*s = State{Lineage: c.Begin, RestoredAt: s.RestoredAt, WholeAt: max(s.WholeAt, s.RestoredAt), Upload: Upload{1, c.Slot}}
+		*s = State{Lineage: c.Begin, Upload: Upload{1, c.Slot}}
+		if c.Begin.Parent != nil { // the vault has what came before
+			s.WholeAt = env.Reading
+		}
 	case c.Mark != nil && s.Lineage != nil:
 		s.mark(env, c.Mark)
 	case c.Reassign != nil && c.Reassign.Number == s.Upload.Number:
@@ -186,4 +185,4 @@ func (s *State) adopt(snapshot Snapshot) {
 }
 
 // Restore implements part.State. The rest stays, to tell the new lineage where it comes from.
-func (s *State) Restore(env part.Env) { s.Changed, s.RestoredAt, s.Halt = env.Index, env.Reading, "" }
+func (s *State) Restore(env part.Env) { s.Changed, s.Halt = env.Index, "" }

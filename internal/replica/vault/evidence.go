@@ -3,6 +3,7 @@ package vault
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/ledger/shipping"
 )
@@ -12,12 +13,14 @@ type evidence struct {
 	vault   *Vault
 	lineage uint64
 	census
-	log []logName
+	// replaced is the site's.
+	replaced *atomic.Pointer[[]uint64]
+	log      []logName
 }
 
 // gather lists the vault. It leaves out log objects whose marks are before an index.
 func (s *site) gather(lineage, fromMark uint64) (e *evidence, err error) {
-	e = &evidence{lineage: lineage}
+	e = &evidence{lineage: lineage, replaced: &s.replaced}
 	if e.vault, err = s.open(); err != nil {
 		return nil, err
 	}
@@ -70,27 +73,22 @@ func (e *evidence) laterLineage(v *View) string {
 	own := v.State.Lineage
 	if !v.State.Ships(e.lineage) {
 		own = e.newLineage(v)
-		if !v.Recovering { // an operator has just restored it, so it follows whatever there is
-			own.Earlier = ancestors(v.State.Lineage)
+		if v.Recovering { // an operator has just restored it, so it follows whatever there is
+			e.replaced.Store(&own.Earlier)
+			return ""
+		}
+		// With no peer to wait for, a recovery can end before the lineage has begun to ship.
+		if own.Earlier = ancestors(v.State.Lineage); e.replaced.Load() != nil {
+			own.Earlier = append(own.Earlier, *e.replaced.Load()...)
 		}
 	}
 	for _, other := range e.lineages {
-		if other.ID != own.ID && !slices.Contains(own.Earlier, other.ID) && follows(&other, own) {
+		later := slices.Contains(other.Earlier, own.ID) || other.Restores > own.Restores
+		if later && other.ID != own.ID && !slices.Contains(own.Earlier, other.ID) {
 			return "its vault shows that it has been restored since its replicas' data was written"
 		}
 	}
 	return ""
-}
-
-// follows reports whether a began after b. Clocks decide only between two lineages that never saw each other.
-func follows(a, b *Lineage) bool {
-	switch {
-	case slices.Contains(a.Earlier, b.ID):
-		return true
-	case a.RestoredAt != 0 && b.RestoredAt != 0:
-		return a.RestoredAt > b.RestoredAt
-	}
-	return a.Restores > b.Restores
 }
 
 func ancestors(parent *Lineage) []uint64 {
@@ -103,9 +101,12 @@ func ancestors(parent *Lineage) []uint64 {
 // newLineage describes a lineage that has yet to ship. It follows every lineage that its state or the vault knows.
 func (e *evidence) newLineage(v *View) *Lineage {
 	s := &v.State
-	l := &Lineage{ID: e.lineage, Earlier: ancestors(s.Lineage), Restores: v.Restores, RestoredAt: s.RestoredAt}
+	l := &Lineage{ID: e.lineage, Earlier: ancestors(s.Lineage), Restores: v.Restores}
 	if s.Lineage != nil {
-		l.Parent = &Parting{Lineage: s.Lineage.ID, Index: s.Confirmed}
+		l.Parent = &Parting{Lineage: s.Lineage.ID}
+		if n := len(s.Marks); n > 0 {
+			l.Parent.Index = s.Marks[n-1].Index
+		}
 	}
 	for _, other := range e.lineages {
 		if other.ID != l.ID && !slices.Contains(l.Earlier, other.ID) {

@@ -104,13 +104,18 @@ type site struct {
 	troubles sync.Map
 	// verified is the lineage that the shipper has compared with the vault since it began to lead, or nil.
 	verified atomic.Pointer[uint64]
+	// replaced lists the lineages that the vault had while the outpost was recovering from a restore.
+	replaced atomic.Pointer[[]uint64]
+	// calls watches the store.
+	calls *watchedStore
 }
 
 // NewKeeper makes a Keeper, which calls nothing until Start.
 func NewKeeper(c Config) *Keeper {
 	o := &c.Options
 	o.LogBytes, o.ExtentBytes, o.Round = cmp.Or(o.LogBytes, logObjectBytes), cmp.Or(o.ExtentBytes, extentBytes), cmp.Or(o.Round, 10*time.Second)
-	s := &site{Config: c}
+	s := &site{Config: c, calls: &watchedStore{Store: c.Store, now: c.Runtime.Now}}
+	s.Store = s.calls
 	k := &Keeper{site: s, guard: &guard{site: s}}
 	k.shipper = newShipper(s, k.guard)
 	k.uploader = newUploader(s)

@@ -1,11 +1,15 @@
 package vault
 
 import (
+	"fmt"
 	"time"
 )
 
 // lasting is how long a failure must have lasted to be reported. A single request that fails is only tried again.
 const lasting = 1500 * time.Millisecond
+
+// hungAfter is how long a call must have taken to be reported. It lets an object of 4 MiB cross 7 Mbit/s.
+const hungAfter = 5 * time.Second
 
 // Report is what a replica tells the others of the vault. Its durations are in wall time.
 type Report struct {
@@ -25,6 +29,9 @@ func (k *Keeper) Report() (r Report) {
 	}
 	if at := k.uploader.steppedAt.Load(); at != nil {
 		r.Uploading = now < *at+k.Options.Round
+	}
+	if waited := k.calls.longestWait(); waited > hungAfter {
+		r.Trouble = fmt.Sprintf("a call to %s has had no answer for %v", k.Store, waited.Round(time.Second))
 	}
 	for _, job := range []string{"upkeep", "files", "log"} {
 		if t, failing := k.troubles.Load(job); failing && now >= t.(trouble).since+lasting {
