@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/oldtest"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -51,7 +52,7 @@ func TestAnUnknownCommandChangesNothing(t *testing.T) {
 	control := func(format ledger.Format, body string) []byte {
 		empty, err := new(ledger.Control).Command(format, later)
 		Must(t, err)
-		return append(bytes.TrimSuffix(empty, []byte("{}")), body...)
+		return append(bytes.TrimSuffix(oldtest.Command(format, empty), []byte("{}")), body...)
 	}
 	good := prepare(o, ledger.Request{From: Account(Earth, 1), To: Account(Earth, 2), Amount: 5, Key: "k"})
 	// secondBatch is a good batch, and then one with a byte changed: 1 is its flags, and 3 its row's kind.

@@ -21,16 +21,6 @@ func (l *Ledger) adoptContacts(encoded []byte) error {
 	return err
 }
 
-// hasLongFavor reports whether an encoded plan says how far its favor may promise, which only Format4 can read.
-func hasLongFavor(encoded []byte) bool {
-	if encoded == nil {
-		return false
-	}
-	plan, _ := contacts.Decode(encoded) // one that is damaged is refused as it is applied
-	favor, _ := plan.Favor()
-	return favor.Longest != 0
-}
-
 // followFavor applies a step's lead and promise, unless the favor was withdrawn while the step was on its way.
 func (l *Ledger) followFavor(s *Step) {
 	if _, ok := l.contacts.Favor(); !ok {

@@ -46,21 +46,3 @@ func TestTheNewestContactPlanIsKeptThroughARestart(t *testing.T) {
 	Want(t, "the version after a restart", o.Summary().Contacts.Version(), version)
 	Want(t, "the rate after a restart", rate(), 3000)
 }
-
-func TestAContactPlanNeedsFormat2(t *testing.T) {
-	_, err := (&ledger.Control{LoadContacts: onePass(t, 1000).Encoded()}).Command(ledger.Format1, 0)
-	Want(t, "the error", err, ledger.ErrOldFormat)
-}
-
-func TestAPlanThatAllowsLongPromisesWaitsForFormat4(t *testing.T) {
-	plan, err := contacts.New(0, nil)
-	Must(t, err)
-	plan, err = plan.Favoring(contacts.Favor{Notice: time.Minute, Longest: 100 * time.Hour})
-	Must(t, err)
-	for _, c := range []ledger.Control{{LoadContacts: plan.Encoded()}, {AdoptContacts: plan.Encoded()}} {
-		_, err := c.Command(ledger.Format3, 1)
-		Want(t, "the error in format 3", err, ledger.ErrOldFormat)
-		_, err = c.Command(ledger.Format4, 1)
-		Must(t, err)
-	}
-}

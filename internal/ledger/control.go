@@ -158,17 +158,6 @@ func (l *Ledger) logControl(c *command, refusal error) {
 
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
-	if format < Format5 && c.Part != nil {
-		return nil, ErrOldFormat
-	}
-	if format < Format4 {
-		if hasLongFavor(c.LoadContacts) || hasLongFavor(c.AdoptContacts) {
-			return nil, ErrOldFormat
-		}
-		old := *c
-		old.ByLife, old.Call, old.Accepted = nil, nil, 0
-		c, reading = &old, max(reading, c.Accepted)
-	}
 	body, err := json.Marshal(c)
 	if err == nil && checkControl(format, body) != nil {
 		return nil, ErrOldFormat

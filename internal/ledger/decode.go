@@ -67,13 +67,7 @@ func readControl(body []byte, format Format) (*Control, error) {
 		return nil, err
 	}
 	c := new(Control)
-	if err := decodeStrictly(body, c); err != nil {
-		return nil, err
-	}
-	if c.Part != nil && format < Format5 {
-		return nil, formats.Unknown("a part's command in version %d", format)
-	}
-	return c, nil
+	return c, decodeStrictly(body, c)
 }
 
 func decodeStrictly(body []byte, into any) error {

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/keying"
+	"meridian.example/meridian/internal/ledger/oldtest"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
@@ -35,8 +36,8 @@ func digests(t *testing.T, plantAfter int, plant func(*Ledger)) (all []uint64) {
 	}
 	p, _ := Prepare(&Batch{Requests: []Request{{From: payer, To: payee, Amount: 5, Key: "k"}}}, 0, 2)
 	now = now.Add(time.Second)
-	pay := Proposals{p}.Command(Format2, now)
-	step := (&Step{Limit: 10, Watermarks: []StreamWatermark{{Stream: 1, Watermark: entry.Watermark{Count: 1, Time: entry.Stamp(now.Add(time.Hour))}}}}).Command(Format2, now)
+	pay := oldtest.Command(Format2, Proposals{p}.Command(Format4, now))
+	step := oldtest.Command(Format2, (&Step{Limit: 10, Watermarks: []StreamWatermark{{Stream: 1, Watermark: entry.Watermark{Count: 1, Time: entry.Stamp(now.Add(time.Hour))}}}}).Command(Format4, now))
 	for i, command := range [][]byte{step, pay, pay, step, step} {
 		if err := l.Apply(uint64(i+1), command, nil); err != nil {
 			t.Fatal(err)
@@ -82,7 +83,7 @@ func TestEachKindOfDivergenceShowsInTheDigestForGood(t *testing.T) {
 	})
 }
 
-// Replicas of every release that reads Format2 must come to the same digests, or a rolling restart would rebuild them.
+// Every release must come to the same digests, since each follows from those of the old log before it.
 func TestFormat2DigestsNeverChange(t *testing.T) {
 	if got, want := digests(t, -1, nil)[4], uint64(0xe09a0147cc83e5b3); got != want {
 		t.Errorf("got %#x, want %#x; a new field of the state must be left out of its JSON while it is zero", got, want)

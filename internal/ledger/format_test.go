@@ -10,20 +10,38 @@ import (
 
 func TestTheFormatRisesWithTheFirstNewerCommandAndNeverFalls(t *testing.T) {
 	o := NewOutpost(t, Earth)
-	o.Writes = ledger.Format1
+	o.Writes = ledger.Format4
 	o.UntilSnapshot()
-	Want(t, "the snapshot's version", o.LastSnapshot.State[0], 1)
+	Want(t, "the snapshot's version", o.LastSnapshot.State[0], 4)
 	o.Crash()
-	Want(t, "the format before the raise", o.Format(), ledger.Format1)
+	Want(t, "the format before the raise", o.Format(), ledger.Format4)
 
-	o.Writes = ledger.Format2
+	o.Writes = ledger.Format5
 	o.Tick(time.Second)
-	Want(t, "the summary's format", o.Summary().Format, ledger.Format2)
+	Want(t, "the summary's format", o.Summary().Format, ledger.Format5)
 
-	o.Writes = ledger.Format1 // as if proposed before the raise was applied
+	o.Writes = ledger.Format4 // as if proposed before the raise was applied
 	Want(t, "a late payment", o.Pay(Account(Earth, 1), Account(Earth, 2), 1).Outcome, ledger.Accepted)
 	o.UntilSnapshot()
-	Want(t, "the snapshot's version", o.LastSnapshot.State[0], 2)
+	Want(t, "the snapshot's version", o.LastSnapshot.State[0], 5)
 	o.Crash()
-	Want(t, "the format after a restart", o.Format(), ledger.Format2)
+	Want(t, "the format after a restart", o.Format(), ledger.Format5)
+}
+
+func TestOlderDataIsRaisedToFormat4UnaskedAndSavedOnlyThen(t *testing.T) {
+	for _, old := range []ledger.Format{ledger.Format1, ledger.Format2, ledger.Format3} {
+		o := NewOutpost(t, Earth)
+		o.Writes = old
+		for range 10 { // twice the work between snapshots
+			o.Tick(time.Second)
+		}
+		Want(t, "the format of the old log", o.Format(), old)
+		Want(t, "the snapshot", o.LastSnapshot, nil)
+
+		o.Writes = ledger.Format4
+		o.Commit(new(ledger.Step).Command(o.Format(), o.Clock), nil)
+		Want(t, "the format after one new command", o.Format(), ledger.Format4)
+		Want(t, "the snapshot's version", o.LastSnapshot.State[0], 4)
+		o.Crash()
+	}
 }

@@ -1,38 +1,23 @@
 package ledger
 
-import "time"
-
-// checkControl fails if an encoded control has a field that a released format lacks. The release of
-// version 1 would pass over such a field, and that of version 2 would exit.
+// checkControl fails if a control of an earlier format has a field that only format 5 knows.
+// Replicas of the previous release may still be applying the log, and would exit at such a field.
 func checkControl(f Format, body []byte) error {
-	switch f {
-	case Format1:
-		return decodeStrictly(body, new(format1Control))
-	case Format2:
-		return decodeStrictly(body, new(format2Control))
+	if f >= Format5 {
+		return nil
 	}
-	return nil
+	return decodeStrictly(body, new(format4Control))
 }
 
-// These types have all the fields that a control of their version may have. They must never change.
-type (
-	format1Control struct {
-		By, RevokeToken, CancelPlan uint64
-		AcceptClock                 bool
-		Lead                        time.Duration
-		IssueToken                  struct{ ID, Role, Account, ReadOnly, Label, Issued, Expires, Revoked any }
-		Plan                        struct{ ID, Start, End, PromiseAt, Until, Promised any }
-		Fork                        struct{ Why, Own, PeerHolds any }
-		Restore                     struct{ Era, Revoke any }
-		Era                         struct{ Stream, ID, Phase, Limit, Heard, Cleared, Earlier any }
-	}
-	format2Control struct {
-		By, RevokeToken, CancelPlan, AcceptClock, Lead, LoadContacts, AdoptContacts, Era any
+// format4Control has all the fields that a control of formats 1 to 4 may have. It must never change.
+type format4Control struct {
+	By, ByLife, RevokeToken, CancelPlan, Lead, LoadContacts, AdoptContacts, AcceptClock, Accepted, Era any
 
-		IssueToken struct{ ID, Role, Account, ReadOnly, Label, Issued, Expires, Revoked, Burst, PerSecond any }
-		Plan       struct{ ID, Start, End, PromiseAt, Until, Promised any }
-		Fork       struct{ Why, Own, PeerHolds, Lineage, Suspects any }
-		Restore    struct{ Life, Rank, KeepTokens, Revoke, Era any }
-		Move       struct{ Lineage, Promise, Accept, Learn, Superseded, Missed, Trust, Doubt, Forget, Shared, Rank any }
-	}
-)
+	Call        struct{ Key, Fields any }
+	IssueToken  struct{ ID, Role, Account, ReadOnly, Label, Issued, Expires, Revoked, Burst, PerSecond any }
+	Plan        struct{ ID, Start, End, PromiseAt, Until, Promised any }
+	Fork        struct{ Why, Own, PeerHolds, Lineage, Suspects any }
+	Revocations struct{ Outpost, Life, Count, Sum any }
+	Restore     struct{ Life, Rank, KeepTokens, Revoke, Operator, Era any }
+	Move        struct{ Lineage, Promise, Accept, Learn, Covers, Tail, Superseded, Missed, Trust, Doubt, Forget, Shared, Rank any }
+}

@@ -61,22 +61,21 @@ type savedState struct {
 // work and beginning the next, when nothing else is changing the state. The
 // state is only frozen here; encoding and fsync run in the background.
 func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
+	if l.format.Get() < formats.Floor { // an old log is being replayed, and the next new command raises the format
+		return
+	}
 	// A snapshot rewrites every account, so the more accounts there are, the rarer snapshots are.
 	if l.work < l.config.Options.SnapshotWork+4*l.accounts.Len() || !l.saving.CompareAndSwap(false, true) {
 		return
 	}
 	l.work = 0
-	saved := savedState{Names: l.Names, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest, Step: step.Append(nil, l.format.Get())}
+	saved := savedState{Names: l.Names, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest, Step: step.Append(nil)}
 	saved.Contacts, saved.Debts = l.contacts.Encoded(), l.debts.Save()
 	format, table, archive := l.format.Get(), l.tokens.Clone(), l.streams.Archive
 	drafts := l.adviser.Author.Copy()
 	l.mu.Lock()
 	accounts, streams, keys := l.accounts.Copy(l.mu.RLocker()), l.streams.Store.Checkpoint(), l.keys.Checkpoint()
-	encodeParts := l.parts.Freeze()
-	var credits money.CreditsCopy
-	if format >= Format3 {
-		credits = l.accounts.CopyCredits(l.mu.RLocker())
-	}
+	credits, encodeParts := l.accounts.CopyCredits(l.mu.RLocker()), l.parts.Freeze()
 	l.mu.Unlock()
 
 	release := func() error {
@@ -134,9 +133,6 @@ func (s *savedState) encode(format Format, accounts money.Copy, credits money.Cr
 	if s.Contacts != nil && xxh3.Hash(s.Contacts) != s.State.ContactsVersion.Sum {
 		return nil, disk.Corruptf("the contact plan has changed in memory")
 	}
-	if format == Format1 {
-		s.State.Tokens = table
-	}
 	small, err := json.Marshal(s)
 	if err != nil {
 		return nil, err
@@ -148,13 +144,8 @@ func (s *savedState) encode(format Format, accounts money.Copy, credits money.Cr
 	if format >= Format5 {
 		buf = wire.Bytes(buf, s.parts)
 	}
-	if format >= Format2 {
-		buf = table.Append(buf)
-	}
-	if format >= Format3 {
-		if buf, err = credits.Append(drafts.Append(buf)); err != nil {
-			return nil, err
-		}
+	if buf, err = credits.Append(drafts.Append(table.Append(buf))); err != nil {
+		return nil, err
 	}
 	return accounts.Append(buf)
 }

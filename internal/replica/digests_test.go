@@ -26,7 +26,7 @@ func TestTheStepperIsWokenByAReportThatCameEarly(t *testing.T) {
 		t.Fatal(err)
 	}
 	step, next := agreement.Point{Index: 1, Digest: 11}, agreement.Point{Index: 2, Digest: 22}
-	if err := l.Apply(step.Index, (&ledger.Step{Limit: 1}).Command(ledger.Format2, 2), nil); err != nil {
+	if err := l.Apply(step.Index, (&ledger.Step{Limit: 1}).Command(ledger.Format4, 2), nil); err != nil {
 		t.Fatal(err)
 	}
 	sim.Run(time.Millisecond)

@@ -385,7 +385,7 @@ func TestCreditsFromBeforeFormat3AreCountedOnce(t *testing.T) {
 		Converge(all)
 	}
 	for _, o := range all {
-		o.Writes = ledger.Format3
+		o.Writes = ledger.Format4
 		advise(o, 0)
 		o.Crash()
 		o.UntilSnapshot()

@@ -28,6 +28,8 @@ const (
 	V5
 	// Newest is the newest that this release reads.
 	Newest = V5
+	// Floor is the oldest that it writes. Earlier formats are only read and replayed.
+	Floor = V4
 )
 
 // Read checks the version byte of a command or a snapshot.

@@ -18,8 +18,9 @@ const (
 )
 
 // Header begins a command: its format, its kind and the leader's clock reading.
+// It writes no format below Floor, so the first new command raises older data to that.
 func Header(format Format, kind byte, reading entry.Time, size int) []byte {
-	return wire.Int(append(make([]byte, 0, size+16), byte(format), kind), reading.Reading())
+	return wire.Int(append(make([]byte, 0, size+16), byte(max(format, Floor)), kind), reading.Reading())
 }
 
 // Unknown is the error of a command that only a later release can apply. The

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/oldtest"
 )
 
 func TestADeliveryWaitsForTheNextStepAndNotForTheLast(t *testing.T) {
@@ -88,6 +89,6 @@ func TestOnlySoMuchWaitsForAStep(t *testing.T) {
 
 func TestFormat2HasNoDeliveries(t *testing.T) {
 	m := NewOutpost(t, Mars)
-	err := m.Apply(1, ledger.DeliveryCommand(ledger.Format2, m.Clock, 0, nil), nil)
+	err := m.Apply(1, oldtest.Command(ledger.Format2, ledger.DeliveryCommand(ledger.Format4, m.Clock, 0, nil)), nil)
 	Want(t, "it is refused as a later release's", errors.Is(err, disk.ErrVersion), true)
 }

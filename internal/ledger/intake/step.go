@@ -60,28 +60,21 @@ func (s *Step) command(kind byte, format formats.Format, reading entry.Time) []b
 	for _, p := range s.Pieces {
 		size += len(p.Data) + 40
 	}
-	return s.Append(formats.Header(format, kind, reading, size+64), format)
+	return s.Append(formats.Header(format, kind, reading, size+64))
 }
 
-// Append appends the body of the step as a command of that format has it.
-func (s *Step) Append(buf []byte, format formats.Format) []byte {
+// Append appends the body of the step, which is the same in every format from 3 on.
+func (s *Step) Append(buf []byte) []byte {
 	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
-	if format >= formats.V2 {
-		buf = wire.Int(wire.Int(wire.Uint(buf, s.Lineage), s.PlannedLead), s.Promise)
-	}
-	if format >= formats.V3 {
-		buf = wire.Uint(wire.Uint(append(buf, byte(s.CommonFormat)), s.Behind), s.Seconded)
-		buf = wire.Uint(buf, len(s.Advices))
-		for _, chunk := range s.Advices {
-			buf = wire.Bytes(buf, chunk)
-		}
+	buf = wire.Int(wire.Int(wire.Uint(buf, s.Lineage), s.PlannedLead), s.Promise)
+	buf = wire.Uint(wire.Uint(append(buf, byte(s.CommonFormat)), s.Behind), s.Seconded)
+	buf = wire.Uint(buf, len(s.Advices))
+	for _, chunk := range s.Advices {
+		buf = wire.Bytes(buf, chunk)
 	}
 	buf = wire.Uint(buf, len(s.Watermarks))
 	for _, m := range s.Watermarks {
-		buf = wire.Int(wire.Uint(wire.Uint(buf, m.Stream), m.Count), m.Time)
-		if format >= formats.V3 {
-			buf = wire.Int(buf, m.Clock)
-		}
+		buf = wire.Int(wire.Int(wire.Uint(wire.Uint(buf, m.Stream), m.Count), m.Time), m.Clock)
 	}
 	for _, p := range s.Pieces {
 		buf = p.Append(buf)

@@ -7,10 +7,12 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // UntilSnapshot steps until a snapshot is cut.
 func (o *Outpost) UntilSnapshot() {
+	Want(o.T, "whether the format has snapshots", o.Writes >= formats.Floor, true)
 	for last := o.LastSnapshot; o.LastSnapshot == last; {
 		o.Tick(time.Second)
 	}

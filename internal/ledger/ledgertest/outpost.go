@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/oldtest"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
@@ -112,9 +113,10 @@ func Must(t testing.TB, err error) {
 	}
 }
 
-// Commit logs a command and applies it.
+// Commit logs a command, in the format that the outpost writes, and applies it.
 func (o *Outpost) Commit(command []byte, tag any) {
 	o.T.Helper()
+	command = oldtest.Command(o.Writes, command)
 	o.Log = append(o.Log, command)
 	Must(o.T, o.Apply(uint64(len(o.Log)), command, tag))
 	o.Sim.Run(time.Millisecond)

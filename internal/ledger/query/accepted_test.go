@@ -151,7 +151,7 @@ func TestInFormat2AQuietStreamIsCoveredOnlyByWordOfItsClock(t *testing.T) {
 }
 
 func TestAFinalPeriodStaysFinal(t *testing.T) {
-	all, at := quietUnderAPromise(t, ledger.Format3)
+	all, at := quietUnderAPromise(t, ledger.Format4)
 	e, m := all[Earth], all[Mars]
 	Want(t, "at first", coverage(e, at, nil), "[] true")
 	e.Crash()

@@ -132,9 +132,7 @@ func (p *Proposal) encode(b *Batch, valid int) {
 // append appends the batch as a command of that format has it.
 func (p *Proposal) append(buf []byte, format formats.Format) []byte {
 	flagsAt := len(buf) + p.flagsAt
-	if buf = append(buf, p.encoded...); format < formats.V2 {
-		return buf
-	}
+	buf = append(buf, p.encoded...)
 	buf[flagsAt] |= p.laterFlags & batchFlags(format)
 	if buf = p.appendVerdicts(buf); len(p.allowed) == 0 {
 		return buf
@@ -197,7 +195,7 @@ func (ps Proposals) Command(format formats.Format, reading entry.Time) []byte {
 	}
 	buf := formats.Header(format, formats.BatchesCommand, reading, size)
 	for _, p := range ps {
-		buf = p.append(buf, format)
+		buf = p.append(buf, max(format, formats.Floor))
 	}
 	return buf
 }

@@ -2,6 +2,7 @@ package restoring
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/recovery"
@@ -18,7 +19,7 @@ import (
 // committed. It has the oldest version, so that those after it are applied as they would have been.
 // Its body tells it from one that format 3 wrote, after which less is noted.
 func TailMark() []byte {
-	return append(formats.Header(formats.V1, formats.TailCommand, 0, 1), byte(formats.V4))
+	return append(wire.Int([]byte{byte(formats.V1), formats.TailCommand}, entry.Time(0)), byte(formats.V4))
 }
 
 // setTailAside takes the entries that were made since the TailMark out of the own stream.

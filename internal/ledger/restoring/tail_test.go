@@ -44,7 +44,7 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 				tail = append(tail, ledger.Request{From: Account(Mars, 2), To: Account(Earth, 1), Amount: amount, Key: o.NewKey()})
 				Want(t, "the tail's number", o.Request(tail[i]).Number, committed+1+entry.Number(i))
 			}
-			o.UntilSnapshot()
+			o.Tick(time.Second)
 			Want(t, "the format after the mark", o.Format(), ledger.Format2)
 			var back ledger.Step
 			if c.back > 0 {

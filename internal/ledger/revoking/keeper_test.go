@@ -31,6 +31,7 @@ func TestNoLabelSparesATokenFromARestore(t *testing.T) {
 			Must(t, e.Control(ledger.Control{IssueToken: &ledger.Token{ID: 1, Role: "operator", Label: token.AdminLabel}}))
 			Must(t, e.Control(ledger.Control{RevokeToken: 3}))
 			Must(t, e.Control(ledger.Control{Restore: &ledger.Restore{Life: 7, KeepTokens: c.keep}}))
+			e.Writes = ledger.NewestFormat
 			e.UntilSnapshot()
 			e.Crash()
 			Want(t, "whether the labelled token has ended", e.Revoked(1) || e.EndedByRestore(1, 0), c.ended)

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"slices"
-	"strconv"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -102,25 +101,7 @@ func Read(in *wire.Reader) *Table {
 	return ts
 }
 
-// MarshalJSON gives the form that a version 1 snapshot has: an object of tokens by id.
-func (ts *Table) MarshalJSON() ([]byte, error) {
-	out := []byte{'{'}
-	for i := range ts.buckets {
-		for r := range ts.buckets[i].Load().all {
-			text, err := json.Marshal(r.decode())
-			if err != nil {
-				return nil, err
-			}
-			if len(out) > 1 {
-				out = append(out, ',')
-			}
-			out = append(append(strconv.AppendUint(append(out, '"'), uint64(r.id()), 10), `":`...), text...)
-		}
-	}
-	return append(out, '}'), nil
-}
-
-// UnmarshalJSON undoes MarshalJSON.
+// UnmarshalJSON reads the form that a version 1 snapshot has: an object of tokens by id.
 func (ts *Table) UnmarshalJSON(text []byte) error {
 	var tokens map[ID]*Token
 	err := json.Unmarshal(text, &tokens)
