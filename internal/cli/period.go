@@ -72,11 +72,19 @@ func (f byFlag) bound(p point) *api.Bound {
 
 // coverageReport says in JSON whether an answer by time may be incomplete.
 type coverageReport struct {
-	Complete       *bool     `json:"complete,omitempty"`
-	Awaited        []string  `json:"awaited,omitempty"`
-	CompleteBefore time.Time `json:"complete_before,omitzero"`
+	Complete       *bool       `json:"complete,omitempty"`
+	Awaited        []string    `json:"awaited,omitempty"`
+	CompleteBefore time.Time   `json:"complete_before,omitzero"`
+	DatesInDoubt   []doubtSpan `json:"dates_in_doubt,omitempty"`
 	// verb says what kind of time that is.
 	verb string
+}
+
+// doubtSpan is an api.DoubtSpan.
+type doubtSpan struct {
+	Outpost string    `json:"outpost"`
+	From    time.Time `json:"from"`
+	Until   time.Time `json:"until,omitzero"`
 }
 
 func (f byFlag) coverageReport(c *api.Coverage) coverageReport {
@@ -87,14 +95,28 @@ func (f byFlag) coverageReport(c *api.Coverage) coverageReport {
 	if f.By == "stamp" {
 		verb = "stamped"
 	}
-	return coverageReport{&c.Complete, c.Awaited, optionalTime(c.CompleteBefore), verb}
+	var doubts []doubtSpan
+	for _, d := range c.DatesInDoubt {
+		doubts = append(doubts, doubtSpan{d.Outpost, optionalTime(d.From), optionalTime(d.Until)})
+	}
+	return coverageReport{&c.Complete, c.Awaited, optionalTime(c.CompleteBefore), doubts, verb}
 }
 
-// caveat is a sentence on what the outpost that was asked may lack, or "" if it lacks nothing.
+// caveat is a sentence on what the outpost that was asked may lack, and one on each span of doubt. It is "" if there is neither.
 func (r coverageReport) caveat(at string) string {
-	if r.Complete == nil || *r.Complete {
-		return ""
+	var text strings.Builder
+	if r.Complete != nil && !*r.Complete {
+		fmt.Fprintf(&text, "This may be incomplete: %s has everything %s before %s, and later entries may still come from %s.\n",
+			at, r.verb, words.Time(r.CompleteBefore), strings.Join(r.Awaited, ", "))
 	}
-	return fmt.Sprintf("This may be incomplete: %s has everything %s before %s, and later entries may still come from %s.\n",
-		at, r.verb, words.Time(r.CompleteBefore), strings.Join(r.Awaited, ", "))
+	for _, d := range r.DatesInDoubt {
+		if d.Until.IsZero() {
+			fmt.Fprintf(&text, "Dates are in doubt: %s has had no clock that it can trust since %s, so its entries from then on may be much later than their dates.\n",
+				d.Outpost, words.Time(d.From))
+		} else {
+			fmt.Fprintf(&text, "Dates are in doubt: %s had no clock that it could trust from %s, and its entries that are marked date_in_doubt may be as late as %s.\n",
+				d.Outpost, words.Time(d.From), words.Time(d.Until))
+		}
+	}
+	return text.String()
 }

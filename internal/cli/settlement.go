@@ -112,6 +112,10 @@ func (r *settlementReport) writeCoverage(w io.Writer, ends bool) {
 	case r.Final:
 		fmt.Fprintln(w, "The period is final: these sums never change.")
 	default:
-		fmt.Fprintf(w, "The period is not yet final at %s, so these sums may still grow.\n%s", r.At, r.caveat(r.At))
+		fmt.Fprintf(w, "The period is not yet final at %s, so these sums may still grow.\n", r.At)
 	}
+	if !ends {
+		r.Complete = nil // a period with no end is never complete, which needs no warning
+	}
+	fmt.Fprint(w, r.caveat(r.At))
 }

@@ -19,6 +19,7 @@ type command struct {
 	format  Format
 	kind    byte
 	reading entry.Time
+	inDoubt bool
 	body    []byte
 
 	// One of these is set, by kind.
@@ -34,7 +35,9 @@ func readHeader(data []byte) (c command, err error) {
 		return c, err
 	}
 	c.kind, c.reading = r.Byte(), entry.Time(r.Int())
-	c.body = r.Rest
+	if c.body = r.Rest; c.format >= Format5 {
+		c.kind, c.inDoubt = c.kind&^formats.InDoubt, c.kind&formats.InDoubt != 0
+	}
 	return c, r.Err()
 }
 

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
@@ -147,7 +148,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		upkeep:   upkeep{onError: c.OnError},
 		debts:    paying.Debts{Speed: cmp.Or(c.Speed, 1)},
 	}
-	l.streams.Spare = l.spare
+	l.streams.Spare, l.streams.Doubts = l.spare, doubts.Part.In(l.parts)
 	stamps := &l.order.Stamps
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
 	l.own = &paying.OwnStream{Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
@@ -286,10 +287,12 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	}
 	switch c.kind {
 	case formats.BatchesCommand:
+		l.followOwnDoubt(&c)
 		l.mu.Lock()
 		err = l.batches.Apply(c.batches, proposals)
 		l.mu.Unlock()
 	case formats.StepCommand:
+		l.followOwnDoubt(&c)
 		err = l.applyStep(index, c.step, len(c.body))
 	case formats.DeliveryCommand:
 		l.delivered.Add(c.step, len(c.body))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/shipping"
@@ -10,6 +11,7 @@ import (
 var parts = []part.Kind{
 	roster.Part,
 	shipping.Part,
+	doubts.Part,
 }
 
 // foundRoster lists the outposts that the genesis was made for, as format 5 begins.

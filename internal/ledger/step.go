@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -63,7 +64,9 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		err = l.keys.BuildGuards()
 	}
 	if err == nil {
+		last := l.order.Reading
 		err = l.adviser.Follow(next)
+		l.recordRise(last)
 	}
 	l.mu.Unlock()
 	if err != nil {
@@ -114,13 +117,35 @@ func (l *Ledger) begin(index uint64, next *Step) {
 			return f
 		}
 		limit, further := next.FinalLimits(summary.Format)
-		f.Step, f.err = l.streams.Finalizer.Advance(summary.View, summary.Frontier, limit, further)
-		if f.reached = summary.Frontier; f.More || f.Fault != "" {
+		if f.reached, f.err = l.finalUpTo(summary); f.err != nil {
+			return f
+		}
+		if f.Step, f.err = l.streams.Finalizer.Advance(summary.View, f.reached, limit, further); f.More || f.Fault != "" {
 			f.reached = f.Tip.Stamp - 1
 		}
 		return f
 	}, done)
 	l.step.Store(s)
+}
+
+// finalUpTo is the frontier, unless that would make a credit spendable with no room for a cover between it and the next own entry.
+func (l *Ledger) finalUpTo(s *Summary) (entry.Stamp, error) {
+	frontier, spendable := s.Frontier, order.SpendableUpTo(s.Watermark.Time)
+	for stream := range entry.Outpost(l.Outposts) {
+		if s.Format < Format5 || frontier <= spendable || stream == l.Home {
+			continue
+		}
+		count, err := s.View.CountAt(stream, spendable)
+		if count = max(count, s.Final.Counts[stream]); err == nil && count < s.View.Count(stream) {
+			var next entry.Entry
+			next, _, err = s.View.Get(stream, count+1)
+			frontier = min(frontier, next.Stamp-1)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return frontier, nil
 }
 
 // install waits for the last step's work and gives it effect.
@@ -173,6 +198,10 @@ func (l *Ledger) takeEffect(in *intake.Result, final *finality) error {
 		}
 	}
 	l.streams.View, l.order.Heard = l.streams.Store.View(), in.Heard
+	if l.format.Get() >= Format5 {
+		l.observe(in.Newest) // no debit may be dated before a credit that it spends
+		l.followHeardDoubts(in)
+	}
 	l.streams.NoteUnreadable(in.Unreadable)
 	l.streams.NoteRefuted(&in.OfferResult)
 	l.settle(final.Step)

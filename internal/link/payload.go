@@ -60,14 +60,28 @@ func (m StreamWatermark) slot() int {
 
 func appendPiece(dst []byte, p block.Piece) []byte { return p.Append(append(dst, tagPiece)) }
 
+// The flags of a watermark.
+const (
+	promiseFlag = 1 << iota
+	inDoubtFlag
+)
+
 func appendWatermark(dst []byte, m StreamWatermark) []byte {
-	dst = wire.Bool(wire.Uint(append(dst, tagWatermark), m.Stream), m.Promise)
+	var flags byte
+	if m.Promise {
+		flags |= promiseFlag
+	}
+	if m.InDoubt {
+		flags |= inDoubtFlag
+	}
+	dst = append(wire.Uint(append(dst, tagWatermark), m.Stream), flags)
 	dst = wire.Int(wire.Uint(dst, m.Watermark.Count), m.Watermark.Time)
 	return wire.Int(dst, m.Clock-entry.Time(m.Watermark.Time))
 }
 
 func readWatermark(r *wire.Reader, outposts int) StreamWatermark {
-	m := StreamWatermark{Stream: readOutpost(r, outposts), Promise: r.Bool()}
+	stream, flags := readOutpost(r, outposts), r.Byte()
+	m := StreamWatermark{Stream: stream, Promise: flags&promiseFlag != 0, InDoubt: flags&inDoubtFlag != 0}
 	m.Watermark = entry.Watermark{Count: entry.Number(r.Below(math.MaxInt64)), Time: entry.Stamp(r.Int())}
 	m.Clock = entry.Time(m.Watermark.Time) + entry.Time(r.Int())
 	return m

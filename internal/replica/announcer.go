@@ -97,7 +97,8 @@ func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
 		return nil
 	}
 	home := a.home
-	watermarks := []link.StreamWatermark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading}}
+	inDoubt := s.Doubts.Lasts(home) && s.EveryOutpostReads(ledger.Format5)
+	watermarks := []link.StreamWatermark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading, InDoubt: inDoubt}}
 	if s.Promise.Time != 0 {
 		watermarks = append(watermarks, link.StreamWatermark{Stream: home, Watermark: s.Promise, Clock: s.Reading, Promise: true})
 	}

@@ -88,7 +88,7 @@ func (c *closer) hear(heard link.PeerStatus, n *peerStatus) {
 		least = max(least, l.Summary().CommonFormat)
 	}
 	peer := &closing.Peer{Answer: n.answer, Outdated: ledger.Format(n.ReadsFormat) < least}
-	peer.Stamping = entry.Stamp(n.Clock.Add(n.Lead))
+	peer.Stamping, peer.Reads5 = entry.Stamp(n.Clock.Add(n.Lead)), ledger.Format(n.ReadsFormat) >= ledger.Format5
 	for s, count := range n.Held {
 		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.chains[s][:]})
 		peer.Holds = append(peer.Holds, heard.Holds[s])
@@ -133,7 +133,7 @@ func (c *closer) move() {
 		return
 	}
 	s := l.Summary()
-	peers[c.home] = &closing.Peer{Answer: s.Answer, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}
+	peers[c.home] = &closing.Peer{Answer: s.Answer, Reads5: s.Format >= ledger.Format5, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}
 	peers[c.home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
 		peers[c.home].Holds = append(peers[c.home].Holds, s.View.Ahead(stream))

@@ -166,6 +166,11 @@ func (n *Node) TokenTime() time.Time {
 	return now.UTC()
 }
 
+// TokenDisputed reports whether a token that TokenTime lets through may have expired, since the clock is in doubt and the machines disagree.
+func (n *Node) TokenDisputed(expires time.Time) bool {
+	return n.host.folder.Anchor.Wall.IsZero() && n.time.disputed(expires)
+}
+
 // HandOver hands over leadership, if this replica has it, ahead of a planned stop.
 func (n *Node) HandOver() {
 	_, _ = await(context.Background(), n, nil, func(done func(struct{}, error)) {

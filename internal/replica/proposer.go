@@ -43,6 +43,7 @@ type proposer struct {
 	loop, chores           loop.Loop
 	now                    func() time.Duration
 	state                  *state
+	inDoubt                func() bool
 	mayPropose             func() (entry.Time, error)
 	propose, proposeUrgent proposeFunc
 	confirmOutcome         func(outcome error, done func(error))
@@ -185,9 +186,10 @@ func (p *proposer) send() {
 }
 
 func (p *proposer) command(proposals ledger.Proposals, propose proposeFunc) {
+	inDoubt := p.inDoubt()
 	if now, err := p.mayPropose(); err != nil {
 		proposals.Fail(err)
 	} else {
-		propose(proposals.Command(p.state.format(), now), proposals, proposals.Fail)
+		propose(ledger.WithDoubt(proposals.Command(p.state.format(), now), inDoubt), proposals, proposals.Fail)
 	}
 }

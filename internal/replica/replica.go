@@ -117,6 +117,8 @@ func (r *Replica) AcceptClockAsync(by ledger.Control, done func(entry.Time, erro
 	switch wall, was := r.time.toAccept(); {
 	case wall == 0:
 		done(0, ErrNoMajority)
+	case r.time.split():
+		done(0, fmt.Errorf("%w: %s", ledger.ErrControl, explainSplit))
 	case was.Sub(wall) > clock.Bound:
 		done(0, fmt.Errorf("%w: accepting only moves a clock forward, and %s", ledger.ErrControl, explainAhead(was.Sub(wall))))
 	default:

@@ -56,7 +56,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	r.proposer = newProposer(&proposer{
 		loop: proposing, chores: chores, now: now, state: state,
-		mayPropose: r.controller.mayPropose, propose: group.propose, proposeUrgent: group.proposeUrgent, confirmOutcome: r.controller.confirmOutcome,
+		inDoubt: r.time.inDoubt, mayPropose: r.controller.mayPropose, propose: group.propose, proposeUrgent: group.proposeUrgent, confirmOutcome: r.controller.confirmOutcome,
 	})
 	r.closer = newCloser(closings, &closer{
 		place: here, state: state, random: c.Runtime.Uint64, wall: r.time.wall,

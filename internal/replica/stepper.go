@@ -88,7 +88,9 @@ type inbox interface {
 // stepClock is what the stepper needs of the timekeeper.
 type stepClock interface {
 	reading() entry.Time
+	inDoubt() bool
 	pull(reading entry.Time)
+	vouch(reading entry.Time)
 	confirm(outposts func() []OutpostStatus)
 }
 
@@ -146,7 +148,8 @@ func (s *stepper) step() {
 	if step.CommonFormat >= oldestFormat { // a step in a newer format raises the outpost's
 		format = max(format, s.readFormat())
 	}
-	s.send(step.Command(format, s.clock.reading()), &s.inFlight)
+	inDoubt := s.clock.inDoubt()
+	s.send(ledger.WithDoubt(step.Command(format, s.clock.reading()), inDoubt), &s.inFlight)
 }
 
 // deliver proposes some of the backlog for the next step, while that step has to wait.
@@ -241,8 +244,10 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		// A peer's clock pulls ours forward. Its watermark, which may be a promise, never does.
 		s.clock.pull(m.Clock)
 		heard := ledger.StreamWatermark{Stream: m.Stream, Watermark: m.Watermark}
-		if !m.Promise { // a promise has the count from when it was made, and the clock from when it was sent
+		// A promise has the count from when it was made, and the clock from when it was sent. A clock in doubt completes no period.
+		if !m.Promise && !m.InDoubt {
 			heard.Clock = m.Clock
+			s.clock.vouch(m.Clock)
 		}
 		step.Watermarks = append(step.Watermarks, heard)
 	}

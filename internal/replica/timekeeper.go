@@ -47,6 +47,10 @@ type timekeeper struct {
 	// These are the clock, the majority's wall time and the fastest machine's as of the
 	// last update. The majority's runs on until those that are heard show it to be wrong. Heartbeats bring an update several times a second.
 	lastNow, lastMajority, lastFastest runningTime
+	// doubted says that the last committed reading was in doubt. lastDisputed is 0 unless the clock is in doubt,
+	// and then the time that no majority of the machines has denied.
+	doubted      bool
+	lastDisputed runningTime
 
 	// file guards the clock file, whose folder the Raft group removes in a rebuild.
 	file  sync.Mutex
@@ -81,6 +85,11 @@ func (t *timekeeper) update(f func(c *clock.Clock, uptime time.Duration)) {
 			t.lastMajority.set(wall, uptime)
 		}
 		t.lastFastest.set(c.FastestWall(uptime), uptime)
+		var disputed entry.Time
+		if c.InDoubt(t.doubted, uptime) {
+			disputed = cmp.Or(c.LatestWall(uptime), c.FastestWall(uptime))
+		}
+		t.lastDisputed.set(disputed, uptime)
 	})
 }
 
@@ -94,6 +103,30 @@ func (t *timekeeper) reading() (reading entry.Time) {
 	t.with(func(c *clock.Clock, uptime time.Duration) { reading = c.Reading(uptime) })
 	return network.OnTick(reading, t.tick, entry.TimeOf(t.net.Genesis))
 }
+
+// inDoubt reports whether a reading may be behind the true time. Call it before taking the reading, since a doubt ends with a jump.
+func (t *timekeeper) inDoubt() (is bool) {
+	t.with(func(c *clock.Clock, uptime time.Duration) { is = c.InDoubt(t.doubted, uptime) })
+	return is
+}
+
+// vouch takes in a reading that pull has had, if its outpost has no doubt of it.
+func (t *timekeeper) vouch(reading entry.Time) {
+	t.update(func(c *clock.Clock, uptime time.Duration) { c.Vouch(reading, uptime) })
+}
+
+// disputed reports whether the clock is in doubt, and the machines can't show that a time is still to come. It takes no lock.
+func (t *timekeeper) disputed(at time.Time) bool {
+	return t.lastDisputed.at(0) != 0 && !at.After(t.lastDisputed.at(t.host.Uptime()).UTC())
+}
+
+// split reports whether the clock is in doubt, and the machines don't agree on a time to accept.
+func (t *timekeeper) split() (is bool) {
+	t.with(func(c *clock.Clock, uptime time.Duration) { is = c.InDoubt(t.doubted, uptime) && c.Split(uptime) })
+	return is
+}
+
+const explainSplit = "the machines that are up disagree on the time, and nothing here can tell which is right; set the clock that is wrong, or start a replica that is down"
 
 func (t *timekeeper) unconfirmed() (is bool) {
 	t.with(func(c *clock.Clock, uptime time.Duration) { is = c.Unconfirmed(uptime) })
@@ -146,6 +179,7 @@ func (t *timekeeper) follow(s *ledger.Summary) {
 		}
 	}
 	t.update(func(c *clock.Clock, uptime time.Duration) {
+		t.doubted = s.Doubts.Lasts(t.home)
 		if c.Reach(max(s.Reading, s.ControlReading), uptime); len(t.net.Outposts) > 1 {
 			c.HeardOthers(others, uptime)
 		}
@@ -185,8 +219,10 @@ func (t *timekeeper) alarm(leading bool) (detail string) {
 		switch off, tooFar := c.WallOffset(uptime); {
 		case leading && c.Unconfirmed(uptime):
 			detail = "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`"
+		case leading && c.InDoubt(t.doubted, uptime) && c.Split(uptime):
+			detail = "new payments are marked date_in_doubt, because " + explainSplit
 		case tooFar && off > 0:
-			detail = fmt.Sprintf("the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, new payments are dated that much early, so run `meridian clock accept`", off.Round(time.Second))
+			detail = fmt.Sprintf("the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, new payments are dated that much early, and are marked date_in_doubt unless another outpost vouches for the clock, so run `meridian clock accept`", off.Round(time.Second))
 		case tooFar:
 			detail = explainAhead(-off)
 		}

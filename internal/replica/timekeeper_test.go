@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/doubts"
 )
 
 type fixedHost struct {
@@ -131,14 +131,34 @@ func TestTheTokensTimeDoesNotGoBackWhileMachinesAreNotHeard(t *testing.T) {
 	hear(0, 0, 0) // they were wrong, and have been set
 }
 
-// From inside, this looks just like one fast machine, which must end no token.
-func TestKnownIssueOneSlowMachineRevivesATokenAfterAPowerCutWhileAnotherIsDown(t *testing.T) {
+// After a power cut, one slow machine and one that is right look just like a right one and a fast one.
+func TestATokenIsDisputedWhileTheClockIsInDoubtAndTheMachinesDisagree(t *testing.T) {
 	const off = 72 * time.Hour
-	host := &fixedHost{wall: noon.Add(off), uptime: time.Minute}
-	keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
-	keeper.reach(noon)
-	keeper.heard(0, host.wall)
-	keeper.heard(1, noon)
-	behind := host.wall.Sub(keeper.wall())
-	knowntest.ExpectFailure(t, behind == 0, "tokens are judged %v behind the time", behind)
+	expired, good := noon.Add(off/2).UTC(), noon.Add(2*off).UTC()
+	for name, c := range map[string]struct {
+		before   func(*timekeeper)
+		disputed bool
+	}{
+		"after a power cut":               {func(*timekeeper) {}, true},
+		"with a clock that ran all along": {func(k *timekeeper) { k.heard(1, noon); k.heard(2, noon) }, false},
+		"once the ledger has recorded the doubt": {func(k *timekeeper) {
+			k.heard(1, noon)
+			k.heard(2, noon)
+			k.follow(&ledger.Summary{Reading: noon, Doubts: doubts.State{Spans: []doubts.Span{{From: noon}}}})
+		}, true},
+	} {
+		host := &fixedHost{wall: noon.Add(off), uptime: time.Minute}
+		keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
+		keeper.reach(noon)
+		c.before(keeper)
+		host.uptime += keeper.net.Mission(wallLasts) + time.Second // the third machine is down
+		keeper.heard(0, host.wall)
+		keeper.heard(1, keeper.now())
+		if keeper.wall().UTC().After(expired) || keeper.disputed(expired) != c.disputed || keeper.disputed(good) || keeper.split() != c.disputed {
+			t.Errorf("%s, tokens are judged at %v, and one in between is disputed: %v", name, keeper.wall().UTC(), keeper.disputed(expired))
+		}
+		if keeper.heard(2, keeper.now()); keeper.disputed(expired) || keeper.inDoubt() {
+			t.Errorf("%s, a majority for the clock leaves it in doubt", name)
+		}
+	}
 }

@@ -142,6 +142,9 @@ func (s *service) authenticate(ctx context.Context, header http.Header, who *cal
 	return problem
 }
 
+var errTokenDisputed = rpc.Problemf(api.ReasonNoMajority, "the outpost's clock is in doubt, and its machines disagree on whether the token has expired; "+
+	"try again once an operator has set their clocks, or has started a replica that is down")
+
 var errRevoked = rpc.Problemf(api.ReasonTokenRevoked, "the token has been revoked; ask an operator for a new one")
 
 // revocations knows which tokens have been ended. Both a Node and a ledger do.
@@ -177,6 +180,8 @@ func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.
 		return nil, errRevoked
 	case endedByRestore(claims, known):
 		return nil, errEndedByRestore
+	case s.node.TokenDisputed(claims.Expires):
+		return nil, errTokenDisputed
 	}
 	return claims, nil
 }

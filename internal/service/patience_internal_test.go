@@ -57,6 +57,7 @@ func TestARejectionIsHeldForHalfOfItsCallersWait(t *testing.T) {
 type lenient struct{ alone }
 
 func (lenient) TokenTime() time.Time                                  { return time.Now() }
+func (lenient) TokenDisputed(time.Time) bool                          { return false }
 func (lenient) Revoked(ledger.TokenID) bool                           { return false }
 func (lenient) EndedByRestore(ledger.TokenID, entry.Incarnation) bool { return false }
 func (lenient) Overloaded() bool                                      { return false }

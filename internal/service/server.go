@@ -65,6 +65,7 @@ type Node interface {
 	Leader() int
 	Now() entry.Time
 	TokenTime() time.Time
+	TokenDisputed(expires time.Time) bool
 	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
 	ClockReports() []ledger.ClockReport
 	LackingContacts(contacts.Version) []entry.Outpost

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -47,6 +48,8 @@ type suspect struct {
 	*request
 	by *Life
 	id entry.ID // zero if it got no answer
+	// batch is the numbers of its atomic batch, or else its own. It is safe only if they all are.
+	batch entry.Range
 	// The entry can have existed only between these times.
 	from, until int64
 }
@@ -69,6 +72,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 		for _, l := range lives {
 			lr.checkKeys(l)
 			lr.checkVault(l)
+			lr.checkBatches(l)
 			lr.checkOverruling(l)
 			lr.checkBranch(l)
 			if l.ended != never {
@@ -185,6 +189,18 @@ func (lr *lossReview) checkKeys(l *Life) {
 	}
 }
 
+// checkBatches requires that the rows of an atomic batch, as a life answered them, are all kept or all gone.
+func (lr *lossReview) checkBatches(l *Life) {
+	first := map[entry.Range]*reply{}
+	for _, p := range l.replies {
+		if other := first[p.Batch]; other == nil {
+			first[p.Batch] = p
+		} else if p.Batch != (entry.Range{}) && other.kept != p.kept {
+			lr.checker.Fail(RuleAtomic, "only one of %s and %s is kept, which are of one atomic batch", lr.format(other.ID), lr.format(p.ID))
+		}
+	}
+}
+
 // paidSince reports whether a request was sent to a later life than the one that refused it, and so may have been paid.
 func (lr *lossReview) paidSince(q *request, refusal *reply) bool {
 	return slices.ContainsFunc(q.sends, func(s send) bool { return s.to.index > refusal.by.index && s.to.ended != never })
@@ -201,7 +217,7 @@ func (lr *lossReview) findSuspects(q *request) {
 		for _, p := range q.replies {
 			switch {
 			case p.by == s.to && p.names() && !p.kept:
-				found.id = p.ID
+				found.id, found.batch = p.ID, cmp.Or(p.Batch, entry.Range{First: p.ID.Number, Last: p.ID.Number})
 			case p.by == s.to && !p.Invalid:
 				refused = true
 			case p.by.index > s.to.index && (!p.names() || p.kept || !p.Replayed && !p.Invalid):
@@ -220,7 +236,7 @@ func (lr *lossReview) findSuspects(q *request) {
 // lastChance is the last life at whose end an acknowledged entry had no safe copy, or nil.
 func (lr *lossReview) lastChance(s *suspect) (last *Life) {
 	for _, l := range lr.lives[s.by.home][s.by.index:] {
-		if l.ended != never && lr.safe(l) < s.id.Number {
+		if l.ended != never && lr.safe(l) < s.batch.Last {
 			last = l
 		}
 	}
@@ -245,7 +261,7 @@ func (lr *lossReview) remade(s *suspect) bool {
 	}
 	return slices.ContainsFunc(lr.later(s.by), func(next *Life) bool {
 		l := lr.lives[next.home][next.index-1]
-		return next.backup.Salvaged && (l.overruled || lr.atSurvivors(l) < s.id.Number)
+		return next.backup.Salvaged && (l.overruled || lr.atSurvivors(l) < s.batch.Last)
 	})
 }
 
@@ -259,7 +275,7 @@ func (lr *lossReview) checkLosses() {
 	for i := range lr.suspects {
 		s := &lr.suspects[i]
 		before := s.id
-		before.Number--
+		before.Number = s.batch.First - 1
 		if (s.id.Number == 0 || !gone[before]) && lr.salvagedAfter(s.by) && lr.paysALostOpening(s) {
 			for _, l := range lr.lives[s.by.home][s.by.index:] {
 				stranded[l] = stranded[l] || l == s.by || l.served < s.until
@@ -277,7 +293,7 @@ func (lr *lossReview) checkLosses() {
 		}
 		switch lr.outcome.Lost++; {
 		case lr.lastChance(s) != nil:
-		case stranded[s.by] && lr.atSurvivors(s.by) < s.id.Number:
+		case stranded[s.by] && lr.atSurvivors(s.by) < s.batch.Last:
 			lr.outcome.Stranded++
 		default:
 			lr.checker.Fail(RuleLoss, "%s is lost, though its outpost's first %d entries were safe", lr.format(s.id), lr.safe(s.by))

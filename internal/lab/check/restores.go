@@ -89,6 +89,8 @@ type Reply struct {
 	Opened   entry.Account // by an Open
 	Reason   string
 	Replayed bool
+	// Batch is the numbers that the answer gave the rows of an atomic batch, or zero.
+	Batch entry.Range
 	// Invalid means that the answer does not settle the key.
 	Invalid          bool
 	Final            entry.Position

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // lossRun is a small correct run with one restore, which each test spoils in one way.
@@ -239,5 +240,26 @@ func TestARestoreMayCostNothingElse(t *testing.T) {
 			r.judge(t)
 			wantFinding(t, r.Checker, c.rule, c.text)
 		})
+	}
+}
+
+// The peer holds the first row of a batch of two.
+func TestARestoreMayNotKeepPartOfAnAtomicBatch(t *testing.T) {
+	for name, spoil := range map[string]func(*lossRun){
+		"as it was answered": func(r *lossRun) {
+			for _, p := range r.before.replies[2:] {
+				p.Batch = entry.Range{First: 3, Last: 4}
+			}
+		},
+		"as the history marks it": func(r *lossRun) {
+			r.rows[3].Extras = entry.Extra{More: true}.Pack()
+			r.Lineage = closing.Lineage{{Cuts: []closing.Cut{{Count: 3, Opens: reborn}}}}
+		},
+	} {
+		r := newLossRun(3)
+		spoil(r)
+		if r.judge(t); !slices.ContainsFunc(r.Findings(), func(f Finding) bool { return f.Rule == RuleAtomic }) {
+			t.Errorf("%s, the findings are %v", name, r.Findings())
+		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -393,8 +392,8 @@ func TestATailIsNotCoveredWhenItsStreamHasNoRoomForTheOtherCovers(t *testing.T) 
 	w.requireKeys(s.batches[Near], w.count[Near])
 }
 
-// Far has a lead, so a credit that third pays after far's loss sorts before the debit, and makes up for the lost one.
-func TestKnownIssueABalanceByDateIsNegativeBetweenASpendingAndALaterCredit(t *testing.T) {
+// Far has a lead, so a credit that third pays after far's loss sorts before the debit.
+func TestALaterCreditHidesNoLostOneFromABalanceByDate(t *testing.T) {
 	w, earner, lead := CalmWorld(t), entry.NewAccount(Far, 1), 30*time.Minute
 	w.opened = nil
 	w.Must(w.command(Far, ledger.Control{Lead: &lead}))
@@ -405,5 +404,7 @@ func TestKnownIssueABalanceByDateIsNegativeBetweenASpendingAndALaterCredit(t *te
 	w.Must(err)
 	b, err := l.BalanceAt(earner, ledger.Bound{Accepted: spent.Row.AcceptedAt})
 	w.Must(err)
-	knowntest.ExpectFailure(t, b.Final >= 0, "as of its spending, the earner has %d", b.Final)
+	w.Require(b.Final == 0, "as of its spending, the earner has %d", b.Final)
+	w.requireCovered(poor)
+	w.Require(w.balanceOf(earner).Final == poor, "the earner lacks the later credit")
 }

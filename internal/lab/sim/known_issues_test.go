@@ -34,11 +34,3 @@ func TestKnownIssueANewCreditWaitsTwoLightTimesBehindABacklog(t *testing.T) {
 	took, limit := w.missionTime().Sub(paid), net.LightTime(network.Earth1, network.Mars)+3*time.Minute
 	knowntest.ExpectFailure(t, took <= limit, "the wage cleared after %v, want at most %v", took, limit)
 }
-
-func TestKnownIssueALateFirstStartInTheDarkDatesPaymentsAtTheGenesis(t *testing.T) {
-	w := startWithClocks(t, quarter, quarter, quarter)
-	w.Blackout(Far, true)
-	w.Sim.Run(2 * time.Second)
-	early := w.missionTime().Add(quarter).Sub(w.payLocally(Far).AcceptedAt)
-	knowntest.ExpectFailure(t, early < time.Minute, "with every wall clock right, a payment is dated %v early", early)
-}

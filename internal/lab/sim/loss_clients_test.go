@@ -19,6 +19,8 @@ type lossClients struct {
 	lives   map[*Machine]*check.Life
 	batches []*ledger.Batch
 	given   [][]entry.ID // by outpost, oldest first
+	// atomicRows, unless it is 0, makes every bulk payment atomic, and lets one in ten have up to so many rows.
+	atomicRows int
 	// onReceipt hears of each answer.
 	onReceipt func(*Machine, ledger.Receipt)
 }
@@ -76,6 +78,9 @@ func (c *lossClients) record(m *Machine, b *ledger.Batch, receipt ledger.Receipt
 		if a.Outcome == ledger.Accepted || a.Reason == ledger.PossibleDuplicate {
 			reply.ID = a.ID(m.Home)
 			c.given[m.Home] = append(c.given[m.Home], reply.ID)
+		}
+		if receipt.Batch.Outcome == ledger.Accepted {
+			reply.Batch = entry.Range{First: receipt.Answers[0].Number, Last: receipt.Answers[len(receipt.Answers)-1].Number}
 		}
 		if a.Outcome == ledger.Accepted && !a.Replayed && b.Requests[i].Kind == entry.Open {
 			c.opened = append(c.opened, a.Account)
@@ -142,6 +147,13 @@ func (c *lossClients) act(bulkRows int) {
 	case dice < 75:
 		r := c.Payment(c.PoorAccount(home), c.PoorAccount(c.anyOutpost()), 1+entry.Amount(c.rand.IntN(poor)))
 		c.begin(&ledger.Batch{Requests: []ledger.Request{r}})
+	case dice < 85 && c.atomicRows > 0:
+		if dice == 75 {
+			bulkRows = c.atomicRows
+		}
+		b := c.Bulk(home, 1+c.rand.IntN(bulkRows))
+		b.Atomic, b.Key = true, c.newKey()
+		c.begin(b)
 	case dice < 85:
 		c.begin(c.Bulk(home, 1+c.rand.IntN(bulkRows)))
 	case dice < 87:

@@ -120,6 +120,10 @@ func beginLosses(t *testing.T, v Variant, prepare ...func(*World)) (_ *lossStorm
 // runLosses makes one of the extra faults, if there are any, before each of its own.
 func runLosses(t *testing.T, v Variant, extra func(*Storm, *Machine) []Fault, prepare ...func(*World)) check.Outcome {
 	s, stop := beginLosses(t, v, prepare...)
+	return s.run(stop, extra)
+}
+
+func (s *lossStorm) run(stop func(), extra func(*Storm, *Machine) []Fault) check.Outcome {
 	w, sim := s.World, s.Sim
 	losing := pick(sim, 8, 15, 30)
 	for range 40 {

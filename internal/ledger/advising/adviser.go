@@ -57,6 +57,10 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 		c, credits, err := advice.Read(chunk, ad.Outposts)
 		// A debit must sort after the credits that it spends, so the own watermark must have passed them.
 		if err == nil && c.Receiver == ad.Home && c.Lineage == ad.Recovery.Lineage.ID() && c.Through <= ad.Order.Watermark && c.Through >= ad.Streams.Tip.Stamp {
+			if ad.Format.Get() >= formats.V5 { // it must also leave room for their covers, and not be dated before them
+				ad.Order.Cover(c.Through + order.RoomForCovers - 1)
+				ad.Order.Observe(entry.Time(c.Through).Reading())
+			}
 			ad.Accounts.Clear(c.Header, credits)
 			ad.InForce = ad.InForce.With(c)
 		}
@@ -88,7 +92,11 @@ func (ad *Adviser) draft(next *intake.Step) error {
 			if next.Seconded >= view.Count(ad.Home) {
 				return clock, nil
 			}
-			alone, _, err := view.Get(ad.Home, next.Seconded+1)
+			seconded, _, err := view.Whole(ad.Home, next.Seconded) // a restore would drop part of an atomic batch
+			if err != nil {
+				return 0, err
+			}
+			alone, _, err := view.Get(ad.Home, seconded+1)
 			return min(clock, alone.Stamp-1), err
 		},
 	})

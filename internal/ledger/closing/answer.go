@@ -98,7 +98,15 @@ func (a *Answer) Append(dst []byte) []byte {
 	for _, rank := range a.Ranks {
 		dst = wire.Uint(dst, rank)
 	}
-	return a.appendFormat4(dst)
+	return a.appendFormat5(a.appendFormat4(dst))
+}
+
+// appendFormat5 appends what format 5 has added. The release before stops reading before it.
+func (a *Answer) appendFormat5(dst []byte) []byte {
+	for _, c := range a.closings() {
+		dst = wire.Int(dst, c.ByDate)
+	}
+	return dst
 }
 
 // appendFormat4 appends what format 4 has added. Earlier releases stop reading before it.
@@ -196,6 +204,11 @@ func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
 	}
 	if len(r.Rest) > 0 {
 		a.readFormat4(r, outposts)
+	}
+	for _, c := range a.closings() {
+		if len(r.Rest) > 0 {
+			c.ByDate = entry.Stamp(r.Int())
+		}
 	}
 	return a
 }

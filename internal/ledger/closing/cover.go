@@ -11,7 +11,7 @@ import (
 // An entry that is kept may have spent a credit that no copy has. A cover then stands in for that credit:
 // an entry that brings the missing money in, at the start of some lost stream's new incarnation, and so
 // below its floor. There is always room for it, since the credit itself lay above its own stream's kept
-// entries and every survivor's frontier, and before the payment.
+// entries and every survivor's frontier, and at least order.RoomForCovers before the payment.
 //
 // An old copy of a restored outpost may still run, and spend a credit that is newer than the promises, which
 // then only seems lost. So the closer covers only for entries that it held when it bid, and otherwise bids again.
@@ -67,7 +67,27 @@ func (cut Cut) fitness(s *history.Shortfall) (score int) {
 }
 
 // cover completes a closing that has its cuts and its needs. If it can't, it gives what to do instead.
+//
+// It counts credits by their dates too, beyond all that is final anywhere, from where each outpost rehearses. Only
+// a debit from before format 5 can be dated before a credit that it spent, and no restore may stop for such a one.
 func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
+	if !slices.ContainsFunc(l.Peers, func(p *Peer) bool { return !p.Reads5 }) {
+		for _, p := range l.Peers {
+			c.ByDate = max(c.ByDate, p.Frontier, 1)
+		}
+	}
+	move, wait, err := l.coverAsRehearsed(c)
+	if wait.Reason == Unfunded && c.ByDate != 0 {
+		c.ByDate = 0
+		return l.coverAsRehearsed(c)
+	}
+	if c.Spendable == nil {
+		c.ByDate = 0
+	}
+	return move, wait, err
+}
+
+func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 	var frontier entry.Stamp
 	spendable, relies := make([]entry.Stamp, len(l.Peers)), false
 	for o, p := range l.Peers {
@@ -84,7 +104,7 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 		}
 		after[i] = max(frontier, last.Stamp, entry.Stamp(cut.Dated)-1)
 	}
-	tails, short, err := l.rehearseForTails(c, history.Rehearsal{Counts: c.counts(), Spendable: spendable}, after)
+	tails, short, err := l.rehearseForTails(c, history.Rehearsal{Counts: c.counts(), Spendable: spendable, ByDate: c.ByDate}, after)
 	if err != nil || short == nil && !relies && tails.count == 0 {
 		return nil, Wait{}, err
 	}
@@ -143,7 +163,7 @@ func (l *Leader) learn(c *Closing) (*Move, Wait, error) {
 		after[i] = cmp.Or(cut.OpensAfter, history.Endless)
 	}
 	tails := tailsOf(c, after, func(cut Cut) bool { return cut.InPlace })
-	r := history.Rehearsal{Counts: c.counts(), Home: l.Home, Spendable: c.Spendable, Split: tails.after}
+	r := history.Rehearsal{Counts: c.counts(), Home: l.Home, Spendable: c.Spendable, Split: tails.after, ByDate: c.ByDate}
 	if c.Cuts[own].InPlace {
 		return l.openInPlace(c, c.Cuts[own], r, tails.count == 1)
 	}

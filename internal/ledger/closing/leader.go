@@ -13,6 +13,8 @@ type Streams interface {
 	Count(s entry.Outpost) entry.Number
 	Chain(s entry.Outpost, n entry.Number) ([16]byte, error)
 	Get(s entry.Outpost, n entry.Number) (_ entry.Entry, found bool, err error)
+	// Whole rounds a count down, so that it leaves no atomic batch unfinished, and gives the last entry that it counts.
+	Whole(s entry.Outpost, n entry.Number) (entry.Number, entry.Entry, error)
 }
 
 // Peer is the newest information from an outpost.
@@ -20,6 +22,8 @@ type Peer struct {
 	Answer
 	// Outdated means that it may not read all of a closing, since it runs an older release than the network has moved to.
 	Outdated bool
+	// Reads5 means that it reads format 5.
+	Reads5 bool
 	// Stamping is its clock plus its lead, which is where it stamps unless it has made a promise.
 	Stamping entry.Stamp
 	// Prefixes and Holds are by stream: what it holds without a gap, and all that it holds.

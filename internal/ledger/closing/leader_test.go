@@ -32,6 +32,11 @@ func (c counts) Get(s entry.Outpost, n entry.Number) (entry.Entry, bool, error) 
 	return entry.Entry{Stamp: entry.Stamp(10 * n)}, 0 < n && n <= c[s], nil
 }
 
+func (c counts) Whole(s entry.Outpost, n entry.Number) (entry.Number, entry.Entry, error) {
+	last, _, err := c.Get(s, n)
+	return n, last, err
+}
+
 // short is a rehearsal with that result.
 func short(list ...history.Shortfall) func(history.Rehearsal) ([]history.Shortfall, error) {
 	return func(history.Rehearsal) ([]history.Shortfall, error) { return slices.Clone(list), nil }

@@ -65,6 +65,8 @@ type Closing struct {
 	// Spendable is by outpost: the stamp up to which the credits, with the covers, fund all its kept entries.
 	// It is nil unless something has to be covered, or a cut falls below an advice that was relied on.
 	Spendable []entry.Stamp `json:",omitempty"`
+	// ByDate is that of its rehearsals. It is 0 if Spendable is nil, or some outpost doesn't read format 5.
+	ByDate entry.Stamp `json:",omitempty"`
 }
 
 // KnowsTails reports whether the lives that c opens make again no more than their cuts say. It is false if one of them ran an

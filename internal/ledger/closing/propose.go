@@ -89,7 +89,7 @@ func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
 	return false
 }
 
-// choose keeps all that can be kept of the lost streams.
+// choose keeps all that can be kept of the lost streams, in whole atomic batches. Whoever has made a row final holds them all.
 func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	var lost []entry.Outpost
 	counts := make([]entry.Number, len(l.Peers))
@@ -98,6 +98,8 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		if s := entry.Outpost(i); !p.Recovering {
 			counts[s], c.Shown = l.seen(s), min(c.Shown, p.AtPromise.Time)
 		} else if counts[s], err = l.consistentCount(s); err != nil {
+			return nil, Wait{}, err
+		} else if counts[s], _, err = l.Streams.Whole(s, counts[s]); err != nil {
 			return nil, Wait{}, err
 		} else {
 			lost = append(lost, s)

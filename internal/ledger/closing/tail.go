@@ -3,10 +3,10 @@ package closing
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/order"
 )
 
 // A credit that seems lost may lie in a last disk's tail, which only its own outpost can see. Covering it
@@ -18,11 +18,9 @@ import (
 // is still missing. If there are other tails it must see those first, so the closing opens a life that nobody
 // has in its place. That holds finality before its tail, and it is opened by the next closing.
 //
-// If the first tail's stream has too few stamps for those covers, the lost stream with the most takes its part: it waits, tail or not.
-// If none has enough, covers may lie a little after the advices that they stand for.
-
-// graceForCovers is that little. It has a stamp for each of a million accounts, and no tick is shorter.
-const graceForCovers = entry.Stamp(time.Millisecond)
+// If the first tail's stream has too few stamps for those covers, or would date them after their spending, the lost stream with
+// the most stamps takes its part: it waits, tail or not. If none has enough, covers may lie order.RoomForCovers after the advices that
+// they stand for. From format 5 on no spending is that close to its credit, so the stream of the first lost credit then has room for all.
 
 // tails sums up the cuts that open with a tail.
 type tails struct {
@@ -39,40 +37,67 @@ func tailsOf(c *Closing, after []entry.Stamp, has func(Cut) bool) tails {
 		if !has(cut) {
 			continue
 		}
-		if t.count++; after[i] < t.after {
+		if t.count++; t.count == 1 || roomier(c, after, i, t.first) {
 			t.first, t.after = i, after[i]
 		}
 	}
 	return t
 }
 
+// roomier reports whether cut i can begin before cut j: by stamp, or else by date.
+func roomier(c *Closing, after []entry.Stamp, i, j int) bool {
+	return cmp.Or(cmp.Compare(after[i], after[j]), cmp.Compare(c.Cuts[i].Dated, c.Cuts[j].Dated)) < 0
+}
+
+// layout is a way to make a closing's tails, and the shortfalls without them.
+type layout struct {
+	tails     tails
+	short     []history.Shortfall
+	spendable []entry.Stamp
+}
+
 // rehearseForTails gives the tails that are to be made in place, and the shortfalls without them. They are needed if one may have a credit
 // that was spent: by a kept entry, or by another tail on an advice. A credit that another tail spent as final is on that tail's disk, and so is kept.
 // It raises r.Spendable if it grants the grace.
 func (l *Leader) rehearseForTails(c *Closing, r history.Rehearsal, after []entry.Stamp) (tails, []history.Shortfall, error) {
-	none, roomiest := tails{after: history.Endless}, c.Cuts[slices.Index(after, slices.Min(after))].Stream
+	none, roomiest := tails{after: history.Endless}, c.Cuts[tailsOf(c, after, func(Cut) bool { return true }).first].Stream
 	remakes := func(cut Cut) bool { return cut.Remade != 0 }
+	orRoomiest := func(cut Cut) bool { return remakes(cut) || cut.Stream == roomiest }
+	var chosen *layout
 	for _, way := range []struct {
 		has       func(Cut) bool
 		spendable []entry.Stamp
 	}{
 		{remakes, r.Spendable},
-		{func(cut Cut) bool { return remakes(cut) || cut.Stream == roomiest }, r.Spendable},
+		{orRoomiest, r.Spendable},
 		{remakes, l.withGrace(r.Spendable)},
+		{orRoomiest, l.withGrace(r.Spendable)},
 	} {
 		t := tailsOf(c, after, way.has)
-		short, err := l.Rehearse(history.Rehearsal{Counts: r.Counts, Spendable: way.spendable, Split: t.after})
-		_, late := splitAt(short, t.after)
+		short, err := l.Rehearse(history.Rehearsal{Counts: r.Counts, Spendable: way.spendable, Split: t.after, ByDate: r.ByDate})
+		early, late := splitAt(short, t.after)
 		advised := t.count > 1 && slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 && l.Peers[cut.Stream].Tail.Advised > t.after })
 		if err != nil {
 			return none, nil, err
 		} else if late == nil && !advised {
 			t = none
 		}
-		if _, fits := place(late, []Cut{{}}, []entry.Stamp{t.after}); fits { // even if the tails bring nothing
-			copy(r.Spendable, way.spendable)
-			return t, short, nil
+		_, earlyFit := place(early, c.Cuts, after)
+		_, lateFit := place(late, []Cut{{}}, []entry.Stamp{t.after}) // even if the tails bring nothing
+		if !earlyFit || !lateFit {
+			continue
 		}
+		inTime := !slices.ContainsFunc(late, func(s history.Shortfall) bool { return s.Spent < c.Cuts[t.first].Dated })
+		if chosen == nil || inTime {
+			chosen = &layout{t, short, way.spendable}
+		}
+		if inTime {
+			break
+		}
+	}
+	if chosen != nil {
+		copy(r.Spendable, chosen.spendable)
+		return chosen.tails, chosen.short, nil
 	}
 	r.Split = none.after
 	short, err := l.Rehearse(r)
@@ -89,7 +114,7 @@ func (l *Leader) withGrace(spendable []entry.Stamp) []entry.Stamp {
 	spendable = slices.Clone(spendable)
 	for o, p := range l.Peers {
 		if p.spentAhead() {
-			spendable[o] += graceForCovers
+			spendable[o] += order.RoomForCovers
 		}
 	}
 	return spendable
@@ -106,8 +131,8 @@ func (l *Leader) openInPlace(c *Closing, cut Cut, r history.Rehearsal, last bool
 		return nil, Wait{}, err
 	}
 	var covers []entry.Entry
-	for layout := 0; ; layout++ {
-		if layout == maxLayouts {
+	for attempt := 0; ; attempt++ {
+		if attempt == maxLayouts {
 			tail = nil // it is then made again later, like any other
 		}
 		r.Tail = cut.restamp(tail, covers)
@@ -186,6 +211,7 @@ func byStamp(entries []entry.Entry) []entry.Entry {
 
 // Opening merges the entries that the new incarnation opens with. Times of acceptance never fall within
 // a stream, so an entry is dated back if what follows it is earlier, and nothing is dated before Dated.
+// A cover that falls inside an atomic batch becomes part of it.
 func (cut Cut) Opening(tail, covers []entry.Entry) []entry.Entry {
 	entries := byStamp(append(cut.restamp(tail, covers), covers...))
 	for i := len(entries) - 2; i >= 0; i-- {
@@ -193,6 +219,9 @@ func (cut Cut) Opening(tail, covers []entry.Entry) []entry.Entry {
 	}
 	for i := range entries {
 		entries[i].AcceptedAt = max(entries[i].AcceptedAt, cut.Dated)
+		if i > 0 && entries[i].Kind == entry.Cover {
+			entries[i].Extras = entries[i].Extras.WithMore(entries[i-1].Extras.More())
+		}
 	}
 	return entries
 }

@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/order"
 )
 
 // Stamps are so crowded here that covers and the tail keep taking each other's.
@@ -63,16 +64,65 @@ func TestACutInheritsADateOnlyFromTheIncarnationThatItEnds(t *testing.T) {
 	}
 }
 
-// Mars and Ceres are lost, and each has one stamp left before two accounts spend their money. One of those credits may be in Mars's tail.
-func TestKnownIssueATailIsCoveredIfNoStreamHasRoomForEveryCover(t *testing.T) {
+// Mars and Ceres are lost, and each has one stamp left before the end of the advice on which Earth's accounts spent their money, as soon
+// after it as they may. One of those credits may be in Mars's tail.
+func TestEveryCoverFindsRoomBesideATail(t *testing.T) {
+	const advised, accounts = 51, 1000
+	for name, marsLast := range map[string]entry.Number{"both streams end just before the advice": 5, "the tail's ends just before the spending": 100_005} {
+		l := promised(mars)
+		l.Peers[ceres].Recovering, l.Streams = true, counts{5, marsLast, 5}
+		l.Peers[earth].FinalStamp, l.Peers[earth].Spendable = advised, advised
+		l.Rehearse = func(r history.Rehearsal) (short []history.Shortfall, _ error) {
+			for n := range uint32(accounts) {
+				spending := advised + order.RoomForCovers + entry.Stamp(n)
+				short = append(short, history.Shortfall{Account: entry.NewAccount(earth, n+1), By: min(spending-1, r.Spendable[earth])})
+			}
+			return short, nil
+		}
+		c := &Closing{Cuts: []Cut{{Stream: mars, Count: marsLast, Remade: 1}, {Stream: ceres, Count: 5}}}
+		if move, wait, err := l.cover(c); move != nil || wait.Reason != 0 || err != nil || !c.Cuts[0].InPlace || c.Cuts[1].Covers != 0 {
+			t.Errorf("if %s, the cuts are %+v: %v, %v, %v", name, c.Cuts, move, wait, err)
+		}
+	}
+}
+
+// lateTail has Mars and Ceres lost. Earth spent a credit at the time 40, and its lead stamped that at 1000. Mars has a tail, and
+// its clock was heard after the spending. Ceres's was not, and its stream ends at that count.
+func lateTail(t *testing.T, ceresLast entry.Number) (host Cut) {
 	l := promised(mars)
-	l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), By: 51}, history.Shortfall{Account: entry.NewAccount(earth, 2), By: 51})
-	c := &Closing{Cuts: []Cut{{Stream: mars, Count: 5, Remade: 1}, {Stream: ceres, Count: 5}}}
-	l.Peers[ceres].Recovering = true
+	l.Peers[ceres].Recovering, l.Streams = true, counts{5, 5, ceresLast}
+	l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), By: 999, Spent: 40})
+	c := &Closing{Cuts: []Cut{{Stream: mars, Count: 5, Remade: 1, Dated: 45}, {Stream: ceres, Count: ceresLast, Dated: 30}}}
 	if move, wait, err := l.cover(c); move != nil || wait.Reason != 0 || err != nil {
 		t.Fatal(move, wait, err)
 	}
-	knowntest.ExpectFailure(t, c.Cuts[0].InPlace, "the cuts are %+v", c.Cuts)
+	if c.Cuts[1].Opens&vacant != 0 {
+		return c.Cuts[1]
+	}
+	return c.Cuts[0]
+}
+
+func TestATailLeavesTheCoversToAStreamThatCanDateThemInTime(t *testing.T) {
+	if host := lateTail(t, 5); host.Stream != ceres {
+		t.Errorf("the covers are left to %+v", host)
+	}
+}
+
+// Ceres had a lead too, so its stream has fewer stamps before the spending than Mars's.
+func TestKnownIssueATailDatesACoverAfterItsSpendingIfLeadsDiffer(t *testing.T) {
+	host := lateTail(t, 9)
+	knowntest.ExpectFailure(t, host.Dated <= 40, "the covers are left to %+v", host)
+}
+
+func TestACoverInsideAnAtomicBatchBecomesPartOfIt(t *testing.T) {
+	more := entry.Extra{More: true}.Pack()
+	tail := []entry.Entry{{Stamp: 20, Extras: more}, {Stamp: 30}}
+	covers := []entry.Entry{{Kind: entry.Cover, Stamp: 15}, {Kind: entry.Cover, Stamp: 25}, {Kind: entry.Cover, Stamp: 35}}
+	for i, e := range (Cut{OpensAfter: 10}).Opening(tail, covers) {
+		if e.Extras.More() != (i == 1 || i == 2) {
+			t.Errorf("entry %d is %+v", i, e)
+		}
+	}
 }
 
 func TestANewClosingKnowsOfTails(t *testing.T) {

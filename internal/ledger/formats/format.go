@@ -71,5 +71,9 @@ func (f Format) Readable() *streamstore.Readable {
 	if f < V2 {
 		return nil
 	}
-	return &streamstore.Readable{BlockVersion: f.Blocks(), LastKind: f.LastKind()}
+	r := &streamstore.Readable{BlockVersion: f.Blocks(), LastKind: f.LastKind()}
+	if f >= V5 {
+		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther
+	}
+	return r
 }

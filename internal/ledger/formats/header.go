@@ -17,6 +17,9 @@ const (
 	DeliveryCommand
 )
 
+// InDoubt is added to the kind of a command whose reading may be behind the true time, from V5 on.
+const InDoubt = 0x80
+
 // Header begins a command: its format, its kind and the leader's clock reading.
 // It writes no format below Floor, so the first new command raises older data to that.
 func Header(format Format, kind byte, reading entry.Time, size int) []byte {

@@ -31,13 +31,16 @@ type Rehearsal struct {
 	Spendable []entry.Stamp
 	// What an account needs by the stamp Split, what it needs later, and what the Tail needs are separate shortfalls.
 	Split entry.Stamp
+	// Unless ByDate is 0, a credit from elsewhere that is stamped after it counts only for debits that are dated no earlier.
+	ByDate entry.Stamp
 }
 
-// Play lists the shortfalls in order. It goes forward from a point, at which the accounts have those balances.
+// Play lists the shortfalls, those of each outpost in order. It goes forward from a point, at which the accounts have those balances.
 func (r Rehearsal) Play(streams Streams, from Point, balances iter.Seq2[entry.Account, entry.Amount]) ([]Shortfall, error) {
 	p := play{Rehearsal: r}
 	for id, balance := range balances {
-		p.accounts.At(id).money = balance
+		a := p.accounts.At(id)
+		a.money, a.began = balance, balance
 	}
 	merge, err := NewMerge(streams, from.Counts, func(func()) bool { return false })
 	if err != nil {
@@ -56,6 +59,13 @@ func (r Rehearsal) Play(streams Streams, from Point, balances iter.Seq2[entry.Ac
 		}
 	}
 	p.tailBefore(Endless, 0)
+	for home := range entry.Outpost(len(r.Counts)) {
+		if p.outrun[home] {
+			if err := p.playByDate(streams, from, home); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return p.short, nil
 }
 
@@ -65,9 +75,12 @@ type play struct {
 	applied  int
 	short    []Shortfall
 	accounts table.Table[struct {
-		money entry.Amount
-		short int // the place of its latest shortfall, from 1
+		money, began entry.Amount
+		short        int // the place of its latest shortfall, from 1
 	}]
+	// These are by outpost: the newest date of a credit that counts by its date, and whether a later debit is dated before that.
+	newest [entry.MaxOutposts]entry.Time
+	outrun [entry.MaxOutposts]bool
 }
 
 // tailBefore applies the entries of the Tail that sort before a stream's stamp.
@@ -89,8 +102,15 @@ func (p *play) apply(e *entry.Entry, stream entry.Outpost, inTail int) {
 		p.short[payer.short-1].Amount -= payer.money
 		payer.money = 0
 	}
+	p.outrun[stream] = p.outrun[stream] || !e.From.None() && e.AcceptedAt < p.newest[stream]
+	p.credit(e, stream)
+}
+
+func (p *play) credit(e *entry.Entry, stream entry.Outpost) {
 	if home := e.To.Home(); home == stream || int(home) < len(p.Spendable) && e.Stamp <= p.Spendable[home] {
-		p.accounts.At(e.To).money += e.Amount
+		if p.accounts.At(e.To).money += e.Amount; home != stream && p.byDate(e) {
+			p.newest[home] = max(p.newest[home], e.AcceptedAt)
+		}
 	}
 }
 

@@ -31,7 +31,9 @@ type Result struct {
 	Openings    []entry.Entry
 	Heard       []order.Heard
 	Conflicts   []Conflict
-	Err         error
+	// Newest is the latest date of the entries that have come below a usable watermark, or 0.
+	Newest entry.Time
+	Err    error
 }
 
 // Conflict is a piece or a watermark that can't belong to a stream. number is the entry at which that showed.
@@ -95,8 +97,15 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 			e, _, err := view.Get(s, n)
 			return e.Stamp, err
 		}
+		var whole entry.Entry
+		if view.LastStamp(s) > in.Heard[s].Usable {
+			if _, whole, in.Err = view.Whole(s, view.Count(s)); in.Err != nil {
+				return in
+			}
+			in.Newest = max(in.Newest, whole.AcceptedAt)
+		}
 		var broken bool
-		if in.Heard[s], broken, in.Err = in.Heard[s].Use(view.Count(s), stampOf); in.Err != nil {
+		if in.Heard[s], broken, in.Err = in.Heard[s].Use(view.Count(s), whole.Stamp, stampOf); in.Err != nil {
 			return in
 		}
 		if broken {

@@ -65,6 +65,16 @@ func NewOutpost(t testing.TB, home entry.Outpost) *Outpost {
 	return o
 }
 
+// NewFoundedOutposts is NewOutposts for a network that has had the newest format since its genesis.
+func NewFoundedOutposts(t testing.TB) []*Outpost {
+	all := NewOutposts(t)
+	for _, o := range all {
+		o.Founded = ledger.NewestFormat
+		o.Crash()
+	}
+	return all
+}
+
 // Start opens the ledger at its last snapshot.
 func (o *Outpost) Start() {
 	var openings []network.Opening

@@ -66,7 +66,7 @@ func TestAPromiseIsMadeWhenDueAndNeverTakenBack(t *testing.T) {
 func TestAWatermarkWaitsForItsEntries(t *testing.T) {
 	h := order.Heard{}.With(entry.Watermark{Count: 3, Time: 100})
 	for held, want := range []entry.Stamp{0, 10, 20, 100, 140} {
-		got, broken, err := h.Use(entry.Number(held), stream(10, 20, 30, 140))
+		got, broken, err := h.Use(entry.Number(held), []entry.Stamp{0, 10, 20, 30, 140}[held], stream(10, 20, 30, 140))
 		if got.Usable != want || broken || err != nil {
 			t.Errorf("with %d held: usable %d, broken %v, error %v; want %d", held, got.Usable, broken, err, want)
 		}
@@ -74,7 +74,7 @@ func TestAWatermarkWaitsForItsEntries(t *testing.T) {
 }
 
 func TestAWatermarkThatAnEntryContradictsIsNotUsed(t *testing.T) {
-	h, broken, _ := order.Heard{}.With(entry.Watermark{Count: 1, Time: 100}).Use(2, stream(10, 100))
+	h, broken, _ := order.Heard{}.With(entry.Watermark{Count: 1, Time: 100}).Use(2, 100, stream(10, 100))
 	if !broken || h.Usable != 0 {
 		t.Errorf("broken %v and usable %d, want it broken and nothing usable", broken, h.Usable)
 	}
@@ -93,7 +93,7 @@ func TestWaitingWatermarksAreBoundedAndKeepAPromise(t *testing.T) {
 	if want := (entry.Watermark{Count: 200, Time: promise + 200}); len(h.Waiting) != order.MaxWaiting || h.Highest() != want {
 		t.Errorf("%d wait, up to %v; want %d, up to %v", len(h.Waiting), h.Highest(), order.MaxWaiting, want)
 	}
-	h, _, _ = h.Use(promised, func(n entry.Number) (entry.Stamp, error) { return entry.Stamp(n), nil })
+	h, _, _ = h.Use(promised, promised, func(n entry.Number) (entry.Stamp, error) { return entry.Stamp(n), nil })
 	if h.Usable != promise+promised {
 		t.Errorf("usable %d, want the promise", h.Usable)
 	}

@@ -75,11 +75,11 @@ func (h Heard) With(w entry.Watermark) Heard {
 }
 
 // Use makes the watermarks usable whose entries are now held. The stream has held
-// entries without a gap, and the last of them counts as a watermark for itself.
+// entries without a gap. whole is the stamp of the last that leaves no atomic batch unfinished, or 0, and counts as a watermark too.
 //
 // A watermark is broken if a held entry beyond its count is not above its time.
 // Use then stops, and leaves that watermark first among the waiting ones.
-func (h Heard) Use(held entry.Number, stampOf func(entry.Number) (entry.Stamp, error)) (_ Heard, broken bool, err error) {
+func (h Heard) Use(held entry.Number, whole entry.Stamp, stampOf func(entry.Number) (entry.Stamp, error)) (_ Heard, broken bool, err error) {
 	for ; len(h.Waiting) > 0 && h.Waiting[0].Count <= held; h.Waiting = h.Waiting[1:] {
 		w := h.Waiting[0]
 		if w.Count < held {
@@ -90,12 +90,8 @@ func (h Heard) Use(held entry.Number, stampOf func(entry.Number) (entry.Stamp, e
 		}
 		h.Usable = max(h.Usable, w.Time)
 	}
-	if held == 0 {
-		return h, false, nil
-	}
-	last, err := stampOf(held)
-	h.Usable = max(h.Usable, last)
-	return h, false, err
+	h.Usable = max(h.Usable, whole)
+	return h, false, nil
 }
 
 // Highest gives the highest count and the highest time that were heard, whether

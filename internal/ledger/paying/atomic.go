@@ -121,9 +121,13 @@ func (ba *Applier) decide(b *request.LoggedBatch, answers []request.Answer) requ
 	if !b.RowKeys {
 		first = slices.IndexFunc(answers, func(a request.Answer) bool { return a.Outcome == 0 })
 	}
+	last := len(answers) - 1
+	for last > 0 && answers[last].Outcome != 0 {
+		last--
+	}
 	for i := range b.Rows {
 		if o := &b.Rows[i]; answers[i].Outcome == 0 {
-			answers[i] = request.Answer{Outcome: request.Accepted, Number: ba.accept(&o.Request)}
+			answers[i] = request.Answer{Outcome: request.Accepted, Number: ba.accept(&o.Request, entry.Extra{More: i < last}.Pack())}
 			if b.RowKeys {
 				ba.Keys.Record(&b.Keys[i], o.Fields, b.Rows[i:i+1], &answers[i])
 				ba.useReference(b, i, &answers[i])

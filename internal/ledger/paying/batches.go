@@ -176,7 +176,7 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	if a.Reason = ba.Authorize(o); a.Reason != 0 {
 		a.Outcome = request.Refused
 	} else {
-		a.Outcome, a.Number = request.Accepted, ba.accept(&o.Request)
+		a.Outcome, a.Number = request.Accepted, ba.accept(&o.Request, entry.Extras{})
 	}
 	ba.Keys.Record(key, o.Fields, row, a)
 	ba.useReference(b, i, a)
@@ -198,8 +198,8 @@ func (ba *Applier) Authorize(r *request.Logged) request.Reason {
 }
 
 // accept makes the entry of an authorized request, and gives its number.
-func (ba *Applier) accept(r *request.Request) entry.Number {
-	e, number := ba.Own.Append(r)
+func (ba *Applier) accept(r *request.Request, extras entry.Extras) entry.Number {
+	e, number := ba.Own.Append(r, extras)
 	if e.Kind != entry.Payment {
 		ba.Log.Info("operator entry", "kind", e.Kind.String(), "number", number, "token", fmt.Sprintf("%016x", ba.scratch.batch.Token),
 			"account", max(e.From, e.To).Number(), "amount_minor", e.Amount)

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/doubts"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/recovery"
@@ -19,6 +21,9 @@ type OwnStream struct {
 	Streams  *streams.Held
 	Recovery *recovery.State
 
+	// InDoubt says that the clock that dates new entries is in doubt. It is set for each command.
+	InDoubt bool
+
 	// unflushed holds the entries of the current command that are not yet in the store.
 	unflushed []entry.Entry
 	// Unpublished means that there are entries which the Summary doesn't show yet.
@@ -26,12 +31,21 @@ type OwnStream struct {
 }
 
 // Append stamps an authorized request and makes it the next entry, whose number it gives too.
-func (own *OwnStream) Append(r *request.Request) (*entry.Entry, entry.Number) {
+// The entry has no extra fields until every outpost reads them.
+func (own *OwnStream) Append(r *request.Request, extras entry.Extras) (*entry.Entry, entry.Number) {
+	if own.InDoubt || extras.InDoubt() { // an entry of a tail keeps its mark when it is made again
+		extras = extras.WithDoubt(true)
+		own.BeginDoubt()
+		own.Streams.Doubts.Extend(own.Streams.Home, own.Stamps.Reading)
+	}
+	if own.Streams.CommonFormat < formats.V5 {
+		extras = entry.Extras{}
+	}
 	n := len(own.unflushed)
 	own.unflushed = slices.Grow(own.unflushed, 1)[:n+1]
 	e := &own.unflushed[n] // filled in place, which spares a stalling copy
 	e.Stamp, e.AcceptedAt = own.Stamps.NextStamp(), own.Stamps.Reading
-	e.Kind, e.From, e.To, e.Amount, e.Memo = r.Kind, r.From, r.To, r.Amount, r.Memo
+	e.Kind, e.From, e.To, e.Amount, e.Memo, e.Extras = r.Kind, r.From, r.To, r.Amount, r.Memo, extras
 	if e.Kind == entry.Open && e.To.None() {
 		e.To = own.Recovery.NumberAccount(own.Accounts)
 		own.Recovery.NoteNumbered(e.To)
@@ -41,6 +55,12 @@ func (own *OwnStream) Append(r *request.Request) (*entry.Entry, entry.Number) {
 	number := own.Streams.OwnCount() + entry.Number(len(own.unflushed))
 	own.Recovery.NoteMade(number)
 	return e, number
+}
+
+// BeginDoubt opens a span of doubt at the next entry, unless one is open.
+func (own *OwnStream) BeginDoubt() {
+	ss := own.Streams
+	ss.Doubts.Begin(doubts.Span{Stream: ss.Home, First: ss.OwnCount() + entry.Number(len(own.unflushed)) + 1, From: own.Stamps.Reading, Stamp: own.Stamps.NextStamp()})
 }
 
 // Book gives its effect at home to an entry that is pending already, such as one that has come back from a peer.

@@ -2,9 +2,11 @@ package query
 
 import (
 	"math"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/order"
 )
@@ -20,7 +22,7 @@ type Coverage struct {
 	// CompleteBefore is the time before which every outpost's entries are held. It is
 	// a stamp or a time of acceptance, as the period's end is.
 	CompleteBefore entry.Time
-	// Awaited lists the outposts from which more entries of the period may come.
+	// Awaited lists the outposts from which more entries of the period may come, or whose clocks have been in doubt since before its end.
 	Awaited []entry.Outpost
 	// Final means that none is awaited, and that all the period's entries are final.
 	Final bool
@@ -45,6 +47,11 @@ func (qs *Queries) StampCoverage(last entry.Stamp) (_ Coverage, err error) {
 		heldBefore[s] = entry.Time(max(usable+1, p.tip.Stamp))                   // a restore forgets watermarks, and keeps what is final
 		if a := &p.summary.Answer; a.HasPromised() && a.Promised.Lives[s] != 0 { // the closing may cut it, or put covers or a tail in it
 			heldBefore[s] = entry.Time(max(min(usable, p.summary.Frontier)+1, p.tip.Stamp))
+		}
+	}
+	for _, span := range p.summary.Doubts.Spans {
+		if span.Until == 0 {
+			heldBefore[span.Stream] = min(heldBefore[span.Stream], entry.Time(span.Stamp))
 		}
 	}
 	c := heldUpTo(entry.Time(last), heldBefore)
@@ -77,6 +84,11 @@ func (qs *Queries) Coverage(last entry.Time, uncommitted []ClockReport) (Coverag
 		}
 		heldBefore[s] = max(heard.Clock, newest.AcceptedAt, entry.Time(heard.Usable).Add(-maxStampAhead), qs.Genesis.Reading())
 	}
+	for _, span := range summary.Doubts.Spans {
+		if span.Until == 0 {
+			heldBefore[span.Stream] = min(heldBefore[span.Stream], span.From)
+		}
+	}
 	c := heldUpTo(last, heldBefore)
 	if len(c.Awaited) > 0 {
 		return c, nil
@@ -88,4 +100,15 @@ func (qs *Queries) Coverage(last entry.Time, uncommitted []ClockReport) (Coverag
 	}
 	c.Final = true
 	return c, nil
+}
+
+// Doubts lists the spans of doubt that overlap the period which begins at since and ends before until.
+func (qs *Queries) Doubts(since, until entry.Time) []doubts.Span {
+	return slices.DeleteFunc(slices.Clone(qs.doubts().Spans), func(s doubts.Span) bool { return !s.Overlaps(since, until) })
+}
+
+func (qs *Queries) doubts() *doubts.State {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return new(*qs.streams.Doubts)
 }

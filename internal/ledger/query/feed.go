@@ -1,6 +1,8 @@
 package query
 
 import (
+	"math"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/storage/streamstore"
@@ -17,7 +19,7 @@ func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
 		}
 	}
 	if since.Accepted != 0 {
-		if err := qs.rewindToUndated(p.view, counts); err != nil {
+		if err := qs.rewindToDoubts(p.view, counts, since.Accepted); err != nil {
 			return nil, err
 		}
 		return p.encodeCursor(acceptedFeedCursor, counts, counts, []entry.Number{entry.Number(since.Accepted)}), nil
@@ -25,11 +27,18 @@ func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
 	return p.encodeCursor(feedCursor, counts, counts, []entry.Number{entry.Number(max(since.Stamp, 0))}), nil
 }
 
-// rewindToUndated lowers each count that ends in entries whose dates are in doubt, since those may be from any time until the next.
-func (qs *Queries) rewindToUndated(view *streamstore.View, counts []entry.Number) error {
+// rewindToDoubts lowers each count that ends in entries whose dates are in doubt, unless that doubt had ended before a time.
+func (qs *Queries) rewindToDoubts(view *streamstore.View, counts []entry.Number, since entry.Time) error {
+	spans := qs.doubts()
 	for s := range entry.Outpost(len(counts)) {
 		last, found, err := view.Get(s, counts[s])
-		if err == nil && found && last.DateInDoubt(qs.Genesis) {
+		switch span, recorded := spans.Of(s, counts[s]); {
+		case err != nil || !found:
+		case recorded && last.AcceptedAt <= span.Last:
+			if span.Overlaps(since, math.MaxInt64) {
+				counts[s] = span.First - 1
+			}
+		case last.DateInDoubt(qs.Genesis): // it is dated at the genesis, by a format that had no spans
 			counts[s], err = view.CountAt(s, entry.OpeningsEnd(qs.Genesis))
 		}
 		if err != nil {

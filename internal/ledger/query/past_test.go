@@ -110,7 +110,7 @@ func TestReadsAtTheFrontierAgreeWithWhatBecomesFinal(t *testing.T) {
 				case 0:
 					Must(t, o.Control(ledger.Control{Lead: new(time.Duration(rng.IntN(8)) * time.Millisecond)}))
 				case 1:
-					Must(t, o.Control(ledger.Control{Plan: new(ledger.NewPlan(o.Clock, 5*time.Millisecond, 0, 0))}))
+					Must(t, o.Control(ledger.Control{Plan: new(ledger.NewPlan(max(o.Clock, o.Summary().Reading), 5*time.Millisecond, 0, 0))}))
 				}
 				period := ledger.Period{Since: anyBound(rng, o, other), Until: anyBound(rng, o, other)}
 				if rng.IntN(2) == 0 {

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
@@ -79,6 +80,7 @@ type Summary struct {
 
 	Tallies []token.Tally
 	Running order.Running
+	Doubts  doubts.State
 	Fit     bool
 }
 

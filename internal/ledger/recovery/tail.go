@@ -36,8 +36,8 @@ type Tail struct {
 	Overlooked int `json:",omitempty"`
 }
 
-// Live is how many of its entries may be made again.
-func (t *Tail) Live() int { return len(t.Entries) - t.Overlooked }
+// Live is how many of its entries may be made again. They end with a whole batch.
+func (t *Tail) Live() int { return entry.WholeBatches(t.Entries[:len(t.Entries)-t.Overlooked]) }
 
 // End is the number that the tail's last entry had.
 func (t *Tail) End() entry.Number { return t.After + entry.Number(len(t.Entries)) }

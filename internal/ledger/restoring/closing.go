@@ -36,6 +36,9 @@ func (rc *Restorer) Move(m *closing.Move) error {
 	switch {
 	case m.Promise != nil:
 		s.Pinned, _ = s.Frontier(rc.Order)
+		if !s.Closing.Recovering { // covers may lie up to this watermark, on which a lost outpost may have spent
+			rc.leaveRoom()
+		}
 		s.Closing.Promised = *m.Promise
 		s.Closing.AtPromise = entry.Watermark{Count: rc.Streams.OwnCount(), Time: rc.Order.Watermark}
 		if s.Closing.Recovering && rc.Format.Get() >= formats.V4 {
@@ -55,6 +58,13 @@ func (rc *Restorer) Move(m *closing.Move) error {
 	}
 	s.Rank = max(s.Rank, m.Rank)
 	return nil
+}
+
+// leaveRoom moves the own watermark on by the room for covers. It needs the lock.
+func (rc *Restorer) leaveRoom() {
+	if rc.Format.Get() >= formats.V5 {
+		rc.Order.Cover(rc.Order.Watermark + order.RoomForCovers)
+	}
 }
 
 const superseded = "another copy of this outpost has been restored, so this one must not go on"
@@ -104,6 +114,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		}
 		if s.Closing.Opens(c, rc.Home) {
 			rc.Keeper.Confirm(cut.Revoked)
+			rc.overlookUntoldTail(cut)
 		} else {
 			rc.tailOutlives(cut, c.KnowsTails())
 			rc.Keeper.Follow(cut)
@@ -115,6 +126,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		if err := rc.openWith(m); err != nil {
 			return err
 		}
+		rc.leaveRoom()     // or all that it must show again might not become final before its clock has passed the floor
 		if s.Tail == nil { // or else its entries come first
 			rc.reopenUnclaimed()
 		}

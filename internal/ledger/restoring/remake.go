@@ -75,7 +75,7 @@ func (rc *Restorer) place(t *recovery.Tail, count entry.Number) (*tailPlace, err
 				if want = p.next(); want.Kind == entry.Open && want.To.None() {
 					want.To = e.To
 				}
-				want.Stamp, want.AcceptedAt = e.Stamp, e.AcceptedAt
+				want.Stamp, want.AcceptedAt, want.Extras = e.Stamp, e.AcceptedAt, want.Extras.WithDoubt(e.Extras.InDoubt())
 			}
 			if e != want && (e.Kind != entry.Cover || want.Kind == entry.Cover) {
 				return p, nil
@@ -125,7 +125,7 @@ func (rc *Restorer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) 
 		}
 		rest = append(rest, e)
 	}
-	return rest, nil
+	return rest[:entry.WholeBatches(rest)], nil
 }
 
 // renumberTail gives the tail's next n entries as they are made again, but for their stamps. It needs the lock.
@@ -179,26 +179,50 @@ func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) erro
 	return nil
 }
 
-// remake appends the rest of a tail. It stops where it can't tell who would get the money: at a payment to an
+// remake appends the rest of a tail, in whole batches. It stops where it can't tell who would get the money: at a payment to an
 // account whose opening another outpost has lost, and at the opening of an account that was paid, perhaps as someone else's.
 func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request.Reason) {
 	var paid []entry.Account
 	if rc.Format.Get() >= formats.V4 {
 		paid = rc.Accounts.PaidButNotOpen()
 	}
-	for p.held < p.Live() {
+	for inBatch := false; p.held < p.Live(); {
 		e := p.next()
-		again := request.Logged{Request: request.Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
+		if !inBatch && e.Extras.More() && !p.mayRemakeBatch(authorize) {
+			return
+		}
+		again, extras := requestFor(&e), e.Extras
 		var reason request.Reason
 		if e.Kind != entry.Cover {
 			reason = authorize(&again)
 		}
 		if reason == request.InsufficientFunds && rc.Format.Get() >= formats.V4 { // it spent a credit that another outpost has lost
 			again.Request = request.Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.Accounts.Known(e.From).Available, Memo: entry.CoverMemo}
+			extras = entry.Extra{More: inBatch}.Pack()
 		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
 			return
 		}
-		made, _ := rc.Own.Append(&again.Request)
+		made, _ := rc.Own.Append(&again.Request, extras)
 		p.take(made)
+		inBatch = extras.More()
 	}
+}
+
+func requestFor(e *entry.Entry) request.Logged {
+	return request.Logged{Request: request.Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
+}
+
+// mayRemakeBatch reports whether every row of the atomic batch that comes next can be made again. Its rows
+// are payments, so they change nothing for each other but funds, which a cover can make up.
+func (p *tailPlace) mayRemakeBatch(authorize func(*request.Logged) request.Reason) bool {
+	for ahead, more := *p, true; more; ahead.held++ {
+		e := ahead.next()
+		if row := requestFor(&e); e.Kind != entry.Cover {
+			if reason := authorize(&row); reason != 0 && reason != request.InsufficientFunds {
+				return false
+			}
+		}
+		more = e.Extras.More()
+	}
+	return true
 }

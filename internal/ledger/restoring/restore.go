@@ -107,6 +107,7 @@ func (rc *Restorer) beginLife(life entry.Incarnation, rank uint64) {
 
 // putBack extends the own stream with entries that have their stamps, and that no client's key leads to. It needs the lock.
 func (rc *Restorer) putBack(entries []entry.Entry) {
+	rc.Streams.Doubts.Follow(rc.Home, rc.Streams.OwnCount()+1, entry.Packed{}.Append(rc.Home, entries))
 	rc.Streams.Store.Append(rc.Home, entries)
 	rc.Streams.View = rc.Streams.Store.View()
 	for i := range entries {

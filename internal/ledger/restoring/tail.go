@@ -75,6 +75,15 @@ func (rc *Restorer) tailOutlives(cut closing.Cut, told bool) {
 	}
 }
 
+// overlookUntoldTail follows a cut that opens this life. A tail that was contradicted may fit the stream again, since the
+// entries in its place may have been dropped as part of an atomic batch. It was never committed, and is not made. It needs the lock.
+func (rc *Restorer) overlookUntoldTail(cut closing.Cut) {
+	if s := rc.State; s.Tail != nil && s.Tail.Told.Last == 0 && cut.Remade == 0 && rc.Format.Get() >= formats.V5 {
+		t := *s.Tail
+		t.Overlooked, s.Tail = len(t.Entries), &t
+	}
+}
+
 // followTail compares the tail with what has come back to a recovering outpost. If it leads up to
 // entries that have come back behind a gap, then it was committed, and returns to the stream.
 func (rc *Restorer) followTail() error {

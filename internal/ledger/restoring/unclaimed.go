@@ -14,7 +14,7 @@ import (
 // has no opening. The outpost must hold all that its closing needs. It needs the lock.
 func (rc *Restorer) reopenUnclaimed() {
 	for _, id := range rc.Accounts.PaidButNotOpen() {
-		rc.Own.Append(&request.Request{Kind: entry.Open, To: id, Memo: entry.UnclaimedName})
+		rc.Own.Append(&request.Request{Kind: entry.Open, To: id, Memo: entry.UnclaimedName}, entry.Extras{})
 		rc.Log.Warn("an account that was paid has lost its opening, and is opened again", "account", id.Number())
 	}
 	rc.Own.Flush()

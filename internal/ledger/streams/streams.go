@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/backlog"
+	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
@@ -24,6 +25,8 @@ type Held struct {
 	Archive   *history.Archive
 	Finalizer *history.Finalizer
 	Backlog   *backlog.Sums
+	// Doubts is the part that records when each outpost could not trust its clock.
+	Doubts *doubts.State
 	// CommonFormat is the newest format that every outpost is known to read. It only rises.
 	CommonFormat formats.Format
 	// LinkCursor is the links' hint of how far they have sent.

@@ -61,7 +61,8 @@ type Clock struct {
 	excess  time.Duration
 	dissent dissent
 	// kept says that the clock is known not to have missed any time while its machine was off.
-	kept bool
+	kept   bool
+	surety surety
 
 	walls   []sample
 	peers   []peer
@@ -190,7 +191,7 @@ func (c *Clock) advance(uptime time.Duration) {
 	if lapsed {
 		c.steady = c.now
 	}
-	c.kept = c.kept || wall != 0 && wall.Sub(c.now).Abs() <= Bound
+	c.kept = c.kept || c.borneOut(uptime)
 }
 
 // hasLeapt reports whether a wall time is too far ahead to follow.

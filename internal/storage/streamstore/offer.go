@@ -36,6 +36,8 @@ type Run struct {
 	Entries entry.Packed
 	// Opens is false if no entry is an opening.
 	Opens bool
+	// Extended is false if no entry has extra fields.
+	Extended bool
 	// Parked means that a held run came from a piece of an earlier Offer.
 	Parked bool
 }

@@ -74,15 +74,15 @@ func decodeOffered(p block.Piece, m *block.Model, s *scratch) (run Run, last ent
 		return run, 0, &Fork{Stream: p.Stream, Number: p.First, Why: "a piece can't be decoded: " + err.Error()}
 	}
 	s.accounts = slices.Grow(s.accounts[:0], 2*p.Count)[:2*p.Count]
-	accounts, i, opens := s.accounts, 0, false
+	accounts, i, opens, extended := s.accounts, 0, false, false
 	for h := range s.packed.Headers() {
 		if h.Stamp() <= last && i > 0 {
 			return run, 0, &Fork{Stream: p.Stream, Number: p.First, Why: "stamps don't rise"}
 		}
 		accounts[i], accounts[i+1] = h.From(), h.To()
-		i, last, opens = i+2, h.Stamp(), opens || h.Kind() == entry.Open
+		i, last, opens, extended = i+2, h.Stamp(), opens || h.Kind() == entry.Open, extended || h.Extended()
 	}
-	return Run{Stream: p.Stream, First: p.First, Count: p.Count, Entries: s.packed, Opens: opens}, last, nil
+	return Run{Stream: p.Stream, First: p.First, Count: p.Count, Entries: s.packed, Opens: opens, Extended: extended}, last, nil
 }
 
 // compare checks two copies of the entries from number first on.
