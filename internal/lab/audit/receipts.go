@@ -122,36 +122,43 @@ func jsonReceipts(source io.Reader) func() (receiptText, error) {
 	}
 }
 
-// csvReceipts gives rows that are valid until the next.
+// csvReceipts gives rows that are valid until the next. A feed that resumes writes its header again if it can't see that it is there, or
+// if an upgrade has added columns. So a row that begins with the header's columns is the header from there on.
 func csvReceipts(source io.Reader) func() (receiptText, error) {
 	rows, t := csv.NewReader(source), receiptText{}
+	rows.FieldsPerRecord = -1
 	var header []string
-	return func() (_ receiptText, err error) {
-		if header == nil {
-			if header, err = rows.Read(); err != nil {
+	return func() (receiptText, error) {
+		row, err := rows.Read()
+		for ; err == nil && len(row) >= len(header) && slices.Equal(row[:len(header)], header); row, err = rows.Read() {
+			if err := checkHeader(row); err != nil {
 				return nil, err
 			}
-			if !slices.Contains(header, "id") {
-				return nil, errors.New(`the header row has no column "id"; columns must have commas between them`)
-			}
-			for i, name := range header {
-				if (name == "id" || name == "memo" || slices.Contains(compared, name)) && slices.Contains(header[:i], name) {
-					return nil, fmt.Errorf("the header row has two columns %q", name)
-				}
-			}
-		}
-		row, err := rows.Read()
-		for err == nil && slices.Equal(row, header) { // a feed that resumes into a pipe can't know that its header is there
-			row, err = rows.Read()
+			header = row
 		}
 		if err != nil {
 			return nil, err
+		}
+		if len(row) != len(header) {
+			return nil, fmt.Errorf("it has %d cells, and the header row has %d", len(row), len(header))
 		}
 		for i, name := range header {
 			t[name] = row[i]
 		}
 		return t, nil
 	}
+}
+
+func checkHeader(header []string) error {
+	if !slices.Contains(header, "id") {
+		return errors.New(`the header row has no column "id"; columns must have commas between them`)
+	}
+	for i, name := range header {
+		if (name == "id" || name == "memo" || slices.Contains(compared, name)) && slices.Contains(header[:i], name) {
+			return fmt.Errorf("the header row has two columns %q", name)
+		}
+	}
+	return nil
 }
 
 func (t receiptText) parse(n *network.Network, r *Receipt) (err error) {

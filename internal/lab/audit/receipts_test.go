@@ -31,3 +31,13 @@ func TestNoAlteredCellTakesAReceiptOutOfTheCheck(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedMayGainAColumnWhenItResumes(t *testing.T) {
+	const feed = "id,amount_minor\nmars-1,5\nid,amount_minor,date_in_doubt\nmars-2,6,true\nid,amount_minor,date_in_doubt\nmars-3,7,\n"
+	if got, err := ReadReceipts(strings.NewReader(feed), network.Reference()); err != nil || len(got.Payments) != 3 || got.Payments[2].Amount != 7 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if got, err := ReadReceipts(strings.NewReader(feed+"mars-4,8\n"), network.Reference()); err == nil {
+		t.Errorf("with a row that is cut short, got %+v", got)
+	}
+}
