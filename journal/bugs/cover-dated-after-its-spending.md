@@ -22,3 +22,5 @@ That is by reading: one attempt to make such a pair in the simulator failed. Eit
 We took the attempt up again, to apply it to recent credits only. It passed 150 random restores, and a second try at such a pair, with a clock that leapt behind a relay, made none. It fails on memory.
 The rehearsal goes by stamps, so it must hold each credit until a debit with a later date comes. An outpost under a promise stamps all its debits after two weeks of other outposts' credits, and dates them among those.
 Rehearsing 500,000 such credits allocated 155 MiB, where it takes 3 without the attempt. Each is held at 48 bytes, so a restore in a conjunction could not end within a replica's memory. Only a second rehearsal, in order of dates, would avoid that, and it was not built.
+
+**Later.** The case that is called open above was ended in format 5: see [room for covers](../room-for-covers.md).

@@ -42,3 +42,5 @@ No grace helps if the spending itself is stamped within nanoseconds of every los
 | Don't make the tail again | That loses acknowledged payments which a disk holds |
 
 What is left is the least harm. The payment is made once, and its payee also has a cover, which `covered` and `verify` show as a debt. That is how any covered credit ends once its payer has sent it again.
+
+**Later.** The case that is called open above was ended in format 5: see [room for covers](../room-for-covers.md).

@@ -12,3 +12,5 @@
 
 **Cost.** A feed may give a few such payments that truly are from before its start. They are marked.
 Payments that are [dated early after a power cut](reboot-dates-payments-early.md) have no mark, and a feed that starts after their date still lacks them.
+
+**Later.** What is called open above was ended in format 5: see [dates in doubt](../dates-in-doubt.md).

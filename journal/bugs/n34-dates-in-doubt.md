@@ -32,3 +32,5 @@ The sum is kept in memory, so it starts again if most replicas restart between t
 
 **What is shown.** Such entries have `date_in_doubt` at every outpost, and `payment` and `statement` print "or later" (`TestAnEntryThatIsDatedAtTheGenesisIsInDoubt`).
 An entry from after a power cut has nothing that tells it apart, so only the alarm says that dates are early, and by how much.
+
+**Later.** What is called open above was ended in format 5: see [dates in doubt](../dates-in-doubt.md).

@@ -13,3 +13,5 @@ three days before, and paid with it when it led.
 Answering `unavailable` for the tokens in dispute would close the gap, but one fast clock would then stop every payment while a machine is down. Doing so only after a power cut needs the outpost to remember that its clock stood still. Neither was built.
 
 **Cost.** If most machines are fast, tokens now end early at the right one too.
+
+**Later.** What is called open above was ended in format 5: see [dates in doubt](../dates-in-doubt.md).

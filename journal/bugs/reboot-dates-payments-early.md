@@ -12,3 +12,5 @@ At first it did so only as a heartbeat came, and on real processes a new leader 
 **What can't be.** If every machine was off and no peer is heard, two histories look the same from inside: a cut of three hours with right clocks, and a cut of a minute after which the clocks are three hours fast,
 as when they are kept in local time. The first needs the wall clocks followed, and the second needs them ignored. Following wrongly moves every outpost ahead and can't be undone, while ignoring wrongly
 ends with the first word from a peer. So the outpost ignores them and raises `clock`, and `clock accept` lets an operator say which it was.
+
+**Later.** What is called open above was ended in format 5: see [dates in doubt](../dates-in-doubt.md).

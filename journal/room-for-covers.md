@@ -1,0 +1,40 @@
+# Room for covers, and balances by date
+
+A model wrote this. It follows [one open bug](bugs/covers-outnumber-their-stamps.md) and [another](bugs/cover-dated-after-its-spending.md). Both rested on something that was nearly always true, and that nothing enforced.
+
+## A spending is stamped well after its credit
+
+Without that, the covers had too few stamps. From format 5 a credit from elsewhere can be spent only by entries that are stamped a millisecond later. The stream that lost the first credit then has room for a million covers.
+
+| Option | Outcome |
+|---|---|
+| Move the own watermark on whenever such a credit becomes final | With leads everywhere that happens a few times a tick. We estimated half a byte more for each payment on a link, and didn't build it |
+| **Make the credit final only once the watermark is that far** | Chosen for final credits. It costs at most a tick, and only where the own watermark is the frontier |
+| The same wait for advices | Built, and failed eight tests whose links have no delay. An advice is rare and old, so it moves the watermark instead |
+
+A lost outpost may also have spent on a survivor's watermark, which bounds the covers. So a survivor moves its watermark on by the millisecond as it promises a ballot.
+
+**Cost.** If every outpost has promised the same time, entries of that time become final only when it comes. They used to creep ahead by nanoseconds.
+**Limit.** One restore can cover a million accounts for sure. Beyond that, or for spending from before format 5, a tail's credit may still be covered as well as made again.
+
+## A spending is dated after its credit
+
+The earlier attempt failed on two counts. Nothing enforced that order, so a wrong clock could look like a lost credit. And it held each credit in memory until a debit's date had passed it.
+
+- An outpost's reading now rises to the date of every entry that it can use, and to the time of every advice. Peers' readings already did that in all but odd cases.
+- An outpost whose debits sort after later credits is rehearsed again by itself, with a cursor in each other stream. That takes memory for accounts alone, and one more pass.
+- The rule applies only beyond all that is final anywhere. So every outpost gets the same covers, wherever its rehearsal starts. If a debit of an earlier format leaves no room, the closer goes without the rule.
+
+`sim.TestALaterCreditHidesNoLostOneFromABalanceByDate` was the known issue's test.
+
+## What is left
+
+Working this out showed another way to a negative balance by date, which the README had not listed. With a last disk's tail, one stream must host all later covers before anyone knows which are needed.
+It can date none before its own last clock reading, or a final period would change. The closer now passes over a tail that would date one too late, and takes the stream with the most stamps.
+
+If leads differ, the stream with the most stamps need not have the earliest clock, and with two lost credits no single stream may have both.
+`closing.TestKnownIssueATailDatesACoverAfterItsSpendingIfLeadsDiffer` shows that. By reading, a tail's own debit can also be dated back to a cover that follows it. The final history is never negative.
+
+We think that this can be fixed, and did not build it. A stream can host a cover just when it could have had the credit. So the closings could open one lost stream at a time, while the others wait,
+and each could cover only what no waiting stream can host. That would replace the closer's four ways with one rule. It costs two round trips for each lost outpost, changes what every outpost works out from a closing,
+and needs the Spin model to learn tails first.
