@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck disable=SC2154 # .ci/run sets work
 # The steps of .ci/run.
 
 lint() {
@@ -6,6 +7,9 @@ lint() {
   golangci-lint run --allow-parallel-runners ./...
   go vet -tags long ./...
   shellcheck .ci/run .ci/*.sh model/check scripts/*.sh
+  # In a copy, since tests walk the tree meanwhile.
+  cp -R internal/console "$work/console"
+  (cd "$work/console/_lint" && npm ci --no-audit --no-fund && npm run -s check)
 }
 
 other_platforms() {
@@ -29,15 +33,28 @@ link_simulations() {
   run_tests links -tags long -skip "$full" ./internal/link
 }
 
+# The tests of these packages wait for no real clock, so they can be raced on idle CPU.
+untimed='/internal/(base/contacts|ledger|link/(erasure|policy)|sheet$|storage)'
+
+race_timed() {
+  go list ./... | grep -vE "$untimed|/internal/(lab/sim|link)$" | race race-timed -p 6
+}
+
 # A simulated network runs on one thread, so it can race only with another, on what a package keeps in
 # globals. A few simulations side by side show that as well as all of them.
-race_detector() {
-  local packages status=0
+race_untimed() {
   local few='^Test(RandomFaults|RandomRestores|StoredReplicasOpen|OneSeedGivesOneRun|LeaderKillsDelayLittle|ARestoredOutpostGetsItsOwnStreamBack)$'
-  mapfile -t packages < <(go list ./... | grep -vE '/internal/(lab/sim|link)$')
-  run_tests race -race -short -p 6 "${packages[@]}" || status=1
-  run_tests race-simulated -race -short -run "$few" ./internal/lab/sim ./internal/link || status=1
+  local status=0
+  go list ./... | grep -E "$untimed" | race race-untimed || status=1
+  go list ./internal/lab/sim ./internal/link | race race-simulated -run "$few" || status=1
   return "$status"
+}
+
+# race runs the race detector on the packages that standard input names.
+race() {
+  local packages
+  mapfile -t packages
+  run_tests "$1" -race -short "${@:2}" "${packages[@]}"
 }
 
 # Each package's long tests run beside the others', since they mostly wait.

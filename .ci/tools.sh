@@ -18,7 +18,7 @@ install_tools() {
     (micromamba create -y -q -p "$folder/seaweedfs" -c conda-forge seaweedfs=4.18 >/dev/null && ln -s seaweedfs/bin/weed "$folder/weed") &
     installs+=($!)
   fi
-  for need in chromium chrt:util-linux curl gcc ip:iproute2 mkfs.ext4:e2fsprogs nft:nftables promtool:prometheus python3 shellcheck spin strace; do
+  for need in chromium chrt:util-linux curl gcc ip:iproute2 mkfs.ext4:e2fsprogs nft:nftables npm promtool:prometheus python3 shellcheck spin strace; do
     command -v "${need%:*}" >/dev/null || missing+=("${need#*:}")
   done
   if ((${#missing[@]})); then
