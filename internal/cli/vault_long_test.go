@@ -71,7 +71,7 @@ func TestAProductionOutpostIsGivenAVault(t *testing.T) {
 
 func TestUpGivesVaultsToANetworkThatThePreviousReleaseMade(t *testing.T) {
 	u := newUpgrade(t, labtest.PreviousRelease(t))
-	u.payUntilSnapshot("mars/1")
+	u.payUntilSnapshot("mars/2")
 	u.runInstalled("down")
 	u.run("up --detach", 0, "")
 	for _, outpost := range outpostNames {

@@ -74,7 +74,7 @@ func TestDisksThatArePutBackServeAndSendNothing(t *testing.T) {
 	putBack := w.imageDisks()
 	paid := w.Settle(Far)
 	w.Sim.Run(time.Second)
-	lineage := w.shippingAt(Far).Lineage.ID
+	lineage := w.farShipping().Lineage.ID
 	putBack()
 	w.startFar()
 	w.requireFarSilent(2 * time.Second)
@@ -122,7 +122,7 @@ func TestOldDisksThatOvertakeTheVaultWhileItIsDownAreCaught(t *testing.T) {
 
 func TestDisksFromBeforeARestoreAreCaught(t *testing.T) {
 	w := vaultWorld(t)
-	lineage := w.shippingAt(Far).Lineage.ID
+	lineage := w.farShipping().Lineage.ID
 	for _, m := range w.Outposts[Far] {
 		m.Kill()
 	}

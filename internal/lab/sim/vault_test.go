@@ -31,16 +31,16 @@ func vaultWorld(t *testing.T) *World {
 	return w
 }
 
-// shippingAt is the vault's part of the ledger at the outpost's leader.
-func (w *World) shippingAt(home entry.Outpost) (state shipping.State) {
-	leader, _, _ := w.Roles(home)
+// farShipping is the vault's part of the ledger at the leader of Far.
+func (w *World) farShipping() (state shipping.State) {
+	leader, _, _ := w.Roles(Far)
 	shipping.Part.Read(w.inspect(leader), func(s *shipping.State) { state = *s })
 	return state
 }
 
 // inVault is how far a restore from Far's vault would get.
 func (w *World) inVault() uint64 {
-	laid, err := w.OpenVault(Far).Verify(context.Background(), w.shippingAt(Far).Lineage.ID)
+	laid, err := w.OpenVault(Far).Verify(context.Background(), w.farShipping().Lineage.ID)
 	w.Must(err)
 	return laid.Commit
 }
@@ -122,7 +122,7 @@ func TestAVaultThatCantBeUsedCostsOnlyAnAlarm(t *testing.T) {
 			w.Settle(Far)
 			w.Require(w.Sim.Now()-began < 100*ms, "a payment took %v", w.Sim.Now()-began)
 
-			stored, began := w.storedInVault(), w.Sim.Now()
+			stored := w.storedInVault()
 			w.Require(!stored, "the vault is said to have what it lacks")
 			for _, name := range w.Vaults[Third].Objects("log") {
 				w.Require(strings.HasPrefix(name, w.Net.Name(Third)), "another outpost's vault was given %s", name)
@@ -157,11 +157,11 @@ func TestTheLogThatIsKeptForTheVaultIsBounded(t *testing.T) {
 	w.grow(40)
 	for _, m := range w.Outposts[Far] {
 		kept := m.Replica.Standing()
-		w.Require(kept.Extent.Base > w.shippingAt(Far).Confirmed && kept.LogBytes < 400<<10, "%v keeps %d bytes of log, from %d", m, kept.LogBytes, kept.Extent.Base)
+		w.Require(kept.Extent.Base > w.farShipping().Confirmed && kept.LogBytes < 400<<10, "%v keeps %d bytes of log, from %d", m, kept.LogBytes, kept.Extent.Base)
 	}
 	w.SpoilVault(Far, VaultWell)
 	w.AwaitVault(Far)
-	w.Require(w.shippingAt(Far).From > 0, "it did not resume from a snapshot")
+	w.Require(w.farShipping().From > 0, "it did not resume from a snapshot")
 }
 
 func TestAShortOutageOfTheVaultLeavesNoGap(t *testing.T) {
@@ -176,7 +176,7 @@ func TestAShortOutageOfTheVaultLeavesNoGap(t *testing.T) {
 	w.failOver()
 	w.SpoilVault(Far, VaultWell)
 	w.AwaitVault(Far)
-	w.Require(w.shippingAt(Far).From == 0, "the log that the vault lacked was not kept")
+	w.Require(w.farShipping().From == 0, "the log that the vault lacked was not kept")
 }
 
 func TestAVaultCanBeAddedToANetworkThatHasRunWithoutOne(t *testing.T) {
@@ -199,7 +199,7 @@ func TestTheVaultIsPruned(t *testing.T) {
 	w := vaultWorld(t)
 	w.grow(80)
 	w.Sim.Run(3 * time.Second)
-	v, state := w.Vaults[Far], w.shippingAt(Far)
+	v, state := w.Vaults[Far], w.farShipping()
 	var held int64
 	for _, name := range v.Objects("files") {
 		data, _ := v.Get(name)
@@ -356,14 +356,14 @@ func TestARestoredOutpostShipsOnAndSendsNoFileAgain(t *testing.T) {
 	w := vaultWorld(t)
 	w.grow(40)
 	w.AwaitVault(Far)
-	before := w.shippingAt(Far)
+	before := w.farShipping()
 	w.destroy(Far)
 	clear(w.Vaults[Far].Sent)
 	w.restore(Far, w.laidOut(Far, before.Lineage.ID), ledger.Restore{})
 	w.recovered(Far)
 	w.Settle(Far)
 	w.AwaitVault(Far)
-	after, sent := w.shippingAt(Far).Lineage, w.Vaults[Far].Sent["files"]
+	after, sent := w.farShipping().Lineage, w.Vaults[Far].Sent["files"]
 	w.Require(after.Parent != nil && after.Parent.Lineage == before.Lineage.ID && after.Parent.Index >= before.Confirmed, "its parent is %+v", after.Parent)
 	w.Require(sent < before.Snapshots[0].Bytes/2, "it sent %d bytes of files, and a snapshot has %d", sent, before.Snapshots[0].Bytes)
 	w.grow(30)
