@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/query"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -91,4 +92,19 @@ func TestADebitLeavesRoomForACoverAndIsNotDatedBeforeItsCredit(t *testing.T) {
 	debit := m.Pay(Account(Mars, 1), Account(Mars, 2), OpeningBalance+5)
 	Want(t, "spending with room", debit.Outcome, ledger.Accepted)
 	Want(t, "whether there is room", m.Row(Mars, debit.Number).Stamp >= credit.Stamp+order.RoomForCovers, true)
+}
+
+func TestASearchFindsAPaymentThatMayBeRecent(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	began := all[Earth].Clock
+	payInDoubt(all[Earth])
+	all[Earth].Tick(48 * time.Hour)
+	all[Earth].Pay(Account(Earth, 1), Account(Earth, 2), 9)
+	Converge(all)
+	for after, want := range map[time.Duration]int{47 * time.Hour: 2, 49 * time.Hour: 0} {
+		q := ledger.Search{Stream: Earth, Since: began.Add(after), Digests: []uint32{query.AnyMemoDigest(Account(Mars, 1), 1)}, Sees: func(entry.Account) bool { return true }}
+		page, err := all[Mars].FindPayments(q, nil, 10)
+		Must(t, err)
+		Want(t, "the payments", len(page.Rows), want)
+	}
 }

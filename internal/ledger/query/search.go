@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -89,6 +90,12 @@ func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error
 	page := Page{FinalPosition: at.tip.Position}
 	if err := q.includeUndated(at.view, qs.Genesis); err != nil {
 		return page, err
+	}
+	// Another outpost's entry may be as recent as the end of its span of doubt. At home, Recent knows the clock's leaps.
+	for _, span := range qs.Doubts(q.Since, math.MaxInt64) {
+		if span.Stream == q.Stream && q.Stream != qs.Home {
+			q.Since = min(q.Since, span.From)
+		}
 	}
 	done, end, err := q.remaining(at, cursor)
 	if err != nil {
