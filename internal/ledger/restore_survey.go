@@ -2,13 +2,16 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/recovery"
+	"meridian.example/meridian/internal/ledger/shipping"
 )
 
 // Descent is what stored data shows of its outpost's restores.
@@ -32,6 +35,8 @@ type Survey struct {
 	Home entry.Outpost
 	// Reading is the outpost's clock at the last command.
 	Reading entry.Time
+	// Shipping is the vault's part of the snapshot.
+	Shipping shipping.State
 
 	life              entry.Incarnation
 	rank              uint64
@@ -50,25 +55,39 @@ func (s *Survey) Snapshot(snapshot *Snapshot) error {
 	if err != nil {
 		return err
 	}
+	set := part.NewSet(parts)
+	if err := set.Load(saved.parts); err != nil {
+		return err
+	}
+	s.Shipping = *shipping.Part.In(set)
 	state, format1 := &saved.State, saved.State.V1Restore(s.Home).ID
 	s.Reading = max(s.Reading, state.Reading)
 	s.life, s.rank, s.from = cmp.Or(state.TokenLife, entry.Incarnation(format1)), max(state.Rank, format1), state.From
 	s.closing, s.lineage = state.Closing, state.Lineage
-	s.restoring, s.halted = state.Closing.Recovering || state.CatchingUp(), state.Halted
+	s.restoring, s.halted = state.Closing.Recovering || state.CatchingUp(), state.Halted || s.Shipping.Halt != ""
 	return nil
 }
 
-// Command takes in a command. It reports whether a client or an operator asked for it, since the outpost makes all others again by itself.
-func (s *Survey) Command(data []byte) (requested bool, _ error) {
+// Surveyed is what a command is to a comparison of logs.
+type Surveyed struct {
+	// Requested means that a client or an operator asked for it. The outpost makes all others again by itself.
+	Requested bool
+	// Marks means that it marks the log for the vault, and Restores that it begins a life, which forgets such marks.
+	Marks, Restores bool
+}
+
+// Command takes in a command.
+func (s *Survey) Command(data []byte) (Surveyed, error) {
 	c, err := readHeader(data)
 	s.Reading = max(s.Reading, c.reading)
 	if err != nil || c.kind != formats.ControlCommand {
-		return c.kind == formats.BatchesCommand, err
+		return Surveyed{Requested: c.kind == formats.BatchesCommand}, err
 	}
 	control, err := readControl(c.body, c.format)
 	if err != nil {
-		return false, err
+		return Surveyed{}, err
 	}
+	var shipped shipping.Command
 	switch r := control.Restore; {
 	case r != nil:
 		s.life, s.rank, s.from = cmp.Or(r.Life, entry.Incarnation(r.V1ID)), recovery.RankAfter(s.rank, r.Life, max(r.Rank, r.V1ID)), r.From
@@ -77,8 +96,12 @@ func (s *Survey) Command(data []byte) (requested bool, _ error) {
 		s.move(control.Move)
 	case control.Fork != nil:
 		s.halted = s.halted || control.Fork.Own && control.Fork.Lineage == s.lineage.ID() && !s.closing.Recovering
+	case control.Part != nil && control.Part.Name == shipping.Part.Name():
+		err = json.Unmarshal(control.Part.Body, &shipped)
+		s.halted = s.halted || shipped.Halt != ""
 	}
-	return control.By != 0 || control.IssueToken != nil || control.RevokeToken != 0, nil
+	requested := control.By != 0 || control.IssueToken != nil || control.RevokeToken != 0
+	return Surveyed{requested, shipped.Mark != nil && !s.halted, control.Restore != nil}, err
 }
 
 // move keeps the part of recoverer.move that a Descent depends on.

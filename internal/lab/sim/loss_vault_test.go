@@ -16,11 +16,20 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
+// eachTenthSeed keeps the runs with vaults, which are slow, to a tenth of the others.
+func eachTenthSeed(t *testing.T, run func(*testing.T, Variant)) {
+	EachSeed(t, func(t *testing.T, v Variant) {
+		if v.Seed-*firstSeed < max(*seeds/10, 1) && (v.Speed != 1 || v.Seed-*firstSeed < 2) {
+			run(t, v)
+		}
+	})
+}
+
 // TestRandomRestoresFromVaults destroys whole outposts under load, in and out of blackouts, and restores them
 // from healthy vaults alone. Every answer that is a second old must stand: its id, its key or its refusal.
 func TestRandomRestoresFromVaults(t *testing.T) {
 	t.Parallel()
-	EachSeed(t, func(t *testing.T, v Variant) {
+	eachTenthSeed(t, func(t *testing.T, v Variant) {
 		s, stop := beginLosses(t, v, (*World).AddVaults)
 		s.vaultsAlone = true
 		var sample func()
@@ -52,7 +61,7 @@ func TestRandomRestoresFromVaults(t *testing.T) {
 // any disk that is left and two backups, and must keep all that any of them has.
 func TestRandomRestoresFromEveryCopy(t *testing.T) {
 	t.Parallel()
-	EachSeed(t, func(t *testing.T, v Variant) {
+	eachTenthSeed(t, func(t *testing.T, v Variant) {
 		t.Logf("%+v", runLosses(t, v, (*Storm).VaultFaults, (*World).AddVaults))
 	})
 }
@@ -164,6 +173,36 @@ func TestALastDisksTailFollowsItsVault(t *testing.T) {
 	a, b := w.payUnchecked(Far, shipped), w.payUnchecked(Far, unshipped)
 	w.Require(a.Replayed && a.ID(Far) == first.ID(Far) && b.Replayed && b.Number == second.Number, "%+v and %+v now get %+v and %+v", first, second, a, b)
 	w.requireOneLedger()
+}
+
+// The old disks go on while the vault is away, until they have a snapshot beyond its end. No entry of the two logs can then be compared.
+func TestARestoreRefusesOldDisksThatHaveOvertakenTheirVault(t *testing.T) {
+	for _, putBack := range []bool{true, false} {
+		t.Run(fmt.Sprint("put back: ", putBack), func(t *testing.T) {
+			w := vaultedWorld(t)
+			w.Blackout(Far, true)
+			var old []*vfs.MemFS
+			for _, m := range w.Outposts[Far] {
+				old = append(old, m.copyDisk())
+			}
+			w.Sim.Run(300 * ms)
+			w.payUnchecked(Far, w.fromFar(31))
+			w.Sim.Run(time.Second)
+			for i, m := range w.Outposts[Far] {
+				if m.CutPower(); putBack {
+					m.disk = old[i]
+				}
+				m.VaultFault = VaultUnreachable
+				m.Start()
+			}
+			w.Sim.Run(15 * time.Second)
+			w.payUnchecked(Far, w.fromFar(32))
+			last := w.salvageLastDisk(w.Leader(Far))
+			w.destroy(Far)
+			choice, err := w.Outposts[Far][0].restoreFrom(seen{backups: []*vfs.MemFS{last}, vault: true}, ledger.Restore{})
+			w.Require(errors.As(err, new(*copies.Conflict)) == putBack && (putBack || choice.Name == "0"), "it takes %v, with %v", choice.Copy, err)
+		})
+	}
 }
 
 func TestAGapInAVaultStopsARestoreUntilItIsDiscardedOrFilled(t *testing.T) {

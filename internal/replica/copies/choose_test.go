@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
@@ -13,6 +14,7 @@ import (
 
 // copyOf makes a copy from a picture of its log, such as "1.ab 2.c|d". A digit sets the term, a letter is a request
 // and a dot is a step. The snapshot covers all before a ">", and nothing after a "|" is known to be committed.
+// A star marks the log for the vault, and a "!" is one that the vault is known to have.
 // The clock advances by one with each entry, and by a thousand with a "+".
 func copyOf(name, picture string) *Copy {
 	c, m, tail := Genesis(name), Mark{}, false
@@ -24,13 +26,20 @@ func copyOf(name, picture string) *Copy {
 		case r == '+':
 			m.Reading += 1000
 		case r == '>':
+			c.Unconfirmed, c.Shipped = c.Shipped, nil
 			c.Base, c.Log = c.Last().Index, []Mark{{Term: m.Term, Reading: m.Reading}}
 		case '1' <= r && r <= '9':
 			m.Term = uint64(r - '0')
 		default:
-			m.Sum, m.Requested, m.Reading = uint64(r), r != '.', m.Reading+1
+			m.Sum, m.Requested, m.Reading = uint64(r), unicode.IsLetter(r), m.Reading+1
 			if c.Log = append(c.Log, m); !tail {
 				c.Commit = c.Last().Index
+			}
+			if r == '*' || r == '!' {
+				c.Shipped = append(c.Shipped, c.Last().Index)
+			}
+			if r == '!' {
+				c.Confirmed = c.Last().Index
 			}
 		}
 	}
@@ -138,6 +147,13 @@ func TestTheTwoSidesOfAForkNeedAnOperator(t *testing.T) {
 	// The vault's log no longer reaches back to the fork, but the disk's entries came later than its snapshot.
 	wantRefused(t, forked, "disk / vault", copyOf("vault", "1.a 2.bcdef>g"), copyOf("disk", "1.a 2+.x"))
 	wantRefused(t, forked, "disk / vault", copyOf("vault", "1.abcdef>g"), copyOf("disk", "1.a 2.x"))
+}
+
+func TestOldDisksThatHaveOvertakenTheirVaultAreStillAFork(t *testing.T) {
+	vault := copyOf("vault", "1.a!bc*")
+	wantRefused(t, forked, "disk / vault", vault, copyOf("disk", "1.a! 2+.uvwxy>z"))
+	// The true disks know the vault's last mark, however long it has been away.
+	wantChosen(t, "disk", 12, vault, copyOf("disk", "1.a!bc* 2+.uvwx>z"))
 }
 
 func TestOldDisksThatAnsweredNobodyLoseNothing(t *testing.T) {

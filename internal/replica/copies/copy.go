@@ -18,6 +18,10 @@ type Copy struct {
 	Log  []Mark
 	// Commit is the last index that the copy knows to be committed. Its tail is the entries after that.
 	Commit uint64
+	// Shipped lists the entries after Base that marked the log for the vault. Of earlier marks, the snapshot knows
+	// Confirmed, up to which the vault had the log, and every later one, in Unconfirmed.
+	Shipped, Unconfirmed []uint64
+	Confirmed            uint64
 	// Held counts the entries of each stream. That takes a replay, so it is nil until Choose has asked for it.
 	Held []entry.Number
 }
@@ -60,6 +64,12 @@ func (c *Copy) requestedFrom(index uint64) bool {
 func parting(a, b *Copy) (index uint64, differ bool) {
 	if a.Base > b.Base {
 		a, b = b, a
+	}
+	// Old disks that go on while their vault is away can leave it far behind, but they never learn of its last marks.
+	if slices.ContainsFunc(a.Shipped, func(mark uint64) bool {
+		return b.Confirmed < mark && mark <= min(a.Commit, b.Base) && !slices.Contains(b.Unconfirmed, mark)
+	}) {
+		return max(a.Base, b.Confirmed+1), true
 	}
 	for index = a.Base; index <= min(a.Last().Index, b.Last().Index); index++ {
 		m := a.Log[index-a.Base]

@@ -18,14 +18,22 @@ func Read(fs vfs.FS, dir, name string, home entry.Outpost) (_ *Copy, err error) 
 		}
 		err := survey.Snapshot((*ledger.Snapshot)(s))
 		c.Log = []Mark{{Term: term, Reading: survey.Reading}}
+		c.Confirmed = survey.Shipping.Confirmed
+		for _, mark := range survey.Shipping.Marks {
+			c.Unconfirmed = append(c.Unconfirmed, mark.Index)
+		}
 		return err
 	}, func(term uint64, command []byte) (err error) {
-		m := Mark{Term: term, Sum: xxh3.Hash(command) | 1}
+		var is ledger.Surveyed
 		if len(command) > 0 {
-			m.Requested, err = survey.Command(command)
+			is, err = survey.Command(command)
 		}
-		m.Reading = survey.Reading
-		c.Log = append(c.Log, m)
+		c.Log = append(c.Log, Mark{Term: term, Sum: xxh3.Hash(command) | 1, Reading: survey.Reading, Requested: is.Requested})
+		if is.Restores {
+			c.Shipped = nil
+		} else if is.Marks {
+			c.Shipped = append(c.Shipped, c.Last().Index)
+		}
 		return err
 	})
 	c.Descent = survey.Descent()
