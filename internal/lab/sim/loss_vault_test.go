@@ -30,7 +30,8 @@ func eachTenthSeed(t *testing.T, run func(*testing.T, Variant)) {
 func TestRandomRestoresFromVaults(t *testing.T) {
 	t.Parallel()
 	eachTenthSeed(t, func(t *testing.T, v Variant) {
-		s, stop := beginLosses(t, v, (*World).AddVaults)
+		// A healthy vault needs its replicas to keep more log than they write between two shipments, as they do in production.
+		s, stop := beginLosses(t, v, (*World).AddVaults, func(w *World) { w.Options.Group.RetainBytes = 4 << 20 })
 		s.vaultsAlone = true
 		var sample func()
 		sample = func() {
