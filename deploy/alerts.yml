@@ -122,6 +122,13 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} holds money in an account whose opening was lost in a restore"
 
+      - alert: MeridianVault
+        expr: max by (outpost) (meridian_alarm{kind="vault"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The vault of {{ $labels.outpost }} is missing, behind or damaged, so losing its disks would lose payments; `meridian status` says why"
+
       - alert: MeridianReceiverDown
         expr: max by (outpost) (meridian_alarm{kind="receiver"}) == 1
         for: 1m

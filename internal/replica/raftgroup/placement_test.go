@@ -233,22 +233,3 @@ func TestPeerWithAFullDiskStillKeepsAPlacement(t *testing.T) {
 		c.require(full.fatal == nil, "its peer halted: %v", full.fatal)
 	}
 }
-
-// A vouch goes on without a peer, which therefore never hears of the move. If that peer returns after all, beside the old
-// machine, nothing that is up knows better. journal/bugs/vouched-move-leaves-old-witness-good.md shows why no rule can help.
-func TestKnownIssueOldMachineAndAPeerThatMissedAVouchServe(t *testing.T) {
-	c := startedCluster(t, 1, 3)
-	moved, holder, absent := c.nodes[0], c.nodes[1], c.nodes[2]
-	c.kill(absent)
-	first := c.move(moved)
-	c.start(moved)
-	c.vouch(moved)
-	c.commit(20)
-	c.kill(holder)
-	c.moveBack(moved, first)
-	c.start(moved, absent)
-	c.sim.Run(5 * time.Second)
-	if leader := c.leader(); leader == nil || len(leader.machine.values) >= c.acknowledged {
-		t.Fatal("no leader lacks acknowledged entries: remove this mark and the README's line")
-	}
-}
