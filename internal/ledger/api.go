@@ -99,7 +99,6 @@ var (
 type (
 	Balance     = query.Balance
 	Bound       = query.Bound
-	ClockReport = query.ClockReport
 	Coverage    = query.Coverage
 	Found       = query.Found
 	HistoryPage = query.HistoryPage

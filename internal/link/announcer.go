@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"sort"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -28,8 +27,6 @@ type announcer struct {
 	renewed    []time.Duration    // when each outpost's status last changed here
 	watermarks []*StreamWatermark // by StreamWatermark.slot
 	growth     [][]sample         // each stream's length at its home
-	// latest is each stream's watermark with the highest clock. Any goroutine may read it.
-	latest []atomic.Pointer[StreamWatermark]
 }
 
 type sample struct {
@@ -41,7 +38,6 @@ func newAnnouncer(outposts int) *announcer {
 	return &announcer{
 		reports: make([]*report, outposts), arrived: make([]time.Duration, outposts), renewed: make([]time.Duration, outposts),
 		watermarks: make([]*StreamWatermark, 2*outposts), growth: make([][]sample, outposts),
-		latest: make([]atomic.Pointer[StreamWatermark], outposts),
 	}
 }
 
@@ -67,28 +63,11 @@ func (a *announcer) hearReport(r *report, now time.Duration) bool {
 // hearWatermark keeps m if it is newer than the one that it would replace, and says whether it
 // was.
 func (a *announcer) hearWatermark(m StreamWatermark) bool {
-	// A promise carries the count from when it was first made, so it doesn't show how long the
-	// stream was at m.Clock.
-	if old := a.latest[m.Stream].Load(); !m.Promise && (old == nil || m.Clock > old.Clock) {
-		a.latest[m.Stream].Store(&m)
-	}
 	if old := a.watermarks[m.slot()]; old != nil && !m.newerThan(*old) {
 		return false
 	}
 	a.watermarks[m.slot()] = &m
 	return true
-}
-
-// LatestWatermarks gives, by stream, the last watermark that its home is known to have made, or
-// the zero value. It takes no lock.
-func (l *Links) LatestWatermarks() []StreamWatermark {
-	watermarks := make([]StreamWatermark, len(l.announcer.latest))
-	for s := range watermarks {
-		if m := l.announcer.latest[s].Load(); m != nil {
-			watermarks[s] = *m
-		}
-	}
-	return watermarks
 }
 
 // lengthAt estimates how long a stream was at its home at time t.

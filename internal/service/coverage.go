@@ -23,7 +23,7 @@ func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Cover
 	var err error
 	switch endless := p.Until == (ledger.Bound{}); {
 	case p.Until.Accepted != 0 || endless && p.Since.Accepted != 0:
-		c, err = l.Coverage(until-1, s.node.ClockReports())
+		c, err = l.Coverage(until - 1)
 	case p.Until.Stamp != 0 || endless && p.Since.Stamp != 0:
 		c, err = l.StampCoverage(entry.Stamp(until) - 1)
 	default:
@@ -34,7 +34,7 @@ func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Cover
 
 // acceptedCoverage judges a balance after the entries accepted up to and including last. Only a doubt that spans that time can change it.
 func (s *service) acceptedCoverage(l *ledger.Queries, last entry.Time) (*api.Coverage, error) {
-	c, err := l.Coverage(last, s.node.ClockReports())
+	c, err := l.Coverage(last)
 	return s.coverage(c, l.Doubts(last+1, last+1)), err
 }
 

@@ -67,7 +67,6 @@ type Node interface {
 	TokenTime() time.Time
 	TokenDisputed(expires time.Time) bool
 	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
-	ClockReports() []ledger.ClockReport
 	LackingContacts(contacts.Version) []entry.Outpost
 	Status() *api.Status
 }

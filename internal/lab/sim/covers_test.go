@@ -260,7 +260,7 @@ func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
 			w.pass(5 * time.Minute)
 			closed := w.missionTime().Add(-3 * time.Minute)
 			period := ledger.Period{Until: ledger.Bound{Accepted: closed}}
-			coverage, err := w.ledgerOf(w.Leader(Far)).Coverage(closed-1, nil)
+			coverage, err := w.ledgerOf(w.Leader(Far)).Coverage(closed - 1)
 			w.Require(err == nil && coverage.Final, "the period is not final: %+v, %v", coverage, err)
 			before, err := w.ledgerOf(w.Leader(Far)).Settlement(period)
 			w.Must(err)

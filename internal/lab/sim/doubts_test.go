@@ -35,7 +35,7 @@ func (w *World) acceptClock(home entry.Outpost) (err error) {
 // awaitsFar reports whether an outpost waits for far before it calls the period complete that ends with an entry, by its date and by its stamp.
 func (w *World) awaitsFar(at entry.Outpost, e entry.Entry) bool {
 	l := w.ledgerOf(w.Leader(at))
-	byDate, err := l.Coverage(e.AcceptedAt, nil)
+	byDate, err := l.Coverage(e.AcceptedAt)
 	w.Must(err)
 	byStamp, err := l.StampCoverage(e.Stamp)
 	w.Must(err)

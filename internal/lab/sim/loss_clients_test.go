@@ -115,7 +115,7 @@ func fill(v *check.View, l *ledger.Ledger) error {
 		return err
 	}
 	for _, end := range []entry.Time{newest.AcceptedAt, entry.Time(s.Frontier)} {
-		if coverage, err := l.Coverage(end-1, nil); err != nil {
+		if coverage, err := l.Coverage(end - 1); err != nil {
 			return err
 		} else if coverage.Final {
 			v.FinalBefore = max(v.FinalBefore, end)

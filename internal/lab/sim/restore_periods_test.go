@@ -20,7 +20,7 @@ func (w *World) dateAfterLosing(lost ...entry.Outpost) time.Duration {
 	}
 	w.pass(20 * time.Minute)
 	closed := w.missionTime().Add(-3 * lightTime)
-	coverage, err := w.ledgerOf(w.Leader(Far)).Coverage(closed, nil)
+	coverage, err := w.ledgerOf(w.Leader(Far)).Coverage(closed)
 	w.Require(err == nil && coverage.Final, "the period is not final: %+v, %v", coverage, err)
 	if w.Vaults != nil {
 		w.Sim.Run(time.Second) // which is what a vault may lack

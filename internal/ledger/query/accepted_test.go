@@ -13,19 +13,10 @@ import (
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
-// clockReports is what every outpost would say of itself now.
-func clockReports(all []*Outpost) (reports []ledger.ClockReport) {
-	for _, o := range all {
-		s := o.Summary()
-		reports = append(reports, ledger.ClockReport{Count: s.Watermark.Count, Clock: s.Reading})
-	}
-	return reports
-}
-
 // readAccepted makes every read of a period by acceptance time. Its result judges them, given the whole history.
 func readAccepted(t *testing.T, o *Outpost, since, until entry.Time, id entry.Account) (ledger.Coverage, func(rows []ledger.Row)) {
 	period := ledger.Period{Since: ledger.Bound{Accepted: since}, Until: ledger.Bound{Accepted: until}}
-	coverage, err := o.Coverage(until-1, nil)
+	coverage, err := o.Coverage(until - 1)
 	Must(t, err)
 	settlement, err := o.Settlement(period)
 	Must(t, err)
@@ -135,27 +126,26 @@ func quietUnderAPromise(t *testing.T, format ledger.Format) ([]*Outpost, entry.T
 	return all, at
 }
 
-func coverage(o *Outpost, last entry.Time, heard []ledger.ClockReport) string {
-	c, err := o.Coverage(last, heard)
+func coverage(o *Outpost, last entry.Time) string {
+	c, err := o.Coverage(last)
 	Must(o.T, err)
 	return fmt.Sprintf("%d %t", c.Awaited, c.Final)
 }
 
-func TestInFormat2AQuietStreamIsCoveredOnlyByWordOfItsClock(t *testing.T) {
+func TestWithNoClocksAQuietStreamIsCoveredOnceNoPromiseCouldReachSoFar(t *testing.T) {
 	all, at := quietUnderAPromise(t, ledger.Format2)
-	Want(t, "with watermarks alone", coverage(all[Earth], at, nil), "[1 2] false")
-	Want(t, "with their clocks", coverage(all[Earth], at, clockReports(all)), "[] true")
+	Want(t, "with watermarks alone", coverage(all[Earth], at), "[1 2] false")
 	all[Mars].Tick(32 * 24 * time.Hour)
 	Converge(all)
-	Want(t, "once no promise could reach so far", coverage(all[Earth], at, nil), "[] true")
+	Want(t, "once no promise could reach so far", coverage(all[Earth], at), "[] true")
 }
 
 func TestAFinalPeriodStaysFinal(t *testing.T) {
 	all, at := quietUnderAPromise(t, ledger.Format4)
 	e, m := all[Earth], all[Mars]
-	Want(t, "at first", coverage(e, at, nil), "[] true")
+	Want(t, "at first", coverage(e, at), "[] true")
 	e.Crash()
-	Want(t, "after replaying the log", coverage(e, at, nil), "[] true")
+	Want(t, "after replaying the log", coverage(e, at), "[] true")
 
 	m.Pay(Account(Mars, 1), Account(Earth, 1), 1)
 	m.Tick(time.Second)
@@ -164,18 +154,18 @@ func TestAFinalPeriodStaysFinal(t *testing.T) {
 	all[Ceres].Tick(2 * time.Second)
 	e.Tick(2 * time.Second)
 	e.Hear(all[Ceres])
-	Want(t, "a report that is not committed", coverage(e, at.Add(time.Second+1), []ledger.ClockReport{Mars: {Clock: m.Clock}}), "[1] false")
+	Want(t, "before any report of Mars's clock", coverage(e, at.Add(time.Second+1)), "[1] false")
 	e.Step(m.Watermark())
-	Want(t, "after a report has overtaken its entry", coverage(e, at, nil), "[] true")
-	Want(t, "the period of that entry", coverage(e, paid, nil), "[1] false")
+	Want(t, "after a report has overtaken its entry", coverage(e, at), "[] true")
+	Want(t, "the period of that entry", coverage(e, paid), "[1] false")
 
 	for index := uint64(len(e.Log)); e.LastSnapshot == nil || e.LastSnapshot.Index <= index; {
 		e.Tick(0)
 	}
 	e.Crash()
-	Want(t, "from a snapshot", coverage(e, at, nil), "[] true")
+	Want(t, "from a snapshot", coverage(e, at), "[] true")
 	e.Step(m.Entries(AccountsEach + 1))
-	Want(t, "once that entry is here, with its late stamp", coverage(e, paid, nil), "[] false")
+	Want(t, "once that entry is here, with its late stamp", coverage(e, paid), "[] false")
 }
 
 // An outpost that starts late dates its payments at the genesis, so those may be from after any time at which a feed starts.

@@ -7,15 +7,11 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/doubts"
-	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/order"
 )
 
 // maxStampAhead is the most by which a stamp can follow its entry's acceptance.
 const maxStampAhead = order.MaxPromise + network.MaxLead
-
-// ClockReport says which entries an outpost had accepted by some time.
-type ClockReport = order.ClockReport
 
 // Coverage says how much an outpost holds of a period that ends at a time.
 type Coverage struct {
@@ -62,10 +58,7 @@ func (qs *Queries) StampCoverage(last entry.Stamp) (_ Coverage, err error) {
 }
 
 // Coverage judges the entries accepted up to and including last. It holds for every read made after it.
-//
-// From Format3 on it depends only on replicated state. Earlier steps carry no
-// clocks, so until then it uses the latest report that this replica has heard of each stream.
-func (qs *Queries) Coverage(last entry.Time, uncommitted []ClockReport) (Coverage, error) {
+func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
 	summary := qs.Summary()
 	view := summary.View
 	heldBefore := make([]entry.Time, qs.Outposts)
@@ -79,9 +72,6 @@ func (qs *Queries) Coverage(last entry.Time, uncommitted []ClockReport) (Coverag
 			return Coverage{}, err
 		}
 		heard := summary.Heard[s]
-		if summary.Format < formats.V3 && int(s) < len(uncommitted) {
-			heard = heard.WithClock(uncommitted[s], view.Count(s))
-		}
 		heldBefore[s] = max(heard.Clock, newest.AcceptedAt, entry.Time(heard.Usable).Add(-maxStampAhead), qs.Genesis.Reading())
 	}
 	for _, span := range summary.Doubts.Spans {
