@@ -119,7 +119,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 
 // sharedEntries finds where the two streams diverge. They never match again after that, since later entries differ
 // in their ids, or else in their stamps and times of acceptance. It then adds those that a restore made again from a last disk.
-func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client, lineage closing.Lineage) (entry.Number, error) {
+func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client, closings closing.Closings) (entry.Number, error) {
 	running := func(id entry.ID) (entry.Entry, error) {
 		answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: r.Network.FormatID(id)})
 		if err != nil {
@@ -132,8 +132,8 @@ func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, o
 	// A remade entry may follow covers, and its accounts may have new numbers.
 	covers, renumbered := entry.Number(0), map[entry.Account]entry.Account{}
 	remadeAs := func(was entry.Entry, n entry.Number) (bool, error) {
-		e, err := running(lineage.Name(r.Home, n+covers))
-		for ; err == nil && e.Kind == entry.Cover && was.Kind != entry.Cover; e, err = running(lineage.Name(r.Home, n+covers)) {
+		e, err := running(closings.Name(r.Home, n+covers))
+		for ; err == nil && e.Kind == entry.Cover && was.Kind != entry.Cover; e, err = running(closings.Name(r.Home, n+covers)) {
 			covers++
 		}
 		if was.Kind == entry.Open {

@@ -2,21 +2,21 @@ package ledger
 
 import "meridian.example/meridian/internal/base/contacts"
 
-// loadContacts makes an operator's plan the newest. Its version is chosen here, so that it follows
-// even a plan that arrived from another outpost while the command was on its way.
+// loadContacts makes an operator's contact plan the newest. Its version is chosen here, so that it follows
+// even one that arrived from another outpost while the command was on its way.
 func (l *Ledger) loadContacts(encoded []byte) error {
-	plan, err := contacts.Decode(encoded)
+	decoded, err := contacts.Decode(encoded)
 	if err == nil {
-		l.contacts = plan.Replacing(l.contacts, l.Home, l.order.Reading)
+		l.contacts = decoded.Replacing(l.contacts, l.Home, l.order.Reading)
 	}
 	return err
 }
 
-// adoptContacts takes a plan from another outpost or from a snapshot, if it is the newer.
+// adoptContacts takes a contact plan from another outpost or from a snapshot, if it is the newer.
 func (l *Ledger) adoptContacts(encoded []byte) error {
-	plan, err := contacts.Decode(encoded)
-	if err == nil && plan.Version().After(l.contacts.Version()) {
-		l.contacts = plan
+	decoded, err := contacts.Decode(encoded)
+	if err == nil && decoded.Version().After(l.contacts.Version()) {
+		l.contacts = decoded
 	}
 	return err
 }

@@ -11,8 +11,8 @@ import (
 )
 
 // From Format2 on, each command ends in a digest that replicas compare (R13).
-// New state is covered if it is in an account, in the key store, in smallState or in a part.
-// What a digest covers is part of the format.
+// New state is hashed if it is in an account, in the key store, in smallState or in a part.
+// What goes into a digest is part of the format.
 
 // Digest is a hash of the state after the last command, and of every digest
 // before. It is 0 until Format2. Only the apply loop may call it.

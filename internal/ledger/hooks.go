@@ -84,6 +84,6 @@ func (h Hooks) ComeBack(s Step) error {
 }
 
 // Restored notes a restore that has ended, and the closings that are decided.
-func (h Hooks) Restored(r Restoration, lineage closing.Lineage) {
-	h.l.recovery.Restorations, h.l.recovery.Lineage = append(h.l.recovery.Restorations, r), lineage
+func (h Hooks) Restored(r Restoration, closings closing.Closings) {
+	h.l.recovery.Restorations, h.l.recovery.Closings = append(h.l.recovery.Restorations, r), closings
 }

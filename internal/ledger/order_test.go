@@ -196,12 +196,12 @@ func TestARestoreKeepsWhatLiesBehindAGapUntilItIsCut(t *testing.T) {
 }
 
 // A closing can be committed between the leader's gathering a step and proposing it.
-func TestAStepFromAnotherLineageBringsNothing(t *testing.T) {
+func TestAStepFromUnderOtherClosingsBringsNothing(t *testing.T) {
 	e, m := NewOutpost(t, Earth), NewOutpost(t, Mars)
 	paid := m.Pay(Account(Mars, 1), Account(Earth, 1), 1).Number
 	m.Tick(time.Second)
 	stale := m.Entries(paid)
-	stale.Limit, stale.Lineage = 700, 1
+	stale.Limit, stale.LastClosing = 700, 1
 	e.Commit(stale.Command(e.Writes, e.Clock), nil)
 	e.Tick(time.Second)
 	Want(t, "entries held", e.Summary().View.Count(Mars), paid-1)

@@ -42,7 +42,7 @@ type Survey struct {
 	rank              uint64
 	from              *Standing
 	closing           closing.State
-	lineage           closing.Lineage
+	closings          closing.Closings
 	restoring, halted bool
 }
 
@@ -63,7 +63,7 @@ func (s *Survey) Snapshot(snapshot *Snapshot) error {
 	state, format1 := &saved.State, saved.State.V1Restore(s.Home).ID
 	s.Reading = max(s.Reading, state.Reading)
 	s.life, s.rank, s.from = cmp.Or(state.TokenLife, entry.Incarnation(format1)), max(state.Rank, format1), state.From
-	s.closing, s.lineage = state.Closing, state.Lineage
+	s.closing, s.closings = state.Closing, state.Closings
 	s.restoring, s.halted = state.Closing.Recovering || state.CatchingUp(), state.Halted || s.Shipping.Halt != ""
 	return nil
 }
@@ -95,7 +95,7 @@ func (s *Survey) Command(data []byte) (Surveyed, error) {
 	case control.Move != nil:
 		s.move(control.Move)
 	case control.Fork != nil:
-		s.halted = s.halted || control.Fork.Own && control.Fork.Lineage == s.lineage.ID() && !s.closing.Recovering
+		s.halted = s.halted || control.Fork.Own && control.Fork.LastClosing == s.closings.ID() && !s.closing.Recovering
 	case control.Part != nil && control.Part.Name == shipping.Part.Name():
 		err = json.Unmarshal(control.Part.Body, &shipped)
 		s.halted = s.halted || shipped.Halt != ""
@@ -107,13 +107,13 @@ func (s *Survey) Command(data []byte) (Surveyed, error) {
 // move keeps the part of recoverer.move that a Descent depends on.
 func (s *Survey) move(m *closing.Move) {
 	switch {
-	case s.halted || !s.closing.Allows(m, s.lineage):
+	case s.halted || !s.closing.Allows(m, s.closings):
 		return
 	case m.Learn != nil:
 		s.closing.Learn(m.Learn, s.Home)
-		s.lineage = append(slices.Clip(s.lineage), *m.Learn)
+		s.closings = append(slices.Clip(s.closings), *m.Learn)
 	case m.Forget != 0:
-		s.closing, s.lineage = closing.State{Life: m.Forget, Recovering: true}, s.lineage[:m.Shared]
+		s.closing, s.closings = closing.State{Life: m.Forget, Recovering: true}, s.closings[:m.Shared]
 	case m.Promise != nil:
 		s.closing.Promised = *m.Promise
 	case m.Accept != nil:
@@ -128,7 +128,7 @@ func (s *Survey) move(m *closing.Move) {
 func (s *Survey) Descent() Descent {
 	d := Descent{Own: Standing{Life: s.life, Rank: s.rank}, Waiting: s.closing.Recovering, Restoring: s.restoring, Halted: s.halted}
 	var last closing.Cut
-	for _, c := range s.lineage {
+	for _, c := range s.closings {
 		if cut, ok := c.Cut(s.Home); ok {
 			d.Own.Closings, last = append(d.Own.Closings, c.ID), cut
 		}

@@ -228,7 +228,7 @@ func (l *Ledger) takeEffect(in *intake.Result, final *finality) error {
 
 // screen removes from a step what this outpost must not take in.
 func (l *Ledger) screen(next *Step) {
-	if next.Lineage != l.recovery.Lineage.ID() { // a closing has been committed since the leader gathered it
+	if next.LastClosing != l.recovery.Closings.ID() { // a closing has been committed since the leader gathered it
 		next.Pieces, next.Watermarks = nil, nil
 	}
 	next.Pieces = slices.DeleteFunc(next.Pieces, func(p block.Piece) bool {

@@ -23,8 +23,8 @@ var adviceShares = chunkShares{round: 140, repeat: 140, ticks: 3 * busyTicks / 2
 
 // advices is the chunks that this replica has heard, or that its outpost has written.
 type advices struct {
-	lineage uint64
-	passing [entry.MaxOutposts]newestChunks // by receiver
+	lastClosing uint64
+	passing     [entry.MaxOutposts]newestChunks // by receiver
 
 	mu sync.Mutex
 	// waiting is for this outpost. A follower keeps them too, in case the leader is lost before it commits them.
@@ -64,7 +64,7 @@ func readAdviceChunk(r *wire.Reader, outposts int) advice.Chunk {
 
 func (l *Links) acceptAdvice(c advice.Chunk) {
 	switch a := &l.advices; {
-	case c.Lineage != a.lineage || c.Author == l.Home:
+	case c.LastClosing != a.lastClosing || c.Author == l.Home:
 	case c.Receiver != l.Home:
 		a.passing[c.Receiver].keep(c)
 	default:
@@ -90,7 +90,7 @@ func (a *advices) take() (chunks []advice.Chunk) {
 // followAdvices takes in the outpost's own advices, and forgets the chunks that are of no more use.
 func (l *Links) followAdvices(h *Holdings) {
 	a := &l.advices
-	a.lineage = h.Incarnations.Lineage.ID()
+	a.lastClosing = h.Incarnations.Closings.ID()
 	outdated := func(c advice.Chunk) bool { return c.Author == l.Home || !l.adviceNeeded(c.Header) }
 	for to := range l.in {
 		a.passing[to].remove(outdated)
@@ -113,7 +113,7 @@ func (l *Links) followAdvices(h *Holdings) {
 func (l *Links) adviceNeeded(h *advice.Header) bool {
 	for s, count := range h.Counts {
 		if l.announcer.reports[h.Receiver].holds(entry.Outpost(s)).Prefix() < count {
-			return h.Lineage == l.advices.lineage
+			return h.LastClosing == l.advices.lastClosing
 		}
 	}
 	return false

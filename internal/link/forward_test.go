@@ -30,7 +30,7 @@ func TestAPieceIsForwardedEverLessOften(t *testing.T) {
 func TestAForwardedPieceIsTakenOnlyUnderTheLeadersIncarnations(t *testing.T) {
 	closed := func(opens ...entry.Incarnation) (n Incarnations) {
 		for _, life := range opens {
-			n.Lineage = append(n.Lineage, closing.Closing{ID: uint64(life), Cuts: []closing.Cut{{Stream: earth2, Opens: life}}})
+			n.Closings = append(n.Closings, closing.Closing{ID: uint64(life), Cuts: []closing.Cut{{Stream: earth2, Opens: life}}})
 		}
 		return n
 	}

@@ -90,6 +90,6 @@ type Inbound struct {
 	// Outranked has the statuses whose rank is lower than one heard earlier from the same outpost.
 	// The links can't tell which of the two comes from an incarnation that has ended.
 	Outranked []PeerStatus
-	// Lineage is the ID of the lineage by which the pieces and watermarks were admitted.
-	Lineage uint64
+	// LastClosing is the ID of the closings by which the pieces and watermarks were admitted.
+	LastClosing uint64
 }

@@ -220,7 +220,7 @@ func (b *inbox) takePieces(maxBytes int, now time.Duration, lanes ...frame.Lane)
 			in.Pieces = append(in.Pieces, p.Piece)
 		}
 	}
-	in.Lineage = b.incarnations.Lineage.ID()
+	in.LastClosing = b.incarnations.Closings.ID()
 	return in, more && len(in.Pieces) > 0
 }
 

@@ -12,7 +12,7 @@ import (
 // Incarnations says which incarnation of each stream an outpost accepts and sends (R14). A payload is labelled with
 // its sender's. So whatever a lost incarnation sent is refused, however late it arrives and whoever relays it.
 type Incarnations struct {
-	Lineage closing.Lineage
+	Closings closing.Closings
 	// Restored means that some outpost has been restored or is being. Until then payloads need no labels.
 	Restored bool
 	// Recovering means that this outpost is being restored, and accepts only labelled payloads.
@@ -31,7 +31,7 @@ func (l *labels) read(r *wire.Reader, outposts int) {
 }
 
 // labelled reports whether payloads name their incarnations.
-func (n *Incarnations) labelled() bool { return len(n.Lineage) > 0 || n.Restored }
+func (n *Incarnations) labelled() bool { return len(n.Closings) > 0 || n.Restored }
 
 // appendLabels ends a payload with the incarnations under which its contents were gathered.
 func (n *Incarnations) appendLabels(dst []byte, outposts int) []byte {
@@ -41,7 +41,7 @@ func (n *Incarnations) appendLabels(dst []byte, outposts int) []byte {
 	for stream := range entry.Outpost(outposts) {
 		// A first incarnation normally has no record. Before the first closing, stream 0 gets one
 		// anyway, to show that the payload is labelled.
-		if current := n.Lineage.Current(stream); current != 0 || stream == 0 && len(n.Lineage) == 0 {
+		if current := n.Closings.Current(stream); current != 0 || stream == 0 && len(n.Closings) == 0 {
 			dst = wire.Uint(wire.Uint(append(dst, tagIncarnation), stream), current)
 		}
 	}
@@ -51,9 +51,9 @@ func (n *Incarnations) appendLabels(dst []byte, outposts int) []byte {
 // admits reports whether a payload with these labels may bring pieces and watermarks of a stream.
 func (n *Incarnations) admits(l labels, s entry.Outpost) bool {
 	if l == nil {
-		return len(n.Lineage) == 0 && !n.Recovering
+		return len(n.Closings) == 0 && !n.Recovering
 	}
-	return l[s] == n.Lineage.Current(s)
+	return l[s] == n.Closings.Current(s)
 }
 
 // follow adopts the incarnations in h. It returns the streams whose incarnation has changed, and the caller must
@@ -63,9 +63,9 @@ func (n *Incarnations) follow(h *Holdings, outposts int) (renamed []entry.Outpos
 		return nil
 	}
 	restored := h.Incarnations.Recovering && !n.Recovering
-	if restored || h.Incarnations.Lineage.ID() != n.Lineage.ID() {
+	if restored || h.Incarnations.Closings.ID() != n.Closings.ID() {
 		for s := range entry.Outpost(outposts) {
-			if restored || h.Incarnations.Lineage.Current(s) != n.Lineage.Current(s) {
+			if restored || h.Incarnations.Closings.Current(s) != n.Closings.Current(s) {
 				renamed = append(renamed, s)
 			}
 		}

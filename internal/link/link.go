@@ -178,7 +178,7 @@ func (l *Links) TakeLive(maxBytes int) Inbound {
 	return l.withNews(l.taken(l.inbox.takeWith(maxBytes, l.now(), frame.Live)))
 }
 
-// TakeBacklog is Take with only the backlog's pieces, and their Lineage.
+// TakeBacklog is Take with only the backlog's pieces, and their LastClosing.
 func (l *Links) TakeBacklog(maxBytes int) Inbound {
 	l.inbox.followIncarnations(l.Ledger.Holdings())
 	return l.taken(l.inbox.takeBacklog(maxBytes, l.now()))

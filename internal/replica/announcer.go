@@ -56,7 +56,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 	a.latest.Store(s)
 	if now := a.now(); !a.leading() {
 		a.status = nil
-	} else if a.status == nil || now-a.statusAt >= a.net.Wall(statusEvery) || len(s.Lineage) != len(a.statusOf.Lineage) || s.Revoked != a.statusOf.Revoked {
+	} else if a.status == nil || now-a.statusAt >= a.net.Wall(statusEvery) || len(s.Closings) != len(a.statusOf.Closings) || s.Revoked != a.statusOf.Revoked {
 		a.status, a.statusAt, a.statusOf = a.encodeStatus(s), now, s
 	}
 	a.holdings.Store(&link.Holdings{
@@ -127,7 +127,7 @@ func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 func incarnations(s *ledger.Summary) link.Incarnations {
 	// After a restore in format 1, the previous release takes no payload that has no label.
 	restored := s.Answer.HasPromised() || len(s.V1Restores) > 0
-	return link.Incarnations{Lineage: s.Lineage, Restored: restored, Recovering: s.Answer.Recovering}
+	return link.Incarnations{Closings: s.Closings, Restored: restored, Recovering: s.Answer.Recovering}
 }
 
 // withheld tells the links which streams not to send yet.

@@ -38,11 +38,11 @@ type closingListener interface {
 
 // claim is the hash that a peer reported for its final history. It is kept until this outpost's history is as long.
 type claim struct {
-	// rank and lineage are those under which it was made.
-	rank, lineage uint64
-	position      entry.Position
-	hash          entry.Hash
-	nextAt        time.Duration
+	// rank and lastClosing are those under which it was made.
+	rank, lastClosing uint64
+	position          entry.Position
+	hash              entry.Hash
+	nextAt            time.Duration
 }
 
 // newAuditor completes a, whose dependencies are set.
@@ -88,13 +88,13 @@ func isNewFork(fork *ledger.Fork, s *ledger.Summary) bool {
 func (a *auditor) compare(l *ledger.Ledger, heard link.PeerStatus, peer *peerStatus) *ledger.Fork {
 	own := l.Summary()
 	// What an outpost holds may yet be cut, while it recovers or lacks a closing.
-	lacks := peer.answer.Lineage != own.Lineage.ID() && peer.answer.Closings <= len(own.Lineage)
+	lacks := peer.answer.LastClosing != own.Closings.ID() && peer.answer.Closings <= len(own.Closings)
 	if own.Recovering || heard.Recovering || lacks || peer.answer.Root != own.Answer.Root {
 		return nil
 	}
 	fork := a.difference(l, own, heard, peer)
 	if fork != nil {
-		fork.Lineage, fork.Suspects = own.Lineage.ID(), []entry.Outpost{heard.From}
+		fork.LastClosing, fork.Suspects = own.Closings.ID(), []entry.Outpost{heard.From}
 	}
 	return fork
 }
@@ -107,8 +107,8 @@ func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.P
 	}
 	pending, now := &a.claims[heard.From], a.now()
 	// Before it was restored, a peer may have made entries final that are lost now.
-	if heard.Rank != pending.rank || own.Lineage.ID() != pending.lineage {
-		*pending = claim{rank: heard.Rank, lineage: own.Lineage.ID()}
+	if heard.Rank != pending.rank || own.Closings.ID() != pending.lastClosing {
+		*pending = claim{rank: heard.Rank, lastClosing: own.Closings.ID()}
 	}
 	if pending.position == 0 || peer.FinalPosition <= own.Final.Position {
 		pending.position, pending.hash = peer.FinalPosition, peer.FinalHash

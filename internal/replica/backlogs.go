@@ -30,16 +30,16 @@ type backlogs struct {
 	latest atomic.Pointer[backlogView]
 }
 
-// backlogView is what the reports said under a lineage. heard and behind have a bit for each outpost.
+// backlogView is what the reports said after one closing. heard and behind have a bit for each outpost.
 type backlogView struct {
-	lineage, heard, behind uint64
-	seconded               entry.Number
+	lastClosing, heard, behind uint64
+	seconded                   entry.Number
 }
 
 // fill adds what is known to a step, with the chunks that the links have brought.
 func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary) {
 	step.Behind = own.Behind // until there is news of them
-	if v := b.latest.Load(); v != nil && v.lineage == step.Lineage {
+	if v := b.latest.Load(); v != nil && v.lastClosing == step.LastClosing {
 		step.Behind, step.Seconded = b.nearest(v.behind|own.Behind&^v.heard), v.seconded
 	}
 	for _, c := range in.Advices {
@@ -56,7 +56,7 @@ func (b *backlogs) look() {
 		return
 	}
 	own, links := l.Summary(), b.links()
-	v := &backlogView{lineage: own.Lineage.ID()}
+	v := &backlogView{lastClosing: own.Closings.ID()}
 	for _, heard := range links.Outposts {
 		from := heard.Peer.From
 		if v.heard |= 1 << from; heard.Peer.Recovering {
@@ -64,7 +64,7 @@ func (b *backlogs) look() {
 		}
 		// A report that has outlasted a restart has no status. It may be the last before weeks of darkness.
 		if peer, err := decodePeerStatus(heard.Peer.Data, len(b.net.Outposts)); err == nil {
-			if peer.answer.Halted || peer.answer.Lineage != v.lineage {
+			if peer.answer.Halted || peer.answer.LastClosing != v.lastClosing {
 				continue
 			}
 			if held := peer.Held[b.home]; held > v.seconded && held <= own.View.Count(b.home) {

@@ -77,7 +77,7 @@ func (c *closer) idle(own *ledger.Summary) bool {
 		return false
 	}
 	return !slices.ContainsFunc(c.peers, func(p *closing.Peer) bool {
-		return p != nil && (p.Frozen() || p.Lineage != own.Lineage.ID())
+		return p != nil && (p.Frozen() || p.LastClosing != own.Closings.ID())
 	})
 }
 
@@ -103,10 +103,10 @@ func (c *closer) hear(heard link.PeerStatus, n *peerStatus) {
 func (c *closer) answer(s *ledger.Summary) closing.Answer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a, known := s.Answer, len(s.Lineage)
+	a, known := s.Answer, len(s.Closings)
 	for _, peer := range c.peers {
 		if peer != nil {
-			known = min(known, peer.Knows(s.Lineage))
+			known = min(known, peer.Knows(s.Closings))
 		}
 	}
 	for stream, unchecked := range s.Unchecked {
@@ -114,10 +114,10 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 			a.Checking |= 1 << stream
 		}
 	}
-	if known < len(s.Lineage) {
-		a.After, a.Teaches = s.Lineage[:known].ID(), s.Lineage[known:]
+	if known < len(s.Closings) {
+		a.After, a.Teaches = s.Closings[:known].ID(), s.Closings[known:]
 	}
-	if c.restored || len(s.Lineage) > 0 {
+	if c.restored || len(s.Closings) > 0 {
 		a.Ranks = slices.Clone(c.ranks)
 	}
 	return a
@@ -139,7 +139,7 @@ func (c *closer) move() {
 		peers[c.home].Holds = append(peers[c.home].Holds, s.View.Ahead(stream))
 	}
 	leader := closing.Leader{
-		Home: c.home, Lineage: s.Lineage, Rank: s.Rank, Peers: peers,
+		Home: c.home, Closings: s.Closings, Rank: s.Rank, Peers: peers,
 		Streams: s.View, Unchecked: s.Unchecked, HeldAtPromise: s.HeldAtPromise, Refuted: s.Refuted, Random: c.random, Wall: c.wall(),
 		Rehearse: l.Rehearse, TailAfter: l.TailAfter,
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheCloserIsIdleOnlyOnceEveryRestoreIsOver(t *testing.T) {
-	lineage := closing.Lineage{sampleClosing}
+	closings := closing.Closings{sampleClosing}
 	for name, c := range map[string]struct {
 		change func(*closer, *ledger.Summary)
 		idle   bool
@@ -23,11 +23,11 @@ func TestTheCloserIsIdleOnlyOnceEveryRestoreIsOver(t *testing.T) {
 		"it shows an outdated wait": {func(c *closer, _ *ledger.Summary) { c.wait.Reason = closing.Unaccepted }, false},
 		"a peer is restored":        {func(c *closer, _ *ledger.Summary) { c.peers[1].Recovering = true }, false},
 		"a peer has promised":       {func(c *closer, _ *ledger.Summary) { c.peers[1].Promised.Ballot = sampleBallot }, false},
-		"a peer knows more":         {func(c *closer, _ *ledger.Summary) { c.peers[1].Lineage++ }, false},
+		"a peer knows more":         {func(c *closer, _ *ledger.Summary) { c.peers[1].LastClosing++ }, false},
 	} {
 		closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1)}})
-		closer.ranks[0], closer.peers[1] = 7, &closing.Peer{Answer: closing.Answer{Closings: 1, Lineage: lineage.ID()}}
-		own := &ledger.Summary{Lineage: lineage, Rank: 7}
+		closer.ranks[0], closer.peers[1] = 7, &closing.Peer{Answer: closing.Answer{Closings: 1, LastClosing: closings.ID()}}
+		own := &ledger.Summary{Closings: closings, Rank: 7}
 		if c.change(closer, own); closer.idle(own) != c.idle {
 			t.Errorf("%s: idle is %v", name, !c.idle)
 		}

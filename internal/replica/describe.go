@@ -27,7 +27,7 @@ func (r *Replica) Status() *api.Status {
 	var life entry.Incarnation
 	if l := r.ledger.Load(); l != nil {
 		sum := l.Summary()
-		if life = sum.Lineage.Current(r.home); sum.Answer.Recovering {
+		if life = sum.Closings.Current(r.home); sum.Answer.Recovering {
 			life = sum.Answer.Life
 		}
 		if sum.Reading > entry.TimeOf(r.net.Genesis) {

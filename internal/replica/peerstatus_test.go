@@ -24,9 +24,9 @@ var sampleStatus = peerStatus{OutpostStatus{
 		Life: 5, Recovering: true, Promised: closing.Call{Ballot: sampleBallot, Lives: []entry.Incarnation{0, 5}},
 		AtPromise: entry.Watermark{Count: 4, Time: 8}, Accepted: &closing.Proposal{Ballot: sampleBallot, Closing: sampleClosing},
 	},
-	Closings: 2, Lineage: 11, Extended: noon, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
+	Closings: 2, LastClosing: 11, Extended: noon, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
 	Relied:  []entry.Watermark{{Count: 4, Time: 7}, {Count: 6, Time: 2}},
-	Teaches: closing.Lineage{sampleClosing}, After: 13, Ranks: []uint64{0, 77},
+	Teaches: closing.Closings{sampleClosing}, After: 13, Ranks: []uint64{0, 77},
 }, token.Tally{}}
 
 var (

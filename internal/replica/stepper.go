@@ -168,7 +168,7 @@ func (s *stepper) deliver(l *ledger.Ledger) {
 	for _, p := range in.Pieces {
 		s.delivered.entries, s.delivered.bytes = s.delivered.entries+p.Count, s.delivered.bytes+len(p.Data)
 	}
-	s.send(ledger.DeliveryCommand(l.Format(), s.clock.reading(), in.Lineage, in.Pieces), &s.delivering)
+	s.send(ledger.DeliveryCommand(l.Format(), s.clock.reading(), in.LastClosing, in.Pieces), &s.delivering)
 }
 
 // send proposes a command, and keeps underWay set until it has been applied or has failed.
@@ -230,7 +230,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	if common < oldestFormat { // the links offer them again
 		in.Watermarks, in.Advices = nil, nil
 	}
-	step := &ledger.Step{Limit: limit(s.limit, summary.Accounts), FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage, CommonFormat: common}
+	step := &ledger.Step{Limit: limit(s.limit, summary.Accounts), FileLead: s.net.Outposts[s.home].Lead, LastClosing: in.LastClosing, CommonFormat: common}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}

@@ -79,7 +79,7 @@ func (r *Replica) checkIncarnation(wanted *entry.Incarnation) error {
 	switch s := l.Summary(); {
 	case !s.Serves():
 		return ErrHalted
-	case s.Lineage.Current(r.home) != *wanted:
+	case s.Closings.Current(r.home) != *wanted:
 		return ErrRestored
 	}
 	return nil

@@ -152,7 +152,7 @@ func (v *vaulting) View() vault.View {
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Applied: g.Applied, Recovering: s.Recovering,
 		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5,
 	}
-	for _, closing := range s.Lineage {
+	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {
 			if cut.Stream == v.home {
 				view.Restores++
@@ -177,7 +177,7 @@ func (v *vaulting) Barrier(done func(error)) { v.group.Load().Read(done) }
 func (v *vaulting) Commit(c shipping.Command, done func(error)) {
 	v.commit(ledger.Control{Part: shipping.Part.Command(c)}, func(err error) {
 		if l := v.state.ledger.Load(); err == nil && l != nil && c.Halt != "" {
-			v.commit(ledger.Control{Fork: &ledger.Fork{Own: true, Why: c.Halt, Lineage: l.Summary().Lineage.ID()}}, done)
+			v.commit(ledger.Control{Fork: &ledger.Fork{Own: true, Why: c.Halt, LastClosing: l.Summary().Closings.ID()}}, done)
 			return
 		}
 		done(err)

@@ -13,7 +13,7 @@ var outcomes = [...]string{ledger.Accepted: api.OutcomeAccepted, ledger.Refused:
 // answers converts a receipt, in three allocations however many rows it has.
 func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 	idDigits := 12
-	if len(receipt.Lineage) > 0 {
+	if len(receipt.Closings) > 0 {
 		idDigits += 17 // for the incarnation
 	}
 	n := len(receipt.Answers)

@@ -145,7 +145,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 		Entries: each(page.Rows, s.entry), Packed: page.Packed, Count: uint32(page.Count),
 		LastPosition: max(uint64(page.First)+uint64(page.Count), 1) - 1, Complete: page.Done, FinalPosition: uint64(page.FinalPosition),
 		MarkBefore: page.Before, MarkAfter: page.After,
-		Incarnations: each(page.Lineage.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),
+		Incarnations: each(page.Closings.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),
 	}, nil
 }
 

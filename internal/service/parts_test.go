@@ -22,7 +22,7 @@ func (n restoredNode) Submit(ctx context.Context, batch *ledger.Batch) (ledger.R
 	receipt, err := n.Node.Submit(ctx, batch)
 	for i := range receipt.Answers {
 		if a := &receipt.Answers[i]; a.Outcome == ledger.Accepted {
-			receipt.Lineage, receipt.Cleared = closing.FromFirstIDs([]entry.ID{{Number: 1, Incarnation: 0xabcdef12}}), 1e18
+			receipt.Closings, receipt.Cleared = closing.FromFirstIDs([]entry.ID{{Number: 1, Incarnation: 0xabcdef12}}), 1e18
 			a.Incarnation = 0xabcdef12
 		}
 	}

@@ -22,8 +22,8 @@ const maxChunks = entry.MaxAccountNumber/ChunkAccounts + 1
 // Header says which prefix of which history an advice sums up. It is never changed.
 type Header struct {
 	Author, Receiver entry.Outpost
-	// Lineage is the ID of the closings that the author knew of.
-	Lineage uint64 `json:",omitempty"`
+	// LastClosing is the ID of the closings that the author knew of.
+	LastClosing uint64 `json:"Lineage,omitempty"`
 	// Through is the stamp at which the prefix ends.
 	Through entry.Stamp
 	// Counts is by stream: its entries up to Through. It is 0 for the receiver's own.
@@ -32,7 +32,7 @@ type Header struct {
 
 // Append encodes the header.
 func (h *Header) Append(dst []byte) []byte {
-	dst = wire.Int(wire.Uint(wire.Uint(wire.Uint(dst, h.Author), h.Receiver), h.Lineage), h.Through)
+	dst = wire.Int(wire.Uint(wire.Uint(wire.Uint(dst, h.Author), h.Receiver), h.LastClosing), h.Through)
 	for _, count := range h.Counts {
 		dst = wire.Uint(dst, count)
 	}
@@ -42,7 +42,7 @@ func (h *Header) Append(dst []byte) []byte {
 // ReadHeader decodes a header. The caller checks r for errors.
 func ReadHeader(r *wire.Reader, outposts int) *Header {
 	h := &Header{Author: entry.Outpost(r.Below(uint64(outposts))), Receiver: entry.Outpost(r.Below(uint64(outposts)))}
-	h.Lineage, h.Through = r.Uint(), entry.Stamp(r.Int())
+	h.LastClosing, h.Through = r.Uint(), entry.Stamp(r.Int())
 	for range outposts {
 		h.Counts = append(h.Counts, entry.Number(r.Below(math.MaxInt64)))
 	}

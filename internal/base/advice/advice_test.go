@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-var header = &Header{Author: 0, Receiver: 2, Lineage: 7, Through: 1 << 60, Counts: []entry.Number{400_000_000, 5, 0}}
+var header = &Header{Author: 0, Receiver: 2, LastClosing: 7, Through: 1 << 60, Counts: []entry.Number{400_000_000, 5, 0}}
 
 func TestEachChunkReadsBackAlone(t *testing.T) {
 	var credits []Credit

@@ -81,9 +81,9 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	histories := a.reach(ctx, checker, result)
 	receipts := byPayment(a.Receipts.Payments)
 	for _, r := range receipts {
-		if checker.Lineage.Lost(r.ID) {
+		if checker.Closings.Lost(r.ID) {
 			a.reportEnded(ctx, checker, r.ID, result)
-		} else if checker.Lineage.Name(r.ID.Stream, r.ID.Number) == r.ID {
+		} else if checker.Closings.Name(r.ID.Stream, r.ID.Number) == r.ID {
 			checker.Holds(r.ID.Stream, r.ID.Number, func(e entry.Entry) string { return r.differs(a.Network, e) })
 		}
 	}
@@ -94,7 +94,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 		o := &result.Outposts[histories[i].Outpost]
 		var restores []Restore
 		if s.Err == nil {
-			restores, s.Err = a.restores(ctx, histories[i].Outpost, checker.Lineage, histories[i].Open)
+			restores, s.Err = a.restores(ctx, histories[i].Outpost, checker.Closings, histories[i].Open)
 		}
 		if s.Err != nil {
 			o.Why, o.Err = s.Err.Error(), s.Err
@@ -154,9 +154,9 @@ func (a *Audit) reach(ctx context.Context, checker *check.Checker, result *Resul
 			ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
 			defer cancel()
 			history, err := History(ctx, checker, a.Network, entry.Outpost(i), c)
-			var lineage closing.Lineage
+			var closings closing.Closings
 			if err == nil {
-				lineage, err = a.lineage(ctx, c)
+				closings, err = a.closings(ctx, c)
 			}
 			if err != nil {
 				o.Why, o.Err = err.Error(), err
@@ -164,8 +164,8 @@ func (a *Audit) reach(ctx context.Context, checker *check.Checker, result *Resul
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if histories = append(histories, history); len(lineage) > len(checker.Lineage) {
-				checker.Lineage = lineage
+			if histories = append(histories, history); len(closings) > len(checker.Closings) {
+				checker.Closings = closings
 			}
 		})
 	}
@@ -173,9 +173,9 @@ func (a *Audit) reach(ctx context.Context, checker *check.Checker, result *Resul
 	return histories
 }
 
-// lineage asks an outpost for the restores that decide entries' ids. Every outpost knows a prefix of
+// closings asks an outpost for the restores that decide entries' ids. Every outpost knows a prefix of
 // the same list.
-func (a *Audit) lineage(ctx context.Context, c *client.Client) (closing.Lineage, error) {
+func (a *Audit) closings(ctx context.Context, c *client.Client) (closing.Closings, error) {
 	page, err := c.GetHistory(ctx, &api.HistoryRequest{Limit: 1})
 	if err != nil {
 		return nil, err
@@ -198,11 +198,11 @@ func (a *Audit) lookUpPending(ctx context.Context, checker *check.Checker, recei
 	var open []copies
 	for _, r := range receipts {
 		switch home := r.ID.Stream; {
-		case checker.Lineage.Lost(r.ID):
+		case checker.Closings.Lost(r.ID):
 		case r.ID.Number > longest.Counts[home]:
 			open = append(open, r)
-		case checker.Lineage.Name(home, r.ID.Number) != r.ID:
-			checker.Fail(check.RuleRead, "no entry has the id %s: the one with that number is %s", a.Network.FormatID(r.ID), a.Network.FormatID(checker.Lineage.Name(home, r.ID.Number)))
+		case checker.Closings.Name(home, r.ID.Number) != r.ID:
+			checker.Fail(check.RuleRead, "no entry has the id %s: the one with that number is %s", a.Network.FormatID(r.ID), a.Network.FormatID(checker.Closings.Name(home, r.ID.Number)))
 		}
 	}
 	usable := make([]atomic.Bool, len(a.Clients))

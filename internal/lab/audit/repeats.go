@@ -49,7 +49,7 @@ type Repeat struct {
 }
 
 // restores reports on the restores of one outpost, from the history that open gives.
-func (a *Audit) restores(ctx context.Context, home entry.Outpost, lineage closing.Lineage, open func(context.Context) (io.ReadCloser, error)) (all []Restore, _ error) {
+func (a *Audit) restores(ctx context.Context, home entry.Outpost, closings closing.Closings, open func(context.Context) (io.ReadCloser, error)) (all []Restore, _ error) {
 	status, err := a.Clients[home].GetStatus(ctx, &api.GetStatusRequest{})
 	if err != nil || int(home) >= len(status.Outposts) {
 		return nil, cmp.Or(err, errors.New("its status is of another network"))
@@ -60,7 +60,7 @@ func (a *Audit) restores(ctx context.Context, home entry.Outpost, lineage closin
 		passes := (report.Keyless + keylessPerPass - 1) / keylessPerPass
 		err := findRepeats(ctx, open, home, keyless, passes, func(repeat, original entry.Number) {
 			if report.PossibleDuplicates++; len(report.Listed) < maxListed {
-				report.Listed = append(report.Listed, Repeat{a.Network.FormatID(lineage.Name(home, repeat)), a.Network.FormatID(lineage.Name(home, original))})
+				report.Listed = append(report.Listed, Repeat{a.Network.FormatID(closings.Name(home, repeat)), a.Network.FormatID(closings.Name(home, original))})
 			}
 		})
 		if err != nil {

@@ -52,8 +52,8 @@ const findingsPerRule = 10
 
 // Checker gathers evidence about one network, and judges it.
 type Checker struct {
-	// Lineage gives the ids in findings their incarnations, and says where a restore may have lost an account's opening.
-	Lineage closing.Lineage
+	// Closings gives the ids in findings their incarnations, and says where a restore may have lost an account's opening.
+	Closings closing.Closings
 
 	network  *network.Network
 	outposts []outpost
@@ -80,7 +80,7 @@ func New(n *network.Network) *Checker {
 }
 
 func (c *Checker) id(stream entry.Outpost, n entry.Number) string {
-	return c.network.FormatID(c.Lineage.Name(stream, n))
+	return c.network.FormatID(c.Closings.Name(stream, n))
 }
 
 // Findings lists the first few breaches of each rule. None means that all is well.

@@ -189,7 +189,7 @@ func (lr *lossReview) checkCoverDates() {
 
 // opening gives the cut that began the incarnation of a stream's number n, if one did, and its closing's ID.
 func (lr *lossReview) opening(stream entry.Outpost, n entry.Number) (opening closing.Cut, by uint64) {
-	for _, c := range lr.checker.Lineage {
+	for _, c := range lr.checker.Closings {
 		if cut, ok := c.Cut(stream); ok && cut.Count < n {
 			opening, by = cut, c.ID
 		}

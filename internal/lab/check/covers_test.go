@@ -61,7 +61,7 @@ func both(first, second func(*coverRun)) func(*coverRun) {
 
 func (c coverRun) judge(t *testing.T) []Finding {
 	checker := New(network.Scaled(3, 3))
-	checker.Lineage = closing.Lineage{{ID: 7, Cuts: []closing.Cut{{Count: 1, Opens: reborn}}}}
+	checker.Closings = closing.Closings{{ID: 7, Cuts: []closing.Cut{{Count: 1, Opens: reborn}}}}
 	r := &lossRun{Checker: checker, Restores: checker.NewRestores(), rows: []row{
 		{0, entry.Entry{Stamp: 1, Kind: entry.Open, To: ann, Amount: 100}}, {1, entry.Entry{Stamp: 1, Kind: entry.Open, To: cy}},
 	}}
@@ -122,7 +122,7 @@ func (c coverRun) judge(t *testing.T) []Finding {
 	r.SoleClient(0, 2)
 	r.SoleClient(1, 2)
 	packed := pack(r.rows)
-	if _, err := r.Settle(packed, checker.Lineage.Name); err != nil {
+	if _, err := r.Settle(packed, checker.Closings.Name); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := r.Histories(t.Context(), []History{historyOf(1, len(r.rows), packed)}); err != nil {

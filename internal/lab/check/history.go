@@ -152,7 +152,7 @@ func (r *replay) checkOrder(e *record) {
 
 // checkBatch finds an atomic batch that a restore has cut in two.
 func (r *replay) checkBatch(e *record) {
-	if n := r.streams[e.stream].count; e.extras.More() && r.Lineage.Incarnation(e.stream, n) != r.Lineage.Incarnation(e.stream, n+1) {
+	if n := r.streams[e.stream].count; e.extras.More() && r.Closings.Incarnation(e.stream, n) != r.Closings.Incarnation(e.stream, n+1) {
 		r.fail(RuleAtomic, "%s was kept by a restore, and the rest of its atomic batch was not", r.id(e))
 	}
 }

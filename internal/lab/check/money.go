@@ -31,7 +31,7 @@ func (r *replay) apply(ctx context.Context, e *record) error {
 		r.credit(e)
 		r.summary.Money += e.amount
 	case entry.Cover:
-		if r.Lineage.Incarnation(e.stream, r.streams[e.stream].count) == 0 || !e.from.None() {
+		if r.Closings.Incarnation(e.stream, r.streams[e.stream].count) == 0 || !e.from.None() {
 			r.fail(RuleAuthority, "%s covers a lost credit, though its outpost had not been restored", r.id(e))
 		}
 		r.credit(e)
@@ -59,7 +59,7 @@ func (r *replay) own(e *record, name entry.Account) *account {
 // stream has reached a cut. That outpost must then open the account as unclaimed.
 func (r *replay) mayHaveLostOpening(e *record) bool {
 	home := e.to.Home()
-	return home != e.stream && int(home) < len(r.streams) && r.Lineage.Incarnation(home, r.streams[home].count+1) != 0
+	return home != e.stream && int(home) < len(r.streams) && r.Closings.Incarnation(home, r.streams[home].count+1) != 0
 }
 
 func (r *replay) credit(e *record) {

@@ -253,7 +253,7 @@ func TestARestoreMayNotKeepPartOfAnAtomicBatch(t *testing.T) {
 		},
 		"as the history marks it": func(r *lossRun) {
 			r.rows[3].Extras = entry.Extra{More: true}.Pack()
-			r.Lineage = closing.Lineage{{Cuts: []closing.Cut{{Count: 3, Opens: reborn}}}}
+			r.Closings = closing.Closings{{Cuts: []closing.Cut{{Count: 3, Opens: reborn}}}}
 		},
 	} {
 		r := newLossRun(3)

@@ -19,7 +19,7 @@ func TestOnlyACutExcusesAPaymentToAnAccountThatIsNotOpen(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			checker := goodRun().Checker
-			checker.Lineage = closing.Lineage{{Cuts: []closing.Cut{{Stream: 0, Count: c.cutAt, Opens: 9}}}}
+			checker.Closings = closing.Closings{{Cuts: []closing.Cut{{Stream: 0, Count: c.cutAt, Opens: 9}}}}
 			rows := []row{
 				{0, entry.Entry{Stamp: 1, Kind: entry.Open, To: ann}},
 				{1, entry.Entry{Stamp: 1, Kind: entry.Open, To: cy, Amount: 100}},
@@ -42,7 +42,7 @@ func TestAReopeningNeedsALostOpeningThatWasPaid(t *testing.T) {
 	for name, c := range map[string]struct{ lost, paid bool }{"both": {true, true}, "never paid": {lost: true}, "never opened": {paid: true}} {
 		t.Run(name, func(t *testing.T) {
 			r := newLossRun(3)
-			r.Lineage = closing.Lineage{{Cuts: []closing.Cut{{Stream: 0, Count: 3, Opens: reborn}}}}
+			r.Closings = closing.Closings{{Cuts: []closing.Cut{{Stream: 0, Count: 3, Opens: reborn}}}}
 			if c.lost {
 				r.Sent(r.before, "open", Fields{Kind: entry.Open, Memo: "Bob"}, 1)
 				r.Answered(r.before, "open", Reply{ID: firstID(5), Opened: bob, Final: 2, Called: 1, Returned: 2})
@@ -64,7 +64,7 @@ func TestAReopeningNeedsALostOpeningThatWasPaid(t *testing.T) {
 
 func TestAPaidAccountMustBeOpenOnceTheRunHasSettled(t *testing.T) {
 	r := newLossRun(3)
-	r.Lineage = closing.Lineage{{Cuts: []closing.Cut{{Stream: 0, Count: 3, Opens: reborn}}}}
+	r.Closings = closing.Closings{{Cuts: []closing.Cut{{Stream: 0, Count: 3, Opens: reborn}}}}
 	r.Sent(r.Life(1), "pay", Fields{From: cy, To: bob, Amount: 5}, 3)
 	r.Answered(r.Life(1), "pay", Reply{ID: entry.ID{Stream: 1, Number: 2}, Final: 4, Called: 3, Returned: 4})
 	r.rows = append(r.rows, row{1, entry.Entry{Stamp: 20, From: cy, To: bob, Amount: 5}})

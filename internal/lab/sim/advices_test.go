@@ -220,8 +220,8 @@ func TestCoversOutlastTheOutpostThatMakesThem(t *testing.T) {
 	t.Parallel()
 	for name, reached := range map[string]func(*ledger.Summary) bool{
 		"once accepted": func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
-		"once decided":  func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
-		"once final":    func(s *ledger.Summary) bool { return len(s.Lineage) > 0 && s.Final.Counts[Far] == s.View.Count(Far) },
+		"once decided":  func(s *ledger.Summary) bool { return len(s.Closings) > 0 },
+		"once final":    func(s *ledger.Summary) bool { return len(s.Closings) > 0 && s.Final.Counts[Far] == s.View.Count(Far) },
 	} {
 		for _, again := range []entry.Outpost{Near, Far, Third} {
 			t.Run(fmt.Sprint(name, again), func(t *testing.T) {

@@ -27,7 +27,7 @@ func (w *World) newBranch(from []*vfs.MemFS) (b branch) {
 		payment.Requests[0].Memo = w.newKey()
 		number := w.payUnchecked(home, payment).Number
 		b.payments = append(b.payments, payment)
-		b.ids = append(b.ids, w.ledgerOf(w.Leader(home)).Summary().Lineage.Name(home, number))
+		b.ids = append(b.ids, w.ledgerOf(w.Leader(home)).Summary().Closings.Name(home, number))
 	}
 	w.Converge()
 	b.backups = w.backUpAll()
@@ -63,7 +63,7 @@ func TestBackupsOfTwoBranchesStopUntilTheOperatorChooses(t *testing.T) {
 			w.restoreAll([]*vfs.MemFS{Near: older.backups[Near], Far: newer.backups[Far], Third: nil})
 			w.requireStopped(Near, diverged+"earth-2;")
 			w.requireStopped(Far, diverged+"earth-1;")
-			w.Require(len(w.inspect(w.Leader(Third)).Summary().Lineage) == 0, "the outpost with no backup took a side")
+			w.Require(len(w.inspect(w.Leader(Third)).Summary().Closings) == 0, "the outpost with no backup took a side")
 			kept, keeper, other := older, Near, Far
 			if choice == "the newer" {
 				kept, keeper, other = newer, Far, Near

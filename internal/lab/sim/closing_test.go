@@ -117,7 +117,7 @@ func TestARestoreThatIsItselfLost(t *testing.T) {
 	for name, reached := range map[string]func(*ledger.Summary) bool{
 		"once promised": func(s *ledger.Summary) bool { return s.Answer.HasPromised() },
 		"once accepted": func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
-		"once decided":  func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
+		"once decided":  func(s *ledger.Summary) bool { return len(s.Closings) > 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := CalmWorld(t)

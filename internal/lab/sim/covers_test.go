@@ -181,8 +181,8 @@ func TestATailInPlaceOutlastsARestoreThatIsStartedAgain(t *testing.T) {
 	t.Parallel()
 	for name, reached := range map[string]func(*ledger.Summary) bool{
 		"once accepted":      func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
-		"once decided":       func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
-		"once decided twice": func(s *ledger.Summary) bool { return len(s.Lineage) > 1 },
+		"once decided":       func(s *ledger.Summary) bool { return len(s.Closings) > 0 },
+		"once decided twice": func(s *ledger.Summary) bool { return len(s.Closings) > 1 },
 	} {
 		for _, again := range payers {
 			t.Run(fmt.Sprint(name, again), func(t *testing.T) {
@@ -297,7 +297,7 @@ func TestATailIsNotCoveredWhenNoStreamHasRoomBeforeTheAdviceEnds(t *testing.T) {
 			s.bringBack(payers...)
 			l := s.inspect(s.Leader(Far))
 			for _, home := range again {
-				s.Await(time.Minute, "far to follow", func() bool { return len(l.Summary().Lineage) > 0 })
+				s.Await(time.Minute, "far to follow", func() bool { return len(l.Summary().Closings) > 0 })
 				s.destroy(home)
 				s.bringBack(home)
 			}

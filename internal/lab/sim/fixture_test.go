@@ -89,7 +89,7 @@ func (w *World) answersTo(b *ledger.Batch) []ledger.Answer {
 	receipt, err := w.offer(Near, b)
 	w.Must(err)
 	for i, a := range receipt.Answers { // the stored facts have only numbers, so the incarnations are checked here
-		w.Require(a.ID(Near) == receipt.Lineage.Name(Near, a.Number), "row %d has the id %v", i, a.ID(Near))
+		w.Require(a.ID(Near) == receipt.Closings.Name(Near, a.Number), "row %d has the id %v", i, a.ID(Near))
 		receipt.Answers[i].Incarnation = 0
 	}
 	return receipt.Answers
@@ -109,7 +109,7 @@ func (w *World) facts(format ledger.Format) facts {
 	if format >= ledger.Format2 {
 		f.AtomicReplays = append(w.answersTo(fixtureAtomic("early wages")), w.answersTo(fixtureAtomic("late wages"))...)
 		f.KeylessRetry = w.answersTo(fixtureKeyless())[0].Outcome
-		f.Closings, f.Contacts = len(l.Summary().Lineage), l.Summary().Contacts.Encoded()
+		f.Closings, f.Contacts = len(l.Summary().Closings), l.Summary().Contacts.Encoded()
 	}
 	if format >= ledger.Format4 {
 		f.Added = w.format4Facts(l)

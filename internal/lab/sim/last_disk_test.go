@@ -153,8 +153,8 @@ func TestATailOutlastsARestoreThatIsStartedAgain(t *testing.T) {
 		ownData bool
 	}{
 		"once accepted":                    {reached: func(s *ledger.Summary, _ entry.Number) bool { return s.Answer.Accepted != nil }},
-		"once decided":                     {reached: func(s *ledger.Summary, _ entry.Number) bool { return len(s.Lineage) > 0 }},
-		"once decided, from its own data":  {reached: func(s *ledger.Summary, _ entry.Number) bool { return len(s.Lineage) > 0 }, ownData: true},
+		"once decided":                     {reached: func(s *ledger.Summary, _ entry.Number) bool { return len(s.Closings) > 0 }},
+		"once decided, from its own data":  {reached: func(s *ledger.Summary, _ entry.Number) bool { return len(s.Closings) > 0 }, ownData: true},
 		"once the remade entries are sent": {reached: func(s *ledger.Summary, last entry.Number) bool { return s.View.Count(Far) == last }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -195,7 +195,7 @@ func TestATailFillsTheGapBeforeWhatPeersHold(t *testing.T) {
 
 	got := w.rebuildFar(backup)
 	w.Require(got.Recovered == id.Number && got.Remade == 0, "it reports %+v, and had issued %d", got, id.Number)
-	w.Require(w.requireKeys(b, first.Number).Lineage.Incarnation(Far, first.Number) == 0, "the tail has new ids")
+	w.Require(w.requireKeys(b, first.Number).Closings.Incarnation(Far, first.Number) == 0, "the tail has new ids")
 	w.requireOneLedger()
 	w.requireNames(id, &next.Requests[0])
 }
@@ -413,7 +413,7 @@ func TestATailBringsBackNothingThatAnEarlierRestoreCalledLost(t *testing.T) {
 			w.destroy(Far)
 			w.restore(Far, first, ledger.Restore{})
 			l := w.inspect(w.Leader(Near))
-			w.Await(time.Minute, "near to learn the cut", func() bool { return len(l.Summary().Lineage) > 0 })
+			w.Await(time.Minute, "near to learn the cut", func() bool { return len(l.Summary().Closings) > 0 })
 			requireLost := func() {
 				_, err := w.ledgerOf(w.Leader(Near)).PaymentByID(entry.ID{Stream: Far, Number: kept + 1})
 				w.Require(errors.Is(err, ledger.ErrLost), "the first id that the restore went on without gets %v", err)

@@ -51,9 +51,9 @@ type site struct {
 	backups []*backup
 	// known is the newest committed state seen of its current life, or nil.
 	known *ledger.Summary
-	// lineage is the last that it answered with, and open says that its current life has answered.
-	lineage closing.Lineage
-	open    bool
+	// closings is the last list that it answered with, and open says that its current life has answered.
+	closings closing.Closings
+	open     bool
 	// lost is the state of the outpost as it was lost, until it is restored.
 	lost *lostOutpost
 	// frozen is the leader of an earlier life, which still has its memory and its disk.
@@ -159,7 +159,7 @@ func newLossStorm(w *World) *lossStorm {
 	s.users = &lossClients{World: w, evidence: w.Checker.NewRestores(), lives: map[*Machine]*check.Life{}, given: make([][]entry.ID, len(w.Outposts))}
 	s.users.onReceipt = func(m *Machine, receipt ledger.Receipt) {
 		if s.current(m) {
-			s.serves(m, receipt.Lineage)
+			s.serves(m, receipt.Closings)
 			for _, a := range receipt.Answers {
 				if a.Outcome == ledger.Accepted {
 					s.answered[m] = max(s.answered[m], a.Number)
@@ -216,13 +216,13 @@ func (s *lossStorm) observe() {
 		for stream := range entry.Outpost(len(s.sites)) {
 			s.users.lives[m].Holds(stream, now.View.Count(stream))
 		}
-		s.users.lives[m].Knew(branchOf(now.Lineage)...)
+		s.users.lives[m].Knew(branchOf(now.Closings)...)
 		if accepted := now.Answer.Accepted; accepted != nil {
 			s.users.lives[m].Knew(accepted.ID)
 		}
 		if now.Serves() {
 			s.users.lives[m].Serves(s.tick())
-			s.serves(m, now.Lineage)
+			s.serves(m, now.Closings)
 		}
 	}
 }
@@ -234,21 +234,21 @@ func (s *lossStorm) atRest() bool {
 	})
 }
 
-func branchOf(lineage closing.Lineage) (b check.Branch) {
-	for _, c := range lineage {
+func branchOf(closings closing.Closings) (b check.Branch) {
+	for _, c := range closings {
 		b = append(b, c.ID)
 	}
 	return b
 }
 
-// serves records the lineage under which a machine of a current life has answered.
-func (s *lossStorm) serves(m *Machine, lineage closing.Lineage) {
-	site, branch := s.sites[m.Home], branchOf(lineage)
+// serves records the closings under which a machine of a current life has answered.
+func (s *lossStorm) serves(m *Machine, closings closing.Closings) {
+	site, branch := s.sites[m.Home], branchOf(closings)
 	if !site.open {
 		site.began = s.Sim.Now()
 	}
-	site.lineage, site.open = lineage, true
-	for i, c := range slices.Backward(lineage) {
+	site.closings, site.open = closings, true
+	for i, c := range slices.Backward(closings) {
 		if _, opens := c.Cut(m.Home); opens {
 			s.users.lives[m].Opened(branch[:i], c.ID)
 			return
@@ -262,7 +262,7 @@ func (site *site) shared(stream entry.Outpost, state *ledger.Summary) entry.Numb
 		return 0
 	}
 	n := state.View.Count(stream)
-	for n > 0 && state.Lineage.Name(stream, n) != site.lineage.Name(stream, n) {
+	for n > 0 && state.Closings.Name(stream, n) != site.closings.Name(stream, n) {
 		n--
 	}
 	return n
@@ -274,7 +274,7 @@ func (site *site) heldIn(stream entry.Outpost, state *ledger.Summary) []entry.Ra
 		return nil
 	}
 	held := []entry.Range{{First: 1, Last: site.shared(stream, state)}}
-	if state.Lineage.Current(stream) == site.lineage.Current(stream) {
+	if state.Closings.Current(stream) == site.closings.Current(stream) {
 		held = append(held, state.View.Ahead(stream)...)
 	}
 	return held
@@ -294,7 +294,7 @@ func (s *lossStorm) copyOut(m *Machine, salvage bool) *backup {
 		return nil
 	}
 	if l := s.ledgers[m]; l != nil && (salvage || l.Summary().Index <= index) {
-		b.has, b.Branch = l.Summary(), branchOf(l.Summary().Lineage)
+		b.has, b.Branch = l.Summary(), branchOf(l.Summary().Closings)
 	}
 	return b
 }
@@ -569,13 +569,13 @@ func (s *lossStorm) chooseABranch() {
 	}
 	chosen := pick(s.Sim, s.sites...).known
 	for _, site := range s.sites {
-		if _, extends := site.known.Lineage.Since(chosen.Lineage.ID()); chosen.Recovering && (extends || !site.known.Recovering) {
+		if _, extends := site.known.Closings.Since(chosen.Closings.ID()); chosen.Recovering && (extends || !site.known.Recovering) {
 			chosen = site.known
 		}
 	}
 	contradicts := func(other *ledger.Summary) bool {
-		n := min(len(other.Lineage), len(chosen.Lineage))
-		return other.Lineage[:n].ID() != chosen.Lineage[:n].ID()
+		n := min(len(other.Closings), len(chosen.Closings))
+		return other.Closings[:n].ID() != chosen.Closings[:n].ID()
 	}
 	for home, site := range s.sites {
 		if site.known != nil && contradicts(site.known) {
@@ -602,14 +602,14 @@ func (s *lossStorm) judge() check.Outcome {
 		s.count[home] = site.known.Watermark.Count
 	}
 	s.Converge()
-	lineage := s.sites[0].known.Lineage
+	closings := s.sites[0].known.Closings
 	for _, lost := range s.lostOutposts {
-		if _, stands := lineage.Since(lost.lineage.ID()); lost.open && !stands {
+		if _, stands := closings.Since(lost.closings.ID()); lost.open && !stands {
 			lost.life.Overruled()
 		}
 	}
-	s.Checker.Lineage = lineage
-	outcome, err := s.users.evidence.Settle(s.export(s.Outposts[0][0]), lineage.Name)
+	s.Checker.Closings = closings
+	outcome, err := s.users.evidence.Settle(s.export(s.Outposts[0][0]), closings.Name)
 	s.Must(err)
 	s.Finish()
 	owed := outcome.Covered

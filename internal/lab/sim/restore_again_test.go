@@ -67,12 +67,12 @@ func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
 			}
 			backup = w.backUp(Far)
 			w.destroy(Far)
-			w.Require(!unseen || len(w.inspect(w.Leader(Near)).Summary().Lineage) == 0, "near saw the first end")
+			w.Require(!unseen || len(w.inspect(w.Leader(Near)).Summary().Closings) == 0, "near saw the first end")
 			w.Blackout(Far, false)
 			w.restore(Far, backup, ledger.Restore{Rank: 2})
 			w.Await(5*time.Second, "near to promise", func() bool {
 				s := w.ledgerOf(w.Leader(Near)).Summary()
-				return len(s.Lineage) == 1 && s.Answer.HasPromised()
+				return len(s.Closings) == 1 && s.Answer.HasPromised()
 			})
 			sleeper.Isolate(false)
 			sleeper.Pause(false)

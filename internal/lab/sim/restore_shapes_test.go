@@ -138,7 +138,7 @@ func TestAClosingOutlivesAPowerCutInEachPhase(t *testing.T) {
 	phases := map[string]func(*ledger.Summary) bool{
 		"promised": func(s *ledger.Summary) bool { return s.Answer.HasPromised() },
 		"accepted": func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
-		"decided":  func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
+		"decided":  func(s *ledger.Summary) bool { return len(s.Closings) > 0 },
 	}
 	for phase, reached := range phases {
 		for role, home := range map[string]entry.Outpost{"the closer": Far, "a survivor": Near} {

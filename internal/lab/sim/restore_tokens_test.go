@@ -193,7 +193,7 @@ func TestTokensThatARestoreEndedInTheDarkAreNotKeptByTheNext(t *testing.T) {
 			w.destroy(Far)
 			w.restore(Far, backup, c.first)
 			l := w.inspect(w.Leader(Near))
-			w.Await(time.Minute, "near to learn the cut", func() bool { return len(l.Summary().Lineage) > 0 })
+			w.Await(time.Minute, "near to learn the cut", func() bool { return len(l.Summary().Closings) > 0 })
 			for _, link := range w.Net.Links {
 				w.links[link.ID()].Weather.Dark = link.From == Far
 			}
@@ -249,7 +249,7 @@ func TestARestoreThatTakesTwoClosingsKeepsItsTokens(t *testing.T) {
 	s.requirePaidOnce()
 	for _, home := range payers {
 		r := s.Leader(home).Replica
-		s.Require(len(s.inspect(s.Leader(home)).Summary().Lineage) == 2, "one closing was enough")
+		s.Require(len(s.inspect(s.Leader(home)).Summary().Closings) == 2, "one closing was enough")
 		s.Require(!r.Revoked(holder) && !r.EndedByRestore(holder, 0) && r.Revoked(leaked), "outpost %d has ended other tokens than the one that was named", home)
 	}
 }

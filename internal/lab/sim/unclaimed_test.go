@@ -103,7 +103,7 @@ func (w *World) requireVerified() {
 	w.t.Helper()
 	m, checker := w.Leader(Third), check.New(w.Net)
 	packed := w.export(m)
-	checker.Lineage = w.ledgerOf(m).Summary().Lineage
+	checker.Closings = w.ledgerOf(m).Summary().Closings
 	_, err := checker.Histories(context.Background(), []check.History{{Outpost: Third, Length: w.total(), Open: func(context.Context) (io.ReadCloser, error) {
 		return io.NopCloser(bytes.NewReader(packed)), nil
 	}}})

@@ -56,16 +56,16 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 	for _, chunk := range next.Advices {
 		c, credits, err := advice.Read(chunk, ad.Outposts)
 		// A debit must sort after the credits that it spends, so the own watermark must have passed them.
-		if err == nil && c.Receiver == ad.Home && c.Lineage == ad.Recovery.Lineage.ID() && c.Through <= ad.Order.Watermark && c.Through >= ad.Streams.Tip.Stamp {
+		if err == nil && c.Receiver == ad.Home && c.LastClosing == ad.Recovery.Closings.ID() && c.Through <= ad.Order.Watermark && c.Through >= ad.Streams.Tip.Stamp {
 			if ad.Format.Get() >= formats.V5 { // it must also leave room for their covers, and not be dated before them
-				ad.Order.Cover(c.Through + order.RoomForCovers - 1)
+				ad.Order.Pass(c.Through + order.RoomForCovers - 1)
 				ad.Order.Observe(entry.Time(c.Through).Reading())
 			}
 			ad.Accounts.Clear(c.Header, credits)
 			ad.InForce = ad.InForce.With(c)
 		}
 	}
-	if next.Lineage != ad.Recovery.Lineage.ID() { // the leader judged reports by another lineage
+	if next.LastClosing != ad.Recovery.Closings.ID() { // the leader judged reports by other closings
 		return nil
 	}
 	return ad.draft(next)
@@ -82,7 +82,7 @@ func (ad *Adviser) draft(next *intake.Step) error {
 		return nil
 	}
 	view := ad.Streams.View
-	return ad.Author.Plan(&Outlook{
+	return ad.Author.Schedule(&Outlook{
 		Behind: next.Behind, Usable: ad.Order.Usable(ad.Home), Now: ad.Order.Reading, StepEntries: next.Limit,
 		Streams: view, Final: ad.Streams.Tip.Point, Accounts: ad.Accounts,
 		// Promises put watermarks weeks ahead, where the receiver's own would not be. And money
@@ -105,7 +105,7 @@ func (ad *Adviser) draft(next *intake.Step) error {
 // Begin gives a step's work. It runs without the lock.
 func (ad *Adviser) Begin(limit int) func() (Summed, error) {
 	view, recount := ad.Streams.View, ad.Recount
-	work := ad.Author.Begin(view, ad.Recovery.Lineage.ID(), limit)
+	work := ad.Author.Begin(view, ad.Recovery.Closings.ID(), limit)
 	return func() (s Summed, err error) {
 		if recount == nil {
 			s.Result, err = work()

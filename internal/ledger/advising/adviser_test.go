@@ -47,7 +47,7 @@ func (x *conjunction) wages(amount entry.Amount) ledger.Step {
 func advise(o *Outpost, seconded entry.Number) (s ledger.Step) {
 	o.T.Helper()
 	for range 10 {
-		round := ledger.Step{Limit: 700, Lineage: o.Summary().Lineage.ID(), Behind: 1 << Mars, Seconded: seconded}
+		round := ledger.Step{Limit: 700, LastClosing: o.Summary().Closings.ID(), Behind: 1 << Mars, Seconded: seconded}
 		o.Commit(round.Command(o.Writes, o.Clock), nil)
 	}
 	for _, chunks := range o.Summary().Advices {
@@ -282,7 +282,7 @@ func TestACoverJustAfterItsAdviceIsWaitedFor(t *testing.T) {
 	Must(t, x.m.Control(ledger.Control{Move: &closing.Move{Learn: decided}}))
 	x.c.Tick(time.Minute)
 	heard := x.c.Watermark()
-	heard.Lineage = decided.ID
+	heard.LastClosing = decided.ID
 	x.m.Step(heard)
 	x.m.Tick(time.Second)
 	x.m.UntilSnapshot()
@@ -293,7 +293,7 @@ func TestACoverJustAfterItsAdviceIsWaitedFor(t *testing.T) {
 
 	// The next closing must count that cover, or it would make another.
 	call := &closing.Call{Ballot: closing.Ballot{Round: 1, Life: 11, Closer: Ceres}, Lives: []entry.Incarnation{Ceres: 11}}
-	Must(t, x.m.Control(ledger.Control{Move: &closing.Move{Lineage: decided.ID, Promise: call}}))
+	Must(t, x.m.Control(ledger.Control{Move: &closing.Move{LastClosing: decided.ID, Promise: call}}))
 	Want(t, "the stamp that it can have spent from", x.m.Summary().Answer.Spendable, by)
 }
 

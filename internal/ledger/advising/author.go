@@ -78,8 +78,8 @@ type Outlook struct {
 	Accounts    Accounts
 }
 
-// Plan starts the rounds that are due, and drops the drafts that would be no loss.
-func (a *Author) Plan(o *Outlook) error {
+// Schedule starts the rounds that are due, and drops the drafts that would be no loss.
+func (a *Author) Schedule(o *Outlook) error {
 	var drafts []Draft
 	for to := range entry.Outpost(len(o.Usable)) {
 		d := Draft{Receiver: to}

@@ -25,7 +25,7 @@ func TestARoundLeavesToTheFinalizerWhatItIsAboutToSum(t *testing.T) {
 	const final, others = 10, 1000
 	for receiver, want := range map[entry.Stamp]entry.Stamp{final: others, final + 50: others, others - 1: final, others + 1: final} {
 		var a Author
-		err := a.Plan(&Outlook{
+		err := a.Schedule(&Outlook{
 			Behind: 1 << 1, Usable: []entry.Stamp{others, receiver}, StepEntries: 100, Streams: evenStreams{}, Accounts: evenStreams{},
 			Final: history.Point{Stamp: final, Counts: []entry.Number{final, final}},
 			Limit: func() (entry.Stamp, error) { return history.Endless, nil },

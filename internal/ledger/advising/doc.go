@@ -8,7 +8,7 @@
 // entries since the last one. Recount finds the final credits of a history that is older than format 3.
 //
 // The caller must:
-//   - call Plan at each step, and run the Work that Begin gives in the background;
+//   - call Schedule at each step, and run the Work that Begin gives in the background;
 //   - touch nothing else of the Author until it has passed that work's result to Install;
-//   - call Forget whenever a stream is cut or the lineage changes.
+//   - call Forget whenever a stream is cut or a closing is decided.
 package advising

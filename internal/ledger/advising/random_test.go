@@ -91,7 +91,7 @@ func TestEveryAdviceIsExactAndWithinItsLimits(t *testing.T) {
 			if rng.IntN(20) == 0 {
 				o.Behind = 0
 			}
-			if err := a.Plan(o); err != nil {
+			if err := a.Schedule(o); err != nil {
 				t.Fatal(err)
 			}
 			if rng.IntN(20) == 0 {

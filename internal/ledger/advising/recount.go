@@ -11,7 +11,7 @@ import (
 // It is never changed, and its fields are part of the stored format.
 type Recount struct{ Done, End []entry.Number }
 
-// NewRecount covers a final history. It is nil if that is empty.
+// NewRecount spans a final history. It is nil if that is empty.
 func NewRecount(final history.Point) *Recount {
 	if final.Position == 0 {
 		return nil

@@ -23,7 +23,7 @@ type Result struct {
 }
 
 // Begin gives the work of the rounds that are under way, up to limit entries.
-func (a *Author) Begin(streams Streams, lineage uint64, limit int) Work {
+func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 	drafts := a.Drafts
 	return func() (r Result, err error) {
 		if !slices.ContainsFunc(drafts, func(d Draft) bool { return d.Goal != nil }) {
@@ -43,7 +43,7 @@ func (a *Author) Begin(streams Streams, lineage uint64, limit int) Work {
 				r.More = true
 				continue
 			}
-			chunks := advice.Cut(&advice.Header{Author: a.Home, Receiver: d.Receiver, Lineage: lineage, Through: d.Through, Counts: d.Goal}, t.inOrder())
+			chunks := advice.Cut(&advice.Header{Author: a.Home, Receiver: d.Receiver, LastClosing: lastClosing, Through: d.Through, Counts: d.Goal}, t.inOrder())
 			r.advices[d.Receiver], d.Goal, d.Hash = chunks, nil, 0
 			for _, c := range chunks {
 				d.Hash = xxh3.HashSeed(c.Encoded, d.Hash)

@@ -10,13 +10,13 @@ import (
 // of it is safe to act on, however late it comes.
 type Answer struct {
 	State
-	// Closings and Lineage are the length and the ID of its lineage.
-	Closings int
-	Lineage  uint64
-	// Root is its lineage's Root. Outposts with different roots may be on different branches, so
-	// the lengths of their lineages can't be compared.
+	// Closings counts the closings that it knows to be decided, and LastClosing is their ID.
+	Closings    int
+	LastClosing uint64
+	// Root is the Root of those. Outposts with different roots may be on different branches, so
+	// their counts of closings can't be compared.
 	Root uint64
-	// Extended is when its lineage's last closing was proposed.
+	// Extended is when the last of them was proposed.
 	Extended entry.Time
 	// Halted means that its disks can't be trusted, so it takes no part until it is restored.
 	Halted bool
@@ -47,9 +47,9 @@ type Answer struct {
 	// Revoked is by outpost: the last tally that it heard of each that the ballot names.
 	Revoked []token.Tally
 
-	// Teaches is the closings at the end of its lineage that some peer still lacks. After is the
-	// ID of the lineage that they follow.
-	Teaches Lineage
+	// Teaches is the last of its closings, which some peer still lacks. After is the
+	// ID of the closing that they follow.
+	Teaches Closings
 	After   uint64
 	// Ranks is by outpost: the highest rank that it has heard of.
 	Ranks []uint64
@@ -75,7 +75,7 @@ func (t Tail) Bridges(count, next entry.Number) bool {
 
 // Append encodes the answer.
 func (a *Answer) Append(dst []byte) []byte {
-	dst = wire.Uint(wire.Uint(wire.Uint(wire.Uint(dst, a.Closings), a.Lineage), a.Root), a.Life)
+	dst = wire.Uint(wire.Uint(wire.Uint(wire.Uint(dst, a.Closings), a.LastClosing), a.Root), a.Life)
 	dst = a.Promised.append(wire.Bool(wire.Bool(wire.Int(dst, a.Extended), a.Recovering), a.Halted))
 	if a.Recovering {
 		dst = wire.Uint(dst, a.Checking)
@@ -179,7 +179,7 @@ func (a *Answer) closings() (all []*Closing) {
 
 // ReadAnswer decodes an answer. The caller checks r for errors.
 func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
-	a.Closings, a.Lineage, a.Root, a.Life = int(r.Below(1<<31)), r.Uint(), r.Uint(), entry.Incarnation(r.Uint())
+	a.Closings, a.LastClosing, a.Root, a.Life = int(r.Below(1<<31)), r.Uint(), r.Uint(), entry.Incarnation(r.Uint())
 	a.Extended, a.Recovering, a.Halted, a.Promised.Ballot = entry.Time(r.Int()), r.Bool(), r.Bool(), readBallot(r, outposts)
 	if a.Recovering {
 		a.Checking = r.Uint()

@@ -21,7 +21,7 @@ func (l *Leader) current(p *Peer) bool {
 // hold more of it, so that only their next piece can tell. A halted outpost's copy doesn't count.
 func (l *Leader) compareCopies(s entry.Outpost) (differing, longer []entry.Outpost, err error) {
 	for o, p := range l.Peers {
-		if p == l.self() || !l.sameLineage(p) || !l.current(p) || p.Halted {
+		if p == l.self() || !l.sameClosings(p) || !l.current(p) || p.Halted {
 			continue
 		}
 		switch held, same, err := l.compare(p.Prefixes[s]); {
@@ -38,7 +38,7 @@ func (l *Leader) compareCopies(s entry.Outpost) (differing, longer []entry.Outpo
 
 // checkBackup gives a Trust move for the streams of the backup that every peer confirms, if there are any.
 func (l *Leader) checkBackup() (*Move, error) {
-	if slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p != l.self() && (!l.sameLineage(p) || !l.current(p)) }) {
+	if slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p != l.self() && (!l.sameClosings(p) || !l.current(p)) }) {
 		return nil, nil
 	}
 	var trusted []entry.Outpost
@@ -77,7 +77,7 @@ func (l *Leader) explain(wait Wait) (Wait, error) {
 			return Wait{Reason: Contradicted, Outposts: differing, Stream: s}, err
 		}
 	}
-	checking := l.await(Checking, func(_ entry.Outpost, p *Peer) bool { return p != l.self() && l.sameLineage(p) && p.Checking != 0 })
+	checking := l.await(Checking, func(_ entry.Outpost, p *Peer) bool { return p != l.self() && l.sameClosings(p) && p.Checking != 0 })
 	if checking.Reason != 0 && (wait.Reason == Gathering || wait.Reason == Unaccepted) {
 		return checking, nil
 	}
@@ -86,7 +86,7 @@ func (l *Leader) explain(wait Wait) (Wait, error) {
 
 // diverged reports whether the closings that p has sent show its lineage to differ from this outpost's.
 func (l *Leader) diverged(p *Peer) bool {
-	own, follows := l.Lineage.Since(p.After)
+	own, follows := l.Closings.Since(p.After)
 	n := min(len(own), len(p.Teaches))
 	return follows && own[:n].ID() != p.Teaches[:n].ID()
 }
@@ -94,7 +94,7 @@ func (l *Leader) diverged(p *Peer) bool {
 // contested reports whether a peer knows of another closing in c's place, or may do so.
 func (l *Leader) contested(c *Closing) bool {
 	return slices.ContainsFunc(l.Peers, func(p *Peer) bool {
-		if p == nil || p.Halted || p.Closings <= len(l.Lineage) {
+		if p == nil || p.Halted || p.Closings <= len(l.Closings) {
 			return p == nil
 		}
 		rival := l.taughtBy(p)
@@ -104,8 +104,8 @@ func (l *Leader) contested(c *Closing) bool {
 
 // Knows is how many of a lineage's closings need not be sent to the outpost that gave this answer.
 // A recovering outpost that may be on another branch needs them all, to find out.
-func (a *Answer) Knows(lineage Lineage) int {
-	if _, prefix := lineage.Since(a.Lineage); a.Recovering && !prefix {
+func (a *Answer) Knows(closings Closings) int {
+	if _, prefix := closings.Since(a.LastClosing); a.Recovering && !prefix {
 		return 0
 	}
 	return a.Closings

@@ -18,9 +18,9 @@ func TestCopiesThatDifferStopAClosing(t *testing.T) {
 	teaches := func(o entry.Outpost, id uint64) func(*Leader) {
 		return func(l *Leader) {
 			p := l.Peers[o]
-			p.Recovering, p.Closings, p.Lineage, p.Teaches = true, 1, id, Lineage{marsClosing(id)}
+			p.Recovering, p.Closings, p.LastClosing, p.Teaches = true, 1, id, Closings{marsClosing(id)}
 			if o == l.Home {
-				l.Lineage = p.Teaches
+				l.Closings = p.Teaches
 			}
 		}
 	}
@@ -61,7 +61,7 @@ func TestCopiesThatDifferStopAClosing(t *testing.T) {
 func TestAClosingIsDatedByItsCloser(t *testing.T) {
 	l := promised(mars)
 	l.Wall = 1234
-	if got := (Lineage{marsClosing(9), propose(t, l)}).Extended(); got != l.Wall {
+	if got := (Closings{marsClosing(9), propose(t, l)}).Extended(); got != l.Wall {
 		t.Fatalf("it is dated %d", got)
 	}
 }

@@ -15,7 +15,7 @@
 //
 // The package does no I/O of its own. The caller must:
 //
-//   - keep State and Lineage as replicated state, and tell other outposts only
+//   - keep State and Closings as replicated state, and tell other outposts only
 //     what is committed, as an Answer, again and again;
 //   - at the leader, give the newest Answers to Leader.Next, and commit its Move;
 //   - apply a Move only if State.Allows it, since the leader may be out of date;

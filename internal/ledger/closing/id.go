@@ -7,13 +7,13 @@ import (
 )
 
 // Name gives the id of the entry that has, or will have, a stream's number n.
-func (l Lineage) Name(stream entry.Outpost, n entry.Number) entry.ID {
+func (l Closings) Name(stream entry.Outpost, n entry.Number) entry.ID {
 	return entry.ID{Stream: stream, Number: n, Incarnation: l.Incarnation(stream, n)}
 }
 
 // Lost reports whether an id lies beyond the cut that ended its incarnation.
 // An id of an incarnation that l doesn't know yet is not lost.
-func (l Lineage) Lost(id entry.ID) bool {
+func (l Closings) Lost(id entry.ID) bool {
 	if l.Name(id.Stream, id.Number) == id {
 		return false
 	}
@@ -24,7 +24,7 @@ func (l Lineage) Lost(id entry.ID) bool {
 }
 
 // FirstIDs gives the first id of each incarnation that l opens, oldest first.
-func (l Lineage) FirstIDs() (firsts []entry.ID) {
+func (l Closings) FirstIDs() (firsts []entry.ID) {
 	for _, c := range l {
 		for _, cut := range c.Cuts {
 			firsts = append(firsts, entry.ID{Stream: cut.Stream, Number: cut.Count + 1, Incarnation: cut.Opens})
@@ -33,9 +33,9 @@ func (l Lineage) FirstIDs() (firsts []entry.ID) {
 	return firsts
 }
 
-// FromFirstIDs gives a lineage that names entries as the one with those FirstIDs does.
+// FromFirstIDs gives closings that name entries as the ones with those FirstIDs do.
 // It is for clients, and is good for nothing else.
-func FromFirstIDs(firsts []entry.ID) (l Lineage) {
+func FromFirstIDs(firsts []entry.ID) (l Closings) {
 	for _, id := range firsts {
 		l = append(l, Closing{Cuts: []Cut{{Stream: id.Stream, Count: id.Number - 1, Opens: id.Incarnation}}})
 	}
@@ -43,7 +43,7 @@ func FromFirstIDs(firsts []entry.ID) (l Lineage) {
 }
 
 // MayBeRemade reports whether a lost id may have been that of an entry which a later incarnation made again from a tail.
-func (l Lineage) MayBeRemade(id entry.ID) bool {
+func (l Closings) MayBeRemade(id entry.ID) bool {
 	ended, covers := id.Incarnation == 0, entry.Number(0)
 	for i := range l {
 		cut, ok := l[i].Cut(id.Stream)

@@ -33,9 +33,9 @@ type Peer struct {
 
 // Leader is what an outpost's leader chooses its next move from.
 type Leader struct {
-	Home    entry.Outpost
-	Lineage Lineage
-	Rank    uint64
+	Home     entry.Outpost
+	Closings Closings
+	Rank     uint64
 	// Peers is by outpost, and nil where nothing has been heard. Peers[Home] needs only its Answer.
 	Peers   []*Peer
 	Streams Streams
@@ -84,8 +84,8 @@ type Wait struct {
 
 func (l *Leader) self() *Peer { return l.Peers[l.Home] }
 
-// sameLineage reports whether p has been heard, and knows the same closings as this outpost.
-func (l *Leader) sameLineage(p *Peer) bool { return p != nil && p.Lineage == l.Lineage.ID() }
+// sameClosings reports whether p has been heard, and knows the same closings as this outpost.
+func (l *Leader) sameClosings(p *Peer) bool { return p != nil && p.LastClosing == l.Closings.ID() }
 
 // await gives a Wait that lists the outposts for which lacking returns true.
 func (l *Leader) await(reason Reason, lacking func(o entry.Outpost, p *Peer) bool) (w Wait) {
@@ -104,7 +104,7 @@ func (l *Leader) Next() (*Move, Wait, error) {
 	}
 	move, wait, err := l.next()
 	if move != nil {
-		move.Lineage = l.Lineage.ID()
+		move.LastClosing = l.Closings.ID()
 	} else if err == nil {
 		wait, err = l.explain(wait)
 	}
@@ -117,7 +117,7 @@ func (l *Leader) next() (*Move, Wait, error) {
 		return l.learn(c)
 	}
 	for _, p := range l.Peers {
-		if p != nil && !p.Recovering && p.Root == self.Root && self.missed(p.Closings, l.Lineage) {
+		if p != nil && !p.Recovering && p.Root == self.Root && self.missed(p.Closings, l.Closings) {
 			return &Move{Missed: p.Closings}, Wait{}, nil
 		}
 	}
@@ -144,12 +144,12 @@ func (l *Leader) next() (*Move, Wait, error) {
 	case highest == Ballot{}:
 		return nil, Wait{}, nil
 	case self.hasAccepted(highest):
-		return nil, l.await(Unaccepted, func(_ entry.Outpost, p *Peer) bool { return !l.sameLineage(p) || !p.hasAccepted(highest) }), nil
+		return nil, l.await(Unaccepted, func(_ entry.Outpost, p *Peer) bool { return !l.sameClosings(p) || !p.hasAccepted(highest) }), nil
 	case highest.Closer == l.Home:
 		return l.propose()
 	}
 	for _, p := range l.Peers {
-		if l.sameLineage(p) && p.hasAccepted(highest) {
+		if l.sameClosings(p) && p.hasAccepted(highest) {
 			return l.accept(p.Accepted)
 		}
 	}
@@ -160,7 +160,7 @@ func (l *Leader) next() (*Move, Wait, error) {
 func (l *Leader) decided() *Closing {
 	accepted := l.self().Accepted
 	for _, p := range l.Peers {
-		if !l.sameLineage(p) || accepted != nil && !p.hasAccepted(accepted.Ballot) {
+		if !l.sameClosings(p) || accepted != nil && !p.hasAccepted(accepted.Ballot) {
 			accepted = nil
 		}
 		if p == nil {
@@ -177,11 +177,11 @@ func (l *Leader) decided() *Closing {
 	return &accepted.Closing
 }
 
-// taughtBy gives the closing that follows this outpost's lineage, if p has sent it.
+// taughtBy gives the closing that follows this outpost's last, if p has sent it.
 func (l *Leader) taughtBy(p *Peer) *Closing {
 	after := p.After
 	for i := range p.Teaches {
-		if after == l.Lineage.ID() {
+		if after == l.Closings.ID() {
 			return &p.Teaches[i]
 		}
 		after = p.Teaches[i].ID
@@ -192,7 +192,7 @@ func (l *Leader) taughtBy(p *Peer) *Closing {
 func (l *Leader) highestCall() Call {
 	highest := Call{Lives: make([]entry.Incarnation, len(l.Peers))}
 	for _, p := range l.Peers {
-		if l.sameLineage(p) && p.Promised.Above(highest.Ballot) {
+		if l.sameClosings(p) && p.Promised.Above(highest.Ballot) {
 			highest = p.Promised
 		}
 	}
@@ -203,7 +203,7 @@ func (l *Leader) highestCall() Call {
 func (l *Leader) outbid(highest Call) *Call {
 	call := &Call{Ballot{Round: highest.Round + 1, Life: l.self().Life, Closer: l.Home}, slices.Clone(highest.Lives)}
 	for o, p := range l.Peers {
-		if l.sameLineage(p) && p.Recovering && (call.Lives[o] == 0 || p == l.self()) {
+		if l.sameClosings(p) && p.Recovering && (call.Lives[o] == 0 || p == l.self()) {
 			call.Lives[o] = p.Life
 		}
 	}

@@ -117,7 +117,7 @@ func TestTheLeadersNextMove(t *testing.T) {
 			l.Peers[mars].Promised, l.Peers[ceres].Promised = first, second
 		}, &Move{Promise: &second}, Wait{}},
 		{"but none of an earlier closing", atRest(earth), func(l *Leader) {
-			l.Lineage, l.Peers[earth].Lineage, l.Peers[mars].Promised = Lineage{decided}, decided.ID, first
+			l.Closings, l.Peers[earth].LastClosing, l.Peers[mars].Promised = Closings{decided}, decided.ID, first
 		}, nil, Wait{}},
 		{"a halted outpost makes no move", atRest(earth), func(l *Leader) {
 			l.Peers[earth].Halted, l.Peers[mars].Promised = true, first
@@ -127,11 +127,11 @@ func TestTheLeadersNextMove(t *testing.T) {
 			l.Peers[mars].State, l.Peers[earth].Promised = State{}, first
 		}, &Move{Superseded: true}, Wait{}},
 		{"or at a closing that it never accepted", atRest(earth), func(l *Leader) {
-			l.Peers[ceres].Closings, l.Peers[ceres].Lineage = 1, decided.ID
+			l.Peers[ceres].Closings, l.Peers[ceres].LastClosing = 1, decided.ID
 		}, &Move{Missed: 1}, Wait{}},
 		{"one that has accepted waits to be taught", promised(earth), func(l *Leader) {
 			accepts(l, 2, earth, mars)
-			l.Peers[ceres].Answer = Answer{Closings: 1, Lineage: decided.ID}
+			l.Peers[ceres].Answer = Answer{Closings: 1, LastClosing: decided.ID}
 		}, nil, waitFor(Unaccepted, ceres)},
 
 		{"the closer waits for every promise", promised(mars), func(l *Leader) { l.Peers[ceres].Promised = first }, nil, waitFor(Unanswered, ceres)},
@@ -175,7 +175,7 @@ func TestTheLeadersNextMove(t *testing.T) {
 		}, nil, Wait{Reason: Contradicted, Outposts: []entry.Outpost{mars}, Stream: mars}},
 		{"a majority decides nothing", promised(earth), func(l *Leader) { accepts(l, 2, earth, mars) }, nil, waitFor(Unaccepted, ceres)},
 		{"a closing is learned from any peer", atRest(mars), func(l *Leader) {
-			l.Peers[earth].Answer = Answer{Closings: 2, Lineage: 11, Teaches: Lineage{decided, marsClosing(11)}}
+			l.Peers[earth].Answer = Answer{Closings: 2, LastClosing: 11, Teaches: Closings{decided, marsClosing(11)}}
 		}, &Move{Learn: &decided}, Wait{}},
 		{"all outposts decide it", promised(earth), func(l *Leader) { accepts(l, 2, earth, mars, ceres) }, &Move{Learn: &decided}, Wait{}},
 	} {
@@ -185,7 +185,7 @@ func TestTheLeadersNextMove(t *testing.T) {
 			if err != nil || !reflect.DeepEqual(move, test.move) || !reflect.DeepEqual(wait, test.wait) {
 				t.Fatalf("got %+v, %+v, %v; want %+v, %+v", move, wait, err, test.move, test.wait)
 			}
-			if move != nil && !test.leader.self().Allows(move, test.leader.Lineage) {
+			if move != nil && !test.leader.self().Allows(move, test.leader.Closings) {
 				t.Fatal("its own state doesn't allow the move")
 			}
 		})
@@ -260,7 +260,7 @@ func TestAMoveFromAnOutdatedLeaderIsNotAllowed(t *testing.T) {
 	proposal := &Proposal{second.Ballot, marsClosing(9)}
 	state := State{Promised: second, Accepted: proposal}
 	for name, move := range map[string]Move{
-		"of another lineage":              {Lineage: 3, Learn: &proposal.Closing},
+		"after other closings":            {LastClosing: 3, Learn: &proposal.Closing},
 		"a lower promise":                 {Promise: &first},
 		"the same promise":                {Promise: &second},
 		"a lower ballot's proposal":       {Accept: &Proposal{first.Ballot, marsClosing(9)}},
@@ -285,7 +285,7 @@ func TestEachRestoredOutpostMakesTheCoversThatTheCloserCounted(t *testing.T) {
 		l.Peers[ceres].Heard[mars].Count = 6 // so Mars is known to have lost something
 		return l
 	}
-	sent := Answer{Teaches: Lineage{propose(t, at(mars))}}
+	sent := Answer{Teaches: Closings{propose(t, at(mars))}}
 	heard := ReadAnswer(&wire.Reader{Rest: sent.Append(nil)}, 3)
 	if !reflect.DeepEqual(heard, sent) {
 		t.Fatalf("%+v arrives as %+v", sent, heard)

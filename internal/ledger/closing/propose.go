@@ -12,7 +12,7 @@ func (l *Leader) propose() (*Move, Wait, error) {
 	ballot := l.self().Promised.Ballot
 	for _, wait := range []Wait{
 		l.await(Halted, func(_ entry.Outpost, p *Peer) bool { return p != nil && p.Halted }),
-		l.await(Unanswered, func(_ entry.Outpost, p *Peer) bool { return !l.sameLineage(p) || p.Promised.Ballot != ballot }),
+		l.await(Unanswered, func(_ entry.Outpost, p *Peer) bool { return !l.sameClosings(p) || p.Promised.Ballot != ballot }),
 	} {
 		if wait.Reason != 0 {
 			return nil, wait, nil
@@ -170,7 +170,7 @@ func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error
 		relied := entry.Watermark{Count: max(p.Relied[s].Count, final), Time: p.Relied[s].Time}
 		for i, w := range []entry.Watermark{relied, {Count: p.Final[s], Time: p.FinalStamp - 1}} {
 			// Nobody could count the entries that were made in place, so an advice doesn't.
-			if w.Count >= count || i > 0 && l.Lineage.opening(s, w.Count+1).InPlace && w.Time <= l.Lineage.opening(s, w.Count+1).Floor {
+			if w.Count >= count || i > 0 && l.Closings.opening(s, w.Count+1).InPlace && w.Time <= l.Closings.opening(s, w.Count+1).Floor {
 				continue
 			}
 			next, _, err := l.Streams.Get(s, w.Count+1)
@@ -186,7 +186,7 @@ func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error
 }
 
 func (l *Leader) cut(s entry.Outpost, count entry.Number, last *entry.Entry) Cut {
-	before := l.Lineage.opening(s, count+1) // a later cut says nothing of the entries that are lost from before it
+	before := l.Closings.opening(s, count+1) // a later cut says nothing of the entries that are lost from before it
 	cut := Cut{Stream: s, Count: count, Opens: l.Peers[s].Life, Floor: last.Stamp, Issued: count, Remade: max(l.Peers[s].Tail.Last, count) - count}
 	if before.InPlace { // its floor gave no watermark
 		cut.Floor = max(cut.Floor, before.Floor)

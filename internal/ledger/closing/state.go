@@ -62,10 +62,10 @@ func (s *State) Frozen() bool { return s.Recovering || s.HasPromised() }
 // HasPromised reports whether the outpost has promised any ballot for the next closing.
 func (s *State) HasPromised() bool { return s.Promised.Round > 0 }
 
-// Move is a step of the protocol at one outpost. One field is set, besides Lineage, Covers, Tail and Shared.
+// Move is a step of the protocol at one outpost. One field is set, besides LastClosing, Covers, Tail and Shared.
 type Move struct {
-	// Lineage is the ID of the lineage that the leader knew.
-	Lineage uint64 `json:",omitempty"`
+	// LastClosing is the ID of the closings that the leader knew.
+	LastClosing uint64 `json:"Lineage,omitempty"`
 
 	Promise *Call     `json:",omitempty"`
 	Accept  *Proposal `json:",omitempty"`
@@ -100,29 +100,29 @@ type Evidence struct {
 }
 
 // Allows reports whether a move is still valid.
-func (s *State) Allows(m *Move, lineage Lineage) bool {
+func (s *State) Allows(m *Move, closings Closings) bool {
 	switch {
-	case m.Lineage != lineage.ID():
+	case m.LastClosing != closings.ID():
 		return false
 	case m.Promise != nil:
 		return m.Promise.Above(s.Promised.Ballot)
 	case m.Accept != nil:
 		return m.Accept.Ballot == s.Promised.Ballot && !s.hasAccepted(m.Accept.Ballot) // a ballot proposes only once
 	case m.Forget != 0:
-		return s.Recovering && 0 <= m.Shared && m.Shared < len(lineage)
+		return s.Recovering && 0 <= m.Shared && m.Shared < len(closings)
 	case m.Missed != 0:
-		return s.missed(m.Missed, lineage)
+		return s.missed(m.Missed, closings)
 	}
 	return true
 }
 
 // missed reports whether so many closings can only have been decided without this copy of the outpost.
-func (s *State) missed(closings int, lineage Lineage) bool {
-	known := len(lineage)
+func (s *State) missed(count int, closings Closings) bool {
+	known := len(closings)
 	if s.Accepted != nil {
 		known++
 	}
-	return !s.Recovering && closings > known
+	return !s.Recovering && count > known
 }
 
 func (s *State) hasAccepted(b Ballot) bool { return s.Accepted != nil && s.Accepted.Ballot == b }

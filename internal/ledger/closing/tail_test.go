@@ -53,11 +53,11 @@ func TestATailAndItsCoversFitTogether(t *testing.T) {
 	}
 }
 
-// After every outpost is lost, the lineage may know of a cut whose entries nobody has. Their covers need the dates before it.
+// After every outpost is lost, the closings may have a cut whose entries nobody has. Their covers need the dates before it.
 func TestACutInheritsADateOnlyFromTheIncarnationThatItEnds(t *testing.T) {
 	for count, want := range map[entry.Number]entry.Time{4: 70, 5: 70, 6: 0} {
 		l := promised(mars)
-		l.Lineage = Lineage{{Cuts: []Cut{{Stream: mars, Count: count, Dated: 70}}}}
+		l.Closings = Closings{{Cuts: []Cut{{Stream: mars, Count: count, Dated: 70}}}}
 		if got := l.cut(mars, 5, &entry.Entry{}).Dated; got != want {
 			t.Errorf("after a cut at %d, the date is %d", count, got)
 		}

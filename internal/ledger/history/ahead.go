@@ -53,7 +53,7 @@ func (m *Merge) read(s entry.Outpost, first entry.Number) (entry.Packed, error) 
 	}
 	if src.current == nil {
 		if src.next == nil {
-			src.next = m.plan(s, first)
+			src.next = m.nextBatch(s, first)
 		}
 		if src.next == nil {
 			entries, err := m.streams.Read(s, first)
@@ -67,14 +67,14 @@ func (m *Merge) read(s entry.Outpost, first entry.Number) (entry.Packed, error) 
 	}
 	left := src.current.blocks[src.current.read:]
 	if src.current.read++; src.next == nil {
-		src.next = m.plan(s, first+entry.Number(len(left)*block.Size))
+		src.next = m.nextBatch(s, first+entry.Number(len(left)*block.Size))
 	}
 	m.readAhead()
 	return *left[0], nil
 }
 
-// plan gives the batch that begins at first, or nil if no whole block does.
-func (m *Merge) plan(s entry.Outpost, first entry.Number) *batch {
+// nextBatch gives the batch that begins at first, or nil if no whole block does.
+func (m *Merge) nextBatch(s entry.Outpost, first entry.Number) *batch {
 	streams, from := m.streams, block.Of(first)
 	most := min(max(blocksInAll/len(m.cursors), 1), batchBlocks)
 	end := min(from+uint64(most), uint64(streams.Count(s)/block.Size))
@@ -95,7 +95,7 @@ func (m *Merge) plan(s entry.Outpost, first entry.Number) *batch {
 	return b
 }
 
-// readAhead offers the planned batches to spare threads.
+// readAhead offers the next batches to spare threads.
 func (m *Merge) readAhead() {
 	for s := range m.cursors {
 		if b := m.cursors[s].next; b != nil && !b.begun {

@@ -10,7 +10,7 @@ import (
 const (
 	// A lot has up to about lotBytes. From worthWaking bytes up, it repays the cost of waking a thread.
 	lotBytes, worthWaking = 768 << 10, 64 << 10
-	// queuedLots covers the time for which all spare threads may be decoding (journal/finalizing.md).
+	// queuedLots lasts for the time for which all spare threads may be decoding (journal/finalizing.md).
 	queuedLots = 6
 )
 

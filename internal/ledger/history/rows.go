@@ -39,7 +39,7 @@ type rowOwners struct {
 const (
 	pageRows  = 64
 	scattered = 1
-	// The budget is spareRows, and rowsPerAccount for each account. spareRows covers the openings
+	// The budget is spareRows, and rowsPerAccount for each account. spareRows allows for the openings
 	// of one step, which count only after it.
 	spareRows      = 400_000
 	rowsPerAccount = 2

@@ -10,9 +10,9 @@ import (
 // for the last one's work, and a delivery need not. So a backlog goes through the log during that
 // work, in commands that are small enough for payments to pass between them (journal/intake.md).
 //
-// lineage is as in a Step, and so is the command's tag.
-func DeliveryCommand(format formats.Format, reading entry.Time, lineage uint64, pieces []block.Piece) []byte {
-	return (&Step{Lineage: lineage, Pieces: pieces}).command(formats.DeliveryCommand, format, reading)
+// lastClosing is as in a Step, and so is the command's tag.
+func DeliveryCommand(format formats.Format, reading entry.Time, lastClosing uint64, pieces []block.Piece) []byte {
+	return (&Step{LastClosing: lastClosing, Pieces: pieces}).command(formats.DeliveryCommand, format, reading)
 }
 
 // maxDeliveries bounds the bytes that wait for a step. One leader delivers far less, but several in a row may commit no step.
@@ -35,7 +35,7 @@ func (d *Deliveries) Add(delivery *Step, size int) {
 func (d *Deliveries) HandTo(next *Step) {
 	var pieces []block.Piece
 	for _, delivery := range d.list {
-		if delivery.Lineage == next.Lineage {
+		if delivery.LastClosing == next.LastClosing {
 			pieces = append(pieces, delivery.Pieces...)
 		}
 	}

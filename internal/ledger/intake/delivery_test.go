@@ -16,13 +16,13 @@ import (
 func TestADeliveryWaitsForTheNextStepAndNotForTheLast(t *testing.T) {
 	e, m := NewOutpost(t, Earth), NewOutpost(t, Mars)
 	payABlock(e)
-	held, lineage := m.Summary().View.Count(Earth), m.Summary().Lineage.ID()
+	held, lastClosing := m.Summary().View.Count(Earth), m.Summary().Closings.ID()
 	pieces := e.Entries(held + 1).Pieces
 	Want(t, "the pieces", len(pieces), 2)
 
 	for _, command := range [][]byte{
 		(&ledger.Step{Limit: 700}).Command(m.Writes, m.Clock),
-		ledger.DeliveryCommand(m.Writes, m.Clock, lineage, pieces[:1]),
+		ledger.DeliveryCommand(m.Writes, m.Clock, lastClosing, pieces[:1]),
 	} {
 		m.Log = append(m.Log, command)
 		Must(t, m.Apply(uint64(len(m.Log)), command, nil))
@@ -32,7 +32,7 @@ func TestADeliveryWaitsForTheNextStepAndNotForTheLast(t *testing.T) {
 	m.Crash()
 	Want(t, "what is held before the step", m.Summary().View.Count(Earth), held)
 
-	m.Commit((&ledger.Step{Limit: 1 << 20, Lineage: lineage, Pieces: pieces[1:]}).Command(m.Writes, m.Clock), nil)
+	m.Commit((&ledger.Step{Limit: 1 << 20, LastClosing: lastClosing, Pieces: pieces[1:]}).Command(m.Writes, m.Clock), nil)
 	m.Tick(time.Second)
 	m.Crash()
 	Want(t, "what is held after it", m.Summary().View.Count(Earth), e.Summary().View.Count(Earth))
@@ -41,11 +41,11 @@ func TestADeliveryWaitsForTheNextStepAndNotForTheLast(t *testing.T) {
 func TestASnapshotKeepsWhatWasDeliveredForItsStep(t *testing.T) {
 	e, m := NewOutpost(t, Earth), NewOutpost(t, Mars)
 	payABlock(e)
-	pieces, lineage := e.Entries(m.Summary().View.Count(Earth)+1).Pieces, m.Summary().Lineage.ID()
+	pieces, lastClosing := e.Entries(m.Summary().View.Count(Earth)+1).Pieces, m.Summary().Closings.ID()
 	for range 15 { // enough work for a snapshot
-		m.Commit(ledger.DeliveryCommand(m.Writes, m.Clock, lineage, pieces), nil)
+		m.Commit(ledger.DeliveryCommand(m.Writes, m.Clock, lastClosing, pieces), nil)
 	}
-	m.Commit((&ledger.Step{Limit: 1 << 20, Lineage: lineage}).Command(m.Writes, m.Clock), nil)
+	m.Commit((&ledger.Step{Limit: 1 << 20, LastClosing: lastClosing}).Command(m.Writes, m.Clock), nil)
 	Want(t, "the snapshot's index", m.LastSnapshot.Index, uint64(len(m.Log)))
 	m.Crash()
 	m.Tick(time.Second)
@@ -56,7 +56,7 @@ func TestADeliveryFromUnderOtherClosingsIsDropped(t *testing.T) {
 	e, m := NewOutpost(t, Earth), NewOutpost(t, Mars)
 	payABlock(e)
 	held := m.Summary().View.Count(Earth)
-	m.Commit(ledger.DeliveryCommand(m.Writes, m.Clock, m.Summary().Lineage.ID()+1, e.Entries(held+1).Pieces), nil)
+	m.Commit(ledger.DeliveryCommand(m.Writes, m.Clock, m.Summary().Closings.ID()+1, e.Entries(held+1).Pieces), nil)
 	m.Tick(time.Second)
 	Want(t, "what is held", m.Summary().View.Count(Earth), held)
 }
@@ -65,7 +65,7 @@ func TestAMoveDropsWhatWasDelivered(t *testing.T) {
 	e, m := NewOutpost(t, Earth), NewOutpost(t, Mars)
 	payABlock(e)
 	held := m.Summary().View.Count(Earth)
-	m.Commit(ledger.DeliveryCommand(m.Writes, m.Clock, m.Summary().Lineage.ID(), e.Entries(held+1).Pieces), nil)
+	m.Commit(ledger.DeliveryCommand(m.Writes, m.Clock, m.Summary().Closings.ID(), e.Entries(held+1).Pieces), nil)
 	Must(t, m.Control(ledger.Control{Move: &closing.Move{}}))
 	m.Tick(time.Second)
 	Want(t, "what is held", m.Summary().View.Count(Earth), held)
@@ -74,11 +74,11 @@ func TestAMoveDropsWhatWasDelivered(t *testing.T) {
 func TestOnlySoMuchWaitsForAStep(t *testing.T) {
 	e, m := NewOutpost(t, Earth), NewOutpost(t, Mars)
 	payABlock(e)
-	held, lineage := m.Summary().View.Count(Earth), m.Summary().Lineage.ID()
+	held, lastClosing := m.Summary().View.Count(Earth), m.Summary().Closings.ID()
 	pieces := e.Entries(held + 1).Pieces
-	delivery := ledger.DeliveryCommand(m.Writes, m.Clock, lineage, pieces)
+	delivery := ledger.DeliveryCommand(m.Writes, m.Clock, lastClosing, pieces)
 	tooMany := slices.Repeat(pieces, 17<<20/len(delivery))
-	m.Commit(ledger.DeliveryCommand(m.Writes, m.Clock, lineage, tooMany), nil)
+	m.Commit(ledger.DeliveryCommand(m.Writes, m.Clock, lastClosing, tooMany), nil)
 	m.Tick(time.Second)
 	Want(t, "what is held", m.Summary().View.Count(Earth), held)
 

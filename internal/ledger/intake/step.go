@@ -32,8 +32,8 @@ type Step struct {
 
 	// The rest is carried from Format2 on.
 
-	// Lineage names the closings that the leader knew of when it gathered the step (R14).
-	Lineage uint64
+	// LastClosing names the closings that the leader knew of when it gathered the step (R14).
+	LastClosing uint64
 	// PlannedLead and Promise are what the leader has drawn from the contact plan's favor, or 0.
 	PlannedLead time.Duration
 	Promise     entry.Time
@@ -45,7 +45,7 @@ type Step struct {
 	// Advices are the encoded chunks of credit advices that the links have brought (R15).
 	Advices [][]byte
 	// Behind has a bit for each outpost that this one should write advices for. Seconded is the most of
-	// the own stream that another outpost of this Lineage has reported holding unbroken.
+	// the own stream that another outpost with the same closings has reported holding unbroken.
 	Behind   uint64
 	Seconded entry.Number
 }
@@ -66,7 +66,7 @@ func (s *Step) command(kind byte, format formats.Format, reading entry.Time) []b
 // Append appends the body of the step, which is the same in every format from 3 on.
 func (s *Step) Append(buf []byte) []byte {
 	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
-	buf = wire.Int(wire.Int(wire.Uint(buf, s.Lineage), s.PlannedLead), s.Promise)
+	buf = wire.Int(wire.Int(wire.Uint(buf, s.LastClosing), s.PlannedLead), s.Promise)
 	buf = wire.Uint(wire.Uint(append(buf, byte(s.CommonFormat)), s.Behind), s.Seconded)
 	buf = wire.Uint(buf, len(s.Advices))
 	for _, chunk := range s.Advices {
@@ -87,7 +87,7 @@ func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
 	r := wire.Reader{Rest: body}
 	s := &Step{Limit: int(r.Below(1 << 30)), FileLead: time.Duration(r.Int()), LinkCursor: r.Bytes()}
 	if format >= formats.V2 {
-		s.Lineage, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
+		s.LastClosing, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
 	}
 	if format >= formats.V3 {
 		s.CommonFormat, s.Behind, s.Seconded = formats.Format(r.Byte()), r.Uint(), entry.Number(r.Uint())

@@ -20,7 +20,7 @@ func (ix *Index) Matches(r *request.Request, now entry.Time, most int) (m reques
 		if !found || !ix.stillGuards(guard, now) {
 			break
 		}
-		m.Newest = append(m.Newest, request.Match{ID: ix.Recovery.Lineage.Name(ix.Home, entry.Number(guard.Number)), AcceptedAt: entry.Time(guard.Fields)})
+		m.Newest = append(m.Newest, request.Match{ID: ix.Recovery.Closings.Name(ix.Home, entry.Number(guard.Number)), AcceptedAt: entry.Time(guard.Fields)})
 	}
 	if ix.Format.Get() < formats.V3 {
 		return m, nil

@@ -18,7 +18,7 @@ func (s *keyStore) Put(key *keys.Key, record keys.Record) {
 	s.Store.Put(key, record)
 }
 
-// Answered covers replays too, which are what would show a record that has changed since it was made.
+// Answered takes in replays too, which are what would show a record that has changed since it was made.
 func (s *keyStore) Answered(answers []request.Answer) {
 	for _, a := range answers {
 		var replayed uint64

@@ -26,7 +26,7 @@ func TestTheDigestCoversEveryField(t *testing.T) {
 	if len(seen) != 6 {
 		t.Error("the transcript leaves out part of a key")
 	}
-	// The incarnation is added to a receipt afterwards, from the number and the lineage, which is in the small state.
+	// The incarnation is added to a receipt afterwards, from the number and the closings, which are in the small state.
 	fieldtest.ChangeEach(t, &all, []string{".Answer.Incarnation"}, func(field string) {
 		if seen[transcript(keys.Make(1, "k"))] {
 			t.Errorf("the transcript leaves out %s", field)

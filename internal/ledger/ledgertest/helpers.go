@@ -25,8 +25,8 @@ func ReusedAfter(first entry.Number) ledger.Answer {
 
 // CutMars ends Mars's incarnation after count entries, as a closing would.
 func (o *Outpost) CutMars(count entry.Number, opens entry.Incarnation) {
-	lineage := append(slices.Clone(o.Summary().Lineage), closing.Closing{ID: uint64(opens) << 20, Cuts: []closing.Cut{{Stream: Mars, Count: count, Opens: opens}}})
-	o.Hooks().Restored(ledger.Restoration{}, lineage)
+	closings := append(slices.Clone(o.Summary().Closings), closing.Closing{ID: uint64(opens) << 20, Cuts: []closing.Cut{{Stream: Mars, Count: count, Opens: opens}}})
+	o.Hooks().Restored(ledger.Restoration{}, closings)
 	Must(o.T, o.Hooks().Rewind(uint64(len(o.Log)), []entry.Number{closing.Uncut, count, closing.Uncut}))
 	o.Tick(time.Second)
 }

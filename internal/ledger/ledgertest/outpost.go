@@ -184,7 +184,7 @@ func (o *Outpost) Control(c ledger.Control) (answer error) {
 // Step commits s, and then empty steps until all that it brought has had its effect.
 func (o *Outpost) Step(s ledger.Step) {
 	o.T.Helper()
-	s.Limit, s.Lineage = 700, o.Summary().Lineage.ID()
+	s.Limit, s.LastClosing = 700, o.Summary().Closings.ID()
 	o.Commit(s.Command(o.Writes, o.Clock), nil)
 	for quiet := 0; quiet < 2; quiet++ {
 		o.Commit((&ledger.Step{Limit: s.Limit, FileLead: s.FileLead}).Command(o.Writes, o.Clock), nil)

@@ -8,14 +8,14 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// groupSize trades the bytes of a string's header against the names that a look-up skips.
-const groupSize = 16
+// bundleSize trades the bytes of a string's header against the names that a look-up skips.
+const bundleSize = 16
 
 // names lists the holders' names. A string for each would double their memory, and give the collector
 // millions of pointers to follow. It only grows, so a copy of it stays as it was.
 type names struct {
-	// A group is groupSize names, each behind two bytes of length and its check. open is the one that is not yet full.
-	groups       []string
+	// A bundle is bundleSize names, each behind two bytes of length and its check. open is the one that is not yet full.
+	bundles      []string
 	open         string
 	count, bytes int
 }
@@ -31,8 +31,8 @@ func nameCheck(id entry.Account, name string) string {
 // add gives the new name's index.
 func (n *names) add(id entry.Account, name string) uint32 {
 	n.open += string([]byte{byte(len(name)), byte(len(name) >> 8)}) + nameCheck(id, name) + name
-	if n.count, n.bytes = n.count+1, n.bytes+len(name); n.count%groupSize == 0 {
-		n.groups, n.open = append(n.groups, n.open), ""
+	if n.count, n.bytes = n.count+1, n.bytes+len(name); n.count%bundleSize == 0 {
+		n.bundles, n.open = append(n.bundles, n.open), ""
 	}
 	return uint32(n.count - 1)
 }
@@ -40,16 +40,16 @@ func (n *names) add(id entry.Account, name string) uint32 {
 // at gives a name and its check. Both are empty if damage has left no such name.
 func (n *names) at(i uint32) (name, check string) {
 	const head = 2 + checkSize
-	group := n.open
-	if int(i/groupSize) < len(n.groups) {
-		group = n.groups[i/groupSize]
+	bundle := n.open
+	if int(i/bundleSize) < len(n.bundles) {
+		bundle = n.bundles[i/bundleSize]
 	}
-	for skip := i % groupSize; len(group) >= head; skip-- {
-		end := min(head+int(group[0])+int(group[1])<<8, len(group))
+	for skip := i % bundleSize; len(bundle) >= head; skip-- {
+		end := min(head+int(bundle[0])+int(bundle[1])<<8, len(bundle))
 		if skip == 0 {
-			return group[head:end], group[2:head]
+			return bundle[head:end], bundle[2:head]
 		}
-		group = group[end:]
+		bundle = bundle[end:]
 	}
 	return "", ""
 }

@@ -99,7 +99,7 @@ func step(body []byte, to formats.Format) ([]byte, error) {
 	}
 	buf := wire.Bytes(wire.Int(wire.Uint(nil, s.Limit), s.FileLead), s.LinkCursor)
 	if to == formats.V2 {
-		buf = wire.Int(wire.Int(wire.Uint(buf, s.Lineage), s.PlannedLead), s.Promise)
+		buf = wire.Int(wire.Int(wire.Uint(buf, s.LastClosing), s.PlannedLead), s.Promise)
 	}
 	buf = wire.Uint(buf, len(s.Watermarks))
 	for _, m := range s.Watermarks {

@@ -33,7 +33,7 @@ func TestAStampIsAboveEveryStampAndWatermarkBeforeIt(t *testing.T) {
 			if stamp <= advertised || stamp < entry.Stamp(s.Reading.Add(s.Lead)) {
 				t.Fatalf("step %d: stamp %d after watermark %d, at %d with a lead of %v", i, stamp, advertised, s.Reading, s.Lead)
 			}
-			s.Cover(stamp)
+			s.Pass(stamp)
 			advertised = stamp
 		}
 		if s.Watermark < advertised {
@@ -102,7 +102,7 @@ func TestWaitingWatermarksAreBoundedAndKeepAPromise(t *testing.T) {
 func TestTheFrontierWaitsForEveryOutpost(t *testing.T) {
 	s := order.State{Heard: []order.Heard{{}, {Usable: 50}, {Usable: 20}}}
 	s.Heard[2] = s.Heard[2].With(entry.Watermark{Count: 9, Time: 900})
-	s.Cover(10)
+	s.Pass(10)
 	if frontier, by := s.Frontier(0); frontier != 10 || by != 0 {
 		t.Errorf("the frontier is %d at outpost %d, want the own watermark", frontier, by)
 	}

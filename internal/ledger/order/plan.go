@@ -98,7 +98,7 @@ func (s *State) keepPlans(count entry.Number) {
 
 // promise raises the watermark to until, and keeps it with the stream's length for the links to repeat.
 func (s *Stamps) promise(until entry.Time, count entry.Number) {
-	s.Cover(entry.Stamp(until))
+	s.Pass(entry.Stamp(until))
 	s.Promise = entry.Watermark{Count: count, Time: s.Watermark}
 }
 

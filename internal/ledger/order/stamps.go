@@ -5,7 +5,7 @@
 // It guarantees that no stamp is at or below a watermark that the outpost has
 // advertised, and that no entry at or below the frontier is still to come.
 //
-// The caller must pass only committed clock readings, call Cover for every entry
+// The caller must pass only committed clock readings, call Pass for every entry
 // of its own stream, and keep the State in its snapshots. The names and the order
 // of the fields are part of the stored format. Slices are replaced and never
 // changed in place, so a shallow copy is safe to share.
@@ -55,8 +55,8 @@ func (s *Stamps) NextStamp() entry.Stamp {
 // CurrentLead is the lead in force: the operator's or the contact plan's, whichever is higher.
 func (s *Stamps) CurrentLead() time.Duration { return max(s.Lead, s.PlannedLead) }
 
-// Cover raises the watermark to a stamp, so that every later stamp is above it.
-func (s *Stamps) Cover(stamp entry.Stamp) { s.Watermark = max(s.Watermark, stamp) }
+// Pass raises the watermark to a stamp, so that every later stamp is above it.
+func (s *Stamps) Pass(stamp entry.Stamp) { s.Watermark = max(s.Watermark, stamp) }
 
 // SetLead applies an operator's choice of lead.
 func (s *Stamps) SetLead(lead time.Duration) error {

@@ -52,11 +52,11 @@ func (h Heard) WithClock(report ClockReport, held entry.Number) Heard {
 
 // With adds a watermark to the waiting ones, unless it tells nothing new.
 func (h Heard) With(w entry.Watermark) Heard {
-	covers := func(a, b entry.Watermark) bool { return a.Count <= b.Count && a.Time >= b.Time }
-	if w.Time <= h.Usable || slices.ContainsFunc(h.Waiting, func(old entry.Watermark) bool { return covers(old, w) }) {
+	implies := func(a, b entry.Watermark) bool { return a.Count <= b.Count && a.Time >= b.Time }
+	if w.Time <= h.Usable || slices.ContainsFunc(h.Waiting, func(old entry.Watermark) bool { return implies(old, w) }) {
 		return h
 	}
-	list := slices.DeleteFunc(slices.Clone(h.Waiting), func(old entry.Watermark) bool { return covers(w, old) })
+	list := slices.DeleteFunc(slices.Clone(h.Waiting), func(old entry.Watermark) bool { return implies(w, old) })
 	list = append(list, w)
 	slices.SortFunc(list, func(a, b entry.Watermark) int { return cmp.Compare(a.Count, b.Count) })
 	if len(list) > MaxWaiting {

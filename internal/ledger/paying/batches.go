@@ -100,7 +100,7 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 			continue
 		}
 		*answer = t.answers[row]
-		answer.Incarnation = ba.Recovery.Lineage.Incarnation(ba.Streams.Home, answer.Number)
+		answer.Incarnation = ba.Recovery.Closings.Incarnation(ba.Streams.Home, answer.Number)
 		if t.batch.Rows[row].Kind == entry.Open && answer.Outcome == request.Accepted {
 			ba.Own.Flush()
 			opening, _, err := ba.Streams.View.Get(ba.Streams.Home, answer.Number)
@@ -128,7 +128,7 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 	if relied := ba.Accounts.Relied; relied != nil {
 		p.Receipt.Cleared = relied.Through
 	}
-	p.Receipt.FinalPosition, p.Receipt.Lineage = ba.Streams.Tip.Position, ba.Recovery.Lineage
+	p.Receipt.FinalPosition, p.Receipt.Closings = ba.Streams.Tip.Position, ba.Recovery.Closings
 	return nil
 }
 

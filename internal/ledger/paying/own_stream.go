@@ -71,7 +71,7 @@ func (own *OwnStream) Book(e *entry.Entry) {
 
 // follow is what an entry does besides changing accounts.
 func (own *OwnStream) follow(e *entry.Entry) {
-	own.Stamps.Cover(e.Stamp)
+	own.Stamps.Pass(e.Stamp)
 	if e.Kind == entry.Open {
 		own.Recovery.NoteReopened(e)
 	}

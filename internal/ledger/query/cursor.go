@@ -12,8 +12,8 @@ import (
 
 // A cursor is a tag, a number for each stream or two, and a stamp. Entries reach
 // an outpost late and out of stamp order, so the stamp alone would not do. It
-// ends with the ID of the lineage that its numbers belong to, unless that is 0.
-// That lineage's cuts follow, in case every outpost is restored from backups that predate them.
+// ends with the ID of the closings that its numbers belong to, unless that is 0.
+// Their cuts follow, in case every outpost is restored from backups that predate them.
 // It doesn't say which read it belongs to: the caller must keep track of that.
 const (
 	statementCursor = 's'
@@ -31,10 +31,10 @@ func (m moment) encodeCursor(tag byte, numbers ...[]entry.Number) []byte {
 	for _, n := range slices.Concat(numbers...) {
 		buf = wire.Uint(buf, n)
 	}
-	if id := m.lineage.ID(); id != 0 {
+	if id := m.closings.ID(); id != 0 {
 		buf = wire.Uint(buf, id)
 	}
-	for _, c := range m.lineage {
+	for _, c := range m.closings {
 		buf = wire.Uint(wire.Uint(buf, c.ID), len(c.Cuts))
 		for _, cut := range c.Cuts {
 			buf = wire.Uint(wire.Uint(buf, cut.Stream), cut.Count)
@@ -43,23 +43,23 @@ func (m moment) encodeCursor(tag byte, numbers ...[]entry.Number) []byte {
 	return buf
 }
 
-// readCuts reads a cursor's lineage, which has only its ids and counts.
-func readCuts(r *wire.Reader) (lineage closing.Lineage) {
+// readCuts reads a cursor's closings, which have only their ids and counts.
+func readCuts(r *wire.Reader) (closings closing.Closings) {
 	for len(r.Rest) > 0 && r.Err() == nil {
 		c := closing.Closing{ID: r.Uint()}
 		for range r.Below(entry.MaxOutposts + 1) {
 			c.Cuts = append(c.Cuts, closing.Cut{Stream: entry.Outpost(r.Below(entry.MaxOutposts)), Count: entry.Number(r.Below(uint64(unbounded)))})
 		}
-		lineage = append(lineage, c)
+		closings = append(closings, c)
 	}
-	return lineage
+	return closings
 }
 
 // errUnknownRestore is the error of a cursor whose numbers may name other entries here, with no way to tell which.
 var errUnknownRestore = fmt.Errorf("%w: it was made after a restore that this outpost doesn't know of; if this outpost doesn't learn of it, start again with `since`", ErrBadCursor)
 
 // decodeCursor gives a cursor's numbers, and the closings that may have given them to other entries.
-func (m moment) decodeCursor(tag byte, cursor []byte, count int) ([]entry.Number, closing.Lineage, error) {
+func (m moment) decodeCursor(tag byte, cursor []byte, count int) ([]entry.Number, closing.Closings, error) {
 	r := wire.Reader{Rest: cursor}
 	numbers, found := make([]entry.Number, count), r.Byte()
 	for i := range numbers {
@@ -73,22 +73,22 @@ func (m moment) decodeCursor(tag byte, cursor []byte, count int) ([]entry.Number
 	if r.Close() != nil || found != tag || theirs != nil && theirs.ID() != id {
 		return nil, nil, ErrBadCursor
 	}
-	if since, known := m.lineage.Since(id); known {
+	if since, known := m.closings.Since(id); known {
 		return numbers, since, nil
 	}
 	shared := 0
-	for shared < min(len(theirs), len(m.lineage)) && theirs[shared].ID == m.lineage[shared].ID {
+	for shared < min(len(theirs), len(m.closings)) && theirs[shared].ID == m.closings[shared].ID {
 		shared++
 	}
-	if theirs == nil || shared == len(m.lineage) { // the cursor is of an earlier format, or this outpost is behind it
+	if theirs == nil || shared == len(m.closings) { // the cursor is of an earlier format, or this outpost is behind it
 		return nil, nil, errUnknownRestore
 	}
 	// The cursor is from a branch that was given up. Both have the same entries up to either's first cut.
-	return numbers, slices.Concat(theirs[shared:], m.lineage[shared:]), nil
+	return numbers, slices.Concat(theirs[shared:], m.closings[shared:]), nil
 }
 
 // clampToCuts lowers a count for each stream to what some closings kept, since later numbers now name other entries.
-func clampToCuts(counts []entry.Number, closings closing.Lineage) {
+func clampToCuts(counts []entry.Number, closings closing.Closings) {
 	for s := range counts {
 		counts[s] = min(counts[s], closings.Kept(entry.Outpost(s)))
 	}

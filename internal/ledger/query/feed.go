@@ -78,7 +78,7 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 	// Entries from before a feed's starting time can arrive after it has started.
 	since := int64(numbers[2*qs.Outposts])
 	// drain reports the entries after done, up to top, and moves done past them.
-	drain := func(done []entry.Number, top func(s entry.Outpost) (scan, covered entry.Number)) error {
+	drain := func(done []entry.Number, top func(s entry.Outpost) (scan, reached entry.Number)) error {
 		ranges := make([]entry.Range, qs.Outposts)
 		for s := range ranges {
 			ranges[s].First = done[s] + 1
@@ -93,8 +93,8 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 			}
 		}
 		for s := range done {
-			_, covered := top(entry.Outpost(s))
-			done[s] = max(done[s], covered)
+			_, reached := top(entry.Outpost(s))
+			done[s] = max(done[s], reached)
 		}
 		return nil
 	}

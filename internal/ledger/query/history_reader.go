@@ -81,7 +81,7 @@ func (r *HistoryReader) next(limit int, add func(frontier entry.Stamp, limit int
 		return HistoryPage{}, ErrClosed
 	}
 	p := r.queries.past(r.queries.current())
-	r.page = HistoryPage{First: r.period.Since.Position, Rows: r.page.Rows[:0], Packed: r.page.Packed[:0], FinalPosition: p.tip.Position, Lineage: p.lineage}
+	r.page = HistoryPage{First: r.period.Since.Position, Rows: r.page.Rows[:0], Packed: r.page.Packed[:0], FinalPosition: p.tip.Position, Closings: p.closings}
 	if err := r.follow(p); err != nil || r.merge == nil {
 		return r.page, err
 	}
@@ -117,7 +117,7 @@ func (r *HistoryReader) next(limit int, add func(frontier entry.Stamp, limit int
 func (r *HistoryReader) mark() uint64 {
 	var ids []byte
 	for s, count := range r.merge.Counts() {
-		ids = wire.Words(ids, uint64(count), uint64(r.page.Lineage.Incarnation(entry.Outpost(s), count)))
+		ids = wire.Words(ids, uint64(count), uint64(r.page.Closings.Incarnation(entry.Outpost(s), count)))
 	}
 	return xxh3.Hash(ids)
 }

@@ -23,11 +23,11 @@ func (r *Row) ID() entry.ID {
 // PaymentByID finds an entry, and never another that has since taken its number (R14).
 func (qs *Queries) PaymentByID(id entry.ID) (Found, error) {
 	switch at := qs.current(); {
-	case at.lineage.Name(id.Stream, id.Number) == id:
+	case at.closings.Name(id.Stream, id.Number) == id:
 		return qs.paymentAt(at, id.Stream, id.Number)
-	case at.lineage.Lost(id) && (at.lineage.MayBeRemade(id) || qs.remade(id)):
+	case at.closings.Lost(id) && (at.closings.MayBeRemade(id) || qs.remade(id)):
 		return Found{FinalPosition: at.tip.Position}, ErrRemade
-	case at.lineage.Lost(id):
+	case at.closings.Lost(id):
 		return Found{FinalPosition: at.tip.Position}, ErrLost
 	default:
 		return Found{FinalPosition: at.tip.Position}, ErrNotFound

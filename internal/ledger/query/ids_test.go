@@ -94,7 +94,7 @@ func TestFeedShowsEntriesThatTakeLostNumbers(t *testing.T) {
 	Converge(all)
 	Want(t, "final", next(), "[16 27]")
 	_, err = NewOutpost(t, Mars).Feed(Account(Mars, 2), cursor, 100)
-	Want(t, "a cursor from an unknown lineage is refused", errors.Is(err, ledger.ErrBadCursor), true)
+	Want(t, "a cursor from after an unknown closing is refused", errors.Is(err, ledger.ErrBadCursor), true)
 	cursor = stale
 	Want(t, "from a cursor that missed both", next(), "[16 27]")
 	wantTakenBack(entry.ID{Stream: Mars, Number: 6})

@@ -58,12 +58,12 @@ func (qs *Queries) For(c streamstore.Caller) *Queries {
 
 // moment is one consistent state, which a read can use without a lock.
 type moment struct {
-	home    entry.Outpost
-	view    *streamstore.View
-	tip     history.Tip
-	archive *history.Archive
-	backlog *backlog.Sums
-	lineage closing.Lineage
+	home     entry.Outpost
+	view     *streamstore.View
+	tip      history.Tip
+	archive  *history.Archive
+	backlog  *backlog.Sums
+	closings closing.Closings
 	// cleared is set in a read about one account.
 	cleared clearedFor
 }
@@ -83,7 +83,7 @@ func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 // moment needs the lock.
 func (qs *Queries) moment() moment {
 	ss := qs.streams
-	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, lineage: qs.recovery.Lineage}
+	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}

@@ -24,7 +24,7 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
 	e.Memo = strings.Clone(e.Memo) // or one row would keep all its block's memos alive
-	row := Row{Entry: e, Outpost: s, Number: n, Incarnation: m.lineage.Incarnation(s, n), State: StateAccepted}
+	row := Row{Entry: e, Outpost: s, Number: n, Incarnation: m.closings.Incarnation(s, n), State: StateAccepted}
 	switch {
 	case n <= m.tip.Counts[s]:
 		row.State = StateFinal
@@ -90,7 +90,7 @@ func (qs *Queries) markCleared(at moment, rows []Row) {
 	}
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
-	if qs.recovery.Lineage.ID() != at.lineage.ID() {
+	if qs.recovery.Closings.ID() != at.closings.ID() {
 		return
 	}
 	for i, row := range rows {

@@ -245,7 +245,7 @@ func (f *finder) inAll(view *streamstore.View, span entry.Range, take func(entry
 	return n - 1, nil
 }
 
-// Recent makes a search cover all that may have been accepted in a span of time before now.
+// Recent makes a search include all that may have been accepted in a span of time before now.
 func (qs *Queries) Recent(q *Search, now entry.Time, span time.Duration) {
 	s := qs.Summary()
 	if s.Reading > qs.Genesis { // the clock may have made a leap that is not committed yet

@@ -155,7 +155,7 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 	// top can fill between pages, with entries that belonged on an earlier one.
 	shown := []entry.Number{unbounded, 0}
 	if len(cursor) > 0 {
-		var cuts closing.Lineage
+		var cuts closing.Closings
 		if upTo, cuts, err = at.decodeCursor(tag, cursor, qs.Outposts+len(shown)); err == nil {
 			upTo, shown = upTo[:qs.Outposts], upTo[qs.Outposts:]
 			clampToCuts(upTo, cuts)

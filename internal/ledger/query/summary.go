@@ -57,7 +57,7 @@ type Summary struct {
 	// Unreadable describes data from another outpost that needs an upgrade here, if there is any.
 	Unreadable string
 	LinkCursor []byte
-	Lineage    closing.Lineage
+	Closings   closing.Closings
 	Answer     closing.Answer
 	// Recovering lasts from a restore until its closing, and CatchingUp from then until the outpost serves again.
 	Recovering, CatchingUp bool

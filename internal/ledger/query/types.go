@@ -137,15 +137,15 @@ type HistoryPage struct {
 	FinalPosition entry.Position
 	// Before and After stand for all the history before the page, and up to its end. Both are 0 until the page's start is final.
 	Before, After uint64
-	// Lineage names the packed entries.
-	Lineage closing.Lineage
+	// Closings names the packed entries.
+	Closings closing.Closings
 }
 
 // Settlement is the payments between outposts in a period.
 type Settlement struct {
 	// Gross[a][b] is all that accounts of a paid to accounts of b, with the covers that a made for them.
 	Gross [][]entry.Total
-	// First and Last are the positions covered. Last is First-1 if there are none.
+	// First and Last are the positions that are summed. Last is First-1 if there are none.
 	// By acceptance time, entries of other periods can lie between them.
 	First, Last entry.Position
 	// Complete is false if the period reaches past what is final here. For an end

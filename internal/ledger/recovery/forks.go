@@ -36,7 +36,7 @@ func (s *State) ForkEnding() bool {
 
 // ReportFork applies evidence that the leader found, unless it is out of date. own is the outpost's watermark.
 func (s *State) ReportFork(f *Fork, own entry.Watermark) {
-	held, current := f.PeerHolds, f.Lineage == s.Lineage.ID() && !s.Closing.Recovering
+	held, current := f.PeerHolds, f.LastClosing == s.Closings.ID() && !s.Closing.Recovering
 	if current && (held == nil || held.Count > own.Count || held.Time > own.Time) {
 		s.RaiseFork(f.Why, f.Suspects...)
 		s.Halted = s.Halted || f.Own
@@ -88,9 +88,9 @@ type Fork struct {
 	// own stream. It counts only if it is more than the log has, since the
 	// proposer may have been out of date.
 	PeerHolds *entry.Watermark `json:",omitempty"`
-	// From format 2, it counts only under this Lineage, and ends once the Suspects have been restored.
-	Lineage  uint64          `json:",omitempty"`
-	Suspects []entry.Outpost `json:",omitempty"`
+	// From format 2, it counts only if LastClosing is still the last, and ends once the Suspects have been restored.
+	LastClosing uint64          `json:"Lineage,omitempty"`
+	Suspects    []entry.Outpost `json:",omitempty"`
 }
 
 // ErrHalted is the error of a call at an outpost whose state can't be trusted yet, or any longer.

@@ -67,10 +67,10 @@ func TestTokensThatARestoreEndedStayEndedAfterABranchIsGivenUp(t *testing.T) {
 	e := NewOutpost(t, Earth)
 	e.CutMars(AccountsEach, 8)
 	Must(t, e.Control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
-	Must(t, e.Control(ledger.Control{Move: &closing.Move{Lineage: e.Summary().Lineage.ID(), Forget: 9}}))
+	Must(t, e.Control(ledger.Control{Move: &closing.Move{LastClosing: e.Summary().Closings.ID(), Forget: 9}}))
 	e.UntilSnapshot()
 	e.Crash()
-	Want(t, "the closings known", len(e.Summary().Lineage), 0)
+	Want(t, "the closings known", len(e.Summary().Closings), 0)
 	Want(t, "the life that new tokens carry", e.TokenLife(), 7)
 	Want(t, "whether an earlier token has ended", e.EndedByRestore(1, 0), true)
 }

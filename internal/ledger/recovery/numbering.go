@@ -42,8 +42,8 @@ func (s *State) SkipLostNumbers(highest uint32) {
 	for at := highest; at <= skippedTo; at += numbersSkipped {
 		stood = append(stood, at)
 	}
-	for i := range s.Lineage {
-		if cut, ok := s.Lineage[i].Cut(s.Home); ok {
+	for i := range s.Closings {
+		if cut, ok := s.Closings[i].Cut(s.Home); ok {
 			stood = append(stood, drawNumber(cut.Opens, 0))
 		}
 	}

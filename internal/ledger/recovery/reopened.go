@@ -17,7 +17,7 @@ func (s *State) NoteReopened(opening *entry.Entry) {
 
 // MadeSinceARestore reports whether an own entry follows a cut. An account that doesn't had its name from an operator, as earlier releases allowed.
 func (s *State) MadeSinceARestore(stamp entry.Stamp) bool {
-	return slices.ContainsFunc(s.Lineage, func(c closing.Closing) bool {
+	return slices.ContainsFunc(s.Closings, func(c closing.Closing) bool {
 		cut, ok := c.Cut(s.Home)
 		return ok && stamp > cut.Floor
 	})

@@ -21,8 +21,8 @@ type State struct {
 	Fork string
 	// Halted means that the outpost must not extend its own stream.
 	Halted bool
-	// Lineage is the closings that this outpost knows to be decided.
-	Lineage closing.Lineage `json:",omitempty"`
+	// Closings is those that this outpost knows to be decided.
+	Closings closing.Closings `json:"Lineage,omitempty"`
 	LifeState
 	// The keeper of tokens has two pieces of state here, because the order of these fields is part of the digest.
 	revoking.Lives

@@ -156,8 +156,8 @@ type Receipt struct {
 	FinalPosition entry.Position
 	// Cleared is the latest advised time that a debit here has relied on, or 0 once that is final (R15).
 	Cleared entry.Stamp
-	// Lineage is the restores that the outpost knew of as it answered.
-	Lineage closing.Lineage
+	// Closings is the restores that the outpost knew of as it answered.
+	Closings closing.Closings
 }
 
 // Scope is the account that the request acts on, which scopes its key. Opens

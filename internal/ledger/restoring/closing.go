@@ -18,7 +18,7 @@ import (
 func (rc *Restorer) Move(m *closing.Move) error {
 	s := rc.State
 	switch {
-	case s.Halted || !s.Closing.Allows(m, s.Lineage):
+	case s.Halted || !s.Closing.Allows(m, s.Closings):
 		return nil
 	case m.Learn != nil:
 		return rc.learn(m)
@@ -63,7 +63,7 @@ func (rc *Restorer) Move(m *closing.Move) error {
 // leaveRoom moves the own watermark on by the room for covers. It needs the lock.
 func (rc *Restorer) leaveRoom() {
 	if rc.Format.Get() >= formats.V5 {
-		rc.Order.Cover(rc.Order.Watermark + order.RoomForCovers)
+		rc.Order.Pass(rc.Order.Watermark + order.RoomForCovers)
 	}
 }
 
@@ -134,7 +134,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 	rc.Adviser.FollowCovers(c)
 	s.Closing.Learn(c, rc.Home)
 	s.HeldAtPromise = nil
-	s.Lineage, s.Pinned, rc.Streams.LinkCursor, rc.Streams.Refuted = append(slices.Clone(s.Lineage), *c), 0, nil, 0
+	s.Closings, s.Pinned, rc.Streams.LinkCursor, rc.Streams.Refuted = append(slices.Clone(s.Closings), *c), 0, nil, 0
 	return nil
 }
 
@@ -172,7 +172,7 @@ func (rc *Restorer) openWith(m *closing.Move) error {
 func (rc *Restorer) closeOwn(c *closing.Closing, cut closing.Cut) error {
 	s := rc.State
 	rc.Order.Heard[rc.Home] = order.Heard{}
-	rc.Order.Cover(cut.Floor)
+	rc.Order.Pass(cut.Floor)
 	rc.Order.Promise = entry.Watermark{}
 	s.KeysUpTo = min(s.KeysUpTo, cut.Count)
 	last, _, err := rc.Streams.View.Get(rc.Home, cut.Count)
@@ -209,7 +209,7 @@ func (rc *Restorer) Answer() closing.Answer {
 	s := rc.State
 	a := closing.Answer{
 		State: s.Closing, Halted: s.Halted,
-		Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Extended: s.Lineage.Extended(),
+		Closings: len(s.Closings), LastClosing: s.Closings.ID(), Root: s.Closings.Root(), Extended: s.Closings.Extended(),
 	}
 	if s.Closing.Recovering {
 		a.Keyed, a.Keeps = s.KeysUpTo, rc.Keeper.KeepsAll()

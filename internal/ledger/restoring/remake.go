@@ -71,7 +71,7 @@ func (rc *Restorer) place(t *recovery.Tail, count entry.Number) (*tailPlace, err
 		entries = entries[:min(entry.Number(len(entries)), count-p.last)]
 		for i := 0; i < len(entries) && p.held < len(t.Entries); i++ {
 			e, want := entries[i], t.Entries[p.held]
-			if e != want && rc.State.Lineage.BeginsWithTail(rc.Home, p.last+1) {
+			if e != want && rc.State.Closings.BeginsWithTail(rc.Home, p.last+1) {
 				if want = p.next(); want.Kind == entry.Open && want.To.None() {
 					want.To = e.To
 				}

@@ -22,7 +22,7 @@ func TestALaterRestoreDoesNotGuessWhichKeysAnEarlierOneLost(t *testing.T) {
 	for _, opens := range []entry.Incarnation{life + 1, life} {
 		cuts := []closing.Cut{{Stream: Mars, Count: kept, Opens: opens, Floor: entry.Stamp(lost.Clock)}}
 		decided := &closing.Closing{ID: uint64(opens), Proposed: proposed, Cuts: cuts, Needs: make([]closing.Prefix, 3)}
-		Must(t, o.Control(ledger.Control{Move: &closing.Move{Lineage: o.Summary().Lineage.ID(), Learn: decided}}))
+		Must(t, o.Control(ledger.Control{Move: &closing.Move{LastClosing: o.Summary().Closings.ID(), Learn: decided}}))
 	}
 	earlier, own := o.Summary().Restorations[0], o.Summary().Restorations[1]
 	if !earlier.KeysUnknown || earlier.Backup != kept || earlier.Proposed != proposed || own.KeysUnknown || own.Backup != AccountsEach {

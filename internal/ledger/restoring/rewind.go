@@ -20,7 +20,7 @@ type RewindTo struct {
 	Keep []entry.Number
 	// Latest is the highest stamp that may stay final.
 	Latest entry.Stamp
-	// FinalStays is for an outpost that is serving. Keep must then cover all that is final.
+	// FinalStays is for an outpost that is serving. Keep must then include all that is final.
 	FinalStays bool
 }
 

@@ -68,7 +68,7 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 					}
 				}
 				decided := &closing.Closing{ID: uint64(opens)<<1 | 1, Cuts: cuts, Needs: make([]closing.Prefix, 3), Shown: floor}
-				Must(t, o.Control(ledger.Control{Move: &closing.Move{Lineage: o.Summary().Lineage.ID(), Learn: decided}}))
+				Must(t, o.Control(ledger.Control{Move: &closing.Move{LastClosing: o.Summary().Closings.ID(), Learn: decided}}))
 			}
 			if c.overtaken {
 				learn(life + 1)
@@ -99,8 +99,8 @@ func remadeAfter(t *testing.T, earlier uint64) entry.Number {
 	for i, opens := range []entry.Incarnation{life + 1, life} {
 		cuts := []closing.Cut{{Stream: Mars, Count: AccountsEach, Opens: opens, Floor: entry.Stamp(o.Clock)}}
 		decided := &closing.Closing{ID: earlier << i, Cuts: cuts, Needs: make([]closing.Prefix, 3)}
-		Must(t, o.Control(ledger.Control{Move: &closing.Move{Lineage: o.Summary().Lineage.ID(), Learn: decided}}))
-		Want(t, "whether the id is lost", o.Summary().Lineage.Lost(id), true)
+		Must(t, o.Control(ledger.Control{Move: &closing.Move{LastClosing: o.Summary().Closings.ID(), Learn: decided}}))
+		Want(t, "whether the id is lost", o.Summary().Closings.Lost(id), true)
 	}
 	o.Tick(time.Second)
 	o.Tick(time.Second)

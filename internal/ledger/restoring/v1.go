@@ -71,7 +71,7 @@ func (rc *Restorer) ClearStreams() error {
 
 func (rc *Restorer) reopen(e recovery.V1Restore) {
 	s, count := rc.State, rc.Streams.OwnCount()
-	rc.Order.Cover(e.Heard.Time)
+	rc.Order.Pass(e.Heard.Time)
 	r := recovery.Restoration{Ended: rc.Order.Reading, Backup: s.KeysUpTo, Recovered: count, Issued: max(count, e.Heard.Count)}
 	s.Restorations = append(slices.Clone(s.Restorations), r)
 	rc.Log.Warn("recovered from a backup", "era", e.ID, "keys_kept_to", r.Backup, "entries_recovered_to", r.Recovered, "entries_issued_to", r.Issued)

@@ -34,14 +34,14 @@ func (rc *Restorer) forget(life entry.Incarnation, shared int) error {
 	s := rc.State
 	keep := rc.Uncut()
 	for stream := range keep {
-		keep[stream] = s.Lineage[shared:].Kept(entry.Outpost(stream))
+		keep[stream] = s.Closings[shared:].Kept(entry.Outpost(stream))
 	}
 	if err := rc.distrust(keep); err != nil {
 		return err
 	}
 	rc.Mu.Lock()
 	defer rc.Mu.Unlock()
-	s.Lineage = append(closing.Lineage(nil), s.Lineage[:shared]...)
+	s.Closings = append(closing.Closings(nil), s.Closings[:shared]...)
 	rc.beginLife(life, 0)
 	return nil
 }

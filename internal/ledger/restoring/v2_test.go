@@ -82,7 +82,7 @@ func TestFormat2sRepairsReplayAsTheyDid(t *testing.T) {
 		{"a piece that doesn't fit", func() { o.Step(ledger.Step{Pieces: []block.Piece{unlike}}) }, 384, 0xe6131c2c49afaf00},
 		{"a doubt", move(closing.Move{Doubt: &closing.Evidence{Stream: Mars, Count: 380, Chain: []byte{0, 0, 0}}}), 124, 0xffb3a13f3056d631},
 		{"another life's closing", move(closing.Move{Learn: cut}), 100, 0xbff8a66cceaabfab},
-		{"giving that up", move(closing.Move{Lineage: cut.ID, Forget: 11}), 100, 0x77a69c37d0d14fed},
+		{"giving that up", move(closing.Move{LastClosing: cut.ID, Forget: 11}), 100, 0x77a69c37d0d14fed},
 	} {
 		step.do()
 		Want(t, "the entries held after "+step.what, o.Summary().View.Count(Mars), step.held)

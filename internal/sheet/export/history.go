@@ -32,9 +32,9 @@ type History struct {
 	To      io.Writer
 
 	// last is the number of each stream's latest entry, or 0 before its first.
-	last    [entry.MaxOutposts]entry.Number
-	lineage closing.Lineage
-	buffers [][]byte
+	last     [entry.MaxOutposts]entry.Number
+	closings closing.Closings
+	buffers  [][]byte
 }
 
 // Write writes the page that follows the last one.
@@ -59,7 +59,7 @@ func (h *History) Write(ctx context.Context, page *api.HistoryPage) error {
 			return err
 		}
 		packed, after := rest[:size], position
-		formatting.Go(func() { h.buffers[i] = appendPacked(h.buffers[i][:0], h.Encoder, h.lineage, packed, before, after) })
+		formatting.Go(func() { h.buffers[i] = appendPacked(h.buffers[i][:0], h.Encoder, h.closings, packed, before, after) })
 		rest, position = rest[size:], position+entry.Position(rows)
 	}
 	formatting.Wait()
@@ -73,14 +73,14 @@ func (h *History) Write(ctx context.Context, page *api.HistoryPage) error {
 
 // follow takes in a page's list of restores.
 func (h *History) follow(incarnations []string) error {
-	if len(incarnations) == len(h.lineage) {
+	if len(incarnations) == len(h.closings) {
 		return nil
 	}
 	if h.Encoder.Format <= ScreenCSV && !h.Encoder.IDColumn {
 		return errRestored
 	}
 	firsts, err := h.Encoder.Network.ParseIDs(incarnations)
-	h.lineage = closing.FromFirstIDs(firsts)
+	h.closings = closing.FromFirstIDs(firsts)
 	clear(h.last[:]) // the outpost that was restored may have shown entries that are gone
 	return err
 }
@@ -127,7 +127,7 @@ func recordSize(record []byte) int {
 }
 
 // appendPacked formats records that count has checked.
-func appendPacked(dst []byte, e Encoder, lineage closing.Lineage, packed []byte, last [entry.MaxOutposts]entry.Number, after entry.Position) []byte {
+func appendPacked(dst []byte, e Encoder, closings closing.Closings, packed []byte, last [entry.MaxOutposts]entry.Number, after entry.Position) []byte {
 	row := Row{Position: after}
 	for b := packed; len(b) > 0; b = b[recordSize(b):] {
 		h := (*entry.Header)(b)
@@ -137,7 +137,7 @@ func appendPacked(dst []byte, e Encoder, lineage closing.Lineage, packed []byte,
 		}
 		stream := h.Stream()
 		last[stream]++
-		row.Position, row.ID = row.Position+1, lineage.Name(stream, last[stream])
+		row.Position, row.ID = row.Position+1, closings.Name(stream, last[stream])
 		dst = e.Append(dst, &row)
 	}
 	return dst

@@ -81,12 +81,12 @@ func (c *Closing) Cut(stream entry.Outpost) (Cut, bool) {
 	return Cut{}, false
 }
 
-// Lineage is the closings that have been decided, oldest first. Every outpost
+// Closings is those that have been decided, oldest first. Every outpost
 // knows a prefix of the same one. It is never changed in place.
-type Lineage []Closing
+type Closings []Closing
 
-// ID names the lineage by its last closing. It is 0 if there is none.
-func (l Lineage) ID() uint64 {
+// ID names the list by its last closing. It is 0 if there is none.
+func (l Closings) ID() uint64 {
 	if len(l) == 0 {
 		return 0
 	}
@@ -94,7 +94,7 @@ func (l Lineage) ID() uint64 {
 }
 
 // Extended is when the last closing was proposed. It is 0 if there is none.
-func (l Lineage) Extended() entry.Time {
+func (l Closings) Extended() entry.Time {
 	if len(l) == 0 {
 		return 0
 	}
@@ -103,7 +103,7 @@ func (l Lineage) Extended() entry.Time {
 
 // Root is the ID of the last closing that cut every stream, or 0. Only such a
 // closing, which no survivor took part in, can begin a second branch.
-func (l Lineage) Root() uint64 {
+func (l Closings) Root() uint64 {
 	for _, c := range slices.Backward(l) {
 		if len(c.Cuts) == len(c.Needs) {
 			return c.ID
@@ -112,14 +112,14 @@ func (l Lineage) Root() uint64 {
 	return 0
 }
 
-// Since gives the closings that follow the lineage with that ID, if it is a prefix of l.
-func (l Lineage) Since(id uint64) (Lineage, bool) {
+// Since gives the closings that follow the one with that ID, if l has it or the ID is 0.
+func (l Closings) Since(id uint64) (Closings, bool) {
 	i := slices.IndexFunc(l, func(c Closing) bool { return c.ID == id })
 	return l[i+1:], i >= 0 || id == 0
 }
 
 // Kept is how many of the entries that a stream had before these closings are left after them, or Uncut.
-func (l Lineage) Kept(stream entry.Outpost) entry.Number {
+func (l Closings) Kept(stream entry.Outpost) entry.Number {
 	kept := Uncut
 	for i := range l {
 		if cut, ok := l[i].Cut(stream); ok {
@@ -130,12 +130,12 @@ func (l Lineage) Kept(stream entry.Outpost) entry.Number {
 }
 
 // Incarnation gives the incarnation that a stream's number n belongs to.
-func (l Lineage) Incarnation(stream entry.Outpost, n entry.Number) entry.Incarnation {
+func (l Closings) Incarnation(stream entry.Outpost, n entry.Number) entry.Incarnation {
 	return l.opening(stream, n).Opens
 }
 
 // opening gives the cut that opened the incarnation of a stream's number n. It is zero for the first.
-func (l Lineage) opening(stream entry.Outpost, n entry.Number) Cut {
+func (l Closings) opening(stream entry.Outpost, n entry.Number) Cut {
 	for i := len(l) - 1; i >= 0; i-- {
 		if cut, ok := l[i].Cut(stream); ok && cut.Count < n {
 			return cut
@@ -145,11 +145,11 @@ func (l Lineage) opening(stream entry.Outpost, n entry.Number) Cut {
 }
 
 // Current gives the incarnation that a stream's next entries belong to.
-func (l Lineage) Current(stream entry.Outpost) entry.Incarnation {
+func (l Closings) Current(stream entry.Outpost) entry.Incarnation {
 	return l.Incarnation(stream, math.MaxUint64)
 }
 
 // BeginsWithTail reports whether a stream's number n belongs to an incarnation that was to make a tail again.
-func (l Lineage) BeginsWithTail(stream entry.Outpost, n entry.Number) bool {
+func (l Closings) BeginsWithTail(stream entry.Outpost, n entry.Number) bool {
 	return l.opening(stream, n).Remade != 0
 }
