@@ -27,3 +27,23 @@ func TestCompareListsLostPaymentsWithTheLongestMemos(t *testing.T) {
 	o.awaitBackup("restored", "mars/1")
 	o.run("backup compare after --replica mars/1", 0, fmt.Sprint(lost, " entries are only in"))
 }
+
+func TestASheetOfLostPaymentsLeavesAnAtomicBatchToItsSender(t *testing.T) {
+	o := newFundedMars(t)
+	o.run("fault blackout mars", 0, "")
+	o.write("both.csv", "reference,from,to,amount\na,mars:1,earth:1,1.00\nb,mars:1,earth:1,2.00\n")
+	o.run("pay --file both.csv --run both --atomic --timeout 2m", 0, "")
+	const single = "pay mars:1 earth:1 3 --payee-name Depot --key single --json --timeout 2m"
+	o.run(single, 0, "")
+	o.awaitBackup("late", "mars/1")
+	o.destroyMars()
+	o.run(restoreMars+"--from-peers", 0, "opening balances")
+	o.bringMarsBack()
+	o.run("balance mars:1 --timeout 2m", 0, "")
+	o.run("backup compare late --replica mars/1 --sheet missing.csv --json", 0, `"rows":1,"left_out":2`)
+	o.run("pay --file missing.csv --run missing --json", 0, `"new":1,`)
+	o.run("pay --file both.csv --run both --atomic --json", 0, `"new":2,`)
+	// The sheet has no payee's name, so the key stops the first request without replaying it.
+	o.run(single, 1, "key_reused")
+	o.run("balance mars:1 --json", 0, `"available_minor":"99400"`)
+}

@@ -19,7 +19,7 @@ import (
 type writtenSheet struct {
 	File string `json:"file"`
 	Rows int    `json:"rows"`
-	// LeftOut counts the entries that are not payments with keys of their own.
+	// LeftOut counts the entries that are not single payments with keys.
 	LeftOut int `json:"left_out"`
 }
 
@@ -28,13 +28,14 @@ func (s *writtenSheet) describe(w io.Writer) {
 		fmt.Fprintln(w, "To pay them again under their original keys, add --sheet FILE.")
 		return
 	}
-	fmt.Fprintf(w, "%s has %d of them. Remove any that was made good in another way, and then run:\n  meridian pay --file %s\n", s.File, s.Rows, shellQuote(s.File))
+	fmt.Fprintf(w, "%s has %d of them. Remove any that was made good in another way, and then run:\n  meridian pay --file %s --run NAME\n", s.File, s.Rows, shellQuote(s.File))
 	if s.LeftOut > 0 {
-		fmt.Fprintf(w, "The other %d are not payments, or have no keys of their own, like the rows of an atomic batch. Their senders must send them again.\n", s.LeftOut)
+		fmt.Fprintf(w, "It leaves out %d that are not payments, belong to atomic batches or have lost their keys. Their senders must send those again.\n", s.LeftOut)
 	}
 }
 
-// writeSheet writes the old copy's payments after the shared entries. It leaves out any that has no key, since nothing could tell whether that has been paid since.
+// writeSheet writes the old copy's payments after the shared entries. It leaves out any that has no key, since nothing
+// could tell whether that has been paid since, and the rows of atomic batches, which a sheet could pay in part.
 func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, shared entry.Number) (s *writtenSheet, err error) {
 	keys, err := old.KeysAfter(ctx, shared)
 	if err != nil {
@@ -53,14 +54,15 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 	}()
 	s = &writtenSheet{File: path}
 	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key"}) // out keeps the error
-	for first := shared + 1; ; {
+	for first, continued := shared+1, false; ; {
 		rows, err := old.Run(r.Home, first)
 		if err = errors.Join(err, ctx.Err()); err != nil || len(rows) == 0 {
 			return s, err
 		}
 		for _, row := range rows {
 			key, keyed := keys[row.Number]
-			if !keyed {
+			inBatch := continued || row.Extras.More()
+			if continued = row.Extras.More(); !keyed || inBatch {
 				s.LeftOut++
 				continue
 			}

@@ -107,7 +107,7 @@ func (c *replaceCommand) retire(ctx context.Context, env *Env, l *lab.Lab, old l
 	if voters := len(askVoters(ctx, others, needed, func(r lab.Replica) *api.Status { return askReplica(ctx, l, r) })); voters < needed {
 		question := fmt.Sprintf(`Only %d of the other replicas answered as voters, and the new one needs %d to join.
 If the rest are gone for good, the old one's disk may hold the last copy of acknowledged
-payments: make a backup from it first, and see 'meridian backup restore'.
+payments: keep it, and see 'meridian backup restore'.
 Replace %s anyway?`, voters, needed, old.Name)
 		if err := c.confirm(ctx, env, question); err != nil {
 			return err

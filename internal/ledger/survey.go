@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/storage/block"
@@ -155,54 +153,6 @@ func (g *GenesisCheck) pieces(pieces []block.Piece) error {
 		g.chained[p.Stream] = len(result.Held) > 0
 	}
 	return nil
-}
-
-// LastReading finds the outpost's clock at the last command of stored data.
-type LastReading struct {
-	entry.Time
-	// Restored says that the data shows the start of a restore. Only applying the log shows whether that has ended.
-	Restored bool
-	// awaited is the life of a restore that the data doesn't show as agreed, or 0.
-	awaited entry.Incarnation
-}
-
-// Waiting reports whether the data ends before its restore was agreed. It may still have taken entries back from peers.
-func (r *LastReading) Waiting() bool { return r.awaited != 0 }
-
-// Snapshot takes in the snapshot's reading.
-func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
-	if snapshot == nil {
-		return nil
-	}
-	_, saved, err := readSaved(&wire.Reader{Rest: snapshot.State})
-	if err == nil {
-		r.Time = max(r.Time, saved.State.Reading)
-		r.Restored = saved.State.Closing.Recovering || saved.State.CatchingUp()
-		if saved.State.Closing.Recovering {
-			r.awaited = saved.State.Closing.Life
-		}
-	}
-	return err
-}
-
-// Command takes in a command's reading.
-func (r *LastReading) Command(data []byte) error {
-	c, err := readHeader(data)
-	r.Time = max(r.Time, c.reading)
-	if err == nil && c.kind == formats.ControlCommand {
-		control, err := readControl(c.body, c.format)
-		switch {
-		case err != nil:
-		case control.Restore != nil:
-			r.Restored, r.awaited = true, control.Restore.Life
-		case control.Move != nil && control.Move.Learn != nil:
-			if slices.ContainsFunc(control.Move.Learn.Cuts, func(cut closing.Cut) bool { return cut.Opens == r.awaited }) {
-				r.awaited = 0
-			}
-		}
-		return err
-	}
-	return err
 }
 
 // doubtedSteps is how many of a log's last steps may lie in its tail. A leader proposes a step only once the one

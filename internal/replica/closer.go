@@ -163,8 +163,8 @@ func (c *closer) move() {
 	})
 }
 
-const chooseASide = "; restore the side whose payments are to be given up again, with `meridian backup restore --from-peers` " +
-	"or another backup (docs/runbook.md, \"Copies that contradict each other\")"
+const chooseASide = "; restore the side whose payments are to be given up again, with `meridian backup restore`, " +
+	"and --discard its copies (docs/runbook.md, \"Copies that contradict each other\")"
 
 var awaited = map[closing.Reason]string{
 	closing.Unheard:      "waiting to hear from %s",

@@ -1,6 +1,6 @@
 # A forked outpost's backup stops a restore until its payments are given up
 
-Still open. The journal admits this, and a model that tested restores showed it on real processes. The following shows that no fix keeps the promises.
+Ended by the vault and [a restore that reads every copy](../restore-from-every-copy.md). When this was written it was still open. The journal admits this, and a model that tested restores showed it on real processes. The following shows that no fix keeps the promises.
 
 ## The loss
 

@@ -1,6 +1,6 @@
 # An outpost that loses all its disks loses entries that it showed as final
 
-Still open. The manual admits this, and a model that tested restores showed it on real processes: Mars's final position went from 8 to 6. The following shows that no fix can work within the design's rules. One part of the loss is not covered by that, and an attempt at it failed.
+Ended by the vault and [a restore that reads every copy](../restore-from-every-copy.md). When this was written it was still open. The manual admits this, and a model that tested restores showed it on real processes: Mars's final position went from 8 to 6. The following shows that no fix can work within the design's rules. One part of the loss is not covered by that, and an attempt at it failed.
 
 ## The loss
 

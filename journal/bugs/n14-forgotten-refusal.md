@@ -1,4 +1,4 @@
-Still open.
+Ended by the vault and [a restore that reads every copy](../restore-from-every-copy.md). When this was written it was still open.
 
 # A refusal that was only on dead disks is forgotten
 

@@ -1,6 +1,6 @@
 # Restoring a survivor that is behind a backup loses the backup's payments
 
-Still open, and the following shows that no fix is possible. The runbook no longer leads an operator into it.
+Ended by the vault and [a restore that reads every copy](../restore-from-every-copy.md). When this was written it was still open, and the following shows that no fix is possible. The runbook no longer leads an operator into it.
 
 **Found by** a model that tested the operator's tools, on real processes.
 

@@ -28,6 +28,6 @@ export function explain({ reason, message, retryAfter, keyMayBeLost }) {
   if (reason === "rate_limited") {
     return `This token has been used too much in a short time. It has room again ${retryAfter > 0 ? `in ${span(Math.ceil(retryAfter))}` : "in a moment"}.`;
   }
-  if (keyMayBeLost) return "That key has no answer on record. The outpost lost some keys in a restore, so look for the payment in the account's statement. If it is not there, it may still be paid, and only sending it again with the same key settles it.";
+  if (keyMayBeLost) return "That key has no answer on record. The outpost may have lost keys in a restore, so look for the payment in the account's statement. If it is not there, it may still be paid, and only sending it again with the same key settles it.";
   return REASONS[reason] ?? sentence(message || reason.replaceAll("_", " "));
 }

@@ -237,6 +237,8 @@ func TestAGapInAVaultStopsARestoreUntilItIsDiscardedOrFilled(t *testing.T) {
 	w.Require(again.Replayed && again.ID(Far) == first.ID(Far), "it was answered with %+v, and then with %+v", first, again)
 }
 
-func (w *World) awaitServing(home entry.Outpost) {
-	w.Await(2*time.Minute, "the outpost to serve", func() bool { return w.Leader(home) != nil && w.inspect(w.Leader(home)).Serves() })
+func (w *World) awaitServing(homes ...entry.Outpost) {
+	for _, home := range homes {
+		w.Await(2*time.Minute, "the outpost to serve", func() bool { return w.Leader(home) != nil && w.inspect(w.Leader(home)).Serves() })
+	}
 }

@@ -18,7 +18,11 @@ import (
 
 // restore makes a stopped and wiped machine the first of a new group. It sees one backup, or none.
 func (m *Machine) restore(backup *vfs.MemFS, r ledger.Restore) {
-	_, err := m.restoreFrom(seen{backups: []*vfs.MemFS{backup}}, r)
+	s := seen{backups: []*vfs.MemFS{backup}}
+	if backup != nil {
+		s.discard = []string{"peers"}
+	}
+	_, err := m.restoreFrom(s, r)
 	m.w.Must(err)
 }
 

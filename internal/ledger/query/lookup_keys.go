@@ -47,6 +47,9 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 			own[row.Number] = c.text
 		default:
 			key := otherKey{c.text, found.Fingerprint}
+			if _, second := others[row.Number]; second { // a batch's and its row's, and nothing tells which is which
+				uses[key]++
+			}
 			others[row.Number] = key
 			uses[key]++
 		}
@@ -54,13 +57,13 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 	// A batch's key is kept at the first row of each of its payers, and its other rows have none.
 	named := map[entry.Number]string{}
 	for n, key := range others {
-		next, _, err := qs.current().view.Get(qs.Home, n+1)
+		next, followed, err := qs.current().view.Get(qs.Home, n+1)
 		if err != nil {
 			return nil, err
 		}
 		_, hasOwn := own[n+1]
 		_, hasOther := others[n+1]
-		if _, plain := own[n]; !plain && uses[key] == 1 && (next.Kind != entry.Payment || hasOwn || hasOther) {
+		if _, plain := own[n]; !plain && uses[key] == 1 && (!followed || next.Kind != entry.Payment || hasOwn || hasOther) {
 			named[n] = key.text
 		}
 	}

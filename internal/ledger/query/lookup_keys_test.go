@@ -36,6 +36,9 @@ func TestAnOldCopyGivesTheKeysOfItsPayments(t *testing.T) {
 			t.Fatalf("the batch got %+v", r.Batch)
 		}
 	}
+	row := RowFrom(1, 5)
+	row.Key, row.PayeeName = "a named row", o.Row(Mars, 1).Memo
+	o.Submit(&ledger.Batch{Atomic: true, Key: "its batch", Requests: []ledger.Request{row}})
 	pay("last", plain)
 	if got, err := o.KeysAfter(t.Context(), shared); err != nil || len(want) != 4 || !maps.Equal(got, want) {
 		t.Errorf("it gives %v and %v, want %v", got, err, want)

@@ -1,0 +1,53 @@
+# A restore that reads every copy
+
+A model wrote this, and the code that it describes.
+
+## The problem
+
+`backup restore` took the one copy that it was given. With `--yes` it replaced a replica's own newer data, and the payments in that were lost. The runbook had the
+operator compare terms and indexes by hand, and four entries in `bugs/` had argued that no fix exists. Each assumed that the restore sees one copy.
+
+## What places a copy
+
+| Option | Why not, or why |
+|---|---|
+| The Raft lineage, with its parent recorded in the vault | A backup of formats 1 to 4 has no `identity`, and a disk that never saw a vault has no parent. Every kind of copy would need its own rule |
+| Dates, as the old warning did | A restored outpost's clock can be behind, and a restore that waits grows newer without gaining a payment |
+| Replaying each copy | Exact, but it copies every file of every copy |
+| Reading the snapshot and the log | Chosen. They show the life, the closings that cut the outpost, and whether one was accepted, in every format. The files are fetched for the winner alone |
+
+One thing is not in old data: where a waiting restore began. The `Restore` command now records that. A waiting restore of an earlier release is refused beside any other copy.
+
+`copies.Choose` is a pure function. Its tests draw each log as a string, and try the copies in many orders.
+
+## Cases that changed the rule
+
+- **The highest last term is not enough.** A leader that reached nobody has a higher term than a vault that ends at an older term's entry, which a third leader committed. So a copy must first contain every copy's committed head.
+- **Old disks that were caught differ from the vault,** since they committed an election and a halt. Refusing there would have made every such restore need a flag. A side with no request after the parting is dropped.
+- **Old disks can overtake the vault** while it is away, until no entry of the two logs overlaps. Terms and clock readings don't show that. The first version took the disks without a word, as
+  `sim.TestARestoreRefusesOldDisksThatHaveOvertakenTheirVault` shows without the rule that mends it: a snapshot knows every mark that its vault may have. Without a vault such a fork is still not seen.
+- **A waiting restore may hold the last copy of a lost peer's entries.** Only a replay counts those, so `Choose` asks for counts just when a waiting restore loses.
+- **A gap in the vault** would have cost the whole vault if it counted as unreadable. What lies beyond the gap has a name of its own to discard, and needs none if another copy reaches as far.
+
+`--from-peers` no longer means "use no copy". Refusing whenever a copy exists was considered, but then it would fail on every network that has a vault.
+
+## The sheet
+
+`bugs/known-j3-contradictory-backups.md` says that only hashes of keys are stored. That is wrong: the tables hold the text, and one scan maps it to entries.
+
+- A key repeats a request only with the very same memo, and a spreadsheet changes or runs many memos. So all but plain words are escaped.
+- The first version gave a row of an atomic batch the batch's key if the row had a payee name, since neither fingerprint can be recomputed. The row's own key would then have paid again. A trial by hand found it. Atomic batches are now left to their senders.
+- An entry doesn't keep the payee name. A client that retries a named request after the sheet gets `key_reused`, with the sheet's payment as its first answer.
+
+## Backups
+
+A backup is a vault that a command writes, and `backup.toml` still says how far it must reach. Without that file a log that lost its last object would pass for an older backup.
+An unmounted share is told by a missing parent folder, or by `/etc/fstab`. A share that is mounted in some other way, at the backup's very parent, can't be told from a local folder.
+
+## What the runs found
+
+The simulator destroys outposts under load and requires every answer that is a second old to stand. Its first version failed in 3 of 30 seeds, all with 300-row batches:
+the simulator keeps 8 KiB of log behind a snapshot, less than such a load writes between two shipments, so the vault resumed from snapshots and had gaps. Production keeps 256 MiB.
+That run now keeps 4 MiB. The run with faulty vaults keeps the 8 KiB.
+
+It also showed that a vault has log before its first snapshot, for a fraction of a second after a founding. A restore then refuses, and says why.
