@@ -56,7 +56,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	switch {
 	case c.Restore != nil:
 		return nil, l.betweenSteps(index, func() error {
-			if err := l.recoverer.Restore(c.Restore); err != nil {
+			if err := l.restorer.Restore(c.Restore); err != nil {
 				return err
 			}
 			l.mu.Lock()
@@ -69,7 +69,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	case c.Move != nil:
 		return nil, l.betweenSteps(index, func() error {
 			defer l.recordRise(l.order.Reading) // a closing may pull the clock
-			return l.recoverer.Move(c.Move)
+			return l.restorer.Move(c.Move)
 		})
 	}
 	l.mu.Lock()
@@ -100,7 +100,7 @@ func (l *Ledger) control(c *Control) error {
 	switch {
 	case c.V1Update != nil:
 		if l.format.Get() == Format1 {
-			l.recoverer.FollowV1Restore(c.V1Update)
+			l.restorer.FollowV1Restore(c.V1Update)
 		}
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.Recovering(): // peers are expected to hold more
 	case l.tokenEnded(c):

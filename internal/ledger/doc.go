@@ -9,18 +9,23 @@
 // that the work stays off the acknowledgement path yet takes effect at the
 // same log index everywhere.
 //
-// The rules are in subpackages that do no I/O. Package order chooses stamps and
-// finds the frontier, money authorizes entries and makes credits spendable, and
-// tokens records what was issued and revoked. Package history merges the streams
-// into the final history, advising sums up credits for an outpost that is far
-// behind, and closing decides where a restore cuts the streams.
+// This package reads commands, hands each to the package that applies it, and keeps the snapshot and
+// the digest. Each of these imports only packages that are listed after it:
 //
-// This package has the parts that join those rules to storage, and Ledger wires them:
-//   - Applier answers batches, with Index for keys and OwnStream for new entries;
-//   - ingester takes in what the links brought, and streams holds it;
-//   - adviser says when credit advices are written and spent by (R15);
-//   - recoverer applies restores and closings, and membership lists the outposts;
-//   - Queries answers reads.
+//	query      reads, and the Summary that the links may tell
+//	restoring  applies restores and the moves of a closing
+//	paying     answers batches, and extends the own stream
+//	keying     each key's first answer, and guards for keys that were lost
+//	advising   credit advices for an outpost that is far behind
+//	recovery   the state of forks and restores: whether the outpost may serve
+//	revoking   issues and revokes tokens
+//	intake     steps, and taking in what the links brought
+//	streams    the entries that are held, and the final history
+//	request    requests, batches and answers
+//
+// They rest on rules that need no ledger. Package order chooses stamps and finds the frontier, money
+// authorizes entries, history merges the streams, closing decides where a restore cuts them, tokens
+// is the table of tokens, and formats numbers the versions. New state goes in a part, which parts.go lists.
 //
 // The caller must:
 //   - call Apply for every committed command, in order, from one loop;

@@ -30,7 +30,7 @@ func (h Hooks) Rewind(index uint64, keep []entry.Number) error {
 	if err := l.endStep(); err != nil {
 		return err
 	}
-	if err := l.recoverer.Rewind(restoring.RewindTo{Keep: keep, Latest: history.Endless}); err != nil {
+	if err := l.restorer.Rewind(restoring.RewindTo{Keep: keep, Latest: history.Endless}); err != nil {
 		return err
 	}
 	l.recovery.Fork, l.recovery.Suspects, l.order.Heard = "", 0, append([]order.Heard(nil), l.order.Heard...)

@@ -92,7 +92,7 @@ type Options struct {
 	History     history.Options
 }
 
-// Ledger is one replica's copy of the state machine. It wires the parts together
+// Ledger is one replica's copy of the state machine. It wires the packages together
 // and applies commands to them. Reads are safe beside Apply.
 type Ledger struct {
 	*Queries
@@ -102,7 +102,7 @@ type Ledger struct {
 	fs     *disk.Recorder
 	format *formats.Current
 
-	// mu guards the state that readers see, which is the parts down to streams. Only Apply changes it.
+	// mu guards the state that readers see, which is the fields down to streams. Only Apply changes it.
 	mu       sync.RWMutex
 	order    *order.State
 	accounts *money.Accounts
@@ -113,15 +113,15 @@ type Ledger struct {
 	keys     *keying.Index
 	streams  *streams.Held
 
-	own       *paying.OwnStream
-	reader    *commandReader
-	batches   *paying.Applier
-	ingester  *intake.Ingester
-	recoverer *restoring.Restorer
-	adviser   *advising.Adviser
-	keeper    *revoking.Keeper
-	upkeep    upkeep
-	debts     paying.Debts
+	own      *paying.OwnStream
+	reader   *commandReader
+	batches  *paying.Applier
+	ingester *intake.Ingester
+	restorer *restoring.Restorer
+	adviser  *advising.Adviser
+	keeper   *revoking.Keeper
+	upkeep   upkeep
+	debts    paying.Debts
 
 	step    atomic.Pointer[step]
 	summary atomic.Pointer[Summary]
@@ -136,7 +136,7 @@ type Ledger struct {
 	saving atomic.Bool
 }
 
-// newLedger makes the parts, with no state, and gives each the others that it uses.
+// newLedger makes each package's type, with no state, and gives it the others that it uses.
 func newLedger(c Config, table *tokens.Table) *Ledger {
 	m, format := streams.Membership{Home: c.Home, Outposts: len(c.Names), Names: c.Names, Genesis: c.Genesis}, new(formats.Current)
 	l := &Ledger{
@@ -162,7 +162,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		Author: advising.Author{Home: c.Home},
 	}
 	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
-	l.recoverer = &restoring.Restorer{
+	l.restorer = &restoring.Restorer{
 		Membership: m, Mu: &l.mu, Log: l.log, Format: format, Work: &l.work, State: l.recovery,
 		Order: l.order, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Adviser: l.adviser, Keeper: l.keeper,
 	}
@@ -182,8 +182,8 @@ func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 	} else if l, saved, err = load(c, snapshot.State); err != nil {
 		return nil, err
 	}
-	if err := l.openParts(saved); err != nil {
-		return nil, errors.Join(err, l.closeParts())
+	if err := l.openStores(saved); err != nil {
+		return nil, errors.Join(err, l.closeStores())
 	}
 	l.startUpkeep()
 	if snapshot == nil {
@@ -197,7 +197,7 @@ func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 	return l, nil
 }
 
-func (l *Ledger) openParts(saved *savedState) (err error) {
+func (l *Ledger) openStores(saved *savedState) (err error) {
 	c := &l.config
 	storeOptions, keyOptions := c.Options.Store, c.Options.Keys
 	storeOptions.Streams, storeOptions.Home, storeOptions.Parallel = l.Outposts, l.Home, c.Runtime.Parallel
@@ -228,10 +228,10 @@ func (l *Ledger) Close() error {
 	l.upkeep.stop()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.closeParts()
+	return l.closeStores()
 }
 
-func (l *Ledger) closeParts() (err error) {
+func (l *Ledger) closeStores() (err error) {
 	if l.streams.Store != nil {
 		err = l.streams.Store.Close()
 	}
@@ -316,5 +316,5 @@ func (l *Ledger) DebtPaidAt(id TokenID) entry.Time { return l.debts.PaidAt(id) }
 
 // TailAfter is closing.Leader's. It is safe beside Apply.
 func (l *Ledger) TailAfter(c *closing.Closing) ([]entry.Entry, error) {
-	return l.recoverer.TailAfter(c)
+	return l.restorer.TailAfter(c)
 }

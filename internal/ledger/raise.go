@@ -16,7 +16,7 @@ func (l *Ledger) raiseFormat(to Format) error {
 	defer l.mu.Unlock()
 	if l.format.Get() < Format2 {
 		l.keys.AdoptKeyless()
-		l.recoverer.RestartV1Restore()
+		l.restorer.RestartV1Restore()
 	}
 	l.keys.CompleteGuards(to)
 	if l.format.Get() < Format3 && to >= Format3 {

@@ -104,7 +104,7 @@ func (s *Survey) Command(data []byte) (Surveyed, error) {
 	return Surveyed{requested, shipped.Mark != nil && !s.halted, control.Restore != nil}, err
 }
 
-// move keeps the part of recoverer.move that a Descent depends on.
+// move keeps the part of Restorer.Move that a Descent depends on.
 func (s *Survey) move(m *closing.Move) {
 	switch {
 	case s.halted || !s.closing.Allows(m, s.closings):

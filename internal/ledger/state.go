@@ -15,6 +15,8 @@ import (
 // keys and the history. Snapshots and digests have its JSON, so the names and the
 // order of its fields are fixed, and a new field must be left out while it is zero.
 //
+// State that is new in format 5 belongs in a part instead.
+//
 // Its slices are replaced and never changed in place, so it is safe to share.
 type smallState struct {
 	order.Stamps
@@ -35,7 +37,7 @@ type smallState struct {
 	Running         order.Running     `json:",omitzero"`
 }
 
-// smallState collects the parts' state, without the tokens.
+// smallState collects the packages' state, without the tokens.
 func (l *Ledger) smallState() smallState {
 	return smallState{
 		Stamps: l.order.Stamps, Totals: l.accounts.Totals, Saved: l.keys.Saved, Heard: l.order.Heard,
@@ -45,7 +47,7 @@ func (l *Ledger) smallState() smallState {
 	}
 }
 
-// setSmallState gives each part its state from a snapshot.
+// setSmallState gives each package its state from a snapshot.
 func (l *Ledger) setSmallState(s smallState) {
 	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard, Running: s.Running}
 	l.accounts.Totals, l.keys.Saved, l.streams.LinkCursor = s.Totals, s.Saved, s.LinkCursor

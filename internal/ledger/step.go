@@ -55,10 +55,10 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		return err
 	}
 	l.mu.Lock()
-	if err = l.recoverer.ClearStreams(); err == nil {
+	if err = l.restorer.ClearStreams(); err == nil {
 		l.recovery.ForkIfSuspected()
 		l.tick(next)
-		err = l.recoverer.EndTail(l.batches.Authorize)
+		err = l.restorer.EndTail(l.batches.Authorize)
 	}
 	if err == nil {
 		err = l.keys.BuildGuards()
@@ -164,7 +164,7 @@ func (l *Ledger) install() error {
 	if err := l.takeEffect(&in, &final); err != nil || !l.recovery.Closing.Recovering {
 		return err
 	}
-	return l.recoverer.CheckArrivals(in.Conflicts)
+	return l.restorer.CheckArrivals(in.Conflicts)
 }
 
 // endStep is install for a command that begins no step of its own. No background work runs after it.

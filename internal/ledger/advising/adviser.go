@@ -27,13 +27,13 @@ type Adviser struct {
 	Recovery *recovery.State
 
 	Author Author
-	// InForce is that of the chunks that are in force.
+	// InForce says how far the chunks that are in force have advised each account.
 	InForce advice.Coverage
 	// Recount is set until the final credits include those from before Format3.
 	Recount *Recount
 }
 
-// Summed is the result of the adviser's part of a step's background work.
+// Summed is the result of the adviser's share of a step's background work.
 type Summed struct {
 	Result
 	// recounted is set if the step recounted, and recount is then what is left.
@@ -139,7 +139,7 @@ func (ad *Adviser) CountAgain() {
 	ad.Recount = NewRecount(ad.Streams.Tip.Point)
 }
 
-// Summary is a Summary's part about credit advices (R15).
+// Summary is what the ledger's Summary says of credit advices (R15).
 type Summary struct {
 	// Behind has a bit for each outpost that advices are written for, and Advices the chunks of the newest for each.
 	Behind  uint64

@@ -7,7 +7,7 @@
 // A Draft starts from the final credits and then follows the streams, so an advice costs only the
 // entries since the last one. Recount finds the final credits of a history that is older than format 3.
 //
-// The caller must:
+// The ledger uses an Adviser, which also says when an advice may be spent by. The caller of an Author must:
 //   - call Schedule at each step, and run the Work that Begin gives in the background;
 //   - touch nothing else of the Author until it has passed that work's result to Install;
 //   - call Forget whenever a stream is cut or a closing is decided.

@@ -40,7 +40,7 @@ func Read(what string, version byte) (Format, error) {
 	return 0, disk.CheckVersion(what, version, byte(Newest))
 }
 
-// Current is the outpost's format, which the parts share. It is atomic so that reading it never waits for Apply.
+// Current is the outpost's format, which the packages share. It is atomic so that reading it never waits for Apply.
 type Current struct{ value atomic.Uint32 }
 
 // Get gives the format as of the last command applied.

@@ -25,7 +25,7 @@ type Ingester struct {
 // Result is the result of taking in what the links brought.
 type Result struct {
 	streamstore.OfferResult
-	// Flows sums the entries that were seen. openings are those of other outposts that are now held.
+	// Flows sums the entries that were seen. Openings are those of other outposts that are now held.
 	Flows       []history.Flow
 	SeenEntries int
 	Openings    []entry.Entry
@@ -36,7 +36,7 @@ type Result struct {
 	Err    error
 }
 
-// Conflict is a piece or a watermark that can't belong to a stream. number is the entry at which that showed.
+// Conflict is a piece or a watermark that can't belong to a stream. Number is the entry at which that showed.
 type Conflict struct {
 	Stream entry.Outpost
 	Number entry.Number

@@ -12,7 +12,7 @@ import (
 )
 
 // State is the replicated state of forks, restores and closings (R5, R14).
-// The other parts ask it whether the outpost may serve, and the recoverer moves it on.
+// The other packages ask it whether the outpost may serve, and the Restorer moves it on.
 type State struct {
 	streams.Membership `json:"-"`
 	format             *formats.Current

@@ -28,7 +28,7 @@ type LoggedBatch struct {
 	Rows            []Logged
 	Keys            []keys.Key  // one for each row, if RowKeys is set
 	Stems           []keys.Stem // one for each row, if the batch has RunKeys
-	// Key and fields are an atomic batch's own. The key is read in its scope before Format3, from the start of keyText.
+	// Key and Fields are an atomic batch's own. The key is read in its scope before Format3, from the start of keyText.
 	Key     keys.Key
 	keyText []byte
 	Fields  uint64

@@ -37,8 +37,8 @@ type Restore struct {
 	V1ID uint64 `json:"Era,omitempty"`
 }
 
-// Restorer applies restores and the moves of a closing (R14). It is the only part
-// that takes entries back, so it reaches into most of the others. It runs between
+// Restorer applies restores and the moves of a closing (R14). Nothing else
+// takes entries back, so it reaches into most of the ledger. It runs between
 // steps, and takes the lock only around the changes that readers could see.
 type Restorer struct {
 	streams.Membership

@@ -8,7 +8,7 @@ import (
 )
 
 // Membership is the outposts of the network, and which of them this one is. It is
-// fixed by the network file, and every part of the ledger has a copy.
+// fixed by the network file, and each of the ledger's packages has a copy.
 type Membership struct {
 	Home     entry.Outpost
 	Outposts int

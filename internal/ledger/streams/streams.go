@@ -19,7 +19,7 @@ type Held struct {
 	Spare history.Spare
 
 	Store *streamstore.Store
-	// View and tip are what readers see. The store and the finalizer run ahead of them during a step.
+	// View and Tip are what readers see. The store and the finalizer run ahead of them during a step.
 	View      *streamstore.View
 	Tip       history.Tip
 	Archive   *history.Archive
