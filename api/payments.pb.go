@@ -404,7 +404,7 @@ type PayBatchRequest struct {
 	// If set, the call fails with "too_late" unless this is still the incarnation that GetStatus gave. A restore forgets keys, so it makes checks stale too.
 	Incarnation string `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Says that the keys are those of a sheet's run: UUIDs whose first 12 bytes stand for the run and the row's reference. A row with a new key is
-	// then invalid, as "payer_changed", if this outpost has paid its reference to the same payee, or for the same token, from any account.
+	// then invalid, as "payer_changed", if this outpost has paid its reference to the same payee from any account. Holders' tokens are left out of this.
 	RunKeys       bool `protobuf:"varint,6,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

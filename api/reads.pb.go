@@ -716,7 +716,7 @@ type LookUpKeysResponse struct {
 	// Set if the outpost has lost keys in a restore. A request that was sent up to this
 	// time may have been paid although its key has no answer.
 	KeysLostUntil *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=keys_lost_until,json=keysLostUntil,proto3" json:"keys_lost_until,omitempty"`
-	// The references that this outpost has paid, to that payee or for this token.
+	// The references that this outpost has paid to their payees. Only a token that may pay from every account is told of any.
 	PaidReferences []*LookUpKeysResponse_Paid `protobuf:"bytes,4,rep,name=paid_references,json=paidReferences,proto3" json:"paid_references,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2068,8 +2068,7 @@ func (x *LookUpKeysResponse_Result) GetInDoubt() bool {
 type LookUpKeysResponse_Paid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The reference's place in the request, from 0.
-	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// Set if the token may read the payer's account.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Entry         *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

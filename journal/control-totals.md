@@ -51,11 +51,16 @@ The verdict already travelled in the command, so no format changed.
 | The outpost | Every business that copies `payroll-2027-03` and `emp-001` from the guide would stop the others. Not built |
 | The token | Misses a payer that is changed along with its holder's token |
 | The payee | Misses a row whose payer and payee both change |
-| The token, and also the payee | Chosen. It costs two more keys on disk for each paid row, and no memory |
+| The token, and also the payee | Built in 3bc44e6d, and undone: see below |
+| The payee, among gateways and operators only | Chosen. It costs one more key on disk for each paid row, and no memory |
 
-Two tenants who pay one landlord under the same run name and reference now collide, and the second must change either. That is the same input as a changed payer, and stopping is the safe answer.
-The second learns only that someone has paid that payee under that name and reference. Markers that the command writes, as reservations are, would have needed a scope that holders share, and could not stop a request that is still on its way.
-The ledger's own check does, and only an accepted payment uses a reference up.
+A second model tested the third option. Any holder could stop a payroll by paying one worker a cent under a guessed run name and reference, and could ask for free who had been paid under one.
+Two employers of one worker stopped each other, and so did any two businesses behind a gateway that both had `march` and `1`. The fourth release paid all of these.
+Only a token that may pay from both accounts can change a payer, so only such tokens now share references. They could already read and empty both accounts.
+One gateway that pays one worker for two employers under one name is still stopped: that is the very input of a changed payer.
+Two holders' tokens, or a new payee as well, are the very input of two unrelated businesses. They are paid, and stand as a known issue.
+
+Markers that the command writes, as reservations are, could not stop a request that is still on its way. The ledger's own check does, and only an accepted payment uses a reference up.
 
 The folder of records is not dead, so it stays. Two outposts that can't hear each other must both pay ([the argument](bugs/n15-changed-payer.md#why-no-fix-can-be-whole)), and a token is good at one outpost.
 The folder is all that catches a row which moves between them. It also knows the runs that the fourth release began, and lists the references that have left a sheet.

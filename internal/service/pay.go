@@ -35,7 +35,7 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 	}
 	who := callerOf(ctx)
 	who.chargeRows(len(in.Payments))
-	batch := &ledger.Batch{Token: who.tokenID(), AnyPayer: who.Role != token.Holder, RunKeys: in.RunKeys, Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
+	batch := &ledger.Batch{Token: who.tokenID(), AnyPayer: who.Role != token.Holder, RunKeys: in.RunKeys && who.sharesReferences(), Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
 	if in.Incarnation != "" {
 		life, err := strconv.ParseUint(in.Incarnation, 16, 64)
 		if err != nil {

@@ -5,32 +5,31 @@ import (
 	"errors"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/service/rpc"
 )
 
-// paidReferences answers the references of a look-up. A caller learns who paid one only if it may read that payer's account.
+// sharesReferences reports whether a caller's sheets use up references, and are stopped by those that others have used up.
+// Only tokens that may pay from every account do. Otherwise one holder could stop another's payroll, or learn of it.
+func (c *caller) sharesReferences() bool { return c.Pays() && c.Role != token.Holder }
+
+// paidReferences answers the references of a look-up.
 func (s *service) paidReferences(ctx context.Context, reader *ledger.KeyReader, references []*api.LookUpKeysRequest_Reference) (paid []*api.LookUpKeysResponse_Paid, _ error) {
-	who := callerOf(ctx)
-	if len(references) > 0 && !who.Pays() {
-		return nil, errOnlyPayers
+	if !callerOf(ctx).sharesReferences() {
+		return nil, nil
 	}
 	for i, r := range references {
 		payee, problem := s.account(r.To)
 		if problem != nil {
 			return nil, problem
 		}
-		switch row, err := reader.FindReference(r.Key, payee, who.tokenID()); {
+		switch row, err := reader.FindReference(r.Key, payee); {
 		case errors.Is(err, ledger.ErrNotFound):
 		case err != nil:
 			return nil, err
-		case who.Reads(row.From):
-			paid = append(paid, &api.LookUpKeysResponse_Paid{Index: uint32(i), Entry: s.entry(&row)})
 		default:
-			paid = append(paid, &api.LookUpKeysResponse_Paid{Index: uint32(i)})
+			paid = append(paid, &api.LookUpKeysResponse_Paid{Index: uint32(i), Entry: s.entry(&row)})
 		}
 	}
 	return paid, nil
 }
-
-var errOnlyPayers = rpc.Problemf(api.ReasonForbidden, "only a token that may pay can look references up")

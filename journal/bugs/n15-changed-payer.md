@@ -1,6 +1,6 @@
 # A row with a changed payer paid again on another machine
 
-An outpost now [keeps a run's references](../control-totals.md#references). This page has what was known before that, and why no fix can be whole across outposts.
+An outpost now [keeps a run's references](../control-totals.md#references). This page has what was known before that, and why no fix can be whole across outposts or holders.
 
 The manual admitted this, and a tester, a model, repeated it. A paid row was given another payer, and the run repeated where its record of payers was missing.
 

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // Applier answers batches: it replays a key's first answer (R7), or else has
@@ -41,7 +42,7 @@ type batchScratch struct {
 	verdict request.Answer // the batch's own, if it is atomic
 	keys    batchKeys
 	// references has those of the rows that are being decided, if the batch is of a sheet's run.
-	references []keying.Reference
+	references []keys.Key
 }
 
 // Apply answers every request of a command.

@@ -3,6 +3,7 @@ package paying
 import (
 	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // checkReference comes before a row with a new key is decided. If the row is one of a sheet's
@@ -13,9 +14,9 @@ func (ba *Applier) checkReference(b *request.LoggedBatch, row int, a *request.An
 	}
 	t := &ba.scratch
 	if len(t.references) < len(b.Rows) {
-		t.references = make([]keying.Reference, len(b.Rows))
+		t.references = make([]keys.Key, len(b.Rows))
 	}
-	t.references[row] = ba.Keys.ReferenceOf(b.Stems[row], b.Rows[row].To, b.Token)
+	t.references[row] = keying.ReferenceOf(b.Stems[row], b.Rows[row].To)
 	paid, err := ba.Keys.PaidAs(&t.references[row], ba.Keys.Get)
 	if paid != 0 {
 		*a = request.Answer{Outcome: request.Invalid, Reason: request.PayerChanged}

@@ -31,8 +31,7 @@ func TestAReferenceIsPaidFromOneAccount(t *testing.T) {
 	o.Crash()
 	Want(t, "a retry", o.Submit(runOf(2, runRow(1, 0, 1, 1)))[0], ledger.Answer{Outcome: ledger.Accepted, Replayed: true, Number: paid})
 	Want(t, "another token's later attempt", o.Submit(runOf(2, runRow(1, 7, 2, 1)))[0], payerChanged)
-	Want(t, "another payee", o.Submit(runOf(1, runRow(1, 0, 2, 2)))[0], payerChanged)
-	Want(t, "another token and payee", o.Submit(runOf(2, runRow(1, 0, 2, 2)))[0].Number, paid+1)
+	Want(t, "another business, with its own payee", o.Submit(runOf(1, runRow(1, 0, 2, 2)))[0].Number, paid+1)
 
 	atomic := runOf(1, runRow(2, 0, 3, 1), runRow(1, 0, 3, 1))
 	atomic.Atomic, atomic.Key = true, "all"
@@ -44,7 +43,7 @@ func TestAReferenceIsPaidFromOneAccount(t *testing.T) {
 	o.Cut(Earth, paid-1)
 	Want(t, "after the restore", o.Submit(atomic)[1], ledger.Answer{Outcome: ledger.Accepted, Number: paid + 1})
 	Want(t, "the first payer", o.Submit(runOf(1, runRow(1, 0, 1, 1)))[0], payerChanged)
-	row, err := o.KeyReader().FindReference(runRow(1, 3, 1, 1).Key, Account(Mars, 1), 9)
+	row, err := o.KeyReader().FindReference(runRow(1, 3, 1, 1).Key, Account(Mars, 1))
 	Must(t, err)
 	Want(t, "the payer that is found", row.From, Account(Earth, 3))
 

@@ -2,19 +2,19 @@ package query
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/request"
-	"meridian.example/meridian/internal/ledger/tokens"
 )
 
-// FindReference gives the payment for which a row of a sheet's run, sent with that token, would get PayerChanged. It may be the row's own.
-func (r *KeyReader) FindReference(key string, payee entry.Account, by tokens.ID) (Row, error) {
+// FindReference gives the payment for which a row of a sheet's run would get PayerChanged. It may be the row's own.
+func (r *KeyReader) FindReference(key string, payee entry.Account) (Row, error) {
 	stem, ok := request.StemOf(key)
 	if !ok {
 		return Row{}, ErrNotFound
 	}
 	qs := r.queries
 	qs.mu.RLock()
-	at, reference := qs.moment(), qs.keys.ReferenceOf(stem, payee, by)
+	at, reference := qs.moment(), keying.ReferenceOf(stem, payee)
 	number, err := qs.keys.PaidAs(&reference, qs.keys.Lookup)
 	qs.mu.RUnlock()
 	if err != nil {

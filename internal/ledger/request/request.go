@@ -48,7 +48,7 @@ type Batch struct {
 	// AnyPayer says that the sender may pay from every account of the outpost. It could send an atomic
 	// batch again with other payers, so from Format4 on the batch uses its key up for all such senders.
 	AnyPayer bool
-	// RunKeys says that the keys are those of a sheet's run. From Format5 on, an outpost pays each of its references from only one account.
+	// RunKeys says that the keys are those of a sheet's run. From Format5 on, an outpost pays each of its references to a payee from only one account.
 	RunKeys bool
 	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
 	Prompt bool

@@ -13,7 +13,7 @@ import (
 const maxOtherPayers = 1_000_000
 
 // findOtherPayers refuses the New rows that this run has paid from another account, although neither Payers nor
-// the outposts' references say so: the payment was made before format 5, or at an outpost that didn't answer.
+// the outposts' references say so: the payment was made before format 5, or with a holder's token.
 // It looks each row's keys up under every account that has lately made the row's payment.
 func (r *Run) findOtherPayers(ctx context.Context, s *search, rows []*Row, ownRows map[string]*Row) error {
 	hasOthers := func(s spelling) bool {

@@ -12,11 +12,20 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // bystanderTime is how long a run waits for a first answer from an outpost that has none of its payers.
-// Such an outpost may be on another planet, and must not keep a sheet from being paid.
+// Such an outpost must not keep a sheet from being paid.
 const bystanderTime = 3 * time.Second
+
+// withinReach reports whether a command that calls the payers' homes can expect a quick answer from another outpost.
+// An emulated network is all on one machine. In a real one, that takes a link as short as those on one planet.
+func (r *Run) withinReach(at entry.Outpost, homes *[entry.MaxOutposts]bool) bool {
+	return r.Network.Emulator != nil || slices.ContainsFunc(r.Network.Links, func(l network.Link) bool {
+		return homes[l.From] && l.To == at && l.Delay < bystanderTime/10
+	})
+}
 
 // findPaidReferences refuses the New rows whose references an outpost has paid from another account.
 // A row's own home would refuse it anyway, but only after the rows before it had been paid.
@@ -33,6 +42,9 @@ func (r *Run) findPaidReferences(ctx context.Context, rows []*Row) error {
 	var failures [entry.MaxOutposts]error
 	var asking sync.WaitGroup
 	for at := range r.Outposts {
+		if !homes[at] && !r.withinReach(at, &homes) {
+			continue
+		}
 		asking.Go(func() {
 			var err error
 			if !homes[at] {
@@ -52,11 +64,7 @@ func (r *Run) findPaidReferences(ctx context.Context, rows []*Row) error {
 	}
 	asking.Wait()
 	for _, p := range slices.Concat(paid[:]...) {
-		switch row := rows[p.Index]; {
-		case p.Entry == nil:
-			row.settle(Refused, "", api.ReasonPayerChanged,
-				"an account that this token can't see has paid this payee under the same run name and reference; if that was another payment, give the row a new reference")
-		case p.Entry.From != r.Network.FormatAccount(row.From): // or else it is the row's own, which was still on its way
+		if row := rows[p.Index]; p.Entry.From != r.Network.FormatAccount(row.From) { // or else it is the row's own, which was still on its way
 			row.settle(Refused, p.Entry.Id, api.ReasonKeyReused, conflictMessage(p.Entry.Id, "from "+p.Entry.From))
 		}
 	}
@@ -78,7 +86,7 @@ func (r *Run) paidReferences(ctx context.Context, at entry.Outpost, rows []*Row)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, p := range response.GetPaidReferences() {
-				if int(p.Index) >= len(request.References) {
+				if int(p.Index) >= len(request.References) || p.Entry == nil {
 					return errShort
 				}
 				p.Index += uint32(first)

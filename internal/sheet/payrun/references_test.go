@@ -6,8 +6,14 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 )
 
@@ -16,10 +22,11 @@ import (
 func TestAnOutpostKnowsARunsReferences(t *testing.T) {
 	d := newDesk(t)
 	d.expect("new", "march", "r,a:1,a:9,1.00,Salary")
-	for _, edited := range []string{"R,a:2,a:9,2.00,Wage", "r,a:2,a:7,2.00,Wage", "r,b:2,a:9,1.00,Salary", "r,b:2,b:7,2.00,Wage"} {
+	for _, edited := range []string{"R,a:2,a:9,2.00,Wage", "r,b:2,a:9,1.00,Salary", "r,b:2,a:9,2.00,Wage"} {
 		d.expect("run_stopped key_reused", "march", "s,a:2,a:8,1.00,Salary", edited)
 	}
 	d.expect("new", "april", "r,a:2,a:9,2.00,Wage")
+	d.expect("new", "march", "r,a:3,a:7,2.00,Another business's wage")
 
 	// A refusal doesn't use the reference up.
 	d.expect("unknown_account", "may", "r,a:999,a:9,3.00,Wage")
@@ -67,6 +74,36 @@ func TestAnOutpostWithNoPayerDoesNotHoldASheetUp(t *testing.T) {
 	d.expect("new", "march", "r,a:1,b:9,1.00,Salary")
 	if warnings := d.last.Warnings(); len(warnings) != 1 || !strings.HasPrefix(warnings[0], d.net.Name(1)+" didn't answer") {
 		t.Errorf("the warnings are %q", warnings)
+	}
+}
+
+func TestAnOutpostOnAnotherPlanetIsNotAsked(t *testing.T) {
+	d := newDesk(t)
+	d.outposts, d.net = maps.Clone(d.outposts), d.net.Clone()
+	d.outposts[1] = silent{d.outposts[1]}
+	d.net.Emulator, d.net.Links = nil, []network.Link{{From: 0, To: 1, Delay: 4 * time.Minute}, {From: 1, To: 0, Delay: 4 * time.Minute}}
+	d.expect("new", "march", "r,a:1,b:9,1.00,Salary")
+	if warnings := d.last.Warnings(); len(warnings) > 0 {
+		t.Errorf("the warnings are %q", warnings)
+	}
+}
+
+// Each second command is just what an unrelated business would send, which must be paid. journal/bugs/n15-changed-payer.md has the argument.
+func TestKnownIssueAChangedPayerLooksLikeAnotherBusiness(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
+	at := func(home entry.Outpost, claims token.Claims) *desk {
+		claims.Home = home
+		return &desk{t: t, net: n.Network, outposts: map[entry.Outpost]Outpost{home: n.Client(home, 0, client.Config{Token: n.Mint(claims)})}}
+	}
+	gateway := token.Claims{Role: token.Gateway}
+	at(0, gateway).expect("new", "march", "r,a:1,a:9,1.00,Salary")
+	for what, got := range map[string]string{
+		"a holder's token":  at(0, token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 2)}).pay("march", "r,a:2,a:9,1.00,Salary"),
+		"another outpost":   at(1, gateway).pay("march", "r,b:1,a:9,1.00,Salary"),
+		"another payee too": at(0, gateway).pay("march", "r,a:3,a:8,1.00,Salary"),
+	} {
+		knowntest.ExpectFailure(t, got != "new", "with %s, the row is paid again", what)
 	}
 }
 

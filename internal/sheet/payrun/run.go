@@ -6,7 +6,7 @@
 // before as refused, so at most one in a chain is ever accepted.
 //
 // The ledger scopes keys to the payer, so each payer has a chain of its own. An
-// outpost keeps the references that it has paid, and lets no second payer pay one.
+// outpost keeps the references that staff have paid, and lets no second payer pay one to the same payee.
 // It can't know another outpost's, so Payers also records whose chain a reference is
 // using, and a row moves on only after its old chain has been closed with a refusal.
 //
