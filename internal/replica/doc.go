@@ -28,5 +28,6 @@
 //	gossip      trades wall clocks and descriptions with the outpost's other replicas
 //	sickness    says what is wrong with a sick replica, and sends its callers elsewhere
 //	timekeeper  keeps the outpost's clock, whose readings the ledger turns into stamps
+//	vaulting    joins it to the outpost's vault, which keeps it from serving on old disks
 //	diskspace   says which replicas are short of disk
 package replica

@@ -107,8 +107,8 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if detail := r.space.alarm(); detail != "" {
 		alarm(AlarmDisk, "%s", detail)
 	}
-	o.VaultLag = r.vault.lag(replicas)
-	if detail := r.vault.alarm(replicas, o.VaultLag); detail != "" {
+	o.VaultLag = r.vault.watch.lag(replicas)
+	if detail := r.vault.watch.alarm(replicas, o.VaultLag); detail != "" {
 		alarm(AlarmVault, "%s", detail)
 	}
 	if replicas[r.slot].ReceiverSilent {

@@ -43,7 +43,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.gossip = newGossip(&gossip{
 		place: here, state: state, host: c.Host, now: now, log: c.Log,
-		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, vault: r.vault.report, onReplica: r.heardOf, onReplicas: r.space.update,
+		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, vault: r.vault.watch.report, onReplica: r.heardOf, onReplicas: r.space.update,
 	})
 	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}
 	r.digests = &digests{

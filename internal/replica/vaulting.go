@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -18,12 +15,8 @@ import (
 	"meridian.example/meridian/internal/replica/vault"
 )
 
-const (
-	// vaultWait is how long a freeze or a revocation waits for the vault.
-	vaultWait = 2 * time.Second
-	// vaultBehind is the lag that raises the alarm, once it has lasted vaultBehindFor. A failover and a first snapshot take less.
-	vaultBehind, vaultBehindFor = 3 * time.Second, 2 * time.Second
-)
+// vaultWait is how long a freeze or a revocation waits for the vault.
+const vaultWait = 2 * time.Second
 
 // vaulting joins a replica to the vault.Keeper of its outpost's vault (R20). It also serves a replica that has no vault.
 type vaulting struct {
@@ -39,14 +32,11 @@ type vaulting struct {
 	// onChange is called when check may give another answer.
 	onChange func()
 
-	// required says that having no vault is an alarm.
-	required bool
 	// keeper is nil if the outpost has no vault.
 	keeper *vault.Keeper
 	// shipped is the vault's part of the ledger, as of the last command.
 	shipped atomic.Pointer[shipping.State]
-	// behindSince is when the lag was first seen to be too long, or nil.
-	behindSince atomic.Pointer[time.Duration]
+	watch   vaultWatch
 }
 
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
@@ -54,7 +44,7 @@ func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, cloc
 	control.guard = func() error { return nil }
 	v.commit, v.clock, v.members, v.onChange = control.commit, clock, members, onChange
 	v.hold = func() (*raftgroup.HeldSnapshot, error) { return raftgroup.HoldSnapshot(c.FS, c.Dir) }
-	v.required = c.NeedsVault
+	v.watch.vaulting, v.watch.required, v.watch.timers = v, c.NeedsVault, timers
 	v.shipped.Store(new(shipping.State))
 	if c.Vault != nil {
 		v.keeper = vault.NewKeeper(vault.Config{
@@ -67,6 +57,7 @@ func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, cloc
 func (v *vaulting) start() {
 	if v.keeper != nil {
 		v.keeper.Start()
+		loop.Every(v.watch.timers, time.Second, v.watch.yieldIfCutOff)
 	}
 }
 
@@ -149,7 +140,7 @@ func (v *vaulting) View() vault.View {
 	}
 	s := l.Summary()
 	view := vault.View{
-		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Applied: g.Applied, Recovering: s.Recovering,
+		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering,
 		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5,
 	}
 	for _, closing := range s.Closings {
@@ -198,69 +189,6 @@ func (v *vaulting) Reports() (reports []vault.Report) {
 		reports = append(reports, m.Vault)
 	}
 	return reports
-}
-
-// report is what this replica tells the others.
-func (v *vaulting) report() vault.Report {
-	if v.keeper == nil {
-		if v.shipped.Load().Lineage != nil || v.required {
-			return vault.Report{Trouble: noVault}
-		}
-		return vault.Report{}
-	}
-	return v.keeper.Report()
-}
-
-const noVault = "its network file names no vault"
-
-// lag is the wall age of the oldest command that the vault lacks, or nil if nothing is being shipped.
-func (v *vaulting) lag(members []MemberStatus) *time.Duration {
-	if l := v.state.ledger.Load(); v.keeper == nil || l == nil || l.Format() < ledger.Format5 || v.check() != nil {
-		return nil
-	}
-	lag := v.keeper.Report().Lag
-	if leader := v.group.leader(); lag == nil && leader >= 0 && leader < len(members) {
-		lag = members[leader].Vault.Lag
-	}
-	return cmp.Or(lag, new(v.Lacks()))
-}
-
-// alarm says what is wrong with the vault, if anything.
-func (v *vaulting) alarm(members []MemberStatus, lag *time.Duration) string {
-	if err := v.check(); errors.Is(err, ErrHalted) {
-		return err.Error()
-	}
-	if lag == nil || *lag < vaultBehind {
-		v.behindSince.Store(nil)
-	} else {
-		v.behindSince.CompareAndSwap(nil, new(v.now()))
-	}
-	var trouble string
-	unable := 0
-	for _, m := range members {
-		if m.Vault.Trouble != "" {
-			unable++
-			if trouble == "" || m.Role == string(raftgroup.RoleLeader) {
-				trouble = fmt.Sprintf("replica %d can't use the vault: %s", m.Slot+1, m.Vault.Trouble)
-			}
-		}
-	}
-	s, since := v.shipped.Load(), v.behindSince.Load()
-	switch {
-	case v.keeper == nil && unable > 0:
-		return "this replica has no vault, so losing the outpost's disks would lose payments; name one in the network file, and run `meridian vault create`"
-	case trouble != "":
-		return trouble
-	case v.keeper == nil:
-		return ""
-	case s.Damage != nil:
-		return "the vault is damaged, and is being mended: " + s.Damage.What
-	case since == nil || v.now() < *since+vaultBehindFor:
-		return ""
-	case !s.Whole():
-		return fmt.Sprintf("the vault lacks the last %v, until it has been sent a snapshot", lag.Round(time.Second))
-	}
-	return fmt.Sprintf("the vault lacks the last %v", lag.Round(time.Second))
 }
 
 // AwaitVaultAsync says whether the vault has all that this replica has applied. It waits two seconds at most.

@@ -151,6 +151,35 @@ func TestAFollowerThatCantReachTheVaultIsNamed(t *testing.T) {
 	w.awaitVaultAlarm(fmt.Sprintf("replica %d can't use the vault", second.Slot+1))
 }
 
+func TestALeaderThatAloneCantReachTheVaultGivesWay(t *testing.T) {
+	w := vaultWorld(t)
+	leader, second, last := w.Roles(Far)
+	leader.VaultFault, second.VaultFault = VaultUnmounted, VaultUnreachable
+	w.Await(time.Minute, "the replica that reaches the vault to lead", func() bool { return w.Leader(Far) == last })
+	w.Settle(Far)
+	w.Require(w.storedInVault(), "it doesn't ship")
+
+	last.VaultFault = VaultUnmounted
+	term := last.Replica.Standing().Term
+	w.Sim.Run(12 * time.Second)
+	w.Require(last.Replica.Standing().Term == term, "leadership moves although no replica reaches the vault")
+}
+
+func TestARollingRestartDoesNotWaitForAVaultThatHangs(t *testing.T) {
+	w := vaultWorld(t)
+	for _, m := range w.Outposts[Far] {
+		m.Receive(0, func(r *replica.Replica) { r.Group().HandOver(func() {}) })
+		w.Sim.Run(100 * ms)
+		began := w.Sim.Now()
+		w.Settle(Far)
+		w.Require(w.Sim.Now()-began < 300*ms, "a payment took %v", w.Sim.Now()-began)
+		m.Kill()
+		m.Start()
+		m.process.Hold(m.loopName("vault-log"))
+		w.Sim.Run(600 * ms)
+	}
+}
+
 func TestTheLogThatIsKeptForTheVaultIsBounded(t *testing.T) {
 	w := vaultWorld(t)
 	w.SpoilVault(Far, VaultUnreachable)

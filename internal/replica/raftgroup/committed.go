@@ -44,3 +44,16 @@ func (g *Group) FetchCommitted(first, last uint64, maxBytes int64, done func(Ext
 		done(e, nil)
 	})
 }
+
+// YieldTo passes leadership to the replica in a slot, if that one is a current voter that can take payments.
+func (g *Group) YieldTo(slot int) {
+	g.post(func() {
+		r := g.replica
+		if r == nil || !r.leading() || !g.isUp(slot) || r.members()[slot].learner || g.verdicts[slot].Blocked() {
+			return
+		}
+		if best := r.successor(); best >= 0 && g.space(slot) <= g.space(best) && g.peers[slot].hello.standing == standingCurrent {
+			r.transferLeadership(slot)
+		}
+	})
+}

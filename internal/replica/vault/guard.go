@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -20,17 +21,20 @@ type guard struct {
 	verdict atomic.Pointer[string]
 }
 
-// limitWait lets the replica go on if the vault hasn't answered soon after its ledger was opened.
-func (g *guard) limitWait() {
-	if !g.Replica.View().Open {
-		g.Timers.After(soon, g.limitWait)
-		return
+// limitWait lets the replica go on without an answer from the vault: at once if it follows a leader that has passed, since
+// that is no cold start, and otherwise after a wait that begins when its ledger is open.
+func (g *guard) limitWait(since time.Duration) {
+	v, now := g.Replica.View(), g.Runtime.Now()
+	if !v.Open {
+		since = now
 	}
-	g.Timers.After(patience, func() {
-		if g.found.Load() == nil {
-			g.clear()
-		}
-	})
+	switch reports := g.Replica.Reports(); {
+	case g.cleared.Load() || g.found.Load() != nil && v.Leading:
+	case g.found.Load() == nil && v.Open && (now >= since+patience || v.Leader >= 0 && v.Leader < len(reports) && reports[v.Leader].Passed):
+		g.clear()
+	default:
+		g.Timers.After(shipEvery/5, func() { g.limitWait(since) })
+	}
 }
 
 func (g *guard) clear() {
@@ -40,17 +44,20 @@ func (g *guard) clear() {
 	}
 }
 
-// look makes the check at the start. It blocks.
-func (g *guard) look(v *View) {
+// look makes the check at the start, and reports whether the vault answered. It blocks.
+func (g *guard) look(v *View) (answered bool) {
 	if e := g.found.Load(); e == nil || e.lineage != v.Lineage {
 		e, err := g.gather(v.Lineage, confirmed(v))
 		if err != nil {
-			g.clear()
-			return
+			if errors.Is(err, ErrMissing) || errors.Is(err, ErrForeign) { // it has nothing to say
+				g.clear()
+			}
+			return false
 		}
 		g.found.Store(e)
 	}
 	g.passes()
+	return true
 }
 
 func confirmed(v *View) uint64 {

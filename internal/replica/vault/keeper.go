@@ -39,6 +39,8 @@ type View struct {
 	Leading, Ships bool
 	Term           uint64
 	Applied        uint64
+	// Leader is the leader's slot, or -1.
+	Leader int
 	// Restores counts the outpost's restores, with the one that it is Recovering from.
 	Restores   int
 	Recovering bool
@@ -106,6 +108,8 @@ type site struct {
 	verified atomic.Pointer[uint64]
 	// replaced lists the lineages that the vault had while the outpost was recovering from a restore.
 	replaced atomic.Pointer[[]uint64]
+	// reached says that the vault was there when it was last looked for.
+	reached atomic.Bool
 	// calls watches the store.
 	calls *watchedStore
 }
@@ -125,13 +129,17 @@ func NewKeeper(c Config) *Keeper {
 
 // Start starts the jobs.
 func (k *Keeper) Start() {
-	k.Timers.Post(k.guard.limitWait)
+	k.Timers.Post(func() { k.guard.limitWait(k.Runtime.Now()) })
 	for _, j := range []*job{k.shipper.job, k.uploader.job, k.curator.job} {
 		j.loop.Post(j.task)
 	}
 }
 
-func (s *site) open() (*Vault, error) { return openAs(s.Store, s.Owner, KindVault) }
+func (s *site) open() (*Vault, error) {
+	v, err := openAs(s.Store, s.Owner, KindVault)
+	s.reached.Store(err == nil)
+	return v, err
+}
 
 // job runs a task again and again on a loop of its own. Each run ends by calling rest or fail, perhaps after waiting for the replica.
 type job struct {

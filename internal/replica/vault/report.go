@@ -17,6 +17,8 @@ type Report struct {
 	Lag *time.Duration `json:",omitempty"`
 	// Trouble says why this replica can't use the vault, if it can't.
 	Trouble string `json:",omitempty"`
+	// Reaches says that it finds the vault, and gets answers. Passed says that it has passed the check at its start.
+	Reaches, Passed bool `json:",omitempty"`
 	// Uploading says that it is sending a snapshot, and getting further.
 	Uploading bool `json:",omitempty"`
 }
@@ -30,7 +32,9 @@ func (k *Keeper) Report() (r Report) {
 	if at := k.uploader.steppedAt.Load(); at != nil {
 		r.Uploading = now < *at+k.Options.Round
 	}
-	if waited := k.calls.longestWait(); waited > hungAfter {
+	waited := k.calls.longestWait()
+	r.Reaches, r.Passed = k.reached.Load() && waited <= hungAfter, k.guard.cleared.Load() && k.guard.reason() == ""
+	if waited > hungAfter {
 		r.Trouble = fmt.Sprintf("a call to %s has had no answer for %v", k.Store, waited.Round(time.Second))
 	}
 	for _, job := range []string{"upkeep", "files", "log"} {

@@ -57,8 +57,9 @@ func newShipper(s *site, g *guard) *shipper {
 
 func (s *shipper) step() {
 	v := s.Replica.View()
-	if v.Open && !s.guard.cleared.Load() {
-		s.guard.look(&v)
+	if v.Open && !s.guard.cleared.Load() && !s.guard.look(&v) {
+		s.rest(shipEvery)
+		return
 	}
 	if r := s.run; r != nil && (!v.Leading || v.Term != r.term || s.verified.Load() == nil) {
 		s.stop()

@@ -49,7 +49,7 @@ func (u *uploader) step() {
 		if u.current != nil {
 			pause = 0
 		}
-	case v.Open && (failing || now >= u.lookedAt+u.Options.Round/2):
+	case v.Open && (failing || now >= u.lookedAt+u.Options.Round/5):
 		if u.lookedAt, err = now, u.look(&v); err == nil {
 			u.mended()
 		}

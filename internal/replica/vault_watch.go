@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+const (
+	// vaultBehind is the lag that raises the alarm, once it has lasted vaultBehindFor. A failover and a first snapshot take less.
+	vaultBehind, vaultBehindFor = 3 * time.Second, 2 * time.Second
+	// vaultYieldAt is the lag at which a leader gives way. By then each follower has found out whether its own calls hang.
+	vaultYieldAt = 8 * time.Second
+)
+
+// vaultWatch judges the vault by what the outpost's replicas report of it.
+type vaultWatch struct {
+	*vaulting
+	// required says that having no vault is an alarm.
+	required bool
+	// behindSince is when the lag was first seen to be too long, or nil.
+	behindSince atomic.Pointer[time.Duration]
+
+	timers loop.Loop
+	// yieldedAt and yieldPause belong to timers.
+	yieldedAt, yieldPause time.Duration
+}
+
+// report is what this replica tells the others.
+func (v *vaultWatch) report() vault.Report {
+	if v.keeper == nil {
+		if v.shipped.Load().Lineage != nil || v.required {
+			return vault.Report{Trouble: noVault}
+		}
+		return vault.Report{}
+	}
+	return v.keeper.Report()
+}
+
+const noVault = "its network file names no vault"
+
+// lag is the wall age of the oldest command that the vault lacks, or nil if nothing is being shipped.
+func (v *vaultWatch) lag(members []MemberStatus) *time.Duration {
+	if l := v.state.ledger.Load(); v.keeper == nil || l == nil || l.Format() < ledger.Format5 || v.check() != nil {
+		return nil
+	}
+	lag := v.keeper.Report().Lag
+	if leader := v.group.leader(); lag == nil && leader >= 0 && leader < len(members) {
+		lag = members[leader].Vault.Lag
+	}
+	return cmp.Or(lag, new(v.Lacks()))
+}
+
+// alarm says what is wrong with the vault, if anything.
+func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
+	if err := v.check(); errors.Is(err, ErrHalted) {
+		return err.Error()
+	}
+	if lag == nil || *lag < vaultBehind {
+		v.behindSince.Store(nil)
+	} else {
+		v.behindSince.CompareAndSwap(nil, new(v.now()))
+	}
+	var trouble string
+	unable := 0
+	for _, m := range members {
+		if m.Vault.Trouble != "" {
+			unable++
+			if trouble == "" || m.Role == string(raftgroup.RoleLeader) {
+				trouble = fmt.Sprintf("replica %d can't use the vault: %s", m.Slot+1, m.Vault.Trouble)
+			}
+		}
+	}
+	s, since := v.shipped.Load(), v.behindSince.Load()
+	switch {
+	case v.keeper == nil && unable > 0:
+		return "this replica has no vault, so losing the outpost's disks would lose payments; name one in the network file, and run `meridian vault create`"
+	case trouble != "":
+		return trouble
+	case v.keeper == nil:
+		return ""
+	case s.Damage != nil:
+		return "the vault is damaged, and is being mended: " + s.Damage.What
+	case since == nil || v.now() < *since+vaultBehindFor:
+		return ""
+	case !s.Whole():
+		return fmt.Sprintf("the vault lacks the last %v, until it has been sent a snapshot", lag.Round(time.Second))
+	}
+	return fmt.Sprintf("the vault lacks the last %v", lag.Round(time.Second))
+}
+
+// yieldIfCutOff hands over leadership if this replica can't reach the vault and a follower can, since only a leader ships.
+func (v *vaultWatch) yieldIfCutOff() {
+	own := v.keeper.Report()
+	if own.Reaches {
+		v.yieldPause = 0
+	}
+	if own.Reaches || own.Lag == nil || *own.Lag < vaultYieldAt || v.now() < v.yieldedAt+v.yieldPause {
+		return
+	}
+	if slot := slices.IndexFunc(v.members(), func(m MemberStatus) bool { return m.Role == string(raftgroup.RoleFollower) && m.Vault.Reaches }); slot >= 0 {
+		// The successor may be sick and hand leadership back, so this tries ever less often.
+		v.yieldedAt, v.yieldPause = v.now(), min(max(2*v.yieldPause, vaultYieldAt), time.Hour)
+		v.group.Load().YieldTo(slot)
+	}
+}
