@@ -4,7 +4,7 @@
 // It exits with 1 while its bug shows, 0 once the promise holds, and 2 if it could not set its case up.
 // The scripts need Linux, root and the programs that .ci/run installs:
 //
-//	go test -tags long ./internal/lab/known -run 'TestKnownIssues/restore/'
+//	go test -tags long ./internal/lab/known -run TestKnownIssues
 //
 // A fix deletes its bug's script and line, and brings a test in Go.
 package known
