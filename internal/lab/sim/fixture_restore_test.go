@@ -14,7 +14,7 @@ import (
 
 // A backup of an earlier release holds a data folder like these.
 func TestStoredReplicasCanBeRestored(t *testing.T) {
-	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2, ledger.Format3, ledger.Format4} {
+	for _, format := range storedFormats() {
 		t.Run(fmt.Sprint("version ", format), func(t *testing.T) {
 			w, backup := fixtureWorld(t, format), vfs.NewMem()
 			_, err := vfs.Clone(vfs.Default, backup, fixtureDir(format), backupDir)

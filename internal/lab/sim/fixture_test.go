@@ -23,6 +23,16 @@ import (
 func fixtureDir(f ledger.Format) string   { return fmt.Sprintf("testdata/v%d/data", f) }
 func fixtureFacts(f ledger.Format) string { return fmt.Sprintf("testdata/v%d/facts.json", f) }
 
+// storedFormats lists the formats that have a fixture. The newest gets one when it is about to be released.
+func storedFormats() (all []ledger.Format) {
+	for f := ledger.Format1; f <= ledger.NewestFormat; f++ {
+		if _, err := os.Stat(fixtureFacts(f)); err == nil || f < ledger.NewestFormat {
+			all = append(all, f)
+		}
+	}
+	return all
+}
+
 var writeFixture = flag.Bool("write-fixture", false, "replace the newest format's stored replica; never after that has been released")
 
 // facts is what the stored replica must show.
@@ -175,7 +185,7 @@ func TestStoredReplicasOpen(t *testing.T) {
 	if *writeFixture {
 		makeFixture(t, ledger.NewestFormat)
 	}
-	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2, ledger.Format3, ledger.Format4} {
+	for _, format := range storedFormats() {
 		t.Run(fmt.Sprint("version ", format), func(t *testing.T) { openFixture(t, format) })
 	}
 }

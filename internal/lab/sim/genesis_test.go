@@ -42,7 +42,7 @@ func (w *World) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
 }
 
 func TestStoredReplicasFitOnlyTheirOwnGenesis(t *testing.T) {
-	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2, ledger.Format3, ledger.Format4} {
+	for _, format := range storedFormats() {
 		fixtureWorld(t, format).requireOnlyOwnGenesisFits(vfs.Default, fixtureDir(format))
 	}
 }
