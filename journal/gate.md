@@ -1,7 +1,94 @@
-# One gate
+# One gate, with fixed slots
 
-A model wrote this.
+A model wrote this, and made the measurements, on 4 cores of a busy 32-core host.
+
+## The problem
+
+Admission had seven pools, a budget that followed the heap, reserves and a right of way. Each had been added for one flood, and none of them bounded what net/http keeps outside a handler.
+A dozen HTTP/2 connections with no token [took a replica to 1,069 MiB](bugs/unread-answers-pass-memory.md). Dozens could make `/metrics` answer 503, and one slow reader kept every large call out.
 
 ## What no handler can see
 
-net/http holds a goroutine for an HTTP/2 answer after its handler has returned, and answers some requests with no handler at all. So package `front` counts streams by their frames, and reads no further while a connection has a few that no handler has found memory for.
+In Go 1.26's net/http, an HTTP/2 answer keeps its goroutine after the handler has returned, until the caller gives it a window. A request with illegal headers is answered with no handler at all.
+
+| Option | Why not, or why |
+|---|---|
+| Flush each answer in its handler, and refuse with headers alone | It misses net/http's own answers, and a caller that doesn't read its socket, where even headers wait |
+| Close the connection with the oldest unsent answer | Tried earlier, and undone: a count can't tell a hostile caller from a replica that is behind |
+| A low limit on streams | It is for each connection, and a gateway's feeds would hold up its payments |
+| Our own HTTP/2 server | Far more to get wrong |
+| Count streams by their frames, between the socket and net/http | Chosen: package `front` |
+
+A stream is uncovered until its handler has found it a slot. A connection may have two such streams, and borrow up to 30 of a shared 256. Beyond that it is not read.
+We had thought that not reading would deadlock, since window updates wait too. It doesn't, because a refusal is headers alone and needs no window, so uncovered streams drain by themselves. No connection is closed.
+A slot is released when its stream's last frame is written. To tell a handler its stream, `front` appends one HPACK literal to the request. A CONTINUATION frame for that would have turned a 431 into a dead connection.
+
+Reading the source for this showed three more holes that need no token. We fixed them, and did not measure them first.
+
+- 20 KiB of HTTP/1 headers can be 4,000 fields, which take about a hundred bytes each while net/http waits for their end. Now 100 fields are the limit, also behind a pipelined request.
+- A caller that pings and doesn't read queues 10,000 replies. Now 128 frames are read for each write.
+- Four unread scrapes held all of promhttp's places, each with a gzip writer. Now scrapes share a page, made at most ten times a second.
+
+A call that needs no token needs no slot either: its connection is counted as large enough for one. So nobody can take the room of `/metrics` or the console.
+
+## Lanes
+
+| MiB, with the default memory | |
+|---|---|
+| Connections | 104 |
+| `general`: any call. A line for long ones | 96 |
+| `waiting`: feeds and other reads that wait | 75 |
+| `pages` | 48 |
+| `payments`, `reads`, `commands`, `stops`: short calls of light tokens and operators | 12, 8, 1, 1 |
+| `tokenless`, `watches`, and what their calls can take beyond a slot | 27 |
+| Borrowed streams; pages that have no slot yet; copies of the metrics | 18; 56; 9 |
+| In all | 455 |
+
+A lane is a `semaphore.Weighted`. Slots are 24 KiB, 48 KiB, or multiples of 128 KiB, and nothing overdraws a lane. These are the measurements behind the sizes, of heap and stacks with 800 callers:
+
+| KiB each | HTTP/1 | With TLS | HTTP/2 | With TLS |
+|---|---|---|---|---|
+| An idle connection | 20 | 24 | 40 | 52 |
+| With a waiting feed | 38 to 44 | 47 to 49 | 57 | 69 to 72 |
+| With unread console files | | | 70 | 80 |
+
+A waiting read moves to its own lane in one place, `caller.mayWait`, so a feed that gives up its goroutine needs only a smaller slot there.
+
+One rule replaces the right of way: while others lack room, calls that have waited 2 s for their callers may keep half of a lane. A slow call displaces nobody, so two can't displace each other.
+Short calls never give way, since a starved replica's honest burst looks the same, and ending those leaves payments in doubt. Holders' short calls get only half of `general` instead.
+
+## What failed
+
+- **Booking a request's declared size.** We didn't build it: an upload that sends nothing would hold the lane for free, as [once before](bugs/slow-uploads-book-whole-pool.md).
+- **Letting a token overdraw its cap by any amount.** One gateway's second upload of 16 MiB then stood at the head of the line, and another holder's batch was refused. Now the overdraft is three eighths, unless the token has little else.
+- **Pages in the lane of requests.** On paper, batches that wait for room for their answers could fill it and wait for ever.
+- **Lanes that borrow from each other.** On paper again: feeds then take the room that a new connection needs, and every cure brought the old pools back.
+- **No tie to the heap at all.** The sum below doesn't fit, so fixed lanes alone would have let callers and a catch-up pass 512 MiB together. The three large lanes now follow `memory.Short`, as the links' queues do.
+  In the first version, calls in line kept more than the narrowed lane had, and a large batch failed five times of five.
+
+## Results
+
+| Peak MiB of one real replica | Plain | TLS |
+|---|---|---|
+| 19 kinds of unread answer, on 12 connections of 8,000 calls each, and 2,000 unfinished HTTP/1 requests. With `front` and the old pools | 427 | 424 |
+| The same with the lanes | 232 | 275 |
+| 6 gateways with 4,000 payments in progress each, none left in doubt. With `front` and the old pools | 403 | 369 |
+| The same with the lanes | 234 | 243 |
+| Feeds, unread pages and answers, stalled uploads and batches of the longest memos, all at once | 443 | 443 |
+
+Each is one run. 443 is the collector's goal. The gateways had 16% to 22% of their calls refused, against 3% to 8% before.
+`bench capacity --outposts 1` made 448,000, 453,000 and 455,000 a second, against 449,000, 450,000 and 454,000 with `front` and the old pools. With `--batch 1` it made 23,800, 25,700 and 24,900, against 23,900, 24,800 and 24,700.
+
+**The cost** is in waiting holders: 3,200 by default, or 2,500 with TLS and a connection each, where about 6,000 fitted by taking whatever the ledger left. The code also grew, to about 3,100 lines, where the aim was to halve it. The lanes and connections take about as many as the pools did. Pacing and yielding stayed, since [a plain design lost](shares.md#a-plain-design-which-lost), and 730 lines for `front` and for calls with no token are new.
+
+## The sum
+
+With the default memory the bounds come to 1,660 MiB, so they add up only from 3 GiB. The earlier figure of 1,005 left most parts out, and took the rest at a quarter.
+Callers are 455 of it. The parts that can't give memory back are about 400 without any account, so no size of lane makes 512 true. Each of them would have to be cut to about a third, and Raft's largest command with the largest batch.
+We did not try that here, and six of the sum's terms are measured figures, not constants.
+
+## What is not bounded truly
+
+A connection with no good token counts as the most that we think it can be made to take, by reading net/http and crypto/tls: 96 KiB, or 256 with HTTP/2. Once it has shown a token it counts as its usual size, which is a quarter of that.
+So a token that crafts large records, frames and illegal headers can make each of its connections take up to four times its count. One holder's 128 idle connections add about 25 MiB that way, and dozens of such tokens could pass the default memory. We did not try it.
+Counting every connection at its worst would leave room for 400 browsers. The cure is to raise a connection's count when `front` first sees such a frame.

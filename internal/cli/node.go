@@ -46,14 +46,16 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 }
 
 func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stderr *logqueue.Queue) error {
-	memory := new(replica.Memory)
+	memory := &replica.Memory{Limit: local.Network.Outposts[local.Home].Memory}
 	go memory.Govern(ctx)
 	go rpc.ExpectConnections(4096)
 	node, err := replica.Open(local, version(), log)
 	if err != nil {
 		return err
 	}
-	memory.Follow(node)
+	if memory.Follow(node); memory.Lacks() > 0 {
+		log.Warn("the accounts need more memory than the network file allows; raise the outpost's memory", "lacking_mib", memory.Lacks()>>20+1)
+	}
 	node.Watch("stderr", stderr)
 	// Listening starts only once the replica is open, so that an early client is refused and tries another replica.
 	listener, err := net.Listen("tcp", network.ListenAddress(local.Self().API))
@@ -67,7 +69,8 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 	go followAddresses(serving, local, node, moves, log)
 	go func() {
 		served <- service.Serve(serving, service.Config{
-			Replica: local, Node: node, Log: log, Version: version(), Listener: listener, Moves: moves, Heap: memory,
+			Replica: local, Node: node, Log: log, Version: version(), Listener: listener, Moves: moves,
+			ExtraRoom: memory.ExtraRoom(), MemoryShort: memory.Short,
 			Console: console.New(local, switchboard(local), log),
 		})
 	}()

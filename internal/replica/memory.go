@@ -8,13 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 )
 
 // How the promised 512 MiB are divided. journal/byte-bounds.md has the sum and the measurements.
 const (
-	// heapBudget is the heap and stacks that may be in use before calls and every bound that follows a memory.Short are cut to
-	// their floors. What is above it is for a snapshot, a trainer, work that was let in already, and garbage.
+	// heapBudget is the heap and stacks that may be in use before every bound that follows a memory.Short is cut to
+	// a quarter. What is above it is for a snapshot, a trainer, work that was let in already, and garbage.
 	heapBudget = 320 << 20
 	// The collector keeps all of the runtime's memory to memoryGoal, and under load to memoryCeiling. The program's
 	// file takes 30 MiB more, and the rest is slack.
@@ -34,14 +35,38 @@ const governEvery = 100 * time.Millisecond
 
 // Memory is the budget of a process that runs one replica. The zero value is ready for use.
 type Memory struct {
+	// Limit is the outpost's memory setting. All of it beyond the promised 512 MiB is added to the budget and the ceiling.
+	Limit int64
+
 	node atomic.Pointer[Node]
 }
 
 // Follow holds n to the budget, which grows with its accounts.
 func (m *Memory) Follow(n *Node) { m.node.Store(n) }
 
-// extra is what the accounts add to the budget.
+// extra is what is added to the budget: the setting's surplus if there is a setting, and else what the accounts need.
 func (m *Memory) extra() int64 {
+	if m.Limit > 0 {
+		return m.surplus()
+	}
+	return m.forAccounts()
+}
+
+func (m *Memory) surplus() int64 { return max(m.Limit-network.LeastMemory, 0) }
+
+// ExtraRoom is what callers get of the surplus. The other half goes to the bounds that 512 MiB don't cover, and to garbage.
+func (m *Memory) ExtraRoom() int64 { return max(m.surplus()-m.forAccounts(), 0) / 2 }
+
+// Lacks is how much more than the setting the accounts need.
+func (m *Memory) Lacks() int64 { return max(m.forAccounts()-m.extra(), 0) }
+
+// Short is a memory.Short.
+func (m *Memory) Short() bool {
+	n := m.node.Load()
+	return n != nil && n.memoryShort.Load()
+}
+
+func (m *Memory) forAccounts() int64 {
 	if n := m.node.Load(); n != nil {
 		if l := n.ledger.Load(); l != nil {
 			return beyondPromise(l.Summary())
@@ -54,20 +79,14 @@ func beyondPromise(s *ledger.Summary) int64 {
 	return int64(max(s.Accounts*accountBytes+s.NameBytes*nameCopies-promisedAccounts, 0))
 }
 
-// Spare is how much of the budget the last collection found unused, whatever took the rest. It
-// is negative if the budget is overdrawn. collection changes whenever there is a new measurement.
-func (m *Memory) Spare() (bytes int64, collection uint64) {
-	live, stacks, collection := measureHeap()
-	return heapBudget + m.extra() - live - stacks, collection
-}
-
-func measureHeap() (live, stacks int64, collection uint64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+// measureHeap gives the heap that the last collection found live, and the stacks.
+func measureHeap() (live, stacks int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), samples[2].Value.Uint64()
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 }
 
-// Govern tunes the garbage collector, and has the links and the ledger give memory back while the budget is overdrawn, until ctx ends.
+// Govern tunes the garbage collector, and has callers, the links and the ledger give memory back while the budget is overdrawn, until ctx ends.
 //
 // Neither variable of Go's runtime is set by default, since these values keep the promised 512 MiB. GOMEMLIMIT
 // leaves the collector alone, and suits a machine with less memory than that. GOGC replaces growthPercent: a lower one saves
@@ -78,12 +97,12 @@ func (m *Memory) Govern(ctx context.Context) {
 		debug.SetGCPercent(growthPercent)
 	}
 	for tick := time.Tick(governEvery); ; {
-		if live, _, _ := measureHeap(); steer {
-			debug.SetMemoryLimit(memoryLimit(live, memoryCeiling+m.extra()))
+		live, stacks := measureHeap()
+		if steer {
+			debug.SetMemoryLimit(max(memoryLimit(live, memoryCeiling+m.extra()), memoryGoal+m.surplus()/2))
 		}
 		if n := m.node.Load(); n != nil {
-			spare, _ := m.Spare()
-			n.memoryShort.Store(spare < 0)
+			n.memoryShort.Store(live+stacks > heapBudget+m.extra())
 		}
 		select {
 		case <-ctx.Done():

@@ -37,11 +37,15 @@ const (
 // reads reports whether the calls of a class change nothing.
 func (c class) reads() bool { return c == classRead || c == classStream }
 
-func (c class) pool() pool {
-	if c == classPayment {
-		return poolWrites
+func (c class) kind() kind {
+	switch c {
+	case classPayment:
+		return kindWrites
+	case classUrgent:
+		return kindUrgent
+	default:
+		return kindReads
 	}
-	return poolReads
 }
 
 func anyone(*token.Claims) bool { return true }

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -40,10 +41,14 @@ type admission struct {
 	watching bool
 	stops    bool
 	looks    bool
+	largest  int64
 }
 
 func (s *service) withAdmission(pattern string, a access, next http.Handler) *admission {
-	return &admission{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern), stops: stops(pattern), looks: onlyLooks(pattern, a)}
+	return &admission{
+		access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern), stops: stops(pattern), looks: onlyLooks(pattern, a),
+		largest: bodyCopies*int64(rpc.MaxRequestBytes(pattern)) + gate.Large,
+	}
 }
 
 func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -52,7 +57,7 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	who := &caller{began: start, left: ctx.Done(), request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, stops: g.stops, shares: g.s.shares, connection: connectionOf(r), call: call}
+	who := &caller{began: start, request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, stops: g.stops, shares: g.s.shares, connection: connectionOf(r), call: call, largest: g.largest, headerBytes: headerBytes(r)}
 	if g.class.reads() {
 		ctx, who.cancel = context.WithCancel(ctx)
 		defer who.cancel()
@@ -60,12 +65,9 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	problem := g.s.authenticate(ctx, r.Header, who)
 	who.enter()
 	defer who.finish()
-	if who.last && r.ProtoMajor == 1 {
-		who.response.Set("Connection", "close")
-	}
 	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0, chunked: len(r.TransferEncoding) > 0}, &download{w, who}
 	if problem == nil {
-		problem = g.admit(ctx, r, who)
+		problem = g.admit(ctx, r, wire)
 	}
 	if problem != nil {
 		g.s.metrics.failed(g.pattern, problem.Reason)
@@ -103,14 +105,17 @@ func liftWriteDeadline(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(forever))
 }
 
+func (g *admission) ofLedger() bool { return strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName) }
+
 var errConnectionEnded = rpc.Problemf(api.ReasonOverloaded, "this connection was being closed; send the call again, with the same key")
 
-func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
+func (g *admission) admit(ctx context.Context, r *http.Request, wire *upload) *rpc.Problem {
+	who := wire.who
 	switch signsIn := g.pattern == apiconnect.LedgerSignInProcedure; {
 	case r.ProtoMajor == 1 && r.Context().Err() != nil: // net/http ends a connection's context for good if one of its reads is interrupted
 		who.response.Set("Connection", "close")
 		return errConnectionEnded
-	case r.Method != http.MethodPost && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName): // Connect would take a GET's request from its URL, unmetered
+	case r.Method != http.MethodPost && g.ofLedger(): // Connect would take a GET's request from its URL, unmetered
 		return malformed("every call is a POST, with its request as the body")
 	case who.Link && !signsIn:
 		return errOnlyALink
@@ -120,7 +125,7 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 		return rpc.Problemf(api.ReasonForbidden, "this call needs %s", g.needs)
 	case r.ContentLength > int64(rpc.MaxRequestBytes(g.pattern)):
 		return rpc.TooLarge(g.pattern)
-	case r.Header.Get("Content-Type") == curlDefault && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName):
+	case r.Header.Get("Content-Type") == curlDefault && g.ofLedger():
 		return malformed(`add the header "Content-Type: application/json"`)
 	case who.unwelcome, g.class == classPayment && g.s.node.Overloaded():
 		return errOverloaded
@@ -129,10 +134,23 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 	if r.ProtoMajor > 1 {
 		buffered = min(max(r.ContentLength, 0), http2Window)
 	}
-	if problem := who.take(bodyCopies*r.ContentLength, buffered); problem != nil {
+	if problem := who.take(ctx, bodyCopies*r.ContentLength, buffered); problem != nil {
 		return problem
 	}
+	if g.class == classStream && !who.mayWait() { // its first page would be wasted
+		return errNoWaiting
+	}
+	if r.ContentLength > 0 {
+		who.largest = 0 // its charge says how large it will be
+	}
 	who.call.Cover()
+	// HTTP/2 goes on buffering a request while its call waits for a turn. Most are short, which reading on shows.
+	mayWait := who.share.limits.public || who.indebted || who.yielding
+	if r.ProtoMajor > 1 && r.ContentLength < 0 && mayWait && g.ofLedger() && !wire.endsSoon() {
+		if problem := who.take(ctx, 0, http2Window); problem != nil {
+			return problem
+		}
+	}
 	if problem := who.awaitAdmission(ctx); problem != nil {
 		return problem
 	}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -14,11 +15,26 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// progress is the uptime at which a call began to wait for its caller, or 0 if it isn't waiting.
-type progress struct{ since atomic.Uint64 }
+// progress is the uptime since which a call has waited for its caller, or 0 if it isn't waiting, and how long it had waited before.
+type progress struct {
+	since  atomic.Uint64
+	before atomic.Int64
+}
 
-func (p *progress) begin() { p.since.Store(math.Float64bits(uptime())) }
-func (p *progress) end()   { p.since.Store(0) }
+func (p *progress) begin() {
+	p.end()
+	p.since.Store(math.Float64bits(uptime()))
+}
+
+func (p *progress) end() {
+	if since := p.since.Swap(0); since != 0 {
+		p.before.Add(int64(seconds(uptime() - math.Float64frombits(since))))
+	}
+}
+
+func (p *progress) total(now float64) time.Duration {
+	return time.Duration(p.before.Load()) + p.waited(now)
+}
 
 func (p *progress) waited(now float64) time.Duration {
 	if since := p.since.Load(); since != 0 {
@@ -58,9 +74,18 @@ func (u *upload) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// endsSoon reads the start of the body ahead, and reports whether that is all of it.
+func (u *upload) endsSoon() bool {
+	start := make([]byte, 1<<10)
+	n, err := io.ReadFull(u, start)
+	u.body, u.bytes = io.MultiReader(bytes.NewReader(start[:n]), u.body), 0
+	return err != nil // the body repeats its error
+}
+
 // charged takes memory for what is read through it, and fails when there is no more or the body is too large.
 type charged struct {
 	io.Reader
+	ctx     context.Context
 	who     *caller
 	pattern string
 	bytes   int64
@@ -74,7 +99,7 @@ func (c *charged) Read(p []byte) (int, error) {
 	if c.bytes > int64(rpc.MaxRequestBytes(c.pattern))+envelopePrefix {
 		return 0, rpc.TooLarge(c.pattern)
 	}
-	if problem := c.who.take(0, bodyCopies*c.bytes); problem != nil {
+	if problem := c.who.take(c.ctx, 0, bodyCopies*c.bytes); problem != nil {
 		return 0, problem
 	}
 	return n, err
@@ -85,7 +110,7 @@ func (*charged) Close() error { return nil }
 
 // admitRows charges for the rows of a request, which can take far more than their bytes suggest.
 func admitRows(ctx context.Context, rows int) error {
-	if problem := callerOf(ctx).take(0, int64(rows)*rowBytes); problem != nil {
+	if problem := callerOf(ctx).take(ctx, 0, int64(rows)*rowBytes); problem != nil {
 		return problem
 	}
 	return nil
@@ -107,7 +132,7 @@ func compressedBy(r *http.Request) string {
 // meterBody has r's body charged by its real size. So it is inflated here: Connect
 // would inflate it whole, where no call can be charged or stopped.
 func meterBody(r *http.Request, wire *upload, pattern string) {
-	body := &charged{Reader: wire, who: wire.who, pattern: pattern}
+	body := &charged{Reader: wire, ctx: r.Context(), who: wire.who, pattern: pattern}
 	r.Body = body
 	header := compressedBy(r)
 	if header == "" {
@@ -118,10 +143,10 @@ func meterBody(r *http.Request, wire *upload, pattern string) {
 		r.Header.Del(name)
 	}
 	r.ContentLength = -1
-	inflated := &charged{who: wire.who, pattern: pattern}
+	inflated := &charged{ctx: r.Context(), who: wire.who, pattern: pattern}
 	pace := func(bytes int) error { return wire.who.paceInflating(r.Context(), bytes) }
 	if header == "Content-Encoding" {
-		inflated.Reader, r.Body = &inflater{source: body, who: wire.who, pace: pace}, inflated
+		inflated.Reader, r.Body = &inflater{source: body, of: inflated, pace: pace}, inflated
 	} else {
 		r.Body = &envelopeInflater{charged: inflated, wire: body, pace: pace}
 	}
@@ -146,6 +171,9 @@ func (d *download) Write(p []byte) (written int, err error) {
 		size = front.MaxFrame // an HTTP/2 connection keeps a buffer as large as its largest frame
 	}
 	for chunk := range slices.Chunk(p, size) {
+		if d.who.ended.Load() == errGaveWay && written > 0 {
+			return written, errGaveWay
+		}
 		d.who.download.begin()
 		n, err := d.ResponseWriter.Write(chunk)
 		if written += n; err != nil {

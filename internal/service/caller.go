@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/front"
+	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -28,23 +29,22 @@ type caller struct {
 	connection *connection
 	call       *front.Call
 	class      class
-	// own is the call's part of its token's memory, and common of the replica's.
-	// The token is charged for what the request declares, and the replica only for what has arrived.
-	own, common         charge
-	ownPage, commonPage charge
-	// passed says that the call has been given the right of way, and inLineFor is how long it has waited for room. See line.go.
-	passed    bool
+	// slot holds the call and page its page, and own and ownPage are their parts of the token's caps.
+	slot, page   gate.Slot
+	own, ownPage charge
+	// headerBytes is the memory of the request's headers, and largest that of the largest request that the call may have.
+	headerBytes, largest int64
+	// inLineFor is how long it has waited for room.
 	inLineFor time.Duration
-	// left is closed if the caller goes away.
-	left <-chan struct{}
+	// The sweep reads these: the slot that it is waiting for, and the sizes of slot and page if they can be made to give way.
+	awaited atomic.Pointer[wish]
+	long    [2]atomic.Int64
 	// cost is work that has yet to be charged to a holder. Staff (gateways, auditors and
 	// operators) are charged only for waste.
 	cost  float64
 	waste waste
 	// unwelcome says that the call would keep a connection that must stay free for others.
 	unwelcome bool
-	// last says that the call's connection is to close after the answer.
-	last bool
 	// indebted says that the token was past its allowance when the call began.
 	indebted bool
 	// watching says that the call asks about the replica, and not about money. Heavy tokens
@@ -89,8 +89,7 @@ func (c *caller) privileged() bool { return c.class == classUrgent && c.Claims !
 
 // enter counts the call against its token, or against the anonymous share if it has none.
 func (c *caller) enter() {
-	ss, p := c.shares, c.class.pool()
-	now := uptime()
+	ss, now := c.shares, uptime()
 	ss.mu.Lock()
 	c.share = ss.of(c.Claims)
 	c.indebted = c.share.work.owed(now) > allowanceBurst
@@ -100,10 +99,21 @@ func (c *caller) enter() {
 	}
 	c.yielding = ss.yields(c.share, now)
 	c.share.calls[c] = struct{}{}
-	c.last = ss.tooManyIdle()
-	c.unwelcome = !ss.beginCall(c)
 	ss.mu.Unlock()
-	c.own.used, c.ownPage.used = &c.share.memory[p], &c.share.memory[poolPages]
+	c.own.used, c.ownPage.used = &c.share.inProgress[c.class.kind()], &c.share.inProgress[kindPages]
+	c.unwelcome = c.Claims != nil && !c.connection.Begin(c.use())
+}
+
+func (c *caller) use() gate.Use {
+	switch {
+	case c.privileged():
+		return gate.Commanding
+	case c.class == classUrgent:
+		return gate.Locating
+	case c.class == classPayment:
+		return gate.Writing
+	}
+	return gate.Reading
 }
 
 // finish ends the handler's part of the call, which leaves once its answer has gone.
@@ -111,6 +121,7 @@ func (c *caller) finish() {
 	c.mu.Lock()
 	if c.call != nil {
 		limitAnswer(c.writer)
+		c.shrink()
 	}
 	c.writer = nil
 	c.mu.Unlock()
@@ -118,85 +129,23 @@ func (c *caller) finish() {
 }
 
 func (c *caller) leave() {
-	c.releaseMemory()
+	c.own.release()
+	c.slot.Release()
+	c.releasePage()
+	if c.Claims != nil {
+		c.connection.End(c.share.limits.owner(c.ID))
+	}
 	now := uptime()
 	c.shares.mu.Lock()
 	defer c.shares.mu.Unlock()
 	c.spend(now)
 	delete(c.share.calls, c)
-	c.shares.endCall(c)
 }
-
-func (c *caller) releaseMemory() {
-	c.own.release()
-	c.common.release()
-	c.giveWay()
-	c.releasePage()
-}
-
-func (c *caller) releasePage() {
-	c.ownPage.release()
-	c.commonPage.release()
-}
-
-// busyRetry is the time to retry for a token that has too much in progress.
-const busyRetry = 250 * time.Millisecond
-
-var (
-	errOverloaded = rpc.Problemf(api.ReasonOverloaded, "this replica has too much to do; try again shortly, with the same key")
-	// errStaffBusy reads the same to the caller, but is the token's own doing.
-	errStaffBusy = new(*errOverloaded)
-	errBusy      = rateLimited(busyRetry, "this token has as many calls in progress as its share allows")
-)
 
 func rateLimited(wait time.Duration, why string) *rpc.Problem {
 	problem := rpc.Problemf(api.ReasonRateLimited, "%s; try again in %v, with the same key", why, max(wait.Round(time.Millisecond), time.Millisecond))
 	problem.RetryAfter = wait
 	return problem
-}
-
-// overShare is the problem of a token that has used up its memory. For the roles whose share is most of the replica, that is overload.
-func (c *caller) overShare() *rpc.Problem {
-	if c.share.limits.public {
-		return errBusy
-	}
-	return errStaffBusy
-}
-
-// take charges for a request that will need declared bytes of memory, and needs arrived bytes so far.
-func (c *caller) take(declared, arrived int64) *rpc.Problem {
-	p, had, bytes := c.class.pool(), c.common.bytes, callBytes+arrived
-	own := c.share.limits.memory[p]
-	if c.class == classUrgent {
-		own += own / 4 // the token's reads can't shut it out
-	}
-	if !c.own.raise(callBytes+max(declared, arrived), own) {
-		return c.overShare()
-	}
-	small := c.own.bytes <= callBytes+smallCall
-	fallback := claimOn(p, small, c.own.used.Load() <= lightUse)
-	if c.class == classUrgent {
-		fallback = c.urgentClaim()
-	}
-	switch {
-	case c.passed && c.line().passing.Load() == c:
-		c.common.raise(bytes, noBudget)
-	case !c.shares.place(&c.common, bytes, p, fallback) && (small || !c.awaitRoom(had, bytes)):
-		return errOverloaded
-	}
-	return nil
-}
-
-// takePage charges for a page until it has been sent, which a slow reader can make long.
-// Taking a single byte first finds out whether the page is worth reading.
-func (c *caller) takePage(bytes int64) *rpc.Problem {
-	if !c.ownPage.raise(bytes, c.share.limits.memory[poolPages]) {
-		return c.overShare()
-	}
-	if !c.shares.place(&c.commonPage, bytes, poolPages, claimOn(poolPages, bytes <= smallCall, c.ownPage.used.Load() <= lightUse)) {
-		return errOverloaded
-	}
-	return nil
 }
 
 // pause sleeps for d, or until the call is ended.

@@ -77,7 +77,7 @@ func TestAHealthWatchOutlastsTheWriteTimeout(t *testing.T) {
 	path, handler := s.healthHandler()
 	server := httptest.NewUnstartedServer(s.watchingHealth(handler))
 	server.Listener = &front.Listener{Listener: server.Listener}
-	s.shares.watchConnections(server.Config)
+	s.shares.room.watchConnections(server.Config, false)
 	server.Config.WriteTimeout = timeout
 	server.Start()
 	defer server.Close()
@@ -93,28 +93,5 @@ func TestAHealthWatchOutlastsTheWriteTimeout(t *testing.T) {
 		}
 		time.Sleep(2 * timeout)
 		stuck.Store(true)
-	}
-}
-
-func TestLightReadersLeaveMemoryForUrgentCalls(t *testing.T) {
-	ss := newShares()
-	var id token.ID
-	enter := func(role token.Role, kind class) bool {
-		id++
-		who := &caller{Claims: &token.Claims{ID: id, Role: role}, shares: ss, class: kind, connection: &connection{closed: true}}
-		who.enter()
-		return who.take(0, 0) == nil
-	}
-	fill := func(kind class) (calls int) {
-		for enter(token.Holder, kind) {
-			calls++
-		}
-		return calls
-	}
-	if fill(classStream); fill(classUrgent) == 0 {
-		t.Error("feeds have left no room for Locate")
-	}
-	if !enter(token.Operator, classUrgent) {
-		t.Error("holders have left no room for an operator's command")
 	}
 }

@@ -8,24 +8,19 @@ import (
 
 // FillPages makes the token of a call in progress look as if it had its share of pages unsent, until empty is called.
 func FillPages(ctx context.Context) (empty func()) {
-	pages := &callerOf(ctx).share.memory[poolPages]
+	pages := &callerOf(ctx).share.inProgress[kindPages]
 	pages.Add(1 << 30)
 	return func() { pages.Add(-1 << 30) }
 }
 
-// Charged gives a function for the memory that all calls are charged at the server of a call.
-func Charged(ctx context.Context) func() int64 {
-	ss := callerOf(ctx).shares
-	return func() int64 { return ss.charged() - ss.memory[poolConnections].Load() }
-}
+// Charged gives a function for the memory of all calls' slots at the server of a call.
+func Charged(ctx context.Context) func() int64 { return callerOf(ctx).shares.room.used }
 
-// Occupy makes the server of a call look as if other calls held so many bytes of each pool, half of each reserve, and the right of way.
-func Occupy(ctx context.Context, bytes int64) {
-	for p := range pools {
-		callerOf(ctx).shares.memory[p].Add(bytes)
-		callerOf(ctx).shares.reserves[p].Add(poolSizes[p].reserve / 2)
-		callerOf(ctx).shares.lines[p].passing.Store(new(caller))
+func (r *room) used() (bytes int64) {
+	for _, lane := range r.lanes() {
+		bytes += lane.Used()
 	}
+	return bytes
 }
 
 // IsCall reports whether ctx is that of a call, and not of the server's own upkeep.

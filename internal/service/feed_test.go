@@ -165,6 +165,7 @@ func TestFeedsResume(t *testing.T) {
 }
 
 func TestTheFinalHashIsOfTheFinalPositionBesideIt(t *testing.T) {
+	t.Parallel()
 	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	c, ctx := n.Client(0, 0, client.Config{}), rig.Context(t)
 	var asking sync.WaitGroup

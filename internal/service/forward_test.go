@@ -30,6 +30,7 @@ func wantReason(t *testing.T, err error, reason string) {
 }
 
 func TestWriteIsNeverForwardedInALoop(t *testing.T) {
+	t.Parallel()
 	script := &rig.Script{Believes: func(slot int) int { return (slot + 1) % 3 }}
 	_, err := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, once).Pay(rig.Context(t), payment("k"))
 	wantReason(t, err, api.ReasonNoMajority)
@@ -96,6 +97,7 @@ func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
 }
 
 func TestLeaderThatStaysWithoutAMajorityTurnsWritesAway(t *testing.T) {
+	t.Parallel()
 	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error { return replica.ErrNoMajority }}
 	n := rig.Start(t, rig.Options{Node: script.Node})
 	for slot := range 2 {

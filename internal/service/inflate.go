@@ -16,14 +16,14 @@ const inflaterBytes = 48 << 10
 // inflater reads gzip from source.
 type inflater struct {
 	source io.Reader
-	who    *caller
+	of     *charged
 	pace   func(inflated int) error
 	gzip   *gzip.Reader
 }
 
 func (z *inflater) Read(p []byte) (n int, err error) {
 	if z.gzip == nil {
-		if problem := z.who.take(0, inflaterBytes); problem != nil {
+		if problem := z.of.who.take(z.of.ctx, 0, inflaterBytes); problem != nil {
 			return 0, problem
 		}
 		if z.gzip, err = gzip.NewReader(z.source); err != nil {
@@ -74,7 +74,7 @@ func (e *envelopeInflater) next() error {
 	}
 	rest := &io.LimitedReader{R: e.wire, N: int64(binary.BigEndian.Uint32(prefix[1:]))}
 	if e.Reader = rest; prefix[0]&envelopeCompressed != 0 {
-		e.Reader = &inflater{source: rest, who: e.who, pace: e.pace}
+		e.Reader = &inflater{source: rest, of: e.charged, pace: e.pace}
 	}
 	e.message.Write(prefix[:])
 	n, err := e.message.ReadFrom(e.charged)

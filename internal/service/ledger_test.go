@@ -75,6 +75,7 @@ func verdicts(answers ...*api.Answer) string {
 }
 
 func TestWrites(t *testing.T) {
+	t.Parallel()
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: onlyFirst(1)})
 	var inDoubt atomic.Bool
 	watch := func(a client.Attempt) { inDoubt.CompareAndSwap(false, a.InDoubt()) }

@@ -4,11 +4,27 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/service/gate"
+)
+
+// kind is something that a token has in progress, and has a cap for.
+type kind uint8
+
+const (
+	kindWrites kind = iota
+	kindReads
+	kindPages    // read from the ledger and not yet sent
+	kindUrgent   // the calls of classUrgent, which the token's reads can't shut out
+	kindRefusals // on HTTP/2, where each needs a slot
+	kinds
 )
 
 // limits is what one token may take of a replica.
 type limits struct {
-	memory          [pools]int64
+	// inProgress caps the token's slots, in bytes. Up to light of one kind, its short calls may use the lanes that are kept for them.
+	inProgress      [kinds]int64
+	light           int64
 	scans           int
 	inLine          int64
 	idleConnections int
@@ -18,24 +34,36 @@ type limits struct {
 	public bool
 }
 
-// maxScans bounds the reads that may go to disk at length, which bounds their memory and leaves cores for payments.
-const maxScans = 8
+func (l *limits) owner(id token.ID) gate.Owner {
+	return gate.Owner{ID: uint64(id), Idle: l.idleConnections}
+}
+
+const (
+	// maxScans bounds the reads that may go to disk at length, which bounds their memory and leaves cores for payments.
+	maxScans = 8
+	// scanBytes is the longest page as the ledger gives it, before it has a slot.
+	scanBytes = 7 << 20
+)
 
 var (
 	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
 	holderLimits = &limits{
-		memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20},
-		scans:  1, inLine: 2, idleConnections: 128, partRows: api.BatchPart, partText: 32 << 10, public: true,
-	}
-	// The other roles (staff) act for the whole outpost, and may use all of its speed. Their limits only leave
-	// room for other tokens, by keeping their writes just within the bounds of the replica's shared queue.
-	staffLimits = &limits{
-		memory: [pools]int64{poolWrites: 96 << 20, poolReads: 72 << 20, poolPages: 48 << 20},
-		scans:  maxScans - 2, inLine: maxInLine / 2, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
+		inProgress: [kinds]int64{kindWrites: 12 << 20, kindReads: 3 << 20, kindPages: 8 << 20, kindUrgent: 32 * gate.Small, kindRefusals: 12 << 20},
+		light:      4 * gate.Small, scans: 1, inLine: 2, idleConnections: 128, partRows: api.BatchPart, partText: 32 << 10, public: true,
 	}
 	// Callers who have shown no good token have one share between them.
 	anonymousLimits = &limits{idleConnections: 1024, public: true}
 )
+
+// staffLimits are for the other roles, which act for the whole outpost and may use all of its speed. Their caps only leave room for other tokens.
+func (r *room) staffLimits() *limits {
+	return &limits{
+		inProgress: [kinds]int64{
+			kindWrites: r.general.Size() * 2 / 3, kindReads: r.waiting.Size() * 2 / 3, kindPages: r.pages.Size() / 3, kindUrgent: 512 * gate.Small, kindRefusals: 12 << 20,
+		},
+		light: 16 * gate.Small, scans: maxScans - 2, inLine: 32, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
+	}
+}
 
 // What a token's work costs, in seconds of its allowance. The allowance is worth about a twentieth of a
 // core, as measured in journal/shares.md. Recorded answers have a limit of their own, so their cost is
@@ -62,5 +90,5 @@ const (
 	// maxHold is the longest that a call waits for its turn, or for its rejection.
 	maxHold = time.Second
 	// maxHeldRejections is for each token. It leaves connections for the others.
-	maxHeldRejections = 4096
+	maxHeldRejections = 1024
 )

@@ -8,17 +8,6 @@ import (
 	"meridian.example/meridian/internal/base/token"
 )
 
-func newShares() *shares {
-	return sharesOf(room{connections: maxConnections})
-}
-
-// enterAs starts a call on a connection that is not counted.
-func enterAs(ss *shares, id token.ID, role token.Role) *caller {
-	who := &caller{Claims: &token.Claims{ID: id, Role: role}, shares: ss, class: classPayment, connection: &connection{closed: true}}
-	who.enter()
-	return who
-}
-
 func TestSmallPaymentsDoNotStarveABatch(t *testing.T) {
 	ss := newShares()
 	sh := enterAs(ss, 1, token.Holder).share
@@ -52,7 +41,7 @@ func TestOneOfSeveralGrowingBodiesFinishes(t *testing.T) {
 	for size := int64(0); size <= api.MaxBatchBytes; size += 32 << 10 {
 		var left []*caller
 		for _, who := range growing {
-			if who.take(0, bodyCopies*size) == nil {
+			if who.take(t.Context(), 0, bodyCopies*size) == nil {
 				left = append(left, who)
 			}
 		}

@@ -115,6 +115,9 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	}
 	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertificatesExpireAt.AsTime()).Seconds())
 	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(s.shares.heldCalls()))
+	for name, lane := range s.shares.room.lanes() {
+		g.set("lane_use_ratio", "The part of a lane's memory that calls have taken.", float64(lane.Used())/float64(lane.Size()), "lane", name)
+	}
 	for _, kind := range replica.AlarmKinds {
 		raised := slices.ContainsFunc(here.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(kind) })
 		g.flag("alarm", "Whether an alarm is raised at this outpost.", raised, "kind", string(kind))

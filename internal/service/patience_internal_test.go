@@ -73,7 +73,6 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 	} {
 		inFakeTime(t, func(t *testing.T) {
 			s := &service{shares: newShares(), node: lenient{}, net: network.Scaled(1, 1), errors: connecthttp.NewErrorWriter()}
-			s.shares.budget.Store(noBudget)
 			s.metrics = newMetrics(s, "")
 			s.tokens, _ = token.NewAuthority(s.net, 0, make([]byte, 32))
 			secret, claims, err := s.tokens.Issue(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Expires: time.Now().Add(time.Hour)})
@@ -84,7 +83,7 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 			s.shares.of(&claims).work.charge(uptime(), allowanceBurst+c.turn.Seconds())
 
 			const pay = apiconnect.LedgerPayProcedure
-			request, answer, start := requestOn(&connection{socket: noSocket{}, closed: true}, pay), httptest.NewRecorder(), time.Now()
+			request, answer, start := requestOn(s.shares.connect(), pay), httptest.NewRecorder(), time.Now()
 			request.Method, request.Header = http.MethodPost, http.Header{"Authorization": {"Bearer " + secret}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
 			s.withAdmission(pay, accessOf(pay), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				time.Sleep(c.atLeader)

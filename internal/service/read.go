@@ -99,7 +99,7 @@ func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, e
 			return none, ctx.Err()
 		}
 		defer func() { <-s.scans }()
-		if problem := who.takePage(1); problem != nil {
+		if problem := who.takePage(ctx, 0); problem != nil {
 			return none, problem
 		}
 		who.readTime -= time.Since(queued)
@@ -109,7 +109,7 @@ func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, e
 		took := work.measure(func() { result, err = f(l.For(work)) })
 		rows, bytes := measurePage(result)
 		who.chargeScan(took, rows)
-		if problem := who.takePage(bytes); problem != nil {
+		if problem := who.takePage(ctx, bytes); problem != nil {
 			return none, problem
 		}
 		return result, err

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -37,10 +38,10 @@ func recordFailures(next connect.ServerFunc) connect.ServerFunc {
 // recordProblem counts a call that is turned away for its size or for lack of room, and sets Retry-After for plain HTTP clients.
 func (c *caller) recordProblem(problem *rpc.Problem) {
 	switch problem.Reason {
-	case api.ReasonRateLimited:
+	case api.ReasonRateLimited, api.ReasonOverloaded:
 		c.response.Set("Retry-After", retrySeconds(problem))
 		fallthrough
-	case api.ReasonOverloaded, api.ReasonTooLarge:
+	case api.ReasonTooLarge:
 		c.rejected, c.overloaded = true, problem.Reason == api.ReasonOverloaded
 		if c.overloaded && problem != errStaffBusy {
 			return // the whole replica is full, which may be any token's doing
@@ -51,7 +52,7 @@ func (c *caller) recordProblem(problem *rpc.Problem) {
 	}
 }
 
-// beforeRejection runs before the answer to a call that is being turned away.
+// beforeRejection runs before the answer to a call that is being turned away, and reports whether that answer may have a body.
 //
 // It delays a caller that is turned away too often, since a client that retries at once
 // would otherwise take whole cores. It also discards the rest of an HTTP/1 request, since
@@ -59,21 +60,14 @@ func (c *caller) recordProblem(problem *rpc.Problem) {
 // Staff are told of overload without delay, unless they are in debt or yielding to
 // others, because overload is how a busy gateway finds the outpost's speed.
 func (c *caller) beforeRejection(r *http.Request, wire *upload) (hasRoom bool) {
-	c.releaseMemory()
 	c.shares.mu.Lock()
 	c.spend(uptime()) // before the hold, during which the token's other calls would get in free
 	c.shares.mu.Unlock()
 	// A caller that asked whether to continue, and has not been told to, has sent no body.
 	unread := r.ProtoMajor == 1 && !wire.finished && (wire.bytes > 0 || r.Header.Get("Expect") == "")
-	if r.ProtoMajor > 1 {
-		r.Body.Close() // frees what has been buffered
-	}
-	if c.unwelcome { // holding it would keep the connection all the same
+	if hasRoom = c.roomToRefuse(r); c.unwelcome { // holding it would keep the connection all the same
 		c.hangUp(unread)
-		return false
-	}
-	if hasRoom = c.shares.place(&c.common, callBytes, poolUnserved, claim{poolUnserved, 0}); hasRoom {
-		c.call.Cover()
+		return hasRoom
 	}
 	if c.share.limits.public || !c.overloaded || c.indebted || c.yielding {
 		size := int64(0)
@@ -92,13 +86,32 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) (hasRoom bool) {
 			return hasRoom
 		}
 	}
-	if !unread {
-		return hasRoom
+	if unread {
+		if _, err := io.Copy(io.Discard, wire); err != nil {
+			c.hangUp(true)
+		}
 	}
-	if !hasRoom {
-		c.hangUp(true)
-	} else if _, err := io.Copy(io.Discard, wire); err != nil {
-		c.hangUp(true)
+	return hasRoom
+}
+
+// roomToRefuse gives up the memory of a request that is being turned away, and reports whether its answer has any.
+// An HTTP/1 connection needs none but its own.
+func (c *caller) roomToRefuse(r *http.Request) bool {
+	if c.shrink(); c.call == nil {
+		c.slot.Release()
+		c.own.release()
+		return true
+	}
+	r.Body.Close() // frees what has been buffered
+	if c.slot.Bytes() > 0 {
+		return true
+	}
+	room, bytes := c.shares.room, gate.Small-shortRequest+c.headerBytes
+	c.own.used = &c.share.inProgress[kindRefusals]
+	inGeneral := room.general.Used() < room.general.Size()/2 && c.own.raise(gate.SlotFor(bytes), c.share.limits.inProgress[kindRefusals])
+	hasRoom := !c.unwelcome && (inGeneral && c.slot.Take(room.general, bytes) || c.slot.Take(room.tokenless, bytes))
+	if hasRoom {
+		c.call.Cover()
 	}
 	return hasRoom
 }

@@ -1,21 +1,96 @@
 package service
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/service/front"
+	"meridian.example/meridian/internal/service/gate"
+)
+
+// What callers take of the replica's memory, in bytes. journal/gate.md has the measurements.
+const (
+	// shortRequest is what a small slot has for a request's headers and the copies of its body.
+	shortRequest = 6 << 10
+	// bodyCopies is the size of a request as read, decoded and passed on, over that of its body.
+	bodyCopies = 4
+	// rowBytes is the least that a row of a request takes, with its answer.
+	rowBytes = 640
+	// pageRowBytes is a row of a page, as read, converted and encoded.
+	pageRowBytes = 1 << 10
+	// contactBytes is the same for a contact of a plan, or a flow of a settlement.
+	contactBytes = 640
+
+	// largestCall and largestPage are the largest slots. The largest page is a whole contact plan.
+	largestCall = bodyCopies*api.MaxBatchBytes + 2*gate.Large
+	largestPage = 31 << 20
+
+	// A connection that has shown a good token counts as what it usually takes. A stranger counts as the most that it can be made to take.
+	plainConnection, tlsExtra, http2Extra = 24 << 10, 8 << 10, 32 << 10
+	http1Stranger, http2Stranger          = 96 << 10, 256 << 10
+	// uncoveredCall is the most that a call takes before it has a slot, or if it needs no token.
+	uncoveredCall = 72 << 10
+)
 
 const (
-	maxConnections = 10_000
 	// maxForwards leaves urgentForwards of the connections that an rpc.Peer may have.
 	maxForwards    = 1000
 	urgentForwards = 24
 )
 
-// room is how many sockets the API may have open: callers' connections, and calls being forwarded to the leader.
-type room struct{ connections, forwards int }
+// room is all that callers may take. Each lane is fixed, so no kind of call can crowd out another.
+type room struct {
+	connections *gate.Connections
+	// general takes any call, pages any page, and waiting the reads that wait for news.
+	general, pages, waiting *gate.Lane
+	// The other lanes are kept for the short calls of tokens that have little in progress, and for operators. stops is for Freeze and RevokeToken.
+	payments, reads, commands, stops *gate.Lane
+	// tokenless is for HTTP/2 calls that need no token or are refused, and watches for those that watch the replica's health.
+	tokenless, watches *gate.Lane
+	// sockets is how many connections there may be, and forwards how many calls may be on their way to the leader.
+	sockets, forwards int
+}
 
-// roomFor divides a limit on open files. Callers get half, and connections to the other
+// newRoom adds extra bytes to the least room. Most of those go to holders that wait, with their connections.
+//
+// It also divides a limit on open files. Callers get half, and connections to the other
 // replicas, each of which may have led lately, a quarter. The rest is the log's and the ledger's.
-func roomFor(files uint64, replicas int) room {
-	return room{int(min(files/2, maxConnections)), int(max(min(files/4/uint64(max(replicas-1, 1)), maxForwards), 1))}
+func newRoom(extra int64, files uint64, replicas int) *room {
+	reserve := func(size int64) *gate.Lane { return gate.NewLane(size, 0, 0) }
+	connections := 104<<20 + extra/2
+	sockets := int(min(files/2, uint64(connections/plainConnection)))
+	return &room{
+		connections: gate.NewConnections(connections, sockets, anonymousLimits.owner(0)),
+		general:     gate.NewLane(96<<20+extra/16, largestCall, 64),
+		pages:       gate.NewLane(48<<20+extra/16, largestPage, maxScans/2), // a page that waits keeps its scan's place
+		waiting:     reserve(75<<20 + extra/8*3),
+		payments:    reserve(12 << 20), // a second of the peak, which waits out an election
+		reads:       reserve(8 << 20),
+		commands:    reserve(1 << 20),
+		stops:       reserve(1 << 20),
+		tokenless:   reserve(128 * gate.Small),
+		watches:     reserve(256 * gate.Small),
+		sockets:     sockets,
+		forwards:    int(max(min(files/4/uint64(max(replicas-1, 1)), maxForwards), 1)),
+	}
+}
+
+func (r *room) lanes() map[string]*gate.Lane {
+	return map[string]*gate.Lane{
+		"general": r.general, "pages": r.pages, "waiting": r.waiting, "payments": r.payments, "reads": r.reads,
+		"commands": r.commands, "stops": r.stops, "tokenless": r.tokenless, "watches": r.watches,
+	}
+}
+
+// CallersBound is the most memory that callers take, with so much as Config.ExtraRoom.
+func CallersBound(extra int64) int64 {
+	r := newRoom(extra, 1<<30, 1)
+	bytes := r.connections.Size()
+	for _, lane := range r.lanes() {
+		bytes += lane.Size()
+	}
+	noToken := (r.tokenless.Size() + r.watches.Size()) / gate.Small
+	return bytes + noToken*(uncoveredCall-gate.Small) + front.SharedStreams*uncoveredCall + maxScans*scanBytes + metricsCopies
 }
 
 // openFileLimit is that of this process, which Go has raised as far as it may. Tests replace it.

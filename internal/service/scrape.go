@@ -12,6 +12,9 @@ import (
 // renderEvery bounds the work that scrapes can cause, and the copies of the page that unread answers can keep.
 const renderEvery = 100 * time.Millisecond
 
+// metricsCopies is the memory of those copies. A page takes about 25 KiB with five outposts.
+const metricsCopies = int64(downloadStall/renderEvery) * 32 << 10
+
 // metricsPage is the metrics as text. Scrapes that wait together share one.
 type metricsPage struct {
 	mu    sync.Mutex

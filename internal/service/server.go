@@ -32,6 +32,7 @@ import (
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
@@ -85,8 +86,10 @@ type Config struct {
 	Console http.Handler
 	// Listener, if set, is used in place of listening at the replica's API address.
 	Listener net.Listener
-	// Heap, if set, holds calls to the memory that the rest of the process leaves.
-	Heap Heap
+	// ExtraRoom is the memory that callers may take beyond CallersBound(0).
+	ExtraRoom int64
+	// MemoryShort, if set, narrows the large lanes while the process is over its budget.
+	MemoryShort memory.Short
 	// Moves, if set, brings the network again whenever its addresses have changed.
 	Moves <-chan *network.Network
 }
@@ -166,8 +169,8 @@ func Serve(ctx context.Context, config Config) error {
 			MaxConcurrentStreams: http2Streams, MaxReadFrameSize: front.MaxFrame, MaxReceiveBufferPerStream: http2Window, WriteByteTimeout: downloadStall,
 		},
 	}
-	s.shares.watchConnections(server)
-	go s.sweep(ctx, config.Heap)
+	s.shares.room.watchConnections(server, door.TLS != nil)
+	go s.sweep(ctx, config.MemoryShort)
 	go s.awaitCatchUp(ctx)
 	for slot := range r.Peers() {
 		if slot != r.Slot {
@@ -201,7 +204,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	room := roomFor(files, len(r.Peers()))
+	room := newRoom(config.ExtraRoom, files, len(r.Peers()))
 	s := &service{
 		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: tokens,
 		errors:   connecthttp.NewErrorWriter(),
@@ -210,12 +213,11 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		scans:    make(chan struct{}, maxScans),
 		stopping: ctx.Done(),
 	}
-	s.shares.budget.Store(noBudget)
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}
-	if room.connections < maxConnections {
-		s.log.Info("the limit on open files allows fewer connections than usual", "open_files", files, "connections", room.connections)
+	if room.sockets == int(files/2) {
+		s.log.Info("the limit on open files allows fewer connections than usual", "open_files", files, "connections", room.sockets)
 	}
 	s.move(r.Network, r.TLS)
 	if config.Moves != nil {

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"container/list"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,9 +15,10 @@ type share struct {
 	limits  *limits
 	answers token.Share
 	// speed divides the cost of work. A holder's rises with a share that an operator has raised.
-	speed  float64
-	memory usage
-	inLine atomic.Int64
+	speed float64
+	// inProgress is the bytes of its slots, and inLine counts its calls that wait for one.
+	inProgress [kinds]atomic.Int64
+	inLine     atomic.Int64
 	// scans and submissions have a slot for each that may be in progress. lateScan has one, for a scan that waits its turn.
 	scans, submissions, lateScan chan struct{}
 	// turns spreads out the token's work while it yields. It is guarded by the one slot of firstInQueue.
@@ -27,7 +27,6 @@ type share struct {
 
 	// The rest is guarded by shares.mu.
 	calls                      map[*caller]struct{}
-	idle                       list.List // of *connection, the oldest first
 	work, rejections, recorded meter
 	scanning                   meter // for staff, whose scans must not hold up their payments
 	// demand tells whether the token is heavy, which it then is until heavyUntil.
@@ -44,22 +43,11 @@ type share struct {
 
 // shares is the use of this replica by every token that has called lately.
 type shares struct {
-	room             room
-	memory, reserves usage
-	lines            [pools]line
-	// budget is for all of memory and reserves, as of a collection of the heap. See budget.go.
-	budget     atomic.Int64
-	collection uint64
-	// tokenless counts the calls in progress that need no token and have room, and watches those that watch the replica's health.
-	tokenless, watches atomic.Int64
+	room  *room
+	staff *limits
 
 	mu      sync.Mutex
 	byToken map[token.ID]*share
-	// withIdle has the shares that have idle connections.
-	withIdle map[*share]struct{}
-	// connections counts those that are open, of at most room.connections. busy counts those with a call in progress, by the pool of the first, and idle the others.
-	connections, idle int
-	busy              [pools]int
 	// held counts the calls that are waiting for a change, and holding counts the tokens that have such calls.
 	held, holding int
 	// recent tracks the callers of all calls, and light only those that heavy tokens yield to.
@@ -68,12 +56,8 @@ type shares struct {
 	yieldingUntil float64
 }
 
-func sharesOf(room room) *shares {
-	ss := &shares{room: room, byToken: map[token.ID]*share{}, withIdle: map[*share]struct{}{}}
-	for p := range ss.lines {
-		ss.lines[p].first = make(chan struct{}, 1)
-	}
-	return ss
+func sharesOf(room *room) *shares {
+	return &shares{room: room, staff: room.staffLimits(), byToken: map[token.ID]*share{}}
 }
 
 // of finds or creates a token's share. With nil claims it gives the one that anonymous callers share. The caller holds the lock.
@@ -86,7 +70,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 	if sh == nil {
 		sh = &share{id: id, limits: anonymousLimits, speed: 1, calls: map[*caller]struct{}{}}
 		if claims != nil {
-			if sh.limits = staffLimits; claims.Role == token.Holder {
+			if sh.limits = ss.staff; claims.Role == token.Holder {
 				sh.limits = holderLimits
 			}
 			sh.answers, sh.expires, sh.scans = claims.Answers(), claims.Expires, make(chan struct{}, sh.limits.scans)
@@ -104,7 +88,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 
 // unused reports whether forgetting the share would change nothing. The caller holds the lock.
 func (sh *share) unused(now float64) bool {
-	return len(sh.calls) == 0 && sh.idle.Len() == 0 && sh.trouble == trouble{} && now >= sh.heavyUntil &&
+	return len(sh.calls) == 0 && sh.trouble == trouble{} && now >= sh.heavyUntil &&
 		sh.demand.owed(now)+sh.work.owed(now)+sh.scanning.owed(now)+sh.rejections.owed(now)+sh.recorded.owed(now) == 0
 }
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -29,7 +28,6 @@ import (
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
-	"meridian.example/meridian/internal/service"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -433,36 +431,6 @@ func TestBadGzipIsMalformed(t *testing.T) {
 		equal(t, name, response.StatusCode, http.StatusBadRequest)
 	}
 	equal(t, "payments made", script.Accepted(), 0)
-}
-
-func TestAHoldersAnswersAreLimited(t *testing.T) {
-	var log logText
-	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real, Configure: func(c *service.Config) { c.Log = slog.New(slog.NewTextHandler(&log, nil)) }})
-	operator := n.Client(0, 0, client.Config{})
-	rig.Must(operator.Freeze(rig.Context(t), &api.FreezeRequest{Account: "earth-1:1", Key: "f"}))(t)
-	issued := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleHolder, Account: "earth-1:1"}))(t)
-
-	// Refusals count.
-	start := time.Now()
-	for i := range 20 {
-		c := n.Client(0, 0, client.Config{Token: issued.Secret, Pinned: true})
-		equal(t, "the reason", rig.Must(c.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint(i), api.MaxBatch, 1)))(t).Answers[0].Reason, api.ReasonFrozen)
-	}
-	_, err := triesOnce(n, issued.Secret).PayBatch(rig.Context(t), batchFrom("earth-1:1", "more", api.MaxBatch, 1))
-	wantReason(t, err, api.ReasonRateLimited)
-	if wait := client.RetryAfter(err); wait > 100*time.Second || wait < 100*time.Second-time.Since(start) {
-		t.Errorf("10,000 more are due in %v, after %v", wait, time.Since(start))
-	}
-	_, err = operator.GetPayment(rig.Context(t), &api.GetPaymentRequest{Payer: "earth-1:1", Key: "more-0"})
-	wantReason(t, err, api.ReasonNotFound)
-	rig.Must(n.Client(0, 0, client.Config{Token: issued.Secret}).PayBatch(rig.Context(t), batchFrom("earth-1:1", "few", 100, 1)))(t)
-	eventually(t, "the log to name the token", func() bool { return log.has(`share" token=` + issued.Token.Id) })
-
-	// A gateway has no such limit.
-	gateway := triesOnce(n, n.Mint(token.Claims{Role: token.Gateway}))
-	for i := range 22 {
-		rig.Must(gateway.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint("g", i), api.MaxBatch, 1)))(t)
-	}
 }
 
 // Only the leader remembers the share of a token that has no record, so a round with an election in it shows nothing, and is made again.

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -125,7 +126,7 @@ func (c *caller) awaitRoomToExplain(ctx context.Context, parts []ledger.Receipt)
 			}
 		}
 	}
-	for bytes > callBytes && c.takePage(bytes) != nil {
+	for bytes > gate.Small && c.takePage(ctx, bytes) != nil {
 		if c.releasePage(); !rpc.Pause(ctx, sweepEvery) || c.ended.Load() != nil {
 			return partlySettled{"there was no room for its answer"}
 		}

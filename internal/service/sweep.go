@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
@@ -37,13 +38,17 @@ var (
 )
 
 // sweep enforces deadlines and revocations, and forgets the shares that are not in use, until ctx ends.
-func (s *service) sweep(ctx context.Context, heap Heap) {
+func (s *service) sweep(ctx context.Context, short memory.Short) {
 	var all []*share
 	for rpc.Pause(ctx, sweepEvery) {
-		if heap != nil {
-			s.shares.followHeap(heap)
-		}
+		s.shares.tendLanes(short)
+		closed := s.shares.room.connections.Trim()
 		s.shares.mu.Lock()
+		for id, count := range closed {
+			if sh := s.shares.byToken[token.ID(id)]; sh != nil {
+				sh.trouble.closed += count
+			}
+		}
 		all = slices.AppendSeq(all[:0], maps.Values(s.shares.byToken))
 		s.shares.mu.Unlock()
 		wall := s.node.TokenTime()
@@ -76,12 +81,9 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 				sh.trouble.stalled++
 			}
 			interrupted = append(interrupted, c)
+		case c.ended.Load() != nil:
+			interrupted = append(interrupted, c)
 		}
-	}
-	surplus := ss.surplus(sh, sh.limits.idleConnections, now)
-	sh.trouble.closed += len(surplus)
-	if ss.overBudget() {
-		surplus = append(surplus, ss.surplus(sh, max(sh.idle.Len()+sparedConnections-ss.idle, 0), now)...)
 	}
 	report, due := sh.trouble.take(now)
 	if sh.unused(now) {
@@ -91,9 +93,6 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 
 	for _, c := range interrupted {
 		c.interrupt(now)
-	}
-	for _, socket := range surplus {
-		socket.Cut()
 	}
 	if due {
 		s.logTrouble(sh.id, report)

@@ -4,23 +4,18 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"meridian.example/meridian/internal/service/front"
+	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-const (
-	// maxTokenless HTTP/2 calls that need no token are served side by side. Beyond those, each connection's take turns.
-	maxTokenless = 128
-	// maxTurnWait is how long one of them waits for its connection's turn.
-	maxTurnWait      = 2 * time.Second
-	maxHealthWatches = 256
-)
+// maxTurnWait is how long an HTTP/2 call that needs no token, and finds no slot, waits for its connection's turn.
+const maxTurnWait = 2 * time.Second
 
 // withoutToken guards a handler that needs no token, and has a short answer.
 //
@@ -32,10 +27,10 @@ func (s *service) withoutToken(next http.Handler) http.Handler {
 		if !ok {
 			return
 		}
-		var release func()
-		defer func() { call.Return(release) }()
+		var slot gate.Slot
+		defer call.Return(slot.Release)
 		if call != nil {
-			if release = countWithin(&s.shares.tokenless, maxTokenless); release != nil {
+			if slot.Take(s.shares.room.tokenless, gate.Small) {
 				call.Cover()
 			} else if !call.AwaitTurn(r.Context(), maxTurnWait) {
 				refuseBare(w, r, s.errors, errOverloaded)
@@ -55,9 +50,9 @@ func (s *service) watchingHealth(next http.Handler) http.Handler {
 		if !ok {
 			return
 		}
-		release := countWithin(&s.shares.watches, maxHealthWatches)
-		defer call.Return(release)
-		if release == nil {
+		var slot gate.Slot
+		defer call.Return(slot.Release)
+		if !slot.Take(s.shares.room.watches, gate.Small) {
 			refuseBare(w, r, s.errors, errTooManyWatches)
 			return
 		}
@@ -80,15 +75,6 @@ func limitTokenless(w http.ResponseWriter, r *http.Request) {
 	default:
 		r.Body.Close()
 	}
-}
-
-// countWithin adds one to a count and gives the function that takes it off, or nil if the count is at its limit.
-func countWithin(count *atomic.Int64, limit int64) (release func()) {
-	if count.Add(1) > limit {
-		count.Add(-1)
-		return nil
-	}
-	return func() { count.Add(-1) }
 }
 
 // claimCall gives r's call, or else refuses it.
@@ -139,6 +125,18 @@ func fewHeaders(next http.Handler) http.Handler {
 		r.Header, r.Trailer = nil, nil
 		w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 	})
+}
+
+// headerBytes is the memory of a request's headers and path.
+func headerBytes(r *http.Request) int64 {
+	const field = 96
+	bytes := 2*len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			bytes += field + len(name) + len(value)
+		}
+	}
+	return int64(bytes)
 }
 
 // writeInFrames writes p in small parts, since an HTTP/2 connection keeps a buffer as large as its largest frame.

@@ -44,7 +44,7 @@ func flood(t *testing.T, ss *shares, id token.ID) (made int) {
 func trickle(t *testing.T, ss *shares, watching bool) {
 	for range 200 {
 		start := time.Now()
-		who := &caller{Claims: &token.Claims{ID: 2, Role: token.Holder}, shares: ss, watching: watching, connection: &connection{closed: true}}
+		who := &caller{Claims: &token.Claims{ID: 2, Role: token.Holder}, shares: ss, watching: watching, connection: ss.uncounted()}
 		who.enter()
 		takeTurn(t, who)
 		who.leave()
@@ -56,6 +56,7 @@ func trickle(t *testing.T, ss *shares, watching bool) {
 }
 
 func TestAHeavyTokenYieldsOnlyToLightOnes(t *testing.T) {
+	t.Parallel()
 	const fullSpeed, yielding = 100_000, int(1 / turnCallCost)
 	for name, c := range map[string]struct {
 		beside func(*testing.T, *shares)

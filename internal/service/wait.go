@@ -45,7 +45,7 @@ func (s *service) await(ctx context.Context, wait time.Duration, hint func() boo
 			return err
 		}
 		if !who.mayWait() {
-			return errOverloaded
+			return errNoWaiting
 		}
 		s.shares.hold(who.share, who.readTime)
 		s.sleepUntilPoll(waiting, who.share, changed, hint)

@@ -1,6 +1,6 @@
 # The parts' bounds add up to more than 512 MiB
 
-Open. `service.TestKnownIssueThePartsBoundsAddUpToMoreThanThePromise` adds up the bounds that their packages export.
+Open below 3 GiB of `memory`. `flood.TestKnownIssueTheBoundsAddUpToMoreThanTheDefaultMemory` adds them up, and [gate.md](../gate.md#the-sum) says what it would take.
 
 **Found by** the model that fixed [the flood](known-n4-j11-flood-memory.md). [byte-bounds.md](../byte-bounds.md#one-budget) lists every part.
 

@@ -34,6 +34,7 @@ type outpostFile struct {
 	Count    *int          `toml:"replicas,omitempty"`
 	Receiver string        `toml:"receiver,omitempty"`
 	Vault    string        `toml:"vault,omitempty"`
+	Memory   *size         `toml:"memory,omitempty"`
 	Replicas []replicaFile `toml:"replica,omitempty"`
 }
 
@@ -111,7 +112,7 @@ func (f *networkFile) network() (*Network, error) {
 		if err != nil {
 			return nil, fmt.Errorf("outpost %q: %w", o.Name, err)
 		}
-		n.Outposts = append(n.Outposts, Outpost{Name: o.Name, Lead: o.Lead.v, Replicas: replicas, Receiver: o.Receiver, Vault: o.Vault})
+		n.Outposts = append(n.Outposts, Outpost{Name: o.Name, Lead: o.Lead.v, Replicas: replicas, Receiver: o.Receiver, Vault: o.Vault, Memory: o.Memory.bytes()})
 	}
 	for i, l := range f.Links {
 		links, err := l.links(n)
@@ -194,7 +195,7 @@ func (n *Network) Marshal() ([]byte, error) {
 		f.Emulator = &emulatorFile{Control: n.Emulator.Control}
 	}
 	for _, o := range n.Outposts {
-		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, Receiver: o.Receiver, Vault: o.Vault}
+		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, Receiver: o.Receiver, Vault: o.Vault, Memory: sizeOf(o.Memory)}
 		for _, r := range o.Replicas {
 			out.Replicas = append(out.Replicas, replicaFile(r))
 		}

@@ -55,7 +55,12 @@ type Outpost struct {
 	// Vault is where the outpost keeps a copy of all that it commits (R20): a folder, or s3://bucket/prefix.
 	// A relative folder is beside the replica's own.
 	Vault string
+	// Memory is each replica's bound in bytes, read as it starts. 0 stands for LeastMemory, plus what the accounts need beyond that.
+	Memory int64
 }
+
+// LeastMemory is the least that an outpost's Memory can be set to.
+const LeastMemory = 512 << 20
 
 // HasVault reports whether the outpost names a vault. "none" keeps an emulated network from getting the default.
 func (o *Outpost) HasVault() bool { return o.Vault != "" && o.Vault != "none" }

@@ -179,3 +179,22 @@ func TestTheManualsExamplesParse(t *testing.T) {
 		t.Errorf("%+v: %v", production, err)
 	}
 }
+
+func TestMemoryIsASizeWithItsUnit(t *testing.T) {
+	for text, want := range map[string]int64{`"4 GiB"`: 4 << 30, `"1.5GiB"`: 3 << 29, `"512 MiB"`: 512 << 20, `"511 MiB"`: 0, `"4 GB"`: 0, `"NaN GiB"`: 0, `4096`: 0, `""`: 0} {
+		n, err := Parse([]byte(strings.Replace(pair, "replicas = 5", "memory = "+text, 1)))
+		if want == 0 {
+			if err == nil {
+				t.Errorf("%s is taken as %d", text, n.Outposts[1].Memory)
+			}
+			continue
+		}
+		if err == nil {
+			written, _ := n.Marshal() // Parse refuses what it failed to write
+			n, err = Parse(written)
+		}
+		if err != nil || n.Outposts[1].Memory != want || n.Outposts[0].Memory != 0 {
+			t.Errorf("%s gives %+v, %v", text, n, err)
+		}
+	}
+}

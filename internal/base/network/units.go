@@ -45,6 +45,42 @@ func (f *fraction) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// size is a replica's memory. A nil one is the default.
+type size struct{ v int64 }
+
+func sizeOf(bytes int64) *size {
+	if bytes == 0 {
+		return nil
+	}
+	return &size{bytes}
+}
+
+func (s *size) bytes() int64 {
+	if s == nil {
+		return 0
+	}
+	return s.v
+}
+
+func (s *size) MarshalText() ([]byte, error) {
+	if s.v%(1<<30) == 0 {
+		return fmt.Appendf(nil, "%d GiB", s.v>>30), nil
+	}
+	return fmt.Appendf(nil, "%d MiB", s.v>>20), nil
+}
+
+func (s *size) UnmarshalText(text []byte) error {
+	for unit, mib := range map[string]float64{"MiB": 1, "GiB": 1 << 10} {
+		number, ok := strings.CutSuffix(string(text), unit)
+		v, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+		if v *= mib; ok && err == nil && v >= LeastMemory>>20 && v <= 1<<20 {
+			s.v = int64(v) << 20
+			return nil
+		}
+	}
+	return fmt.Errorf(`%q is not a size from "512 MiB" to "1024 GiB"`, text)
+}
+
 type rate struct{ v int64 }
 
 var rateUnits = []struct {

@@ -169,8 +169,8 @@ type habit struct {
 	// body is sent with each call. With withholds, the request never ends.
 	body      []byte
 	withholds bool
-	// deaf doesn't read its socket. Otherwise it does, but gives no window for an answer's body.
-	deaf bool
+	// A caller reads its socket, but gives no window for an answer's body. With open it gives one, and with deaf it gives one and reads nothing.
+	open, deaf bool
 	// resets cancels each call at once, and pings follows each with a ping.
 	resets, pings bool
 }
@@ -189,8 +189,10 @@ func (r *target) keepUp(h habit, calls int) {
 		var frames, block bytes.Buffer
 		frames.WriteString(http2.ClientPreface)
 		framer, encoder, window := http2.NewFramer(&frames, nil), hpack.NewEncoder(&block), uint32(1<<30)
-		if !h.deaf {
+		if !h.deaf && !h.open {
 			window = 0
+		}
+		if !h.deaf {
 			r.callers.Go(func() { _, _ = io.Copy(io.Discard, conn) })
 		}
 		// A Buffer takes every write.

@@ -68,6 +68,8 @@ func (n *scripted) AwaitVault(context.Context) string { return "" }
 
 func (n *scripted) TokenTime() time.Time { return time.Now().Add(n.script.Ahead) }
 
+func (*scripted) TokenDisputed(time.Time) bool { return false }
+
 func (n *scripted) Leader() int {
 	if n.script.Believes != nil {
 		return n.script.Believes(n.slot)

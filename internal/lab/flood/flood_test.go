@@ -1,0 +1,173 @@
+//go:build long
+
+package flood
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/lab/rig"
+)
+
+const (
+	streamType = "application/connect+json"
+	quietFeed  = `{"account":"earth-1:1"}`
+)
+
+func enveloped(message string) []byte {
+	return append([]byte{0, 0, 0, 0, byte(len(message))}, message...)
+}
+
+// abandon sends the start of an HTTP/1 call on a new connection, and does no more.
+func (r *target) abandon(role token.Role, procedure, contentType string, length int, body []byte) {
+	head := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n", procedure, r.mint(role), contentType, length)
+	r.connect("http/1.1", func(conn net.Conn) { _, _ = (&net.Buffers{[]byte(head), body}).WriteTo(conn) }) // it may be closed
+}
+
+func (r *target) follow(query string) {
+	r.abandon(token.Holder, apiconnect.LedgerFollowAccountProcedure, streamType, len(enveloped(query)), enveloped(query))
+}
+
+func (r *target) bearing(role token.Role, procedure, contentType string, body []byte) habit {
+	return habit{fields: post(procedure, contentType, "authorization", "Bearer "+r.mint(role)), body: body}
+}
+
+// longMemos is a full batch of the longest memos, which don't compress.
+func longMemos(from, to string) *api.PayBatchRequest {
+	batch := &api.PayBatchRequest{}
+	for range api.MaxBatch {
+		var runes [entry.MaxMemoRunes]rune
+		for i := range runes {
+			runes[i] = '一' + rand.N[rune](3000)
+		}
+		batch.Payments = append(batch.Payments, &api.Payment{Key: client.NewKey(), From: from, To: to, AmountMinor: 1, Memo: string(runes[:])})
+	}
+	return batch
+}
+
+// numbers adds up the figures that a pattern finds at a path.
+func (r *target) numbers(path string, pattern *regexp.Regexp) (sum float64) {
+	request := rig.Must(http.NewRequestWithContext(r.t.Context(), http.MethodGet, r.url(path), nil))(r.t)
+	request.Header.Set("Authorization", "Bearer "+r.mint(token.Operator))
+	response, err := r.web(1).Do(request)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	for _, match := range pattern.FindAllSubmatch(rig.Must(io.ReadAll(response.Body))(r.t), -1) {
+		sum += rig.Must(strconv.ParseFloat(string(match[1]), 64))(r.t)
+	}
+	return sum
+}
+
+func (r *target) waiting() int {
+	return int(r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_lane_use_ratio.*"waiting".* (\S+)$`))*defaultFeeds + 0.5)
+}
+
+// defaultFeeds may wait at a replica with the default memory.
+const defaultFeeds = 3200
+
+func TestEveryLaneFullAtOnceStaysWithinMemory(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, r *target) {
+		rig.Must(r.client(token.Gateway).PayBatch(t.Context(), longMemos("earth-1:1", "earth-1:2")))(t)
+		for range 2600 {
+			r.abandon(token.Auditor, apiconnect.LedgerFollowAccountProcedure, streamType, len(enveloped(quietFeed)), enveloped(`{"account":"earth-1:7"}`))
+		}
+		for range 2 {
+			feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(`{"account":"earth-1:7"}`))
+			feeds.open = true
+			r.keepUp(feeds, 2500)
+		}
+		labtest.Await(t, "feeds to fill their lane", func() bool { return r.waiting() > defaultFeeds*9/10 })
+
+		for _, h := range tokenlessHabits {
+			for range 6 {
+				r.keepUp(h, 2000)
+			}
+		}
+		const wholeStatement, payment = `{"account":"earth-1:1","limit":10000}`, `{"key":"k","from":"earth-1:1","to":"earth-1:2","amount_minor":"1"}`
+		almostAll := make([]byte, api.MaxBatchBytes-1)
+		for range 6 {
+			r.abandon(token.Holder, apiconnect.LedgerPayBatchProcedure, "application/proto", api.MaxBatchBytes, almostAll)
+			r.keepUp(r.bearing(token.Holder, apiconnect.LedgerGetStatementProcedure, "application/json", []byte(wholeStatement)), 4)
+			r.keepUp(r.bearing(token.Holder, apiconnect.LedgerPayProcedure, "application/json", []byte(payment)), 600)
+		}
+		for i := range 4 {
+			gateway, batch := r.client(token.Gateway), longMemos(fmt.Sprint("earth-1:", 10+i), "earth-1:20")
+			r.callers.Go(func() {
+				for r.flooding.Err() == nil {
+					for _, p := range batch.Payments {
+						p.Key = client.NewKey()
+					}
+					_, _ = gateway.PayBatch(r.flooding, batch) // many are refused
+				}
+			})
+		}
+		for range 4 {
+			time.Sleep(2 * time.Second)
+			r.wantServed()
+		}
+		gateway, sheet := r.client(token.Gateway), longMemos("earth-1:30", "earth-1:31")
+		labtest.Await(t, "another gateway's batch to be paid", func() bool {
+			_, err := gateway.PayBatch(t.Context(), sheet)
+			return err == nil
+		})
+		r.wantPeakWithin(promisedMiB)
+	})
+}
+
+// live is the replica's heap and stacks after two collections, the second of which empties its pools of buffers.
+func (r *target) live() (bytes float64) {
+	for range 2 {
+		bytes = r.numbers("/debug/pprof/heap?gc=1&debug=1", regexp.MustCompile(`(?m)^# (?:HeapAlloc|Stack) = (\d+)`))
+	}
+	return bytes
+}
+
+// The sizes in service/room.go are measured ones, and a new release of Go or Connect can change them.
+func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
+	const holders = 1000
+	withAndWithoutTLS(t, func(t *testing.T, r *target) {
+		for version, kib := range map[int]float64{1: 24 + 24, 2: 56 + 24} {
+			if r.tls != nil {
+				kib += 8
+			}
+			before := r.live()
+			var leave context.CancelFunc
+			r.flooding, leave = context.WithCancel(t.Context())
+			for i := range holders {
+				if version == 1 {
+					r.follow(quietFeed)
+				} else {
+					feed := r.bearing(token.Holder, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))
+					feed.open = true
+					r.keepUp(feed, 1)
+				}
+				if i%100 == 99 {
+					labtest.Await(t, "the holders to wait", func() bool { return r.waiting() > i })
+				}
+			}
+			if each := (r.live() - before) / holders / 1024; each > kib {
+				t.Errorf("over HTTP/%d each takes %.0f KiB, and counts as %.0f", version, each, kib)
+			} else {
+				t.Logf("over HTTP/%d each takes %.0f KiB", version, each)
+			}
+			leave()
+			labtest.Await(t, "the holders to leave", func() bool { return r.waiting() == 0 })
+		}
+	})
+}

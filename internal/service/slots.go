@@ -1,0 +1,164 @@
+package service
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/service/gate"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+const (
+	// busyRetry is the time to retry for a call that finds no room.
+	busyRetry = 250 * time.Millisecond
+	// maxLineWait is how long a long call waits for room in all. The Go client leaves an attempt that is silent for 5 s.
+	maxLineWait = 3 * time.Second
+	// maxInLineOnConnection keeps the unread requests of those in line from taking an HTTP/2 connection's whole window.
+	maxInLineOnConnection = 4
+	// lightPage is the largest page that may have a place in the lane for light readers.
+	lightPage = 2 * gate.Large
+)
+
+var (
+	errOverloaded = &rpc.Problem{Reason: api.ReasonOverloaded, Message: "this replica has too much to do; try again shortly, with the same key"}
+	// errStaffBusy reads the same to the caller, but is the token's own doing.
+	errStaffBusy = new(*errOverloaded)
+	errBusy      = rateLimited(busyRetry, "this token has as many calls in progress as its share allows")
+	errNoWaiting = &rpc.Problem{Reason: api.ReasonOverloaded, Message: "as many reads are waiting at this replica as it has room for; try another, or again in a second", RetryAfter: time.Second}
+)
+
+// charge is one call's part of what its token has in progress.
+type charge struct {
+	used  *atomic.Int64
+	bytes int64
+}
+
+// raise brings the charge up to bytes, if the token's other calls are below limit. It may overdraw that by three eighths, or
+// by any amount if those have little, so that the largest legal call fits.
+// A call that doesn't fit gives up its charge in the same step, so of several that grow at once, one always finishes.
+func (c *charge) raise(bytes, limit int64) bool {
+	for bytes > c.bytes {
+		used, next := c.used.Load(), bytes
+		if others := used - c.bytes; others >= limit || others > limit/4 && others+bytes > limit/8*11 {
+			next = 0
+		}
+		if c.used.CompareAndSwap(used, used-c.bytes+next) {
+			c.bytes = next
+			return next != 0
+		}
+	}
+	return true
+}
+
+func (c *charge) release() {
+	c.used.Add(-c.bytes)
+	c.bytes = 0
+}
+
+// overShare is the problem of a token that is at its cap. For the roles whose cap is most of a lane, that is overload.
+func (c *caller) overShare() *rpc.Problem {
+	if c.share.limits.public {
+		return errBusy
+	}
+	return errStaffBusy
+}
+
+// take finds room for a request that will need declared bytes, and needs arrived bytes so far.
+// The token is charged for the first, and a lane only for the second, so that a slow upload keeps nothing that it doesn't use.
+func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem {
+	const overhead = gate.Small - shortRequest
+	kind, limits, room := c.class.kind(), c.share.limits, c.shares.room
+	bytes := overhead + c.headerBytes + arrived
+	if !c.own.raise(gate.SlotFor(max(bytes, overhead+declared)), limits.inProgress[kind]) {
+		return c.overShare()
+	}
+	if bytes <= c.slot.Bytes() {
+		return nil
+	}
+	if c.own.bytes > gate.Medium {
+		// A request that must wait asks for twice what it has, so that it waits only a few times.
+		return c.await(ctx, &c.slot, room.general, bytes, min(2*bytes, max(c.own.bytes, c.largest)))
+	}
+	light := c.own.used.Load() <= limits.light
+	reserve := room.reads
+	switch {
+	case c.privileged() && c.stops:
+		reserve = room.stops
+	case c.privileged(), c.class == classUrgent && room.commands.Used() < room.commands.Size()/2:
+		reserve = room.commands
+	case kind == kindWrites:
+		reserve = room.payments
+	}
+	// A short call is never made to give way, so holders, who are many, leave half of the general lane.
+	welcome := !limits.public || room.general.Used() < room.general.Size()/2
+	if light && c.slot.Take(reserve, bytes) || welcome && c.slot.Take(room.general, bytes) {
+		return nil
+	}
+	room.general.Want(bytes)
+	return errOverloaded
+}
+
+// takePage finds room for a page until it has been sent, which a slow reader can make long.
+// Taking nothing first finds out whether the page is worth reading.
+func (c *caller) takePage(ctx context.Context, bytes int64) *rpc.Problem {
+	limits, room := c.share.limits, c.shares.room
+	switch {
+	case !c.ownPage.raise(max(bytes, 1), limits.inProgress[kindPages]):
+		return c.overShare()
+	case bytes == 0, c.ownPage.used.Load() <= lightPage && room.reads.Used() < room.reads.Size()/2 && c.page.Take(room.reads, bytes):
+		return nil
+	}
+	return c.await(ctx, &c.page, room.pages, min(bytes, largestPage), 0)
+}
+
+// await takes a slot of so many bytes, or else waits in line for one of at least atOnce.
+func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, bytes, atOnce int64) *rpc.Problem {
+	defer c.noteSlots()
+	if slot.Take(lane, bytes) {
+		return nil
+	}
+	bytes = min(max(bytes, atOnce), largestCall)
+	if bytes = gate.SlotFor(bytes); !c.slow() {
+		lane.Want(bytes)
+	}
+	defer c.share.inLine.Add(-1)
+	defer c.connection.inLine.Add(-1)
+	if ofToken, onConnection := c.share.inLine.Add(1), c.connection.inLine.Add(1); ofToken > c.share.limits.inLine || onConnection > maxInLineOnConnection {
+		return errOverloaded
+	}
+	start := time.Now()
+	c.awaited.Store(&wish{lane, bytes})
+	defer c.awaited.Store(nil)
+	granted := slot.Await(ctx, lane, bytes, c.mayHold(maxLineWait-c.inLineFor))
+	if c.inLineFor += time.Since(start); !granted {
+		return errOverloaded
+	}
+	return nil
+}
+
+// mayWait reports whether a read may wait for news. It then leaves its place to the reads that end soon.
+func (c *caller) mayWait() bool {
+	c.releasePage()
+	defer c.noteSlots()
+	lane := c.shares.room.waiting
+	return c.slot.In(lane) || c.connection.MayWait() && c.slot.Take(lane, c.slot.Bytes())
+}
+
+func (c *caller) releasePage() {
+	c.ownPage.release()
+	c.page.Release()
+	c.download.before.Store(0) // a stream is slow or not by each page
+	c.noteSlots()
+}
+
+// shrink gives back all that a call needs no longer once its answer is short, or nearly all written.
+func (c *caller) shrink() {
+	c.slot.ShrinkTo(gate.SlotFor(gate.Small - shortRequest + c.headerBytes))
+	if c.own.bytes > c.slot.Bytes() {
+		c.own.used.Add(c.slot.Bytes() - c.own.bytes)
+		c.own.bytes = c.slot.Bytes()
+	}
+	c.releasePage()
+}
