@@ -155,7 +155,7 @@ func (s *service) GetSettlement(ctx context.Context, in *api.GetSettlementReques
 	}
 	out := &api.Settlement{
 		FirstPosition: uint64(sums.First), LastPosition: uint64(sums.Last),
-		Final: sums.Complete || coverage.GetFinal(), FinalPosition: uint64(sums.FinalPosition), Coverage: coverage,
+		Final: sums.Complete && (coverage == nil || coverage.Complete) || coverage.GetFinal(), FinalPosition: uint64(sums.FinalPosition), Coverage: coverage,
 	}
 	for from, row := range sums.Gross {
 		for to, gross := range row {

@@ -35,7 +35,7 @@ const (
 	RuleLoss         Rule = "loss"         // a restore loses only entries that no surviving outpost held and that its backup lacks
 	RuleAtomic       Rule = "atomic"       // a restore keeps an atomic batch whole or not at all
 	RuleUniqueID     Rule = "unique-id"    // an id never names two payments
-	RuleDates        Rule = "dates"        // a restore dates nothing in a period that was final, and no cover after its spending
+	RuleDates        Rule = "dates"        // a restore dates nothing in a period that was final, no cover after its spending, and leaves no balance by date negative
 	RuleLinearizable Rule = "linearizable" // calls at an outpost take effect in one order that agrees with time
 )
 

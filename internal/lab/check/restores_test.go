@@ -3,6 +3,7 @@ package check
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -260,6 +261,17 @@ func TestARestoreMayNotKeepPartOfAnAtomicBatch(t *testing.T) {
 		spoil(r)
 		if r.judge(t); !slices.ContainsFunc(r.Findings(), func(f Finding) bool { return f.Rule == RuleAtomic }) {
 			t.Errorf("%s, the findings are %v", name, r.Findings())
+		}
+	}
+}
+
+func TestNoBalanceByDateIsNegative(t *testing.T) {
+	for opened, want := range map[entry.Time]int{0: 0, 1: 2} {
+		r := newLossRun(3)
+		r.network.Format, r.rows[0].AcceptedAt = 5, opened // Ann's payments are dated 0
+		r.judge(t)
+		if got := slices.DeleteFunc(r.Findings(), func(f Finding) bool { return !strings.Contains(f.Detail, "dated up to") }); len(got) != want {
+			t.Errorf("with her balance dated %d, the findings are %v", opened, got)
 		}
 	}
 }

@@ -66,6 +66,7 @@ func (lr *lossReview) submit() {
 	lr.submitReopenings()
 	lr.submitCovers()
 	lr.checkCoverDates()
+	lr.checkBalancesByDate()
 }
 
 // submitReopenings passes on entries that no client asks for: the empty opening of an account
