@@ -59,3 +59,5 @@ Two majorities, {old A, C} and {new A, B}, share no process. One of them must re
 | New A and B, once they have stopped old A or C | Neither can be reached, or there would be no vouch. Only the operator can get at those machines |
 
 So whatever lets an outpost outlive one dead machine and one move has this loss, if the machine was not dead. The runbook has the operator make it so: delete what the moved replica left behind, and empty the absent peer's data before it starts. Either is enough.
+
+This argument assumes that the outpost has no store off its own disks. [The vault](../vault.md) is one, and catches this case while it is in reach.

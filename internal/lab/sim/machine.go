@@ -34,8 +34,8 @@ type Machine struct {
 	onWrite func(errorfs.Op) error
 	// onRead does the same for the other operations.
 	onRead func(errorfs.Op) error
-	// onVaultWrite does the same for the changes to its vault.
-	onVaultWrite func(errorfs.Op) error
+	// onVault does the same for every operation on its vault.
+	onVault      func(errorfs.Op) error
 	VaultFault   VaultFault
 	diskDelay    time.Duration
 	diskFree     int64

@@ -120,8 +120,8 @@ func (t *mount) inject(op errorfs.Op) error {
 		return errorfs.ErrInjected // the rest of the task in which it died
 	case m.VaultFault == VaultFull && op.Kind == errorfs.OpFileWrite:
 		return syscall.ENOSPC
-	case m.onVaultWrite != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite:
-		return m.onVaultWrite(op)
+	case m.onVault != nil:
+		return m.onVault(op)
 	}
 	return nil
 }

@@ -9,14 +9,14 @@ import (
 
 // dieInVault calls die in one of the machine's next few operations on its vault, of those that pick chooses.
 func (m *Machine) dieInVault(left int, pick func(errorfs.Op) bool, die func()) {
-	m.onVaultWrite = func(op errorfs.Op) error {
+	m.onVault = func(op errorfs.Op) error {
 		if !pick(op) {
 			return nil
 		}
 		if left--; left >= 0 {
 			return nil
 		}
-		m.onVaultWrite = nil
+		m.onVault = nil
 		die()
 		return errorfs.ErrInjected
 	}
@@ -30,7 +30,7 @@ func (s *Storm) VaultFaults(m *Machine) []Fault {
 		return m.everywhere(func(m *Machine) {
 			m.dieInVault(s.rand.IntN(among), pick, func() {
 				for _, peer := range s.Outposts[m.Home] {
-					peer.onVaultWrite = nil
+					peer.onVault = nil
 				}
 				m.Kill()
 				s.Sim.After(s.upTo(time.Second), m.Start)
@@ -49,7 +49,7 @@ func (s *Storm) VaultFaults(m *Machine) []Fault {
 		{fmt.Sprint("vault fault ", fault), func() { m.VaultFault = fault }},
 		{fmt.Sprint("vault fault ", fault, " in the outpost"), func() { s.SpoilVault(m.Home, fault) }},
 		{fmt.Sprint("its ", job, " loop waits up to ", wait), func() { s.slowLoops[m.loopName(job)] = wait }},
-		{"kill in mid-object", dying(func(errorfs.Op) bool { return true }, 40)},
+		{"kill in mid-object", dying(func(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite }, 40)},
 		{"kill while pruning", dying(func(op errorfs.Op) bool { return op.Kind == errorfs.OpRemove }, 5)},
 	}
 }

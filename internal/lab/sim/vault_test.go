@@ -240,30 +240,43 @@ func TestTheVaultIsPruned(t *testing.T) {
 	w.Finish()
 }
 
-// What a pruner has found to be needless stays so, however long it sleeps before it deletes it.
-func TestADeposedPrunerDeletesNothingThatIsNeeded(t *testing.T) {
-	longtest.Only(t)
-	w := vaultWorld(t)
-	leader, _, _ := w.Roles(Far)
-	asleep := false
-	leader.onVaultWrite = func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpRemove && !asleep {
-			asleep = true
-			leader.Pause(true)
+// once calls do at the machine's next operation of a kind on a path of its vault. It gives whether that has happened.
+func (m *Machine) once(kind errorfs.OpKind, part string, do func()) (happened *bool) {
+	happened = new(bool)
+	m.onVault = func(op errorfs.Op) error {
+		if op.Kind == kind && strings.Contains(op.Path, part) {
+			m.onVault, *happened = nil, true
+			do()
 		}
 		return nil
 	}
-	for !asleep {
+	return happened
+}
+
+// The pruner works out what is needless while an upload is half done, and deletes it only after its successor has adopted that upload.
+func TestADeposedPrunerDeletesNothingThatIsNeeded(t *testing.T) {
+	w := vaultWorld(t)
+	w.grow(10)
+	uploader, pruner, _ := w.Roles(Far)
+	halfDone := uploader.once(errorfs.OpOpenDir, "/files", func() { uploader.process.Hold(uploader.loopName("vault-files")) })
+	for !*halfDone {
 		w.grow(1)
 	}
-	w.grow(30)
-	w.AwaitVault(Far)
-	leader.Isolate(true)
-	leader.Pause(false)
-	for range 20 {
-		w.Sim.Run(100 * ms)
-		w.CheckVault(Far)
-	}
+	upload := w.farShipping().Upload
+	w.Require(upload.Slot == uploader.Slot, "another replica uploads")
+	asleep := pruner.once(errorfs.OpList, "/tails", func() { pruner.Pause(true) }) // the last listing before it deletes
+	uploader.Replica.Group().YieldTo(pruner.Slot)
+	w.Await(5*time.Second, "the pruner to fall asleep", func() bool { return *asleep })
+
+	pruner.Isolate(true)
+	uploader.process.Release()
+	w.Await(10*time.Second, "the upload to be adopted", func() bool { return w.farShipping().Snapshots[0].Upload >= upload.Number })
+	pruner.Pause(false)
+	w.Sim.Run(300 * ms)
+	state := w.farShipping()
+	laid, err := w.OpenVault(Far).Verify(context.Background(), state.Lineage.ID)
+	w.Require(err == nil && len(laid.Damage) == 0, "the vault gives %+v, %v", laid, err)
+	w.Require(state.Upload.Number == upload.Number+1, "the snapshot had to be sent again")
 	w.Finish()
 }
 
