@@ -46,4 +46,7 @@ Both bold figures were faults of counting confirmed entries from a report's rang
 overload the link seemed to deliver more and more. And a group counts only when it is whole, which on a narrow link can take longer than a pass.
 A report now carries a tally of both. My first guess at the need in passes, 1.5 from the steady link's figure, was wrong too.
 
+On real processes, with a sheet paid every five minutes, the figure first flickered between 26% and 51%, since it followed the last half hour's load.
+That load now counts only once it has fallen by a third.
+
 The time to catch up is still hopeful on a narrow link: one catch-up that was given 56 minutes was confirmed as over after 87.

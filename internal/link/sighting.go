@@ -17,9 +17,11 @@ type Sighting struct {
 	Since entry.Time
 	// Doubted means that the opposite link has gone the other way since, and the two mostly change together.
 	Doubted bool
-	// Gap means that the link rests in a planned gap now. Otherwise PassBegan is when its last gap ended, or 0.
+	// Gap means that the plan has the link in a gap now. Otherwise PassBegan is when its last gap ended, or 0.
 	Gap       bool
 	PassBegan entry.Time
+	// IgnoresGaps means that the link has been heard in a gap, so its sender doesn't rest.
+	IgnoresGaps bool
 }
 
 func (l *Links) sighting(id network.LinkID, now time.Duration) Sighting {
@@ -27,8 +29,11 @@ func (l *Links) sighting(id network.LinkID, now time.Duration) Sighting {
 	if clock == 0 {
 		return Sighting{}
 	}
-	s := Sighting{Gap: l.schedule.gap(id, now)}
-	if began := l.schedule.began(id, now); !s.Gap && began > -pending {
+	planned := l.schedule
+	planned.ignored = nil
+	s := Sighting{Gap: planned.gap(id, now)}
+	_, s.IgnoresGaps = l.schedule.ignored[id]
+	if began := planned.began(id, now); !s.Gap && began > -pending {
 		s.PassBegan = clock.Add(began - now)
 	}
 	h, at, ok := l.lastState(id, now)
@@ -37,6 +42,6 @@ func (l *Links) sighting(id network.LinkID, now time.Duration) Sighting {
 		return s
 	}
 	s.AsOf, s.Lit, s.Since = clock.Add(at-now), h.lit, clock.Add(at-h.lasted-now)
-	s.Doubted = !s.Gap && l.weighEvidence(id, now).lit != h.lit
+	s.Doubted = l.weighEvidence(id, now).lit != h.lit
 	return s
 }

@@ -19,8 +19,9 @@ const (
 	// shortestTrial is the least time over which a link's load is compared with what it delivered. A link with
 	// passes is tried over a whole cycle, and a long one over a round trip, in which it may only be repairing.
 	shortestTrial = 30 * time.Minute
-	// recentLoad is the time over which the load on a link with no passes is taken, for its time to catch up.
-	recentLoad = 5 * time.Minute
+	// For its time to catch up, a link with no passes has its load taken over recentLoad, which is quick to
+	// show a steady load, and over batchedLoad, which shows one that comes in batches.
+	recentLoad, batchedLoad = 5 * time.Minute, 15 * time.Minute
 	// bookingsAhead is how far ahead a plan's passes are averaged. A week takes in a weekend's different bookings.
 	bookingsAhead = 7 * 24 * time.Hour
 )
@@ -28,6 +29,8 @@ const (
 const (
 	// trials is how many in a row a link must fail. One may be a payroll, or a relay's catch-up.
 	trials = 2
+	// unevenness is how far the load must fall to end the alarm before the next trial has. Less makes it flicker with each batch.
+	unevenness = 1.5
 	// A smaller shortfall than leastShortfall, or than leastShortEntries in a trial, may be a few lost stripes.
 	leastShortfall, leastShortEntries = 0.02, 200
 )
@@ -38,6 +41,8 @@ type linkLoad struct {
 	demand float64
 	// shortfall is how much more than now it would have to carry to keep up, as a fraction. It is 0 if it does keep up.
 	shortfall float64
+	// failing means that it fell short in its last trial, which is too little for an alarm, and enough to promise no end.
+	failing bool
 	// rate is the bits a second that it has on average, gaps included.
 	rate float64
 }
@@ -119,8 +124,12 @@ type loadGauge struct {
 
 func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.OutboundStatus, seen link.Sighting) (load linkLoad, err error) {
 	rate, cycle := g.bookings(o)
-	if load.demand, err = g.demand(o, view, max(cycle, recentLoad)); err != nil {
-		return load, err
+	for _, period := range []time.Duration{recentLoad, batchedLoad} {
+		demand, err := g.demand(o, view, max(cycle, period))
+		if err != nil {
+			return load, err
+		}
+		load.demand = max(load.demand, demand)
 	}
 	if seen.AsOf > g.asOf.Add(loadsEvery/2) {
 		if err := g.takeWord(o, view, sender, seen); err != nil {
@@ -131,7 +140,7 @@ func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.Outboun
 	if g.running.span >= period {
 		g.ended, g.running = append(g.ended[len(g.ended)/trials:], g.running), trial{}
 	}
-	if len(g.ended) < trials || rate == 0 {
+	if len(g.ended) == 0 || rate == 0 {
 		return load, nil
 	}
 	// The trials are at least a round trip old, and the load may have fallen since.
@@ -140,13 +149,16 @@ func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.Outboun
 		return load, err
 	}
 	shortfall := float64(nextToNothing)
-	for _, t := range g.ended {
-		needs := min(t.made/t.span.Seconds(), lately) * t.bits / max(t.delivered, 1)
+	for _, t := range slices.Backward(g.ended) {
+		needs := min(t.made/t.span.Seconds(), unevenness*lately) * t.bits / max(t.delivered, 1)
 		if shortfall = min(shortfall, needs/rate-1); shortfall < leastShortfall || t.made*shortfall/(1+shortfall) < leastShortEntries {
 			return load, nil
 		}
+		load.failing = true
 	}
-	load.shortfall, load.rate = shortfall, rate*float64(sender.Rate)/float64(sender.StatedRate)
+	if len(g.ended) == trials {
+		load.shortfall, load.rate = shortfall, rate*float64(sender.Rate)/float64(sender.StatedRate)
+	}
 	return load, nil
 }
 

@@ -33,10 +33,11 @@ func (o *outlook) judgeLink(l network.Link, seen link.Sighting, news []News) lin
 	}
 	heard := l.To == o.home || news[l.To].State == api.NewsCurrent || news[l.To].State == api.NewsLate
 	began := max(seen.PassBegan, entry.TimeOf(o.net.Genesis))
+	gap := seen.Gap && (!seen.IgnoresGaps || !heard || !seen.Lit || seen.Doubted) // a link may be lit against the plan
 	switch far := &o.statuses[l.To]; {
-	case seen.Gap && v.missed == 0:
+	case gap && v.missed == 0:
 		v.state = api.LinkGap
-	case seen.Gap: // a gap doesn't mend a link
+	case gap: // a gap doesn't mend a link
 		v.state = api.LinkDark
 	case !heard || seen.Doubted || seen.AsOf < began: // the receiver's word is of another time
 	case seen.Lit && len(far.Behind) > 0 && far.Behind[l.From]:
@@ -138,7 +139,7 @@ func (o *outlook) describeLink(l network.Link, state string, sender link.Outboun
 	}
 	if out.BacklogEntries == 0 {
 		out.CatchUp = durationpb.New(0)
-	} else if takes, ends := o.drain(l, sender, float64(unsent), load.demand); ends && load.shortfall == 0 {
+	} else if takes, ends := o.drain(l, sender, float64(unsent), load.demand); ends && !load.failing {
 		out.CatchUp = durationpb.New(takes + sender.Delay)
 	}
 	return out

@@ -152,3 +152,15 @@ func TestAMissedUplinkStaysMissedUntilItIsHeardAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkThatOutlastsItsPassIsUpAndThenInAGap(t *testing.T) {
+	w := remoteWorld(t, 2)
+	starts, ends := w.bookPasses(3, wayOut, 8*wayOut)
+	w.passUntil(ends[0].Add(time.Second))
+	w.Blackout(Far, false)
+	over := ends[0].Add(4 * wayOut)
+	w.darken(Far, over, starts[1])
+	w.pass(3 * wayOut)
+	w.goesThrough(uplink, nil, stage{over.Add(wayOut), api.LinkUp}, stage{starts[1], api.LinkGap})
+	w.goesThrough(downlink, nil, stage{starts[1].Add(wayOut), api.LinkUnknown})
+}

@@ -85,7 +85,7 @@ func TestAGrowingBacklogHasAnAlarmAndNoTimeToCatchUp(t *testing.T) {
 	w.payFor(time.Minute, 1.4, func() {})
 	w.payFor(5*time.Minute, 1.4, w.overloaded(1.4))
 
-	w.pass(15 * time.Minute)
+	w.pass(20 * time.Minute)
 	w.Require(!w.Leader(Near).Alarmed(replica.AlarmOverload), "the alarm outlasts the load")
 }
 
@@ -128,10 +128,23 @@ func TestALinkThatKeepsUpOverItsCycleIsNotOverloaded(t *testing.T) {
 	w.payFor(400*time.Minute, 0.22, w.noOverload)
 }
 
+func TestMissedPassesAndTheirCatchUpAreNoOverload(t *testing.T) {
+	w := narrowWorld(t, 1)
+	starts, _ := w.bookPasses(12, 20*time.Minute, 40*time.Minute)
+	for _, start := range starts[1:3] {
+		w.darken(Far, start.Add(time.Second), start.Add(time.Hour))
+	}
+	w.payFor(8*time.Hour, 0.17, w.noOverload)
+}
+
 // Over ten such cycles, 41,760 entries are made in each and about 21,600 arrive, since short passes carry less than a steady link.
 func TestALinkWithTooFewPassesIsOverloaded(t *testing.T) {
 	w := narrowWorld(t, 1)
 	w.bookPasses(12, 20*time.Minute, 40*time.Minute)
-	w.payFor(200*time.Minute, 0.5, func() {})
+	w.payFor(150*time.Minute, 0.5, func() {})
+	w.payFor(50*time.Minute, 0.5, func() {
+		_, l := w.linkAtNear(uplink)
+		w.Require(l.CatchUp == nil, "before the alarm, the link shows as {%v}", l)
+	})
 	w.payFor(70*time.Minute, 0.5, w.overloaded(1.9))
 }
