@@ -49,4 +49,7 @@ A report now carries a tally of both. My first guess at the need in passes, 1.5 
 On real processes, with a sheet paid every five minutes, the figure first flickered between 26% and 51%, since it followed the last half hour's load.
 That load now counts only once it has fallen by a third.
 
+Two passes that were lost after their first second raised a false alarm, for 1,566% more. A pass that is cut short is no missed contact, so its time had been counted as lit.
+A trial now leaves out all booked time in which the link went unheard.
+
 The time to catch up is still hopeful on a narrow link: one catch-up that was given 56 minutes was confirmed as over after 87.

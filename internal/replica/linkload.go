@@ -185,7 +185,7 @@ func (g *loadGauge) takeWord(o *outlook, view *streamstore.View, sender link.Out
 		silent = o.unheardBetween(l, last, seen.Since)
 	}
 	stopped := slices.ContainsFunc(far.Alarms, func(a Alarm) bool { return holdsUpFinality(a) || a.Kind == AlarmDisk })
-	if last == 0 || silent > loadsEvery || stopped {
+	if last == 0 || silent.Late > loadsEvery || stopped {
 		return nil
 	}
 	before, err := g.made(o, view, last)

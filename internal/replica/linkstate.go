@@ -25,7 +25,7 @@ type linkState struct {
 // judgeLink goes by what the link's receiver has seen, and by nothing else. news has the verdict on every outpost.
 func (o *outlook) judgeLink(l network.Link, seen link.Sighting, news []News) linkState {
 	v := linkState{state: api.LinkUnknown, asOf: seen.AsOf}
-	late := o.bookedSilence(l, seen) > o.margin()
+	late := o.bookedSilence(l, seen).Missed > o.margin()
 	if late && o.Plan.Covers(l.ID(), o.Now) {
 		if missed := o.missedBy(l, seen.Since, seen.AsOf); missed > o.margin() {
 			v.missed = missed
@@ -51,9 +51,9 @@ func (o *outlook) judgeLink(l network.Link, seen link.Sighting, news []News) lin
 }
 
 // bookedSilence is the time in which a link should have been heard and was not, up to its receiver's last word.
-func (o *outlook) bookedSilence(l network.Link, seen link.Sighting) time.Duration {
+func (o *outlook) bookedSilence(l network.Link, seen link.Sighting) contacts.Silence {
 	if seen.AsOf == 0 || seen.Lit {
-		return 0
+		return contacts.Silence{}
 	}
 	return o.unheardBetween(l, max(seen.Since, entry.TimeOf(o.net.Genesis)), seen.AsOf)
 }
@@ -68,12 +68,12 @@ func (o *outlook) missedBy(l network.Link, since, until entry.Time) time.Duratio
 			since = max(since, p.End)
 		}
 	}
-	return o.unheardBetween(l, since, until)
+	return o.unheardBetween(l, since, until).Missed
 }
 
-func (o *outlook) unheardBetween(l network.Link, since, until entry.Time) time.Duration {
+func (o *outlook) unheardBetween(l network.Link, since, until entry.Time) contacts.Silence {
 	alone := contacts.Forecast{Plan: o.Plan, Links: []network.Link{l}, Now: until.Add(l.Delay)}
-	return alone.Silence(l.From, l.To, since).Missed
+	return alone.Silence(l.From, l.To, since)
 }
 
 // lostAltogether reports whether a link's far end has been silent for longer than its news would take by a detour.
