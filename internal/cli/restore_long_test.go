@@ -139,13 +139,13 @@ func (o *operator) restoreMars(from string) {
 	o.run("fault restart mars", 0, "")
 }
 
-// awaitCalm is awaitHealth, and waits for every alarm to clear.
+// awaitCalm is awaitHealth, and waits for every alarm to clear, but that of a production outpost with no vault.
 func (o *operator) awaitCalm(entries int) {
 	o.t.Helper()
 	o.awaitHealth(entries)
 	labtest.Await(o.t, "the alarms to clear", func() bool {
 		out, err := o.command("status").CombinedOutput()
-		return err == nil && !strings.Contains(string(out), "ALARM")
+		return err == nil && strings.Count(string(out), "ALARM") == strings.Count(string(out), "vault: this replica has no vault")
 	})
 }
 
