@@ -171,3 +171,18 @@ func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 		}
 	})
 }
+
+func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
+	const gateways, each = 2, 3000
+	r := start(t, false, 1<<30)
+	for range gateways {
+		feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))
+		feeds.open = true
+		r.keepUp(feeds, each)
+	}
+	labtest.Await(t, "all the feeds to wait", func() bool {
+		return r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_lane_use_ratio.*"waiting".* (\S+)$`))*(defaultFeeds+4096) > gateways*each-1
+	})
+	r.wantServed()
+	r.wantPeakWithin(1 << 10)
+}

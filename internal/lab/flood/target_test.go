@@ -43,13 +43,14 @@ type target struct {
 
 // withAndWithoutTLS runs a test against two targets, one after the other.
 func withAndWithoutTLS(t *testing.T, test func(*testing.T, *target)) {
-	t.Run("plain", func(t *testing.T) { test(t, start(t, false)) })
-	t.Run("TLS", func(t *testing.T) { test(t, start(t, true)) })
+	t.Run("plain", func(t *testing.T) { test(t, start(t, false, 0)) })
+	t.Run("TLS", func(t *testing.T) { test(t, start(t, true, 0)) })
 }
 
-func start(t *testing.T, secure bool) *target {
+func start(t *testing.T, secure bool, memory int64) *target {
 	dir, plan := t.TempDir(), network.Scaled(1, 1)
 	plan.Speed = 1 // there is no emulator
+	plan.Outposts[0].Memory = memory
 	if err := lab.Place(plan, 0); err != nil {
 		t.Fatal(err)
 	}
