@@ -32,9 +32,9 @@ The other option was for the first leader to put it into a step. A payment that 
 `formats.Header` writes no version below 4, so any new command raises old data. No snapshot is cut below format 4 either, because a snapshot holds its step in the old encoding.
 The replay of an old log is still bounded, by the snapshots that the old release cut.
 
-About forty tests make logs of formats 1 to 3 to check how they replay. Recording those logs would have hidden what each test does, so package `oldtest` rewrites a command of format 4
+28 tests make logs of formats 1 to 3 to check how they replay. Recording those logs would have hidden what each test does, so package `oldtest` rewrites a command of format 4
 into an older one. The digest of format 2 that a test pins is unchanged through it. Snapshots of formats 1 to 3 are now tested only by the fixtures.
-Five tests that cut an old snapshot now cut one in format 4 or 5, or replay the log.
+Six tests that cut an old snapshot now cut one in format 4 or 5, or replay the log.
 
 The check that an old control has no newer field was about to go too. It stays for format 4, since a replica of the previous release exits at a field that it doesn't know.
 

@@ -84,7 +84,7 @@ func (l *Leader) explain(wait Wait) (Wait, error) {
 	return wait, nil
 }
 
-// diverged reports whether the closings that p has sent show its lineage to differ from this outpost's.
+// diverged reports whether the closings that p has sent show its list to differ from this outpost's.
 func (l *Leader) diverged(p *Peer) bool {
 	own, follows := l.Closings.Since(p.After)
 	n := min(len(own), len(p.Teaches))
@@ -102,7 +102,7 @@ func (l *Leader) contested(c *Closing) bool {
 	})
 }
 
-// Knows is how many of a lineage's closings need not be sent to the outpost that gave this answer.
+// Knows is how many of some closings need not be sent to the outpost that gave this answer.
 // A recovering outpost that may be on another branch needs them all, to find out.
 func (a *Answer) Knows(closings Closings) int {
 	if _, prefix := closings.Since(a.LastClosing); a.Recovering && !prefix {

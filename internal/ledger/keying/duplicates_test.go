@@ -187,6 +187,7 @@ func numbered(i int) ledger.Request {
 
 // More entries than one command guards, so that the work spans a snapshot and a crash.
 func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}

@@ -28,6 +28,7 @@ func TestARetryNeverPaysTwiceHoweverLate(t *testing.T) {
 }
 
 func TestAFormatThatRisesWhileGuardsAreBuiltCountsEachEntryOnce(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}

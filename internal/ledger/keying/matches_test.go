@@ -41,6 +41,7 @@ func repeat(o *Outpost, r ledger.Request, times int) (paid []ledger.Match) {
 }
 
 func TestAPossibleDuplicateCountsItsMatches(t *testing.T) {
+	t.Parallel()
 	lost, r := NewOutpost(t, Mars), ledger.Request{From: Account(Mars, 1), To: Account(Mars, 1), Amount: 1}
 	lost.Writes = ledger.Format3
 	var paid []ledger.Match
