@@ -20,13 +20,17 @@ import (
 
 // Headings are as header.names has them. Cells are as plainCell gives them.
 var (
-	statusHeading = regexp.MustCompile(`stat(us|ut|o$)|estado|статус|状态|状態|^(is_)?(pay\?|ok|approv(e|ed|al)|authori[sz]ed|paid|(on_)?hold|cancell?ed|void|active|skip|(ex|in)clude|(pay(ment)?|approval|row|account)_state)\??$`)
+	statusHeading = regexp.MustCompile(`stat(us|ut|o$)|estado|статус|状态|状態|^(is_)?(pay\?|freigabe|freigegeben|ok|approv(e|ed|al)|authori[sz]ed|paid|(on_)?hold|cancell?ed|void|active|skip|(ex|in)clude|(pay(ment)?|approval|row|account)_state)\??$`)
 	notStatus     = regexp.MustCompile(`marital|civil|tax|filing|date|_(at|on|by)$`)
 	// stopWord says under any heading that a row is not to be paid. As a heading, it says so of the rows that are marked.
-	stopWord = regexp.MustCompile(`^((on[ _-])?hold|held|cancell?ed|void(ed)?|rejected|declined|do(n't|[ _]not)[ _]pay|(already[ _])?paid|(not[ _]|un)approved|` +
+	stopWord = regexp.MustCompile(`^((on[ _-])?hold|held|cancell?ed|void(ed)?|rejected|declined|failed|draft|(pending|awaiting)[ _]approval|do(n't|[ _]not)[ _]pay|(already[ _])?paid|(not[ _]|un)approved|` +
 		`blocked|frozen|closed|suspended|disputed|reversed|reversal|credit[ _]note|storniert|gesperrt|bezahlt|annulée?|payée?|anulado|cancelado|pagado)\??$`)
-	yes = regexp.MustCompile(`^(y|yes|true|x|1|ja|oui|s[ií]|✓|✔)$`)
-	no  = regexp.MustCompile(`^(n|no|false|0|nein|non)$`)
+	// statusWord makes a column one of statuses, whatever its heading.
+	statusWord = regexp.MustCompile(`^(approved|authori[sz]ed|pending|ready)$`)
+	// paidHeading has dates that say which rows have been paid already.
+	paidHeading = regexp.MustCompile(`^(paid_?(on|at|date)|date_?paid|bezahlt_am|payé_le)$`)
+	yes         = regexp.MustCompile(`^(y|yes|true|x|1|ja|oui|s[ií]|✓|✔)$`)
+	no          = regexp.MustCompile(`^(n|no|false|0|nein|non)$`)
 
 	currencyHeading = regexp.MustCompile(`currenc|^(ccy|curr?)($|[_.])|_(ccy|curr?)$|w(ä|ae)hrung|^devise|moneda|moeda|divisa|valuta$|waluta|валюта|币种|货币|通貨`)
 
@@ -39,6 +43,7 @@ var (
 	payHeading  = regexp.MustCompile(`pay|paid|due|exec|valu|sched|send|releas|settle|transfer|process|effective|not_before|hold|zahl|f(ä|ae)llig|ausf|termin$|pag[oa]|paie|[eé]ch[eé]ance|venc|betaal|оплат|плат[её]ж|支付|付款|支払|振込|^(date|when|datum|fecha|data|дата|日期|日付)$`)
 	dateHeading = regexp.MustCompile(`date|day$|datum|fecha|_(at|on)$|дата|日`)
 	notPayDate  = regexp.MustCompile(`period|expir|days|paye[er]|(^|_)(end|next|last)($|_)|_(to|ref|reference|id|no|number|code|year)$`)
+	otherDate   = regexp.MustCompile(`start|hire|birth|contract|lease|until|valid|renew|review|retire|probation|deliver|ship|phone|version`)
 )
 
 // extraColumn watches the cells of one column that is not read.
@@ -47,6 +52,8 @@ type extraColumn struct {
 	place int
 	// What its heading says that it holds.
 	status, currency, sign, debits, title, payDates bool
+	// anyDates says that its dates may be ones to pay on. No list has every language's headings, so that is so unless the heading rules it out.
+	anyDates bool
 
 	// first and other are its first cell, and the first that differs. Empty cells count only in a column of statuses.
 	first, other *cellAt
@@ -79,12 +86,13 @@ func watchExtraColumns(h *header, o Options) (*extraColumns, error) {
 			name = cmp.Or(name, fmt.Sprint("column_", place+1))
 			x.columns = append(x.columns, &extraColumn{
 				name: name, place: place, harmless: map[string]bool{},
-				status:   statusHeading.MatchString(name) && !notStatus.MatchString(name),
+				status:   statusHeading.MatchString(name) && !notStatus.MatchString(name) || paidHeading.MatchString(name),
 				currency: currencyHeading.MatchString(name),
 				sign:     signHeading.MatchString(name),
 				debits:   debitHeading.MatchString(name),
 				title:    titleHeading.MatchString(name),
 				payDates: payHeading.MatchString(name) && !notPayDate.MatchString(name),
+				anyDates: !notPayDate.MatchString(name) && !otherDate.MatchString(name),
 			})
 		}
 	}
@@ -112,7 +120,9 @@ func (x *extraColumns) see(r record) {
 }
 
 func (c *extraColumn) see(cell cellAt, now func() time.Time) {
-	if what := c.objectTo(plainCell(cell.text), now); what != "" {
+	plain := plainCell(cell.text)
+	c.status = c.status || statusWord.MatchString(plain) || c.name == "pay" && no.MatchString(plain)
+	if what := c.objectTo(plain, now); what != "" {
 		c.objection = fmt.Errorf("the column %q has %s: %q in row %d", c.name, what, cell.text, cell.row)
 	}
 	if len(c.harmless) < maxHarmless {
@@ -124,7 +134,7 @@ func (c *extraColumn) see(cell cellAt, now func() time.Time) {
 	c.notCurrency = c.notCurrency || !xlsx.OnlyCurrency(cell.text, "")
 	if c.first == nil {
 		c.first = &cell
-	} else if c.other == nil && plainCell(cell.text) != plainCell(c.first.text) {
+	} else if c.other == nil && plain != plainCell(c.first.text) {
 		c.other = &cell
 	}
 }
@@ -146,11 +156,11 @@ func (c *extraColumn) objectTo(cell string, now func() time.Time) string {
 		if name := strings.TrimPrefix(c.name, "is_"); yes.MatchString(cell) == (stopWord.MatchString(name) || name == "skip" || name == "exclude") {
 			return "a status that holds its row back"
 		}
-	case c.payDates:
+	case c.payDates, c.anyDates && wholeDate.MatchString(cell):
 		switch ahead, known := isAhead(cell, dateHeading.MatchString(c.name), now); {
 		case ahead:
 			return "a date that may still be ahead"
-		case !known && dateHeading.MatchString(c.name) && !isNothing(cell):
+		case !known && c.payDates && dateHeading.MatchString(c.name) && !isNothing(cell):
 			return "a date that can't be read"
 		}
 	}

@@ -28,12 +28,14 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"pay_date / 2027-03-10 / 2027-03-11", "Payment Date / 15/05/2027", "Value date / 5/15/27", "due / 01/04/2027", "date / 04/01/2027", "Pay on / 15 May 2027",
 			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "release_at / 2027-03-10T18:00Z", "pay month / April 2027",
 			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027", "pay no earlier than / 2027-05-15",
+			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Eräpäivä / 15.5.2027", "지급일 / 2027년 5월 15일", "Fälligkeit / 15. Mai 2027", "Дата выплаты / 15 мая 2027 г.",
+			"Vencimiento / 15 de mayo de 2027", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / May 15, 2027",
 		},
 		"a date that can't be read": {"pay date / next Friday", "release_at / +3d", "Zahlungsdatum / 15. Mai"},
 		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "unit / $ / €", "code / EUR / EUR / CHF", "Währung / Euro / Franken"},
 		"a debit":                   {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "x / Dr.", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
-		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / ", "approved / AB / ", "Statut / validé / en attente"},
-		"holds its row back":        {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N"},
+		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / ", "approved / AB / ", "Statut / validé / en attente", "State / approved / pending", "Date paid / 2027-03-01 / "},
+		"holds its row back":        {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N", "Pay / yes / no", "Result / ok / failed", "status / Draft"},
 	} {
 		for _, column := range columns {
 			text, heading := withColumn(column)
@@ -54,6 +56,7 @@ func TestOtherColumnsAreIgnored(t *testing.T) {
 		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ", "debit account / 4100 / 4200",
 		"status / approved / Approved. / ａｐｐｒｏｖｅｄ", "statut / validé / valide\u0301", "status / pending", "marital status / single / married", "state / CA / NY", "approved by / Ann / Bo", "approved / yes / yes", "paid / no / no",
 		"payee sort code / 12-03-45", "payment for / market 50", "role / payee / payer", "key / 1 / 2",
+		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "bank / 12-03-45", "pay / 0.00 / 12.00",
 	} {
 		text, _ := withColumn(column)
 		if got, err := readWith(text, Options{Now: march10}); len(got) != strings.Count(column, " / ") {

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,18 +23,24 @@ func isAhead(cell string, expected bool, now func() time.Time) (ahead, known boo
 	}), len(readings) > 0
 }
 
+// wholeDate matches a cell in lower case that is plainly a date, in any language, and no code or amount.
+var wholeDate = regexp.MustCompile(`^(20\d\d ?[-./年년] ?\d\d? ?[-./月월] ?\d\d?[.日일]?|\d\d?[-./] ?\d\d?[-./] ?20\d\d|\d\d?/\d\d?/\d\d|\d\d\.\d\d\.\d\d|` +
+	`\d\d?(st|nd|rd|th|er)?[-. ]+(de )?\pL+[-., ]+(de )?20\d\d( ?г)?|\d\d?-[a-z]{3}-\d\d|[a-z]{3,9}\.? \d\d?(st|nd|rd|th)?, 20\d\d)([t ]\d\d?:\d\d.*)?$`)
+
 // A spreadsheet shows a date that has lost its format as a count of days. These are from 2009 to 2173.
 const firstSerialDate, lastSerialDate = 40_000, 99_999
 
 // dateReadings gives the days that a text in lower case could mean. A month alone stands for its first day.
 func dateReadings(text string, expected bool) (readings []time.Time) {
 	var numbers []int
-	month := 0
+	month, named := 0, false
 	for _, part := range datePart.FindAllString(text, -1) {
 		if n, err := strconv.Atoi(part); err == nil {
 			numbers = append(numbers, n)
 		} else if t, err := time.Parse("Jan", part[:min(len(part), len("Jan"))]); err == nil && (len(part) == len("Jan") || strings.HasPrefix(strings.ToLower(t.Month().String()), part)) {
 			month = int(t.Month())
+		} else {
+			named = true
 		}
 	}
 	add := func(year, month, day int) {
@@ -51,6 +58,10 @@ func dateReadings(text string, expected bool) (readings []time.Time) {
 		add(n[1], month, n[0])
 	case month != 0 && len(n) == 1 && n[0] > 31:
 		add(n[0], month, 1)
+	case named && wholeDate.MatchString(text) && len(n) == 2: // a month's name in another language could be any month's
+		for month := range 12 {
+			add(n[1], month+1, n[0])
+		}
 	case !expected && resemblesAmount(text):
 	case len(n) >= 3 && n[0] > 31:
 		add(n[0], n[1], n[2])

@@ -103,10 +103,11 @@ func TestNoRefusalGivesTheSumAway(t *testing.T) {
 func TestARowThatMayBeATotalNeedsATotal(t *testing.T) {
 	for rows, doubted := range map[string]int{
 		"100 / 200 / 310,,Total wages": 4, "100 / 200 / 300,,total-march": 4, "300,,Total\u00a0March / 100 / 200": 2, "55,,Total fuel / 7": 2,
-		"100 / 200 / 300,Total for March": 4, "11 / 500,Subtotal / 200": 3, "11 / 500,Sales total / 200 / 300": 3, "200 / 300 / 500,営業部小計 / 12": 4,
-		"200,Total pay / 300,Total pay / 500,Total for March": 4,
+		"100 / 200 / 300,Total for March": 4, "11 / 500,Subtotal / 200": 3, "100 / 200 / 310,Total wages": 4, "100 / 200 / 300,Wages total": 4, "200 / 300 / 500,営業部小計 / 12": 4,
+		"200,Total pay / 300,Total pay / 500,Total for March": 4, "100 / 200 / 300,,Toplam": 4,
 
 		"100 / 200 / 300": 0, "500,Total pay / 500,Total pay / 500,Total pay": 0, "11 / 500,Total due / 200 / 301": 0, "11 / 500,Total due / 500": 0,
+		"100 / 200 / 300,综合计划": 0, "100 / 200 / 300,Total due / 9": 0,
 		"7 / 100,水费 / 200,电费 / 300,三月合计 / 9": 0, "500,Summer bonus subtotaled / 200 / 300 / 500,Consumer": 0,
 	} {
 		text, total := headings, entry.Amount(0)

@@ -99,7 +99,7 @@ func (t *table) confirm() error {
 	if err := t.extras.err(); err != nil {
 		return err
 	}
-	t.totals.doubt(&t.doubts)
+	t.totals.doubtEnds(&t.doubts)
 	return t.totals.control(t.options, &t.doubts, t.settled)
 }
 
@@ -148,7 +148,7 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 			}
 			var sum entry.Amount
 			if sum, err = take(r.row, cells); err == nil {
-				t.totals.add(r, cells[0], sum)
+				t.totals.add(r, cells[0], sum, &t.doubts)
 				t.extras.see(r)
 			}
 		}

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -13,11 +14,12 @@ import (
 )
 
 // totalSigns are words for a total in the scripts that have no spaces between words.
-var totalSigns = strings.Fields(`合計 合计 总计 小計 小计 합계`)
+var totalSigns = strings.Fields(`合計 合计 总计 總計 総計 小計 小计 합계 총계 소계`)
 
 // totalWords are those of other scripts.
 var totalWords = strings.Fields(`total totals totale subtotal subtotals subtotale grandtotal sum subsum summa summe somma somme suma
-	zwischensumme gesamtsumme endsumme gesamt gesamtbetrag totaal subtotaal razem итог итого всего`)
+	zwischensumme gesamtsumme endsumme gesamt gesamtbetrag totaal subtotaal razem итог итого всего
+	lohnsumme totaux totales toplam celkem yhteensä összesen σύνολο المجموع`)
 
 // totalLabel matches a cell that has "total" as a word of its own, and not as part of a code.
 var totalLabel = regexp.MustCompile(`(?i)(^|\s)((sub|grand)-)?(` + strings.Join(totalWords, "|") + `)($|[\s:,.])|` + strings.Join(totalSigns, "|"))
@@ -30,14 +32,19 @@ func saysOnlyTotal(cell string) bool {
 	return !strings.ContainsFunc(cell, unicode.IsDigit) && bareTotalLabel.MatchString(cell)
 }
 
-// mentionsTotal reports whether a cell has a word for a total. It sees every cell, for which a regular expression is too slow.
-func mentionsTotal(cell string) bool {
-	for word := range strings.FieldsFuncSeq(cell, func(r rune) bool { return !unicode.IsLetter(r) }) {
-		if slices.ContainsFunc(totalWords, func(known string) bool { return len(known) == len(word) && strings.EqualFold(known, word) }) {
-			return true
-		}
+// subtotalLabel matches the words that, unlike "total", describe no payment.
+var subtotalLabel = regexp.MustCompile(`(?i)sub[ -]?tota|grand[ -]?total|zwischensumme|小計|小计|소계`)
+
+// callsItselfTotal reports whether a cell's first or last word is one for a total. It sees every cell, for which a regular expression is too slow.
+func callsItselfTotal(cell string) bool {
+	notLetter := func(r rune) bool { return !unicode.IsLetter(r) }
+	var first, last string
+	for last = range strings.FieldsFuncSeq(cell, notLetter) {
+		first = cmp.Or(first, last)
 	}
-	return slices.ContainsFunc(totalSigns, func(sign string) bool { return strings.Contains(cell, sign) })
+	return slices.ContainsFunc(totalWords, func(known string) bool {
+		return len(known) == len(first) && strings.EqualFold(known, first) || len(known) == len(last) && strings.EqualFold(known, last)
+	}) || slices.ContainsFunc(totalSigns, func(sign string) bool { return strings.HasPrefix(first, sign) || strings.HasSuffix(last, sign) })
 }
 
 // isTotal reports whether a row claims to be a sum: it has an amount, nothing
@@ -72,9 +79,10 @@ var (
 
 // totals checks the sums that a sheet claims against its rows.
 type totals struct {
-	tally            // of the rows that have accounts
-	claims   []total // the rows that have none
-	mentions []total // the rows that have accounts, and a word for a total
+	tally          // of the rows that have accounts
+	claims []total // the rows that have none
+	// first and last are those rows that have accounts, with any cells in which they call themselves totals.
+	first, last cellAt
 }
 
 // tally is some rows' count and sum.
@@ -91,37 +99,40 @@ func (t tally) plus(a entry.Amount) tally {
 
 func (t tally) minus(part tally) tally { return tally{t.rows - part.rows, t.sum.Minus(part.sum)} }
 
-// total is a row that is, or may be, the sum of others.
+// total is a row that claims to be the sum of others.
 type total struct {
-	row      int
-	amount   entry.Amount
-	above    tally
-	labelled bool // by its reference, or by a cell that says nothing else
+	row    int
+	amount entry.Amount
+	above  tally
 }
 
 func (t total) sums(rows tally) bool { return tally{}.plus(t.amount).sum == rows.sum }
 
-// add counts a row that has accounts.
-func (t *totals) add(r record, reference string, a entry.Amount) {
-	if slices.ContainsFunc(r.cells, mentionsTotal) {
-		labelled := mentionsTotal(reference) && !accountShape.MatchString(reference) || slices.ContainsFunc(r.cells, saysOnlyTotal)
-		t.mentions = append(t.mentions, total{r.row, a, t.tally, labelled})
+// add counts a row that has accounts. It may be a total all the same if its reference calls it one, or a cell that could not be a payment's memo.
+func (t *totals) add(r record, reference string, a entry.Amount, doubts *Problems) {
+	t.last = cellAt{row: r.row}
+	for _, cell := range r.cells {
+		if !callsItselfTotal(cell) || accountShape.MatchString(cell) {
+			continue
+		}
+		if cell == reference || saysOnlyTotal(cell) || subtotalLabel.MatchString(cell) {
+			doubts.Add(r.row, errMayBeTotal)
+			t.last.text = ""
+			break
+		}
+		t.last.text += cell
 	}
-	t.tally = t.plus(a)
+	if t.tally = t.plus(a); t.rows == 1 {
+		t.first = t.last
+	}
 }
 
-// doubt adds the rows with accounts that may be totals: those that are labelled so, and those that mention a total
-// and are the sum of all other rows, or of all rows up to the next such row above or below.
-func (t *totals) doubt(doubts *Problems) {
-	var start tally
-	for i, m := range t.mentions {
-		through, end := m.above.plus(m.amount), t.tally
-		if i+1 < len(t.mentions) {
-			end = t.mentions[i+1].above
-		}
-		sections := []tally{m.above.minus(start), end.minus(through), t.minus(tally{}.plus(m.amount))}
-		if start = through; m.labelled || slices.ContainsFunc(sections, func(s tally) bool { return s.rows > 1 && m.amount > 0 && m.sums(s) }) {
-			doubts.Add(m.row, errMayBeTotal)
+// doubtEnds adds the first or last row if any cell calls it a total, unless both have the same words. Totals stand
+// above or below what they sum, so a sheet that has any has one there. In between, "Total due" is only a memo.
+func (t *totals) doubtEnds(doubts *Problems) {
+	for _, end := range []cellAt{t.first, t.last} {
+		if end.text != "" && t.first.text != t.last.text {
+			doubts.Add(end.row, errMayBeTotal)
 		}
 	}
 }
