@@ -21,11 +21,15 @@ var (
 	errCutName = fmt.Errorf("%w; if it is whole, add a line end", errCutShort)
 )
 
-// cutShort examines a last row that has no line end. One that ends in a memo, or in the cents of its amount, pays the same as if it had one.
+// cutShort examines a last row that has no line end. One that lacks only its memo, or part of that, pays the same as if it had one.
 func (t *textTable) cutShort(cells []string, line string) (doubt, problem error) {
-	last := len(cells) - 1
+	last, lacking := len(cells)-1, t.names[min(len(cells), len(t.names)):]
 	switch column := slices.Index(t.places, last); {
 	case strings.HasSuffix(line, `"`) && len(cells) >= len(t.names): // its last cell is closed
+	case slices.Contains(lacking, "original_key"):
+		return errCutShort, errCutName
+	case column == t.amount && slices.ContainsFunc(lacking, func(name string) bool { return name != "memo" && name != "" }):
+		return errCutShort, nil // such as its date to pay
 	case column == t.amount:
 		// Unless commas part the cells, 1,25 may be the start of 1,250.00.
 		if mark := decimalMark(cells[last]); mark != 0 && (t.Separator == ',' || mark == t.mark) {
