@@ -27,18 +27,19 @@ func SameName(a, b string) bool {
 func plainName(name string) string {
 	// The first pass is for ´, which decomposes into a space and an accent.
 	name = strings.Map(plainRune, norm.NFKD.String(strings.Map(plainRune, name)))
-	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
+	return norm.NFC.String(strings.Join(strings.Fields(strings.ReplaceAll(name, "-", " - ")), " "))
 }
 
 func plainRune(r rune) rune {
 	switch {
-	case unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
+	case unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point),
+		unicode.IsControl(r) && !unicode.IsSpace(r), r == '\u0640': // which only stretches Arabic letters
 		return -1
-	case unicode.Is(unicode.Dash, r):
+	case unicode.Is(unicode.Dash, r), r == '⁃', r == '˗':
 		return '-'
 	case strings.ContainsRune("‘’‚‛‹›`´′ʹʻʼʽʾʿˈˊˋꞌ׳", r):
 		return '\''
-	case unicode.Is(unicode.Quotation_Mark, r) && r != '\'' && r != '＇':
+	case unicode.Is(unicode.Quotation_Mark, r) && r != '\'' && r != '＇', r == '\u05f4': // Hebrew's mark for an abbreviation
 		return '"'
 	case r == '\u0326': // Romanian's comma below is often typed as a cedilla
 		return '\u0327'

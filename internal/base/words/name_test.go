@@ -9,7 +9,7 @@ import (
 func TestNamesMatchAsPeopleReadThem(t *testing.T) {
 	for _, alike := range [][]string{
 		{"Ada O'Quill", "Ada O’Quill", "ADA O‘QUILL", "Ada OʼQuill", "Ada O`Quill", "Ada O´Quill", "Ada O′Quill", "Ada O＇Quill"},
-		{"Marsh-Tobin", "Marsh\u2010Tobin", "Marsh\u2011Tobin", "Marsh–Tobin", "Marsh—Tobin", "Marsh−Tobin", "Marsh－Tobin"},
+		{"Marsh-Tobin", "Marsh\u2010Tobin", "Marsh\u2011Tobin", "Marsh–Tobin", "Marsh—Tobin", "Marsh−Tobin", "Marsh－Tobin", "Marsh⁃Tobin", "Marsh – Tobin"},
 		{"Oren Pike", "Oren\u200b Pike", "\u202aOren Pike\u202c", "O\u00adren\u00a0Pike", "\ufeffOren \u2060 Pike\u200f", " oren\u3000pike\ufe0f"},
 		{"Deniz Işık", "DENİZ IŞIK", "DENIZ IŞIK", "deniz ışık", "DENI\u0307Z IS\u0327IK"},
 		{"İpek", "ipek", "IPEK", "i\u0307pek"},
@@ -17,7 +17,9 @@ func TestNamesMatchAsPeopleReadThem(t *testing.T) {
 		{"Γιώργος", "ΓΙΩΡΓΟΣ"},
 		{"Ștefan", "Ştefan", "ȘTEFAN"},
 		{"Griffin", "Griﬃn", "Ｇｒｉｆｆｉｎ"},
-		{"علی", "علي"},
+		{"علی", "علي", "علــي"},
+		{"Ada", "Ada\x00", "A\x7fda"},
+		{"בע\u05f4מ", "בע\"מ"},
 		{`"Luna" Ltd`, "«Luna» Ltd", "„Luna“ Ltd"},
 	} {
 		for _, a := range alike {
