@@ -26,14 +26,16 @@ since part of a name fails the ledger's check. A total can't show that `mars:12`
 No refusal prints the sum, and a wrong Total row no longer does either.
 
 For totals with a payee, a rule with no words at all (the last row is the sum of the others) would stop 100, 200, 300. A rule with no sums (any cell mentions a total) would stop
-every sheet with one memo such as "Total due". So a label in the reference, or a cell that says only "total", is enough, and a mention elsewhere counts only if the amount is the sum of a whole section.
-That can still be a coincidence, but it now costs a total and not the sheet. A subtotal that has a payee, has its word in a longer memo and sums one row, or part of a section, is no longer noticed without a total.
+every sheet with one memo such as "Total due". The first build doubted a memo's row if its amount was the sum of a section. That was still a guess, and paid `Total wages` with a wrong sum, so it went.
+The rule now has no sums. A label in the reference, a cell that says only "total", or a subtotal's label is enough anywhere. Any cell that begins or ends with the word is enough in the first or last row,
+where a sheet with totals has one. The price is a total for a sheet that ends with `Total due`, and that a lone `Sales total` between other rows, with a reference and both accounts, is paid unless a total is given.
 
 ## Other columns
 
 Stopping for every unknown column would stop nearly every export. So four kinds stop a sheet, by short lists of headings and words, and a false alarm costs one flag.
 The lists are model-written, cover English best, and can't be complete. Single letters count as a debit only under a heading such as `D/C`, because grades have a `D` too.
-A date ahead counts only under a heading about paying, because contracts end in the future.
+At first a date ahead counted only under a listed heading, and a tester got 21 headings and spellings paid early, from `Salary date` to `Scadenza`. So the list was turned round:
+a cell that is plainly a date ahead counts unless its heading is like `contract end`, and a month's name that isn't English may be any month.
 
 The script that re-saves files made 252 variants of three sheets and an accounts file. None was misread. It showed that `approved`, `approved.` and the same word in wide letters or decomposed accents
 counted as a mix of statuses, which is fixed. Scientific notation stays refused.
@@ -64,3 +66,19 @@ Markers that the command writes, as reservations are, could not stop a request t
 
 The folder of records is not dead, so it stays. Two outposts that can't hear each other must both pay ([the argument](bugs/n15-changed-payer.md#why-no-fix-can-be-whole)), and a token is good at one outpost.
 The folder is all that catches a row which moves between them. It also knows the runs that the fourth release began, and lists the references that have left a sheet.
+
+## What a second model tried
+
+It worked on real processes, as a clerk and an accountant, and the sections above have what it changed there. It also found these, which are fixed:
+
+- A file that was cut just after an amount lost its `original_key` or date to pay, and was paid. Seven layouts are now cut at every byte.
+- One row with an `original_key` kept the references of its whole batch out of the ledger. A sheet now has keys in all rows or none.
+- A restore that lost a key lost its reference too, and a changed payer paid again. That now stops as `possible_duplicate`, for the 5 days that a search covers.
+- With a real network's admin folder, every sheet would wait 3 s for other planets. This was read from the code, and not timed.
+- Names differed by control characters, Arabic's stretching stroke, and spaces around a hyphen.
+
+These held: a rolling upgrade from 6cd1a65 with old and new commands, references in a backup, and `original_key` with `--atomic`. Of 148 re-saved files, none was misread.
+In 169 random periods, opening balance plus statement was the closing balance: by acceptance and by stamp, at home and elsewhere, under load, with a lead and in a blackout.
+Their bounds were entries' own times, and a nanosecond either side. Settlements and the history agreed with the exported entries.
+
+Still paid: a date with no year or no format under an unknown heading, and statuses in languages that the lists lack. A file that mixes `1,350.00` and `1.350,00` can be cut to `1.35` unnoticed.

@@ -43,7 +43,7 @@ var (
 	payHeading  = regexp.MustCompile(`pay|paid|due|exec|valu|sched|send|releas|settle|transfer|process|effective|not_before|hold|zahl|f(ä|ae)llig|ausf|termin$|pag[oa]|paie|[eé]ch[eé]ance|venc|betaal|оплат|плат[её]ж|支付|付款|支払|振込|^(date|when|datum|fecha|data|дата|日期|日付)$`)
 	dateHeading = regexp.MustCompile(`date|day$|datum|fecha|_(at|on)$|дата|日`)
 	notPayDate  = regexp.MustCompile(`period|expir|days|paye[er]|(^|_)(end|next|last)($|_)|_(to|ref|reference|id|no|number|code|year)$`)
-	otherDate   = regexp.MustCompile(`start|hire|birth|contract|lease|until|valid|renew|review|retire|probation|deliver|ship|phone|version`)
+	otherDate   = regexp.MustCompile(`start|hire|birth|contract|lease|until|valid|renew|review|retire|probation|deliver|ship|phone|version|bank$|sort`)
 )
 
 // extraColumn watches the cells of one column that is not read.
@@ -160,7 +160,7 @@ func (c *extraColumn) objectTo(cell string, now func() time.Time) string {
 		switch ahead, known := isAhead(cell, dateHeading.MatchString(c.name), now); {
 		case ahead:
 			return "a date that may still be ahead"
-		case !known && c.payDates && dateHeading.MatchString(c.name) && !isNothing(cell):
+		case !known && c.payDates && (dateHeading.MatchString(c.name) || namesMonth(cell)) && !isNothing(cell):
 			return "a date that can't be read"
 		}
 	}

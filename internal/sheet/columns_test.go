@@ -29,9 +29,9 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "release_at / 2027-03-10T18:00Z", "pay month / April 2027",
 			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027", "pay no earlier than / 2027-05-15",
 			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Eräpäivä / 15.5.2027", "지급일 / 2027년 5월 15일", "Fälligkeit / 15. Mai 2027", "Дата выплаты / 15 мая 2027 г.",
-			"Vencimiento / 15 de mayo de 2027", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / May 15, 2027",
+			"Vencimiento / 15 de mayo de 2027", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / Saturday, May 15, 2027", "Scadenza / 05-15-27",
 		},
-		"a date that can't be read": {"pay date / next Friday", "release_at / +3d", "Zahlungsdatum / 15. Mai"},
+		"a date that can't be read": {"pay date / next Friday", "release_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May"},
 		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "unit / $ / €", "code / EUR / EUR / CHF", "Währung / Euro / Franken"},
 		"a debit":                   {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "x / Dr.", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
 		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / ", "approved / AB / ", "Statut / validé / en attente", "State / approved / pending", "Date paid / 2027-03-01 / "},
@@ -98,11 +98,11 @@ func TestAccountsGetTheSameCare(t *testing.T) {
 func TestASheetGivesItsKeysExactly(t *testing.T) {
 	const heading = "reference,from,to,amount,original_key\n"
 	for _, key := range []string{"007", " a b ", `=1+2,"%41"`, "key:key:", "#REF!"} {
-		if got, err := read(heading + "a,mars:1,mars:2,1.00," + KeyCell(key) + "\nb,mars:1,mars:2,1.00,\n"); err != nil || got[0].OriginalKey != key || got[1].OriginalKey != "" {
+		if got, err := read(heading + "a,mars:1,mars:2,1.00," + KeyCell(key) + "\n"); err != nil || got[0].OriginalKey != key {
 			t.Errorf("%q: got %+v, %v", key, got, err)
 		}
 	}
-	for _, rows := range []string{"a,mars:1,mars:2,1.00,7\n", "a,mars:1,mars:2,1.00,key:\n", "a,mars:1,mars:2,1.00,key:k\nb,mars:1,mars:3,2.00,key:k\n"} {
+	for _, rows := range []string{"a,mars:1,mars:2,1.00,7\n", "a,mars:1,mars:2,1.00,key:\n", "a,mars:1,mars:2,1.00,key:k\nb,mars:1,mars:3,2.00,\n", "a,mars:1,mars:2,1.00,key:k\nb,mars:1,mars:3,2.00,key:k\n"} {
 		if got, err := read(heading + rows); !strings.Contains(fmt.Sprint(err), "original_key") {
 			t.Errorf("%q: got %+v, %v", rows, got, err)
 		}

@@ -24,8 +24,8 @@ func isAhead(cell string, expected bool, now func() time.Time) (ahead, known boo
 }
 
 // wholeDate matches a cell in lower case that is plainly a date, in any language, and no code or amount.
-var wholeDate = regexp.MustCompile(`^(20\d\d ?[-./年년] ?\d\d? ?[-./月월] ?\d\d?[.日일]?|\d\d?[-./] ?\d\d?[-./] ?20\d\d|\d\d?/\d\d?/\d\d|\d\d\.\d\d\.\d\d|` +
-	`\d\d?(st|nd|rd|th|er)?[-. ]+(de )?\pL+[-., ]+(de )?20\d\d( ?г)?|\d\d?-[a-z]{3}-\d\d|[a-z]{3,9}\.? \d\d?(st|nd|rd|th)?, 20\d\d)([t ]\d\d?:\d\d.*)?$`)
+var wholeDate = regexp.MustCompile(`^(20\d\d ?[-./年년] ?\d\d? ?[-./月월] ?\d\d?[.日일]?|\d\d?[-./] ?\d\d?[-./] ?20\d\d|\d\d?/\d\d?/\d\d|\d\d[-.]\d\d[-.]\d\d|` +
+	`\d\d?(st|nd|rd|th|er)?[-. ]+(de )?\pL+[-., ]+(de )?20\d\d( ?г)?|\d\d?[- ][a-z]{3}[- ]\d\d|([a-z]+, )?[a-z]{3,9}\.? \d\d?(st|nd|rd|th)?, 20\d\d)([t ]\d\d?:\d\d.*)?$`)
 
 // A spreadsheet shows a date that has lost its format as a count of days. These are from 2009 to 2173.
 const firstSerialDate, lastSerialDate = 40_000, 99_999

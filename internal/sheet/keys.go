@@ -1,9 +1,11 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 
 	"meridian.example/meridian/internal/ledger"
@@ -54,16 +56,21 @@ func originalMemo(cell string) (string, error) {
 	return memo, nil
 }
 
-// checkKeys finds a payer's key that two rows have.
+// checkKeys finds a payer's key that two rows have, and rows without keys among rows with them.
+// The ledger keeps the references of a batch only if all its keys are the run's own.
 func checkKeys(payments []Payment, problems *Problems) {
 	rowOf := map[Payment]int{}
+	keyed := slices.ContainsFunc(payments, func(p Payment) bool { return p.OriginalKey != "" })
 	for _, p := range payments {
 		if p.OriginalKey == "" {
+			if keyed {
+				problems.Add(p.Row, errors.New("it has no original_key, unlike other rows; put its key back, or pay it from a sheet of its own if it is a new payment"))
+			}
 			continue
 		}
 		key := Payment{From: p.From, OriginalKey: p.OriginalKey}
 		if first, seen := rowOf[key]; seen {
-			problems.Add(p.Row, fmt.Errorf("its payer and original_key are also in row %d, and a key pays once; delete one of the rows, or empty its key", first))
+			problems.Add(p.Row, fmt.Errorf("its payer and original_key are also in row %d, and a key pays once; delete one of the rows", first))
 		} else {
 			rowOf[key] = p.Row
 		}

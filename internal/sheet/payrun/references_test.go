@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
@@ -125,4 +127,35 @@ func TestARunThatThePreviousReleaseBeganPaysOnce(t *testing.T) {
 			d.expect("replayed new", "march", "r,a:1,a:9,1.00,Salary", "s,a:1,a:8,1.00,Salary")
 		})
 	}
+}
+
+// keyless is an outpost that was restored with one payer's payment, but without its key or reference.
+type keyless struct {
+	Outpost
+	payer string
+}
+
+func (o keyless) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
+	response := &api.LookUpKeysResponse{KeysLostUntil: timestamppb.Now()}
+	for _, key := range r.Keys {
+		if key.Payer == o.payer && key.To != "" {
+			response.Results = append(response.Results, &api.LookUpKeysResponse_Result{DuplicateOf: "earlier"})
+			continue
+		}
+		one, err := o.Outpost.LookUpKeys(ctx, &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{key}})
+		if err != nil {
+			return nil, err
+		}
+		response.Results = append(response.Results, one.Results...)
+	}
+	return response, nil
+}
+
+func TestAChangedPayerIsStoppedIfARestoreLostItsReference(t *testing.T) {
+	d := newDesk(t)
+	d.expect("new", "a run whose keys are lost", "r,a:1,a:9,1.00,Salary")
+	d.outposts[0] = keyless{d.outposts[0], d.net.Name(0) + ":1"}
+	d.expect("possible_duplicate", "march", "r,a:2,a:9,1.00,Salary")
+	d.allow = []string{"r"}
+	d.expect("new", "march", "r,a:2,a:9,1.00,Salary")
 }
