@@ -165,11 +165,13 @@ groups:
 
       # Each replica judges by the growth since it started, so one that is new may have
       # no estimate, which is +Inf, or a wild one. The alert fires if at least half of the
-      # estimates are short, and shows the longest of the short ones.
+      # estimates are short, and shows the longest of the short ones. One disk may be smaller
+      # than the others, so a lone estimate counts too, once it has been short for six hours.
       - alert: MeridianDiskFilling
         expr: |
           max by (outpost) (meridian_disk_days < 30)
           and 2 * count by (outpost) (meridian_disk_days < 30) >= count by (outpost) (meridian_disk_days < +Inf)
+          or max by (outpost) (meridian_disk_days and max_over_time(meridian_disk_days[6h]) < 30 and meridian_disk_days offset 6h)
         for: 1h
         labels: {severity: ticket}
         annotations:

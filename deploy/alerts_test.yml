@@ -118,6 +118,19 @@ tests:
           - exp_labels: {severity: ticket, outpost: mars}
             exp_annotations: {summary: "A disk at mars fills in 20 days"}
 
+  - name: one disk of three is smaller, and fills
+    interval: 1m
+    input_series:
+      - {series: 'meridian_disk_days{instance="m1", outpost="mars"}', values: 2x480}
+      - {series: 'meridian_disk_days{instance="m2", outpost="mars"}', values: 900x480}
+      - {series: 'meridian_disk_days{instance="m3", outpost="mars"}', values: 900x480}
+    alert_rule_test:
+      - eval_time: 450m
+        alertname: MeridianDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: ticket, outpost: mars}
+            exp_annotations: {summary: "A disk at mars fills in 2 days"}
+
   - name: a contact plan is running out
     interval: 1m
     input_series:

@@ -36,6 +36,7 @@ Stopping for every unknown column would stop nearly every export. So four kinds 
 The lists are model-written, cover English best, and can't be complete. Single letters count as a debit only under a heading such as `D/C`, because grades have a `D` too.
 At first a date ahead counted only under a listed heading, and a tester got 21 headings and spellings paid early, from `Salary date` to `Scadenza`. So the list was turned round:
 a cell that is plainly a date ahead counts unless its heading is like `contract end`, and a month's name that isn't English may be any month.
+One of a council's 479,869 real invoice numbers, `32.02.13`, then stopped its sheet, so half of such a column must be dates.
 
 The script that re-saves files made 252 variants of three sheets and an accounts file. None was misread. It showed that `approved`, `approved.` and the same word in wide letters or decomposed accents
 counted as a mix of statuses, which is fixed. Scientific notation stays refused.
@@ -75,6 +76,7 @@ It worked on real processes, as a clerk and an accountant, and the sections abov
 - One row with an `original_key` kept the references of its whole batch out of the ledger. A sheet now has keys in all rows or none.
 - A restore that lost a key lost its reference too, and a changed payer paid again. That now stops as `possible_duplicate`, for the 5 days that a search covers.
 - With a real network's admin folder, every sheet would wait 3 s for other planets. This was read from the code, and not timed.
+- The alert for a filling disk stayed silent for one small disk among three.
 - Names differed by control characters, Arabic's stretching stroke, and spaces around a hyphen.
 
 These held: a rolling upgrade from 6cd1a65 with old and new commands, references in a backup, and `original_key` with `--atomic`. Of 148 re-saved files, none was misread.

@@ -60,6 +60,9 @@ type extraColumn struct {
 	notCurrency  bool
 	harmless     map[string]bool // some cells that have been examined, since most columns repeat a few
 	objection    error
+	// ahead is the first date ahead among anyDates. It counts unless most of the examined cells are no dates, as among invoice numbers.
+	ahead           error
+	dates, notDates int
 }
 
 type cellAt struct {
@@ -123,7 +126,10 @@ func (c *extraColumn) see(cell cellAt, now func() time.Time) {
 	plain := plainCell(cell.text)
 	c.status = c.status || statusWord.MatchString(plain) || c.name == "pay" && no.MatchString(plain)
 	if what := c.objectTo(plain, now); what != "" {
-		c.objection = fmt.Errorf("the column %q has %s: %q in row %d", c.name, what, cell.text, cell.row)
+		c.objection = cell.objection(c.name, what)
+	}
+	if c.anyDates && !isNothing(plain) {
+		c.countDate(cell, plain, now)
 	}
 	if len(c.harmless) < maxHarmless {
 		c.harmless[cell.text] = true
@@ -137,6 +143,23 @@ func (c *extraColumn) see(cell cellAt, now func() time.Time) {
 	} else if c.other == nil && plain != plainCell(c.first.text) {
 		c.other = &cell
 	}
+}
+
+func (c *extraColumn) countDate(cell cellAt, plain string, now func() time.Time) {
+	if !wholeDate.MatchString(plain) {
+		c.notDates++
+		return
+	}
+	c.dates++
+	if ahead, _ := isAhead(plain, true, now); ahead && c.ahead == nil {
+		c.ahead = cell.objection(c.name, dateAhead)
+	}
+}
+
+const dateAhead = "a date that may still be ahead"
+
+func (cell cellAt) objection(column, what string) error {
+	return fmt.Errorf("the column %q has %s: %q in row %d", column, what, cell.text, cell.row)
 }
 
 // plainCell leaves out what two people would type differently for one word.
@@ -156,11 +179,11 @@ func (c *extraColumn) objectTo(cell string, now func() time.Time) string {
 		if name := strings.TrimPrefix(c.name, "is_"); yes.MatchString(cell) == (stopWord.MatchString(name) || name == "skip" || name == "exclude") {
 			return "a status that holds its row back"
 		}
-	case c.payDates, c.anyDates && wholeDate.MatchString(cell):
+	case c.payDates:
 		switch ahead, known := isAhead(cell, dateHeading.MatchString(c.name), now); {
 		case ahead:
-			return "a date that may still be ahead"
-		case !known && c.payDates && (dateHeading.MatchString(c.name) || namesMonth(cell)) && !isNothing(cell):
+			return dateAhead
+		case !known && (dateHeading.MatchString(c.name) || namesMonth(cell)) && !isNothing(cell):
 			return "a date that can't be read"
 		}
 	}
@@ -187,7 +210,10 @@ func (x *extraColumns) err() error {
 	var objections []error
 	var flags []string
 	for _, c := range x.columns {
-		if err := cmp.Or(c.objection, c.mix()); err != nil {
+		if c.dates < c.notDates {
+			c.ahead = nil
+		}
+		if err := cmp.Or(c.objection, c.ahead, c.mix()); err != nil {
 			objections, flags = append(objections, err), append(flags, fmt.Sprintf("--ignore-column %q", c.name))
 		}
 	}

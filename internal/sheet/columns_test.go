@@ -29,7 +29,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "release_at / 2027-03-10T18:00Z", "pay month / April 2027",
 			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027", "pay no earlier than / 2027-05-15",
 			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Eräpäivä / 15.5.2027", "지급일 / 2027년 5월 15일", "Fälligkeit / 15. Mai 2027", "Дата выплаты / 15 мая 2027 г.",
-			"Vencimiento / 15 de mayo de 2027", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / Saturday, May 15, 2027", "Scadenza / 05-15-27",
+			"Vencimiento / 15 de mayo de 2027", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / Saturday, May 15, 2027", "Scadenza / 05-15-27", "Scadenza / subito / 15/05/2027",
 		},
 		"a date that can't be read": {"pay date / next Friday", "release_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May"},
 		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "unit / $ / €", "code / EUR / EUR / CHF", "Währung / Euro / Franken"},
@@ -56,7 +56,7 @@ func TestOtherColumnsAreIgnored(t *testing.T) {
 		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ", "debit account / 4100 / 4200",
 		"status / approved / Approved. / ａｐｐｒｏｖｅｄ", "statut / validé / valide\u0301", "status / pending", "marital status / single / married", "state / CA / NY", "approved by / Ann / Bo", "approved / yes / yes", "paid / no / no",
 		"payee sort code / 12-03-45", "payment for / market 50", "role / payee / payer", "key / 1 / 2",
-		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "bank / 12-03-45", "pay / 0.00 / 12.00",
+		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "invoice / 1041 / 32.02.13 / A7", "bank / 12-03-45", "pay / 0.00 / 12.00",
 	} {
 		text, _ := withColumn(column)
 		if got, err := readWith(text, Options{Now: march10}); len(got) != strings.Count(column, " / ") {
@@ -102,6 +102,7 @@ func TestASheetGivesItsKeysExactly(t *testing.T) {
 			t.Errorf("%q: got %+v, %v", key, got, err)
 		}
 	}
+	expectNoTotalNeeded(t, "reference,from,to,amount,memo,original_key\na,mars:1,mars:2,1.00,,key:a\nb,mars:1,mars:2,1.00,Total,key:b\n", 2_00)
 	for _, rows := range []string{"a,mars:1,mars:2,1.00,7\n", "a,mars:1,mars:2,1.00,key:\n", "a,mars:1,mars:2,1.00,key:k\nb,mars:1,mars:3,2.00,\n", "a,mars:1,mars:2,1.00,key:k\nb,mars:1,mars:3,2.00,key:k\n"} {
 		if got, err := read(heading + rows); !strings.Contains(fmt.Sprint(err), "original_key") {
 			t.Errorf("%q: got %+v, %v", rows, got, err)

@@ -17,6 +17,8 @@ const keyPrefix = "key:"
 // KeyCell gives the cell of the column original_key that has a row paid under exactly that key.
 func KeyCell(key string) string { return keyPrefix + url.PathEscape(key) }
 
+func isKeyCell(cell string) bool { return strings.HasPrefix(cell, keyPrefix) }
+
 // originalKey undoes KeyCell. An empty cell gives no key.
 func originalKey(cell string) (string, error) {
 	if cell == "" {

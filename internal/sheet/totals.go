@@ -112,7 +112,7 @@ func (t total) sums(rows tally) bool { return tally{}.plus(t.amount).sum == rows
 func (t *totals) add(r record, reference string, a entry.Amount, doubts *Problems) {
 	t.last = cellAt{row: r.row}
 	for _, cell := range r.cells {
-		if !callsItselfTotal(cell) || accountShape.MatchString(cell) {
+		if !callsItselfTotal(cell) || accountShape.MatchString(cell) || slices.ContainsFunc(r.cells, isKeyCell) { // only a payment has a key
 			continue
 		}
 		if cell == reference || saysOnlyTotal(cell) || subtotalLabel.MatchString(cell) {
