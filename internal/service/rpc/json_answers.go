@@ -51,6 +51,7 @@ func (w *jsonWriter) answer(a *api.Answer) {
 	if a.ClearedThrough != nil {
 		w.message(`,"cleared_through":`, a.ClearedThrough)
 	}
+	w.text(`,"vault":`, a.Vault)
 	w.buf = append(w.buf, '}')
 }
 
