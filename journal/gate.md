@@ -65,6 +65,8 @@ Short calls never give way, since a starved replica's honest burst looks the sam
 - **Lanes that borrow from each other.** On paper again: feeds then take the room that a new connection needs, and every cure brought the old pools back.
 - **No tie to the heap at all.** The sum below doesn't fit, so fixed lanes alone would have let callers and a catch-up pass 512 MiB together. The three large lanes now follow `memory.Short`, as the links' queues do.
   In the first version, calls in line kept more than the narrowed lane had, and a large batch failed five times of five.
+- **Half a second of safety for every stranger.** Only 416 HTTP/2 strangers fit, so 2,000 that kept reconnecting made each new connection wait 1.9 s. One that has shaken hands now has 100 ms, and the wait is 0.5 s, or 1.2 with TLS on the flood's own cores.
+  It grows with the flood, and while feeds keep most connections busy. Connections that are already open notice nothing. Counting strangers by their address would be the next step.
 
 ## Results
 

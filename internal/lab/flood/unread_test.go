@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/token"
 )
@@ -128,4 +130,23 @@ func TestNoHonestBurstIsLeftInDoubt(t *testing.T) {
 		}
 		r.wantPeakWithin(promisedMiB)
 	})
+}
+
+func TestStrangersThatKeepConnectingLeaveRoomForOthers(t *testing.T) {
+	r := start(t, false, 0)
+	var again func(net.Conn)
+	again = func(conn net.Conn) {
+		_, _ = io.WriteString(conn, http2.ClientPreface+"\x00\x00\x00\x04\x00\x00\x00\x00\x00") // and empty settings
+		_, _ = io.Copy(io.Discard, conn)                                                        // until it is closed
+		conn.Close()
+		r.connect("h2", again)
+	}
+	for range 2000 {
+		r.connect("h2", again)
+	}
+	time.Sleep(2 * time.Second)
+	began := time.Now()
+	r.wantServed()
+	t.Logf("11 calls on new connections took %v", time.Since(began))
+	r.wantPeakWithin(promisedMiB)
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// A connection that has shown no token may not have been read yet, so it is safe for youngFor. A burst waits in the kernel's queue meanwhile.
 	youngFor, acceptPoll = 500 * time.Millisecond, time.Millisecond
+	// One that has grown has shaken hands, and its first call needs no further round trip. A longer time would slow every new connection in a flood.
+	grownFor = youngFor / 5
 	// idleGrace spares a connection that is about to be used: closing it under a call would leave that call in doubt.
 	idleGrace = 2 * time.Second
 )
@@ -75,17 +77,20 @@ type Connection struct {
 	owner     Owner
 	place     *list.Element // among its owner's idlers, or nil
 	idleSince time.Time
+	safeFor   time.Duration // as a stranger
 }
 
 // Open counts a new connection, which cut closes. It waits until there is room.
 func (cs *Connections) Open(cut func(), stranger, known int64) *Connection {
 	c := &Connection{cs: cs, cut: cut}
-	c.Grow(stranger, known)
+	c.resize(stranger, known, youngFor)
 	return c
 }
 
 // Grow waits until an idle connection can be counted as stranger bytes. Its first call with a good token lowers that to known.
-func (c *Connection) Grow(stranger, known int64) {
+func (c *Connection) Grow(stranger, known int64) { c.resize(stranger, known, grownFor) }
+
+func (c *Connection) resize(stranger, known int64, safeFor time.Duration) {
 	cs := c.cs
 	stranger = min(max(stranger, cs.least), cs.size)
 	for {
@@ -100,6 +105,7 @@ func (c *Connection) Grow(stranger, known int64) {
 			c.leaveIdle()
 			cs.used, c.bytes, c.known = cs.used-c.bytes+stranger, stranger, min(max(known, cs.least), stranger)
 			c.becomeIdle(cs.strangers)
+			c.safeFor = safeFor
 		}
 		cs.mu.Unlock()
 		switch {
@@ -130,7 +136,7 @@ func (cs *Connections) victim() *Connection {
 		return nil
 	}
 	oldest := most.Front().Value.(*Connection)
-	if oldest.owner == cs.strangers && time.Since(oldest.idleSince) < youngFor {
+	if oldest.owner == cs.strangers && time.Since(oldest.idleSince) < oldest.safeFor {
 		return nil
 	}
 	return oldest
