@@ -197,3 +197,17 @@ tests:
             exp_annotations: {summary: "m1 is not voting, so one more failure may stop its outpost"}
           - exp_labels: {severity: ticket, outpost: mars, instance: m2}
             exp_annotations: {summary: "m2 is not voting, so one more failure may stop its outpost"}
+
+  - name: a vault that is out of reach for minutes, and one that is mended at once
+    interval: 15s
+    input_series:
+      - {series: 'meridian_alarm{instance="m1",outpost="mars",kind="vault"}', values: 0x3 1x12 0x8}
+      - {series: 'meridian_alarm{instance="m2",outpost="mars",kind="vault"}', values: 0x25}
+      - {series: 'meridian_alarm{instance="e1",outpost="earth",kind="vault"}', values: 0x10 1 1 0x12}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MeridianVault
+        exp_alerts:
+          - exp_labels: {severity: page, outpost: mars}
+            exp_annotations: {summary: "The vault of mars is missing, behind or damaged, so losing its disks would lose payments; `meridian status` says why"}
+      - {eval_time: 5m, alertname: MeridianVault, exp_alerts: []}

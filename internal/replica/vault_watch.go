@@ -70,8 +70,10 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 		v.behindSince.CompareAndSwap(nil, new(v.now()))
 	}
 	var trouble string
+	var lost uint64
 	unable := 0
 	for _, m := range members {
+		lost = max(lost, m.Vault.Lost)
 		if m.Vault.Trouble != "" {
 			unable++
 			if trouble == "" || m.Role == string(raftgroup.RoleLeader) {
@@ -89,6 +91,8 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 		return ""
 	case s.Damage != nil:
 		return "the vault is damaged, and is being mended: " + s.Damage.What
+	case lost > 0:
+		return fmt.Sprintf("the vault is damaged, and is being mended: it has lost log entry %d", lost)
 	case since == nil || v.now() < *since+vaultBehindFor:
 		return ""
 	case !s.Whole():
@@ -100,7 +104,7 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 // yieldIfCutOff hands over leadership if this replica can't reach the vault and a follower can, since only a leader ships.
 func (v *vaultWatch) yieldIfCutOff() {
 	own := v.keeper.Report()
-	if own.Reaches {
+	if own.Reaches && own.Lag != nil && *own.Lag < vaultBehind { // and not sooner, since a store may fail now and then for all
 		v.yieldPause = 0
 	}
 	if own.Reaches || own.Lag == nil || *own.Lag < vaultYieldAt || v.now() < v.yieldedAt+v.yieldPause {

@@ -47,6 +47,8 @@ type Vault struct {
 	// promised has, by lineage, the last index that a replica has said the vault to have. harmed says that a test has damaged it.
 	promised map[uint64]uint64
 	harmed   bool
+	// onPut, if set, is called when a replica has stored an object.
+	onPut func(name string)
 }
 
 // AddVaults gives each outpost a vault, which replicas use from their next start.
@@ -131,6 +133,9 @@ func (t *mount) Put(name string, data []byte) error {
 	v, store := t.reach()
 	if err := store.Put(name, data); err != nil {
 		return err
+	}
+	if v.onPut != nil {
+		v.onPut(name)
 	}
 	v.putAt[name] = w.Sim.Now()
 	v.Sent[path.Base(path.Dir(name))] += int64(len(data))

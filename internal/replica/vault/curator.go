@@ -30,6 +30,9 @@ type curator struct {
 	surveyAt time.Duration
 	pruned   uint64
 	garbage  []string
+	// noted is the confirmed mark as of notedAt, and settled the one that was noted at least a round before.
+	settled, noted uint64
+	notedAt        time.Duration
 	// unpruned is why the last deletion failed, until one succeeds.
 	unpruned error
 }
@@ -44,6 +47,8 @@ func (c *curator) step() {
 	v := c.Replica.View()
 	if verified := c.verified.Load(); verified == nil || *verified != v.Lineage || !v.Leading || !v.shipping() {
 		c.upload, c.pruned, c.garbage, c.unpruned = 0, 0, nil, nil
+		c.settled, c.noted = 0, 0
+		c.readBack.lost.Store(0)
 		c.mended()
 		c.rest(c.pause(&v))
 		return
@@ -84,6 +89,9 @@ func (c *curator) tend(v *View) error {
 		var damage *shipping.Damage
 		if damage, err = c.readBack.step(vault); damage != nil {
 			command = damageReport(&v.State, damage)
+		}
+		if c.readBack.lost.Load() != 0 { // the next listing shows what has been sent again
+			c.surveyAt = min(c.surveyAt, c.Runtime.Now()+c.Options.Round)
 		}
 	}
 	switch {
@@ -177,10 +185,13 @@ func (c *curator) plan(e *evidence, v *View) error {
 	for _, snapshot := range s.Snapshots {
 		kept = append(kept, snapshotName(v.Lineage, snapshot))
 	}
+	if now := c.Runtime.Now(); now >= c.notedAt+c.Options.Round {
+		c.settled, c.noted, c.notedAt = c.noted, s.Confirmed, now
+	}
 	var damage *shipping.Damage
 	var err error
 	if s.Damage == nil {
-		damage, err = c.readBack.plan(e, kept[0], max(kept[0].Index, s.From), s.Confirmed, c.Runtime.Uint64())
+		damage, err = c.readBack.plan(e, kept[0], max(kept[0].Index, s.From), c.settled, s.Confirmed, c.Runtime.Uint64())
 	}
 	if err == nil && damage == nil && s.Damage == nil && c.pruned != s.Upload.Number {
 		c.garbage, err = e.vault.garbage(v.Lineage, kept, s.Upload.Number, s.Confirmed)

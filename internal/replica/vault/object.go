@@ -75,14 +75,13 @@ func (v *Vault) put(name string, data []byte) error {
 	}
 	// Another share can be mounted in the vault's place at any time. The first look keeps the object out of it,
 	// and the second keeps an object that went there after all from counting as stored.
-	if _, err := openAs(v.store, v.Owner, v.Kind); err != nil {
+	if err := v.checkInPlace(); err != nil {
 		return err
 	}
 	if err := v.store.Put(v.root+name, data); err != nil {
 		return err
 	}
-	_, err := openAs(v.store, v.Owner, v.Kind)
-	return err
+	return v.checkInPlace()
 }
 
 // get takes an object that is missing for damage, since a listing or another object has named it.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/ledger/shipping"
 )
@@ -32,12 +33,15 @@ type readBack struct {
 	start, end, nextEntry uint64
 	// bad has the log objects that are damaged. They stay in the vault until it no longer needs that part of the log.
 	bad []logName
+	// lost is an entry that the vault was found to have lost, until it has been read there again. Otherwise it is 0.
+	lost atomic.Uint64
 	// owed is how much more was read than the pace allows.
 	owed int64
 }
 
 // plan takes in a listing. It finds what is missing at once, and leaves the rest to step.
-func (r *readBack) plan(e *evidence, snapshot SnapshotName, start, end, random uint64) (*shipping.Damage, error) {
+// The log up to settled was shipped so long ago that even a listing that lags must have it.
+func (r *readBack) plan(e *evidence, snapshot SnapshotName, start, settled, end, random uint64) (*shipping.Damage, error) {
 	m, err := e.vault.getManifest(snapshot)
 	if damaged(err) {
 		return &shipping.Damage{What: err.Error()}, nil
@@ -69,14 +73,23 @@ func (r *readBack) plan(e *evidence, snapshot SnapshotName, start, end, random u
 	r.bad = slices.DeleteFunc(r.bad, func(n logName) bool { return n.last <= start })
 	r.objects = slices.DeleteFunc(slices.Clone(e.log), func(n logName) bool { return n.last <= start || slices.Contains(r.bad, n) })
 	r.start, r.end = start, end
-	r.mendLog()
+	if lost := r.lost.Load(); lost != 0 { // a newer snapshot doesn't show that the store keeps the log
+		r.lost.Store(max(lost, start+1))
+		r.nextEntry = min(r.nextEntry, r.lost.Load())
+	}
+	r.mendLog(settled)
 	return nil, nil
 }
 
-func (r *readBack) mendLog() {
-	if has := reach(r.objects, r.start); has < r.end {
+// mendLog has the log sent again from its first gap. A gap up to the given index counts as a loss.
+func (r *readBack) mendLog(certain uint64) {
+	has := reach(r.objects, r.start)
+	if has < r.end {
 		r.log.Warn("the vault has lost part of the log, which is sent again", "from", has+1)
 		r.rewind(has)
+	}
+	if has < min(certain, r.end) {
+		r.lost.Store(has + 1)
 	}
 }
 
@@ -92,10 +105,13 @@ func (r *readBack) step(v *Vault) (*shipping.Damage, error) {
 		entries, err := v.getLog(object)
 		if damaged(err) {
 			r.bad, r.objects = append(r.bad, object), slices.Delete(r.objects, at, at+1)
-			r.mendLog()
+			r.mendLog(object.last)
 			continue
 		} else if err != nil {
 			return nil, err
+		}
+		if lost := r.lost.Load(); object.first <= lost && lost <= object.last {
+			r.lost.Store(0)
 		}
 		r.nextEntry, budget = object.last+1, budget-leastRead
 		for _, e := range entries {

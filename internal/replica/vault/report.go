@@ -17,10 +17,13 @@ type Report struct {
 	Lag *time.Duration `json:",omitempty"`
 	// Trouble says why this replica can't use the vault, if it can't.
 	Trouble string `json:",omitempty"`
-	// Reaches says that it finds the vault, and gets answers. Passed says that it has passed the check at its start.
+	// Reaches says that it can read the vault's marker. Every replica does that, so a leader may be compared with
+	// its followers by it. Passed says that it has passed the check at its start.
 	Reaches, Passed bool `json:",omitempty"`
 	// Uploading says that it is sending a snapshot, and getting further.
 	Uploading bool `json:",omitempty"`
+	// Lost is a log entry that the vault has lost, and that has not been read back since. Only a leader knows of one.
+	Lost uint64 `json:",omitempty"`
 }
 
 // Report doesn't block, even if the store does.
@@ -29,11 +32,9 @@ func (k *Keeper) Report() (r Report) {
 	if at := k.shipper.wholeAt.Load(); at != nil && k.Replica.View().Leading {
 		r.Lag = new(max(now-*at, 0))
 	}
-	if at := k.uploader.steppedAt.Load(); at != nil {
-		r.Uploading = now < *at+k.Options.Round
-	}
-	waited := k.calls.longestWait()
-	r.Reaches, r.Passed = k.reached.Load() && waited <= hungAfter, k.guard.cleared.Load() && k.guard.reason() == ""
+	waited, looked := k.calls.longestWaits()
+	r.Reaches, r.Passed = k.reached.Load() && looked <= hungAfter, k.guard.cleared.Load() && k.guard.reason() == ""
+	r.Uploading, r.Lost = k.uploader.uploading(now, r.Reaches), k.curator.readBack.lost.Load()
 	if waited > hungAfter {
 		r.Trouble = fmt.Sprintf("a call to %s has had no answer for %v", k.Store, waited.Round(time.Second))
 	}

@@ -131,6 +131,15 @@ func (s *shipper) begin(v *View) {
 				return
 			}
 		}
+		if v.State.Whole() { // the state may speak of a vault that has since been made again
+			if _, err := e.vault.getManifest(snapshotName(v.Lineage, v.State.Snapshots[0])); damaged(err) {
+				s.commit(*damageReport(&v.State, &shipping.Damage{What: err.Error()}))
+				return
+			} else if err != nil {
+				s.abort(err)
+				return
+			}
+		}
 		s.run = &shipment{vault: e.vault, lineage: v.Lineage, term: v.Term}
 		s.run.progress = progress{v.State.From, reach(e.log, max(from, v.State.From))}
 		if s.run.has < v.State.Confirmed {

@@ -11,9 +11,13 @@ import (
 // it also looks now and then whether the vault is there, since any may be the next leader.
 type uploader struct {
 	*job
-	// steppedAt is when the upload under way last got further, or nil if there is none.
+	// steppedAt is when an upload last got further, or nil if none has.
 	steppedAt atomic.Pointer[time.Duration]
+	// busyAt is when the step under way began. It is nil if there is none, or if the job has failed and sent nothing since.
+	busyAt atomic.Pointer[time.Duration]
 
+	// found is what the vault showed when the next upload became due.
+	found   *evidence
 	current *upload
 	// sent is the number of the last upload that it finished, and sentAt when.
 	sent   uint64
@@ -36,6 +40,9 @@ func (u *uploader) step() {
 	if c := u.current; c != nil && (!asked || c.number != s.Upload.Number || c.lineage != v.Lineage) {
 		u.drop()
 	}
+	if u.found != nil && (!asked || u.found.lineage != v.Lineage) {
+		u.found = nil
+	}
 	var err error
 	pause := shipEvery
 	if v.shipping() && !s.Whole() {
@@ -45,6 +52,7 @@ func (u *uploader) step() {
 	case u.current != nil:
 		pause, err = 0, u.advance()
 	case asked && v.Snapshot >= s.Wanted() && (!s.Whole() || now >= u.sentAt+u.Options.Round):
+		u.setBusy(true)
 		err = u.begin(&v)
 		if u.current != nil {
 			pause = 0
@@ -57,9 +65,25 @@ func (u *uploader) step() {
 	if err != nil {
 		u.drop()
 		u.fail(err)
-		return
+	} else {
+		u.rest(pause)
 	}
-	u.rest(pause)
+	u.setBusy(u.current != nil)
+}
+
+func (u *uploader) setBusy(busy bool) {
+	if _, failing := u.troubles.Load(u.name); busy && !failing {
+		u.busyAt.Store(new(u.Runtime.Now()))
+	} else {
+		u.busyAt.Store(nil)
+	}
+}
+
+// uploading reports whether the job is getting further. One step may list a large vault or send an extent to a slow one,
+// and a successor would be no quicker. So a step is given a minute, as long as the vault answers.
+func (u *uploader) uploading(now time.Duration, reaches bool) bool {
+	stepped, busy := u.steppedAt.Load(), u.busyAt.Load()
+	return stepped != nil && now < *stepped+u.Options.Round || busy != nil && reaches && now < *busy+6*u.Options.Round
 }
 
 // look finds out whether this replica sees the same vault as the leader.
@@ -75,12 +99,18 @@ func (u *uploader) look(v *View) error {
 	return err
 }
 
-func (u *uploader) begin(v *View) error {
-	s := &v.State
-	vault, err := u.open()
-	if err != nil {
-		return err
+// begin starts an upload once this replica's state explains the vault. It can't leave that to the leader, which may not have looked yet:
+// a snapshot from old disks would be the newest, and a restore would take it. A replica that merely lags passes when it has caught up.
+func (u *uploader) begin(v *View) (err error) {
+	if u.found == nil {
+		if u.found, err = u.gather(v.Lineage, confirmed(v)); err != nil {
+			return err
+		}
 	}
+	if now := u.Replica.View(); !now.shipping() || now.Lineage != v.Lineage || u.found.difference(&now) != "" {
+		return nil
+	}
+	s, vault := &v.State, u.found.vault
 	plan := uploadPlan{lineage: v.Lineage, number: s.Upload.Number, trustOrigin: !u.doubted, extentBytes: u.Options.ExtentBytes}
 	for _, kept := range s.Snapshots {
 		plan.bases = append(plan.bases, snapshotName(v.Lineage, kept))
@@ -129,5 +159,5 @@ func (u *uploader) drop() {
 	if u.current != nil {
 		_ = u.current.held.Close() // they were only read
 	}
-	u.current = nil
+	u.found, u.current = nil, nil
 }

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -58,6 +59,8 @@ type marker struct {
 	Version byte `json:"version"`
 	Kind    Kind `json:"kind"`
 	Owner
+	// Making is random. It tells a vault from one that was made again in its place.
+	Making string `json:"making"`
 }
 
 // Vault is a store that has been found to be an outpost's vault or backup.
@@ -70,40 +73,51 @@ type Vault struct {
 	store Store
 	// root begins the name of every object but the marker.
 	root string
-}
-
-func newVault(s Store, owner Owner, kind Kind) *Vault {
-	return &Vault{Owner: owner, Kind: kind, store: s, root: url.QueryEscape(owner.Outpost+"."+owner.Network) + "/"}
+	// making is the marker's.
+	making string
 }
 
 func (v *Vault) String() string { return v.store.String() }
 
 // Identify says whose vault or backup a store is.
 func Identify(s Store) (Owner, Kind, error) {
+	m, err := readMarker(s)
+	return m.Owner, m.Kind, err
+}
+
+func readMarker(s Store) (m marker, err error) {
 	data, err := s.Get(markerName)
 	if errors.Is(err, os.ErrNotExist) {
 		err = missing(s)
 	}
 	if err != nil {
-		return Owner{}, "", err
+		return m, err
 	}
-	var m marker
 	if json.Unmarshal(data, &m) != nil || m.Version == 0 || m.Outpost == "" || m.Kind == "" {
-		return Owner{}, "", disk.Corruptf("%s in %s is malformed; delete it and make the vault again, which keeps its content", markerName, s)
+		return marker{}, disk.Corruptf("%s in %s is malformed; delete it and make the vault again, which keeps its content", markerName, s)
 	}
-	return m.Owner, m.Kind, disk.CheckVersion("the vault at "+s.String(), m.Version, version)
+	return m, disk.CheckVersion("the vault at "+s.String(), m.Version, version)
 }
 
 // Open opens an outpost's vault or backup.
 func Open(s Store, owner Owner) (*Vault, error) {
-	found, kind, err := Identify(s)
+	m, err := readMarker(s)
 	switch {
 	case err != nil:
 		return nil, err
-	case found != owner:
-		return nil, fmt.Errorf("%w: %s holds the data of %s, and this is %s", ErrForeign, s, found, owner)
+	case m.Owner != owner:
+		return nil, fmt.Errorf("%w: %s holds the data of %s, and this is %s", ErrForeign, s, m.Owner, owner)
 	}
-	return newVault(s, owner, kind), nil
+	return &Vault{Owner: owner, Kind: m.Kind, store: s, root: url.QueryEscape(owner.Outpost+"."+owner.Network) + "/", making: m.Making}, nil
+}
+
+// checkInPlace fails unless the store is still the vault that was opened.
+func (v *Vault) checkInPlace() error {
+	now, err := openAs(v.store, v.Owner, v.Kind)
+	if err == nil && now.making != v.making {
+		return fmt.Errorf("the %s at %s has been made again", v.Kind, v)
+	}
+	return err
 }
 
 // openAs is Open for a writer.
@@ -120,7 +134,7 @@ func Create(s Store, owner Owner, kind Kind) (*Vault, error) {
 	if v, err := openAs(s, owner, kind); !errors.Is(err, ErrMissing) {
 		return v, err
 	}
-	data, err := json.Marshal(marker{version, kind, owner})
+	data, err := json.Marshal(marker{version, kind, owner, rand.Text()})
 	if err == nil {
 		err = s.Put(markerName, append(data, '\n'))
 	}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// A restore takes the newest snapshot, so one from the old disks would hide all that the true disks had shipped.
+func TestOldDisksPutNoSnapshotInTheVaultBeforeTheirLeaderHasLooked(t *testing.T) {
+	w := vaultWorld(t)
+	w.Blackout(Far, true)
+	putBack := w.imageDisks()
+	w.Settle(Far)
+	w.Sim.Run(time.Second)
+	head := w.inVault()
+	putBack()
+	w.SpoilVault(Far, VaultUnreachable)
+	w.startFar()
+	for range 30 {
+		w.Sim.Run(200 * ms)
+		_, _ = w.offer(Far, w.Bulk(Far, 1000))
+	}
+	leader, v := w.Leader(Far), w.Vaults[Far]
+	w.Require(leader.Replica.Standing().Extent.Snapshot > head, "the old disks have not overtaken the vault")
+	before := slices.Concat(v.Objects("snapshots"), v.Objects("files"))
+	leader.process.Hold(leader.loopName("vault-log"))
+	w.SpoilVault(Far, VaultWell)
+	w.Sim.Run(3 * time.Second)
+	leader.process.Release()
+	w.Sim.Run(1200 * ms)
+	w.requireFarCaught()
+	w.Require(slices.Equal(slices.Concat(v.Objects("snapshots"), v.Objects("files")), before), "the old disks added to the vault, which has %q", v.Objects("snapshots"))
+}
+
+func TestAVaultThatIsMadeAgainIsNotSaidToHaveAnythingBeforeItsFirstSnapshot(t *testing.T) {
+	for name, fault := range map[string]VaultFault{"after an outage": VaultUnmounted, "between two objects": VaultWell} {
+		t.Run(name, func(t *testing.T) {
+			w := vaultWorld(t)
+			lineage := w.farShipping().Lineage.ID
+			for round := range 8 { // the jobs take their turns in several orders
+				w.SpoilVault(Far, fault)
+				w.Sim.Run(time.Second + time.Duration(round)*130*ms)
+				w.NewVault(Far)
+				w.SpoilVault(Far, VaultWell)
+				w.Settle(Far)
+				for !w.storedInVault() {
+					w.Require(w.Sim.Now() < 5*time.Minute, "the vault is never filled")
+				}
+				entries, err := w.EntriesInVault(Far, lineage)
+				w.Require(err == nil, "a freeze is told that it is stored, and the vault gives %d entries: %v", entries, err)
+				w.AwaitVault(Far)
+			}
+		})
+	}
+}
+
+// Each uploader takes longer to list the vault than the leader waits for one that is idle.
+func TestAnUploaderThatIsSlowToBeginKeepsItsJob(t *testing.T) {
+	w := vaultWorld(t)
+	for _, m := range w.Outposts[Far] {
+		m.onVault = func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpList && strings.HasSuffix(strings.TrimSuffix(op.Path, "/"), "/files") {
+				m.process.Hold(m.loopName("vault-files"))
+				w.Sim.After(2500*ms, m.process.Release)
+			}
+			return nil
+		}
+	}
+	v := w.Vaults[Far]
+	for _, name := range v.Objects("snapshots") {
+		v.Damage(name, w.rand)
+	}
+	w.AwaitVault(Far)
+}
+
+// Sending the log again doesn't help such a store, so only a person can.
+func TestAStoreThatKeepsSpoilingTheLogKeepsTheAlarmOn(t *testing.T) {
+	for name, spoil := range map[string]func(v *Vault, object string) error{
+		"it garbles it": func(v *Vault, object string) error { return v.Put(object, []byte("not what was sent")) },
+		"it loses it":   func(v *Vault, object string) error { return v.Delete(object) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := vaultWorld(t)
+			v := w.Vaults[Far]
+			v.onPut = func(object string) {
+				if strings.Contains(object, "/log/") {
+					w.Must(spoil(v, object))
+				}
+			}
+			w.awaitVaultAlarm("damaged")
+			for end := w.Sim.Now() + 6*time.Second; w.Sim.Now() < end; w.Sim.Run(20 * ms) {
+				w.Require(w.Leader(Far).vaultAlarm() != "", "the alarm has cleared")
+			}
+			v.onPut = nil
+			w.AwaitVault(Far)
+		})
+	}
+}
