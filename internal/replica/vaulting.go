@@ -106,13 +106,16 @@ func (uncheckedError) Error() string {
 	return "this replica has yet to find that its data is as new as its vault's"
 }
 
+// OldDisks is in the vault's alarm once the outpost has halted, because its vault has what its log lacks.
+const OldDisks = "this outpost's disks are from the past"
+
 // oldDisksError is an ErrHalted that says what the vault showed.
 type oldDisksError string
 
 func (e oldDisksError) Unwrap() error { return ErrHalted }
 
 func (e oldDisksError) Error() string {
-	return "this outpost's disks are from the past, so it serves and sends nothing: " + string(e) +
+	return OldDisks + ", so it serves and sends nothing: " + string(e) +
 		"; stop its replicas, and put the newer disks back or run `meridian backup restore --from-vault`"
 }
 

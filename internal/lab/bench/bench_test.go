@@ -126,13 +126,23 @@ func TestABadTraceIsFoundBeforeTheNetworkStarts(t *testing.T) {
 }
 
 func TestAForkEndsTheRunWithAVerdict(t *testing.T) {
-	report, err := run(t.Context(), small(t, 2, 1), scenario{
+	o := small(t, 2, 1)
+	o.Network.Outposts[1].Vault = "none"
+	putOldDisksBack(t, o, "raised the fork alarm")
+}
+
+func TestOldDisksThatAVaultCatchesEndTheRunWithAVerdict(t *testing.T) {
+	putOldDisksBack(t, small(t, 2, 1), "disks are from the past")
+}
+
+func putOldDisksBack(t *testing.T, o Options, finding string) {
+	report, err := run(t.Context(), o, scenario{
 		payments: func(*network.Network) int64 { return 100 },
 		drive: func(r *rig) error {
 			if err := errors.Join(r.startLoad(traffic{batch: 10, payments: 100}).wait(), r.drain()); err != nil {
 				return err
 			}
-			// With its witness gone, only a peer can tell that this disk is from the past.
+			// With its witness gone, only a peer or the vault can tell that this disk is from the past.
 			for _, action := range []string{"kill", "restore-old", "reboot"} {
 				if err := r.faults(action, "earth-2"); err != nil {
 					return err
@@ -141,7 +151,7 @@ func TestAForkEndsTheRunWithAVerdict(t *testing.T) {
 			return r.await("what never comes", func() (bool, error) { return false, nil })
 		},
 	})
-	if err != nil || report.Verified() || !strings.Contains(fmt.Sprint(report.Findings), "raised the fork alarm") {
+	if err != nil || report.Verified() || !strings.Contains(fmt.Sprint(report.Findings), finding) {
 		t.Errorf("got %+v, %v", report, err)
 	}
 }

@@ -78,13 +78,13 @@ func (r *rig) watchReplica(p *watchedReplica) {
 }
 
 // errForked ends a run whose verdict is known: finality has stopped for good, so nothing is worth waiting for.
-var errForked = errors.New("an outpost has raised the fork alarm, and finality has stopped")
+var errForked = errors.New("an outpost has found a fork or old disks, and finality has stopped")
 
-// forked records a fork alarm at a replica's own outpost as a broken promise.
+// forked records a fork or old disks at a replica's own outpost as a broken promise.
 func (r *rig) forked(p *watchedReplica, status *api.Status) error {
 	for _, alarm := range status.Outposts[p.Home].Alarms {
-		if alarm.Kind == string(replica.AlarmFork) {
-			r.checker.Fail(check.RulePrefix, "%s raised the fork alarm: %s", p.Name, alarm.Detail)
+		if alarm.Kind == string(replica.AlarmFork) || strings.Contains(alarm.Detail, replica.OldDisks) {
+			r.checker.Fail(check.RulePrefix, "%s raised the %s alarm: %s", p.Name, alarm.Kind, alarm.Detail)
 			return errForked
 		}
 	}
