@@ -5,6 +5,7 @@ package trial
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"hash"
 	"iter"
@@ -24,6 +25,7 @@ type record struct {
 	stamp            int64
 	stream           entry.Outpost
 	number, position uint64
+	extra            string // in hexadecimal
 }
 
 // pages yields the packed history up to a position, or all that is final if that is 0.
@@ -66,8 +68,16 @@ func (tr *trial) history(c *client.Client, until uint64) iter.Seq2[packedRecord,
 				size, stream := recordHeader+int(le.Uint16(b[34:])), entry.Outpost(b[32])
 				position++
 				counts[stream]++
-				f := fields{entry.Kind(b[33]), entry.Account(le.Uint32(b[24:])), entry.Account(le.Uint32(b[28:])), int64(le.Uint64(b[16:])), string(b[recordHeader:size])}
-				if !yield(packedRecord{record{f, int64(le.Uint64(b)), stream, counts[stream], position}, b[:size]}, nil) {
+				kind, memo := b[33], recordHeader
+				if kind >= 128 { // a trial sets only the flags that have no field, so their byte is all there is
+					kind, memo = kind-128, memo+1
+					if memo > size || b[recordHeader] == 0 || b[recordHeader] > 3 {
+						err = errors.New("a record of the history has extra fields that nothing asked for")
+						break
+					}
+				}
+				f := fields{entry.Kind(kind), entry.Account(le.Uint32(b[24:])), entry.Account(le.Uint32(b[28:])), int64(le.Uint64(b[16:])), string(b[memo:size])}
+				if !yield(packedRecord{record{f, int64(le.Uint64(b)), stream, counts[stream], position, hex.EncodeToString(b[recordHeader:memo])}, b[:size]}, nil) {
 					return
 				}
 				b = b[size:]
@@ -155,7 +165,7 @@ func (r *replay) move(e record) (wrong string) {
 func (r *replay) shows(row *api.Entry, e record) bool {
 	names := func(text string, a entry.Account) bool { return a.None() && text == "" || text == r.account(a) }
 	return row.Outpost == r.sites[e.stream].name && row.Number == e.number && row.Stamp.AsTime().UnixNano() == e.stamp &&
-		row.Kind == e.kind.String() && row.AmountMinor == e.amount && row.Memo == e.memo && names(row.From, e.from) && names(row.To, e.to)
+		row.Kind == e.kind.String() && row.AmountMinor == e.amount && row.Memo == e.memo && row.Extra == e.extra && names(row.From, e.from) && names(row.To, e.to)
 }
 
 func (r *replay) find(among []posting, row *api.Entry) (int, bool) {
