@@ -64,7 +64,9 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 	if err := v.check(); errors.Is(err, ErrHalted) {
 		return err.Error()
 	}
-	if lag == nil || *lag < vaultBehind {
+	l := v.state.ledger.Load()
+	tooEarly := l != nil && l.Format() < ledger.Format5
+	if !tooEarly && (lag == nil || *lag < vaultBehind) {
 		v.behindSince.Store(nil)
 	} else {
 		v.behindSince.CompareAndSwap(nil, new(v.now()))
@@ -95,6 +97,8 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 		return fmt.Sprintf("the vault is damaged, and is being mended: it has lost log entry %d", lost)
 	case since == nil || v.now() < *since+vaultBehindFor:
 		return ""
+	case tooEarly:
+		return "the vault gets nothing until the outpost is in format 5; finish the upgrade, and replace any replica that is down for good"
 	case !s.Whole():
 		return fmt.Sprintf("the vault lacks the last %v, until it has been sent a snapshot", lag.Round(time.Second))
 	}

@@ -110,3 +110,24 @@ func TestOldDataWaitsForItsPeersUnlessAnOperatorSaysThatAllAreUpgraded(t *testin
 		w.Require(s.Format == ledger.NewestFormat && s.CommonFormat == ledger.Format4 && alarm == "", "it is in format %d of %d, with the alarm %q", s.Format, s.CommonFormat, alarm)
 	}
 }
+
+// A dead replica or an older peer can hold the format back for long, and no vault is filled before format 5.
+func TestAVaultThatWaitsForTheFormatIsAnAlarm(t *testing.T) {
+	w, m := storedByTheThirdRelease(t)
+	w.AddVaults()
+	alarmAfterRestart := func() string {
+		m.Kill()
+		m.Start()
+		w.Sim.Run(15 * time.Second)
+		alarms := m.Own().Alarms
+		if i := slices.IndexFunc(alarms, func(a replica.Alarm) bool { return a.Kind == replica.AlarmVault }); i >= 0 {
+			return alarms[i].Detail
+		}
+		return ""
+	}
+	alarm := alarmAfterRestart()
+	w.Require(strings.Contains(alarm, "format 5"), "in format 4, the alarm is %q", alarm)
+	w.allUpgraded = true
+	alarm = alarmAfterRestart()
+	w.Require(alarm == "", "in format 5, the alarm is %q", alarm)
+}
