@@ -52,8 +52,9 @@ func (l *Lab) spawn(current run, name, dir string, stdin *os.File, args ...strin
 	if stdin != nil {
 		c.cmd.Stdin = stdin
 	}
-	// Of two settings of a variable, the later counts. No older release can be running, since a run starts the whole network.
-	c.cmd.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(l.threadsEach()), "MERIDIAN_ALL_UPGRADED=true"}, os.Environ(), current.Env)
+	// Of two settings of a variable, the later counts.
+	defaults := []string{"GOMAXPROCS=" + strconv.Itoa(l.threadsEach()), "MERIDIAN_ALL_UPGRADED=" + strconv.FormatBool(current.starting)}
+	c.cmd.Env = slices.Concat(defaults, os.Environ(), current.Env)
 	// In a session of its own it gets no Ctrl-C or hang-up from the terminal.
 	c.cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := c.cmd.Start(); err != nil {

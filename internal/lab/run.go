@@ -26,6 +26,8 @@ type run struct {
 	ID     string   `toml:"id"`
 	Binary string   `toml:"binary"`
 	Env    []string `toml:"env"`
+	// starting is set while the whole network is being started, when no older release can be running. It is not stored.
+	starting bool
 }
 
 func runPath(root string) string { return filepath.Join(folder.LabDir(root), "run.toml") }

@@ -63,7 +63,7 @@ func Start(ctx context.Context, o Options) (*Lab, error) {
 }
 
 func (l *Lab) launch(ctx context.Context, o Options) (err error) {
-	current := run{ID: rand.Text(), Binary: o.Binary, Env: o.Env}
+	current := run{ID: rand.Text(), Binary: o.Binary, Env: o.Env, starting: true}
 	if current.Binary == "" {
 		current.Binary, err = os.Executable()
 	} else {
