@@ -21,12 +21,11 @@ const (
 	silentAfter    = 10 * heartbeatEvery
 )
 
-// heartbeat is what a receiver tells its replicas to show that it runs. It begins with the version
-// of a link's datagrams and is too short to be one, so every release can discard it quietly.
+// heartbeat begins what a receiver tells its replicas to show that it runs. The previous release also sends it alone.
 var heartbeat = []byte("\x01receiver")
 
 // heartbeatOf is a heartbeat that names the receiver's address in the network file, which address translation
-// may hide. It too is shorter than any datagram of a link.
+// may hide. It is shorter than any datagram of a link.
 func heartbeatOf(address string) []byte {
 	return binary.LittleEndian.AppendUint64(slices.Clip(heartbeat), xxh3.HashString(address))
 }
@@ -83,7 +82,7 @@ func (r *Receiver) Copy() {
 func (r *Receiver) SendHeartbeats(ctx context.Context) {
 	w := r.NewWriter(&r.resolver)
 	for {
-		r.tell(w, [][]byte{heartbeat, heartbeatOf(r.address)}) // earlier releases know only the first
+		r.tell(w, [][]byte{heartbeatOf(r.address)})
 		select {
 		case <-ctx.Done():
 			return

@@ -207,7 +207,7 @@ func (s *Socket) Serve(deliver func(datagram []byte) (fresh bool)) {
 		}
 		for _, d := range batch {
 			if isHeartbeat(d.Bytes) {
-				// A receiver that has left the file may still run. Earlier releases' heartbeats name no address.
+				// A receiver that has left the file may still run.
 				if receiver := n.Outposts[s.home].Receiver; receiver != "" && (d.From == local[len(local)-1] || bytes.Equal(d.Bytes, heartbeatOf(receiver))) {
 					s.receiverHeard.Store(new(time.Now()))
 				}
