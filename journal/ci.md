@@ -28,3 +28,5 @@ Profiles of the simulator and of the links' tests are flat. No function of the h
 - **A failed step no longer hides the later ones,** and the run ends with its slowest tests.
 
 `deploy/alerts_test.yml` turned out never to have been run by CI. It is now.
+
+A model that had not made the change compared the two scripts, and the names, tags, skips and seeds of the two trees' tests. Apart from the race runs above, no test that still exists has stopped running.

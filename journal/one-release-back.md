@@ -71,3 +71,28 @@ An old folder's identity is kept word for word, since it names the witness, and 
 | An old cursor after a forgotten restore | Ended. This release always puts the cuts in a cursor. An older cursor is refused with what to do, which [is the only right answer](bugs/old-cursor-refused-after-forgotten-restore.md) |
 | The third release's batch key | Kept. Refusing whatever may be such a key [also refuses batches that are new](bugs/released-batch-key-pays-again.md) |
 | A tail after the third release's restore | Kept. The two histories leave the same data, so a refusal would lose an acknowledged payment in one of them |
+
+## What a tester tried
+
+A model that had not written the code followed the changelog on production folders, with the programs of the first, third and fourth releases.
+
+| Found | Now |
+|---|---|
+| An outpost whose format was held back, as by a dead replica, had a vault that got nothing, and no alarm | The alarm `vault` says so |
+| An emulated network gave the word `--all-upgraded` at every restart of a replica. An outpost that was restarted beside the third release then moved to format 5 with no alarm | Only the start of the whole network gives that word. `cli.TestTheThirdReleaseIsMetWithTheStepToTake` |
+| The changelog's `replica adopt` failed as written, and it allowed the old program to restore an outpost that had moved | Both steps are rewritten |
+| A receiver still sent a second heartbeat, for the third release | Deleted |
+| `TestKeysSayWhereTheyBelong` would have passed with no table, and no test cut a snapshot inside a tail. Real old backups were no longer harmed, nor young data swapped | All are tested again |
+
+These held:
+
+- Two storms under the independent recorder, from the fourth release. One had replicas going back and forth between the releases, and one had power cuts, snapshots and a restore. The recorder first had to learn extra fields, and that `as_of` leaves out its own time.
+- Sheets, atomic batches, freezes and `clock accept` under a new leader with an old follower. Going back afterwards, also in a folder that the new `replica replace` wrote.
+- A vouch after a power cut in the middle of an upgrade, and two old disks that came back on the old program.
+- Logs of the first and third releases with 130,000 and 70,000 payments and no snapshot, killed as they were replayed and raised.
+- Each edit of the roster or of `format`, in folders of both releases.
+- A restore with the fourth release in a network that has moved to format 5. It stops at the first entry with extra fields, names the upgrade, and ends once that is done.
+
+Four known issues ended: the two about old machines beside the third release, the upgrade that waited for a peer, and the old cursor. The last ended only for new cursors.
+We looked again at refusing in the two cases that remain. `possible_duplicate` would be a true answer for the batch key, but format 4 didn't record which keys are older than itself.
+So every upgraded outpost would search all accounts for each batch, and a holder's old key could stop a payroll. The tail needs an operator to say which history was true, in the middle of a closing, and no command does that.

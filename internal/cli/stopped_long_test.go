@@ -173,15 +173,43 @@ func (u *upgrade) requireStored(n stoppedNetwork, facts stoppedFacts) {
 	u.requireAgreement()
 }
 
+func TestEveryHarmToAnEarlierReleasesBackupIsFound(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"v1", "v2", "v3", "v4"} {
+		t.Run(name, func(t *testing.T) {
+			u, _ := unpack(t, name)
+			u.check(os.RemoveAll(u.path(".meridian/mars-1/data")))
+			u.requireEveryHarmIsFound("monday", "backup restore monday --replica mars/1 --yes")
+		})
+	}
+}
+
 // requireUnmarkedDataIsChecked is for the second release, which didn't write down whose data a folder holds.
 func (u *upgrade) requireUnmarkedDataIsChecked() {
 	u.requireForeign(".meridian/earth-1/data", "foreign data")
+	u.requireUnproven("mars/2")
+	u.run("replica adopt --replica mars/2", 1, "not confirmed")
+	u.run("replica adopt --replica mars/2 --yes --json", 0, `"adopted":true`)
+
+	// Nothing in another network's young data shows whose it is.
+	other := &operator{t: u.t, dir: u.path("other")}
+	other.extract(stoppedNetwork{name: "v1"}.archive())
+	const data = ".meridian/mars-3/data"
+	u.check(errors.Join(os.Rename(u.path(data), u.path("own")), os.Rename(other.path(data), u.path(data))))
+	u.requireUnproven("mars/3")
+	u.check(errors.Join(os.RemoveAll(u.path(data)), os.Rename(u.path("own"), u.path(data))))
+}
+
+// requireUnproven has a replica refuse its data, and leave it as it is.
+func (u *upgrade) requireUnproven(replica string) {
+	u.t.Helper()
+	data := ".meridian/" + strings.Replace(replica, "/", "-", 1) + "/data"
+	before := u.contentsOf(data)
 	ctx, cancel := context.WithTimeout(u.t.Context(), 30*time.Second) // ends a replica that starts
 	defer cancel()
-	node := exec.CommandContext(ctx, u.new, "node", "--dir", u.folder("mars/2"))
+	node := exec.CommandContext(ctx, u.new, "node", "--dir", u.folder(replica))
 	if out, err := node.CombinedOutput(); !strings.Contains(string(out), "meridian replica adopt") || node.ProcessState.ExitCode() != 1 {
 		u.t.Fatalf("a replica on unmarked data: %v\n%s", err, out)
 	}
-	u.run("replica adopt --replica mars/2", 1, "not confirmed")
-	u.run("replica adopt --replica mars/2 --yes --json", 0, `"adopted":true`)
+	u.requireUnchanged(data, before)
 }

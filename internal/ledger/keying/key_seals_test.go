@@ -14,11 +14,12 @@ func TestKeysSayWhereTheyBelong(t *testing.T) {
 	o.Tick(0)
 	o.Pay(Account(Earth, 1), Account(Earth, 2), 1)
 	o.UntilSnapshot()
-	plain := false
+	plain, tables := false, 0
 	for _, file := range o.LastSnapshot.Files {
 		if !strings.HasSuffix(file.Name, ".keys") {
 			continue
 		}
+		tables++
 		f, err := o.FS.Open("/ledger/" + file.Name)
 		Must(t, err)
 		data, err := io.ReadAll(f)
@@ -28,5 +29,6 @@ func TestKeysSayWhereTheyBelong(t *testing.T) {
 			plain = plain || disk.Sum(data[:size]) == disk.SealedSum
 		}
 	}
+	Want(t, "the tables", tables, 1)
 	Want(t, "whether the first page has a plain checksum", plain, false)
 }

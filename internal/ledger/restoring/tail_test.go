@@ -19,7 +19,9 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 		back       entry.Number
 		creditLost bool
 		// overtaken means that the third release opened another life first.
-		overtaken      bool
+		overtaken bool
+		// snapshot means that the disk is of format 4, and that a snapshot is cut as its tail is replayed.
+		snapshot       bool
 		remade, covers entry.Number
 	}{
 		"all of it is made again":       {remade: 3},
@@ -27,10 +29,15 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 		"the peers have all of it":      {back: 3},
 		"the credit is lost with Earth": {creditLost: true, remade: 3, covers: 1},
 		"another life was opened first": {overtaken: true, remade: 3},
+		"a snapshot has the tail":       {snapshot: true, back: 1, remade: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e, o := NewOutpost(t, Earth), NewOutpost(t, Mars)
-			e.Writes, o.Writes = ledger.Format2, ledger.Format2
+			format := ledger.Format2
+			if c.snapshot {
+				format = ledger.Format4
+			}
+			e.Writes, o.Writes = format, format
 			e.Pay(Account(Earth, 1), Account(Mars, 2), OpeningBalance)
 			others := []*Outpost{e, NewOutpost(t, Ceres)}
 			for _, each := range append(others, o) {
@@ -44,8 +51,11 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 				tail = append(tail, ledger.Request{From: Account(Mars, 2), To: Account(Earth, 1), Amount: amount, Key: o.NewKey()})
 				Want(t, "the tail's number", o.Request(tail[i]).Number, committed+1+entry.Number(i))
 			}
-			o.Tick(time.Second)
-			Want(t, "the format after the mark", o.Format(), ledger.Format2)
+			if o.Tick(time.Second); c.snapshot {
+				o.UntilSnapshot()
+				o.Crash()
+			}
+			Want(t, "the format after the mark", o.Format(), format)
 			var back ledger.Step
 			if c.back > 0 {
 				piece, err := o.Summary().View.Piece(Mars, committed+1, committed+c.back, true)
