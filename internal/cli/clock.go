@@ -22,7 +22,7 @@ type acceptClockCommand struct {
 }
 
 func (*acceptClockCommand) Help() string {
-	return `An outpost jumps to its machines' clocks by itself only if they are at most an hour ahead of its own. Beyond that it raises the clock alarm, as after a long power cut. If the machines are right, this is your word for it. If they are wrong, set them instead. An outpost's clock that is ahead needs no command: it runs slow until it is back.
+	return `An outpost jumps to its machines' clocks by itself only if they are at most an hour ahead of its own. Beyond that it raises the clock alarm, as after a long power cut. If the machines are right, this is your word for it. If they are wrong, set them instead. An outpost's clock that is ahead stays where it is, and runs slow until it is back. It needs this command only if the alarm says so, to end a doubt.
 
 Example:
 
@@ -47,7 +47,7 @@ func (c *acceptClockCommand) Run(ctx context.Context, env *Env) error {
 		}
 		fmt.Fprintf(&question, "  %s/%d  %s\n", name, r.Number, shows)
 	}
-	question.WriteString("It will move to the latest time that most of them have reached, and every other\noutpost will follow. Stamps never go back, so this can't be undone. Are they right?")
+	question.WriteString("It will move forward to the latest time that most of them have reached, and every other\noutpost will follow. Stamps never go back, so this can't be undone. Are they right?")
 	if err := c.confirm(ctx, env, question.String()); err != nil {
 		return err
 	}

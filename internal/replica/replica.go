@@ -108,6 +108,7 @@ func (r *Replica) ControlAsync(c ledger.Control, done func(error)) {
 
 // AcceptClockAsync is how an operator declares that the replicas' wall clocks are
 // right. It moves the outpost's clock forward to them, however far, and gives the time.
+// A clock that is ahead of them stays where it is, and is no longer in doubt.
 // No clock moves until the command is applied. by has only By and Call.
 func (r *Replica) AcceptClockAsync(by ledger.Control, done func(entry.Time, error)) {
 	if _, err := r.controller.mayPropose(); err != nil {
@@ -119,11 +120,16 @@ func (r *Replica) AcceptClockAsync(by ledger.Control, done func(entry.Time, erro
 		done(0, ErrNoMajority)
 	case r.time.split():
 		done(0, fmt.Errorf("%w: %s", ledger.ErrControl, explainSplit))
-	case was.Sub(wall) > clock.Bound:
+	case was.Sub(wall) > clock.Bound && !r.time.inDoubt():
 		done(0, fmt.Errorf("%w: accepting only moves a clock forward, and %s", ledger.ErrControl, explainAhead(was.Sub(wall))))
 	default:
 		by.AcceptClock, by.Accepted = true, wall
-		r.ControlAsync(by, func(err error) { done(r.Now(), err) })
+		r.ControlAsync(by, func(err error) {
+			if err == nil {
+				r.time.accepted()
+			}
+			done(r.Now(), err)
+		})
 	}
 }
 

@@ -90,7 +90,7 @@ type stepClock interface {
 	reading() entry.Time
 	inDoubt() bool
 	pull(reading entry.Time)
-	vouch(reading entry.Time)
+	vouch(from entry.Outpost, reading entry.Time)
 	confirm(outposts func() []OutpostStatus)
 }
 
@@ -247,7 +247,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		// A promise has the count from when it was made, and the clock from when it was sent. A clock in doubt completes no period.
 		if !m.Promise && !m.InDoubt {
 			heard.Clock = m.Clock
-			s.clock.vouch(m.Clock)
+			s.clock.vouch(m.Stream, m.Clock)
 		}
 		step.Watermarks = append(step.Watermarks, heard)
 	}

@@ -111,8 +111,13 @@ func (t *timekeeper) inDoubt() (is bool) {
 }
 
 // vouch takes in a reading that pull has had, if its outpost has no doubt of it.
-func (t *timekeeper) vouch(reading entry.Time) {
-	t.update(func(c *clock.Clock, uptime time.Duration) { c.Vouch(reading, uptime) })
+func (t *timekeeper) vouch(from entry.Outpost, reading entry.Time) {
+	t.update(func(c *clock.Clock, uptime time.Duration) { c.Vouch(from, reading, uptime) })
+}
+
+// accepted follows an operator's word that the machines are right, once the clock has reached them.
+func (t *timekeeper) accepted() {
+	t.update(func(c *clock.Clock, uptime time.Duration) { c.Accept(uptime) })
 }
 
 // disputed reports whether the clock is in doubt, and the machines can't show that a time is still to come. It takes no lock.
@@ -223,6 +228,9 @@ func (t *timekeeper) alarm(leading bool) (detail string) {
 			detail = "new payments are marked date_in_doubt, because " + explainSplit
 		case tooFar && off > 0:
 			detail = fmt.Sprintf("the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, new payments are dated that much early, and are marked date_in_doubt unless another outpost vouches for the clock, so run `meridian clock accept`", off.Round(time.Second))
+		case tooFar && leading && c.InDoubt(t.doubted, uptime):
+			detail = fmt.Sprintf("the outpost's clock is %v ahead of the replicas' wall clocks, so they can't show how long it was stopped, and new payments are marked date_in_doubt "+
+				"until another outpost vouches for it; if they are wrong, set them; if they are right, run `meridian clock accept`", (-off).Round(time.Second))
 		case tooFar:
 			detail = explainAhead(-off)
 		}

@@ -63,6 +63,8 @@ type Clock struct {
 	// kept says that the clock is known not to have missed any time while its machine was off.
 	kept   bool
 	surety surety
+	// vouched is each other outpost's newest reading that was in no doubt.
+	vouched [entry.MaxOutposts]entry.Time
 
 	walls   []sample
 	peers   []peer

@@ -10,30 +10,38 @@ import (
 // From inside an outpost, a clock that has missed a long power cut looks just like one whose machines are fast. It
 // keeps its own time in both cases, since a stamp can't be taken back, and says that its dates are in doubt.
 
-// surety is what other outposts' readings have shown of a clock that its machines don't bear out.
+// surety is what has been shown of a clock that its machines don't bear out, since they came to be lag ahead of it.
 type surety struct {
-	// newest is the highest of those readings. They have kept coming since the uptime since, with the machines lag ahead of the clock.
-	newest   entry.Time
-	lag      time.Duration
-	since    time.Duration
-	watching bool
-	// given says that they came for long enough to be no leftovers from before the machines and the clock parted.
+	lag time.Duration
+	// given says that another outpost or an operator has vouched for the clock.
 	given bool
+	// runs has, by outpost, the first of the readings that have kept pace with the uptime ever since.
+	runs [entry.MaxOutposts]sample
 }
 
 // Vouch takes in a reading of another outpost that has no doubt of its clock. Reach must have had it first. A clock that such
 // readings keep leaving where it is must be right, whatever its machines show.
-func (c *Clock) Vouch(reading entry.Time, uptime time.Duration) {
+//
+// Only a clock that is seen to run counts. A relay repeats old readings, a paused machine finds some in its socket, and
+// each outpost that starts after a power cut may send its last one from before the cut.
+func (c *Clock) Vouch(from entry.Outpost, reading entry.Time, uptime time.Duration) {
 	lag, known := c.lag(uptime)
-	if !known || reading <= c.surety.newest {
+	if !known || reading <= c.vouched[from] {
 		return
 	}
-	s := &c.surety
-	if !s.watching {
-		s.lag, s.since, s.watching = lag, uptime, true
+	c.vouched[from] = reading
+	first := &c.surety.runs[from]
+	if first.time == 0 || reading.Sub(first.time.Add(uptime-first.at)).Abs() > c.slack()/2 {
+		*first = sample{reading, uptime}
+	} else if uptime-first.at >= c.slack() {
+		c.surety.lag, c.surety.given, c.kept = lag, true, true
 	}
-	if s.newest = reading; uptime-s.since >= c.slack() {
-		s.lag, s.given, c.kept = lag, true, true
+}
+
+// Accept takes an operator's word that the machines are right. A clock that has reached them is then not behind, however far ahead it is.
+func (c *Clock) Accept(uptime time.Duration) {
+	if lag, known := c.lag(uptime); known && lag <= c.slack() {
+		c.surety.lag, c.surety.given, c.kept = lag, true, true
 	}
 }
 
@@ -49,7 +57,7 @@ func (c *Clock) lag(uptime time.Duration) (_ time.Duration, known bool) {
 	}
 	lag := wall.Sub(c.now)
 	if (lag - c.surety.lag).Abs() > c.slack() {
-		c.surety = surety{newest: c.surety.newest}
+		c.surety = surety{lag: lag}
 	}
 	return lag, true
 }
