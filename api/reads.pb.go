@@ -1491,8 +1491,11 @@ type HistoryPage struct {
 	Incarnations []string `protobuf:"bytes,7,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// Marks of the history before the page and up to its end, the same at every outpost. If a page's mark_before is not
 	// the last page's mark_after, a restore has changed entries that were read. Both are 0 until the page's start is final.
-	MarkBefore    uint64 `protobuf:"fixed64,8,opt,name=mark_before,json=markBefore,proto3" json:"mark_before,omitempty"`
-	MarkAfter     uint64 `protobuf:"fixed64,9,opt,name=mark_after,json=markAfter,proto3" json:"mark_after,omitempty"`
+	MarkBefore uint64 `protobuf:"fixed64,8,opt,name=mark_before,json=markBefore,proto3" json:"mark_before,omitempty"`
+	MarkAfter  uint64 `protobuf:"fixed64,9,opt,name=mark_after,json=markAfter,proto3" json:"mark_after,omitempty"`
+	// If a bound is a time: the spans of doubt that overlap the period. Their entries lie where their stamps put them,
+	// and may truly belong to a later period.
+	DatesInDoubt  []*DoubtSpan `protobuf:"bytes,10,rep,name=dates_in_doubt,json=datesInDoubt,proto3" json:"dates_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1591,13 @@ func (x *HistoryPage) GetMarkAfter() uint64 {
 		return x.MarkAfter
 	}
 	return 0
+}
+
+func (x *HistoryPage) GetDatesInDoubt() []*DoubtSpan {
+	if x != nil {
+		return x.DatesInDoubt
+	}
+	return nil
 }
 
 type GetHashRequest struct {
@@ -2333,7 +2343,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\bR\x06packed\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x12\n" +
-	"\x04zstd\x18\x06 \x01(\bR\x04zstd\"\xb5\x02\n" +
+	"\x04zstd\x18\x06 \x01(\bR\x04zstd\"\xf3\x02\n" +
 	"\vHistoryPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\fR\x06packed\x12\x14\n" +
@@ -2345,7 +2355,9 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\vmark_before\x18\b \x01(\x06R\n" +
 	"markBefore\x12\x1d\n" +
 	"\n" +
-	"mark_after\x18\t \x01(\x06R\tmarkAfter\">\n" +
+	"mark_after\x18\t \x01(\x06R\tmarkAfter\x12<\n" +
+	"\x0edates_in_doubt\x18\n" +
+	" \x03(\v2\x16.meridian.v1.DoubtSpanR\fdatesInDoubt\">\n" +
 	"\x0eGetHashRequest\x12\x1f\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01B\v\n" +
 	"\t_position\"h\n" +
@@ -2451,18 +2463,19 @@ var file_meridian_v1_reads_proto_depIdxs = []int32{
 	1,  // 32: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
 	27, // 33: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 34: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	1,  // 35: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 36: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	25, // 37: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 38: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 39: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	28, // 40: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	0,  // 41: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	3,  // 35: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	1,  // 36: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 37: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	25, // 38: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 39: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 40: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	28, // 41: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	0,  // 42: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }

@@ -33,6 +33,13 @@ type historySummary struct {
 	At            string `json:"at"`
 	LastPosition  uint64 `json:"last_position"`
 	FinalPosition uint64 `json:"final_position"`
+	coverageReport
+}
+
+// noteDoubts takes in the first page's spans of doubt. Later pages start at a position.
+func (s *historySummary) noteDoubts(env *Env, page *api.HistoryPage) {
+	s.DatesInDoubt = doubtSpans(page.DatesInDoubt)
+	fmt.Fprint(env.Stderr, s.caveat(s.At))
 }
 
 func (c *historyCommand) Run(ctx context.Context, env *Env) error {
@@ -91,6 +98,9 @@ func (c *historyCommand) export(ctx context.Context, env *Env, outpost *client.C
 		if err != nil {
 			return err
 		}
+		if written == 0 {
+			summary.noteDoubts(env, page)
+		}
 		if complete = page.Complete; !out.begun {
 			out.encoder.IDColumn = len(page.Incarnations) > 0
 			history.Encoder = out.encoder
@@ -122,6 +132,9 @@ func (c *historyCommand) export(ctx context.Context, env *Env, outpost *client.C
 	page, err := outpost.GetHistory(ctx, request)
 	if err != nil {
 		return err
+	}
+	if written == 0 {
+		summary.noteDoubts(env, page)
 	}
 	summary.LastPosition, summary.FinalPosition = page.LastPosition-uint64(page.Count), page.FinalPosition
 	if bar.clear(); c.Until.bound != nil && (page.Count > 0 || !page.Complete) {

@@ -95,11 +95,14 @@ func (f byFlag) coverageReport(c *api.Coverage) coverageReport {
 	if f.By == "stamp" {
 		verb = "stamped"
 	}
-	var doubts []doubtSpan
-	for _, d := range c.DatesInDoubt {
+	return coverageReport{&c.Complete, c.Awaited, optionalTime(c.CompleteBefore), doubtSpans(c.DatesInDoubt), verb}
+}
+
+func doubtSpans(spans []*api.DoubtSpan) (doubts []doubtSpan) {
+	for _, d := range spans {
 		doubts = append(doubts, doubtSpan{d.Outpost, optionalTime(d.From), optionalTime(d.Until)})
 	}
-	return coverageReport{&c.Complete, c.Awaited, optionalTime(c.CompleteBefore), doubts, verb}
+	return doubts
 }
 
 // caveat is a sentence on what the outpost that was asked may lack, and one on each span of doubt. It is "" if there is neither.

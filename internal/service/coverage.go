@@ -17,8 +17,7 @@ func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Cover
 	if err := l.CheckPeriod(p); err != nil {
 		return nil, err
 	}
-	// A bound that is a position limits no date.
-	since, until := max(p.Since.Accepted, entry.Time(p.Since.Stamp)), cmp.Or(p.Until.Accepted, entry.Time(p.Until.Stamp), math.MaxInt64)
+	since, until := timesOf(p)
 	var c ledger.Coverage
 	var err error
 	switch endless := p.Until == (ledger.Bound{}); {
@@ -32,6 +31,11 @@ func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Cover
 	return s.coverage(c, l.Doubts(since, until)), err
 }
 
+// timesOf gives the times that bound a period. A bound that is a position limits no date.
+func timesOf(p ledger.Period) (since, until entry.Time) {
+	return max(p.Since.Accepted, entry.Time(p.Since.Stamp)), cmp.Or(p.Until.Accepted, entry.Time(p.Until.Stamp), math.MaxInt64)
+}
+
 // acceptedCoverage judges a balance after the entries accepted up to and including last. Only a doubt that spans that time can change it.
 func (s *service) acceptedCoverage(l *ledger.Queries, last entry.Time) (*api.Coverage, error) {
 	c, err := l.Coverage(last)
@@ -41,9 +45,13 @@ func (s *service) acceptedCoverage(l *ledger.Queries, last entry.Time) (*api.Cov
 func (s *service) coverage(c ledger.Coverage, spans []doubts.Span) *api.Coverage {
 	return &api.Coverage{
 		Complete: len(c.Awaited) == 0, Final: c.Final, CompleteBefore: stamp(c.CompleteBefore),
-		Awaited: each(c.Awaited, func(o *entry.Outpost) string { return s.net.Name(*o) }),
-		DatesInDoubt: each(spans, func(d *doubts.Span) *api.DoubtSpan {
-			return &api.DoubtSpan{Outpost: s.net.Name(d.Stream), From: stamp(d.From), Until: stamp(d.Until)}
-		}),
+		Awaited:      each(c.Awaited, func(o *entry.Outpost) string { return s.net.Name(*o) }),
+		DatesInDoubt: s.doubtSpans(spans),
 	}
+}
+
+func (s *service) doubtSpans(spans []doubts.Span) []*api.DoubtSpan {
+	return each(spans, func(d *doubts.Span) *api.DoubtSpan {
+		return &api.DoubtSpan{Outpost: s.net.Name(d.Stream), From: stamp(d.From), Until: stamp(d.Until)}
+	})
 }

@@ -118,12 +118,16 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	// A reader that has had the last entry asks for the next position, and learns that it is done.
 	atEnd := within.Until.Position != 0 && within.Since.Position == within.Until.Position+1
 	var page ledger.HistoryPage
+	var inDoubt []*api.DoubtSpan
 	err := s.await(ctx, in.Wait.AsDuration(), nil, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Queries) (ledger.HistoryPage, error) {
 			if err := l.CheckPeriod(within); err != nil && !atEnd {
 				return ledger.HistoryPage{}, err
 			}
 			reader, err := l.History(within)
+			if within.Since.Stamp != 0 || within.Until.Stamp != 0 {
+				inDoubt = s.doubtSpans(l.Doubts(timesOf(within)))
+			}
 			switch {
 			case err != nil:
 				return ledger.HistoryPage{}, err
@@ -144,7 +148,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	return &api.HistoryPage{
 		Entries: each(page.Rows, s.entry), Packed: page.Packed, Count: uint32(page.Count),
 		LastPosition: max(uint64(page.First)+uint64(page.Count), 1) - 1, Complete: page.Done, FinalPosition: uint64(page.FinalPosition),
-		MarkBefore: page.Before, MarkAfter: page.After,
+		MarkBefore: page.Before, MarkAfter: page.After, DatesInDoubt: inDoubt,
 		Incarnations: each(page.Closings.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),
 	}, nil
 }
