@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,5 +107,24 @@ func TestASearchFindsAPaymentThatMayBeRecent(t *testing.T) {
 		page, err := all[Mars].FindPayments(q, nil, 10)
 		Must(t, err)
 		Want(t, "the payments", len(page.Rows), want)
+	}
+}
+
+// A restore would drop the batch, and could then date entries from the one before it on.
+func TestPartOfABatchCompletesNoPeriod(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	e, m := all[Earth], all[Mars]
+	Converge(all)
+	e.Tick(time.Hour)
+	first := e.Count(Earth) + 1
+	e.Receipt(&ledger.Batch{Atomic: true, Key: "wages", Requests: []ledger.Request{RowFrom(1, 1), RowFrom(2, 1)}})
+	e.Tick(time.Second)
+	for held := first; held <= first+1; held++ {
+		piece, err := e.Summary().View.Piece(Earth, first, held, true)
+		Must(t, err)
+		m.Step(ledger.Step{Pieces: []block.Piece{piece}})
+		c, err := m.Coverage(e.Row(Earth, first).AcceptedAt - 1)
+		Must(t, err)
+		Want(t, "whether Earth is awaited", slices.Contains(c.Awaited, Earth), held == first)
 	}
 }

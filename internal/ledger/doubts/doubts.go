@@ -143,13 +143,3 @@ func (st *State) keep(spans []Span) {
 		st.Spans = nil
 	}
 }
-
-// Of gives the span that a stream's marked entry n belongs to.
-func (st *State) Of(stream entry.Outpost, n entry.Number) (Span, bool) {
-	for _, s := range slices.Backward(st.Spans) {
-		if s.Stream == stream && s.First <= n {
-			return s, true
-		}
-	}
-	return Span{}, false
-}

@@ -67,7 +67,7 @@ func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
 			heldBefore[s] = summary.Reading
 			continue
 		}
-		newest, _, err := view.Get(s, view.Count(s))
+		_, newest, err := view.Whole(s, view.Count(s)) // a restore would drop part of an atomic batch
 		if err != nil {
 			return Coverage{}, err
 		}
@@ -94,11 +94,7 @@ func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
 
 // Doubts lists the spans of doubt that overlap the period which begins at since and ends before until.
 func (qs *Queries) Doubts(since, until entry.Time) []doubts.Span {
-	return slices.DeleteFunc(slices.Clone(qs.doubts().Spans), func(s doubts.Span) bool { return !s.Overlaps(since, until) })
-}
-
-func (qs *Queries) doubts() *doubts.State {
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
-	return new(*qs.streams.Doubts)
+	return slices.DeleteFunc(slices.Clone(qs.streams.Doubts.Spans), func(s doubts.Span) bool { return !s.Overlaps(since, until) })
 }

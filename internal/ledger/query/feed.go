@@ -27,18 +27,14 @@ func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
 	return p.encodeCursor(feedCursor, counts, counts, []entry.Number{entry.Number(max(since.Stamp, 0))}), nil
 }
 
-// rewindToDoubts lowers each count that ends in entries whose dates are in doubt, unless that doubt had ended before a time.
+// rewindToDoubts lowers each count to before the entries that may truly be from a time or later, although their dates are earlier.
 func (qs *Queries) rewindToDoubts(view *streamstore.View, counts []entry.Number, since entry.Time) error {
-	spans := qs.doubts()
+	for _, span := range qs.Doubts(since, math.MaxInt64) {
+		counts[span.Stream] = min(counts[span.Stream], span.First-1)
+	}
 	for s := range entry.Outpost(len(counts)) {
 		last, found, err := view.Get(s, counts[s])
-		switch span, recorded := spans.Of(s, counts[s]); {
-		case err != nil || !found:
-		case recorded && last.AcceptedAt <= span.Last:
-			if span.Overlaps(since, math.MaxInt64) {
-				counts[s] = span.First - 1
-			}
-		case last.DateInDoubt(qs.Genesis): // it is dated at the genesis, by a format that had no spans
+		if err == nil && found && !last.Extras.InDoubt() && last.DateInDoubt(qs.Genesis) { // a format that had no spans dated it at the genesis
 			counts[s], err = view.CountAt(s, entry.OpeningsEnd(qs.Genesis))
 		}
 		if err != nil {

@@ -88,3 +88,30 @@ func TestATailThatPartOfABatchContradictedIsNotMadeAgain(t *testing.T) {
 	closeAll(o, 7, 0)
 	Want(t, "the stream", marks(o), "")
 }
+
+// No clock dates a cover, so it doesn't show that the doubt before it had ended.
+func TestAFeedHasAPaymentInDoubtThatACoverFollows(t *testing.T) {
+	o := NewFoundedOutposts(t)[Mars]
+	began := o.Clock
+	p, err := ledger.Prepare(wages("a", 1, Account(Mars, 1)), Mars, 3)
+	Must(t, err)
+	p.Done = func() { Must(t, p.Err) }
+	o.Commit(ledger.WithDoubt(ledger.Proposals{p}.Command(o.Writes, o.Clock), true), ledger.Proposals{p})
+	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
+
+	covered := began.Add(time.Hour)
+	decided := &closing.Closing{ID: 2, Needs: make([]closing.Prefix, 3), Shown: entry.Stamp(began)}
+	decided.Cuts = []closing.Cut{{Stream: Mars, Count: o.Count(Mars), Opens: 7, Covers: 1, OpensAfter: entry.Stamp(covered) - 1, Floor: entry.Stamp(covered)}}
+	cover := entry.Entry{Kind: entry.Cover, Stamp: entry.Stamp(covered), AcceptedAt: covered, To: Account(Mars, 3), Amount: 1, Memo: entry.CoverMemo}
+	Must(t, o.Control(ledger.Control{Move: &closing.Move{Learn: decided, Covers: []entry.Entry{cover}}}))
+	o.Tick(48 * time.Hour)
+	Want(t, "the stream", marks(o), "pc")
+
+	for after, want := range map[time.Duration]int{47 * time.Hour: 1, 49 * time.Hour: 0} {
+		cursor, err := o.FeedCursor(ledger.Bound{Accepted: began.Add(after)})
+		Must(t, err)
+		page, err := o.Feed(Account(Mars, 1), cursor, 10)
+		Must(t, err)
+		Want(t, "the feed's rows", len(page.Rows), want)
+	}
+}
