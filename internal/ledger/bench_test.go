@@ -56,11 +56,15 @@ func startCatchingUp(b *testing.B, people *workload.Population) *catchingUp {
 
 // run steps through the pieces, and on until nothing is left to do.
 func (c *catchingUp) run(pieces []block.Piece, clock entry.Time) {
+	c.runIn(ledger.NewestFormat, pieces, clock)
+}
+
+func (c *catchingUp) runIn(format ledger.Format, pieces []block.Piece, clock entry.Time) {
 	for behind := true; behind || len(pieces) > 0; {
 		n := min(len(pieces), stepBlocks)
 		step := ledger.Step{Limit: stepBlocks * block.Size, Pieces: pieces[:n]}
 		c.index, pieces = c.index+1, pieces[n:]
-		Must(c.b, c.Apply(c.index, step.Command(ledger.NewestFormat, clock), nil))
+		Must(c.b, c.Apply(c.index, step.Command(format, clock), nil))
 		<-c.ready
 		undone, result := c.Behind()
 		behind = undone || result
@@ -118,8 +122,11 @@ func BenchmarkCatchUp(b *testing.B) {
 				b.StopTimer()
 				c, arriving := startCatchingUp(b, people), pieces
 				if name == "held" {
-					c.run(pieces, GenesisTime) // Mars's own watermark holds finality back
-					arriving = nil
+					// Mars's own watermark holds finality back. From format 5 on, the entries' dates would raise it.
+					c.runIn(ledger.Format4, pieces, GenesisTime)
+					if arriving = nil; int(c.Summary().Final.Position) > *benchAccounts {
+						b.Fatalf("the set-up has made %d entries final", c.Summary().Final.Position)
+					}
 				}
 				cpu -= cpuTime(b)
 				b.StartTimer()

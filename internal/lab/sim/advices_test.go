@@ -281,30 +281,55 @@ func TestRandomRestoresBehindBacklogs(t *testing.T) {
 // that is behind are lost together, and often some outpost again during their closing.
 func TestRandomLossesOfEveryHolder(t *testing.T) {
 	t.Parallel()
-	eachSeedAt60x(t, func(t *testing.T, v Variant) {
-		s, stop := beginLosses(t, v)
-		for range 2 {
-			behind := s.anyOutpost()
-			s.Blackout(behind, true)
-			s.stall(behind)
-			s.Sim.Run(500*ms + s.upTo(time.Second))
-			s.Blackout(behind, false)
-			s.pass(2*time.Minute + s.upTo(3*time.Minute))
-			for _, machines := range s.Outposts {
-				if m := pick(s.Sim, machines...); m.Home != behind {
-					s.lose(m)
+	eachSeedAt60x(t, func(t *testing.T, v Variant) { loseEveryHolder(t, v, func(*lossStorm) {}) })
+}
+
+// TestRandomCoversUnderLeads gives the outposts different leads, promises and clocks first, so that dates and stamps part.
+func TestRandomCoversUnderLeads(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	eachTenthSeed(t, func(t *testing.T, v Variant) {
+		if v.Speed != network.DefaultSpeed {
+			t.Skip("minutes of mission time must pass")
+		}
+		loseEveryHolder(t, v, func(s *lossStorm) {
+			s.Sim.Run(time.Second)
+			for home := range entry.Outpost(len(s.Outposts)) {
+				if m := s.Leader(home); m != nil {
+					s.strike(m, s.operatorActions(m)[:2])
+					offset := pick(s.Sim, 0, 0, time.Minute, -time.Minute, 2*time.Hour)
+					m.everywhere(func(m *Machine) { m.clockOffset = offset })()
 				}
 			}
-			s.Heal()
-			for range s.rand.IntN(3) {
-				s.Sim.Run(s.upTo(6 * time.Second))
-				s.lose(pick(s.Sim, s.Machines()...))
-			}
-			s.recover()
-		}
-		stop()
-		t.Logf("%+v", s.judge())
+		})
 	})
+}
+
+// loseEveryHolder has two rounds, and calls prepare before each.
+func loseEveryHolder(t *testing.T, v Variant, prepare func(*lossStorm)) {
+	s, stop := beginLosses(t, v)
+	for range 2 {
+		prepare(s)
+		behind := s.anyOutpost()
+		s.Blackout(behind, true)
+		s.stall(behind)
+		s.Sim.Run(500*ms + s.upTo(time.Second))
+		s.Blackout(behind, false)
+		s.pass(2*time.Minute + s.upTo(3*time.Minute))
+		for _, machines := range s.Outposts {
+			if m := pick(s.Sim, machines...); m.Home != behind {
+				s.lose(m)
+			}
+		}
+		s.Heal()
+		for range s.rand.IntN(3) {
+			s.Sim.Run(s.upTo(6 * time.Second))
+			s.lose(pick(s.Sim, s.Machines()...))
+		}
+		s.recover()
+	}
+	stop()
+	t.Logf("%+v", s.judge())
 }
 
 // eachSeedAt60x is for runs in which minutes of mission time must pass under load. Each costs as much as several others.
