@@ -34,3 +34,15 @@ If the whole network loses power for over an hour, no outpost vouches for anothe
 
 **Tests.** `sim.TestDatesAreInDoubtAfterAPowerCutInTheDark` and those after it, `cli`'s script `doubts`, and `replica.TestATokenIsDisputedWhileTheClockIsInDoubtAndTheMachinesDisagree`.
 They replace three tests of known issues. Two of those required a true date, which no rule can give, and the new ones require the mark, the span, the open period and the feed.
+
+## What a second model tried
+
+| Attack | Outcome |
+|---|---|
+| A power cut of the whole network, with slow disks and outposts that start minutes apart | **Wrong in 5 seeds of 24.** Each outpost may send its last reading from before the cut as it starts. Two of those passed for readings that "keep coming", and the outpost then vouched for the rest. Payments were 3 hours early with no mark. One outpost's readings must now keep pace with the uptime for a minute. With quick disks no seed showed it |
+| A wrong time is accepted, and the whole network restarts while its clocks are over an hour ahead | **Still in doubt after 50 hours.** No machine bore the clocks out, clocks in doubt don't count as heard, so none slowed, and `clock accept` was refused. It now ends that doubt, and moves nothing |
+| `history` of a period that a span overlaps | It left out marked entries from before its start, and said nothing. It now names the span |
+| A feed whose start follows a cover that follows marked entries | It missed them. It now goes back to every span that overlaps it |
+| On real processes, on a busy host: three stops and starts with failovers, a cut of the whole network, and an upgrade beside the release before | No false mark, the marks and spans were right after the cut, and no extra field was made until the last outpost had moved |
+
+Not tried: a disputed token on real processes. Only an emulated network can have a wrong clock, and it judges tokens by the host's.

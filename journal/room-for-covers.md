@@ -38,3 +38,15 @@ If leads differ, the stream with the most stamps need not have the earliest cloc
 We think that this can be fixed, and did not build it. A stream can host a cover just when it could have had the credit. So the closings could open one lost stream at a time, while the others wait,
 and each could cover only what no waiting stream can host. That would replace the closer's four ways with one rule. It costs two round trips for each lost outpost, changes what every outpost works out from a closing,
 and needs the Spin model to learn tails first.
+
+## What a second model tried
+
+**Can the rise of the reading drag dates or stamps?** No further than before. An entry's date is at most its home's reading, which every watermark carries and which already pulls the clock. An advice's time is at most its author's
+reading, and at most the receiver's own watermark. Neither a lead nor a promise is in a date. The rule did break `BenchmarkCatchUp/held`, whose ledger has no clock to pull, so that its set-up made everything final.
+
+`sim.TestRandomCoversUnderLeads` adds leads, promises and wrong clocks to the loss of every holder. Of 215 fresh seeds, 74 made covers, and all passed.
+Neither line of the rule for advices had a test in the ledger that failed without it, and both have one now.
+
+**The fix above was not built.** A smaller one suggests itself: let any lost stream wait and host the covers, if it can date them in time. That passes the known issue's test, but by reading it ends nothing and is unsafe.
+Two lost credits may still need two hosts, and the host must have room even for those that a tail will bring. Worse, a tail's own debit leaves its cover to that host too. If a third lost stream had the credit,
+the host may have no stamp before the debit, and finality would stop for the sake of a date. The whole fix changes the closing protocol, so it needs the model first.

@@ -20,3 +20,10 @@ Holding pieces back until a batch is whole would have needed no mark. It would a
 
 **Tests.** `sim.TestARestoreKeepsAnAtomicBatchWholeOrNotAtAll` gives a peer the first piece alone. It took five attempts to make that happen, since a live stripe carries a whole batch or none.
 For the same reason `sim.TestRandomRestoresOfAtomicBatches` mostly tests tails, and seldom a batch in parts. The checker's rule `atomic` judges both the marks in a history and the answers that clients got.
+
+## What a second model tried
+
+`sim.TestRandomRestoresOfBatchesInParts` loses an outpost as a peer holds part of a batch that is longer than a step. A link's group arrives whole, so that needed groups of one block:
+with four it happened in 1 loss of 24, and with one in 24 of 100. All 50 seeds passed. On real processes, two peers held 1,811 rows of 10,000. Without a vault all were taken back, and the sheet then paid once. With one, all were kept.
+
+One flaw, shown on a ledger alone: the first rows' date completed the period before it, although a restore drops them and may date entries from the last one that it keeps. Only whole batches count now.

@@ -44,7 +44,7 @@ func TestNoOutpostVouchesForAnotherAfterAPowerCutOfAll(t *testing.T) {
 			w := CalmWorldOf(t, seed)
 			w.cutAllPower(longCut)
 			w.requireDoubtEverywhere(true)
-			w.Must(w.acceptClock(Far))
+			w.Must(w.acceptClock(entry.Outpost(seed % 3)))
 			w.pass(5 * time.Minute)
 			w.requireDoubtEverywhere(false)
 			w.requireDatedNow()
