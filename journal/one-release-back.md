@@ -88,6 +88,7 @@ These held:
 
 - Two storms under the independent recorder, from the fourth release. One had replicas going back and forth between the releases, and one had power cuts, snapshots and a restore. The recorder first had to learn extra fields, and that `as_of` leaves out its own time.
 - Sheets, atomic batches, freezes and `clock accept` under a new leader with an old follower. Going back afterwards, also in a folder that the new `replica replace` wrote.
+- A restore from the vault beside an outpost of the fourth release, which kept the keys and a sheet's references.
 - A vouch after a power cut in the middle of an upgrade, and two old disks that came back on the old program.
 - Logs of the first and third releases with 130,000 and 70,000 payments and no snapshot, killed as they were replayed and raised.
 - Each edit of the roster or of `format`, in folders of both releases.
