@@ -50,6 +50,9 @@ type comparison struct {
 	Missing entry.Number `json:"missing"`
 	// MayBePaid counts the missing payments that have the fields of a later entry which came back without its key.
 	MayBePaid entry.Number `json:"may_be_paid,omitempty"`
+	// NotCompared names the copy's parts from before earlier restores, and Gaps describes what it has lost to damage.
+	NotCompared []string `json:"not_compared,omitempty"`
+	Gaps        []string `json:"gaps,omitempty"`
 	// Sheet is set if one was asked for.
 	Sheet *writtenSheet `json:"sheet,omitempty"`
 }
@@ -64,7 +67,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	data, err := r.OpenCopy(ctx, c.Old, scratch)
+	opened, err := r.OpenCopy(ctx, c.Old, scratch)
 	if err != nil {
 		return err
 	}
@@ -87,14 +90,21 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	out := env.newListing(export.Encoder{Network: r.Network, ByID: true}, c.Format, false)
-	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: name}
-	err = replica.Inspect(ctx, r, data, scratch, func(old *ledger.Ledger) (err error) {
+	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: name, NotCompared: opened.Others}
+	for _, other := range opened.Others {
+		fmt.Fprintf(env.Stderr, "%s also has the data from before an earlier restore. To compare that, name %s.\n", c.Old, shellQuote(other))
+	}
+	for _, gap := range opened.Gaps {
+		result.Gaps = append(result.Gaps, gap.Error())
+		fmt.Fprintf(env.Stderr, "Some entries can't be compared: %s.\n", gap)
+	}
+	err = replica.Inspect(ctx, r, opened.Data, scratch, func(old *ledger.Ledger) (err error) {
 		if result.Shared, err = sharedEntries(ctx, r, old, outpost, closing.FromFirstIDs(firsts)); err != nil {
 			return err
 		}
 		result.Missing = old.Count(r.Home) - result.Shared
 		if c.Sheet != "" {
-			if result.Sheet, err = writeSheet(ctx, c.Sheet, r, old, result.Shared); err != nil {
+			if result.Sheet, err = writeSheet(ctx, c.Sheet, r, old, outpost, result.Shared); err != nil {
 				return err
 			}
 		}
@@ -219,6 +229,9 @@ func (c *comparison) listMissing(ctx context.Context, old *ledger.Ledger, outpos
 			state, note := "missing", ""
 			if retries[i] != "" {
 				state, note = "may_be_paid", "  (may be paid as "+retries[i]+")"
+			}
+			if c.Sheet != nil && c.Sheet.Why[n.FormatID(row.ID())] != "" {
+				note += "  (not in the sheet: " + c.Sheet.Why[n.FormatID(row.ID())] + ")"
 			}
 			if !text {
 				b = out.encoder.Append(b, &export.Row{Entry: row.Entry, ID: row.ID(), State: state})

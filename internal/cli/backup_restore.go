@@ -83,14 +83,19 @@ type restoreReport struct {
 	Others  []seenCopy `json:"other_copies,omitempty"`
 	OldData string     `json:"old_data,omitempty"`
 	Earlier []string   `json:"earlier_old_data,omitempty"`
+	// ToCompare names the other copies that may have what the restore did not keep.
+	ToCompare []string `json:"to_compare,omitempty"`
 	restoredTokens
 
 	source seenCopy
 }
 
-func newRestoreReport(r *folder.Replica, all []*copies.Copy, choice copies.Choice) *restoreReport {
+func newRestoreReport(r *folder.Replica, set *folder.Copies, choice copies.Choice) *restoreReport {
 	report := &restoreReport{Outpost: r.Network.Name(r.Home), Replica: r.Name(), Earlier: r.OldData()}
-	for _, c := range all {
+	// The vault keeps its earlier lineages for good, and the restores that left them behind have named them already.
+	late := slices.DeleteFunc(slices.Clone(choice.Earlier), func(name string) bool { return strings.HasPrefix(name, folder.VaultName+":") })
+	report.ToCompare = slices.DeleteFunc(slices.Concat(set.GivenUp, late), func(name string) bool { return name == r.DataDir || slices.Contains(report.Earlier, name) })
+	for _, c := range set.All {
 		seen := seenCopy{c.Name, r.DateOf(c), c.Last().Term, c.Last().Index, c.Waiting, slices.Contains(choice.Earlier, c.Name)}
 		switch {
 		case c == choice.Copy:
@@ -146,12 +151,12 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	set := r.NewCopies(ctx, scratch, c.Discard)
 	choice, err := c.choose(ctx, r, set)
 	if err != nil {
-		return adviseOnCopies(ctx, err)
+		return c.advise(ctx, err)
 	}
 	for _, name := range set.Unproven {
 		fmt.Fprintf(env.Stderr, "An earlier release wrote %s, and nothing in it proves that it is that of %s. Only the folder that it came from says so.\n", name, outpost)
 	}
-	report := newRestoreReport(r, set.All, choice)
+	report := newRestoreReport(r, set, choice)
 	command.KeepTokens = c.KeepTokens && report.Backup != "" // peers have no record of this outpost's tokens
 	tokens := "Every token is ended, since one may have been revoked meanwhile, unless you give --keep-tokens."
 	if command.KeepTokens {
@@ -161,7 +166,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	if report.OldData, err = set.Restore(ctx, choice, command); err != nil {
-		return adviseOnCopies(ctx, err)
+		return c.advise(ctx, err)
 	}
 	operator.Home = r.Home
 	if report.restoredTokens, err = replaceOperatorToken(env, r, operator); err != nil {
@@ -193,8 +198,12 @@ func (c *restoreBackupCommand) choose(ctx context.Context, r *folder.Replica, se
 	return set.Choose(ctx)
 }
 
-// adviseOnCopies says how the operator can go on.
-func adviseOnCopies(ctx context.Context, err error) error {
+// advise says how the operator can go on.
+func (c *restoreBackupCommand) advise(ctx context.Context, err error) error {
+	tokens := ""
+	if c.KeepTokens {
+		tokens = "\nLeave out --keep-tokens then, or a token that was revoked only in what you give up works again"
+	}
 	discard := func(names ...string) string {
 		var flags []string
 		for _, name := range names {
@@ -205,12 +214,12 @@ func adviseOnCopies(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if c, ok := errors.AsType[*copies.Conflict](err); ok {
-		return fmt.Errorf("%w. Nothing was changed. Give one side up, with one of these:\n  %s\n  %s\nOnce the restore has ended, `meridian backup compare` lists what only that side has",
-			err, discard(c.Sides[0]...), discard(c.Sides[1]...))
+	if conflict, ok := errors.AsType[*copies.Conflict](err); ok {
+		return fmt.Errorf("%w. Nothing was changed. Give one side up, with one of these:\n  %s\n  %s\nOnce the restore has ended, `meridian backup compare` lists what only that side has%s",
+			err, discard(conflict.Sides[0]...), discard(conflict.Sides[1]...), tokens)
 	}
 	if u, ok := errors.AsType[*copies.Unreadable](err); ok {
-		return fmt.Errorf("%w. Nothing was changed. To go on without what only that has, add %s", err, discard(u.Name))
+		return fmt.Errorf("%w. Nothing was changed. To go on without what only that has, add %s%s", err, discard(u.Name), tokens)
 	}
 	if errors.Is(err, copies.ErrNoCopy) {
 		return fmt.Errorf("%w; name a backup, or give --from-peers", err)
@@ -232,6 +241,10 @@ func (c *restoreBackupCommand) write(w io.Writer, r *folder.Replica, report *res
 	}
 	for _, old := range report.Earlier {
 		fmt.Fprintf(w, "An earlier restore set %s aside. Compare that too.\n", old)
+	}
+	for _, name := range report.ToCompare {
+		fmt.Fprintf(w, "What only %s has was not kept. Once the restore has ended, write its payments as a sheet to pay again:\n", name)
+		fmt.Fprintf(w, "  meridian backup compare %s --dir %s --sheet FILE\n", shellQuote(name), shellQuote(r.Dir))
 	}
 }
 

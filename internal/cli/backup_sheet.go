@@ -8,7 +8,10 @@ import (
 	"io"
 	"os"
 
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/folder"
@@ -19,8 +22,9 @@ import (
 type writtenSheet struct {
 	File string `json:"file"`
 	Rows int    `json:"rows"`
-	// LeftOut counts the entries that are not single payments with keys.
-	LeftOut int `json:"left_out"`
+	// LeftOut counts the entries that a sheet can't safely pay, and Why gives the reason for each, by its id.
+	LeftOut int               `json:"left_out"`
+	Why     map[string]string `json:"left_out_because,omitempty"`
 }
 
 func (s *writtenSheet) describe(w io.Writer) {
@@ -30,13 +34,53 @@ func (s *writtenSheet) describe(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%s has %d of them. Remove any that was made good in another way, and then run:\n  meridian pay --file %s --run NAME\n", s.File, s.Rows, shellQuote(s.File))
 	if s.LeftOut > 0 {
-		fmt.Fprintf(w, "It leaves out %d that are not payments, belong to atomic batches or have lost their keys. Their senders must send those again.\n", s.LeftOut)
+		fmt.Fprintf(w, "It leaves out %d, as marked, which their senders must send again. See to the openings, deposits and freezes first.\n", s.LeftOut)
 	}
 }
 
+// holders tells whether accounts of an old copy are the same ones at the running outpost.
+// The two sides of a fork can give one number to two holders.
+type holders struct {
+	network *network.Network
+	old     *ledger.Ledger
+	outpost *client.Client
+	changes map[entry.Account]string
+}
+
+// change says what has become of the first of the accounts that is not open under its old name, if there is one.
+func (h *holders) change(ctx context.Context, accounts ...entry.Account) (string, error) {
+	for _, id := range accounts {
+		if _, known := h.changes[id]; !known {
+			was, err := h.old.Balance(id)
+			if err != nil {
+				return "", err
+			}
+			account := h.network.FormatAccount(id)
+			switch now, err := h.outpost.GetBalance(ctx, &api.GetBalanceRequest{Account: account}); {
+			case client.Reason(err) == api.ReasonNotFound:
+				h.changes[id] = account + " is not open"
+			case err != nil:
+				return "", err
+			case now.Name != was.Name:
+				h.changes[id] = fmt.Sprintf("%s was %q, and is now %q", account, was.Name, now.Name)
+			default:
+				h.changes[id] = ""
+			}
+		}
+		if change := h.changes[id]; change != "" {
+			return change, nil
+		}
+	}
+	return "", nil
+}
+
+// referencePrefix keeps an id such as mars-10 from reading as a date, which a sheet may not have as a reference.
+const referencePrefix = "lost-"
+
 // writeSheet writes the old copy's payments after the shared entries. It leaves out any that has no key, since nothing
-// could tell whether that has been paid since, and the rows of atomic batches, which a sheet could pay in part.
-func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, shared entry.Number) (s *writtenSheet, err error) {
+// could tell whether that has been paid since, the rows of atomic batches, which a sheet could pay in part,
+// and any that would move another holder's money.
+func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, outpost *client.Client, shared entry.Number) (s *writtenSheet, err error) {
 	keys, err := old.KeysAfter(ctx, shared)
 	if err != nil {
 		return nil, err
@@ -52,7 +96,8 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			err = errors.Join(err, os.Remove(path))
 		}
 	}()
-	s = &writtenSheet{File: path}
+	s = &writtenSheet{File: path, Why: map[string]string{}}
+	accounts := holders{n, old, outpost, map[entry.Account]string{}}
 	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key"}) // out keeps the error
 	for first, continued := shared+1, false; ; {
 		rows, err := old.Run(r.Home, first)
@@ -61,13 +106,26 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 		}
 		for _, row := range rows {
 			key, keyed := keys[row.Number]
-			inBatch := continued || row.Extras.More()
-			if continued = row.Extras.More(); !keyed || inBatch {
+			var why string
+			switch {
+			case row.Kind != entry.Payment:
+				why = "it is not a payment"
+			case continued || row.Extras.More():
+				why = "it is in an atomic batch"
+			case !keyed:
+				why = "it has no key of its own"
+			default:
+				if why, err = accounts.change(ctx, row.From, row.To); err != nil {
+					return s, err
+				}
+			}
+			if continued = row.Extras.More(); why != "" {
 				s.LeftOut++
+				s.Why[n.FormatID(row.ID())] = why
 				continue
 			}
 			s.Rows++
-			_ = out.Write([]string{n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), sheet.KeyCell(key)})
+			_ = out.Write([]string{referencePrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), sheet.KeyCell(key)})
 		}
 		first += entry.Number(len(rows))
 	}

@@ -57,6 +57,24 @@ type gap struct {
 	damage         error
 }
 
+func (g *gap) describe() error {
+	err := fmt.Errorf("%s shows that log entry %d was committed, and can't give all up to there", g.vault, g.shown)
+	if g.damage != nil {
+		err = fmt.Errorf("%w: %w", err, g.damage)
+	}
+	return err
+}
+
+// Gaps describes what the set's vaults show to have been committed and can't give, once for each lineage.
+func (s *Set) Gaps() (all []error) {
+	for i, g := range s.gaps {
+		if g.shown > 0 && !slices.ContainsFunc(s.gaps[i+1:], func(later gap) bool { return later.name == g.name }) {
+			all = append(all, g.describe())
+		}
+	}
+	return all
+}
+
 // Unreadable is the error of a copy that can't be read. A restore goes on only if the operator discards it.
 type Unreadable struct {
 	Name string
@@ -90,6 +108,11 @@ func (s *Set) AddFolder(name, dir string) (*Copy, error) {
 	return c, nil
 }
 
+// PartName names one of several lineages in a vault or a backup.
+func PartName(whole string, lineage uint64) string {
+	return whole + ":" + strconv.FormatUint(lineage, 16)
+}
+
 // AddVault adds every lineage of a vault or a backup. If there are several, each has a name of its own.
 func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 	lineages, err := v.Lineages()
@@ -99,14 +122,14 @@ func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 	for _, l := range lineages {
 		part := name
 		if len(lineages) > 1 {
-			part += ":" + strconv.FormatUint(l.ID, 16)
+			part = PartName(name, l.ID)
 		}
 		if s.Discarded != nil && s.Discarded(part) {
 			continue
 		}
 		c, err := s.lay(ctx, part, &source{vault: v, lineage: &l.ID})
-		if err != nil {
-			return err
+		if err != nil { // one bad sector in an old lineage must not cost the whole vault
+			return &Unreadable{part, err}
 		}
 		if c != nil {
 			s.passed = append(s.passed, l.Earlier...)
@@ -200,11 +223,7 @@ func (s *Set) checkGaps(choice Choice) error {
 			covered = covered || from.Index >= g.shown
 		}
 		if !covered {
-			err := fmt.Errorf("%s shows that log entry %d was committed, and can't give all up to there", g.vault, g.shown)
-			if g.damage != nil {
-				err = fmt.Errorf("%w: %w", err, g.damage)
-			}
-			return &Unreadable{g.name, err}
+			return &Unreadable{g.name, g.describe()}
 		}
 	}
 	return nil

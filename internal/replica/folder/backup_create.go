@@ -153,6 +153,9 @@ func (r *Replica) checkDestination(to string) (sameDisk bool, _ error) {
 	if mount := at.missingMount(string(table)); mount != "" {
 		return false, fmt.Errorf("%s is not mounted, so a backup in %s would be on this machine's own disk", mount, to)
 	}
+	if err := r.checkShare(at); err != nil {
+		return false, err
+	}
 	if _, _, err := vault.Identify(vault.Folder(vfs.Default, to)); errors.Is(err, vault.ErrMissing) {
 		// The first run may have been cut off before it had marked the folder.
 		names, _ := vfs.Default.List(to)

@@ -75,6 +75,27 @@ func (r *Replica) notePlace() {
 	}
 }
 
+// sharesFile records the mount points that have taken the replica's backups, since a share need not be in /etc/fstab.
+const sharesFile = "backup-shares.toml"
+
+// checkShare fails if a backup at a place would lie beneath a share that took an earlier one. Otherwise it
+// records the place's own share, if it can: a full disk or a dead one must not stop a backup.
+func (r *Replica) checkShare(at place) error {
+	var known struct {
+		Mounts []string `toml:"mounts"`
+	}
+	record := filepath.Join(r.Dir, sharesFile)
+	_ = ReadTOML(record, &known)
+	if i := slices.IndexFunc(known.Mounts, at.lacks); i >= 0 {
+		return fmt.Errorf("%s is not mounted, as it was for an earlier backup; mount it, or else remove %s to use the disk beneath", known.Mounts[i], record)
+	}
+	if own, _ := placeOf(r.Dir); at.Mount != own.Mount && !slices.Contains(known.Mounts, at.Mount) {
+		known.Mounts = append(known.Mounts, at.Mount)
+		_ = WriteTOML(record, known)
+	}
+	return nil
+}
+
 // missingMount gives the mount point in a table of file systems, as /etc/fstab has it, that should hold a folder and doesn't.
 func (p place) missingMount(table string) string {
 	for line := range strings.Lines(table) {

@@ -61,3 +61,16 @@ nas:/ledger /mnt/nas/ nfs defaults 0 0
 		}
 	}
 }
+
+func TestAShareThatTookABackupIsMissed(t *testing.T) {
+	r, mount := create(t).load(0, 0), must(placeOf(t.TempDir())).Path
+	if err := r.checkShare(place{Path: mount, Mount: mount}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.checkDestination(filepath.Join(mount, "mars")); err == nil || !strings.Contains(err.Error(), mount+" is not mounted") {
+		t.Errorf("a backup beneath the share gives %v", err)
+	}
+	if _, err := r.checkDestination(mount + "-beside"); err != nil {
+		t.Errorf("a backup elsewhere gives %v", err)
+	}
+}

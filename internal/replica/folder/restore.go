@@ -30,6 +30,8 @@ type Copies struct {
 	copies.Set
 	// Unproven names those that an earlier release wrote, in which nothing proves whose they are.
 	Unproven []string
+	// GivenUp names the copies that were there, and that the operator has discarded.
+	GivenUp []string
 
 	replica *Replica
 	// discard says of each name that the operator has given up whether it has matched a copy.
@@ -52,6 +54,9 @@ func (s *Copies) discarded(name string) (found bool) {
 		if given == name || name != VaultName && (sameFile(given, name) || sameFile(filepath.Join(s.replica.Dir, given), name)) {
 			s.discard[given], found = true, true
 		}
+	}
+	if found && name != PeersName && !strings.HasSuffix(name, copies.GapSuffix) && !slices.Contains(s.GivenUp, name) {
+		s.GivenUp = append(s.GivenUp, name)
 	}
 	return found
 }
@@ -83,7 +88,9 @@ func (s *Copies) Gather(ctx context.Context, named []string) error {
 		if slices.ContainsFunc(names[:i], func(earlier string) bool { return earlier == name || sameFile(earlier, name) }) || s.discarded(name) {
 			continue
 		}
-		if err := s.add(ctx, name); err != nil {
+		if err := s.add(ctx, name); errors.As(err, new(*copies.Unreadable)) {
+			return err
+		} else if err != nil {
 			return &copies.Unreadable{Name: name, Err: err}
 		}
 	}
@@ -116,29 +123,53 @@ func (s *Copies) add(ctx context.Context, name string) error {
 	return err
 }
 
-// OpenCopy gives a data folder with the content of a copy, which it may have to lay out under scratch.
-// Of a vault it gives what that had before its last restore, since the rest is the running outpost's.
-func (r *Replica) OpenCopy(ctx context.Context, name, scratch string) (data string, _ error) {
-	b, err := r.findCopy(ctx, name)
+// OpenedCopy is one lineage of a copy.
+type OpenedCopy struct {
+	// Data is a data folder with its content.
+	Data string
+	// Others names the copy's other lineages, but for the running one. Gaps has what the copy shows and can't give.
+	Others []string
+	Gaps   []error
+}
+
+// OpenCopy may have to lay the copy out under scratch. Of a vault or a backup with several lineages it gives the one
+// that the name ends with, as a restore names them, or else the latest that the replica is not running.
+func (r *Replica) OpenCopy(ctx context.Context, name, scratch string) (opened OpenedCopy, _ error) {
+	whole := name
+	if at := strings.LastIndex(name, ":"); at > 0 && !present(vfs.Default, name, "") && checkLocal(name) == nil {
+		whole = name[:at]
+	}
+	b, err := r.findCopy(ctx, whole)
 	if err != nil || b.vault == nil {
-		return b.data, err
+		return OpenedCopy{Data: b.data}, err
 	}
 	s := copies.Set{FS: vfs.Default, Home: r.Home, Scratch: scratch, Discarded: func(name string) bool { return strings.HasSuffix(name, copies.GapSuffix) }}
-	if err := s.AddVault(ctx, name, b.vault); err != nil {
-		return "", err
+	if err := s.AddVault(ctx, whole, b.vault); err != nil {
+		return opened, err
 	}
-	// A restore that waited has added nothing to the copy that it began with.
-	s.All = slices.DeleteFunc(s.All, func(c *copies.Copy) bool { return c.Waiting })
+	if name != whole {
+		s.All = slices.DeleteFunc(s.All, func(c *copies.Copy) bool { return c.Name != name })
+	} else {
+		// A restore that waited has added nothing to the copy that it began with.
+		s.All = slices.DeleteFunc(s.All, func(c *copies.Copy) bool { return c.Waiting })
+		if running, err := raftgroup.LineageOf(vfs.Default, r.DataDir); err == nil && len(s.All) > 1 {
+			s.All = slices.DeleteFunc(s.All, func(c *copies.Copy) bool { return c.Name == copies.PartName(whole, running) })
+		}
+	}
+	if len(s.All) == 0 {
+		return opened, cmp.Or(errors.Join(s.Gaps()...), fmt.Errorf("%s has no data to compare", name))
+	}
 	slices.SortFunc(s.All, func(a, b *copies.Copy) int { return cmp.Compare(b.Own.Rank, a.Own.Rank) })
-	if b.vault.Kind == vault.KindVault && len(s.All) > 1 {
-		s.All = s.All[1:]
+	for _, other := range s.All[1:] {
+		opened.Others = append(opened.Others, other.Name)
 	}
-	s.All = s.All[:min(len(s.All), 1)]
+	s.All = s.All[:1]
 	choice, err := s.Choose(ctx)
 	if err != nil {
-		return "", err
+		return opened, err
 	}
-	return s.Folder(choice.Copy), nil
+	opened.Data, opened.Gaps = s.Folder(choice.Copy), s.Gaps()
+	return opened, nil
 }
 
 // findCopy takes the outpost's vault, a backup, the folder of a vault, or the data folder inside a replica's folder.

@@ -1,0 +1,79 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestASheetOfLostPaymentsMovesNoOtherHoldersMoney(t *testing.T) {
+	o := newFundedMars(t)
+	o.run("pay mars:1 earth:1 1 --timeout 2m", 0, "")
+	o.run("fault save mars", 0, "")
+	o.run("fault blackout mars", 0, "")
+	o.run("account open mars:2 --name Alice", 0, "")
+	o.run("account open mars:3 --name Bob", 0, "")
+	o.run("pay mars:1 mars:2 50", 0, "")
+	o.run("pay mars:2 earth:1 5", 0, "")
+	o.run("pay mars:1 mars:3 7", 0, "")
+	// An id such as mars-10 reads as a date in French.
+	for i := range 4 {
+		o.run(fmt.Sprint("pay mars:1 earth:1 2 --key same-", i), 0, "")
+	}
+	o.run("account freeze mars:3", 0, "") // which waits for the vault
+	o.run("fault kill mars", 0, "")
+	o.check(os.Rename(o.path(".meridian/mars-vault"), o.path("away")))
+	o.run("fault restore-old mars", 0, "")
+	o.run("fault reboot mars", 0, "")
+	o.run("account open mars:2 --name Mallory --timeout 2m", 0, "")
+	o.run("fault stop mars", 0, "")
+	o.check(os.Rename(o.path("away"), o.path(".meridian/mars-vault")))
+	o.run("backup restore --from-vault --keep-tokens --replica mars/1 --yes", 1, "Leave out --keep-tokens")
+	o.run(restoreMars+"--from-vault", 0, "meridian backup compare vault ")
+	o.bringMarsBack()
+	o.run("balance mars:1 --timeout 2m", 0, "")
+
+	out := string(o.run("backup compare vault --replica mars/1 --sheet missing.csv", 0, "missing.csv has 4 of them"))
+	if strings.Count(out, `mars:2 was "Alice", and is now "Mallory"`) != 2 || strings.Count(out, "mars:3 is not open") != 1 {
+		t.Errorf("it marks:\n%s", out)
+	}
+	o.run("pay --file missing.csv --run missing --json", 0, `"new":4,`)
+	o.run("account open mars:3 --name Bob", 0, "")
+	o.run("backup compare vault --replica mars/1 --sheet more.csv", 0, "more.csv has 5 of them")
+	o.run("pay --file more.csv --run missing --json", 0, `"new":1,`)
+	o.run("balance mars:2 --json", 0, `"available_minor":"0"`)
+	o.run("balance mars:1 --json", 0, `"available_minor":"98400"`)
+}
+
+func TestEachLineageOfAVaultCanBeComparedAndDiscarded(t *testing.T) {
+	o := newFork(t, false)
+	o.run(restoreMars+"--from-vault", 0, "")
+	first, err := filepath.Glob(o.path(".meridian/mars-vault/*/log/*"))
+	o.check(err)
+	o.bringMarsBack()
+	o.run("account freeze mars:2 --timeout 2m --json", 0, `"vault":"stored"`)
+	o.destroyMars()
+
+	// An object that can't be read costs only its own lineage.
+	const restore = "backup restore --from-vault --replica mars/1 --yes"
+	bad := first[len(first)-1]
+	o.check(os.Rename(bad, o.path("object")))
+	o.check(os.Symlink(bad, bad))
+	o.run(restore, 1, "add --discard vault:")
+	o.check(os.Rename(o.path("object"), bad))
+	o.run(restore, 0, "")
+	o.bringMarsBack()
+	o.run("balance mars:1 --timeout 2m", 0, "")
+
+	out, err := o.command("backup compare vault --replica mars/1").CombinedOutput()
+	earlier := regexp.MustCompile(`To compare that, name (vault:\w+)\.`).FindSubmatch(out)
+	if err != nil || earlier == nil || !strings.Contains(string(out), "mars has all") {
+		t.Fatalf("%v: %s", err, out)
+	}
+	o.run("backup compare "+string(earlier[1])+" --replica mars/1", 0, "2 entries are only in")
+	o.check(os.Truncate(bad, 3))
+	o.run("backup compare "+string(earlier[1])+" --replica mars/1 --json", 0, `"gaps":["`)
+}
