@@ -2,7 +2,10 @@ package cli_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/lab/labtest"
@@ -117,4 +120,40 @@ func TestTheSideOfAForkThatIsGivenUpIsPaidAgainUnderItsKeys(t *testing.T) {
 		o.run("backup restore --from-vault --discard vault --replica mars/1 --yes", 0, "")
 		o.payAgain("vault")
 	})
+}
+
+// A large outpost serves for minutes after a restore before its vault has a snapshot of the new lineage.
+func TestASecondLossBeforeTheFirstSnapshotLosesNothing(t *testing.T) {
+	o := newFundedMars(t)
+	snapshots := func() []string {
+		names, err := filepath.Glob(o.path(".meridian/mars-vault/*/snapshots/*"))
+		o.check(err)
+		return names
+	}
+	var first []string
+	pay := func(round int) string {
+		return fmt.Sprint("pay mars:1 mars:2 1 --timeout 2m --json --key round-", round)
+	}
+	o.run("account open mars:2 --name Bakery --timeout 2m", 0, "")
+	for round := range 3 {
+		o.run(pay(round), 0, `"replayed":false`)
+		o.run("account freeze mars:2 --json", 0, `"vault":"stored"`)
+		o.destroyMars()
+		if round == 0 {
+			first = snapshots()
+		}
+		for _, name := range snapshots() {
+			if !slices.Contains(first, name) {
+				o.check(os.Remove(name))
+			}
+		}
+		o.run("backup restore --from-vault --replica mars/1 --yes", 0, "")
+		o.bringMarsBack()
+		o.run("balance mars:2 --timeout 2m --json", 0, `"frozen":true`)
+		o.run("account unfreeze mars:2", 0, "")
+	}
+	for round := range 3 {
+		o.run(pay(round), 0, `"replayed":true`)
+	}
+	o.run("verify --timeout 2m", 0, "")
 }

@@ -99,8 +99,9 @@ func (s *lossStorm) restoreFromEveryCopy(first *Machine, r ledger.Restore) {
 			}
 			break
 		}
-		// A life's first snapshot may be on its way for as long as any command.
-		s.Require(!s.vaultsAlone || !lost.open || lost.ended-lost.began < time.Second, "a healthy vault is refused: %v", err)
+		// An outpost's very first snapshot may be on its way for as long as any command.
+		founding := len(s.Vaults[home].Objects("snapshots")) == 0 && (!lost.open || lost.ended-lost.began < time.Second)
+		s.Require(!s.vaultsAlone || founding, "a healthy vault is refused: %v", err)
 	}
 	for _, b := range given {
 		if whole && lost.open {

@@ -159,7 +159,9 @@ func (r *Replica) OpenCopy(ctx context.Context, name, scratch string) (opened Op
 	if len(s.All) == 0 {
 		return opened, cmp.Or(errors.Join(s.Gaps()...), fmt.Errorf("%s has no data to compare", name))
 	}
-	slices.SortFunc(s.All, func(a, b *copies.Copy) int { return cmp.Compare(b.Own.Rank, a.Own.Rank) })
+	slices.SortFunc(s.All, func(a, b *copies.Copy) int {
+		return cmp.Or(cmp.Compare(b.Own.Rank, a.Own.Rank), cmp.Compare(b.Last().Index, a.Last().Index))
+	})
 	for _, other := range s.All[1:] {
 		opened.Others = append(opened.Others, other.Name)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,6 +112,11 @@ func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin 
 		return Laid{}, err
 	}
 	laid := Laid{Shown: shown(snapshots, log)}
+	if len(snapshots) == 0 && len(log) > 0 {
+		if snapshots, err = v.inherited(lineage, log); err != nil {
+			return laid, err
+		}
+	}
 	if len(snapshots) == 0 {
 		return laid, fmt.Errorf("%w of the lineage %x has reached %s", ErrNoSnapshot, lineage, v)
 	}
@@ -126,6 +132,29 @@ func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin 
 		}
 	}
 	return laid, fmt.Errorf("no snapshot in %s is whole: %w", v, laid.Damage[0])
+}
+
+// inherited lists the snapshots of a lineage's ancestors at which its log begins. A restored outpost may
+// serve long before it has sent a snapshot of its own, but the vault still has the one that it was restored from.
+func (v *Vault) inherited(lineage uint64, log []logName) (snapshots []SnapshotName, _ error) {
+	lineages, err := v.Lineages()
+	if err != nil {
+		return nil, err
+	}
+	shared := uint64(math.MaxUint64)
+	for range lineages {
+		i := slices.IndexFunc(lineages, func(l Lineage) bool { return l.ID == lineage })
+		if i < 0 || lineages[i].Parent == nil {
+			break
+		}
+		lineage, shared = lineages[i].Parent.Lineage, min(shared, lineages[i].Parent.Index)
+		theirs, err := v.listSnapshots(lineage)
+		if err != nil {
+			return nil, err
+		}
+		snapshots = append(snapshots, slices.DeleteFunc(theirs, func(s SnapshotName) bool { return s.Index > shared || s.Index+1 != log[0].first })...)
+	}
+	return snapshots, nil
 }
 
 // reading reads one snapshot and the log after it.
