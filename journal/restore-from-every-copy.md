@@ -42,7 +42,7 @@ One thing is not in old data: where a waiting restore began. The `Restore` comma
 ## Backups
 
 A backup is a vault that a command writes, and `backup.toml` still says how far it must reach. Without that file a log that lost its last object would pass for an older backup.
-An unmounted share is told by a missing parent folder, or by `/etc/fstab`. A share that is mounted in some other way, at the backup's very parent, can't be told from a local folder.
+An unmounted share is told by a missing parent folder, or by `/etc/fstab`. A replica also remembers the mount points that took its backups. So only a first backup to a share that is in no table can land on the disk beneath.
 
 ## What the runs found
 
@@ -51,3 +51,21 @@ the simulator keeps 8 KiB of log behind a snapshot, less than such a load writes
 That run now keeps 4 MiB. The run with faulty vaults keeps the 8 KiB.
 
 It also showed that a vault has log before its first snapshot, for a fraction of a second after a founding. A restore then refuses, and says why.
+
+## What a second model found
+
+It had not written the code, and used it as an operator on real processes.
+
+| Tried | Found | Now |
+|---|---|---|
+| A fork whose sides opened one number for two holders | The sheet had rows that paid and debited the wrong holder | A row is left out unless both accounts are open under their old names. Two holders with one name and one number are not told apart |
+| A sheet with more than nine entries from Mars | `pay --file` refused it, since the reference `mars-10` is a date in French | References begin with `lost-` |
+| A second loss 0.5 s after a restore | The vault had the new lineage's log and no snapshot of it, so the restore could only discard that log. The wait for that snapshot grows with the data, since every file is hashed | The log is read on top of the ancestor's snapshot. That must be at the very index where the log begins, so that one side of a fork is not taken for the other |
+| `--discard vault` | The restore offered to compare only the data that it had kept, and the refusal's advice left `--keep-tokens` in | It names each copy that was given up, and says to leave that flag out |
+| `backup compare vault` after two restores | "Has all its entries", although the first restore had given up eleven. A gap was passed over in silence too | It names the earlier lineages, which can be compared, and the gaps |
+| An object that can't be read, in an old lineage | The only advice was to discard the whole vault | It names that lineage |
+| A tmpfs as a share, in no table | Nothing could catch it once it was unmounted | The replica remembers it. Refusing every backup to the data's own disk was the other choice, but scripts that back up locally and then copy would break |
+
+The random test's two changes were judged. The 4 MiB of kept log only scales the simulator to its load. The refusal in a life's first second hid the third row, which
+is small only while the data is. It is now excused only while the vault has no snapshot at all. An outpost that was restored from a disk or a backup still needs a snapshot of its own,
+and has the alarm `vault` until then.
