@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/vault/vaulttest"
 )
 
@@ -23,6 +24,8 @@ var (
 	stormSeed   = flag.Uint64("storm-seed", 1, "chooses the outposts that TestRestoreStorm destroys, and their blackouts")
 	stormRounds = flag.Int("storm-rounds", 4, "how often it destroys some")
 )
+
+const fewestAnswers = 10
 
 // answered is a request that an outpost has answered. check says how it fares now, if that is wrong.
 type answered struct {
@@ -147,6 +150,12 @@ func (s *restoreStorm) round(dark bool, lost ...entry.Outpost) {
 	if dark {
 		s.run("fault blackout "+outpostNames[lost[0]], 0, "")
 	}
+	// However slow the machine is, there must be enough answers to judge that are well over a second old.
+	labtest.Await(s.t, "every outpost to answer", func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return !slices.ContainsFunc(s.answers[:], func(answers []answered) bool { return len(answers) < fewestAnswers })
+	})
 	time.Sleep(2500 * time.Millisecond)
 	var safe [3]time.Time
 	for _, home := range lost {
@@ -170,7 +179,7 @@ func (s *restoreStorm) round(dark bool, lost ...entry.Outpost) {
 func (s *restoreStorm) judge() {
 	for home, answers := range s.answers {
 		c := s.client(entry.Outpost(home), "")
-		if len(answers) < 10 {
+		if len(answers) < fewestAnswers {
 			s.t.Fatalf("%s gave only %d answers", outpostNames[home], len(answers))
 		}
 		for _, a := range answers {
