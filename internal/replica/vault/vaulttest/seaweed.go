@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,13 +60,24 @@ func SeaweedFS(t testing.TB) string {
 	}
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
 		if err = client.MakeBucket(t.Context(), "vaults", minio.MakeBucketOptions{}); err == nil {
-			return "?endpoint=http://" + address
+			break
 		}
 		if time.Now().After(deadline) {
 			said, _ := os.ReadFile(log.Name())
 			t.Fatalf("SeaweedFS did not start: %v\n%s", err, said)
 		}
 	}
+	// A new server may take one write, and then holds the next until it is some 17 s old. Tests are to begin with a healthy store.
+	const probe = "ready"
+	for range 2 {
+		if _, err := client.PutObject(t.Context(), "vaults", probe, strings.NewReader(probe), int64(len(probe)), minio.PutObjectOptions{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := client.RemoveObject(t.Context(), "vaults", probe, minio.RemoveObjectOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	return "?endpoint=http://" + address
 }
 
 func freePorts(t testing.TB, host string, count int) (ports []string) {
