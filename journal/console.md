@@ -102,3 +102,12 @@ failed at the look-up and said "Not sent". That was true of the retry, and was r
 
 Signing in used to reload the page, so that nothing of the last person stayed. That failed once the page's own replica was dead. It now ends the
 last session in place, which already had to erase everything for signing out.
+
+## What a tester found
+
+Another model used the page as a holder on a phone and as an operator. Nothing was paid twice across tabs, and a sign-in in place showed nothing of the last person, even with that person's answers still on their way.
+
+A payment that had been set aside was followed only until its key had an answer. After a restore that lost it, the page went on saying that it was paid. After one that kept the payment and
+lost its key, the page said "may or may not go through" for good. Such a payment is now followed for as long as it is shown, and is searched for once after each restore.
+
+After a sign-in with no replica answering, the warning gave the time at which the last person's page had been read.

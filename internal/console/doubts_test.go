@@ -26,16 +26,22 @@ func (p *page) neverSays(text string) {
 	})
 }
 
+// setAside makes a payment that a script leaves in doubt, and sets it aside.
+func (h holder) setAside(script string) {
+	h.t.Helper()
+	h.intercept(script)
+	h.payTen("rent")
+	h.await("#paid", inDoubt)
+	h.click("#drop")
+	h.await("#paid", "Set aside, and still not known.")
+}
+
 func TestAPaymentInDoubtIsFollowedUntilItIsSettled(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
 	setAside := func(t *testing.T, account, script string) holder {
 		h := signIn(t, l, account)
-		h.intercept(script)
-		h.payTen("rent")
-		h.await("#paid", inDoubt)
-		h.click("#drop")
-		h.await("#paid", "Set aside, and still not known.")
+		h.setAside(script)
 		return h
 	}
 	t.Run("when it is tried again while offline", func(t *testing.T) {
@@ -45,6 +51,12 @@ func TestAPaymentInDoubtIsFollowedUntilItIsSettled(t *testing.T) {
 		h.await("#paid", inDoubt)
 		h.intercept("")
 		h.await("#paid", "Accepted. 10.00")
+		h.paid(1)
+	})
+	t.Run("when only its answer was lost", func(t *testing.T) {
+		h := setAside(t, "earth-1:6", loseAnswer)
+		h.intercept("")
+		h.await("#paid", "What you set aside was paid. 10.00 from earth-1:6")
 		h.paid(1)
 	})
 	t.Run("through other payments, slips and a reload", func(t *testing.T) {

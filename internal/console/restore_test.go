@@ -89,3 +89,41 @@ func TestAHolderAfterARestore(t *testing.T) {
 	kept.intercept(`if (name === "GetPayment") return Response.json({message: "not_found: it names no entry"}, {status: 404});`)
 	kept.await("#paid", "Check your statement.")
 }
+
+func TestWhatWasSetAsideIsFollowedThroughARestore(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1})
+	kept, lost := signIn(t, l, "earth-1:1"), signIn(t, l, "earth-1:2")
+	holderToken(t, l, &api.IssueTokenRequest{Account: "earth-1:3"}) // so that the backup has both tokens
+	backup := filepath.Join(t.TempDir(), "backup")
+	runBackup(t, l, "create", backup)
+	kept.setAside(loseAnswer)
+	peer := rig.Must(l.Client(network.Earth2))(t)
+	defer peer.Close()
+	labtest.Await(t, "the payment to reach earth-2", func() bool {
+		return rig.Must(peer.GetBalance(t.Context(), &api.GetBalanceRequest{Account: "earth-1:99"}))(t).FinalMinor == int64(labtest.Balance)+10_00
+	})
+	labtest.Fault(t, l, "blackout", "earth-1", "")
+	lost.setAside(loseAnswer)
+	lost.intercept("")
+	lost.await("#paid", "What you set aside was paid.")
+
+	labtest.Fault(t, l, "kill", "earth-1", "")
+	labtest.Fault(t, l, "wipe", "earth-1", "")
+	runBackup(t, l, "restore", backup, "--discard=vault", "--keep-tokens", "--yes")
+	labtest.Fault(t, l, "restart", "earth-1", "")
+	labtest.Fault(t, l, "restore", "earth-1", "")
+
+	lost.await("#paid", "Set aside, and still not known.")
+	lost.click("#paid .resend")
+	lost.await("#paid", "Accepted. 10.00")
+	lost.paid(1)
+
+	kept.intercept("")
+	kept.await("#paid", "What you set aside seems to have been paid.")
+	kept.click("#paid .link")
+	kept.await("#statement .details", "Memorent")
+	kept.payTen("rent")
+	kept.await("#paid", asked)
+	kept.paid(1)
+}

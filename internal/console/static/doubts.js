@@ -1,7 +1,7 @@
 // The payments in doubt that the form no longer holds: those that were set aside, and those of the
-// owner's other tabs. Each is followed until the outpost has an answer for its key.
+// owner's other tabs. Each is followed for as long as it is shown, since a restore can take an answer back.
 
-import { answersTo, sameMoney } from "./attempt.js";
+import { answersTo, review, sameMoney } from "./attempt.js";
 import { html, note } from "./dom.js";
 import { link, paymentWords } from "./entry.js";
 import { explain } from "./problems.js";
@@ -10,7 +10,8 @@ const sameKey = (a, b) => a.key === b.key && a.payment.from === b.payment.from;
 
 export class Doubts {
   #session;
-  // Attempts of attempt.js. One that is settled has its answer too, and stays until the next payment.
+  // Attempts of attempt.js. One that is settled has its answer too, or the id of a like payment if a restore
+  // has lost keys. It stays until the next payment.
   list;
 
   constructor(session, saved = []) {
@@ -19,7 +20,7 @@ export class Doubts {
   }
 
   get open() {
-    return this.list.filter((d) => !d.answer);
+    return this.list.filter((d) => !d.answer && !d.like);
   }
 
   add({ payment, key, others = [] }, otherTab = false) {
@@ -34,20 +35,25 @@ export class Doubts {
   }
 
   async follow() {
-    const { open } = this;
-    if (!open.length) return;
-    const { results, keys_lost_until } = await answersTo(this.#session, open.map(({ payment, key }) => ({ payer: payment.from, key })));
-    open.forEach((doubt, i) => Object.assign(doubt, { answer: results[i].outcome ? results[i] : undefined, keysLost: Boolean(keys_lost_until) }));
+    const followed = this.list.filter((d) => !d.answer || d.answer.entry);
+    if (!followed.length) return;
+    const { results, keys_lost_until } = await answersTo(this.#session, followed.map(({ payment, key }) => ({ payer: payment.from, key })));
+    followed.forEach((doubt, i) => { doubt.answer = results[i].outcome ? results[i] : undefined; });
+    // A restore can keep a payment without its key. One search for each restore is enough.
+    for (const doubt of followed.filter((d) => !d.answer && d.keysLostUntil !== keys_lost_until)) {
+      const verdict = await review(this.#session, doubt);
+      Object.assign(doubt, { like: verdict?.matches?.find(({ id }) => !doubt.others.includes(id))?.id, keysLostUntil: keys_lost_until });
+    }
   }
 
   // describe offers to send an open one again, unless resend is undefined.
   describe(resend) {
-    return this.list.map(({ payment, key, answer, keysLost, otherTab }) => {
+    return this.list.map(({ payment, key, answer, like, otherTab }) => {
       const what = paymentWords(payment), which = otherTab ? "What you sent from another tab" : "What you set aside";
       if (answer?.entry) return note("good", `${which} was paid.`, `${what} is saved as `, link(answer.entry.id), ".");
       if (answer) return note("", `${which} was refused.`, `${what}: ${explain(answer)} No money moved.`);
-      return note("warn", `${otherTab ? "Sent from another tab" : "Set aside"}, and still not known.`, `The payment of ${what} may or may not go through. `,
-        keysLost ? "The outpost lost some records in a restore, so look for it in the statement. " : "This page keeps checking. ",
+      if (like) return note("warn", `${which} seems to have been paid.`, `The outpost lost some records in a restore, but it has a payment of ${what}: `, link(like), ".");
+      return note("warn", `${otherTab ? "Sent from another tab" : "Set aside"}, and still not known.`, `The payment of ${what} may or may not go through. This page keeps checking. `,
         resend && html("button", { class: "link resend", "data-key": `${payment.from} ${key}`, click: () => resend(payment) }, "Send it again"));
     });
   }

@@ -19,6 +19,7 @@ function askForToken(problem) {
   dropToken();
   for (const id of ["who", "clock", "contact", "page"]) show(byId(id));
   forgetPlots();
+  delete document.body.dataset.readAt;
   document.title = "Meridian";
   byId("sign-out").hidden = true;
   byId("sign-in").hidden = false;
