@@ -1194,7 +1194,7 @@ type LinkStatus struct {
 	Use  float64 `protobuf:"fixed64,6,opt,name=use,proto3" json:"use,omitempty"`
 	Loss float64 `protobuf:"fixed64,7,opt,name=loss,proto3" json:"loss,omitempty"`
 	// How long the backlog needs to arrive once the link is up, beside new entries and through planned gaps.
-	// Unset if it would never end at the present load, or would outlast the contact plan.
+	// Unset if it would never end at the present load, would outlast the contact plan, or is too uncertain.
 	CatchUp *durationpb.Duration `protobuf:"bytes,8,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// With the alarm "overload": how much more the link must carry to keep up, as a fraction of what it carries.
 	Shortfall float64 `protobuf:"fixed64,12,opt,name=shortfall,proto3" json:"shortfall,omitempty"`

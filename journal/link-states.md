@@ -19,8 +19,7 @@ The price is that in a whole blackout the link towards Mars is "not known", wher
 The flag `dark` and its metric keep their meaning, that nothing is heard to get through, so that alerts on them still fire in a blackout.
 `status` asks every outpost that it can reach, and so takes each link's state from its receiver.
 
-What remains: a cut uplink shows as up for a round trip, since nothing can tell sooner. A receiver that restarts forgets how long a link has been
-silent, so its sender sees a missed contact as an ordinary gap if that replica leads.
+What remains: a cut uplink shows as up for a round trip, since nothing can tell sooner.
 
 ## Overload
 
@@ -52,4 +51,29 @@ That load now counts only once it has fallen by a third.
 Two passes that were lost after their first second raised a false alarm, for 1,566% more. A pass that is cut short is no missed contact, so its time had been counted as lit.
 A trial now leaves out all booked time in which the link went unheard.
 
-The time to catch up is still hopeful on a narrow link: one catch-up that was given 56 minutes was confirmed as over after 87.
+## What a tester found
+
+Another model tried to break this, in the simulator and on real processes.
+
+**False alarms.** A link of 2 Mbit/s with about a hundred payments a minute raised `overload`, for 13% to 57% more, if the load was rising and its passes were shorter than the light time or never up together.
+Every report is then made while the link rests, so the far end always lacks the latest entries, and more of them each time. With a steady load, and with an irregular plan, such a link
+lost its time to catch up for about two hours. The far end now counts as behind only if it lacks what was made before the link was last heard. Six patterns of flapping, a relay, passes with 30% loss, favors and a planned conjunction raised nothing.
+
+**A hopeful time.** The sender reckoned that the narrow link carries about 1,700 entries a minute, where it carried 1,400: a live entry costs about 1.4 times one in a backlog.
+Beside a load of 770, a catch-up that was given 65 minutes took 97. A load of 1,540 was given between 37 and 112 minutes for most of an hour, while its backlog grew.
+
+| Option | Verdict |
+|---|---|
+| Count each new entry 1.4 times | No. That is this link's figure, and passes of 20 minutes have another |
+| Give a time only after a trial | No. On the reference network the load is a hundredth of the link, and the reckoning is right from the start |
+| Work the time out again with the load too high by its likely error, and give it only if the two agree within a fifth | Chosen. The error is a half for the reckoning, and a twentieth for a trial |
+
+Load is counted by stamps, so under a promise it read as none. The cautious figure now counts new entries by their number as well.
+A load that comes in batches over 15 minutes apart can still get a time between batches, until a trial ends. That time is right if no further batch comes.
+
+**A restarted receiver.** After a rolling restart of the far end, a missed uplink was no longer called missed at its sender. The replicas already pooled when each link was last heard, and reports now use that.
+
+**A mixed network.** With one outpost on the fourth release and both links overloaded for two hours, reports crossed both ways, and the alarm said 47% where about 55% was needed.
+`status` passed on the old outpost's time to catch up, 47 minutes for a backlog that was growing. It now says "not known".
+
+**The tests' cost.** Over half of it was decoding memos of hex digits. Random letters of the same compressed size take about half as long.

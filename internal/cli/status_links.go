@@ -21,7 +21,7 @@ type linkReport struct {
 	BacklogBytes   uint64  `json:"backlog_bytes"`
 	Use            float64 `json:"use"`
 	Loss           float64 `json:"loss"`
-	// CatchUp is null if the backlog would not end.
+	// CatchUp is null if no end of the backlog is known.
 	CatchUp    *float64 `json:"catch_up_s"`
 	Shortfall  float64  `json:"shortfall,omitempty"`
 	SendErrors uint64   `json:"send_errors"`
@@ -49,7 +49,8 @@ func (r *statusReport) takeLinks(s *api.Status) {
 			Use: l.Use, Loss: l.Loss, Shortfall: l.Shortfall, SendErrors: l.SendErrors, SendError: l.SendError,
 			Delay: l.Delay.AsDuration().Seconds(), FileDelay: l.FileDelay.AsDuration().Seconds(), Rate: l.Rate, FileRate: l.FileRate,
 		}
-		if l.CatchUp != nil {
+		// A replica of the last release gives no state, and gives a time even to a backlog that is growing.
+		if l.CatchUp != nil && (l.State != "" || l.BacklogEntries == 0) {
 			out.CatchUp = new(l.CatchUp.AsDuration().Seconds())
 		}
 		r.Links = append(r.Links, out)

@@ -52,10 +52,14 @@ func TestALinkHasTheStateThatItsReceiverGives(t *testing.T) {
 
 func TestABacklogWithNoEndIsGivenNoTime(t *testing.T) {
 	var r statusReport
-	r.takeLinks(&api.Status{Links: []*api.LinkStatus{{From: "earth", To: "mars", BacklogEntries: 9, Shortfall: 0.5}, {From: "earth", To: "ceres", BacklogEntries: 9}}})
+	r.takeLinks(&api.Status{Links: []*api.LinkStatus{
+		{From: "earth", To: "mars", State: api.LinkBehind, BacklogEntries: 9, Shortfall: 0.5},
+		{From: "earth", To: "ceres", State: api.LinkBehind, BacklogEntries: 9},
+		{From: "luna", To: "earth", BacklogEntries: 9, CatchUp: durationpb.New(time.Hour)}, // from the last release
+	}})
 	var table strings.Builder
 	r.writeLinks(&table)
-	if rows := strings.Split(table.String(), "\n"); !strings.Contains(rows[2], "never") || !strings.Contains(rows[3], "not known") {
+	if rows := strings.Split(table.String(), "\n"); !strings.Contains(rows[2], "never") || !strings.Contains(rows[3], "not known") || !strings.Contains(rows[4], "not known") {
 		t.Errorf("status says:%s", &table)
 	}
 }

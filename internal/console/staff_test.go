@@ -57,6 +57,13 @@ func TestSigningInAfterThePagesOwnReplicaHasDied(t *testing.T) {
 	labtest.Fault(t, l, "restart", "earth-1", "")
 	h.do(chromedp.Reload())
 	h.await("#balance", "990.00")
+
+	// Nothing is below, so the time at which the last person's page was read says nothing.
+	labtest.Fault(t, l, "kill", "earth-1", "")
+	h.click("#sign-out")
+	h.submit("#sign-in", "token", h.token)
+	h.await("#contact", "Out of contact.")
+	h.lacks("What is below")
 }
 
 // These are the stages that the simulator's tests of link states find, as the page words them.
@@ -69,6 +76,7 @@ func TestWhatIsSaidOfALink(t *testing.T) {
 		{`{state: "unknown", missed: "900s"}`, `{backlog_entries: "8", catch_up: "600s"}`, "earth-2not knowncontact missed8", "A planned contact has not come", "if it is up"},
 		{`{state: "behind"}`, `{backlog_entries: "7", catch_up: undefined}`, "not known", "Behind: earth-1 → earth-2.", "Time to catch upNot known"},
 		{`{state: "behind"}`, `{backlog_entries: "7", catch_up: undefined, shortfall: 0.4}`, "never", "Behind:", "Neverat this load: the link to earth-2 needs to carry 40% more"},
+		{`{state: "unknown"}`, `{backlog_entries: "9", catch_up: "600s", state: undefined}`, "earth-2not known9", "Not known to get through", "Time to catch upNot known"}, // from the last release
 	} {
 		p.rewriteStatus(`Object.assign(status.link_states[0], ` + c.verdict + `); Object.assign(status.links[0], ` + c.figures + `)`)
 		p.await("#figures", c.figure)

@@ -28,7 +28,9 @@ type receiver struct {
 	litSince  time.Duration
 	lastHeard time.Duration // starts at the present, so that a new process takes the link as lit
 	everHeard bool
-	assembler stripes.Assembler
+	// silentBefore is for how long the link had been silent when this process started, if that is known.
+	silentBefore time.Duration
+	assembler    stripes.Assembler
 	delayGauge
 	roll   roll
 	answer answer
@@ -81,6 +83,9 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 	if h.quiet > r.silence {
 		r.assembler.Clear()
 		h.lit, h.lasted, h.loss = false, h.quiet, priorLoss(r.link).Clamp()
+		if !r.everHeard {
+			h.lasted += r.silentBefore
+		}
 	}
 	if h.missed = r.roll.missed(r.callers, h.loss.Rate); h.missed != 0 {
 		h.callAge = now - r.answer.at

@@ -66,11 +66,19 @@ func (r *Replica) heard(now entry.Time) Hearing {
 }
 
 // tellHearing gives that for a heartbeat, but only while there is a contact plan to compare it with.
+// It tells the links too, whose reports are how a sender learns of a missed contact.
 func (r *Replica) tellHearing() Hearing {
 	if s := r.announcer.summary(); s == nil || s.Contacts.Len() == 0 {
 		return Hearing{}
 	}
-	return r.heard(r.time.now())
+	now := r.time.now()
+	h := r.heard(now)
+	for _, l := range r.net.Links {
+		if l.To == r.home {
+			r.links.Recall(l.From, h.unheard(l.From, now))
+		}
+	}
+	return h
 }
 
 // heardOf takes in a replica's description, this one's included.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -39,6 +40,10 @@ const (
 type linkLoad struct {
 	// demand is the entries a second that its far end has lately had to be sent.
 	demand float64
+	// peak is the same or more. It counts a burst that has only just come, and may be the start of a new load.
+	peak float64
+	// bitsPerEntry is how much of the booked rate an entry took in the last trial, or 0 if there has been none.
+	bitsPerEntry float64
 	// shortfall is how much more than now it would have to carry to keep up, as a fraction. It is 0 if it does keep up.
 	shortfall float64
 	// failing means that it fell short in its last trial, which is too little for an alarm, and enough to promise no end.
@@ -120,17 +125,25 @@ type loadGauge struct {
 	confirmed uint64
 	running   trial
 	ended     []trial
+	// own is the length of this outpost's stream at each look of the last recentLoad.
+	own []entry.Number
 }
 
 func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.OutboundStatus, seen link.Sighting) (load linkLoad, err error) {
 	rate, cycle := g.bookings(o)
 	for _, period := range []time.Duration{recentLoad, batchedLoad} {
-		demand, err := g.demand(o, view, max(cycle, period))
+		demand, _, err := g.demand(o, view, max(cycle, period))
 		if err != nil {
 			return load, err
 		}
 		load.demand = max(load.demand, demand)
 	}
+	if _, load.peak, err = g.demand(o, view, recentLoad); err != nil {
+		return load, err
+	}
+	// Under a promise, new entries have stamps that are still ahead, so only their number shows them.
+	g.own = append(g.own[max(len(g.own)-int(recentLoad/loadsEvery), 0):], view.Count(o.home))
+	load.peak = max(load.peak, load.demand, (float64(view.Count(o.home))-float64(g.own[0]))/recentLoad.Seconds())
 	if seen.AsOf > g.asOf.Add(loadsEvery/2) {
 		if err := g.takeWord(o, view, sender, seen); err != nil {
 			return load, err
@@ -143,8 +156,11 @@ func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.Outboun
 	if len(g.ended) == 0 || rate == 0 {
 		return load, nil
 	}
+	last := g.ended[len(g.ended)-1]
+	// A far end that sends no tally seems to get more than it does, once it has many gaps.
+	load.bitsPerEntry = max(last.bits/max(last.delivered, 1), sender.BitsPerEntry)
 	// The trials are at least a round trip old, and the load may have fallen since.
-	lately, err := g.demand(o, view, period)
+	lately, _, err := g.demand(o, view, period)
 	if err != nil {
 		return load, err
 	}
@@ -166,7 +182,13 @@ func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.Outboun
 func (g *loadGauge) takeWord(o *outlook, view *streamstore.View, sender link.OutboundStatus, seen link.Sighting) error {
 	last, had, far := g.asOf, g.confirmed, &o.statuses[g.link.To]
 	g.asOf, g.confirmed = seen.AsOf, sender.ConfirmedEntries
-	due, err := g.made(o, view, seen.AsOf)
+	// What was made since the link was last heard has had no chance to cross. With passes that are short, or never
+	// up together, every word is of such a time.
+	lastLit := seen.AsOf
+	if !seen.Lit {
+		lastLit = seen.Since
+	}
+	due, err := g.made(o, view, lastLit)
 	if err != nil || len(far.Held) == 0 {
 		return err
 	}
@@ -189,11 +211,12 @@ func (g *loadGauge) takeWord(o *outlook, view *streamstore.View, sender link.Out
 		return nil
 	}
 	before, err := g.made(o, view, last)
+	after, errAfter := g.made(o, view, seen.AsOf)
 	g.running.span += seen.AsOf.Sub(last)
-	g.running.made += float64(total(due) - total(before))
+	g.running.made += float64(total(after) - total(before))
 	g.running.delivered += float64(g.confirmed) - float64(had)
 	g.running.bits += bookedBits(o.Plan, g.link, last, seen.AsOf)
-	return err
+	return cmp.Or(err, errAfter)
 }
 
 // made counts by stream the entries that the link should have sent by some time. They are told by their stamps, so
@@ -209,17 +232,18 @@ func (g *loadGauge) made(o *outlook, view *streamstore.View, by entry.Time) (cou
 	return counts, err
 }
 
-// demand is the entries a second of the last two periods, whichever had fewer, so that one burst doesn't count.
-func (g *loadGauge) demand(o *outlook, view *streamstore.View, period time.Duration) (float64, error) {
+// demand gives the entries a second of the last period, and of the quieter of the last two, in which one burst doesn't count.
+func (g *loadGauge) demand(o *outlook, view *streamstore.View, period time.Duration) (steady, latest float64, _ error) {
 	var totals [3]entry.Number
 	for i := range totals {
 		counts, err := g.made(o, view, o.Now.Add(-time.Duration(i)*period))
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		totals[i] = total(counts)
 	}
-	return float64(min(totals[0]-totals[1], totals[1]-totals[2])) / period.Seconds(), nil
+	latest = float64(totals[0]-totals[1]) / period.Seconds()
+	return min(latest, float64(totals[1]-totals[2])/period.Seconds()), latest, nil
 }
 
 // bookings is the link's average rate in the days ahead, and the usual time from one gap to the next, or 0 if it has none.

@@ -139,36 +139,10 @@ func (o *outlook) describeLink(l network.Link, state string, sender link.Outboun
 	}
 	if out.BacklogEntries == 0 {
 		out.CatchUp = durationpb.New(0)
-	} else if takes, ends := o.drain(l, sender, float64(unsent), load.demand); ends && !load.failing {
+	} else if out.State == api.LinkUp { // it is sent within seconds
+		out.CatchUp = durationpb.New(sender.CatchUp)
+	} else if takes, known := o.timeToSend(l, sender, float64(unsent), load); known {
 		out.CatchUp = durationpb.New(takes + sender.Delay)
 	}
 	return out
-}
-
-// longestDrain is how far ahead a backlog's end is looked for.
-const longestDrain = 365 * 24 * time.Hour
-
-// drain is how long a link takes to send some entries beside demand more a second, from the time that it is next booked.
-// It reports false if the backlog would never end.
-func (o *outlook) drain(l network.Link, sender link.OutboundStatus, entries, demand float64) (_ time.Duration, ends bool) {
-	l.Rate = sender.FileRate
-	start := max(o.Plan.Window(l, o.Now).Start, o.Now)
-	if entries == 0 {
-		return 0, true
-	}
-	for t := start; t.Sub(start) < longestDrain; {
-		c := o.Plan.Window(l, t)
-		if c.Start > t && c.End == contacts.Forever && !o.Plan.Covers(l.ID(), c.Start) {
-			return 0, false // it outlasts the plan, and the next one is not known
-		}
-		from := max(c.Start, t)
-		entries += demand * from.Sub(t).Seconds()
-		gains := float64(c.Rate)/sender.BitsPerEntry - demand
-		lasts := min(c.End.Sub(from), longestDrain)
-		if entries <= gains*lasts.Seconds() {
-			return from.Sub(start) + time.Duration(entries/gains*float64(time.Second)), true
-		}
-		entries, t = entries-gains*lasts.Seconds(), from.Add(lasts)
-	}
-	return 0, false
 }

@@ -136,7 +136,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		if l.CatchUp != nil {
 			catchUp = l.CatchUp.AsDuration().Seconds()
 		}
-		g.set("link_catch_up_seconds", "Mission time that the backlog needs once the link is up, or +Inf if it would not end.", catchUp, "to", l.To)
+		g.set("link_catch_up_seconds", "Mission time that the backlog needs once the link is up, or +Inf if no end is known.", catchUp, "to", l.To)
 		g.set("link_shortfall_ratio", "How much more the link must carry to keep up, as a share of what it carries.", l.Shortfall, "to", l.To)
 		g.set("link_use_ratio", "The share of the link's rate in use.", l.Use, "to", l.To)
 		g.set("link_loss_ratio", "The share of datagrams lost.", l.Loss, "to", l.To)

@@ -33,7 +33,7 @@ function catchUpFigure({ outgoing, links }) {
   if (!worst) return figure(title, "Keeping up", "no link from here is known to be behind");
   if (!worst.backlog) return figure(title, "No backlog", `${worst.to} lacks no entry that is held here`, tone(worst));
   if (worst.sender.shortfall) return figure(title, "Never", `at this load: the link to ${worst.to} needs to carry ${percent(worst.sender.shortfall)} more`, "bad");
-  if (worst.catchUp === undefined) return figure(title, "Not known", `for the link to ${worst.to}, whose bookings don't clear it at the present load`, "warn");
+  if (worst.catchUp === undefined) return figure(title, "Not known", `for the link to ${worst.to}, which may have too little room beside new payments`, "warn");
   const when = worst.gapUntil ? ", from the start of its next contact" : { dark: ", once it is back", unknown: ", if it is up" }[worst.state] ?? "";
   return figure(title, span(worst.catchUp), `for the link to ${worst.to}${when}`, tone(worst));
 }

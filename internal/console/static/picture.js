@@ -60,8 +60,8 @@ function linkOf(link, status, faults) {
   const state = cut && verdict?.state !== "gap" ? "dark" : verdict?.state ?? "unknown";
   const backlog = Number((cut ? sender?.unconfirmed_entries : sender?.backlog_entries) ?? 0);
   const delay = sender ? seconds(sender.delay) : link.delay_s;
-  // It is undefined if the backlog would not end.
-  const catchUp = sender?.catch_up && (backlog ? Math.max(seconds(sender.catch_up), delay) : 0);
+  // It is undefined if no end is known. A replica of the last release gives no state, and gives a time even to a backlog that is growing.
+  const catchUp = !backlog ? 0 : sender.state && sender.catch_up && Math.max(seconds(sender.catch_up), delay);
   return { ...link, sender, cut, catchUp, delay, state, backlog, age: verdict?.as_of && instant(status.clock) - instant(verdict.as_of), missed: seconds(verdict?.missed) > 0, planned: Boolean(planned), gapUntil: planned?.gap_until };
 }
 

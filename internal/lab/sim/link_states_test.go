@@ -164,3 +164,19 @@ func TestALinkThatOutlastsItsPassIsUpAndThenInAGap(t *testing.T) {
 	w.goesThrough(uplink, nil, stage{over.Add(wayOut), api.LinkUp}, stage{starts[1], api.LinkGap})
 	w.goesThrough(downlink, nil, stage{starts[1].Add(wayOut), api.LinkUnknown})
 }
+
+func TestAMissedUplinkStaysMissedWhileItsReceiversReplicasRestart(t *testing.T) {
+	w := startedWorld(t, SmallNetwork(2, 3, func() time.Duration { return wayOut / 2 }))
+	starts, ends := w.bookPasses(3, 3*wayOut, 2*wayOut)
+	w.passUntil(starts[1])
+	w.links[uplink].Weather.Dark = true
+	w.passUntil(ends[1].Add(-wayOut - 2*time.Minute))
+	for _, m := range w.Outposts[Far] {
+		m.Kill()
+		m.Start()
+		w.pass(2 * time.Minute)
+	}
+	w.goesThrough(uplink, func(state *api.LinkState, _ *api.LinkStatus) {
+		w.Require(state.Missed.AsDuration() > wayOut, "too little is missed in {%v}", state)
+	}, stage{ends[1], api.LinkDark}, stage{starts[2], api.LinkDark})
+}

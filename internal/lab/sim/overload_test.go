@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -26,15 +29,16 @@ func narrowWorld(t *testing.T, replicas int) *World {
 	return startedWorld(t, net)
 }
 
-// payBulky makes payments at Near whose memos don't compress.
+// payBulky makes payments at Near whose memos are random letters.
 func (w *World) payBulky(count int) {
 	b := w.Bulk(Near, count)
 	for i := range b.Requests {
 		r := &b.Requests[i]
-		r.To, r.Amount, r.Memo = w.RichAccount(Near), 1, ""
-		for range 8 {
-			r.Memo += fmt.Sprintf("%016x", w.rand.Uint64())
+		memo := make([]byte, 65)
+		for j := range memo {
+			memo[j] = byte('a' + w.rand.IntN(26))
 		}
+		r.To, r.Amount, r.Memo = w.RichAccount(Near), 1, string(memo)
 	}
 	w.Submit(b)
 }
@@ -96,23 +100,97 @@ func TestTheShortfallStaysTrueWhenReportsAreCoarsened(t *testing.T) {
 	w.payFor(90*time.Minute, 2.5, w.overloaded(2.5))
 }
 
+// catchesUp ends a blackout and pays on until the link is up. It requires that every time to catch up that
+// was given was about right, and returns how long it took for the first to be given.
+func (w *World) catchesUp(load float64) (unknownFor time.Duration) {
+	w.Blackout(Far, false)
+	var said []*api.LinkStatus // at each minute
+	for len(said) == 0 || said[len(said)-1].State != api.LinkUp {
+		w.payFor(time.Minute, load, w.noOverload)
+		_, l := w.linkAtNear(uplink)
+		said = append(said, l)
+		w.Require(len(said) < 150, "it never catches up, and shows as {%v}", l)
+	}
+	// The news of its arrival takes a light time, and the last repair may take a round trip.
+	delay := w.Net.Links[0].Delay
+	for i, l := range said {
+		took := time.Duration(len(said)-1-i)*time.Minute - delay
+		w.Require(l.CatchUp == nil || (l.CatchUp.AsDuration()-took).Abs() <= took/5+3*delay, "with %v to go, it shows as {%v}", took, l)
+	}
+	return time.Duration(slices.IndexFunc(said, func(l *api.LinkStatus) bool { return l.CatchUp != nil })) * time.Minute
+}
+
 // The load leaves less than half of the link to the backlog, so the oldest entry that is lacking grows older for hours.
+// A small error in what the load takes is then a large one in the time, which must wait for a trial.
 func TestABlackoutAndItsCatchUpAreNoOverload(t *testing.T) {
 	w := narrowWorld(t, 1)
-	const load, dark = 0.55, 70 * time.Minute
+	const load = 0.55
 	w.Blackout(Far, true)
-	w.payFor(dark, load, w.noOverload)
-	w.Blackout(Far, false)
+	w.payFor(70*time.Minute, load, w.noOverload)
+	unknownFor := w.catchesUp(load)
+	w.Require(unknownFor < 45*time.Minute, "its time was not known for %v", unknownFor)
+}
+
+// While a promise is out, new payments have stamps that are still ahead.
+func TestTheTimeToCatchUpAllowsForPaymentsUnderAPromise(t *testing.T) {
+	w := narrowWorld(t, 1)
+	const load = 0.45
+	p := ledger.NewPlan(w.missionTime().Add(15*time.Minute), 50*time.Minute, 10*time.Minute, 20*time.Minute)
+	w.Must(w.command(Near, ledger.Control{Plan: &p}))
 	w.payFor(15*time.Minute, load, w.noOverload)
-	_, l := w.linkAtNear(uplink)
-	w.Require(l.State == api.LinkBehind && l.CatchUp != nil, "in the catch-up it shows as {%v}", l)
-	began, said := w.missionTime(), l.CatchUp.AsDuration()
-	for l.State != api.LinkUp {
-		w.payFor(time.Minute, load, w.noOverload)
-		_, l = w.linkAtNear(uplink)
-		w.Require(w.missionTime().Sub(began) < 2*said, "it was to take %v, and shows as {%v}", said, l)
+	w.Blackout(Far, true)
+	w.payFor(50*time.Minute, load, w.noOverload)
+	w.catchesUp(load)
+}
+
+func TestBesideALightLoadTheTimeToCatchUpIsKnownAtOnce(t *testing.T) {
+	w := narrowWorld(t, 1)
+	const load = 0.2
+	w.Blackout(Far, true)
+	w.payFor(3*time.Minute, 15, w.noOverload)
+	w.payFor(20*time.Minute, load, w.noOverload)
+	unknownFor := w.catchesUp(load)
+	w.Require(unknownFor == 0, "its time was not known for %v", unknownFor)
+}
+
+// By the sender's reckoning, this load just fits.
+func TestABacklogThatGrowsSlowlyIsGivenNoTime(t *testing.T) {
+	w := narrowWorld(t, 1)
+	w.payFor(15*time.Minute, 1.1, w.noOverload)
+	w.payFor(40*time.Minute, 1.1, func() {
+		_, l := w.linkAtNear(uplink)
+		w.Require(l.State == api.LinkBehind && l.CatchUp == nil, "it shows as {%v}", l)
+	})
+}
+
+// The far end speaks only when it can't have the latest entries yet, and more of them are waiting each time.
+func TestARisingLoadOnAnIdleLinkIsNoOverload(t *testing.T) {
+	longtest.Only(t)
+	for name, c := range map[string]struct{ pass, downlinkLater time.Duration }{
+		"passes that are never up together":           {15 * time.Minute, 40 * time.Minute},
+		"passes that are shorter than the light time": {wayOut * 3 / 4, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := remoteWorld(t, 2)
+			var list []contacts.Contact
+			for i, id := range []network.LinkID{uplink, downlink} {
+				for start := time.Duration(i) * c.downlinkLater; start < 12*time.Hour; start += time.Hour {
+					l, _ := w.Net.Link(id)
+					list = append(list, contacts.Contact{Link: id, Start: w.missionTime().Add(start), End: w.missionTime().Add(start + c.pass), Rate: l.Rate, Delay: l.Delay})
+					w.Sim.After(w.Net.Wall(start), func() { w.links[id].Weather.Dark = false })
+					w.Sim.After(w.Net.Wall(start+c.pass), func() { w.links[id].Weather.Dark = true })
+				}
+			}
+			w.loadContacts(list, contacts.Favor{})
+			for minute := range 200 {
+				w.Submit(w.Bulk(Near, 10+minute/2))
+				w.pass(time.Minute)
+				w.noOverload()
+				_, l := w.linkAtNear(uplink)
+				w.Require(l.CatchUp != nil, "after %d minutes it shows as {%v}", minute, l)
+			}
+		})
 	}
-	t.Logf("it was to take %v, and took %v", said, w.missionTime().Sub(began))
 }
 
 func TestOnePayrollIsNoOverload(t *testing.T) {
