@@ -69,3 +69,6 @@ It had not written the code, and used it as an operator on real processes.
 The random test's two changes were judged. The 4 MiB of kept log only scales the simulator to its load. The refusal in a life's first second hid the third row, which
 is small only while the data is. It is now excused only while the vault has no snapshot at all. An outpost that was restored from a disk or a backup still needs a snapshot of its own,
 and has the alarm `vault` until then.
+
+These held: an upgrade from 6cd1a65 and then seven total losses in production mode, some in mid-closing, with a revoked token; and backups from alternating replicas
+under 2.8 million payments, killed at random moments. Many of those runs wrote 46 to 146 MB of a 247 MB backup, most likely because each replica has its own key tables.
