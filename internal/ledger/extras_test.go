@@ -32,6 +32,25 @@ func TestExtraFieldsWaitUntilEveryOutpostReadsThem(t *testing.T) {
 	Want(t, "after the upgrade", payInDoubt(o), [2]entry.Extra{{More: true, InDoubt: true}, {InDoubt: true}})
 }
 
+func TestNoCompletePeriodListsADoubtThatLasts(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	e := all[Earth]
+	for _, o := range all {
+		Must(t, o.Control(ledger.Control{Lead: new(time.Hour)}))
+		o.Tick(time.Minute)
+	}
+	Converge(all)
+	payInDoubt(e)
+	span := e.Doubts(0, math.MaxInt64)[0]
+	for until, complete := range map[entry.Stamp]bool{entry.Stamp(span.From) + 1: true, span.Stamp + 1: false} {
+		coverage, err := e.StampCoverage(until - 1)
+		Must(t, err)
+		Want(t, "whether it is complete", len(coverage.Awaited) == 0, complete)
+		Want(t, "whether it lists no doubt", len(e.DoubtsIn(ledger.Period{Until: ledger.Bound{Stamp: until}})) == 0, complete)
+	}
+	Want(t, "the doubts of those dates", len(e.DoubtsIn(ledger.Period{Until: ledger.Bound{Accepted: span.From + 1}})), 1)
+}
+
 func TestSpansOfDoubtAreBoundedAndOutlastACrash(t *testing.T) {
 	all := NewFoundedOutposts(t)
 	began := all[Earth].Clock

@@ -17,7 +17,7 @@ func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Cover
 	if err := l.CheckPeriod(p); err != nil {
 		return nil, err
 	}
-	since, until := timesOf(p)
+	until := cmp.Or(p.Until.Accepted, entry.Time(p.Until.Stamp), math.MaxInt64)
 	var c ledger.Coverage
 	var err error
 	switch endless := p.Until == (ledger.Bound{}); {
@@ -28,12 +28,7 @@ func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Cover
 	default:
 		return nil, nil
 	}
-	return s.coverage(c, l.Doubts(since, until)), err
-}
-
-// timesOf gives the times that bound a period. A bound that is a position limits no date.
-func timesOf(p ledger.Period) (since, until entry.Time) {
-	return max(p.Since.Accepted, entry.Time(p.Since.Stamp)), cmp.Or(p.Until.Accepted, entry.Time(p.Until.Stamp), math.MaxInt64)
+	return s.coverage(c, l.DoubtsIn(p)), err
 }
 
 // acceptedCoverage judges a balance after the entries accepted up to and including last. Only a doubt that spans that time can change it.

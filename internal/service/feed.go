@@ -126,7 +126,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 			}
 			reader, err := l.History(within)
 			if within.Since.Stamp != 0 || within.Until.Stamp != 0 {
-				inDoubt = s.doubtSpans(l.Doubts(timesOf(within)))
+				inDoubt = s.doubtSpans(l.DoubtsIn(within))
 			}
 			switch {
 			case err != nil:

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -97,4 +98,11 @@ func (qs *Queries) Doubts(since, until entry.Time) []doubts.Span {
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
 	return slices.DeleteFunc(slices.Clone(qs.streams.Doubts.Spans), func(s doubts.Span) bool { return !s.Overlaps(since, until) })
+}
+
+// DoubtsIn is Doubts for a period. A bound that is a position limits no date. Under a lead, a span's stamps begin
+// later than its dates, and a period that ends at a stamp between the two can have none of its entries.
+func (qs *Queries) DoubtsIn(p Period) []doubts.Span {
+	spans := qs.Doubts(entry.Time(p.Since.time()), entry.Time(cmp.Or(p.Until.time(), math.MaxInt64)))
+	return slices.DeleteFunc(spans, func(s doubts.Span) bool { return p.Until.Stamp != 0 && p.Until.Stamp <= s.Stamp })
 }
