@@ -106,7 +106,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 			r.stepper.setLeading(on)
 		},
 	}
-	r.vault.connect(&c, chores, *r.controller, r.time.now, r.gossip.all, func() { apply.Post(machine.updateSending) })
+	r.vault.connect(&c, chores, *r.controller, r.time, r.gossip.all, func() { apply.Post(machine.updateSending) })
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: here.replicas(),
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica,

@@ -24,7 +24,8 @@ type vaulting struct {
 	state *state
 	group *groupRef
 	now   func() time.Duration
-	clock func() entry.Time
+	// clock is the outpost's, and wall the one that dates a closing.
+	clock, wall func() entry.Time
 	// commit is a controller's that the guard doesn't hold back.
 	commit  func(ledger.Control, func(error))
 	members func() []MemberStatus
@@ -40,9 +41,9 @@ type vaulting struct {
 }
 
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
-func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, clock func() entry.Time, members func() []MemberStatus, onChange func()) {
+func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, times *timekeeper, members func() []MemberStatus, onChange func()) {
 	control.guard = func() error { return nil }
-	v.commit, v.clock, v.members, v.onChange = control.commit, clock, members, onChange
+	v.commit, v.clock, v.wall, v.members, v.onChange = control.commit, times.now, times.wall, members, onChange
 	v.hold = func() (*raftgroup.HeldSnapshot, error) { return raftgroup.HoldSnapshot(c.FS, c.Dir) }
 	v.watch.vaulting, v.watch.required, v.watch.timers = v, c.NeedsVault, timers
 	v.shipped.Store(new(shipping.State))
@@ -149,12 +150,12 @@ func (v *vaulting) View() vault.View {
 	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {
 			if cut.Stream == v.home {
-				view.Restores++
+				view.Restores, view.RestoredAt = view.Restores+1, closing.Proposed
 			}
 		}
 	}
 	if s.Recovering {
-		view.Restores++
+		view.Restores, view.RestoredAt = view.Restores+1, v.wall()
 	}
 	return view
 }

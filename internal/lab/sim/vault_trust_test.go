@@ -6,7 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 )
 
 // A restore takes the newest snapshot, so one from the old disks would hide all that the true disks had shipped.
@@ -99,4 +105,57 @@ func TestAStoreThatKeepsSpoilingTheLogKeepsTheAlarmOn(t *testing.T) {
 			w.AwaitVault(Far)
 		})
 	}
+}
+
+// With no peer to tell it of the restores that its backup missed, it counts fewer than the vault does.
+func TestARestoreThatCouldNotSeeTheVaultIsNotHaltedByEarlierRestores(t *testing.T) {
+	t.Parallel()
+	net := network.Scaled(1, 1)
+	net.Links = nil
+	w := NewWorld(t, loop.NewSim(1), net)
+	w.AddVaults()
+	w.Heal()
+	restore := func(from *vfs.MemFS, fault VaultFault) {
+		w.destroy(Near)
+		w.Outposts[Near][0].restore(from, ledger.Restore{})
+		w.SpoilVault(Near, fault)
+		w.Outposts[Near][0].Start()
+		w.Sim.Run(6 * time.Second)
+		w.SpoilVault(Near, VaultWell)
+		w.Sim.Run(2 * time.Second)
+	}
+	pay := func() error {
+		_, err := w.offer(Near, &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Near), w.PoorAccount(Near), 1)}})
+		return err
+	}
+	old := w.backUp(Near)
+	restore(old, VaultWell)
+	restore(w.backUp(Near), VaultWell)
+	restore(old, VaultUnreachable)
+	w.Must(pay())
+	w.AwaitVault(Near)
+}
+
+// The vault knows nothing of their lineage, so only the later restore's record gives them away.
+func TestDisksOfARestoreThatNeverShippedAreCaught(t *testing.T) {
+	w := vaultWorld(t)
+	restore := func(fault VaultFault) {
+		old := w.backUp(Far)
+		w.destroy(Far)
+		w.Outposts[Far][0].restore(old, ledger.Restore{})
+		w.SpoilVault(Far, fault)
+		w.startFar()
+		w.Await(10*time.Second, "the recovery", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(replica.AlarmRecovering) })
+		w.recovered(Far)
+		w.Settle(Far)
+	}
+	restore(VaultUnreachable)
+	putBack := w.imageDisks()
+	restore(VaultWell)
+	w.AwaitVault(Far)
+	w.Blackout(Far, true)
+	putBack()
+	w.startFar()
+	w.requireFarSilent(2 * time.Second)
+	w.requireFarCaught()
 }

@@ -57,6 +57,8 @@ type Lineage struct {
 	Earlier []uint64 `json:"earlier,omitempty"`
 	// Restores counts the outpost's restores up to the one that began this lineage, as far as it knew them.
 	Restores int `json:"restores,omitempty"`
+	// RestoredAt dates the last of those, by a clock that may be wrong.
+	RestoredAt entry.Time `json:"restored_at,string,omitempty"`
 }
 
 // Parting is an index of a lineage's log. A child has the same commands up to there, and may have some more.

@@ -83,7 +83,9 @@ func (e *evidence) laterLineage(v *View) string {
 		}
 	}
 	for _, other := range e.lineages {
-		later := slices.Contains(other.Earlier, own.ID) || other.Restores > own.Restores
+		// Two lineages that never saw each other are ordered only if count and date agree. A restore
+		// from an old backup may not know of those before it, and a clock may be wrong.
+		later := slices.Contains(other.Earlier, own.ID) || other.Restores > own.Restores && other.RestoredAt > own.RestoredAt
 		if later && other.ID != own.ID && !slices.Contains(own.Earlier, other.ID) {
 			return "its vault shows that it has been restored since its replicas' data was written"
 		}
@@ -101,7 +103,7 @@ func ancestors(parent *Lineage) []uint64 {
 // newLineage describes a lineage that has yet to ship. It follows every lineage that its state or the vault knows.
 func (e *evidence) newLineage(v *View) *Lineage {
 	s := &v.State
-	l := &Lineage{ID: e.lineage, Earlier: ancestors(s.Lineage), Restores: v.Restores}
+	l := &Lineage{ID: e.lineage, Earlier: ancestors(s.Lineage), Restores: v.Restores, RestoredAt: v.RestoredAt}
 	if s.Lineage != nil {
 		l.Parent = &Parting{Lineage: s.Lineage.ID}
 		if n := len(s.Marks); n > 0 {

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -41,8 +42,9 @@ type View struct {
 	Applied        uint64
 	// Leader is the leader's slot, or -1.
 	Leader int
-	// Restores counts the outpost's restores, with the one that it is Recovering from.
+	// Restores counts the outpost's restores, with the one that it is Recovering from. RestoredAt dates the last.
 	Restores   int
+	RestoredAt entry.Time
 	Recovering bool
 }
 
