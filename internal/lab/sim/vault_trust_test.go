@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -158,4 +159,27 @@ func TestDisksOfARestoreThatNeverShippedAreCaught(t *testing.T) {
 	w.startFar()
 	w.requireFarSilent(2 * time.Second)
 	w.requireFarCaught()
+}
+
+// A manifest lists every extent of the whole history, and each snapshot adds some. So it soon outweighs a snapshot's worth of log.
+func TestALongHistoryIsNotListedAgainForEachSnapshot(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
+	w.Options.Group.RetainBytes = 4 << 20 // so that no gap calls for a snapshot
+	w.AddVaults()
+	w.Heal()
+	w.grow(100)
+	w.AwaitVault(Far)
+	v, upload := w.Vaults[Far], w.farShipping().Upload
+	clear(v.Sent)
+	for range 1000 {
+		w.Wait(w.Submit(w.Bulk(Far, 40)))
+		w.Sim.Run(20 * ms)
+	}
+	now := w.farShipping().Upload
+	t.Logf("sent %v in %d uploads", v.Sent, now.Number-upload.Number)
+	w.Require(now.Number > upload.Number && now.Slot == upload.Slot, "the upload went from %+v to %+v", upload, now)
+	w.Require(v.Sent["snapshots"] <= v.Sent["log"]/2, "sent %v", v.Sent)
+	w.AwaitVault(Far)
 }

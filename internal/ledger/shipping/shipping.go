@@ -78,6 +78,8 @@ type Snapshot struct {
 	// Upload, Index and Sum name its manifest.
 	Upload, Index, Sum uint64
 	Bytes              int64
+	// Listing is its manifest's size.
+	Listing int64 `json:",omitempty"`
 }
 
 // Upload asks a replica to send its next snapshot. It stays with one replica, since each has its own key tables.
@@ -137,6 +139,10 @@ func (s *State) Wanted() uint64 {
 	}
 	return max(s.From, s.Snapshots[0].Index+1)
 }
+
+// Spacing is the LogBytes from which another snapshot is worth sending to a vault that is whole. Each snapshot
+// lists every extent of the history again, and this keeps that to a quarter of the log.
+func (s *State) Spacing() int64 { return 4 * s.Snapshots[0].Listing }
 
 // Apply implements part.State.
 func (s *State) Apply(env part.Env, c *Command) error {

@@ -129,7 +129,7 @@ func (c *curator) adoption(vault *Vault, v *View) (*shipping.Command, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	adopt := &shipping.Adopt{Snapshot: shipping.Snapshot{Upload: name.Upload, Index: name.Index, Sum: name.Sum}}
+	adopt := &shipping.Adopt{Snapshot: shipping.Snapshot{Upload: name.Upload, Index: name.Index, Sum: name.Sum, Listing: m.size}}
 	for _, f := range m.Files {
 		adopt.Bytes += f.size()
 	}
@@ -144,7 +144,8 @@ func (c *curator) reassignment(v *View) *shipping.Command {
 	if s.Whole() {
 		wait = 3 * c.Options.Round
 	}
-	worthIt := !s.Whole() || v.Snapshot >= s.Wanted() && (s.LogBytes >= s.Snapshots[0].Bytes || v.Applied >= s.Snapshots[0].Index+overdueCommands)
+	worthIt := !s.Whole() || v.Snapshot >= s.Wanted() && s.LogBytes >= 2*s.Spacing() &&
+		(s.LogBytes >= s.Snapshots[0].Bytes || v.Applied >= s.Snapshots[0].Index+overdueCommands)
 	if !worthIt || s.Upload.Slot < len(reports) && reports[s.Upload.Slot].Uploading {
 		c.awaitedAt = nil
 		return nil

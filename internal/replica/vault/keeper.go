@@ -84,8 +84,9 @@ const (
 )
 
 // MemoryBound is the most that a Keeper holds of objects: one each for the upload and the read-back, and a log object
-// both as entries and encoded. A single command of over 4 MiB adds twice its size. Listings add 300 bytes for each object.
-const MemoryBound = 2*extentBytes + 2*logObjectBytes
+// both as entries and encoded. A bucket copies each of the two that are being put. A single command of over 4 MiB adds
+// three times its size. Listings and manifests add some hundred bytes for each object.
+const MemoryBound = 3*extentBytes + 3*logObjectBytes
 
 // Keeper is a replica's part in keeping its outpost's vault. Each job has a type and a loop of its own, so a slow store holds up nothing else:
 //

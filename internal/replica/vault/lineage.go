@@ -60,7 +60,7 @@ func (v *Vault) census() (c census, err error) {
 			continue
 		}
 		l := Lineage{ID: name.lineage}
-		if err := v.getJSON(name.String(), &l); err != nil && !damaged(err) {
+		if _, err := v.getJSON(name.String(), &l); err != nil && !damaged(err) {
 			return c, err
 		} else if err == nil {
 			c.recorded[name.lineage] = true

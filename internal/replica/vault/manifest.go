@@ -37,6 +37,9 @@ type manifest struct {
 	Origin []byte `json:"origin"`
 	// Files begins with the snapshot's description, which has no name.
 	Files []file `json:"files"`
+
+	// size is that of the object, if it was read from one.
+	size int64
 }
 
 type file struct {
@@ -76,9 +79,11 @@ func parseExtentName(text string) (n extentName, ok bool) {
 
 func (v *Vault) getManifest(name SnapshotName) (*manifest, error) {
 	m := new(manifest)
-	if err := v.getJSON(name.String(), m); err != nil {
+	size, err := v.getJSON(name.String(), m)
+	if err != nil {
 		return nil, err
 	}
+	m.size = int64(size)
 	if len(m.Files) == 0 || slices.ContainsFunc(m.extents(), func(e extent) bool { return strings.Contains(e.Name, "/") }) {
 		return nil, disk.Corruptf("%s in %s is malformed", name, v)
 	}

@@ -124,12 +124,12 @@ func (v *Vault) putJSON(name string, value any) (size int, err error) {
 	return len(data), v.put(name, data)
 }
 
-func (v *Vault) getJSON(name string, value any) error {
+func (v *Vault) getJSON(name string, value any) (size int, err error) {
 	in, err := v.getSealed(name)
 	if err == nil && json.Unmarshal(in.Rest, value) != nil {
-		return disk.Corruptf("%s in %s is malformed", name, v)
+		return 0, disk.Corruptf("%s in %s is malformed", name, v)
 	}
-	return err
+	return len(in.Rest), err
 }
 
 func (v *Vault) remove(name string) error { return v.store.Delete(v.root + name) }

@@ -238,7 +238,8 @@ func (s *shipper) put(under shipping.Mark, read func() ([]*pb.Entry, error)) {
 		return
 	}
 	s.mended()
-	r.has, r.bytes = name.last, r.bytes+int64(size)
+	// An object takes a block of a disk however small it is. Counting that bounds how many a quiet outpost has between snapshots.
+	r.has, r.bytes = name.last, r.bytes+int64(max(size, 4<<10))
 	s.rest(0)
 }
 

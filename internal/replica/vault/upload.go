@@ -83,7 +83,7 @@ func (v *Vault) newUpload(plan uploadPlan, held *raftgroup.HeldSnapshot) (*uploa
 }
 
 func (u *upload) putManifest() error {
-	m := manifest{u.held.Point.Term, []byte(u.held.Origin), u.done}
+	m := manifest{Term: u.held.Point.Term, Origin: []byte(u.held.Origin), Files: u.done}
 	name := SnapshotName{u.lineage, u.number, u.held.Point.Index, xxh3.Hash(fmt.Append(nil, m))}
 	size, err := u.vault.putJSON(name.String(), m)
 	u.sent += int64(size)

@@ -51,7 +51,7 @@ func (u *uploader) step() {
 	switch _, failing := u.troubles.Load(u.name); {
 	case u.current != nil:
 		pause, err = 0, u.advance()
-	case asked && v.Snapshot >= s.Wanted() && (!s.Whole() || now >= u.sentAt+u.Options.Round):
+	case asked && v.Snapshot >= s.Wanted() && (!s.Whole() || now >= u.sentAt+u.Options.Round && s.LogBytes >= s.Spacing()):
 		u.setBusy(true)
 		err = u.begin(&v)
 		if u.current != nil {
