@@ -47,7 +47,7 @@ Earlier lineages are never pruned. They are the evidence for a sheet of lost pay
 A mark is a command that records its own index and the digest before it. It costs four small commands a second, and none while nothing else is committed.
 
 Two lineages that never saw each other were first ordered by the clock of their restores. A restore's command carries no reading, so that was the clock of its backup, and a second restore from an older backup would have halted.
-They are now ordered by their count of restores. A lineage that is still recovering follows whatever the vault has.
+They are now ordered by their count of restores, and the date of the last. A lineage that is still recovering follows whatever the vault has.
 
 ## What the tests found
 
@@ -71,3 +71,41 @@ The last passed at first, because the read-back mended the damage before the tes
 
 - The log is sent by one stream. A distant bucket may fall behind a benchmark's load, though not 400 payments a second.
 - The vault's content is not encrypted or compressed.
+
+## What a tester found
+
+A second model read the code against the design, and then aimed at it. Each bug was reproduced before it was fixed, and its test is in `sim/vault_trust_test.go` unless another is named.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Old disks put a snapshot in the vault. It was the newest, and a restore takes the newest | Only the leader compared the vault with the log, and the uploader did not wait for it | The uploader makes the same comparison |
+| A freeze was `stored` in a vault that had been made again, and had no snapshot | The shipper believed the state until the next survey | It reads the manifest when it begins, and the marker has a random number |
+| A store that spoiled every log object raised no alarm, and showed a lag under a second | The log was sent again in silence | The alarm lasts until that part has been read back |
+| No snapshot ever arrived if an uploader took two seconds to begin | It counted as idle until its first extent was stored, and each successor began again | A step may take a minute while the vault answers |
+| With a store that hung only on writes, leadership moved four times in 25 s (`cli.TestAStoreThatIsSlowOnlyToWriteMovesNoLeader`) | A leader's writes were compared with its followers' reads | All are compared by reading the marker |
+| A lone outpost halted when its vault came back, if its restore counted fewer restores than the vault | Lineages were ordered by count alone | The dates of their closings must agree too. A wrong clock can now hide old disks whose lineage never shipped |
+| Manifests outweighed the log: 1.95 MB against 1.19 | Each lists the whole history, and each snapshot adds an extent to every file that grew | A snapshot waits for four times its manifest in log. That gave 0.26 MB |
+
+At 400 single payments a second and five outposts, the last would by estimate have passed the target for bytes in a week, and the largest object in 200 days.
+A manifest now grows with the square root of the time, to about 17 MB in a year. Joining small extents would bound it better, but sends their bytes twice.
+A log object counts as at least 4 KiB there, or a quiet outpost would gather 300,000 between two snapshots. Such an outpost's manifests can therefore still outweigh its log.
+
+Bytes were counted on real processes, for one outpost of three replicas with random keys, before snapshots were spaced. New files are what each replica's own snapshots added.
+
+| Run | Sent | Log | New files | Ratio |
+|---|---|---|---|---|
+| 14.2 million payments and 12 snapshots. The leader was killed 93 times: 67 while an object was being written, and 9 as pruning began | 1,161 MB | 516 MB | 559 to 645 MB | 1.00 to 1.08 |
+| 8.1 million payments. The uploader was wiped half way | 738 MB | 278 MB | 431 to 460 MB | 1.00 to 1.04 |
+
+The second run is too short to show the cost of a rebuild to an outpost with a year of key tables. Both vaults were then restored from, with all but the last moment's payments.
+
+These held:
+
+- SeaweedFS under 30,000 payments a second: with 100 ms on each call, at 300 kB/s, and killed. Payments kept their pace and the leader stayed. A restore lost one batch, which was 42 ms old.
+- Moving a production outpost's vault by the manual, with the replicas on different paths meanwhile.
+- An idle outpost for 27 minutes. At 60x it was pruned, and had at most about 4,500 objects. At speed 1 it adds 1.4 a second, so about 30,000 by the time of its first pruning.
+- The largest command, 32 MiB, is a quarter of the largest object.
+
+A true disk that returns to two halted old ones, whose log has the same terms, leads for a moment and is then outvoted and rebuilt. The outpost stays halted, and the vault keeps the true history.
+
+The simulator keeps only 8 KiB of log for the vault, so a busy run's vault often has a gap. Thirty-three runs of `TestFailingVaults` with 1 MiB passed too.
