@@ -28,7 +28,7 @@ No refusal prints the sum, and a wrong Total row no longer does either.
 For totals with a payee, a rule with no words at all (the last row is the sum of the others) would stop 100, 200, 300. A rule with no sums (any cell mentions a total) would stop
 every sheet with one memo such as "Total due". The first build doubted a memo's row if its amount was the sum of a section. That was still a guess, and paid `Total wages` with a wrong sum, so it went.
 The rule now has no sums. A label in the reference, a cell that says only "total", or a subtotal's label is enough anywhere. Any cell that begins or ends with the word is enough in the first or last row,
-where a sheet with totals has one. The price is a total for a sheet that ends with `Total due`, and that a lone `Sales total` between other rows, with a reference and both accounts, is paid unless a total is given.
+where a sheet with totals has one. The price is a total for a sheet that ends with `Total due`. A lone `Sales total` between other rows was paid for a while, and its test case was dropped. A third model put it back: a cell that ends with the word is enough anywhere, unless the first row has the same one.
 
 ## Other columns
 
@@ -83,4 +83,8 @@ These held: a rolling upgrade from 6cd1a65 with old and new commands, references
 In 169 random periods, opening balance plus statement was the closing balance: by acceptance and by stamp, at home and elsewhere, under load, with a lead and in a blackout.
 Their bounds were entries' own times, and a nanosecond either side. Settlements and the history agreed with the exported entries.
 
-Still paid: a date with no year or no format under an unknown heading, and statuses in languages that the lists lack. A file that mixes `1,350.00` and `1.350,00` can be cut to `1.35` unnoticed.
+Still paid: a date with no year or no format under an unknown heading, and statuses in languages that the lists lack. A third model judged these the limit of any word list, since the sheet's own columns are paid as written. The guide says so.
+
+A file that mixed `1,350.00` and `1.350,00` could be cut to `1.35` unnoticed, because the row before vouched for the decimal mark. That was a guess, and it went. Unless commas part the cells, a last amount
+from 1 to 999.99 with no line end now needs a total. Between commas only `1.350.000` can be cut that way. Doubting every such file would stop each hand-written one that ends in `310.00`,
+so it is doubted only if an earlier amount marks thousands with points or cents with a comma. The rest is a known issue.

@@ -39,7 +39,7 @@ func (l *listing) Write(rows []byte) (int, error) {
 		header := l.encoder.Header()
 		if l.encoder.Format == export.JSONList {
 			header, rows = `{"entries":[`, bytes.TrimPrefix(rows, []byte(","))
-		} else if l.env.Stdout.beginsWith(header) { // such as the file of a feed that has resumed
+		} else if l.env.Stdout.hasHeader(header) { // such as the file of a feed that has resumed
 			header = ""
 		}
 		if _, err := io.WriteString(l.env.Stdout, header); err != nil {

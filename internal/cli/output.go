@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"encoding/csv"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 )
 
 // output is standard output. It keeps the first error of any write, so that
@@ -37,9 +39,12 @@ func (o *output) size() (int64, error) {
 	return info.Size(), nil
 }
 
+// reopen opens the output's file for reading, since a shell opens it only for writing. Its size must be above 0.
+func (o *output) reopen() (*os.File, error) { return os.Open(o.to.(*os.File).Name()) }
+
 // holds reports whether the output's file is known to have text at an offset. Its size must be above 0.
 func (o *output) holds(text string, offset int64) bool {
-	file, err := os.Open(o.to.(*os.File).Name()) // a shell opens standard output only for writing
+	file, err := o.reopen()
 	if err != nil {
 		return false
 	}
@@ -49,10 +54,29 @@ func (o *output) holds(text string, offset int64) bool {
 	return err == nil && string(found) == text
 }
 
-// beginsWith reports whether the output is added to a file that begins with text.
-func (o *output) beginsWith(text string) bool {
-	size, _ := o.size()
-	return size > 0 && o.holds(text, 0)
+// hasHeader reports whether the output is added to a CSV file that is known to have this header. It may be
+// further down if the file begins with part of it: one that was cut short, or one from before a column was added.
+func (o *output) hasHeader(header string) bool {
+	if size, _ := o.size(); size == 0 || header == "" || !o.holds(header[:1], 0) {
+		return false
+	}
+	file, err := o.reopen()
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	rows := csv.NewReader(file)
+	rows.FieldsPerRecord, rows.ReuseRecord = -1, true
+	for first := true; ; first = false {
+		row, err := rows.Read()
+		line := strings.Join(row, ",")
+		if err != nil || first && !strings.HasPrefix(header, line) {
+			return false
+		}
+		if line+"\n" == header {
+			return true
+		}
+	}
 }
 
 // endLine ends a row that a full disk or a power cut has left unfinished in the output's file.

@@ -31,8 +31,9 @@ func (t *textTable) cutShort(cells []string, line string) (doubt, problem error)
 	case column == t.amount && slices.ContainsFunc(lacking, func(name string) bool { return name != "memo" && name != "" }):
 		return errCutShort, nil // such as its date to pay
 	case column == t.amount:
-		// Unless commas part the cells, 1,25 may be the start of 1,250.00.
-		if mark := decimalMark(cells[last]); mark != 0 && (t.Separator == ',' || mark == t.mark) {
+		// 1,25 may be the start of 1,250.00, and 1.25 of 1.250,00. Where commas part the cells, those would be in quotes.
+		mayGoOn := ambiguousAmount.MatchString(cells[last]+"0") && (t.Separator != ',' || t.pointGroups)
+		if decimalMark(cells[last]) != 0 && !mayGoOn {
 			return nil, nil
 		}
 		return errCutShort, nil

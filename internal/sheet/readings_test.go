@@ -70,17 +70,19 @@ func TestALastRowThatMayBeCutNeedsATotal(t *testing.T) {
 	for text, total := range map[string]entry.Amount{
 		first + "b,mars:1,mars:3,12": 312_00, amountLast + "b,mars:1,mars:3,13": 313_00, first + "b, mars:1, mars:3, 12.5": 312_50,
 		semicolons(first + "b,mars:1,mars:3,1·25"): 301_25, first + "b,mars:1": 300_00,
-		"reference,from,to,amount,memo,payee_name\nb,mars:1,mars:3,12.00,Mar": 12_00,
+		semicolons(headings + "a,mars:1,mars:2,300·00,\nb,mars:1,mars:3,12·00"): 312_00,
+		"reference,from,to,amount,memo,payee_name\nb,mars:1,mars:3,12.00,Mar":   12_00,
 	} {
 		expectTotalNeeded(t, text, "cut short", total)
 	}
 	for _, text := range []string{
 		first + "b,mars:1,mars:3,12\n", first + "b,mars:1,mars:3,12.00", first + "b,mars:1,mars:3,12,March", amountLast + `b,mars:1,mars:3,"12"`,
-		semicolons(headings + "a,mars:1,mars:2,300·00,\nb,mars:1,mars:3,12·00"), amountLast + "b,mars:1,mars:3,12\nTotal,,,312",
+		semicolons(headings + "a,mars:1,mars:2,311·50,\nb,mars:1,mars:3,0·50"), amountLast + "b,mars:1,mars:3,12\nTotal,,,312",
 		headings + "Total,,,312.00,\na,mars:1,mars:2,300.00,\nb,mars:1,mars:3,12",
 	} {
 		expectNoTotalNeeded(t, text, 312_00)
 	}
+	expectNoTotalNeeded(t, semicolons(first+"b,mars:1,mars:3,1200·00"), 1500_00)
 	// Only the rows above a subtotal are vouched for.
 	expectTotalNeeded(t, first+"Subtotal,,,300.00,\nb,mars:1,mars:3,12", "cut short", 312_00)
 	for _, text := range []string{"reference,amount,from,to\na,1.00,mars:1,mars:1", "from,to,amount,reference\nmars:1,mars:2,1.00,emp-00"} {
@@ -104,10 +106,10 @@ func TestARowThatMayBeATotalNeedsATotal(t *testing.T) {
 	for rows, doubted := range map[string]int{
 		"100 / 200 / 310,,Total wages": 4, "100 / 200 / 300,,total-march": 4, "300,,Total\u00a0March / 100 / 200": 2, "55,,Total fuel / 7": 2,
 		"100 / 200 / 300,Total for March": 4, "11 / 500,Subtotal / 200": 3, "100 / 200 / 310,Total wages": 4, "100 / 200 / 300,Wages total": 4, "200 / 300 / 500,営業部小計 / 12": 4,
-		"200,Total pay / 300,Total pay / 500,Total for March": 4, "100 / 200 / 300,,Toplam": 4,
+		"200,Total pay / 300,Total pay / 500,Total for March": 4, "100 / 200 / 300,,Toplam": 4, "11 / 500,Sales total / 200 / 300": 3,
 
 		"100 / 200 / 300": 0, "500,Total pay / 500,Total pay / 500,Total pay": 0, "11 / 500,Total due / 200 / 301": 0, "11 / 500,Total due / 500": 0,
-		"100 / 200 / 300,综合计划": 0, "100 / 200 / 300,Total due / 9": 0,
+		"100 / 200 / 300,综合计划": 0, "100 / 200 / 300,Total due / 9": 0, "5,Order total / 6,Order total / 7,Order total": 0,
 		"7 / 100,水费 / 200,电费 / 300,三月合计 / 9": 0, "500,Summer bonus subtotaled / 200 / 300 / 500,Consumer": 0,
 	} {
 		text, total := headings, entry.Amount(0)

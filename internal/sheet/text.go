@@ -15,7 +15,7 @@ import (
 type textTable struct {
 	header
 	delimited.File
-	mark byte // the decimal mark of the last amount that had one
+	pointGroups bool // an amount has shown that points may mark thousands, as in 1.250.000
 }
 
 // openText takes the first line that has all the required names, with whichever separator gives them.
@@ -82,7 +82,7 @@ func (t *textTable) examine(r *record, line string) {
 	}
 	r.doubt = cmp.Or(t.splitAmount(r.cells, line), t.shiftedAmount(r.cells, line), r.doubt)
 	if place := t.places[t.amount]; place < len(r.cells) {
-		t.mark = cmp.Or(decimalMark(r.cells[place]), t.mark)
+		t.pointGroups = t.pointGroups || strings.Count(r.cells[place], ".") > 1 || decimalMark(r.cells[place]) == ','
 	}
 }
 

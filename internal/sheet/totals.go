@@ -35,6 +35,9 @@ func saysOnlyTotal(cell string) bool {
 // subtotalLabel matches the words that, unlike "total", describe no payment.
 var subtotalLabel = regexp.MustCompile(`(?i)sub[ -]?tota|grand[ -]?total|zwischensumme|小計|小计|소계`)
 
+// groupTotalLabel matches what a spreadsheet calls the sum of a group of rows, such as "Sales Total".
+var groupTotalLabel = regexp.MustCompile(`(?i)\s(` + strings.Join(totalWords, "|") + `):?$`)
+
 // callsItselfTotal reports whether a cell's first or last word is one for a total. It sees every cell, for which a regular expression is too slow.
 func callsItselfTotal(cell string) bool {
 	notLetter := func(r rune) bool { return !unicode.IsLetter(r) }
@@ -115,7 +118,7 @@ func (t *totals) add(r record, reference string, a entry.Amount, doubts *Problem
 		if !callsItselfTotal(cell) || accountShape.MatchString(cell) || slices.ContainsFunc(r.cells, isKeyCell) { // only a payment has a key
 			continue
 		}
-		if cell == reference || saysOnlyTotal(cell) || subtotalLabel.MatchString(cell) {
+		if cell == reference || saysOnlyTotal(cell) || subtotalLabel.MatchString(cell) || t.rows > 0 && cell != t.first.text && groupTotalLabel.MatchString(cell) {
 			doubts.Add(r.row, errMayBeTotal)
 			t.last.text = ""
 			break

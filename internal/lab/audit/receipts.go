@@ -122,19 +122,24 @@ func jsonReceipts(source io.Reader) func() (receiptText, error) {
 	}
 }
 
-// csvReceipts gives rows that are valid until the next. A feed that resumes writes its header again if it can't see that it is there, or
-// if an upgrade has added columns. So a row that begins with the header's columns is the header from there on.
+// csvReceipts gives rows that are valid until the next. A feed that resumes writes its header again if it can't see that it is there,
+// if it was cut short, or if an upgrade has added columns. The longest so far is the header from there on.
 func csvReceipts(source io.Reader) func() (receiptText, error) {
 	rows, t := csv.NewReader(source), receiptText{}
 	rows.FieldsPerRecord = -1
 	var header []string
 	return func() (receiptText, error) {
 		row, err := rows.Read()
-		for ; err == nil && len(row) >= len(header) && slices.Equal(row[:len(header)], header); row, err = rows.Read() {
-			if err := checkHeader(row); err != nil {
-				return nil, err
+		changed := false
+		for ; err == nil; row, err = rows.Read() {
+			if header == nil || isStartOf(header, row) && slices.Contains(row, "id") {
+				header, changed = row, true
+			} else if !isStartOf(row, header) {
+				break
 			}
-			header = row
+		}
+		if changed {
+			err = cmp.Or(checkHeader(header), err)
 		}
 		if err != nil {
 			return nil, err
@@ -147,6 +152,12 @@ func csvReceipts(source io.Reader) func() (receiptText, error) {
 		}
 		return t, nil
 	}
+}
+
+// isStartOf reports whether part is what is left of a row that was cut anywhere, or not at all.
+func isStartOf(part, row []string) bool {
+	last := len(part) - 1
+	return part[0] != "" && last < len(row) && slices.Equal(part[:last], row[:last]) && strings.HasPrefix(row[last], part[last])
 }
 
 func checkHeader(header []string) error {

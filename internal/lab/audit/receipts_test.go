@@ -41,3 +41,15 @@ func TestAFeedMayGainAColumnWhenItResumes(t *testing.T) {
 		t.Errorf("with a row that is cut short, got %+v", got)
 	}
 }
+
+func TestAHeaderThatWasCutShortCostsNoReceipt(t *testing.T) {
+	const header = "id,amount_minor,date_in_doubt\n"
+	for before, want := range map[string]int{"": 1, "id,amount_minor\nmars-1,5\n": 2, header + "mars-1,5,\n": 2} {
+		for end := range len(header) {
+			feed := before + header[:end] + "\n" + header[:end/2] + "\n" + header + "mars-2,6,\n"
+			if got, err := ReadReceipts(strings.NewReader(feed), network.Reference()); err != nil || len(got.Payments) != want || got.Payments[want-1].Amount != 6 {
+				t.Errorf("%q: got %+v, %v", feed, got, err)
+			}
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 func TestAReplicaDoesNotStartOnADiskThatIsNotMounted(t *testing.T) {
@@ -73,4 +75,11 @@ func TestAShareThatTookABackupIsMissed(t *testing.T) {
 	if _, err := r.checkDestination(mount + "-beside"); err != nil {
 		t.Errorf("a backup elsewhere gives %v", err)
 	}
+}
+
+// A mount point with nothing mounted on it is an empty folder like any other.
+func TestKnownIssueAFirstBackupMissesAShareThatIsInNoTable(t *testing.T) {
+	r, mount := create(t).load(0, 0), t.TempDir()
+	_, err := r.checkDestination(filepath.Join(mount, "mars"))
+	knowntest.ExpectFailure(t, err != nil, "the backup goes to the disk beneath %s", mount)
 }
