@@ -187,6 +187,36 @@ func TestACallerThatReadsNothingIsNotReadEither(t *testing.T) {
 	})
 }
 
+// net/http writes in a goroutine of its own, which a busy machine may not run for a long time.
+func TestPingsAreNotReadWhileTheirRepliesWaitForACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := net.Pipe()
+		s := newStreams(ours, new(atomic.Int64))
+		defer s.close()
+		defer theirs.Close()
+		var pings atomic.Int64
+		go func() { _, _ = io.Copy(io.Discard, theirs) }()
+		go func() { _, _ = io.Copy(io.Discard, plain{s}) }()
+		go func() {
+			for c := http2.NewFramer(theirs, nil); pings.Load() < 1000 && c.WritePing(false, [8]byte{}) == nil; {
+				pings.Add(1)
+			}
+		}()
+		for replies := range int64(3) {
+			if synctest.Wait(); pings.Load() != framesPerWrite+replies {
+				t.Errorf("%d pings were read, with %d replies", pings.Load(), replies)
+			}
+			_ = http2.NewFramer(plain{s}, nil).WritePing(true, [8]byte{})
+		}
+	})
+}
+
+// plain is a connection's frames as net/http reads and writes them.
+type plain struct{ *streams }
+
+func (p plain) Read(b []byte) (int, error)  { return p.read(b) }
+func (p plain) Write(b []byte) (int, error) { return p.write(b) }
+
 func TestNoHTTP1RequestIsWaitedForWithTooManyHeaders(t *testing.T) {
 	const start = "POST / HTTP/1.1\r\nHost: x\r\n"
 	many := strings.Repeat("a:\n", 300)

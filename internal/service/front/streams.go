@@ -18,6 +18,7 @@ const (
 	UncoveredData = 4 << 10
 	// framesPerWrite may be read while one write is under way. Some, such as pings, each queue a reply that nothing else bounds.
 	// One write holds 240 of those replies, so they can't pile up.
+	// A write's goroutine may wait long for a core before it gets here, so as many pings may be unanswered at any time.
 	framesPerWrite = 128
 )
 
@@ -36,6 +37,8 @@ type streams struct {
 	// writing says that a write is under way, during which framesRead have been read.
 	writing    bool
 	framesRead int
+	// pings counts those whose replies have yet to be written.
+	pings int
 	// leaving says that net/http has sent GOAWAY, after which it ignores new streams.
 	leaving, closed bool
 }
@@ -70,6 +73,11 @@ func (s *streams) take(frame http2.FrameHeader) bool {
 	switch call := s.open[frame.StreamID]; {
 	case s.writing && s.framesRead >= framesPerWrite:
 		return false
+	case frame.Type == http2.FramePing && !frame.Flags.Has(http2.FlagPingAck):
+		if s.pings >= framesPerWrite {
+			return false
+		}
+		s.pings++
 	case frame.Type == http2.FrameHeaders && call == nil && !s.leaving:
 		if s.uncovered >= OwnStreams && (s.uncovered >= mostUncovered || !s.borrow()) {
 			return false
@@ -103,6 +111,8 @@ func (s *streams) sent(frame http2.FrameHeader) {
 	switch {
 	case frame.Type == http2.FrameGoAway:
 		s.leaving = true
+	case frame.Type == http2.FramePing && frame.Flags.Has(http2.FlagPingAck):
+		s.pings--
 	case call == nil:
 	case frame.Type == http2.FrameRSTStream:
 		call.end()
