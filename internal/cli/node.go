@@ -70,7 +70,7 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 	go func() {
 		served <- service.Serve(serving, service.Config{
 			Replica: local, Node: node, Log: log, Version: version(), Listener: listener, Moves: moves,
-			ExtraRoom: memory.ExtraRoom(), MemoryShort: memory.Short,
+			ExtraRoom: memory.ExtraRoom(), MemoryShort: memory.Short, MemoryOver: memory.Over,
 			Console: console.New(local, switchboard(local), log),
 		})
 	}()

@@ -17,6 +17,9 @@ const (
 	// heapBudget is the heap and stacks that may be in use before every bound that follows a memory.Short is cut to
 	// a quarter. What is above it is for a snapshot, a trainer, work that was let in already, and garbage.
 	heapBudget = 320 << 20
+	// heapSlack beyond the budget, waiting reads are ended until the budget is kept. It is more than they overshoot by, so a full house is left alone.
+	// With the least memory, they are also ended while the collector misses its limit by limitSlack, since the gaps that calls leave in the heap count too.
+	heapSlack, limitSlack = 40 << 20, 8 << 20
 	// The collector keeps all of the runtime's memory to memoryGoal, and under load to memoryCeiling. The program's
 	// file takes 30 MiB more, and the rest is slack.
 	memoryGoal, memoryCeiling = 416 << 20, 456 << 20
@@ -39,6 +42,7 @@ type Memory struct {
 	Limit int64
 
 	node atomic.Pointer[Node]
+	over atomic.Bool
 }
 
 // Follow holds n to the budget, which grows with its accounts.
@@ -54,8 +58,8 @@ func (m *Memory) extra() int64 {
 
 func (m *Memory) surplus() int64 { return max(m.Limit-network.LeastMemory, 0) }
 
-// ExtraRoom is what callers get of the surplus. The other half goes to the bounds that 512 MiB don't cover, and to garbage.
-func (m *Memory) ExtraRoom() int64 { return max(m.surplus()-m.forAccounts(), 0) / 2 }
+// ExtraRoom is what callers get of the surplus. The rest goes to the bounds that 512 MiB don't cover, and to garbage.
+func (m *Memory) ExtraRoom() int64 { return max(m.surplus()-m.forAccounts(), 0) / 8 * 3 }
 
 // Lacks is how much more than the setting the accounts need.
 func (m *Memory) Lacks() int64 { return max(m.forAccounts()-m.extra(), 0) }
@@ -65,6 +69,9 @@ func (m *Memory) Short() bool {
 	n := m.node.Load()
 	return n != nil && n.memoryShort.Load()
 }
+
+// Over is a memory.Short for a budget that has been overdrawn by far, and is not kept again yet.
+func (m *Memory) Over() bool { return m.over.Load() }
 
 func (m *Memory) forAccounts() int64 {
 	if n := m.node.Load(); n != nil {
@@ -79,11 +86,13 @@ func beyondPromise(s *ledger.Summary) int64 {
 	return int64(max(s.Accounts*accountBytes+s.NameBytes*nameCopies-promisedAccounts, 0))
 }
 
-// measureHeap gives the heap that the last collection found live, and the stacks.
-func measureHeap() (live, stacks int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+// measureHeap gives the heap that the last collection found live, the stacks, and all that counts against the collector's limit.
+func measureHeap() (live, stacks, all int64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64() - samples[3].Value.Uint64())
 }
 
 // Govern tunes the garbage collector, and has callers, the links and the ledger give memory back while the budget is overdrawn, until ctx ends.
@@ -97,12 +106,15 @@ func (m *Memory) Govern(ctx context.Context) {
 		debug.SetGCPercent(growthPercent)
 	}
 	for tick := time.Tick(governEvery); ; {
-		live, stacks := measureHeap()
+		live, stacks, all := measureHeap()
+		limit := max(memoryLimit(live, memoryCeiling+m.extra()), memoryGoal+m.surplus()/2)
 		if steer {
-			debug.SetMemoryLimit(max(memoryLimit(live, memoryCeiling+m.extra()), memoryGoal+m.surplus()/2))
+			debug.SetMemoryLimit(limit)
 		}
+		overdraft := live + stacks - heapBudget - m.extra()
+		m.over.Store(overdraft > heapSlack || overdraft > 0 && m.over.Load() || steer && m.surplus() == 0 && all > limit+limitSlack)
 		if n := m.node.Load(); n != nil {
-			n.memoryShort.Store(live+stacks > heapBudget+m.extra())
+			n.memoryShort.Store(overdraft > 0)
 		}
 		select {
 		case <-ctx.Done():

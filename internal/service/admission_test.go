@@ -101,7 +101,7 @@ func testCallsInProgressAreBounded(t *testing.T, atomic bool) {
 	batch := &api.PayBatchRequest{Atomic: atomic}
 	for i := range api.MaxBatch {
 		p := payment(fmt.Sprint(i))
-		p.Memo = strings.Repeat("x", 1000)
+		p.Memo = strings.Repeat("x", 1400)
 		batch.Payments = append(batch.Payments, p)
 	}
 	var held sync.WaitGroup

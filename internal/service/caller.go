@@ -36,9 +36,10 @@ type caller struct {
 	headerBytes, largest int64
 	// inLineFor is how long it has waited for room.
 	inLineFor time.Duration
-	// The sweep reads these: the slot that it is waiting for, and the sizes of slot and page if they can be made to give way.
+	// The sweep reads these: the slot that it is waiting for, the sizes of slot and page if they can be made to give way, and whether it waits for news.
 	awaited atomic.Pointer[wish]
 	long    [2]atomic.Int64
+	waits   atomic.Bool
 	// cost is work that has yet to be charged to a holder. Staff (gateways, auditors and
 	// operators) are charged only for waste.
 	cost  float64

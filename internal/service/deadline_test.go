@@ -3,10 +3,14 @@ package service_test
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -74,5 +78,24 @@ func TestTheLeaderLearnsHowLongTheGoClientWaits(t *testing.T) {
 			_, err := n.Client(0, slot, once).Pay(ctx, payment("k"))
 			return err == nil
 		})
+	}
+}
+
+func TestAQuietStreamSendsNothingBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
+	const query = `{"account":"earth-1:3"}`
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
+	var pages int
+	eventually(t, "a first page", func() bool {
+		body := strings.NewReader(string([]byte{0, 0, 0, 0, byte(len(query))}) + query)
+		r := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, "http://"+n.Address(0, 0)+apiconnect.LedgerFollowAccountProcedure, body))(t)
+		r.Header = http.Header{"Authorization": {"Bearer " + n.Mint(token.Claims{Role: token.Gateway})}, "Content-Type": {"application/connect+json"}, "Connect-Timeout-Ms": {"300"}}
+		response := rig.Must(http.DefaultClient.Do(r))(t)
+		defer response.Body.Close()
+		pages = strings.Count(string(rig.Must(io.ReadAll(response.Body))(t)), `"cursor"`)
+		return pages > 0
+	})
+	if pages > 2 { // the deadline itself may bring one
+		t.Errorf("%d empty pages were sent", pages)
 	}
 }

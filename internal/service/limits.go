@@ -59,7 +59,7 @@ var (
 func (r *room) staffLimits() *limits {
 	return &limits{
 		inProgress: [kinds]int64{
-			kindWrites: r.general.Size() * 2 / 3, kindReads: r.waiting.Size() * 2 / 3, kindPages: r.pages.Size() / 3, kindUrgent: 512 * gate.Small, kindRefusals: 12 << 20,
+			kindWrites: r.general.Size() * 3 / 4, kindReads: r.waiting.Size() * 8 / 15, kindPages: r.pages.Size() / 4, kindUrgent: 512 * gate.Small, kindRefusals: 12 << 20,
 		},
 		light: 16 * gate.Small, scans: maxScans - 2, inLine: 32, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
 	}
@@ -89,6 +89,6 @@ const (
 	allowanceBurst = 2.0
 	// maxHold is the longest that a call waits for its turn, or for its rejection.
 	maxHold = time.Second
-	// maxHeldRejections is for each token. It leaves connections for the others.
-	maxHeldRejections = 1024
+	// maxHeldRejections is for each token, and leaves connections for the others. allHeldRejections bounds their memory, since on HTTP/1 they have no slot.
+	maxHeldRejections, allHeldRejections = 1024, 3072
 )

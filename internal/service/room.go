@@ -47,29 +47,33 @@ type room struct {
 	payments, reads, commands, stops *gate.Lane
 	// tokenless is for HTTP/2 calls that need no token or are refused, and watches for those that watch the replica's health.
 	tokenless, watches *gate.Lane
+	// manyWaiting is what waiting reads and their connections may take while the heap still has room for the other lanes.
+	manyWaiting int64
 	// sockets is how many connections there may be, and forwards how many calls may be on their way to the leader.
 	sockets, forwards int
 }
 
 // newRoom adds extra bytes to the least room. Most of those go to holders that wait, with their connections.
+// The default memory can't hold the large parts all full at once, so they give way while the heap is short: see tendLanes.
 //
 // It also divides a limit on open files. Callers get half, and connections to the other
 // replicas, each of which may have led lately, a quarter. The rest is the log's and the ledger's.
 func newRoom(extra int64, files uint64, replicas int) *room {
 	reserve := func(size int64) *gate.Lane { return gate.NewLane(size, 0, 0) }
-	connections := 104<<20 + extra/2
+	connections := 320<<20 + extra/2
 	sockets := int(min(files/2, uint64(connections/plainConnection)))
 	return &room{
-		connections: gate.NewConnections(connections, sockets, anonymousLimits.owner(0)),
-		general:     gate.NewLane(96<<20+extra/16, largestCall, 64),
-		pages:       gate.NewLane(48<<20+extra/16, largestPage, maxScans/2), // a page that waits keeps its scan's place
-		waiting:     reserve(75<<20 + extra/8*3),
+		connections: gate.NewConnections(connections, connections/4, sockets, anonymousLimits.owner(0)),
+		general:     gate.NewLane(128<<20+extra/16, largestCall, 64),
+		pages:       gate.NewLane(72<<20+extra/16, largestPage, maxScans/2), // a page that waits keeps its scan's place
+		waiting:     reserve(6000*gate.Small + extra/8*3),
 		payments:    reserve(12 << 20), // a second of the peak, which waits out an election
 		reads:       reserve(8 << 20),
 		commands:    reserve(1 << 20),
 		stops:       reserve(1 << 20),
 		tokenless:   reserve(128 * gate.Small),
 		watches:     reserve(256 * gate.Small),
+		manyWaiting: 200<<20 + 2*extra,
 		sockets:     sockets,
 		forwards:    int(max(min(files/4/uint64(max(replicas-1, 1)), maxForwards), 1)),
 	}

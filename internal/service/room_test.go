@@ -62,6 +62,38 @@ func TestFeedsLeaveConnectionsForWrites(t *testing.T) {
 	rig.Must(c.RevokeToken(rig.Context(t), &api.RevokeTokenRequest{Id: "0123456789abcdef"}))(t)
 }
 
+func TestAFullHeapEndsFeedsAndTakesPayments(t *testing.T) {
+	t.Parallel()
+	const feeds, spared = 760, 750
+	var full atomic.Bool
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real, Configure: func(c *service.Config) { c.MemoryShort, c.MemoryOver = full.Load, full.Load }})
+	c, gateway := n.Client(0, 0, client.Config{}), n.Mint(token.Claims{Role: token.Gateway})
+	rig.Must(c.Pay(rig.Context(t), payment("first")))(t)
+	reasons := make(chan string, feeds)
+	for range feeds {
+		feed := startFeed(t, n, gateway, `{"account":"earth-1:7"}`)
+		go func() {
+			var text []byte
+			for part := make([]byte, 1<<10); !strings.Contains(string(text), `"reason"`); {
+				n, err := feed.Read(part)
+				if text = append(text, part[:n]...); err != nil {
+					break
+				}
+			}
+			reasons <- string(text)
+		}()
+	}
+	awaitHeld(t, n, feeds)
+	full.Store(true)
+	for range feeds - spared {
+		if text := <-reasons; !strings.Contains(text, api.ReasonOverloaded) {
+			t.Errorf("a feed ended with %q", text)
+		}
+	}
+	rig.Must(triesOnce(n, holderToken(n, 1)).Pay(rig.Context(t), payment("k")))(t)
+	rig.Must(triesOnce(n, n.Mint(token.Claims{Role: token.Operator})).Freeze(rig.Context(t), &api.FreezeRequest{Key: "f", Account: "earth-1:3"}))(t)
+}
+
 func TestOneTokenTakesOnlyHalfOfAFollowersWayToTheLeader(t *testing.T) {
 	const forwards = 100
 	service.LimitOpenFiles(t, 8*forwards)

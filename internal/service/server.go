@@ -88,8 +88,8 @@ type Config struct {
 	Listener net.Listener
 	// ExtraRoom is the memory that callers may take beyond CallersBound(0).
 	ExtraRoom int64
-	// MemoryShort, if set, narrows the large lanes while the process is over its budget.
-	MemoryShort memory.Short
+	// MemoryShort, if set, narrows the large lanes while the process is over its budget. MemoryOver ends waiting reads while it is far over.
+	MemoryShort, MemoryOver memory.Short
 	// Moves, if set, brings the network again whenever its addresses have changed.
 	Moves <-chan *network.Network
 }
@@ -170,7 +170,7 @@ func Serve(ctx context.Context, config Config) error {
 		},
 	}
 	s.shares.room.watchConnections(server, door.TLS != nil)
-	go s.sweep(ctx, config.MemoryShort)
+	go s.sweep(ctx, config.MemoryShort, config.MemoryOver)
 	go s.awaitCatchUp(ctx)
 	for slot := range r.Peers() {
 		if slot != r.Slot {

@@ -49,7 +49,8 @@ type shares struct {
 	mu      sync.Mutex
 	byToken map[token.ID]*share
 	// held counts the calls that are waiting for a change, and holding counts the tokens that have such calls.
-	held, holding int
+	held, holding  int
+	heldRejections int
 	// recent tracks the callers of all calls, and light only those that heavy tokens yield to.
 	recent, light recentCallers
 	// yieldingUntil is yieldSeconds after a heavy token last had to yield.
@@ -102,10 +103,11 @@ func (ss *shares) holdRejection(sh *share, discarded int64, hasRoom bool) (wait 
 		sh.rejections.charge(now, rejectionCost+float64(min(discarded, maxDiscardCharged))*discardedByteCost)
 	}
 	if wait > 0 {
-		if sh.heldRejections == maxHeldRejections || !hasRoom {
+		if sh.heldRejections == maxHeldRejections || ss.heldRejections == allHeldRejections || !hasRoom {
 			return 0, true
 		}
 		sh.heldRejections++
+		ss.heldRejections++
 	}
 	return wait, false
 }
@@ -114,6 +116,7 @@ func (ss *shares) releaseRejection(sh *share) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	sh.heldRejections--
+	ss.heldRejections--
 }
 
 // owe raises the token's recorded answers to the ledger's count, which has what earlier leaders let in, and lacks the batches in progress.

@@ -96,6 +96,10 @@ func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem
 	if light && c.slot.Take(reserve, bytes) || welcome && c.slot.Take(room.general, bytes) {
 		return nil
 	}
+	// A gateway's burst is over in moments, so it may borrow the half of the waiting lane that is filled first.
+	if !limits.public && kind == kindWrites && !room.waiting.Crowded() && c.slot.Take(room.waiting, bytes) {
+		return nil
+	}
 	room.general.Want(bytes)
 	return errOverloaded
 }
@@ -139,11 +143,19 @@ func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, by
 }
 
 // mayWait reports whether a read may wait for news. It then leaves its place to the reads that end soon.
+// A holder that has many reads gets no more once half of the room is taken, so that a few holders can't take all of it.
 func (c *caller) mayWait() bool {
 	c.releasePage()
 	defer c.noteSlots()
 	lane := c.shares.room.waiting
-	return c.slot.In(lane) || c.connection.MayWait() && c.slot.Take(lane, c.slot.Bytes())
+	if c.slot.In(lane) {
+		return true
+	}
+	many := c.share.limits.public && c.own.used.Load() > c.share.limits.light
+	if many && (lane.Crowded() || c.shares.room.connections.Crowded()) {
+		return false
+	}
+	return c.connection.MayWait() && c.slot.Take(lane, c.slot.Bytes())
 }
 
 func (c *caller) releasePage() {

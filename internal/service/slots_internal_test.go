@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -74,9 +75,9 @@ var gone = func() context.Context {
 	return ctx
 }()
 
-// fill makes 5,000 calls, and counts those that have room. The others leave, and keep their connections open.
+// fill makes 10,000 calls, and counts those that have room. The others leave, and keep their connections open.
 func (c *crowd) fill(role token.Role, kind class, hasRoom func(*caller) bool) (calls int) {
-	for range 5000 {
+	for range 10_000 {
 		c.last++
 		if who := enterOn(c.shares, c.connect(), c.last, role, kind); !who.unwelcome && hasRoom(who) {
 			calls++
@@ -97,7 +98,7 @@ func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		const peak, paymentBytes = 400, 1 << 10 // the payments that wait out an election of a second
 		c := &crowd{shares: newShares()}
-		if feeds := c.fill(token.Holder, classStream, waits); feeds != 3200 {
+		if feeds := c.fill(token.Holder, classStream, waits); feeds != 6000 {
 			t.Errorf("%d feeds have room, and docs/api.md says otherwise", feeds)
 		}
 		c.fill(token.Gateway, classPayment, takes(1000*rowBytes))
@@ -116,6 +117,84 @@ func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 			t.Error("a freeze has no room")
 		}
 	})
+}
+
+func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
+	for name, known := range map[string]int64{"in the lane": plainConnection, "among the connections": plainConnection + tlsExtra + http2Extra} {
+		ss := newShares()
+		begins := func(id token.ID) bool {
+			who := enterOn(ss, &connection{Connection: ss.room.connections.Open(func() {}, http2Stranger, known)}, id, token.Holder, classStream)
+			if !who.unwelcome && waits(who) {
+				return true
+			}
+			who.leave()
+			return false
+		}
+		for id := range token.ID(100) {
+			for begins(id + 1) {
+				continue
+			}
+		}
+		for id := range token.ID(1500) {
+			if !begins(id + 1000) {
+				t.Fatalf("only %d others have room %s", id, name)
+			}
+		}
+	}
+}
+
+func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
+	ss := newShares()
+	var gateways, holders []*caller
+	for i := range token.ID(2000) {
+		gateways = append(gateways, enterOn(ss, ss.uncounted(), 1, token.Gateway, classStream))
+		holders = append(holders, enterOn(ss, ss.uncounted(), i+2, token.Holder, classStream))
+		if !waits(gateways[i]) || !waits(holders[i]) {
+			t.Fatal("a read has no room")
+		}
+	}
+	shed := func(sweeps int) {
+		ended := func(who *caller) bool {
+			if who.ended.Load() != nil {
+				who.leave()
+			}
+			return who.ended.Load() != nil
+		}
+		for range sweeps {
+			ss.shedWaiting()
+			gateways, holders = slices.DeleteFunc(gateways, ended), slices.DeleteFunc(holders, ended)
+		}
+	}
+	if shed(1); len(gateways) != 1920 || len(holders) != 2000 {
+		t.Errorf("one sweep left %d of the gateway's, and %d of the holders'", len(gateways), len(holders))
+	}
+	if shed(300); len(gateways) > 16 || len(gateways)+len(holders) != 750 {
+		t.Errorf("in the end %d of the gateway's are left, and %d of the holders'", len(gateways), len(holders))
+	}
+}
+
+func TestGatewaysBurstsHaveRoomAndLeaveSomeForFeeds(t *testing.T) {
+	ss, calls := newShares(), 0
+	for id := range token.ID(6) {
+		for takes(0)(enterAs(ss, id+1, token.Gateway)) {
+			calls++
+		}
+	}
+	if feeds := (&crowd{ss, 6}).fill(token.Holder, classStream, waits); calls < 8400 || feeds < 3000 {
+		t.Errorf("%d payments have room, and %d feeds", calls, feeds)
+	}
+}
+
+func TestTwoTokensUnreadPagesKeepNoOtherWaiting(t *testing.T) {
+	ss := newShares()
+	for id, role := range []token.Role{token.Holder, token.Auditor} {
+		for enterOn(ss, ss.uncounted(), token.ID(id+1), role, classRead).takePage(gone, largestPage) == nil {
+			continue
+		}
+	}
+	if problem := enterOn(ss, ss.uncounted(), 3, token.Holder, classRead).takePage(gone, api.MaxPage*pageRowBytes); problem != nil {
+		t.Error(problem)
+	}
 }
 
 func TestShortCallsOfHoldersLeaveRoomForBatches(t *testing.T) {
@@ -205,7 +284,7 @@ func TestSlowReadersGiveWayOnlyToCallsThatLackRoom(t *testing.T) {
 		if start := time.Now(); !sendBatch(t.Context(), ss, 2, 1<<20, 1<<20, api.MaxBatch, time.Millisecond) || time.Since(start) > time.Second/10 || slow.ended.Load() != nil {
 			t.Error("a batch that fits was held up, or displaced the slow one")
 		}
-		if !sendBatch(t.Context(), ss, 2, 12<<20, 12<<20, api.MaxBatch, time.Millisecond) {
+		if !sendBatch(t.Context(), ss, 2, api.MaxBatchBytes, api.MaxBatchBytes, api.MaxBatch, time.Millisecond) || slow.ended.Load() == nil {
 			t.Error("a slow reader keeps a large batch out")
 		}
 	})

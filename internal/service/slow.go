@@ -40,16 +40,47 @@ func (c *caller) noteSlots() {
 	}
 	c.long[0].Store(request)
 	c.long[1].Store(page)
+	c.waits.Store(c.class.reads() && c.slot.In(c.shares.room.waiting))
+}
+
+// tight is short, or that a great many reads are waiting. The rest of the room is then cut beforehand, since it fills faster than the heap is measured.
+func (r *room) tight(short memory.Short) memory.Short {
+	return func() bool { return short.Now() || r.waiting.Used()+r.connections.Reading() > r.manyWaiting }
 }
 
 // tendLanes makes slow calls give way. While the process is over its budget, it also cuts
 // the large lanes as the replica's other queues are cut, though never below what one call needs.
 func (ss *shares) tendLanes(short memory.Short) {
+	tight := ss.room.tight(short)
 	for i, lane := range ss.room.contended() {
-		size := int64(short.Cut(int(lane.Size())))
+		size := int64(tight.Cut(int(lane.Size())))
 		lane.Narrow(max(size, ss.giveWay(i, size)+lane.Parked()))
 	}
 	ss.room.waiting.Narrow(int64(short.Cut(int(ss.room.waiting.Size()))))
+}
+
+// shedWaiting ends a fiftieth of the waiting reads, until their lane is only an eighth full. They are let in while the
+// heap has room, and would otherwise keep it for ever. Tokens that have many lose theirs first.
+func (ss *shares) shedWaiting() {
+	lane := ss.room.waiting
+	left := min(lane.Used()/50, lane.Used()-lane.Size()/8) / gate.Small
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	for _, heavy := range []bool{true, false} {
+		for _, sh := range ss.byToken {
+			if sh.inProgress[kindReads].Load() > sh.limits.light != heavy {
+				continue
+			}
+			for c := range sh.calls {
+				if left <= 0 {
+					return
+				}
+				if c.waits.Load() && c.end(errNoWaiting) {
+					left--
+				}
+			}
+		}
+	}
 }
 
 // giveWay ends the largest slow call in a contended lane of some size, if they keep too much. It gives the largest slot that a call lacks.

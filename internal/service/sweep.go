@@ -38,11 +38,13 @@ var (
 )
 
 // sweep enforces deadlines and revocations, and forgets the shares that are not in use, until ctx ends.
-func (s *service) sweep(ctx context.Context, short memory.Short) {
+func (s *service) sweep(ctx context.Context, short, over memory.Short) {
 	var all []*share
 	for rpc.Pause(ctx, sweepEvery) {
-		s.shares.tendLanes(short)
-		closed := s.shares.room.connections.Trim()
+		if s.shares.tendLanes(short); over.Now() {
+			s.shares.shedWaiting()
+		}
+		closed := s.shares.room.connections.Trim(s.shares.room.tight(short).Now())
 		s.shares.mu.Lock()
 		for id, count := range closed {
 			if sh := s.shares.byToken[token.ID(id)]; sh != nil {

@@ -33,7 +33,8 @@ const (
 // reporting true has the next poll made at once. It must cost next to nothing.
 func (s *service) await(ctx context.Context, wait time.Duration, hint func() bool, poll func() (done bool, err error)) error {
 	end := time.Now().Add(min(wait, api.MaxWait))
-	if deadline, ok := ctx.Deadline(); ok && deadline.Add(-answerMargin).Before(end) {
+	// A stream has no last answer to make time for. It would send empty pages, without a pause, until its deadline.
+	if deadline, ok := ctx.Deadline(); ok && callerOf(ctx).class != classStream && deadline.Add(-answerMargin).Before(end) {
 		end = deadline.Add(-answerMargin)
 	}
 	waiting, cancel := context.WithDeadline(ctx, end)

@@ -32,9 +32,13 @@ func enveloped(message string) []byte {
 	return append([]byte{0, 0, 0, 0, byte(len(message))}, message...)
 }
 
+func (r *target) head(role token.Role, procedure, contentType string, length int) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n", procedure, r.mint(role), contentType, length)
+}
+
 // abandon sends the start of an HTTP/1 call on a new connection, and does no more.
 func (r *target) abandon(role token.Role, procedure, contentType string, length int, body []byte) {
-	head := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n", procedure, r.mint(role), contentType, length)
+	head := r.head(role, procedure, contentType, length)
 	r.connect("http/1.1", func(conn net.Conn) { _, _ = (&net.Buffers{[]byte(head), body}).WriteTo(conn) }) // it may be closed
 }
 
@@ -79,14 +83,12 @@ func (r *target) waiting() int {
 }
 
 // defaultFeeds may wait at a replica with the default memory.
-const defaultFeeds = 3200
+const defaultFeeds = 6000
 
 func TestEveryLaneFullAtOnceStaysWithinMemory(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, r *target) {
 		rig.Must(r.client(token.Gateway).PayBatch(t.Context(), longMemos("earth-1:1", "earth-1:2")))(t)
-		for range 2600 {
-			r.abandon(token.Auditor, apiconnect.LedgerFollowAccountProcedure, streamType, len(enveloped(quietFeed)), enveloped(`{"account":"earth-1:7"}`))
-		}
+		r.bringHolders(5900, 1, token.Auditor, `{"account":"earth-1:7"}`)
 		for range 2 {
 			feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(`{"account":"earth-1:7"}`))
 			feeds.open = true
@@ -173,7 +175,7 @@ func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 }
 
 func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
-	const gateways, each = 2, 3000
+	const gateways, each = 3, 3000
 	r := start(t, false, 1<<30)
 	for range gateways {
 		feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))
@@ -181,7 +183,7 @@ func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
 		r.keepUp(feeds, each)
 	}
 	labtest.Await(t, "all the feeds to wait", func() bool {
-		return r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_lane_use_ratio.*"waiting".* (\S+)$`))*(defaultFeeds+4096) > gateways*each-1
+		return r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_lane_use_ratio.*"waiting".* (\S+)$`))*(defaultFeeds+3072) > gateways*each-1
 	})
 	r.wantServed()
 	r.wantPeakWithin(1 << 10)

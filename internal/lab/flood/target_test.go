@@ -174,6 +174,8 @@ type habit struct {
 	open, deaf bool
 	// resets cancels each call at once, and pings follows each with a ping.
 	resets, pings bool
+	// hear, if it is set, is what reads the socket.
+	hear func(net.Conn)
 }
 
 func get(path string, more ...string) []string {
@@ -193,7 +195,9 @@ func (r *target) keepUp(h habit, calls int) {
 		if !h.deaf && !h.open {
 			window = 0
 		}
-		if !h.deaf {
+		if h.hear != nil {
+			r.callers.Go(func() { h.hear(conn) })
+		} else if !h.deaf {
 			r.callers.Go(func() { _, _ = io.Copy(io.Discard, conn) })
 		}
 		// A Buffer takes every write.

@@ -42,13 +42,14 @@ type Owner struct {
 
 // Connections is the room for callers' connections. When it is full, whoever has the most idle loses the oldest.
 type Connections struct {
-	size, least int64
-	strangers   Owner
+	size, least, forStrangers int64
+	strangers                 Owner
 
-	mu   sync.Mutex
-	used int64
-	busy [uses]int64
-	idle map[Owner]*idlers
+	mu    sync.Mutex
+	short bool
+	used  int64
+	busy  [uses]int64
+	idle  map[Owner]*idlers
 }
 
 type idlers struct {
@@ -56,9 +57,11 @@ type idlers struct {
 	bytes     int64
 }
 
-// NewConnections makes room for so many bytes, and at most count connections. A new one belongs to strangers.
-func NewConnections(size int64, count int, strangers Owner) *Connections {
-	return &Connections{size: size, least: size / int64(count), strangers: strangers, idle: map[Owner]*idlers{}}
+func (of *idlers) oldest() *Connection { return of.Front().Value.(*Connection) }
+
+// NewConnections makes room for so many bytes, and at most count connections. A new one belongs to strangers, who may have forStrangers of the bytes.
+func NewConnections(size, forStrangers int64, count int, strangers Owner) *Connections {
+	return &Connections{size: size, least: size / int64(count), forStrangers: forStrangers, strangers: strangers, idle: map[Owner]*idlers{}}
 }
 
 // Size is the bound on all connections.
@@ -92,13 +95,18 @@ func (c *Connection) Grow(stranger, known int64) { c.resize(stranger, known, gro
 
 func (c *Connection) resize(stranger, known int64, safeFor time.Duration) {
 	cs := c.cs
-	stranger = min(max(stranger, cs.least), cs.size)
+	stranger = min(max(stranger, cs.least), cs.forStrangers)
 	for {
 		var victim *Connection
 		cs.mu.Lock()
-		done := c.closed || cs.used-c.bytes+stranger <= cs.size
+		more, losers := stranger-c.bytes, cs.idle[cs.strangers]
+		tooMany := losers != nil && losers.bytes+more > cs.forStrangers
+		done := c.closed || !tooMany && cs.used+more <= cs.size && !cs.tooManyIdle()
 		if !done {
-			if victim = cs.victim(); victim != nil {
+			if !tooMany {
+				losers = cs.mostIdle()
+			}
+			if victim = cs.victim(losers); victim != nil {
 				victim.drop()
 			}
 		} else if !c.closed {
@@ -119,23 +127,32 @@ func (c *Connection) resize(stranger, known int64, safeFor time.Duration) {
 	}
 }
 
-// victim is the connection to close for a new one, or nil if none may be closed yet.
-func (cs *Connections) victim() *Connection {
-	var most *idlers
+// tooManyIdle reports whether memory is short, and idle connections have over a quarter of what strangers usually may.
+func (cs *Connections) tooManyIdle() bool {
+	return cs.short && cs.used-cs.allBusy() > cs.forStrangers/4
+}
+
+// mostIdle gives the connections of whoever has the most idle, or nil. Among equals it spares those in recent use, whose answers may not have left yet.
+func (cs *Connections) mostIdle() (most *idlers) {
 	var highest int64
 	for owner, of := range cs.idle {
 		bytes := of.bytes
 		if owner == cs.strangers { // new connections have yet to show their tokens, so a few of them don't count as one caller's
-			bytes -= cs.size / 20
+			bytes -= cs.forStrangers / 20
 		}
-		if most == nil || bytes > highest {
+		if most == nil || bytes > highest || bytes == highest && of.oldest().idleSince.Before(most.oldest().idleSince) {
 			most, highest = of, bytes
 		}
 	}
-	if most == nil {
+	return most
+}
+
+// victim is the one of some connections to close for a new one, or nil if none may be closed yet.
+func (cs *Connections) victim(of *idlers) *Connection {
+	if of == nil {
 		return nil
 	}
-	oldest := most.Front().Value.(*Connection)
+	oldest := of.oldest()
 	if oldest.owner == cs.strangers && time.Since(oldest.idleSince) < oldest.safeFor {
 		return nil
 	}
@@ -143,12 +160,14 @@ func (cs *Connections) victim() *Connection {
 }
 
 // Trim closes the idle connections beyond what their owners may keep, and counts them by owner.
-func (cs *Connections) Trim() (closed map[uint64]int) {
+// It also says, until the next call, whether memory is short.
+func (cs *Connections) Trim(short bool) (closed map[uint64]int) {
 	var surplus []*Connection
 	cs.mu.Lock()
+	cs.short = short
 	for owner, of := range cs.idle {
-		for of.Len() > owner.Idle && time.Since(of.Front().Value.(*Connection).idleSince) >= idleGrace {
-			surplus = append(surplus, of.Front().Value.(*Connection))
+		for of.Len() > 0 && (of.Len() > owner.Idle || cs.tooManyIdle()) && time.Since(of.oldest().idleSince) >= idleGrace {
+			surplus = append(surplus, of.oldest())
 			surplus[len(surplus)-1].drop()
 		}
 	}
@@ -172,12 +191,25 @@ func (c *Connection) Begin(use Use) bool {
 	c.leaveIdle()
 	cs.used, c.bytes, c.use = cs.used-c.bytes+c.known, c.known, use
 	cs.busy[use] += c.bytes
-	var all int64
+	return cs.busy[use]*100 <= cs.size*busyLimits[use].own && cs.allBusy()*100 <= cs.size*busyLimits[use].all
+}
+
+func (cs *Connections) allBusy() (all int64) {
 	for _, bytes := range cs.busy {
 		all += bytes
 	}
-	return cs.busy[use]*100 <= cs.size*busyLimits[use].own && all*100 <= cs.size*busyLimits[use].all
+	return all
 }
+
+// Reading is the room that reads keep busy.
+func (cs *Connections) Reading() int64 {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.busy[Reading]
+}
+
+// Crowded reports whether reads have half of the room that waiting ones may take.
+func (cs *Connections) Crowded() bool { return 2*100*cs.Reading() >= cs.size*waitingLimit }
 
 // MayWait reports whether a read may keep the connection busy for long.
 func (c *Connection) MayWait() bool {

@@ -14,7 +14,7 @@ type hall struct {
 }
 
 func newHall(size int) *hall {
-	return &hall{Connections: NewConnections(int64(size), size, Owner{Idle: size})}
+	return &hall{Connections: NewConnections(int64(size), int64(size), size, Owner{Idle: size})}
 }
 
 func (h *hall) open(name string, stranger int64) *Connection {
@@ -91,11 +91,54 @@ func TestAnOwnerKeepsOnlySoManyIdle(t *testing.T) {
 		for _, name := range []string{"a", "b", "c"} {
 			h.idleFor(name, Owner{7, 1})
 		}
-		h.Trim()
+		h.Trim(false)
 		h.want(t)
-		if time.Sleep(idleGrace); h.Trim()[7] != 2 {
+		if time.Sleep(idleGrace); h.Trim(false)[7] != 2 {
 			t.Error("they were not counted")
 		}
 		h.want(t, "a", "b")
+	})
+}
+
+func TestAmongEqualsTheLongestIdleIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHall(26)
+		for i := range 29 {
+			h.idleFor(string(rune('a'+i)), Owner{uint64(i + 1), 1})
+			time.Sleep(time.Second)
+		}
+		h.want(t, "a", "b", "c")
+	})
+}
+
+func TestStrangersHaveOnlyTheirPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &hall{Connections: NewConnections(100, 8, 100, Owner{Idle: 100})}
+		for range 20 {
+			h.idleFor("known", Owner{1, 100})
+		}
+		for _, name := range []string{"a", "b", "c", "d"} {
+			h.open(name, 4)
+		}
+		h.want(t, "a", "b")
+	})
+}
+
+func TestIdleConnectionsGiveMemoryBackWhileItIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &hall{Connections: NewConnections(100, 8, 100, Owner{Idle: 100})}
+		h.open("busy", 1).Begin(Reading)
+		for _, name := range []string{"a", "b", "c", "d"} {
+			h.idleFor(name, Owner{1, 100})
+		}
+		h.Trim(true)
+		time.Sleep(idleGrace)
+		h.Trim(false)
+		h.want(t)
+		h.Trim(true)
+		h.want(t, "a", "b")
+		h.idleFor("e", Owner{1, 100})
+		h.idleFor("f", Owner{1, 100})
+		h.want(t, "a", "b", "c")
 	})
 }
