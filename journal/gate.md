@@ -94,3 +94,37 @@ We did not try that here, and six of the sum's terms are measured figures, not c
 A connection with no good token counts as the most that we think it can be made to take, by reading net/http and crypto/tls: 96 KiB, or 256 with HTTP/2. Once it has shown a token it counts as its usual size, which is a quarter of that.
 So a token that crafts large records, frames and illegal headers can make each of its connections take up to four times its count. One holder's 128 idle connections add about 25 MiB that way, and dozens of such tokens could pass the default memory. We did not try it.
 Counting every connection at its worst would leave room for 400 browsers. The cure is to raise a connection's count when `front` first sees such a frame.
+
+## A second look, and larger lanes
+
+Another model tested the above and wrote this section, on 7 cores of a host with a load of 50 to 200. Its sizes replace those above. Each figure is one run.
+
+**Pings.** The test of a caller that reads nothing failed under load, and the bound was wrong. Frames were counted only during a write, but net/http writes in a new goroutine, which can start late.
+Unanswered pings are now counted exactly. Other frames that queue a reply can still pass 128 in that gap, up to net/http's own 10,000.
+
+**Clients.** Node's http2 and fetch, curl and grpcurl worked through `front` with and without TLS, at a leader and a follower: padding, trailers, `100-continue`, headers on either side of the limit, gzip, 12,000 mixed and cancelled calls on one connection, and a stop under load. The console worked in Chromium, and no slot stayed taken.
+320,000 fuzzed inputs showed no frame whose meaning the tag changes. grpcurl did show an older bug: a stream kept the margin that lets a single answer beat its deadline, and so sent empty pages without a pause for 50 ms.
+
+**Holders.** Both programs had 100 accounts, and holders came a hundred at a time, each with a token and a connection.
+
+| Holders waiting | HTTP/1 | With TLS | HTTP/2 | With TLS |
+|---|---|---|---|---|
+| 6cd1a65, of 7,000 | 7,000 | 6,700 | 4,836 | 4,537 |
+| Lanes so large that the heap is the limit, of 7,000 | 7,000 | 6,900 | 5,211 | 4,296 |
+| Chosen, of 6,200 | 6,000 | 6,000 | 4,388 | 3,840 |
+
+The large lanes lost. A full house then has 340 MiB, and with every other flood beside it the peak was 473 to 521 MiB, in nine runs with four ways of making room. Ending feeds frees memory late, since their stacks and objects leave gaps in the spans.
+With the chosen sizes a full house has under 300 MiB, so the replica is not short of memory for it, and that flood peaked at 457 and 484. The rest of the way needs a feed that keeps no goroutine.
+
+Connections now have 320 MiB, `waiting` 141, `general` 128 and `pages` 72. Callers' bound is 793 MiB, and the sum 1,998. They get three eighths of added memory, so that the sum still fits from 3 GiB.
+These rules keep the default true:
+
+- Strangers have a quarter of the connections' room. Beside 2,000 that keep reconnecting, a new connection waits 0.7 s, where it waited 0.5.
+- While memory is short, or waiting reads count as over 200 MiB, `general` and `pages` are cut to a quarter, and idle connections to 20 MiB. Before that rule, the idle connections of refused holders displaced a thousand who were waiting.
+- If the heap is 40 MiB over its budget, or the collector misses its limit, a fiftieth of the waiting reads are ended at each sweep. So a flood beside a full house costs some holders their feeds, as it did in 6cd1a65.
+
+**Bursts.** A gateway's short payments may borrow the first half of `waiting`. Six gateways had 2.2% and 2.3% of their calls refused, where 6cd1a65 had none refused in the same test. The peak was 402 MiB, against 340. Unread answers now peak at 369.
+
+**Fairness.** 25 holders could fill the waiting lane. Now a holder gets a fifth place only while half of the room is free.
+One holder's and one auditor's unread pages could fill `pages`, so that a third token waited 2 s or was refused. The lane now holds two of the largest pages and a full ordinary one.
+Among owners with equally many idle connections, any could lose one, even with its answer still unsent. Now the longest idle goes.

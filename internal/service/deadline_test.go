@@ -90,7 +90,10 @@ func TestAQuietStreamSendsNothingBeforeItsDeadline(t *testing.T) {
 		body := strings.NewReader(string([]byte{0, 0, 0, 0, byte(len(query))}) + query)
 		r := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, "http://"+n.Address(0, 0)+apiconnect.LedgerFollowAccountProcedure, body))(t)
 		r.Header = http.Header{"Authorization": {"Bearer " + n.Mint(token.Claims{Role: token.Gateway})}, "Content-Type": {"application/connect+json"}, "Connect-Timeout-Ms": {"300"}}
-		response := rig.Must(http.DefaultClient.Do(r))(t)
+		response, err := http.DefaultClient.Do(r)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		pages = strings.Count(string(rig.Must(io.ReadAll(response.Body))(t)), `"cursor"`)
 		return pages > 0
