@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -225,4 +226,21 @@ func TestALinkWithTooFewPassesIsOverloaded(t *testing.T) {
 		w.Require(l.CatchUp == nil, "before the alarm, the link shows as {%v}", l)
 	})
 	w.payFor(70*time.Minute, 0.5, w.overloaded(1.9))
+}
+
+// Each batch is more than the link carries until the next, so the backlog never ends.
+func TestKnownIssueRareBatchesGetATimeToCatchUp(t *testing.T) {
+	w := narrowWorld(t, 1)
+	var said *api.LinkStatus
+	for minute := 0; minute < 60 && said == nil; minute++ {
+		if minute%20 == 0 {
+			w.payFor(time.Minute, 28, func() {})
+		} else {
+			w.pass(time.Minute)
+		}
+		if _, l := w.linkAtNear(uplink); minute > 20 && l.CatchUp != nil {
+			said = l
+		}
+	}
+	knowntest.ExpectFailure(t, said == nil, "a backlog that grows with each batch shows as {%v}", said)
 }
