@@ -25,7 +25,21 @@ long_tests() {
 
 # The tag gives the simulator's random tests 300 seeds each, and turns on the tests that call longtest.Only.
 # So the two packages of simulations run whole.
-simulations() { run_tests simulations -tags long ./internal/lab/sim; }
+#
+# Each of the simulator's tests gets a process of its own. One process for all of them has a heap of 30 GiB,
+# and takes half as much CPU again. The tests with many seeds start first.
+simulations() {
+  local long_ones='Random|Missed|Sick|Lopsided|Failing|Rough' status=0
+  cd internal/lab/sim || return
+  go test -c -tags long -o "$work/sim.test"
+  "$work/sim.test" -test.list '^Test' >"$work/sim.tests"
+  # shellcheck disable=SC2016 # the inner shell expands it
+  { grep -E "$long_ones" "$work/sim.tests" && grep -vE "$long_ones" "$work/sim.tests"; } |
+    GOMAXPROCS=4 GOMEMLIMIT=5GiB xargs -n1 -P $((($(nproc) * 3 + 7) / 8)) bash -c '
+      go tool test2json -t -p internal/lab/sim "$0/sim.test" -test.v=test2json -test.timeout 60m -test.run "^$1\$" >"$0/simulation-$1.json"' "$work" || status=1
+  gotestsum --format none --hide-summary skipped --raw-command -- cat "$work"/simulation-*.json || status=1
+  return "$status"
+}
 
 link_simulations() {
   # The full-size experiments give figures for the journal, and take hours.

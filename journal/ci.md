@@ -25,7 +25,11 @@ Profiles of the simulator and of the links' tests are flat. No function of the h
 - **The long run skips what has run already.** It names the tests of the files that need the tag. The two packages of simulations still run whole, since the tag changes their seeds.
 - **Every package's long tests run at once,** in place of four packages at a time. They mostly wait.
 - **`go test ./...` leaves out the slowest simulations,** and runs one seed of each random test in place of four. CI runs all of them, with all 310 seeds.
+- **Each of the simulator's tests has its own process,** with four threads. In one process the heap grew to 33 GiB, and the package took 380 core-minutes.
+  128 seeds took 846 core-seconds in one process, 315 of them in the kernel, and 534 in eight processes.
 - **A failed step no longer hides the later ones,** and the run ends with its slowest tests.
+
+A first whole run, before the simulator was split into processes, shared the machine with eight other jobs. It took 43 minutes, and 602 core-minutes.
 
 `deploy/alerts_test.yml` turned out never to have been run by CI. It is now.
 

@@ -170,6 +170,7 @@ func TestAdvicesWithLeadsAndPlans(t *testing.T) {
 }
 
 func TestOutpostsAreLostJustAfterAnAdviceWasSpent(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, lost := range [][]entry.Outpost{{Near}, {Far}, {Third}, {Near, Far}, {Far, Third}, {Near, Third}} {
 		t.Run(fmt.Sprintf("%d", lost), func(t *testing.T) {
@@ -267,12 +268,14 @@ func (s *Storm) backlogFaults(m *Machine) []Fault {
 
 // TestRandomBacklogs adds outposts that spend on advices while the other faults strike.
 func TestRandomBacklogs(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	eachSeedAt60x(t, func(t *testing.T, v Variant) { RunStorm(t, v, (*Storm).backlogFaults) })
 }
 
 // TestRandomRestoresBehindBacklogs adds those to the random restores.
 func TestRandomRestoresBehindBacklogs(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	eachSeedAt60x(t, func(t *testing.T, v Variant) { t.Logf("%+v", runLosses(t, v, (*Storm).backlogFaults)) })
 }
@@ -280,6 +283,7 @@ func TestRandomRestoresBehindBacklogs(t *testing.T) {
 // TestRandomLossesOfEveryHolder aims at covers, which the other runs seldom need. All outposts but one
 // that is behind are lost together, and often some outpost again during their closing.
 func TestRandomLossesOfEveryHolder(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	eachSeedAt60x(t, func(t *testing.T, v Variant) { loseEveryHolder(t, v, func(*lossStorm) {}) })
 }

@@ -111,6 +111,7 @@ func (s *wages) requirePaidOnce() {
 }
 
 func TestASpentCreditInATailIsMadeAgainAndNotCovered(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, c := range []struct{ tails, lost []entry.Outpost }{
 		{[]entry.Outpost{Near}, payers},
@@ -289,6 +290,7 @@ func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
 // Both payers have promised one time, so their stamps are a nanosecond apart, and the advice ends at near's last. Each
 // stream has room below that for one cover, and two wages seem lost. One is in near's tail.
 func TestATailIsNotCoveredWhenNoStreamHasRoomBeforeTheAdviceEnds(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, again := range map[string][]entry.Outpost{"once": nil, "near is lost again": {Near}, "third is lost again": {Third}} {
 		t.Run(name, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -67,6 +68,7 @@ func (w *World) requireDoubtEnded(e entry.Entry, truly entry.Time) {
 }
 
 func TestDatesAreInDoubtAfterAPowerCutInTheDark(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, end := range map[string]func(*World){
 		"until a peer is heard": func(*World) {},
@@ -143,6 +145,7 @@ func TestPeersVouchForAClockWhoseMachinesAreWrong(t *testing.T) {
 
 // One machine's clock stood still in the cut, and another machine dies just after it.
 func TestTwoMachinesThatDisagreeEndNoDoubt(t *testing.T) {
+	longtest.Only(t)
 	w := CalmWorld(t)
 	slow, down := w.Outposts[Far][0], w.Outposts[Far][2]
 	w.Blackout(Far, true)

@@ -207,6 +207,7 @@ func TestAFavorCostsTheFarOutpostWhatIsEstimated(t *testing.T) {
 }
 
 func TestAPromiseOutlivesThePlanThatMadeIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, next := range map[string]func(passes) []contacts.Contact{
 		"cleared":  func(passes) []contacts.Contact { return nil },
@@ -227,6 +228,7 @@ func TestAPromiseOutlivesThePlanThatMadeIt(t *testing.T) {
 }
 
 func TestAWrongPlanWithAFavorCostsOnlyTime(t *testing.T) {
+	longtest.Only(t)
 	w, p := passingWorld(t, 3, favorNear)
 	w.darken(Far, p.end(0).Add(-2*notice), p.start(1)) // before the promise
 	w.darken(Far, p.end(1), p.start(2).Add(favorNear.Drain+2*time.Minute))

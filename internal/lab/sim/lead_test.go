@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
@@ -40,6 +41,7 @@ func TestStatusShowsALeadAndAPlanAsSoonAsTheyAreSet(t *testing.T) {
 }
 
 func TestLeadChangesOnARunningNetwork(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, set := range map[string]func(*World, time.Duration){"by command": (*World).setLead, "in the network file": (*World).setLeadInFile} {
 		t.Run(name, func(t *testing.T) {

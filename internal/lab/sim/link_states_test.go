@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -166,6 +167,7 @@ func TestALinkThatOutlastsItsPassIsUpAndThenInAGap(t *testing.T) {
 }
 
 func TestAMissedUplinkStaysMissedWhileItsReceiversReplicasRestart(t *testing.T) {
+	longtest.Only(t)
 	w := startedWorld(t, SmallNetwork(2, 3, func() time.Duration { return wayOut / 2 }))
 	starts, ends := w.bookPasses(3, 3*wayOut, 2*wayOut)
 	w.passUntil(starts[1])

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -42,6 +43,7 @@ func lopsidedNetwork(sim *loop.Sim, outposts, replicas int) *network.Network {
 // that a sender hears of its link only by way of other outposts. Links outside
 // the ring may be lost for good.
 func TestLopsidedNetworks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	EachSeed(t, func(t *testing.T, v Variant) {
 		sim := loop.NewSim(v.Seed)

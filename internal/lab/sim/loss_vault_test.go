@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/ledger"
@@ -61,6 +62,7 @@ func TestRandomRestoresFromVaults(t *testing.T) {
 // TestRandomRestoresFromEveryCopy is TestRandomRestores with vaults, which have faults too. Each restore sees the vault,
 // any disk that is left and two backups, and must keep all that any of them has.
 func TestRandomRestoresFromEveryCopy(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	eachTenthSeed(t, func(t *testing.T, v Variant) {
 		t.Logf("%+v", runLosses(t, v, (*Storm).VaultFaults, (*World).AddVaults))

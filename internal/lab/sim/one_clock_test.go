@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/replica"
 )
@@ -29,6 +30,7 @@ func (w *World) requireDatedNow() {
 }
 
 func TestOneReplicasClockNeverMovesTheOutposts(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, mislead := range map[string]func(w *World, m *Machine){
 		"its uptime jumps by a year":        func(_ *World, m *Machine) { m.uptimeOffset = decade / 10 },
@@ -72,6 +74,7 @@ func TestALoneReplicaTrustsNoUptimeThatItsWallClockContradicts(t *testing.T) {
 }
 
 func TestASurvivorsClockOutlastsAPowerCut(t *testing.T) {
+	longtest.Only(t)
 	w := CalmWorld(t)
 	w.Blackout(Far, true)
 	survivor, second, last := w.Roles(Far)

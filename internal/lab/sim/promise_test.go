@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -99,6 +100,7 @@ func TestPlannedConjunctionStopsOnlyTheDarkOutpost(t *testing.T) {
 }
 
 func TestLinkGoesDarkEarly(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	t.Run("within the notice", func(t *testing.T) {
 		w, p := plannedWorld(t, -notice/2, 0)
@@ -132,6 +134,7 @@ func TestLinkReturnsEarlyOrNeverGoesDark(t *testing.T) {
 }
 
 func TestLinkReturnsLate(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	t.Run("within the drain", func(t *testing.T) {
 		w, p := plannedWorld(t, 0, time.Minute)
@@ -189,6 +192,7 @@ func TestPromiseIsPassedOnAfterItsOnlyHearerRestarts(t *testing.T) {
 }
 
 func TestPlansOfTwoOutpostsOverlap(t *testing.T) {
+	longtest.Only(t)
 	const earth, luna, mars, ceres = network.Earth1, network.Luna, network.Mars, network.Ceres
 	w := settledWorld(t, SmallNetwork(5, 3, func() time.Duration { return farAway }))
 	first, second := w.plan(mars, 2*notice), w.plan(ceres, 2*notice+darkFor/2)

@@ -87,6 +87,7 @@ func TestARestoreTakesTwoRoundTrips(t *testing.T) {
 }
 
 func TestRestoreInNetworksOfEveryShape(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	line := func(outposts int, ring bool) *network.Network {
 		n := network.Scaled(outposts, 1)
@@ -171,6 +172,7 @@ func TestAClosingOutlivesAPowerCutInEachPhase(t *testing.T) {
 
 // Peers ignore the reports of a rolled-back outpost until its log is as long as it was, so they teach it nothing.
 func TestDisksThatMissedAnotherOutpostsRestoreHalt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, when := range []string{"before it", "before its end"} {
 		t.Run(when, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/emulator"
@@ -147,6 +148,7 @@ func (w *World) requireOneLedger() {
 }
 
 func TestRestoreBringsTheStreamBack(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -42,6 +43,7 @@ func TestARestoreKeepsTokensOnlyIfAskedTo(t *testing.T) {
 }
 
 func TestARestoreKeepsNoTokenUnlessItKnowsOfEveryRevocationThatAPeerHeard(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const holder, before, leaked, unheard, link = 11, 13, 15, 17, 10
 	for name, c := range map[string]struct {

@@ -166,6 +166,7 @@ func TestLeadersThatNoLinkHearsHandOverThoughNoReportCrosses(t *testing.T) {
 
 // Senders then reach it directly, so it may go on leading, if finality keeps its pace.
 func TestALeaderThatMissesTheReceiversCopiesHoldsNothingUp(t *testing.T) {
+	longtest.Only(t)
 	w := CalmWorld(t)
 	leader, _, _ := w.Roles(Far)
 	gap, stop := w.payingAt(Far)
@@ -291,6 +292,7 @@ func storedWorld(t *testing.T) (*World, func(m *Machine, kind string) string) {
 }
 
 func TestABadSectorIsRebuilt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, kind := range []string{"identity", "/snapshot", ".log", ".keys", "/streams/"} {
 		t.Run(strings.Trim(kind, "./"), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -43,6 +44,7 @@ func (w *World) passUnalarmed(mission time.Duration) {
 
 // News and live entries get through, so nothing else shows that anything is wrong.
 func TestEveryReplicaRaisesTheAlarmWhileABacklogNeverArrives(t *testing.T) {
+	longtest.Only(t)
 	w := hastyWorld(t, 3, fastLink)
 	w.behind()
 	w.passUnalarmed(55 * time.Minute)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/ledger"
@@ -123,6 +124,7 @@ func (w *World) requireUnclaimed(payee entry.Account) {
 }
 
 func TestMoneyPaidToALostOpening(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, test := range map[string]func(w *World, payee entry.Account){
 		"goes to nobody else": func(w *World, payee entry.Account) {

@@ -105,6 +105,7 @@ func TestTheVaultHasEveryCommandWithinASecondThroughFailoversAndRebuilds(t *test
 }
 
 func TestAVaultThatCantBeUsedCostsOnlyAnAlarm(t *testing.T) {
+	longtest.Only(t)
 	for saying, spoil := range map[string]func(*Machine){
 		"no space left":   func(m *Machine) { m.VaultFault = VaultFull },
 		"timeout":         func(m *Machine) { m.VaultFault = VaultUnreachable },
@@ -281,6 +282,7 @@ func TestADeposedPrunerDeletesNothingThatIsNeeded(t *testing.T) {
 }
 
 func TestDamageToTheVaultIsFoundAndMended(t *testing.T) {
+	longtest.Only(t)
 	for _, kind := range []string{"log", "files", "snapshots", "lineages"} {
 		t.Run(kind, func(t *testing.T) {
 			w := vaultWorld(t)
@@ -301,6 +303,7 @@ func TestDamageToTheVaultIsFoundAndMended(t *testing.T) {
 
 // An older head is no sign of old disks. Nor is an object whose upload seemed to fail.
 func TestAVaultThatHasLessOrMoreThanWasConfirmedHaltsNothing(t *testing.T) {
+	longtest.Only(t)
 	for name, upset := range map[string]func(*World){
 		"an empty vault": func(w *World) { w.NewVault(Far) },
 		"an old copy of the vault": func(w *World) {

@@ -44,6 +44,7 @@ func TestOldDisksPutNoSnapshotInTheVaultBeforeTheirLeaderHasLooked(t *testing.T)
 }
 
 func TestAVaultThatIsMadeAgainIsNotSaidToHaveAnythingBeforeItsFirstSnapshot(t *testing.T) {
+	longtest.Only(t)
 	for name, fault := range map[string]VaultFault{"after an outage": VaultUnmounted, "between two objects": VaultWell} {
 		t.Run(name, func(t *testing.T) {
 			w := vaultWorld(t)

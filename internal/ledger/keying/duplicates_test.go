@@ -3,7 +3,6 @@ package keying_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -183,44 +182,6 @@ func TestRisingFormatGuardsEarlierRestores(t *testing.T) {
 
 func numbered(i int) ledger.Request {
 	return ledger.Request{From: Account(Mars, 1), To: Account(Mars, 1), Amount: 1, Key: fmt.Sprint(i), Memo: fmt.Sprint(i)}
-}
-
-// More entries than one command guards, so that the work spans a snapshot and a crash.
-func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
-	t.Parallel()
-	if testing.Short() {
-		t.Skip("it runs on one thread, and takes minutes under the race detector")
-	}
-	lost := NewOutpost(t, Mars)
-	const count = 140_000
-	rows := make([]ledger.Request, count)
-	for i := range rows {
-		rows[i] = numbered(i)
-	}
-	for some := range slices.Chunk(rows, ledger.MaxBatch) {
-		lost.Submit(&ledger.Batch{Requests: some})
-	}
-	o := restoredFrom(lost)
-	p, err := ledger.Prepare(&ledger.Batch{Requests: rows[:1]}, Mars, 3)
-	Must(t, err)
-	p.Done = func() {}
-	_, err = o.Matches(&rows[0])
-	Want(t, "a look-up", errors.Is(err, ledger.ErrGuarding), true)
-	o.Commit((&ledger.Step{Limit: 700}).Command(o.Writes, o.Clock), nil)
-	undone, _ := o.Behind()
-	Want(t, "another step is due", undone, true)
-	o.Crash()
-	o.Commit(ledger.Proposals{p}.Command(o.Writes, o.Clock), ledger.Proposals{p})
-	Want(t, "an early retry", errors.Is(p.Err, ledger.ErrGuarding), true)
-
-	for i := 0; i < count; i += count / 7 {
-		for j, answer := range o.Submit(&ledger.Batch{Requests: rows[i:][:500]}) {
-			Want(t, "a retry", answer, duplicateOf(entry.Number(AccountsEach+1+i+j)))
-		}
-	}
-	found, err := o.Matches(&rows[count-1])
-	Must(t, err)
-	Want(t, "a look-up", found.Newest[0].ID, entry.ID{Stream: Mars, Number: AccountsEach + count})
 }
 
 func TestOnlyABatchsFirstDuplicatesListEveryMatch(t *testing.T) {

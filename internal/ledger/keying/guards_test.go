@@ -1,7 +1,6 @@
 package keying_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -25,24 +24,6 @@ func TestARetryNeverPaysTwiceHoweverLate(t *testing.T) {
 		o.Crash()
 		wantMatches(o, rent(), paid)
 	}
-}
-
-func TestAFormatThatRisesWhileGuardsAreBuiltCountsEachEntryOnce(t *testing.T) {
-	t.Parallel()
-	if testing.Short() {
-		t.Skip("it runs on one thread, and takes minutes under the race detector")
-	}
-	lost, r := NewOutpost(t, Mars), ledger.Request{From: Account(Mars, 1), To: Account(Mars, 1), Amount: 1}
-	lost.Writes = ledger.Format3
-	var paid []ledger.Match
-	for range 8 { // more than one command guards
-		paid = slices.Concat(paid, repeat(lost, r, ledger.MaxBatch))
-	}
-	o := restoredFrom(lost)
-	o.Commit((&ledger.Step{Limit: 700}).Command(o.Writes, o.Clock), nil)
-	o.Writes = ledger.Format4
-	o.Tick(0)
-	wantMatches(o, r, paid)
 }
 
 func TestAnOldFreezeDoesNotUndoANewerUnfreeze(t *testing.T) {

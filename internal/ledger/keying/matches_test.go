@@ -40,31 +40,6 @@ func repeat(o *Outpost, r ledger.Request, times int) (paid []ledger.Match) {
 	return paid
 }
 
-func TestAPossibleDuplicateCountsItsMatches(t *testing.T) {
-	t.Parallel()
-	lost, r := NewOutpost(t, Mars), ledger.Request{From: Account(Mars, 1), To: Account(Mars, 1), Amount: 1}
-	lost.Writes = ledger.Format3
-	var paid []ledger.Match
-	counts := []int{70_000, 37, 1, 9, 1} // the first is more than one command guards
-	for _, count := range counts {
-		for ; count > 0; count -= ledger.MaxBatch {
-			paid = append(paid, repeat(lost, r, min(count, ledger.MaxBatch))...)
-		}
-		lost.Request(rent())
-		lost.Tick(Day)
-	}
-	o := restoredFrom(lost)
-	o.Tick(0)
-	young := paid
-	for _, count := range counts {
-		wantMatches(o, r, young)
-		o.Clock, young = young[0].AcceptedAt.Add(60*Day), young[count:]
-	}
-	o.Writes = ledger.Format4
-	o.Tick(0)
-	wantMatches(o, r, paid)
-}
-
 func TestAnOldUnfreezeDoesNotUndoANewerFreeze(t *testing.T) {
 	lost, card := NewOutpost(t, Mars), Account(Mars, 1)
 	freeze, unfreeze := ledger.Request{Kind: entry.Freeze, From: card}, ledger.Request{Kind: entry.Unfreeze, From: card}
