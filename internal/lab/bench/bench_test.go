@@ -204,3 +204,13 @@ func TestAClosedLoopKeepsTheShares(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestARunNeedsTheRoomThatReplicasKeepFree(t *testing.T) {
+	const need = 100 << 20
+	if err := checkRoom("here", need, 3*need); err == nil {
+		t.Error("a run may start on a disk on which replicas turn payments away")
+	}
+	if err := checkRoom("here", need, need+1<<30); err != nil {
+		t.Error(err)
+	}
+}

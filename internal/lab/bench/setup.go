@@ -20,6 +20,7 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -125,7 +126,7 @@ func (r *rig) startFresh(s scenario, payments int64) (err error) {
 	if err := checkRoom(dir, need, freeBytes(dir)); err != nil {
 		return err
 	}
-	noVaults := need+forVaults > freeBytes(dir)
+	noVaults := checkRoom(dir, need+forVaults, freeBytes(dir)) != nil
 	if noVaults {
 		r.caveat("it ran without vaults, since the disk lacks the %.1f GB more that they need", float64(forVaults)/1e9)
 	}
@@ -277,8 +278,9 @@ func (r *rig) diskNeed(home entry.Outpost, payments int64) int64 {
 	return replicaBytes + int64(float64(payments)*(historyBytes+r.options.memoBytes()+keyBytes*r.population.Share(home)))
 }
 
+// checkRoom allows for the room below which replicas turn payments away.
 func checkRoom(where string, need, free int64) error {
-	if need > free {
+	if need += replica.DefaultLowDisk; need > free {
 		return fmt.Errorf("this run needs about %.1f GB of disk, and %s has %.1f GB free; lower --payments, or choose another disk with --dir",
 			float64(need)/1e9, where, float64(free)/1e9)
 	}

@@ -341,7 +341,7 @@ func eachSeedAt60x(t *testing.T, run func(*testing.T, Variant)) {
 	for seed := *firstSeed; seed <= *firstSeed+(*seeds-1)/4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			run(t, Variant{seed, network.DefaultSpeed})
+			run(t, Variant{Seed: seed, Speed: network.DefaultSpeed})
 		})
 	}
 }

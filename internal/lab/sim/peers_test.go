@@ -49,7 +49,7 @@ func eachPeerSeed(t *testing.T, run func(*testing.T, Variant)) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			run(t, Variant{own + seed, network.DefaultSpeed})
+			run(t, Variant{Seed: own + seed, Speed: network.DefaultSpeed})
 		})
 	}
 }

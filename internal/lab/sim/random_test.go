@@ -14,6 +14,14 @@ import (
 // then heals it. It must converge with no operator, and keep every promise.
 func TestRandomFaults(t *testing.T) { runSeeds(t, nil) }
 
+// TestRandomFaultsWithoutVaults is for an upgraded production network, which has no vault until its operator makes one.
+func TestRandomFaultsWithoutVaults(t *testing.T) {
+	eachPeerSeed(t, func(t *testing.T, v Variant) {
+		v.NoVaults = true
+		RunStorm(t, v, nil)
+	})
+}
+
 // TestRoughMachines adds stalled threads, late messages and damage under a running replica.
 func TestRoughMachines(t *testing.T) { runSeeds(t, (*Storm).roughFaults) }
 
@@ -30,8 +38,8 @@ func runSeeds(t *testing.T, extra func(*Storm, *Machine) []Fault) {
 
 func TestSameSeedSameRun(t *testing.T) {
 	t.Parallel()
-	hash, end := RunStorm(t, Variant{2, network.DefaultSpeed}, nil)
-	if again, endAgain := RunStorm(t, Variant{2, network.DefaultSpeed}, nil); again != hash || endAgain != end {
+	hash, end := RunStorm(t, Variant{Seed: 2, Speed: network.DefaultSpeed}, nil)
+	if again, endAgain := RunStorm(t, Variant{Seed: 2, Speed: network.DefaultSpeed}, nil); again != hash || endAgain != end {
 		t.Fatalf("one run ended at %v with %v, and the next at %v with %v", end, hash, endAgain, again)
 	}
 }

@@ -21,7 +21,7 @@ func EachSeed(t *testing.T, run func(*testing.T, Variant)) {
 		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 			t.Run(fmt.Sprintf(name, seed), func(t *testing.T) {
 				t.Parallel()
-				run(t, Variant{seed, speed})
+				run(t, Variant{Seed: seed, Speed: speed})
 			})
 		}
 	}
@@ -37,6 +37,8 @@ func EachSeed(t *testing.T, run func(*testing.T, Variant)) {
 type Variant struct {
 	Seed  uint64
 	Speed float64 // at 1, every timer is production's
+	// NoVaults runs a storm as in a network whose operator has named no vault.
+	NoVaults bool
 }
 
 // paced turns a mission time that was chosen for the default speed into one that takes as much wall

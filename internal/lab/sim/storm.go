@@ -44,7 +44,9 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	w := NewWorld(t, sim, net)
 	s := &Storm{World: w, copies: map[*Machine]*vfs.MemFS{}, harmed: map[*Machine]harm{}, changes: rand.New(rand.NewPCG(v.Seed, 1))}
 	w.Options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
-	w.AddVaults()
+	if !v.NoVaults {
+		w.AddVaults()
+	}
 	w.Heal()
 	w.peerLoss = pick(sim, 0, 0, 0, 0.02)
 	w.Watch()
@@ -71,7 +73,9 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 		if extra != nil {
 			s.strike(m, extra(s, m))
 		}
-		w.CheckVault(home)
+		if !v.NoVaults {
+			w.CheckVault(home)
+		}
 		s.changeLinks(m)
 		s.strike(m, pick(sim, s.processFaults, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions, s.repairs, s.repairs)(m))
 	}
