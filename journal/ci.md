@@ -34,3 +34,6 @@ A first whole run, before the simulator was split into processes, shared the mac
 `deploy/alerts_test.yml` turned out never to have been run by CI. It is now.
 
 A model that had not made the change compared the two scripts, and the names, tags, skips and seeds of the two trees' tests. Apart from the race runs above, no test that still exists has stopped running.
+
+On a machine with little else to do, `go test ./...` then took 110 s with its compiling, beside the idle-class steps. The whole run took over 21 minutes, since two of the simulator's tests
+were left to finish on four threads each. The longest four now start first, with ten.

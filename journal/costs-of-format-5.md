@@ -54,3 +54,18 @@ In the two quietest runs of each, the vault cost nothing, although it shared the
     go test -tags long ./internal/cli -run TestRestoreTime -v -timeout 1h -restore-entries 100000000
 
 On 262aaa5 the command took 4.1, 3.8 and 8.4 s. All three replicas voted after 40, 38 and 52 s, where the target is 60. The vault had just been written, so it was probably in the page cache.
+
+## A conjunction
+
+`bench conjunction --payments 3000000`. One this small mostly waits for light.
+
+| Figure | 6cd1a65 | 15c5a0d |
+|---|---|---|
+| `catchup_s` | 2,961, 2,954, 2,956 | 2,957, 2,971, 2,954 |
+| `credits_s` | 1,360, 1,384, 1,369 | 1,375, 1,361, 1,379 |
+| `credits_excess_p99_s` | 34, 36, 32 | 34, 34, 35 |
+| `live_excess_p99_s` | 50, 44, 32 | 34, 40, 33 |
+| `ack_p99_ms` | 69, 24, 10 | 21, 42, 11 |
+| `statement_p99_ms` | 11, 33, 9 | 11, 16, 9 |
+| `restart_s` | 1.3, 1.9, 1.1 | 1.4, 1.4, 1.2 |
+| Largest replica, MiB | 443, 442, 442 | 444, 446, 445 |

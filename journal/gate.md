@@ -128,3 +128,10 @@ These rules keep the default true:
 **Fairness.** 25 holders could fill the waiting lane. Now a holder gets a fifth place only while half of the room is free.
 One holder's and one auditor's unread pages could fill `pages`, so that a third token waited 2 s or was refused. The lane now holds two of the largest pages and a full ordinary one.
 Among owners with equally many idle connections, any could lose one, even with its answer still unsent. Now the longest idle goes.
+
+## The larger room was undone
+
+With room for 6,000 holders, `TestEveryLaneFullAtOnceStaysWithinMemory/TLS` peaked at 560 MiB in a whole run of CI, on a machine that was short of CPU. The lanes narrow only once the heap is short,
+and by then 5,900 TLS connections had taken their memory. The promise of 512 MiB outranks the count, so the waiting lane is 3,200 again, and connections have 160 MiB in place of 320.
+That holds 3,200 holders over HTTP/1, 2,194 over HTTP/2 and 1,920 with TLS too. The flood then peaked at 445 and 449 MiB, in one run. The tests' counts of holders follow the new room, and their limit on memory is unchanged.
+The fourth release held about twice as many. Winning them back needs a feed that is cheaper, not a larger lane.

@@ -72,3 +72,8 @@ and has the alarm `vault` until then.
 
 These held: an upgrade from 6cd1a65 and then seven total losses in production mode, some in mid-closing, with a revoked token; and backups from alternating replicas
 under 2.8 million payments, killed at random moments. Many of those runs wrote 46 to 146 MB of a 247 MB backup, most likely because each replica has its own key tables.
+
+## A lineage whose log begins after its ancestor's snapshot
+
+Seed 6 of `TestRandomRestoresFromVaults` lost an outpost again 0.2 s after its restore. Its vault had the ancestor's snapshot at 1194, and the new lineage's log only from 1204, since the restored replica
+no longer had the entries between. The reader took only an inherited snapshot that the log followed directly, so it refused a healthy vault. It now bridges the gap with the ancestor's log, up to where the two part.

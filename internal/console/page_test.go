@@ -158,7 +158,14 @@ func (p *page) submit(form string, fields ...string) {
 	for i := 0; i < len(fields); i += 2 {
 		p.eval(`document.querySelector(%q).elements[%q].value = %q`, form, fields[i], fields[i+1])
 	}
-	p.click(form + " button")
+	// A click goes to a point, so it misses if news moves the button meanwhile. A person would press again.
+	const aim = `(b => { window.missed = !b.matches(":disabled"); b.addEventListener("click", () => { window.missed = false }, {once: true}) })(document.querySelector(%q))`
+	for range 3 {
+		p.eval(aim, form+" button")
+		if p.click(form + " button"); p.eval(`String(window.missed)`) != "true" {
+			break
+		}
+	}
 }
 
 func (p *page) fault(action, outpost string) {

@@ -59,7 +59,7 @@ var (
 func (r *room) staffLimits() *limits {
 	return &limits{
 		inProgress: [kinds]int64{
-			kindWrites: r.general.Size() * 3 / 4, kindReads: r.waiting.Size() * 8 / 15, kindPages: r.pages.Size() / 4, kindUrgent: 512 * gate.Small, kindRefusals: 12 << 20,
+			kindWrites: r.general.Size() * 3 / 4, kindReads: r.waiting.Size() * 2 / 3, kindPages: r.pages.Size() / 4, kindUrgent: 512 * gate.Small, kindRefusals: 12 << 20,
 		},
 		light: 16 * gate.Small, scans: maxScans - 2, inLine: 32, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
 	}

@@ -60,13 +60,13 @@ type room struct {
 // replicas, each of which may have led lately, a quarter. The rest is the log's and the ledger's.
 func newRoom(extra int64, files uint64, replicas int) *room {
 	reserve := func(size int64) *gate.Lane { return gate.NewLane(size, 0, 0) }
-	connections := 320<<20 + extra/2
+	connections := 160<<20 + extra/2
 	sockets := int(min(files/2, uint64(connections/plainConnection)))
 	return &room{
 		connections: gate.NewConnections(connections, connections/4, sockets, anonymousLimits.owner(0)),
 		general:     gate.NewLane(128<<20+extra/16, largestCall, 64),
 		pages:       gate.NewLane(72<<20+extra/16, largestPage, maxScans/2), // a page that waits keeps its scan's place
-		waiting:     reserve(6000*gate.Small + extra/8*3),
+		waiting:     reserve(3200*gate.Small + extra/8*3),
 		payments:    reserve(12 << 20), // a second of the peak, which waits out an election
 		reads:       reserve(8 << 20),
 		commands:    reserve(1 << 20),

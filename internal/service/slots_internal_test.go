@@ -98,7 +98,7 @@ func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		const peak, paymentBytes = 400, 1 << 10 // the payments that wait out an election of a second
 		c := &crowd{shares: newShares()}
-		if feeds := c.fill(token.Holder, classStream, waits); feeds != 6000 {
+		if feeds := c.fill(token.Holder, classStream, waits); feeds != 3200 {
 			t.Errorf("%d feeds have room, and docs/api.md says otherwise", feeds)
 		}
 		c.fill(token.Gateway, classPayment, takes(1000*rowBytes))
@@ -135,7 +135,7 @@ func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
 				continue
 			}
 		}
-		for id := range token.ID(1500) {
+		for id := range token.ID(500) {
 			if !begins(id + 1000) {
 				t.Fatalf("only %d others have room %s", id, name)
 			}
@@ -146,7 +146,7 @@ func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
 func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 	ss := newShares()
 	var gateways, holders []*caller
-	for i := range token.ID(2000) {
+	for i := range token.ID(1500) {
 		gateways = append(gateways, enterOn(ss, ss.uncounted(), 1, token.Gateway, classStream))
 		holders = append(holders, enterOn(ss, ss.uncounted(), i+2, token.Holder, classStream))
 		if !waits(gateways[i]) || !waits(holders[i]) {
@@ -165,10 +165,10 @@ func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 			gateways, holders = slices.DeleteFunc(gateways, ended), slices.DeleteFunc(holders, ended)
 		}
 	}
-	if shed(1); len(gateways) != 1920 || len(holders) != 2000 {
+	if shed(1); len(gateways) != 1440 || len(holders) != 1500 {
 		t.Errorf("one sweep left %d of the gateway's, and %d of the holders'", len(gateways), len(holders))
 	}
-	if shed(300); len(gateways) > 16 || len(gateways)+len(holders) != 750 {
+	if shed(300); len(gateways) > 16 || len(gateways)+len(holders) != 400 {
 		t.Errorf("in the end %d of the gateway's are left, and %d of the holders'", len(gateways), len(holders))
 	}
 }
@@ -180,7 +180,7 @@ func TestGatewaysBurstsHaveRoomAndLeaveSomeForFeeds(t *testing.T) {
 			calls++
 		}
 	}
-	if feeds := (&crowd{ss, 6}).fill(token.Holder, classStream, waits); calls < 8400 || feeds < 3000 {
+	if feeds := (&crowd{ss, 6}).fill(token.Holder, classStream, waits); calls < 7000 || feeds < 1600 {
 		t.Errorf("%d payments have room, and %d feeds", calls, feeds)
 	}
 }

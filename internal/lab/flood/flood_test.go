@@ -83,12 +83,12 @@ func (r *target) waiting() int {
 }
 
 // defaultFeeds may wait at a replica with the default memory.
-const defaultFeeds = 6000
+const defaultFeeds = 3200
 
 func TestEveryLaneFullAtOnceStaysWithinMemory(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, r *target) {
 		rig.Must(r.client(token.Gateway).PayBatch(t.Context(), longMemos("earth-1:1", "earth-1:2")))(t)
-		r.bringHolders(5900, 1, token.Auditor, `{"account":"earth-1:7"}`)
+		r.bringHolders(3100, 1, token.Auditor, `{"account":"earth-1:7"}`)
 		for range 2 {
 			feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(`{"account":"earth-1:7"}`))
 			feeds.open = true
@@ -175,7 +175,7 @@ func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 }
 
 func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
-	const gateways, each = 3, 3000
+	const gateways, each = 2, 3000
 	r := start(t, false, 1<<30)
 	for range gateways {
 		feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))

@@ -113,7 +113,7 @@ func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin 
 	}
 	laid := Laid{Shown: shown(snapshots, log)}
 	if len(snapshots) == 0 && len(log) > 0 {
-		if snapshots, err = v.inherited(lineage, log); err != nil {
+		if snapshots, log, err = v.inherited(lineage, log); err != nil {
 			return laid, err
 		}
 	}
@@ -134,27 +134,31 @@ func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin 
 	return laid, fmt.Errorf("no snapshot in %s is whole: %w", v, laid.Damage[0])
 }
 
-// inherited lists the snapshots of a lineage's ancestors at which its log begins. A restored outpost may
-// serve long before it has sent a snapshot of its own, but the vault still has the one that it was restored from.
-func (v *Vault) inherited(lineage uint64, log []logName) (snapshots []SnapshotName, _ error) {
+// inherited lists the snapshots of a lineage's ancestors that lead to its log, and gives the log with the part that they share
+// before it. A restored outpost may serve long before it has sent a snapshot of its own, but the vault still has the one that it
+// was restored from. Its own log may begin later than that, if it cut a snapshot while it replayed.
+func (v *Vault) inherited(lineage uint64, log []logName) (snapshots []SnapshotName, whole []logName, _ error) {
 	lineages, err := v.Lineages()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	shared := uint64(math.MaxUint64)
+	shared, begins := uint64(math.MaxUint64), log[0].first
+	whole = slices.Clone(log)
 	for range lineages {
 		i := slices.IndexFunc(lineages, func(l Lineage) bool { return l.ID == lineage })
 		if i < 0 || lineages[i].Parent == nil {
 			break
 		}
 		lineage, shared = lineages[i].Parent.Lineage, min(shared, lineages[i].Parent.Index)
-		theirs, err := v.listSnapshots(lineage)
+		theirs, before, err := v.survey(lineage)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		snapshots = append(snapshots, slices.DeleteFunc(theirs, func(s SnapshotName) bool { return s.Index > shared || s.Index+1 != log[0].first })...)
+		snapshots = append(snapshots, slices.DeleteFunc(theirs, func(s SnapshotName) bool { return s.Index > shared })...)
+		whole = append(whole, slices.DeleteFunc(before, func(n logName) bool { return n.first >= begins || n.last > shared })...)
 	}
-	return snapshots, nil
+	slices.SortStableFunc(whole, func(a, b logName) int { return cmp.Compare(a.first, b.first) })
+	return slices.DeleteFunc(snapshots, func(s SnapshotName) bool { return s.Index >= begins || reach(whole, s.Index) < begins }), whole, nil
 }
 
 // reading reads one snapshot and the log after it.
