@@ -77,3 +77,7 @@ under 2.8 million payments, killed at random moments. Many of those runs wrote 4
 
 Seed 6 of `TestRandomRestoresFromVaults` lost an outpost again 0.2 s after its restore. Its vault had the ancestor's snapshot at 1194, and the new lineage's log only from 1204, since the restored replica
 no longer had the entries between. The reader took only an inherited snapshot that the log followed directly, so it refused a healthy vault. It now bridges the gap with the ancestor's log, up to where the two part.
+
+Another model read that change. A restore blanks changes of members, so an ancestor's object that overlapped the new log across one looked like a fork. The comparison now leaves those out.
+It also left two leads, neither reproduced. Both need ancestor's data in the vault that the restore didn't see, and a second loss before the first snapshot:
+a shipping mark in a disk's tail can put the recorded parting one entry late, and `layTail` lists the ancestor's tails with no bound at the parting.

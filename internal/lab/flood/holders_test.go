@@ -63,7 +63,7 @@ func TestAFullHouseOfHoldersIsKeptAndLeavesRoom(t *testing.T) {
 		version int
 		secure  bool
 		least   int64
-	}{{1, false, defaultFeeds}, {1, true, defaultFeeds}, {2, false, 2000}, {2, true, 1750}} {
+	}{{1, false, defaultFeeds}, {1, true, defaultFeeds}, {2, false, 2100}, {2, true, 1900}} {
 		t.Run(fmt.Sprint("HTTP", c.version, " with TLS ", c.secure), func(t *testing.T) {
 			r := start(t, c.secure, 0)
 			h := r.bringHolders(6200, c.version, token.Holder, quietFeed)

@@ -39,7 +39,7 @@ func (r *reading) layLog(log []logName) error {
 				return err
 			}
 			for _, e := range entries {
-				switch index, sum := e.GetIndex(), xxh3.HashSeed(e.Data, e.GetTerm()); {
+				switch index, sum := e.GetIndex(), commandSum(e); {
 				case index == r.last.Index+1:
 					sums, pending, r.last, size = append(sums, sum), append(pending, e), pointOf(e), size+len(e.Data)
 				case index > r.name.Index && index <= r.last.Index && sums[index-r.name.Index-1] != sum:
@@ -54,4 +54,13 @@ func (r *reading) layLog(log []logName) error {
 		}
 	}
 	return flush()
+}
+
+// commandSum tells two versions of a log entry apart. It leaves out a change of members, which a restore
+// blanks, so that a lineage's copy of such an entry equals its ancestor's.
+func commandSum(e *pb.Entry) uint64 {
+	if e.GetType() != pb.EntryNormal {
+		return xxh3.HashSeed(nil, e.GetTerm())
+	}
+	return xxh3.HashSeed(e.Data, e.GetTerm())
 }
