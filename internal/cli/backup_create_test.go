@@ -44,7 +44,7 @@ func TestABackupAddsOnlyWhatIsNew(t *testing.T) {
 
 func TestABackupLandsOnlyWhereItIsMeantTo(t *testing.T) {
 	o := newOperator(t)
-	o.run("init --network network.toml --accounts accounts.csv", 0, "")
+	o.run("init --network network.toml --accounts accounts.csv --base-port 0", 0, "")
 	o.check(os.MkdirAll(o.path("mnt/nas"), 0o700))
 	o.write("mnt/notes.txt", "")
 	for to, why := range map[string]string{

@@ -52,7 +52,7 @@ func TestAReplicaThatCannotBeAskedIsNotTakenToBeDown(t *testing.T) {
 name = "earth"
 replica = [{ api = "`+stranger.Listener.Addr().String()+`", raft = "127.0.0.1:1", link = "127.0.0.1:2" }]
 `)
-	o.run("init --network network.toml", 0, "")
+	o.run("init --network network.toml --base-port 0", 0, "")
 	r, err := folder.Load(o.path(".meridian/earth-1"))
 	o.check(err)
 	before := o.contentsOf(".meridian/earth-1/data")
@@ -106,7 +106,7 @@ func TestOneReplicaThatCannotBeAskedStopsNoBackup(t *testing.T) {
 
 func TestARestoreNamesAllOldData(t *testing.T) {
 	o := newOperator(t)
-	o.run("init --network network.toml --accounts accounts.csv", 0, "")
+	o.run("init --network network.toml --accounts accounts.csv --base-port 0", 0, "")
 	var first struct {
 		OldData string `json:"old_data"`
 	}

@@ -29,7 +29,7 @@ func TestANetworkTakesOverNoFolder(t *testing.T) {
 
 func TestAFolderWithOnlyACertificateIsNoReplicas(t *testing.T) {
 	o := newOperator(t)
-	o.run("init --network network.toml --accounts accounts.csv", 0, "")
+	o.run("init --network network.toml --accounts accounts.csv --base-port 0", 0, "")
 	o.check(os.Rename(o.path(".meridian/mars-1"), o.path("moved")))
 	o.run("certs renew", 0, "")
 	l, err := lab.Attach(o.path(".meridian"))
