@@ -110,7 +110,8 @@ const (
 	ReasonTooLate      = "too_late" // a batch's not_after has passed
 	ReasonNotFound     = "not_found"
 	ReasonNotFinal     = "not_final"
-	ReasonRejected     = "rejected" // an operator's change that the state doesn't allow
+	ReasonLateCredit   = "late_credit" // no balance is known for that date
+	ReasonRejected     = "rejected"    // an operator's change that the state doesn't allow
 	ReasonNoToken      = "no_token"
 	ReasonBadToken     = "bad_token"
 	ReasonTokenExpired = "token_expired"

@@ -50,3 +50,17 @@ Neither line of the rule for advices had a test in the ledger that failed withou
 **The fix above was not built.** A smaller one suggests itself: let any lost stream wait and host the covers, if it can date them in time. That passes the known issue's test, but by reading it ends nothing and is unsafe.
 Two lost credits may still need two hosts, and the host must have room even for those that a tail will bring. Worse, a tail's own debit leaves its cover to that host too. If a third lost stream had the credit,
 the host may have no stamp before the debit, and finality would stop for the sake of a date. The whole fix changes the closing protocol, so it needs the model first.
+
+## No wrong balance is given meanwhile
+
+A model wrote this section. The late date stays, but the negative balance was a wrong answer: no account ever held it. A balance by date that would be negative in a complete period is now refused as `late_credit`.
+That is one rule for the whole kind, so it also serves debits that a slow clock dated before format 5, which no change to the closing could mend.
+
+| Option | Outcome |
+|---|---|
+| Count the cover from its spending's date, as a value date | Rejected by reasoning: the opening balance and the statement would no longer add up to the closing one |
+| Let a cover be dated before its own stream's clock, down to the earliest clock of any lost stream | No survivor can have called that period complete, so it is safe. But dates can't fall within a stream, and a busy stream's last entry is as late as its clock |
+| **Refuse that balance** | Chosen. The balance by stamp, and those at other times, are still given |
+
+A simpler whole fix than the one above: a credit that is truly lost lies beyond its own stream's tail, so that stream can host the cover after its tail. A first closing would make every tail in place
+and open no stream for payments, and a second would place all covers as if there were no tails. It is not built. The present ways must stay for as long as the previous release may take part in a closing.

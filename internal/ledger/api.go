@@ -129,6 +129,7 @@ var (
 	ErrBackwards  = query.ErrBackwards
 	ErrBadCursor  = query.ErrBadCursor
 	ErrClosed     = query.ErrClosed
+	ErrLateCredit = query.ErrLateCredit
 	ErrLost       = query.ErrLost
 	ErrNotFinal   = query.ErrNotFinal
 	ErrNotFound   = query.ErrNotFound

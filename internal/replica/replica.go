@@ -182,8 +182,10 @@ func (r *Replica) LogPaused() bool { return r.Group().Status().LogPaused }
 // Check classifies the error of a read. An error that answers the question, such as "not found", passes
 // through. Any other is this replica's own trouble, and becomes ErrUnavailable so that the client tries another.
 func (r *Replica) Check(err error) error {
-	if err == nil || errors.Is(err, ledger.ErrNotFound) || errors.Is(err, ledger.ErrNotFinal) || errors.Is(err, ledger.ErrBadCursor) || errors.Is(err, ledger.ErrBackwards) {
-		return err
+	for _, answer := range []error{nil, ledger.ErrNotFound, ledger.ErrNotFinal, ledger.ErrLateCredit, ledger.ErrBadCursor, ledger.ErrBackwards} {
+		if errors.Is(err, answer) {
+			return err
+		}
 	}
 	if errors.Is(err, disk.ErrCorrupt) {
 		r.fail(err)

@@ -34,6 +34,21 @@ func countAccepted(view *streamstore.View, s entry.Outpost, t entry.Time) (entry
 	return low, err
 }
 
+// balanceByDate gives no negative balance for a complete period, since no account ever had one. The entries can add
+// up to that if a restore dated a cover too late, or if a slow clock dated a debit before format 5. In a period that
+// is not complete the credit may just be on its way, which the caller learns from the Coverage.
+func (qs *Queries) balanceByDate(id entry.Account, t entry.Time) (PastBalance, error) {
+	coverage, err := qs.Coverage(t)
+	if err != nil {
+		return PastBalance{}, err
+	}
+	balance, err := qs.balanceAccepted(id, t)
+	if err == nil && balance.Final < 0 && len(coverage.Awaited) == 0 {
+		return PastBalance{FinalPosition: balance.FinalPosition}, ErrLateCredit
+	}
+	return balance, err
+}
+
 // balanceAccepted works from whichever has fewer entries between it and t: the
 // stored balances before t, or the running totals. In a blackout the first may be
 // weeks of entries back.

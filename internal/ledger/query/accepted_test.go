@@ -193,3 +193,29 @@ func TestAFeedThatStartsAtATimeGivesEntriesWhoseDatesAreInDoubt(t *testing.T) {
 	o.Pay(Account(Mars, 1), shop, 8)
 	Want(t, "from after it", amountsSince(start(8*Day)), "[8]")
 }
+
+// Before format 5 nothing but the links' readings kept Earth's clock up with the credits that it spent.
+func TestABalanceBetweenADebitAndItsLaterDatedCreditIsNotKnown(t *testing.T) {
+	all := NewOutposts(t)
+	for _, o := range all {
+		o.Writes = ledger.Format4
+	}
+	e, m, c, spender := all[Earth], all[Mars], all[Ceres], Account(Earth, 1)
+	Must(t, e.Control(ledger.Control{Lead: new(time.Minute)}))
+	m.Tick(10 * time.Second)
+	m.Pay(Account(Mars, 1), spender, 50)
+	credited := m.Clock
+	m.Tick(time.Second)
+	c.Tick(20 * time.Second)
+	e.Tick(time.Second)
+	e.Hear(m, c)
+	e.Pay(spender, Account(Earth, 2), OpeningBalance+30)
+	spent := e.Clock
+	Converge(all)
+	for _, o := range all {
+		for at, want := range map[entry.Time]string{spent - 1: "1000 <nil>", spent: "0 " + ledger.ErrLateCredit.Error(), credited: "20 <nil>"} {
+			balance, err := o.BalanceAt(spender, ledger.Bound{Accepted: at})
+			Want(t, "the balance", fmt.Sprint(balance.Final, " ", err), want)
+		}
+	}
+}

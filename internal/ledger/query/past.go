@@ -118,7 +118,7 @@ func (qs *Queries) HashAt(position entry.Position) (entry.Hash, entry.Position, 
 // after all the entries held here that were accepted by then, final or not.
 func (qs *Queries) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 	if b.Accepted != 0 {
-		return qs.balanceAccepted(id, b.Accepted)
+		return qs.balanceByDate(id, b.Accepted)
 	}
 	name, at, err := qs.about(id)
 	result := PastBalance{Name: name, FinalPosition: at.tip.Position}

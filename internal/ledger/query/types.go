@@ -15,6 +15,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrNotFinal means that a read asked about a point that is not final here yet.
 	ErrNotFinal = errors.New("not final here yet")
+	// ErrLateCredit means that a balance by date would count a debit, and not the credit that paid for it.
+	ErrLateCredit = errors.New("the balance at that time is not known, since the account had spent a credit that bears a later date; ask for a later time, or go by stamp")
 	// ErrClosed means that the replica has moved on to another copy of the ledger.
 	ErrClosed = errors.New("the ledger was closed")
 	// ErrBadCursor means that a cursor did not come from the read that it was given to.

@@ -42,6 +42,7 @@ var codes = map[string]connect.Code{
 	api.ReasonInternal:     connect.CodeInternal,
 	api.ReasonKeyReused:    connect.CodeAlreadyExists,
 	api.ReasonNotFound:     connect.CodeNotFound,
+	api.ReasonLateCredit:   connect.CodeFailedPrecondition,
 	api.ReasonNotFinal:     connect.CodeOutOfRange,
 	api.ReasonRejected:     connect.CodeFailedPrecondition,
 	api.ReasonTooLate:      connect.CodeFailedPrecondition,
