@@ -109,3 +109,8 @@ These held:
 A true disk that returns to two halted old ones, whose log has the same terms, leads for a moment and is then outvoted and rebuilt. The outpost stays halted, and the vault keeps the true history.
 
 The simulator keeps only 8 KiB of log for the vault, so a busy run's vault often has a gap. Thirty-three runs of `TestFailingVaults` with 1 MiB passed too.
+
+## At peak load
+
+A model added `cli.TestRestoreStormAtPeakLoad`, which is the restore storm at about 31,000 requests a wall second, against the brief's 24,000. It passed eight rounds that destroyed one, two and all three outposts,
+half of them in blackouts: every answer from more than a second before a loss was replayed.

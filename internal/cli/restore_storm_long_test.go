@@ -39,6 +39,8 @@ type restoreStorm struct {
 	mu      sync.Mutex
 	answers [3][]answered
 	serial  int
+	// rows is the size of a batch. Each outpost gets up to 50 batches a second.
+	rows int
 }
 
 func (s *restoreStorm) client(home entry.Outpost, token string) *client.Client {
@@ -66,12 +68,18 @@ func (s *restoreStorm) key() string {
 	return fmt.Sprint("storm-", s.serial)
 }
 
+func (s *restoreStorm) keysUsed() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.serial
+}
+
 // pay sends a batch, of which the last row is refused. Each row must get its first answer for ever.
 func (s *restoreStorm) pay(ctx context.Context, c *client.Client, home entry.Outpost) {
 	batch, from := &api.PayBatchRequest{}, outpostNames[home]+":1"
-	for i := range 20 {
+	for i := range s.rows {
 		key := s.key()
-		batch.Payments = append(batch.Payments, &api.Payment{Key: key, From: from, To: outpostNames[(int(home)+1+i%2)%3] + ":1", AmountMinor: 1 + int64(i/19)<<40, Memo: key})
+		batch.Payments = append(batch.Payments, &api.Payment{Key: key, From: from, To: outpostNames[(int(home)+1+i%2)%3] + ":1", AmountMinor: 1 + int64(i/(s.rows-1))<<40, Memo: key})
 	}
 	first, err := c.PayBatch(ctx, batch)
 	if err != nil {
@@ -156,7 +164,10 @@ func (s *restoreStorm) round(dark bool, lost ...entry.Outpost) {
 		defer s.mu.Unlock()
 		return !slices.ContainsFunc(s.answers[:], func(answers []answered) bool { return len(answers) < fewestAnswers })
 	})
-	time.Sleep(2500 * time.Millisecond)
+	const busy = 2500 * time.Millisecond
+	before := s.keysUsed()
+	time.Sleep(busy)
+	s.t.Logf("%.0f requests a second", float64(s.keysUsed()-before)/busy.Seconds())
 	var safe [3]time.Time
 	for _, home := range lost {
 		safe[home] = time.Now().Add(-time.Second)
@@ -197,11 +208,20 @@ func newRestoreStorm(t *testing.T, network string, env ...string) *restoreStorm 
 	o.write("network.toml", network)
 	o.write("accounts.csv", strings.Replace(runbookAccounts, "Mine,0", "Mine,100000.00", 1))
 	o.run(upSmall+" --detach", 0, "")
-	return &restoreStorm{operator: o}
+	return &restoreStorm{operator: o, rows: 20}
 }
 
-func TestRestoreStorm(t *testing.T) {
-	s, random := newRestoreStorm(t, threeOutposts), rand.New(rand.NewPCG(*stormSeed, 0))
+func TestRestoreStorm(t *testing.T) { newRestoreStorm(t, threeOutposts).rounds() }
+
+// The brief's peak is 24,000 payments a wall second, at 60 times the speed.
+func TestRestoreStormAtPeakLoad(t *testing.T) {
+	s := newRestoreStorm(t, threeOutposts)
+	s.rows = 250
+	s.rounds()
+}
+
+func (s *restoreStorm) rounds() {
+	random := rand.New(rand.NewPCG(*stormSeed, 0))
 	for round := range *stormRounds {
 		lost := []entry.Outpost{mars, 0, 2}
 		if round > 1 {
