@@ -170,10 +170,16 @@ func printReport(env *Env, report *bench.Report, err error, text func(io.Writer)
 	return errors.New("the run broke a promise, so its figures don't count")
 }
 
-type steadyCommand struct{ loadFlags }
+type steadyCommand struct {
+	loadFlags
+	Dark string `placeholder:"OUTPOST" help:"Darken this outpost's links while the load runs, with no plan."`
+}
 
 func (c *steadyCommand) Run(ctx context.Context, env *Env) error {
-	return c.measure(ctx, env, c.options, bench.Steady)
+	return c.measure(ctx, env, c.options, func(ctx context.Context, o bench.Options) (*bench.Report, error) {
+		o.Dark = c.Dark
+		return bench.Steady(ctx, o)
+	})
 }
 
 type failoverCommand struct{ loadFlags }
@@ -200,6 +206,7 @@ type catchUpCommand struct {
 	BothLinks bool            `help:"Mars's channel with Ceres returns too."`
 	Duty      time.Duration   `placeholder:"10h" help:"The channel is up for only this much of each mission day."`
 	DarkRate  float64         `placeholder:"N" help:"Payments a wall second in the dark (default: as many as are answered)."`
+	Wages     int             `placeholder:"N" help:"Give Mars this many accounts, and begin the dark phase with a wage for each."`
 	Trouble   []bench.Trouble `enum:"kill-sender,kill-receiver,blackout,wipe,drift,slow,dip,lossy,flap,hiccup,deaf" help:"Any of kill-sender, kill-receiver, blackout, drift, slow, dip, lossy, flap, hiccup and deaf during the catch-up, and wipe at full backlog."`
 	TrueDelay time.Duration   `placeholder:"24m" help:"With drift, the channel's real delay (default: 2 minutes more than the network file's)."`
 	FlapLit   time.Duration   `placeholder:"4m" help:"With flap, the mission time for which the channel is lit."`
@@ -212,6 +219,9 @@ type catchUpCommand struct {
 func (c *catchUpCommand) Run(ctx context.Context, env *Env) error {
 	if c.Duty < 0 || c.Duty > 24*time.Hour || !(c.DarkRate >= 0) {
 		return usagef("--duty must be at most 24h, and --dark-rate above 0")
+	}
+	if c.Wages < 0 || c.Wages == 1 || c.Wages > entry.MaxAccountNumber {
+		return usagef("--wages must be from 2 to %d", entry.MaxAccountNumber)
 	}
 	for _, f := range []struct {
 		name    string
@@ -227,7 +237,7 @@ func (c *catchUpCommand) Run(ctx context.Context, env *Env) error {
 	}
 	return c.measure(ctx, env, c.options, func(ctx context.Context, o bench.Options) (*bench.Report, error) {
 		return bench.Conjunction(ctx, o, bench.ConjunctionOptions{
-			Planned: c.Planned, Drain: c.Drain, BothLinks: c.BothLinks, Duty: c.Duty, DarkRate: c.DarkRate, Trouble: c.Trouble,
+			Planned: c.Planned, Drain: c.Drain, BothLinks: c.BothLinks, Duty: c.Duty, DarkRate: c.DarkRate, Wages: c.Wages, Trouble: c.Trouble,
 			TrueDelay: c.TrueDelay, FlapLit: c.FlapLit, FlapDark: c.FlapDark, HiccupAt: c.HiccupAt, SlowBy: c.SlowBy, OneWay: c.OneWay,
 		})
 	})

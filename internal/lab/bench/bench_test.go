@@ -61,6 +61,35 @@ func TestSteady(t *testing.T) {
 	}
 }
 
+func TestCreditsWaitForADarkOutpost(t *testing.T) {
+	o := small(t, 3, 1)
+	o.Duration, o.Dark = 2*time.Second, "luna"
+	report, err := Steady(t.Context(), o)
+	row, _ := fields(t, report, err)["spendable_p99_from_earth-2_s"].(map[string]any)
+	// The blackout lasts two mission minutes, and the first credits wait for nearly all of it.
+	if waited, _ := row["earth-1"].(float64); waited < 90 || len(row) != 2 {
+		t.Errorf("credits from earth-2 waited %v", row)
+	}
+}
+
+func TestAPayrollPaysEachAccountOnce(t *testing.T) {
+	r := &rig{population: workload.NewPopulation(workload.Config{Accounts: 100, Sizes: map[entry.Outpost]int{network.Mars: 500}})}
+	wages, paid := r.newPayroll(network.Mars), map[entry.Account]bool{}
+	for i := range 1000 {
+		p := workload.Payment{From: entry.NewAccount(entry.Outpost(i%5), 1)}
+		if wages.rewrite(&p); p.Amount == 0 {
+			continue
+		}
+		if paid[p.To] || p.To.Home() != network.Mars || p.From.Home() == network.Mars {
+			t.Fatalf("%+v is no wage", p)
+		}
+		paid[p.To] = true
+	}
+	if len(paid) != 500 || !wages.done() {
+		t.Errorf("%d accounts were paid", len(paid))
+	}
+}
+
 func TestFailover(t *testing.T) {
 	o := small(t, 1, 3)
 	o.Payments = 10 // too few to last through a kill and a pause, so the load must be lengthened

@@ -39,6 +39,7 @@ type ConjunctionOptions struct {
 	BothLinks bool          // all of Mars's channels return, and not only that with earth-1
 	Duty      time.Duration // the channel is up for this much of each mission day
 	DarkRate  float64       // payments a wall second in the dark; 0 for as fast as they are answered
+	Wages     int           // Mars has this many accounts, and the dark phase begins with a wage for each
 	Trouble   []Trouble
 
 	// These shape the troubles, in mission time. Zero means the default.
@@ -57,12 +58,13 @@ type conjunction struct {
 	mars, earth entry.Outpost
 	payments    int64
 	payees      *payees
+	waits       *creditWaits // or nil
 	// channel is the links that come back, returning is their names, and paths is the network with only
 	// those to and from Mars.
 	channel   []network.Link
 	returning []string
 	paths     *network.Network
-	// plannedEnd is when a plan says that the links return.
+	// plannedEnd is the earliest that the links return.
 	plannedEnd time.Time
 
 	darkening sync.Mutex
@@ -85,7 +87,13 @@ func Conjunction(ctx context.Context, o Options, variant ConjunctionOptions) (*R
 		c.payments = cmp.Or(o.Payments, int64(o.Rate*n.Mission(o.Duration).Seconds()), workload.ConjunctionPayments)
 		return c.payments
 	}
-	return run(ctx, o, scenario{name: "conjunction", prepare: c.choosePaths, payments: planned, drive: func(r *rig) error {
+	o.sizes = map[entry.Outpost]int{}
+	prepare := func(n *network.Network) error {
+		err := c.choosePaths(n)
+		o.sizes[c.mars] = c.Wages
+		return err
+	}
+	return run(ctx, o, scenario{name: "conjunction", prepare: prepare, payments: planned, drive: func(r *rig) error {
 		c.rig = r
 		defer c.undoTrouble()
 		return c.drive()
@@ -118,11 +126,22 @@ func (c *conjunction) drive() error {
 	}
 	samples := newSampler(c.payments)
 	c.payees = c.newPayees(c.mars)
-	if err := c.goDark(samples); err != nil {
+	timed := samples.offer
+	if c.DarkRate > 0 { // otherwise the blackout's length, and so every wait, depends on the machine
+		c.waits = c.newCreditWaits()
+		timed = func(due time.Time, r *check.Receipt) {
+			samples.offer(due, r)
+			c.waits.offer(due, r)
+		}
+	}
+	if err := c.goDark(timed); err != nil {
 		return err
 	}
+	if c.Wages > 0 && !c.Planned { // so that credits_s counts the last wage
+		c.plannedEnd = time.Now().Add(c.network.Wall(creditsBefore))
+	}
 	loaded := c.highestAcknowledged()
-	live := c.startLoad(c.liveTraffic(samples.offer))
+	live := c.startLoad(c.liveTraffic(timed))
 	if !c.Planned { // a plan has fixed the time of the return
 		c.abortOn(c.awaitOthers(loaded))
 	}
@@ -133,20 +152,21 @@ func (c *conjunction) drive() error {
 	}
 	draining := newSampler(int64(c.options.Rate * c.drainTime().Seconds()))
 	err := c.catchUp(func(due time.Time, r *check.Receipt) {
-		samples.offer(due, r)
+		timed(due, r)
 		draining.offer(due, r)
 	})
 	if err != nil {
 		return err
 	}
 	c.reportFootprint()
-	switch {
-	case c.Planned:
-		return errors.Join(c.reportFinality(samples.samples, c.mars), c.reportDrain(draining.samples))
-	case c.DarkRate > 0: // otherwise the blackout's length, and so every wait, depends on the machine
-		return c.reportFinality(samples.samples)
+	if c.waits == nil {
+		return nil
 	}
-	return nil
+	c.waits.report(&c.report.Figures)
+	if c.Planned {
+		return errors.Join(c.reportFinality(samples.samples, c.mars), c.reportDrain(draining.samples))
+	}
+	return c.reportFinality(samples.samples)
 }
 
 // awaitFirstReports waits until every outpost has heard from each other one, as in a network that has run for an hour.
@@ -209,7 +229,7 @@ func (c *conjunction) liveTraffic(accepted func(time.Time, *check.Receipt)) traf
 	return traffic{rate: c.wallRate(), batch: 1, accepted: accepted}
 }
 
-func (c *conjunction) goDark(samples *sampler) error {
+func (c *conjunction) goDark(timed func(time.Time, *check.Receipt)) error {
 	if c.Planned {
 		lasting := time.Duration(float64(c.payments)/c.DarkRate*float64(time.Second)) + fullBacklogAllowance
 		if err := c.planConjunction(c.mars, lasting, c.drainTime()); err != nil {
@@ -224,10 +244,16 @@ func (c *conjunction) goDark(samples *sampler) error {
 		return err
 	}
 	c.enter("dark", "Mars is dark for %s payments", grouped(uint64(c.payments)))
-	l := c.startLoad(traffic{rate: c.DarkRate, batch: c.options.Batch, clients: c.options.Clients, payments: c.payments, accepted: func(due time.Time, r *check.Receipt) {
-		samples.offer(due, r)
+	dark := traffic{rate: c.DarkRate, batch: c.options.Batch, clients: c.options.Clients, payments: c.payments, accepted: func(due time.Time, r *check.Receipt) {
+		timed(due, r)
 		c.payees.offer(due, r)
-	}})
+	}}
+	wages := &payroll{}
+	if c.Wages > 0 {
+		wages = c.newPayroll(c.mars)
+		dark.rewrite = wages.rewrite
+	}
+	l := c.startLoad(dark)
 	f := &c.report.Figures
 	if c.payments > flatFrom {
 		for c.accepted.Load() < flatFrom && c.accepted.Load() < c.payments*98/100 && c.sleep(statusEvery) {
@@ -237,6 +263,9 @@ func (c *conjunction) goDark(samples *sampler) error {
 	}
 	if err := l.wait(); err != nil {
 		return err
+	}
+	if !wages.done() {
+		return fmt.Errorf("%w: --payments is too low for the other outposts to pay %d wages", ErrUsage, c.Wages)
 	}
 	f.add("rss_at_full_backlog_bytes", c.largestRSS())
 	f.add("dark_payments", l.total().accepted)

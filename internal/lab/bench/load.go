@@ -33,6 +33,8 @@ type traffic struct {
 	duration time.Duration
 	// shed drops a request that is turned away as overloaded, in place of retrying it.
 	shed bool
+	// rewrite, if set, may change each payment before it is sent, from many goroutines.
+	rewrite func(*workload.Payment)
 	// accepted, if set, is shown each accepted payment, from many goroutines.
 	accepted func(due time.Time, r *check.Receipt)
 }

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/workload"
@@ -37,6 +38,9 @@ type Options struct {
 	// Contacts are loaded just before the scenario begins.
 	Contacts lab.Contacts
 
+	// Dark names an outpost whose links are dark while the load of Steady runs.
+	Dark string
+
 	// The load.
 	Seed     uint64
 	Accounts int
@@ -52,6 +56,8 @@ type Options struct {
 	Keys        workload.KeyStyle
 	Habits      []workload.Habit
 	RandomMemos float64 // the share of payments that have one
+	// sizes replaces the number of accounts at some outposts.
+	sizes map[entry.Outpost]int
 
 	// Timeline receives CSV rows of backlog, finality and memory.
 	Timeline io.Writer

@@ -3,10 +3,13 @@ package bench
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/check"
 )
 
 // steadyDuration is well over the longest light time at 60x, so that most of
@@ -39,7 +42,13 @@ func openLoop(ctx context.Context, o Options, name string, shortest time.Duratio
 		inTime := int64(o.Rate * n.Mission(o.Duration).Seconds())
 		return min(cmp.Or(o.Payments, inTime), cmp.Or(inTime, o.Payments))
 	}
-	return run(ctx, o, scenario{name: name, payments: expected, drive: func(r *rig) error {
+	checkDark := func(n *network.Network) error {
+		if o.Dark != "" && !slices.ContainsFunc(n.Outposts, func(p network.Outpost) bool { return p.Name == o.Dark }) {
+			return fmt.Errorf("%w: --dark needs an outpost's name, and there is no %q", ErrUsage, o.Dark)
+		}
+		return nil
+	}
+	return run(ctx, o, scenario{name: name, prepare: checkDark, payments: expected, drive: func(r *rig) error {
 		payments := expected(r.network)
 		lasting := time.Duration(float64(payments) / r.wallRate() * float64(time.Second))
 		if lasting < shortest {
@@ -47,26 +56,40 @@ func openLoop(ctx context.Context, o Options, name string, shortest time.Duratio
 			o.Payments, o.Duration, lasting = 0, shortest, shortest
 			payments = expected(r.network)
 		}
-		samples := newSampler(payments)
+		samples, waits := newSampler(payments), r.newCreditWaits()
 		runtime.GC() // of the set-up's garbage
 		r.sleep(settleFor)
+		r.abortOn(r.switchDark("blackout"))
 		r.enter("load", "sending %s payments a wall second for %v", grouped(uint64(r.wallRate())), lasting.Round(time.Second))
 		l := r.startLoad(traffic{
 			rate: r.wallRate(), batch: cmp.Or(o.Batch, 1), clients: o.Clients,
-			payments: o.Payments, duration: o.Duration, accepted: samples.offer,
+			payments: o.Payments, duration: o.Duration, accepted: func(due time.Time, r *check.Receipt) {
+				samples.offer(due, r)
+				waits.offer(due, r)
+			},
 		})
 		r.abortOn(meanwhile(r, l, lasting))
 		if err := l.wait(); err != nil {
 			return err
 		}
+		r.abortOn(r.switchDark("restore"))
 		r.report.Figures.add("offered_per_s", r.wallRate())
 		l.reportAnswers(&r.report.Figures)
 		if err := r.drain(); err != nil {
 			return err
 		}
 		r.reportFootprint()
+		waits.report(&r.report.Figures)
 		return r.reportFinality(samples.samples)
 	}})
+}
+
+// switchDark darkens or restores the links of the outpost that Options.Dark names, if any.
+func (r *rig) switchDark(action string) error {
+	if r.options.Dark == "" {
+		return nil
+	}
+	return r.faults(action, r.options.Dark)
 }
 
 // failLeaders spreads its faults over the load. Each is undone halfway to the

@@ -5,6 +5,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -49,6 +50,8 @@ type Config struct {
 	Outposts int // up to five have the reference shares, and more have equal ones
 	// Shares, if set, are the outposts' relative sizes, all above zero.
 	Shares []float64
+	// Sizes replaces the number of accounts at some outposts. Their shares of the payments stay.
+	Sizes map[entry.Outpost]int
 	// Payments is how many payments, over all outposts, the opening balances
 	// must last for. The default is a full conjunction.
 	Payments int64
@@ -93,7 +96,7 @@ func NewPopulation(c Config) *Population {
 		placedShare += share
 		size := max(2, int(math.Round(placedShare*float64(c.Accounts)))-placed)
 		placed += size
-		p.outposts[i] = newCommunity(entry.Outpost(i), size, shares, rng)
+		p.outposts[i] = newCommunity(entry.Outpost(i), cmp.Or(c.Sizes[entry.Outpost(i)], size), shares, rng)
 	}
 	for i := range p.outposts {
 		home := &p.outposts[i]
