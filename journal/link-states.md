@@ -69,7 +69,10 @@ Beside a load of 770, a catch-up that was given 65 minutes took 97. A load of 1,
 | Work the time out again with the load too high by its likely error, and give it only if the two agree within a fifth | Chosen. The error is a half for the reckoning, and a twentieth for a trial |
 
 Load is counted by stamps, so under a promise it read as none. The cautious figure now counts new entries by their number as well.
-A load that comes in batches over 15 minutes apart can still get a time between batches, until a trial ends. That time is right if no further batch comes.
+
+**Rare batches.** A load that came in batches over 15 minutes apart got a time between batches, since the load was taken over fixed periods of 5 and 15 minutes. Any fixed period has that flaw. The cautious figure is now
+the heaviest mean load of any period that ends now, and that begins after the backlog's first lull. So from the second batch on, no time is given. The first batch still gets one: nothing tells it from a single payroll, and
+the manual says that the time assumes the load seen so far. A process that restarts between two batches takes the next one for the first.
 
 **A restarted receiver.** After a rolling restart of the far end, a missed uplink was no longer called missed at its sender. The replicas already pooled when each link was last heard, and reports now use that.
 

@@ -40,7 +40,7 @@ const (
 type linkLoad struct {
 	// demand is the entries a second that its far end has lately had to be sent.
 	demand float64
-	// peak is the same or more. It counts a burst that has only just come, and may be the start of a new load.
+	// peak is the same or more. It counts bursts, which may be the start of a new load, or may come again.
 	peak float64
 	// bitsPerEntry is how much of the booked rate an entry took in the last trial, or 0 if there has been none.
 	bitsPerEntry float64
@@ -127,6 +127,9 @@ type loadGauge struct {
 	ended     []trial
 	// own is the length of this outpost's stream at each look of the last recentLoad.
 	own []entry.Number
+	// heaviest follows the load from the first lull in a backlog. The burst that began the backlog may be the only one.
+	// A later burst shows that they recur, and when the next will come is not known.
+	heaviest heaviestLoad
 }
 
 func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.OutboundStatus, seen link.Sighting) (load linkLoad, err error) {
@@ -144,6 +147,14 @@ func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.Outboun
 	// Under a promise, new entries have stamps that are still ahead, so only their number shows them.
 	g.own = append(g.own[max(len(g.own)-int(recentLoad/loadsEvery), 0):], view.Count(o.home))
 	load.peak = max(load.peak, load.demand, (float64(view.Count(o.home))-float64(g.own[0]))/recentLoad.Seconds())
+	if g.heaviest.begun() || load.peak*sender.BitsPerEntry < rate {
+		made, err := g.made(o, view, o.Now)
+		if err != nil {
+			return load, err
+		}
+		made[o.home] = view.Count(o.home)
+		load.peak = max(load.peak, g.heaviest.add(countAt{o.Now, total(made)}, batchedLoad))
+	}
 	if seen.AsOf > g.asOf.Add(loadsEvery/2) {
 		if err := g.takeWord(o, view, sender, seen); err != nil {
 			return load, err
@@ -197,7 +208,7 @@ func (g *loadGauge) takeWord(o *outlook, view *streamstore.View, sender link.Out
 		behind = behind || far.Held[s] < count
 	}
 	if !behind {
-		g.running, g.ended = trial{}, nil
+		g.running, g.ended, g.heaviest = trial{}, nil, heaviestLoad{}
 		return nil
 	}
 	l := g.link

@@ -10,7 +10,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/contacts"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -228,19 +227,21 @@ func TestALinkWithTooFewPassesIsOverloaded(t *testing.T) {
 	w.payFor(70*time.Minute, 0.5, w.overloaded(1.9))
 }
 
-// Each batch is more than the link carries until the next, so the backlog never ends.
-func TestKnownIssueRareBatchesGetATimeToCatchUp(t *testing.T) {
-	w := narrowWorld(t, 1)
-	var said *api.LinkStatus
-	for minute := 0; minute < 60 && said == nil; minute++ {
-		if minute%20 == 0 {
-			w.payFor(time.Minute, 28, func() {})
-		} else {
-			w.pass(time.Minute)
-		}
-		if _, l := w.linkAtNear(uplink); minute > 20 && l.CatchUp != nil {
-			said = l
-		}
+// Each batch is more than the link carries until the next, so the backlog never ends. The first can't be told from a single payroll.
+func TestRareBatchesGetNoTimeToCatchUp(t *testing.T) {
+	for _, apart := range []int{20, 75} {
+		t.Run(fmt.Sprint(apart), func(t *testing.T) {
+			w := narrowWorld(t, 1)
+			for minute := range 3 * apart {
+				if minute%apart == 0 {
+					for range apart {
+						w.payBulky(1.4 * narrowEntries)
+					}
+				}
+				w.pass(time.Minute)
+				_, l := w.linkAtNear(uplink)
+				w.Require(minute <= apart || l.CatchUp == nil, "after %d minutes of batches %d apart, the link shows as {%v}", minute, apart, l)
+			}
+		})
 	}
-	knowntest.ExpectFailure(t, said == nil, "a backlog that grows with each batch shows as {%v}", said)
 }
