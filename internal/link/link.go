@@ -70,6 +70,7 @@ type Links struct {
 	stopped                      atomic.Bool
 	unpacking                    [frame.Backlog + 1]atomic.Int64 // by lane: the bytes of complete stripes, over all links
 	waitingForwards              atomic.Int32
+	absences                     absences
 	refused                      refusals
 	warnings                     warnings
 	status                       atomic.Pointer[Status]
@@ -115,7 +116,7 @@ func Start(c Config) *Links {
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
 		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
-	l.inbox.short = c.Options.MemoryShort
+	l.inbox.short, l.absences.outposts = c.Options.MemoryShort, n
 	l.started, l.keeper = l.now(), l.newKeeper()
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
 	for _, link := range c.Network.Links {

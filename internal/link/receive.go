@@ -20,6 +20,7 @@ type receiver struct {
 	longerBy  time.Duration // than the opposite link's delay, in the network file
 	clock     func() entry.Time
 	keeper    *keeper
+	absences  *absences
 	callers   int // the far end's replicas
 
 	mu        sync.Mutex
@@ -32,8 +33,10 @@ type receiver struct {
 	silentBefore time.Duration
 	assembler    stripes.Assembler
 	delayGauge
-	roll   roll
-	answer answer
+	roll     roll
+	lastCall time.Duration
+	// rollInTheDark starts afresh with any other datagram, and with each absence that it shows.
+	rollInTheDark roll
 	// reverse is the state of the opposite link in the last beacon, which came at reverseAt.
 	reverse   *inboundState
 	reverseAt time.Duration
@@ -42,7 +45,7 @@ type receiver struct {
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	now := l.now()
 	r := &receiver{
-		link: link, clock: l.Clock, keeper: l.keeper, timing: l.timing, callers: len(l.Network.Outposts[link.From].Replicas), litSince: now, lastHeard: now,
+		link: link, clock: l.Clock, keeper: l.keeper, absences: &l.absences, timing: l.timing, callers: len(l.Network.Outposts[link.From].Replicas), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
 	r.assembler.Short = l.Options.MemoryShort
@@ -88,7 +91,7 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 		}
 	}
 	if h.missed = r.roll.missed(r.callers, h.loss.Rate); h.missed != 0 {
-		h.callAge = now - r.answer.at
+		h.callAge = now - r.lastCall
 	}
 	return h
 }
@@ -140,8 +143,7 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 		return nil, err
 	}
 	if shard.Lane == frame.Call {
-		r.answer = readAnswer(shard.Bytes[1:], now)
-		return nil, r.roll.hear(shard.Bytes[0])
+		return nil, r.hearCall(shard.Bytes, now)
 	}
 	if now-r.lastHeard > r.silence {
 		r.litSince, r.ahead = now, nil

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,8 +15,7 @@ import (
 
 // Every replica, leader or not, calls its slot on each link, and the far end reports the slots that it
 // misses while it hears others. So a leader that alone can't reach an outpost finds out, and can hand
-// over (R19). Only leaders send reports, and the far one may be cut off too, so the
-// calls in the other direction also carry those slots. Calls neither light a link nor count towards its loss.
+// over (R19). Calls neither light a link nor count towards its loss.
 const (
 	callBytes = frame.Overhead + 2 + network.HeaderBytes
 	// Calls are at least callWall of wall time apart, so that emulation doesn't multiply their cost, nor make
@@ -41,31 +41,49 @@ type caller struct {
 	nextCall time.Duration
 	// callingSince is when this process last began to call without a break.
 	callingSince time.Duration
-	// checked is the far end's newest report, and missedInReport is its verdict on this process's calls.
+	// checked is the far end's newest report, and missedInReport is its verdict on this process's calls up to checkedUpTo.
 	checked        *report
+	checkedUpTo    time.Duration
 	missedInReport bool
 }
 
-// answer is the slots of this outpost that a far replica's call said it misses, and when that call came.
-type answer struct {
-	missed      slots
-	callAge, at time.Duration
+// absenceCalls is how many calls repeat an absence that has stopped coming. One call may be lost.
+const absenceCalls = 4
+
+// callShard begins with what this outpost misses of the far end's calls, which only the previous release reads.
+func (s *sender) callShard(now time.Duration) frame.Shard {
+	own, _ := s.announcer.reports[s.Home].inboundState(s.link.To)
+	call, absences := []byte{byte(s.Slot), byte(own.missed)}, s.absences.append(nil, now-absenceCalls*s.callPeriod(), now)
+	if own.missed != 0 || len(absences) > 0 {
+		call = append(appendAge(call, own.callAge+now-s.announcer.reports[s.Home].made), absences...)
+	}
+	return frame.Shard{Lane: frame.Call, Data: 1, Bytes: append(call, make([]byte, len(call)%2)...)}
 }
 
-// appendAnswer ends a call with what this outpost misses of the far end's. A datagram's length must be even.
-func appendAnswer(call []byte, h inboundState) []byte {
-	if call = append(call, byte(h.missed)); h.missed != 0 {
-		call = appendAge(call, h.callAge)
+// hearCall needs r.mu.
+func (r *receiver) hearCall(call []byte, now time.Duration) error {
+	if r.lastHeard >= r.lastCall {
+		r.rollInTheDark = roll{}
 	}
-	return append(call, make([]byte, len(call)%2)...)
-}
-
-func readAnswer(data []byte, now time.Duration) answer {
-	a := answer{missed: slots(data[0]), callAge: maxAge, at: now}
-	if len(data) > 1 {
-		a.callAge = readAge(&wire.Reader{Rest: data[1:]})
+	if r.lastCall = now; len(call) > 2 {
+		rest := &wire.Reader{Rest: call[2:]}
+		readAge(rest)
+		r.absences.read(rest, r.sentAt(now), now)
 	}
-	return a
+	if err := cmp.Or(r.roll.hear(call[0]), r.rollInTheDark.hear(call[0])); err != nil {
+		return err
+	}
+	a := absence{link: r.link.ID(), lastCall: r.sentAt(now), heard: now}
+	if loss := r.opener.Loss().Rate; now-r.lastHeard > r.silence {
+		a.missed = r.rollInTheDark.missed(r.callers, loss)
+	} else if now-r.litSince > r.silence { // only a follower can be missed, which stops nothing, so no outpost relays that
+		a.missed, a.hops = r.roll.missed(r.callers, loss), r.absences.outposts-2
+	}
+	if a.missed != 0 {
+		r.rollInTheDark = roll{}
+		r.absences.add(a)
+	}
+	return nil
 }
 
 func (s *sender) callPeriod() time.Duration {
@@ -85,11 +103,7 @@ func (s *sender) call(now time.Duration) {
 			s.callingSince = now
 		}
 		s.nextCall = now + period - s.timing.tick/2
-		own, _ := s.announcer.reports[s.Home].inboundState(s.link.To)
-		if own.missed != 0 {
-			own.callAge += now - s.announcer.reports[s.Home].made
-		}
-		s.paced.SendAtOnce(frame.Shard{Lane: frame.Call, Data: 1, Bytes: appendAnswer([]byte{byte(s.Slot)}, own)})
+		s.paced.SendAtOnce(s.callShard(now))
 	}
 	far := s.far()
 	h, _ := far.inboundState(s.Home)
@@ -102,28 +116,15 @@ func (s *sender) call(now time.Duration) {
 		return missed&(1<<s.Slot) != 0 && s.callingSince > 0 && arrivedBy > s.callingSince+time.Duration(missedCallsAt(h.loss.Rate))*period
 	}
 	if far != s.checked {
-		s.checked, s.missedInReport = far, among(h.missed, s.arrivedBy(far, now), h.callAge)
+		s.checked, s.checkedUpTo = far, s.arrivedBy(far, now)
+		s.missedInReport = among(h.missed, s.checkedUpTo, h.callAge)
 	}
-	// An answer never overrules a report that misses this replica, since a zero may only mean that the far replica has just started.
-	a, made := s.in[s.link.To].answerInTheDark()
-	if s.missedInReport || a.at > s.announcer.arrived[s.link.To] && among(a.missed, made-s.delay(), a.callAge) {
+	a := s.absences.on(s.link.ID())
+	if s.missedInReport || (far == nil || a.lastCall > s.checkedUpTo) && among(a.missed, a.lastCall, 0) {
 		s.missedAt.CompareAndSwap(0, int64(now))
 	} else {
 		s.missedAt.Store(0)
 	}
-}
-
-// answerInTheDark is the newest call's answer, and when it was made, if the link is dark but for calls. A nil receiver has none.
-func (r *receiver) answerInTheDark() (a answer, made time.Duration) {
-	if r == nil {
-		return answer{}, 0
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.answer.at-r.lastHeard <= r.silence {
-		return answer{}, 0
-	}
-	return r.answer, r.sentAt(r.answer.at)
 }
 
 // Unanswered is the mission time for which an outpost has said that it misses this replica's calls, or 0 if its

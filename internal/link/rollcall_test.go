@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -157,27 +156,35 @@ func TestAnAnswerFromBeforeAReplicaWasBackDoesNotCount(t *testing.T) {
 }
 
 // Each verdict has to pass the other leader, since no link leads straight back.
-func TestKnownIssueTwoLeadersThatAreCutOffInAOneWayRingNeverFindOut(t *testing.T) {
+func TestLeadersThatAreCutOffInAOneWayRingFindOut(t *testing.T) {
 	t.Parallel()
 	net := network.Scaled(3, 3)
 	net.Speed, net.Links = 1, nil
 	for from := range entry.Outpost(3) {
 		net.Links = append(net.Links, network.Link{From: from, To: (from + 1) % 3, Delay: time.Second, Rate: 2e6})
 	}
-	for _, cut := range [][]entry.Outpost{{earth1}, {earth1, earth2}} {
+	for _, cut := range [][]entry.Outpost{{0}, {0, 1}, {0, 1, 2}} {
 		w := newWorld(t, net.Clone(), 3, 1, Options{})
 		w.rate = 0
 		w.run(2 * time.Minute)
 		for _, o := range cut {
 			w.outposts[o].mute = 1
 		}
-		w.run(10 * time.Minute)
-		knows := slices.ContainsFunc(cut, func(o entry.Outpost) bool { return w.outposts[o].leader.Unanswered(o+1) > 0 })
-		if len(cut) > 1 {
-			knowntest.ExpectFailure(t, knows, "neither leader is unanswered after 10 minutes")
-		} else if !knows {
-			t.Fatal("a leader that alone is cut off is not unanswered")
+		require := func(cut []entry.Outpost) {
+			w.run(40 * time.Second)
+			for _, o := range w.outposts {
+				for _, r := range o.replicas {
+					if since := r.Unanswered((o.id + 1) % 3); since > 0 != (r.slot == 0 && slices.Contains(cut, o.id)) {
+						t.Errorf("with the leaders of %v cut off, slot %d of outpost %d has been unanswered for %v", cut, r.slot, o.id, since)
+					}
+				}
+			}
 		}
+		require(cut)
+		for _, o := range cut {
+			w.outposts[o].mute = 0
+		}
+		require(nil)
 	}
 }
 

@@ -16,6 +16,9 @@ without the check of how long the replica had been calling.
 
 **Cost.** None in bytes. Until every outpost reads format 4, the bug remains.
 
-**Still open: a ring of one-way links.** No link leads straight back there, so each verdict has to pass the other leader that is cut off. Followers would have to relay verdicts about other links, which takes
-a new record and rules for its age. That was too much to make safe. `TestKnownIssueTwoLeadersThatAreCutOffInAOneWayRingNeverFindOut` shows it.
-On real processes finality stood for the 9 minutes of the run, and was back 14 s after one of the two leaders was restarted.
+**A ring of one-way links.** No link leads straight back there, so each verdict has to pass the other leader that is cut off. On real processes finality stood for the 9 minutes of a run.
+A model replaced the rule above with a general one. A receiver that hears only calls makes an *absence*, and every replica's calls flood the absences that it has lately heard. An absence dates from the last call
+that arrived, so a later report overrules it, and a count of hops ends its travels. The second byte is still written, for the previous release to read.
+
+The first attempt made absences from the same roll as reports. A link that came back then blamed a replica that had been down when it went dark. Each absence now needs fresh evidence.
+`link.TestLeadersThatAreCutOffInAOneWayRingFindOut` cuts off one, two and all three leaders of a ring.
