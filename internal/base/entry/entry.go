@@ -82,9 +82,10 @@ const (
 	Freeze                 // blocks debits of From
 	Unfreeze               // allows them again
 	Cover                  // a restore brings money in at To, in place of credits that were spent and then lost
+	Release                // lets the outpost's accounts spend the dated payments that its Reach takes in
 )
 
-var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover"}
+var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release"}
 
 // CoverMemo is the memo of every Cover. SettlementMemo marks a Withdrawal as paying back what its outpost has covered.
 const (

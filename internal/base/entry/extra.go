@@ -17,6 +17,8 @@ type Extra struct {
 	Release Time
 	// Other is an entry that this one refers to, or the zero ID.
 	Other ID
+	// Last and Final are set in a Release, and make up its Reach with the time above.
+	Last, Final Stamp
 }
 
 // ExtraFlags says which extra fields an entry has. The values are part of the canonical encoding.
@@ -28,14 +30,16 @@ const (
 	FlagInDoubt
 	FlagRelease
 	FlagOther
-	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther
+	FlagReach
+	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther | FlagReach
 )
 
 // The sizes of the canonical encoding of extra fields.
 const (
 	releaseBytes  = 8
 	otherBytes    = 17
-	MaxExtraBytes = 1 + releaseBytes + otherBytes
+	reachBytes    = 16
+	MaxExtraBytes = 1 + releaseBytes + otherBytes + reachBytes
 )
 
 // Flags says which of the fields are set.
@@ -51,6 +55,9 @@ func (x Extra) Flags() (f ExtraFlags) {
 	}
 	if x.Other != (ID{}) {
 		f |= FlagOther
+	}
+	if x.Last|x.Final != 0 {
+		f |= FlagReach
 	}
 	return f
 }
@@ -106,7 +113,7 @@ func (x Extras) WithDoubt(inDoubt bool) Extras {
 
 // Append appends the canonical encoding, which is empty if no field is set. Integers are little-endian:
 //
-//	flags:1 [release:8] [stream:1 number:8 incarnation:8]
+//	flags:1 [release:8] [stream:1 number:8 incarnation:8] [last:8 final:8]
 func (x Extras) Append(dst []byte) []byte {
 	if x.None() {
 		return dst
@@ -118,6 +125,9 @@ func (x Extras) Append(dst []byte) []byte {
 	}
 	if other := fields.Other; flags&FlagOther != 0 {
 		dst = le.AppendUint64(le.AppendUint64(append(dst, byte(other.Stream)), uint64(other.Number)), uint64(other.Incarnation))
+	}
+	if flags&FlagReach != 0 {
+		dst = le.AppendUint64(le.AppendUint64(dst, uint64(fields.Last)), uint64(fields.Final))
 	}
 	return dst
 }
@@ -134,6 +144,9 @@ func readExtras(src []byte) (_ Extras, rest []byte, ok bool) {
 	}
 	if flags&FlagOther != 0 && len(rest) >= otherBytes {
 		x.Other, rest = ID{Outpost(rest[0]), Number(le.Uint64(rest[1:])), Incarnation(le.Uint64(rest[9:]))}, rest[otherBytes:]
+	}
+	if flags&FlagReach != 0 && len(rest) >= reachBytes {
+		x.Last, x.Final, rest = Stamp(le.Uint64(rest)), Stamp(le.Uint64(rest[8:])), rest[reachBytes:]
 	}
 	return x.Pack(), rest, flags != 0 && flags == x.Flags()
 }

@@ -77,11 +77,11 @@ func scan(streams Streams, from, to []entry.Number, limit int, visit func(entry.
 	return reached, nil
 }
 
-// adder adds the payments and covers to an outpost's accounts. It must be given only other outposts' entries.
+// adder adds the undated payments and covers to an outpost's accounts. It must be given only other outposts' entries.
 func (t *totals) adder(home entry.Outpost) func(entry.Outpost, []entry.Entry) {
 	return func(_ entry.Outpost, entries []entry.Entry) {
 		for i := range entries {
-			if e := &entries[i]; e.To.Home() == home && (e.Kind == entry.Payment || e.Kind == entry.Cover) && e.Amount != 0 {
+			if e := &entries[i]; e.To.Home() == home && (e.Kind == entry.Payment || e.Kind == entry.Cover) && e.Amount != 0 && !e.Dated() {
 				t.At(e.To).Add(e.Amount)
 			}
 		}

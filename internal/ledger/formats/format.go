@@ -52,10 +52,13 @@ func (c *Current) Set(f Format) { c.value.Store(uint32(f)) }
 // LastKind is the last kind of entry that an outpost of this format knows. It
 // names the kind, so that a release with more doesn't take them in too early.
 func (f Format) LastKind() entry.Kind {
-	if f < V4 {
+	switch {
+	case f < V4:
 		return entry.Unfreeze
+	case f < V5:
+		return entry.Cover
 	}
-	return entry.Cover
+	return entry.Release
 }
 
 // Blocks is the newest version of blocks that an outpost of this format knows.
@@ -73,7 +76,7 @@ func (f Format) Readable() *streamstore.Readable {
 	}
 	r := &streamstore.Readable{BlockVersion: f.Blocks(), LastKind: f.LastKind()}
 	if f >= V5 {
-		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther
+		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther | entry.FlagReach
 	}
 	return r
 }

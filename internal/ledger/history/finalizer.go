@@ -22,6 +22,8 @@ type Step struct {
 	Tip Tip
 	// Flows is valid until the next step.
 	Flows []Flow
+	// Dated is the step's entries that have a release time, in order.
+	Dated []Dated
 	// More means that the step stopped at its limit, short of the frontier.
 	More bool
 	// Fault is set if an entry would break a promise, which only a fork or a bug elsewhere can
@@ -44,6 +46,7 @@ type Finalizer struct {
 	tally   *tally
 	merge   *Merge
 	flows   Flows
+	dated   []Dated
 	// hashing has the use of the tally's hasher until it has been waited for.
 	hashing lots
 }
@@ -69,7 +72,7 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, furthe
 	}
 	before, end := f.tip, f.tip.Position+entry.Position(limit)
 	var fault string
-	for {
+	for f.dated = nil; len(f.dated) < datedPerStep; {
 		var lot entry.Packed
 		if lot, fault, err = f.fillLot(frontier, end); fault != "" || err != nil || len(lot) == 0 {
 			break
@@ -90,7 +93,7 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, furthe
 	if f.tally.at.Position != f.tip.Position {
 		f.tip.Point = f.tally.point()
 	}
-	return Step{Tip: f.tip, Flows: flows, More: f.merge.Head() <= frontier}, nil
+	return Step{Tip: f.tip, Flows: flows, Dated: f.dated, More: f.merge.Head() <= frontier}, nil
 }
 
 // fillLot merges and settles the next lot, which ends by the archive's next point.
@@ -139,10 +142,12 @@ func (f *Finalizer) settle(entries entry.Packed) (fault string) {
 		if h.Amount() < 0 || int(h.To().Home()) >= streams || !h.From().None() && h.From().Home() != h.Stream() {
 			return f.name(entries) + " is one that its outpost may not make"
 		}
-		if f.flows.add(h) < 0 && !h.From().None() {
+		if f.flows.add(entries) < 0 && !h.From().None() {
 			return f.name(entries) + " would overdraw its account"
 		}
-		f.tally.count(h)
+		if f.tally.count(h); entries.FirstHasRelease() {
+			f.dated = append(f.dated, firstDated(entries))
+		}
 		entries = entries[h.Size():]
 	}
 }

@@ -114,7 +114,7 @@ func (m *naive) add(it Item) (fault string) {
 	m.flows[it.From] = from
 	to := m.flows[it.To]
 	to.Account = it.To
-	if to.In.Add(it.Amount); !it.From.None() && it.From.Home() != it.To.Home() {
+	if to.In.Add(it.Amount); !it.From.None() && it.From.Home() != it.To.Home() && !it.Dated() {
 		to.RemoteIn.Add(it.Amount)
 	}
 	m.flows[it.To] = to

@@ -12,7 +12,7 @@ import (
 type Flow struct {
 	Account entry.Account
 	In, Out entry.Total
-	// RemoteIn is the part of In that other outposts paid or covered.
+	// RemoteIn is the part of In that other outposts paid or covered, but for dated payments.
 	RemoteIn entry.Total
 }
 
@@ -80,18 +80,19 @@ func (fs *Flows) AddPacked(entries entry.Packed) {
 		if entries = entries[sumQuickly(fs, entries, nil, 0):]; len(entries) == 0 {
 			return
 		}
-		fs.add(entries.First())
+		fs.add(entries)
 		entries = entries[entries.First().Size():]
 	}
 }
 
-// add counts one entry. It gives the payer's balance once the money has left, and before it arrives.
-func (fs *Flows) add(h *entry.Header) (balance entry.Amount) {
+// add counts the first entry. It gives the payer's balance once the money has left, and before it arrives.
+func (fs *Flows) add(entries entry.Packed) (balance entry.Amount) {
+	h := entries.First()
 	payer, payee, amount := h.From(), h.To(), uint64(h.Amount())
 	fromRow, toRow := fs.row(payer), fs.row(payee)
 	fs.touched[fromRow/pageRows] |= 1 << (fromRow % pageRows)
 	fs.touched[toRow/pageRows] |= 1 << (toRow % pageRows)
-	if !payer.None() && payer.Home() != payee.Home() || h.Kind() == entry.Cover && h.Stream() != payee.Home() {
+	if !payer.None() && payer.Home() != payee.Home() && !entries.FirstHasRelease() || h.Kind() == entry.Cover && h.Stream() != payee.Home() {
 		if fs.remoteIn[toRow] += amount; fs.remoteIn[toRow] < amount {
 			fs.carry(toRow, highWords{remoteIn: 1})
 		}

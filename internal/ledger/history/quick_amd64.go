@@ -16,6 +16,7 @@ const (
 	headerBytes = entry.CanonicalHeader
 	numberMask  = entry.MaxAccountNumber
 	kindMask    = entry.Extended - 1
+	flagRelease = int(entry.FlagRelease)
 )
 
 // mergeQuickly is Merge.Append into the start of space, and sets *last if it takes any. It leaves
@@ -27,7 +28,7 @@ func mergeQuickly(cursors []cursor, space []byte, frontier entry.Stamp, limit in
 	return mergeRounds(cursors, space, frontier, limit, last)
 }
 
-// sumQuickly is Flows.add for entries with a payer, whose accounts have rows in pages and whose
+// sumQuickly is Flows.add for undated entries with a payer, whose accounts have rows in pages and whose
 // sums don't carry. Given streams and their gross sums, it is Finalizer.settle for such entries that are sound payments.
 func sumQuickly(fs *Flows, entries entry.Packed, gross []entry.Total, streams int) (size int) {
 	if !quick {

@@ -167,6 +167,10 @@ look:
 	MOVL       TO(DI), BX
 	TESTL      $const_numberMask, AX
 	JZ         looked
+	CMPB       KIND(DI), $0
+	JLT        extended
+
+undated:
 	ROW(AX, R12)
 	ROW(BX, R13)
 	TESTQ      DX, DX
@@ -254,3 +258,8 @@ done:
 	SUBQ entries_base+8(FP), SI
 	MOVQ SI, size+64(FP)
 	RET
+
+extended:
+	TESTB $const_flagRelease, const_headerBytes(DI)
+	JZ    undated
+	JMP   looked

@@ -33,6 +33,8 @@ type Rehearsal struct {
 	Split entry.Stamp
 	// Unless ByDate is 0, a credit from elsewhere that is stamped after it counts only for debits that are dated no earlier.
 	ByDate entry.Stamp
+	// Releaser is needed if any payment is dated.
+	Releaser Releaser
 }
 
 // Play lists the shortfalls, those of each outpost in order. It goes forward from a point, at which the accounts have those balances.
@@ -107,7 +109,9 @@ func (p *play) apply(e *entry.Entry, stream entry.Outpost, inTail int) {
 }
 
 func (p *play) credit(e *entry.Entry, stream entry.Outpost) {
-	if home := e.To.Home(); home == stream || int(home) < len(p.Spendable) && e.Stamp <= p.Spendable[home] {
+	if e.Dated() || e.Kind == entry.Release {
+		p.creditDated(e, stream)
+	} else if home := e.To.Home(); home == stream || int(home) < len(p.Spendable) && e.Stamp <= p.Spendable[home] {
 		if p.accounts.At(e.To).money += e.Amount; home != stream && p.byDate(e) {
 			p.newest[home] = max(p.newest[home], e.AcceptedAt)
 		}

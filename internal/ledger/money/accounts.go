@@ -38,8 +38,10 @@ type Account struct {
 	check    uint16
 }
 
-// HasMoney reports whether one of the outpost's own accounts has money to spend or on its way.
-func (a *Account) HasMoney() bool { return a.Available != 0 || a.In != entry.Total{} }
+// HasMoney reports whether one of the outpost's own accounts has money to spend, on its way, or final and waiting for its date.
+func (a *Account) HasMoney() bool {
+	return a.Available != 0 || a.In != entry.Total{} || a.Out.Less(entry.Total{Lo: uint64(a.Final)})
+}
 
 // Totals sums up the outpost's own stream. Its fields are part of the stored format.
 type Totals struct {

@@ -145,7 +145,7 @@ func (ba *Applier) tryRows(b *request.LoggedBatch, answers []request.Answer) (ro
 		if answers[row].Outcome != 0 {
 			reason = answers[row].Reason
 		} else if reason = ba.Authorize(r); reason == 0 {
-			ba.Accounts.Spend(r.From, r.To, r.Amount)
+			ba.Accounts.Spend(r.From, r.SpendableBy(), r.Amount)
 		}
 		if reason != 0 {
 			break
@@ -153,7 +153,7 @@ func (ba *Applier) tryRows(b *request.LoggedBatch, answers []request.Answer) (ro
 	}
 	for i := range row {
 		if r := &b.Rows[i].Request; answers[i].Outcome == 0 {
-			ba.Accounts.Spend(r.From, r.To, -r.Amount)
+			ba.Accounts.Spend(r.From, r.SpendableBy(), -r.Amount)
 		}
 	}
 	return row, reason

@@ -86,6 +86,8 @@ func (ba *Applier) turnAway(b *request.LoggedBatch) error {
 		return recovery.ErrHalted
 	case ba.Keys.Keyless.Next != 0:
 		return keying.ErrGuarding
+	case b.Dated && ba.Streams.CommonFormat < formats.V5:
+		return request.ErrNoDatedPayments
 	case b.HasStaleVerdict(ba.Accounts):
 		return request.ErrStaleVerdict
 	}
@@ -186,6 +188,11 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 
 // Authorize gives the reason, if any, why r may not be the stream's next entry.
 func (ba *Applier) Authorize(r *request.Logged) request.Reason {
+	if r.Release != 0 {
+		if _, refusal := r.Release.From(ba.Stamps.Reading); refusal != 0 {
+			return refusal
+		}
+	}
 	terms := money.Terms{Stamp: ba.Stamps.NextStamp(), Numbering: ba.Recovery.Numbering(), CheckPayee: func(payee *money.Account) money.Refusal {
 		switch {
 		case ba.Recovery.MayCut(r.To.Home(), payee.Opened, ba.Streams.Tip.Stamp):
@@ -200,6 +207,11 @@ func (ba *Applier) Authorize(r *request.Logged) request.Reason {
 
 // accept makes the entry of an authorized request, and gives its number.
 func (ba *Applier) accept(r *request.Request, extras entry.Extras) entry.Number {
+	if r.Release != 0 {
+		fields := extras.Fields()
+		fields.Release, _ = r.Release.From(ba.Stamps.Reading)
+		extras = fields.Pack()
+	}
 	e, number := ba.Own.Append(r, extras)
 	if e.Kind != entry.Payment {
 		ba.Log.Info("operator entry", "kind", e.Kind.String(), "number", number, "token", fmt.Sprintf("%016x", ba.scratch.batch.Token),

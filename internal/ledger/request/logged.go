@@ -24,6 +24,7 @@ type LoggedBatch struct {
 	Token           tokens.ID
 	Atomic, RowKeys bool
 	AnyPayer        bool
+	Dated           bool // some row has a release time
 	judged          bool // some row has a verdict
 	Rows            []Logged
 	Keys            []keys.Key  // one for each row, if RowKeys is set
@@ -86,6 +87,9 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		if o.read(r, home); o.Kind > format.LastKind() {
 			return formats.Unknown("a request of kind %d", o.Kind)
 		}
+		if b.Dated = b.Dated || o.Release != 0; b.Dated && format < formats.V5 {
+			return formats.Unknown("a dated payment")
+		}
 		if b.RowKeys {
 			readKey(&b.Keys[i], r, o.Scope())
 		}
@@ -124,7 +128,7 @@ func (o *Logged) read(r *wire.Reader, home entry.Outpost) {
 	*o = Logged{}
 	start := r.Rest
 	tag := r.Byte()
-	o.Kind = entry.Kind(tag &^ (memoFlag | nameFlag))
+	o.Kind = entry.Kind(tag &^ (memoFlag | nameFlag | releaseFlag))
 	if from := uint32(r.Below(entry.MaxAccountNumber + 1)); from != 0 {
 		o.From = entry.NewAccount(home, from)
 	}
@@ -136,6 +140,9 @@ func (o *Logged) read(r *wire.Reader, home entry.Outpost) {
 	}
 	if tag&nameFlag != 0 {
 		o.PayeeName = string(r.Bytes())
+	}
+	if tag&releaseFlag != 0 {
+		o.Release = ReleaseTime(r.Int())
 	}
 	o.Fields = xxh3.Hash(start[:len(start)-len(r.Rest)])
 }

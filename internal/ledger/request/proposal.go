@@ -149,6 +149,8 @@ func (p *Proposal) append(buf []byte, format formats.Format) []byte {
 const (
 	memoFlag = 1 << (7 - iota)
 	nameFlag
+	// releaseFlag is known from Format5 on.
+	releaseFlag
 )
 
 // AppendFields encodes all but the key. Keys are stored with a hash of these
@@ -161,6 +163,9 @@ func (r *Request) AppendFields(dst []byte) []byte {
 	if r.PayeeName != "" {
 		tag |= nameFlag
 	}
+	if r.Release != 0 && r.Kind == entry.Payment {
+		tag |= releaseFlag
+	}
 	dst = wire.Uint(append(dst, tag), r.From.Number())
 	dst = wire.Uint(dst, r.To.Number()*entry.MaxOutposts+uint32(r.To.Home()))
 	dst = wire.Uint(dst, uint64(r.Amount))
@@ -169,6 +174,9 @@ func (r *Request) AppendFields(dst []byte) []byte {
 	}
 	if r.PayeeName != "" {
 		dst = wire.Bytes(dst, r.PayeeName)
+	}
+	if tag&releaseFlag != 0 {
+		dst = wire.Int(dst, r.Release)
 	}
 	return dst
 }

@@ -30,6 +30,8 @@ type Request struct {
 	Key       string
 	Memo      string
 	PayeeName string // if set, it must match the payee's name, letter case and spacing aside
+	// Release makes a payment a dated one.
+	Release ReleaseTime
 	// AllowDuplicate says that the request is new, even if an entry without its key has the same fields.
 	AllowDuplicate bool
 }
@@ -81,6 +83,8 @@ const (
 	DepositLimit             = Reason(money.DepositLimit)
 	NoAccountNumbers         = Reason(money.NoAccountNumbers)
 	BatchRefused      Reason = 9 // another row of an atomic batch was refused
+	ReleaseInPast     Reason = 10
+	ReleaseTooFar     Reason = 11
 )
 
 // Reasons for Invalid.
@@ -106,6 +110,8 @@ var reasonNames = map[Reason]string{
 	DepositLimit:      "deposit_limit",
 	NoAccountNumbers:  "no_account_numbers",
 	BatchRefused:      "batch_refused",
+	ReleaseInPast:     "release_in_past",
+	ReleaseTooFar:     "release_too_far",
 	KeyReused:         "key_reused",
 	WrongOutpost:      "wrong_outpost",
 	InvalidKey:        "invalid_key",

@@ -10,7 +10,7 @@ import (
 
 // An entry with extra fields has entry.Extended in its symbol of the column of kinds, so a block without any
 // is coded as it always was. The flags of those entries follow as a column of their own. Then come their release
-// times and the ids that they refer to, each as a change from the last one.
+// times, the ids that they refer to and their reaches, each as a change from the last one.
 
 // putExtras follows the column of kinds.
 func (e *encoder) putExtras(entries []entry.Entry) {
@@ -36,6 +36,11 @@ func (e *encoder) putExtras(entries []entry.Entry) {
 			putChange(&e.out, last.Other.Number, x.Other.Number)
 			putChange(&e.out, last.Other.Incarnation, x.Other.Incarnation)
 			last.Other = x.Other
+		}
+		if x.Last|x.Final != 0 {
+			putChange(&e.out, last.Last, x.Last)
+			putChange(&e.out, last.Final, x.Final)
+			last.Last, last.Final = x.Last, x.Final
 		}
 	}
 }
@@ -101,6 +106,10 @@ func (d *decoder) takeExtras(flags []byte, indexes []uint16) {
 			x.Other.Stream = takeChange(&d.Reader, &last.Other.Stream)
 			x.Other.Number = takeChange(&d.Reader, &last.Other.Number)
 			x.Other.Incarnation = takeChange(&d.Reader, &last.Other.Incarnation)
+		}
+		if f&entry.FlagReach != 0 {
+			x.Last = takeChange(&d.Reader, &last.Last)
+			x.Final = takeChange(&d.Reader, &last.Final)
 		}
 		d.Failed = d.Failed || f == 0 || f != x.Flags()
 		d.extended = append(d.extended, extended{int(indexes[i]), x.Pack()})

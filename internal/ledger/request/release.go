@@ -1,0 +1,52 @@
+package request
+
+import (
+	"errors"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// MaxReleaseAhead is five years, whatever leap days they have.
+const MaxReleaseAhead = (5*365 + 2) * 24 * time.Hour
+
+// ErrNoDatedPayments is the error of a batch that has a dated payment which some outpost could not read. Nothing of it is recorded.
+var ErrNoDatedPayments = errors.New("dated payments work only once every outpost has been upgraded, and this one has heard so")
+
+// ReleaseTime is when the payee of a dated payment may have the money, or 0 for any other request. It is a
+// time, or a wait that counts from acceptance. A wait stays one among the key's fields, so that a retry has the same fields.
+type ReleaseTime int64
+
+// ReleaseAt is a time. Any before 1970 is as much in the past as another.
+func ReleaseAt(t entry.Time) ReleaseTime { return ReleaseTime(max(t, 1)) }
+
+// ReleaseAfter is a wait. One that is not positive ends in the past.
+func ReleaseAfter(wait time.Duration) ReleaseTime {
+	if wait <= 0 {
+		return ReleaseAt(0)
+	}
+	return ReleaseTime(-wait)
+}
+
+// From gives the time for a payment that is accepted now, or the reason to refuse it.
+func (r ReleaseTime) From(now entry.Time) (entry.Time, Reason) {
+	wait := time.Duration(-r)
+	if r > 0 {
+		wait = entry.Time(r).Sub(now)
+	}
+	switch {
+	case wait <= 0:
+		return 0, ReleaseInPast
+	case wait > MaxReleaseAhead:
+		return 0, ReleaseTooFar
+	}
+	return now.Add(wait), 0
+}
+
+// SpendableBy is the payee, or none if the payment is dated.
+func (r *Request) SpendableBy() entry.Account {
+	if r.Release != 0 {
+		return 0
+	}
+	return r.To
+}
