@@ -31,6 +31,7 @@ import (
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/restoring"
 	"meridian.example/meridian/internal/ledger/revoking"
+	"meridian.example/meridian/internal/ledger/spendable"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
@@ -149,6 +150,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		debts:    paying.Debts{Speed: cmp.Or(c.Speed, 1)},
 	}
 	l.streams.Spare, l.streams.Doubts = l.spare, doubts.Part.In(l.parts)
+	l.streams.Spendable = spendable.Part.In(l.parts)
 	stamps := &l.order.Stamps
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
 	l.own = &paying.OwnStream{Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}

@@ -5,6 +5,7 @@ import (
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/shipping"
+	"meridian.example/meridian/internal/ledger/spendable"
 )
 
 // parts lists the packages that add state and commands to the ledger, one a line.
@@ -12,6 +13,7 @@ var parts = []part.Kind{
 	roster.Part,
 	shipping.Part,
 	doubts.Part,
+	spendable.Part,
 }
 
 // foundRoster lists the outposts that the genesis was made for, as format 5 begins.

@@ -67,6 +67,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		last := l.order.Reading
 		err = l.adviser.Follow(next)
 		l.recordRise(last)
+		l.recordSpendable()
 	}
 	l.mu.Unlock()
 	if err != nil {

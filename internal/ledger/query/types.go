@@ -76,6 +76,8 @@ type Row struct {
 	// Position is set for final entries by Payment and History. Statements
 	// leave it out, as it costs a look-up in every stream.
 	Position entry.Position
+	// SpendableBy is a time by which its payee here could spend it, or 0. Only DateCredits sets it.
+	SpendableBy entry.Time
 }
 
 // Balance is one account as an outpost knows it.

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/spendable"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -27,6 +28,8 @@ type Held struct {
 	Backlog   *backlog.Sums
 	// Doubts is the part that records when each outpost could not trust its clock.
 	Doubts *doubts.State
+	// Spendable is the part that records when other outposts' credits became spendable.
+	Spendable *spendable.Record
 	// CommonFormat is the newest format that every outpost is known to read. It only rises.
 	CommonFormat formats.Format
 	// LinkCursor is the links' hint of how far they have sent.

@@ -1,0 +1,17 @@
+package ledger
+
+import "meridian.example/meridian/internal/ledger/spendable"
+
+// recordSpendable notes how far a step has made other outposts' credits spendable. It needs the lock.
+func (l *Ledger) recordSpendable() {
+	if l.format.Get() < Format5 {
+		return
+	}
+	p := spendable.Progress{Now: l.order.Reading, Final: l.streams.Tip.Stamp}
+	// An outpost that is unfit lets nobody spend anything.
+	if !l.recovery.Unfit() {
+		p.Through = max(l.reached, p.Final-1, l.adviser.InForce.Through())
+	}
+	p.InDoubt = l.streams.Doubts.Lasts(l.Home)
+	l.streams.Spendable.Follow(p)
+}
