@@ -79,5 +79,25 @@ Seed 6 of `TestRandomRestoresFromVaults` lost an outpost again 0.2 s after its r
 no longer had the entries between. The reader took only an inherited snapshot that the log followed directly, so it refused a healthy vault. It now bridges the gap with the ancestor's log, up to where the two part.
 
 Another model read that change. A restore blanks changes of members, so an ancestor's object that overlapped the new log across one looked like a fork. The comparison now leaves those out.
-It also left two leads, neither reproduced. Both need ancestor's data in the vault that the restore didn't see, and a second loss before the first snapshot:
-a shipping mark in a disk's tail can put the recorded parting one entry late, and `layTail` lists the ancestor's tails with no bound at the parting.
+It also left two leads. Both need ancestor's data in the vault that the restore didn't see, and a second loss before the first snapshot.
+
+| Lead | Found | Now |
+|---|---|---|
+| A shipping mark in a disk's tail | Real. A restore puts its own mark before the tail, which moves every later entry up by one. In `sim.TestAMarkInADisksTailDoesNotMoveTheParting` the logs were the same up to 51, and the recorded parting was 54. A reader would have compared or joined the two logs past 51 | A mark in a tail changes nothing, so the parting is the last mark before it. An ancestor's object that goes on past the parting is read up to there, where it used to be left out |
+| `layTail` listed the tails of the snapshot's lineage | It could not happen, since only backups have tails and only vaults record parents. The reader still did it when given both | It lists the tails of the lineage that it was asked for |
+
+## A fuller replica that returns to old disks
+
+Two replicas on old disks elect a leader, and halt once the vault shows them up. The third replica then returned, and Raft made it like them: by a snapshot, by a rebuild after
+its digest was outvoted, or by appending their entries. A payment that the vault had not yet got was then on no disk. `sim.TestAFullerReplicaThatReturnsToOldDisksKeepsItsData` shows it.
+
+| Option | Why not, or why |
+|---|---|
+| Set the data aside at every rebuild | It doubles the disk for each bad sector, a restore would refuse the damaged copy, and a snapshot or an append overwrites data with no rebuild |
+| The returning replica stays out while a peer says that it has halted | A Raft message can arrive before the heartbeat that says so |
+| A halted replica leaves Raft altogether | Its followers would not learn that the halt was committed |
+| A halted leader sends entries only to replicas that have taken some from it, and admits nobody | Chosen. It needs no new message. A leader that has just started sends none until it has replayed its disk, since the halt may be there. A halted replica gives up no data either, since it may have served while the vault was away |
+
+Before the halt, as while the vault is out of reach, only the logs can show the fork. A follower now exits if its leader's append differs from an entry that it has committed, in term or in command.
+That misses old disks that have gone on for so long without their vault that the two logs no longer overlap. The leader's snapshot then looks like any other to the returning replica.
+Closing that would take a hash of the whole log in each snapshot, with its value at every election.

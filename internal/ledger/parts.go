@@ -24,5 +24,5 @@ func (l *Ledger) foundRoster() (err error) {
 
 // partEnv is what a part knows while the command at index is applied.
 func (l *Ledger) partEnv(index uint64) part.Env {
-	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.Home, Outposts: l.Outposts, Own: l.streams.OwnCount()}
+	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.Home, Outposts: l.Outposts, Own: l.streams.OwnCount(), InTail: l.recovery.Marked}
 }

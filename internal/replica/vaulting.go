@@ -98,6 +98,11 @@ func (v *vaulting) check() error {
 	return nil
 }
 
+// halted is raftgroup.Config's Forked.
+func (v *vaulting) halted() bool {
+	return v.shipped.Load().Halt != "" || v.keeper != nil && v.keeper.Difference() != ""
+}
+
 // uncheckedError is an ErrNoMajority, since callers should wait it out as they would an election.
 type uncheckedError struct{}
 
@@ -117,7 +122,7 @@ func (e oldDisksError) Unwrap() error { return ErrHalted }
 
 func (e oldDisksError) Error() string {
 	return OldDisks + ", so it serves and sends nothing: " + string(e) +
-		"; stop its replicas, and put the newer disks back or run `meridian backup restore --from-vault`"
+		"; stop its replicas, and put the newer disks back or run `meridian backup restore --from-vault`; a replica that was away may have more, so keep its data"
 }
 
 // muffle drops the datagrams that a replica would send while check fails. Even one that doesn't lead sends some.

@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -119,7 +120,7 @@ func (m *Machine) Start() {
 	}
 	halt := func(err error) {
 		if m.process == process {
-			w.Require(errors.Is(err, errorfs.ErrInjected), "%v halted: %v", m, err)
+			w.Require(errors.Is(err, errorfs.ErrInjected) || w.planted && errors.Is(err, raftgroup.ErrForked), "%v halted: %v", m, err)
 			m.Kill()
 			if w.supervised {
 				w.Sim.After(0, m.Start)

@@ -74,8 +74,8 @@ func (m *Machine) restoreFrom(s seen, r ledger.Restore) (copies.Choice, error) {
 }
 
 // restoreFromVault starts a destroyed outpost again from its vault and some backups.
-func (w *World) restoreFromVault(home entry.Outpost, r ledger.Restore, backups ...*vfs.MemFS) {
-	_, err := w.Outposts[home][0].restoreFrom(seen{backups: backups, vault: true}, r)
+func (w *World) restoreFromVault(home entry.Outpost, backups ...*vfs.MemFS) {
+	_, err := w.Outposts[home][0].restoreFrom(seen{backups: backups, vault: true}, ledger.Restore{})
 	w.Must(err)
 	w.Revive(home)
 }

@@ -33,7 +33,7 @@ func (w *World) dateAfterLosing(lost ...entry.Outpost) time.Duration {
 	}
 	for _, home := range lost {
 		if w.Vaults != nil {
-			w.restoreFromVault(home, ledger.Restore{}, backups[home])
+			w.restoreFromVault(home, backups[home])
 		} else {
 			w.restore(home, backups[home], ledger.Restore{})
 		}

@@ -31,6 +31,8 @@ type Env struct {
 	Outposts int
 	// Own is the length of the outpost's own stream.
 	Own entry.Number
+	// InTail says that the command comes from the tail of a last disk. The restore has given it another index than it had.
+	InTail bool
 }
 
 // State is a pointer to a part's replicated state, whose commands are of type C. The zero value is the

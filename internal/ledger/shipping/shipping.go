@@ -156,7 +156,7 @@ func (s *State) Apply(env part.Env, c *Command) error {
 		if c.Begin.Parent != nil { // the vault has what came before
 			s.WholeAt = env.Reading
 		}
-	case c.Mark != nil && s.Lineage != nil:
+	case c.Mark != nil && s.Lineage != nil && !env.InTail: // the last mark becomes the parting, which lies before the tail
 		s.mark(env, c.Mark)
 	case c.Reassign != nil && c.Reassign.Number == s.Upload.Number:
 		s.Upload = Upload{s.Upload.Number + 1, c.Reassign.Slot}

@@ -124,6 +124,9 @@ type Config struct {
 	OnDigest func(slot int, data []byte)
 	// Shipped, if set, gives the index after which the log is wanted for the vault, if any is. RetainBytes bounds what is kept. It must not block.
 	Shipped func() (index uint64, wanted bool)
+	// Forked, if set, reports whether the machine knows its log to be one side of a fork. The replica then neither
+	// overwrites another's data nor gives up its own. It must not block.
+	Forked func() bool
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)

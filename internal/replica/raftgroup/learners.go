@@ -12,7 +12,7 @@ import (
 func (r *replica) admit(slot int, h *hello) {
 	ms := r.members()
 	was := ms[slot]
-	if h.replaces != was.id || h.ticket == was.ticket {
+	if h.replaces != was.id || h.ticket == was.ticket || !r.mayOverwrite() {
 		return
 	}
 	next := member{id: was.id + idStep, ticket: h.ticket, learner: true}

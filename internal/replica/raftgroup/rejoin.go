@@ -25,7 +25,7 @@ func (g *Group) startRejoin(cause error) {
 // seekAdmission empties the folder and takes the new id, once a peer's committed members carry
 // this replica's ticket.
 func (g *Group) seekAdmission(lineage uint64, ms members) {
-	if ms == nil || g.rejoin.admitted || ms[g.config.Slot].ticket != g.rejoin.ticket || !g.inheritPlacements(lineage, ms) {
+	if ms == nil || g.rejoin.admitted || g.forked() || ms[g.config.Slot].ticket != g.rejoin.ticket || !g.inheritPlacements(lineage, ms) {
 		return
 	}
 	g.rejoin.admitted, g.unreadable = true, nil

@@ -51,6 +51,8 @@ type replica struct {
 	state     raftlog.State
 	soft      raft.SoftState
 	lastIndex uint64
+	// openedCommit is the commit index that the folder had when it was opened.
+	openedCommit uint64
 
 	// placements has those that the disk and the witness keep, and those that they will after the queued write.
 	placements struct {
@@ -97,6 +99,7 @@ func newReplica(g *Group, id identity, log *raftlog.Log, s *stored) *replica {
 func (r *replica) resume() {
 	r.state, r.lastIndex = r.log.State(), r.log.Last().Index
 	r.state.Commit = max(r.state.Commit, r.snapshot.Index)
+	r.openedCommit = r.state.Commit
 }
 
 func (r *replica) startRaft() {
@@ -223,7 +226,7 @@ func (r *replica) onReady(ready raft.Ready) {
 }
 
 func (r *replica) send(m *pb.Message) {
-	if r.dropsWhilePaused(m) || answersMadeUpCommit(m) {
+	if r.dropsWhilePaused(m) || answersMadeUpCommit(m) || r.withholds(m) {
 		return
 	}
 	lane := LaneControl
@@ -270,15 +273,21 @@ func (r *replica) passesToRaft(m *pb.Message) bool {
 			r.g.startRejoin(errors.New("the disk lacks entries that it once acknowledged to the leader"))
 			return false
 		}
-	case pb.MsgSnap:
-		r.onOffer(m)
+	case pb.MsgApp, pb.MsgSnap:
+		if m.GetTerm() >= r.state.Term && r.contradicts(m) {
+			r.g.fail(ErrForked)
+			return false
+		}
+		if m.GetType() == pb.MsgSnap {
+			r.onOffer(m)
+		}
 	case pb.MsgVote, pb.MsgPreVote:
 		return r.g.trust.allows(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()})
 	case pb.MsgTimeoutNow:
 		return r.g.trust.current
 	case pb.MsgReadIndex:
 		return len(m.Entries) == 1 && r.leaderTerm != 0
-	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
+	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
 	default:
 		return false
 	}

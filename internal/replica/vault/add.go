@@ -124,7 +124,7 @@ func (a *adder) addLog(log *raftlog.Log, snapshot raftlog.Point, commit, end uin
 			return err
 		}
 		last := has + uint64(len(entries))
-		size, err := v.putEntries(logName{id, mark{last, a.serial}, has + 1, last}.String(), entries)
+		size, err := v.putEntries(logName{lineage: id, mark: mark{last, a.serial}, first: has + 1, last: last}.String(), entries)
 		if err := errors.Join(err, a.ctx.Err()); err != nil {
 			return err
 		}

@@ -114,6 +114,9 @@ func (k *Keeper) Verdict() (passed bool, difference string) {
 	return k.guard.passes(), k.guard.reason()
 }
 
+// Difference is the second half of Verdict. It doesn't look at the replica, so the replica's Raft group may call it.
+func (k *Keeper) Difference() string { return k.guard.reason() }
+
 // MayVouch refuses if the vault shows more than any disk in reach has. It gives up on a vault that doesn't answer.
 func (k *Keeper) MayVouch(done func(error)) {
 	var answered atomic.Bool

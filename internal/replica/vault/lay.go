@@ -121,7 +121,7 @@ func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin 
 		return laid, fmt.Errorf("%w of the lineage %x has reached %s", ErrNoSnapshot, lineage, v)
 	}
 	for _, name := range snapshots {
-		r := &reading{ctx: ctx, vault: v, name: name, withFiles: withFiles}
+		r := &reading{ctx: ctx, vault: v, lineage: lineage, name: name, withFiles: withFiles}
 		switch err := r.run(log, begin); {
 		case err == nil:
 			return Laid{r.commit, r.last, laid.Shown, append(laid.Damage, r.damage...)}, nil
@@ -155,7 +155,11 @@ func (v *Vault) inherited(lineage uint64, log []logName) (snapshots []SnapshotNa
 			return nil, nil, err
 		}
 		snapshots = append(snapshots, slices.DeleteFunc(theirs, func(s SnapshotName) bool { return s.Index > shared })...)
-		whole = append(whole, slices.DeleteFunc(before, func(n logName) bool { return n.first >= begins || n.last > shared })...)
+		for _, n := range before {
+			if n.first < begins && n.first <= shared {
+				whole = append(whole, n.upTo(shared))
+			}
+		}
 	}
 	slices.SortStableFunc(whole, func(a, b logName) int { return cmp.Compare(a.first, b.first) })
 	return slices.DeleteFunc(snapshots, func(s SnapshotName) bool { return s.Index >= begins || reach(whole, s.Index) < begins }), whole, nil
@@ -163,8 +167,10 @@ func (v *Vault) inherited(lineage uint64, log []logName) (snapshots []SnapshotNa
 
 // reading reads one snapshot and the log after it.
 type reading struct {
-	ctx       context.Context
-	vault     *Vault
+	ctx   context.Context
+	vault *Vault
+	// lineage is the one that is read. The snapshot may be an ancestor's.
+	lineage   uint64
 	name      SnapshotName
 	withFiles bool
 	to        layer
@@ -232,7 +238,7 @@ func (r *reading) copyFile(to io.Writer, f file) error {
 
 // layTail adds the best tail that continues the committed log: the one whose last entry has the highest term, and then the longest.
 func (r *reading) layTail() error {
-	tails, err := list(r.vault, tailShelf, join(r.name.Lineage), "", parseTailName)
+	tails, err := list(r.vault, tailShelf, join(r.lineage), "", parseTailName)
 	if err != nil {
 		return err
 	}

@@ -23,10 +23,20 @@ type logName struct {
 	lineage     uint64
 	mark        mark
 	first, last uint64
+	// unused counts the object's entries after last, which are past the parting of the lineage that reads it.
+	unused uint64
+}
+
+// upTo gives the part of the object up to an index.
+func (n logName) upTo(index uint64) logName {
+	if n.last > index {
+		n.last, n.unused = index, n.unused+n.last-index
+	}
+	return n
 }
 
 func (n logName) String() string {
-	return logShelf + join(n.lineage, n.mark.Index, n.mark.Digest, n.first, n.last)
+	return logShelf + join(n.lineage, n.mark.Index, n.mark.Digest, n.first, n.last+n.unused)
 }
 
 func parseLogName(text string) (n logName, ok bool) {
@@ -95,7 +105,11 @@ func (v *Vault) getEntries(name string, first, last uint64) ([]*pb.Entry, error)
 }
 
 func (v *Vault) getLog(n logName) ([]*pb.Entry, error) {
-	return v.getEntries(n.String(), n.first, n.last)
+	entries, err := v.getEntries(n.String(), n.first, n.last+n.unused)
+	if err != nil {
+		return nil, err
+	}
+	return entries[:n.last+1-n.first], nil
 }
 
 func pointOf(e *pb.Entry) raftlog.Point { return raftlog.Point{Term: e.GetTerm(), Index: e.GetIndex()} }

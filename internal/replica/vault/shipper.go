@@ -231,7 +231,7 @@ func (s *shipper) put(under shipping.Mark, read func() ([]*pb.Entry, error)) {
 		s.rest(shipEvery)
 		return
 	}
-	name := logName{r.lineage, mark{under.Index, under.Digest}, r.has + 1, r.has + uint64(len(entries))}
+	name := logName{lineage: r.lineage, mark: mark{under.Index, under.Digest}, first: r.has + 1, last: r.has + uint64(len(entries))}
 	size, err := r.vault.putEntries(name.String(), entries)
 	if err != nil {
 		s.abort(err)

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/copies"
+)
+
+// Two replicas come back on old disks, and go on without the third, which alone has a payment.
+func TestAFullerReplicaThatReturnsToOldDisksKeepsItsData(t *testing.T) {
+	for _, c := range []struct{ overtaken, halted, restarted bool }{
+		{halted: true}, {halted: true, restarted: true},
+		{halted: true, overtaken: true}, {halted: true, overtaken: true, restarted: true},
+		{},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := vaultedWorld(t)
+			w.planted = true
+			w.Blackout(Far, true)
+			fuller, second, last := w.Roles(Far)
+			old := map[*Machine]*vfs.MemFS{second: second.copyDisk(), last: last.copyDisk()}
+			w.Sim.Run(time.Second)
+			w.SpoilVault(Far, VaultUnreachable)
+			b := w.fromFar(31)
+			first := w.payUnchecked(Far, b)
+			w.Sim.Run(100 * ms)
+			fuller.CutPower()
+			restart := func(images map[*Machine]*vfs.MemFS) {
+				for _, m := range []*Machine{second, last} {
+					if m.CutPower(); images != nil {
+						m.disk = images[m]
+					}
+				}
+				second.Start()
+				last.Start()
+			}
+			w.Options.Group.RetainBytes = 4 << 20
+			if c.overtaken {
+				w.Options.Group.RetainBytes = 8 << 10
+			}
+			restart(old)
+			w.Sim.Run(time.Second)
+			w.Must(errors.Join(w.vouchFor(second), w.vouchFor(last)))
+			if w.Sim.Run(time.Second); c.overtaken {
+				w.Sim.Run(15 * time.Second)
+			}
+			if c.halted {
+				w.SpoilVault(Far, VaultWell)
+				w.Sim.Run(2 * time.Second)
+				w.requireFarCaught()
+			}
+			if c.restarted {
+				restart(nil)
+			}
+			fuller.Start()
+			w.Sim.Run(10 * time.Second)
+			w.SpoilVault(Far, VaultWell)
+			w.Sim.Run(2 * time.Second)
+			fuller.Receive(0, func(r *replica.Replica) {
+				r.ReadAsync(func(_ *ledger.Ledger, err error) { w.Require(err != nil, "it answered a read") })
+			})
+			w.Sim.Run(time.Second)
+
+			kept := w.salvageLastDisk(fuller)
+			w.destroy(Far)
+			w.restoreFromVault(Far, kept)
+			w.Blackout(Far, false)
+			w.awaitServing(Far)
+			again := w.payUnchecked(Far, b)
+			w.Require(again.Replayed && again.ID(Far) == first.ID(Far), "it was answered with %+v, and then with %+v", first, again)
+			w.requireOneLedger()
+		})
+	}
+}
+
+// A restore moves a disk's tail up by one entry. If the vault has that tail as committed, the two lineages differ from there on.
+func TestAMarkInADisksTailDoesNotMoveTheParting(t *testing.T) {
+	w := vaultedWorld(t)
+	w.Blackout(Far, true)
+	_, survivor, _ := w.Roles(Far)
+	var image *vfs.MemFS
+	var commit uint64
+	for end := w.Sim.Now() + time.Minute; image == nil; w.Sim.Run(2 * ms) {
+		w.Require(w.Sim.Now() < end, "no mark was seen in the disk's tail")
+		copied := survivor.copyDisk()
+		c, err := copies.Read(copied, dataDir, "", Far)
+		if w.Must(err); len(c.Shipped) > 0 && c.Shipped[len(c.Shipped)-1] > c.Commit {
+			image, commit = copied, c.Commit
+		}
+	}
+	w.Sim.Run(time.Second)
+	survivor.CutPower()
+	survivor.disk = image
+	last := w.salvageLastDisk(survivor)
+	w.destroy(Far)
+	_, err := w.Outposts[Far][0].restoreFrom(seen{backups: []*vfs.MemFS{last}}, ledger.Restore{})
+	w.Must(err)
+	w.Revive(Far)
+	w.Blackout(Far, false)
+	w.awaitServing(Far)
+	parent := w.farShipping().Lineage.Parent
+	w.Require(parent != nil && parent.Index <= commit, "the logs are the same up to %d, and the parting is %+v", commit, parent)
+}
