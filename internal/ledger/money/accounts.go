@@ -4,7 +4,7 @@
 // It guarantees that an entry which Authorize lets through can never overdraw an
 // account in the final history. A debit counts at once. A credit from the same
 // outpost can be spent at once too (Book), and one from another outpost only when
-// it is final (Settle), or when an advice has summed it up (Clear).
+// it is final (Settle), when an advice has summed it up (Clear), or on arrival where that is chosen (Arrive).
 //
 // The caller must Pend every entry that it learns of, Book every entry of its own
 // stream in order, and Settle entries as they become final. It must do the locking,
@@ -58,6 +58,9 @@ type Totals struct {
 // Accounts is every account that a held entry names, at any outpost.
 type Accounts struct {
 	Totals
+	// Arrivals is nil while no account has credits that cleared on arrival. Nothing may be unsettled unless it is.
+	Arrivals Arrivals
+
 	table   table.Table[Account]
 	home    entry.Outpost
 	names   names

@@ -54,7 +54,7 @@ func (as *Accounts) ahead(id entry.Account, c *advised) entry.Total {
 
 // advise replaces an account's advised credits, and changes what it can spend to match.
 func (as *Accounts) advise(id entry.Account, to advised) {
-	as.change(id).Available += entry.Amount(as.ahead(id, &to).Lo - as.ahead(id, as.cleared.table.At(id)).Lo)
+	as.change(id).Available += entry.Amount(as.added(id, &to).Lo - as.added(id, as.cleared.table.At(id)).Lo)
 	as.cleared.set(id, to)
 }
 
@@ -81,7 +81,7 @@ func (as *Accounts) noteReliance(id entry.Account, amount entry.Amount) {
 	if c == nil || c.advice == nil || amount == 0 || as.Relied != nil && as.Relied.Through >= c.advice.Through {
 		return
 	}
-	if available := as.table.Find(id).Available; amount > available-unspent(available, as.ahead(id, c)) {
+	if available := as.table.Find(id).Available; amount > available-unspent(available, as.added(id, c)) {
 		as.Relied = c.advice
 	}
 }
@@ -92,19 +92,22 @@ func (as *Accounts) Withdraw() {
 		return
 	}
 	for id, c := range as.cleared.table.All() {
-		if c.advice == nil || c.withdrawn {
-			continue
+		if c.advice != nil && !c.withdrawn {
+			as.withdraw(id, c)
 		}
-		ahead, left := as.ahead(id, c), advised{}
-		if back := (entry.Total{Lo: uint64(unspent(as.table.Find(id).Available, ahead))}); back != ahead {
-			left = advised{total: c.total.Minus(back), advice: c.advice, withdrawn: true}
-			if as.Relied != nil && as.Relied.Through < c.advice.Through {
-				left.advice = as.Relied
-			}
-		}
-		as.advise(id, left)
 	}
 	as.cleared.standing = false
+}
+
+func (as *Accounts) withdraw(id entry.Account, c *advised) {
+	added, left := as.added(id, c), advised{}
+	if back := (entry.Total{Lo: uint64(unspent(as.table.Find(id).Available, added))}); back != added {
+		left = advised{total: c.total.Minus(back), advice: c.advice, withdrawn: true}
+		if as.Relied != nil && as.Relied.Through < c.advice.Through {
+			left.advice = as.Relied
+		}
+	}
+	as.advise(id, left)
 }
 
 // RelyOn puts h in the place of every advice. It follows a Withdraw, when a closing has made sure that
@@ -156,7 +159,7 @@ func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advic
 	return short, by
 }
 
-// Ahead is what an advice has added to an account's final credits.
+// Ahead is what an advice, or credit on arrival, has added to an account's final credits.
 type Ahead struct {
 	// Unspent is part of Available. Spent is the rest.
 	Unspent entry.Amount
@@ -168,16 +171,14 @@ type Ahead struct {
 // Total is all of it.
 func (a Ahead) Total() entry.Total { return a.Spent.Plus(entry.Total{Lo: uint64(a.Unspent)}) }
 
-// Ahead describes the advice that is in force for an account, if there is one.
+// Ahead describes the credits that an account can spend, or has spent, before they are final.
 func (as *Accounts) Ahead(id entry.Account) (a Ahead) {
-	c := as.cleared.table.Find(id)
-	if c == nil || c.advice == nil {
-		return a
-	}
-	ahead := as.ahead(id, c)
-	a.Unspent = unspent(as.table.Find(id).Available, ahead)
-	if a.Spent = ahead.Minus(entry.Total{Lo: uint64(a.Unspent)}); !c.withdrawn {
+	if c := as.cleared.table.Find(id); c != nil && c.advice != nil && !c.withdrawn {
 		a.Through = c.advice.Through
+	}
+	if ahead := as.advisedAhead(id).Max(as.arrived(id)); ahead != (entry.Total{}) {
+		a.Unspent = unspent(as.table.Find(id).Available, ahead)
+		a.Spent = ahead.Minus(entry.Total{Lo: uint64(a.Unspent)})
 	}
 	return a
 }

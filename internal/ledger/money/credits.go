@@ -39,7 +39,7 @@ func hashTotal(id entry.Account, t entry.Total) uint64 {
 	return mix(t.Lo^0x6a09e667f3bcc908, (t.Hi<<32^t.Hi>>32^uint64(id))*0xbb67ae8584caa73b+1)
 }
 
-// credit changes an account's final credits. At home it can spend the greater of those and its advised ones.
+// credit changes an account's final credits. At home it can spend the greatest of those, its arrived and its advised ones.
 func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total) {
 	i := as.table.Index(id)
 	before := as.credits.at(i)
@@ -47,6 +47,10 @@ func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total)
 	as.credits.set(i, id, after)
 	if id.Home() != as.home {
 		return
+	}
+	if as.Arrivals != nil {
+		was, is := as.Arrivals.Settle(id, more)
+		before, after = before.Plus(was), after.Plus(is)
 	}
 	if c := as.cleared.table.Find(id); c != nil && c.advice != nil {
 		before, after = before.Max(c.total), after.Max(c.total)
