@@ -83,9 +83,16 @@ const (
 	Unfreeze               // allows them again
 	Cover                  // a restore brings money in at To, in place of credits that were spent and then lost
 	Release                // lets the outpost's accounts spend the dated payments that its Reach takes in
+	Choice                 // says when the outpost lets credits from others be spent; Memo is OnArrival or OnceFinal
 )
 
-var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release"}
+var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice"}
+
+// The memos of a Choice.
+const (
+	OnArrival = "on-arrival"
+	OnceFinal = "final"
+)
 
 // CoverMemo is the memo of every Cover. SettlementMemo marks a Withdrawal as paying back what its outpost has covered.
 const (

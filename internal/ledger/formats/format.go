@@ -58,7 +58,7 @@ func (f Format) LastKind() entry.Kind {
 	case f < V5:
 		return entry.Cover
 	}
-	return entry.Release
+	return entry.Choice
 }
 
 // Blocks is the newest version of blocks that an outpost of this format knows.
