@@ -49,7 +49,10 @@ type Entry struct {
 	// Set if its outpost had no clock that it could trust, as after a long power cut in a blackout. The entry may be much later than accepted_at.
 	DateInDoubt bool `protobuf:"varint,13,opt,name=date_in_doubt,json=dateInDoubt,proto3" json:"date_in_doubt,omitempty"`
 	// The bytes that the history hash covers besides the fields above, in hexadecimal. Most entries have none. See docs/formats/ledger.md.
-	Extra         string `protobuf:"bytes,14,opt,name=extra,proto3" json:"extra,omitempty"`
+	Extra string `protobuf:"bytes,14,opt,name=extra,proto3" json:"extra,omitempty"`
+	// A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
+	// payee's home sets it, in statements and in GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
+	SpendableBy   *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=spendable_by,json=spendableBy,proto3" json:"spendable_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +183,13 @@ func (x *Entry) GetExtra() string {
 		return x.Extra
 	}
 	return ""
+}
+
+func (x *Entry) GetSpendableBy() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SpendableBy
+	}
+	return nil
 }
 
 // Bound is a point in the history. A period includes the positions at both of its
@@ -2202,7 +2212,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\x93\x03\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xd2\x03\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -2219,7 +2229,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x02id\x18\v \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\f \x01(\tR\x05state\x12\"\n" +
 	"\rdate_in_doubt\x18\r \x01(\bR\vdateInDoubt\x12\x14\n" +
-	"\x05extra\x18\x0e \x01(\tR\x05extra\"\x9c\x01\n" +
+	"\x05extra\x18\x0e \x01(\tR\x05extra\x12=\n" +
+	"\fspendable_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vspendableBy\"\x9c\x01\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12=\n" +
@@ -2430,52 +2441,53 @@ var file_meridian_v1_reads_proto_goTypes = []any{
 var file_meridian_v1_reads_proto_depIdxs = []int32{
 	26, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
 	26, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
-	26, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	26, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
-	26, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
-	3,  // 5: meridian.v1.Coverage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	26, // 6: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
-	26, // 7: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
-	27, // 8: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 9: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	26, // 10: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	26, // 11: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	26, // 12: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	26, // 13: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
-	21, // 14: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	22, // 15: meridian.v1.LookUpKeysRequest.references:type_name -> meridian.v1.LookUpKeysRequest.Reference
-	23, // 16: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	26, // 17: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	24, // 18: meridian.v1.LookUpKeysResponse.paid_references:type_name -> meridian.v1.LookUpKeysResponse.Paid
-	1,  // 19: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	2,  // 20: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
-	26, // 21: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 22: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 23: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
-	0,  // 24: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	2,  // 25: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
-	26, // 26: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 27: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	27, // 28: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 29: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	14, // 30: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
-	1,  // 31: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 32: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	27, // 33: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 34: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	3,  // 35: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	1,  // 36: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 37: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	25, // 38: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 39: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 40: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	28, // 41: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	0,  // 42: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	26, // 2: meridian.v1.Entry.spendable_by:type_name -> google.protobuf.Timestamp
+	26, // 3: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	26, // 4: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
+	26, // 5: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
+	3,  // 6: meridian.v1.Coverage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	26, // 7: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
+	26, // 8: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
+	27, // 9: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 10: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
+	26, // 11: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	26, // 12: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	26, // 13: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	26, // 14: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
+	21, // 15: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	22, // 16: meridian.v1.LookUpKeysRequest.references:type_name -> meridian.v1.LookUpKeysRequest.Reference
+	23, // 17: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	26, // 18: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	24, // 19: meridian.v1.LookUpKeysResponse.paid_references:type_name -> meridian.v1.LookUpKeysResponse.Paid
+	1,  // 20: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	2,  // 21: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
+	26, // 22: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 23: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 24: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	0,  // 25: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
+	2,  // 26: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
+	26, // 27: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 28: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	27, // 29: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 30: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	14, // 31: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
+	1,  // 32: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 33: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	27, // 34: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 35: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	3,  // 36: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	1,  // 37: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 38: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	25, // 39: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 40: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 41: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	28, // 42: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	0,  // 43: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }

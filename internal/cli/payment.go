@@ -57,6 +57,9 @@ type paymentReport struct {
 	FinalAtPayee         bool      `json:"final_at_payee"`
 	ClearedAtPayee       bool      `json:"cleared_at_payee"`
 	Silent               []string  `json:"silent,omitempty"`
+	// SpendableBy is known only if the payee's home was asked.
+	SpendableBy time.Time    `json:"spendable_by,omitzero"`
+	Blackouts   []planReport `json:"planned_blackouts,omitempty"`
 
 	speed float64
 }
@@ -67,6 +70,11 @@ func acceptedText(at time.Time, inDoubt bool) string {
 		return at.UTC().Format(time.DateOnly) + " or later"
 	}
 	return words.Time(at)
+}
+
+// spendableText rounds up, so that the time is still one by which the credit could be spent.
+func spendableText(by time.Time) string {
+	return words.Time(by.Add(time.Second - 1).Truncate(time.Second))
 }
 
 func optionalTime(t *timestamppb.Timestamp) time.Time {
@@ -84,7 +92,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 		AcceptedAt: optionalTime(e.GetAcceptedAt()), DateInDoubt: e.GetDateInDoubt(), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
 		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
-		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt), ClearedAtPayee: p.ClearedAtPayee,
+		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt), ClearedAtPayee: p.ClearedAtPayee, SpendableBy: optionalTime(e.GetSpendableBy()),
 	}
 }
 
@@ -99,6 +107,7 @@ func (c *paymentCommand) Run(ctx context.Context, env *Env) error {
 	if r == nil {
 		return err
 	}
+	r.addBlackouts(ctx, env)
 	if printErr := env.Print(r, r.write); printErr != nil {
 		return printErr
 	}
@@ -127,9 +136,11 @@ func (r *paymentReport) write(w io.Writer) {
 		fmt.Fprintf(rows, "Position\t%d\n", r.Position)
 	}
 	switch expected := r.ExpectedSpendable; {
+	case !r.SpendableBy.IsZero():
+		fmt.Fprintf(rows, "Spendable\tby %s\n", spendableText(r.SpendableBy))
 	case r.ClearedAtPayee:
 		fmt.Fprintf(rows, "Spendable\tnow: %s has cleared it ahead of its entry\n", homeName(r.To))
-	case expected.IsZero() || expected.Equal(r.ExpectedFinalAtPayee):
+	case expected.IsZero():
 	case expected.Before(r.Clock):
 		fmt.Fprintf(rows, "Spendable\texpected since %s; word from %s is on its way\n", words.Time(expected), homeName(r.To))
 	default:
@@ -142,6 +153,7 @@ func (r *paymentReport) write(w io.Writer) {
 	if len(r.Silent) > 0 {
 		fmt.Fprintf(w, "\nIt waits for news from %s, which is overdue. The payment is safe meanwhile.\n", strings.Join(r.Silent, " and "))
 	}
+	r.writeBlackouts(w)
 }
 
 // expectation is when a payment should be final at an outpost, or the zero time if that is not known.

@@ -124,7 +124,7 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, payeePatience)
 	defer cancel()
 	there, _ := w.payee.GetPayment(ctx, &api.GetPaymentRequest{Id: r.ID}) // with no answer, it is not known to have arrived
-	r.PayeeSees = there.GetState()
+	r.PayeeSees, r.SpendableBy = there.GetState(), optionalTime(there.GetEntry().GetSpendableBy())
 	switch {
 	case there == nil && r.ClearedAtPayee:
 		r.State = api.StateSpendable

@@ -241,12 +241,12 @@ type statementWriter struct {
 }
 
 // The columns are fixed, since a feed can't wait to see how wide they must be.
-const statementLine = "%-20s  %-18s  %-9s  %14s  %-20s  %s"
+const statementLine = "%-20s  %-18s  %-9s  %14s  %-20s  %-20s  %s"
 
 func (w *statementWriter) write(entries []*api.Entry, before ...*api.TakenBack) error {
 	b := w.buffer[:0]
 	if w.text && !w.begun {
-		w.begun, b = true, fmt.Appendf(b, statementLine+"\n", "ACCEPTED", "ID", "STATE", "AMOUNT", "WHAT", "MEMO")
+		w.begun, b = true, fmt.Appendf(b, statementLine+"\n", "ACCEPTED", "ID", "STATE", "AMOUNT", "WHAT", "SPENDABLE BY", "MEMO")
 	}
 	for _, void := range before {
 		stream, err := w.encoder.Network.Outpost(void.Outpost)
@@ -286,6 +286,10 @@ func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row) []
 	if change > 0 {
 		amount = "+" + amount
 	}
-	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, e.State, amount, what, words.Printable(e.Memo))
+	spendable := ""
+	if row.SpendableBy != 0 {
+		spendable = spendableText(row.SpendableBy.UTC())
+	}
+	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, e.State, amount, what, spendable, words.Printable(e.Memo))
 	return append(append(b, strings.TrimRight(line, " ")...), '\n')
 }

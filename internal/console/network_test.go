@@ -69,6 +69,21 @@ func TestAConjunctionExcusesOnlyItsOwnTime(t *testing.T) {
 	h.await("#delays", "luna is out of contact.")
 }
 
+func TestHoldersHearOfAConjunctionDaysAheadAndSeeWhenACreditCleared(t *testing.T) {
+	t.Parallel()
+	l, _ := start(t, triangle())
+	h, c := signIn(t, l, "earth-1:2"), rig.Must(l.Client(network.Luna))(t)
+	defer c.Close()
+	begins := rig.Must(c.GetStatus(t.Context(), &api.GetStatusRequest{}))(t).Clock.AsTime().Add(9 * 24 * time.Hour)
+	rig.Must(c.PlanConjunction(t.Context(), &api.PlanConjunctionRequest{Start: timestamppb.New(begins), Duration: durationpb.New(time.Hour), Key: "k"}))(t)
+	h.await("#delays", "luna will be out of contact from")
+
+	pay(t, l, &api.Payment{From: "luna:1", To: h.account, AmountMinor: 7_00})
+	h.await("#arrivals", "7.00 from luna:1")
+	h.click(`#statement [data-id^="luna-"]`)
+	h.await("#statement", "Spendable by")
+}
+
 func TestNewsByADetourIsLateAndNotDark(t *testing.T) {
 	t.Parallel()
 	l, p := start(t, triangle())

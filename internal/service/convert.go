@@ -100,6 +100,7 @@ func (s *service) entry(row *ledger.Row) *api.Entry {
 		State:       row.State.String(),
 		DateInDoubt: row.DateInDoubt(entry.TimeOf(s.net.Genesis)),
 		Extra:       row.Extras.String(),
+		SpendableBy: stamp(row.SpendableBy),
 	}
 }
 

@@ -30,7 +30,13 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	var found ledger.Found
 	visible := false
 	err = s.await(ctx, wait, nil, func() (done bool, err error) {
-		found, err = scan(ctx, s, find)
+		found, err = scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) {
+			found, err := find(l)
+			rows := []ledger.Row{found.Row}
+			l.DateCredits(rows)
+			found.Row = rows[0]
+			return found, err
+		})
 		if visible = err == nil; errors.Is(err, ledger.ErrNotFound) {
 			return false, nil
 		}

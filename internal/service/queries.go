@@ -101,7 +101,9 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 			return l.Incoming(account, limit)
 		}
 		if in.Arrivals {
-			return l.Arrivals(account, limit)
+			page, err := l.Arrivals(account, limit)
+			l.DateCredits(page.Rows)
+			return page, err
 		}
 		if at.place == nil { // later pages leave out what has arrived since the first
 			if coverage, err = s.periodCoverage(l, at.period); err != nil {
@@ -109,6 +111,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 			}
 		}
 		page, err := l.Statement(account, at.period, at.place, limit)
+		l.DateCredits(page.Rows)
 		next = cursor{label: at.label, place: page.Next}.encode()
 		return page, err
 	})

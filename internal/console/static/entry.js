@@ -84,6 +84,7 @@ export function details(found, status, named, frozen) {
       ["To", named(entry.to)],
       ["Amount", money(entry.amount_minor)],
       ["Accepted", `${moment(entry.accepted_at)} UTC${orLater(entry)}`],
+      ["Spendable by", entry.spendable_by && `${moment(new Date(Math.ceil(instant(entry.spendable_by)) * 1000).toISOString())} UTC`],
       ["Position", entry.position !== "0" && count(entry.position)],
       ["Should be final here", state !== "final" && (found.expected_final_at ? `${moment(found.expected_final_at)} UTC` : "not known")],
       ["Memo", entry.memo && foreign(entry.memo)],

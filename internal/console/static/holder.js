@@ -6,13 +6,15 @@ import { FROZEN, money, orLater, progress, whenSpendable } from "./entry.js";
 import { showOverview } from "./overview.js";
 import { PayForm } from "./pay.js";
 import { poll, warnIfOld } from "./poll.js";
-import { date, list } from "./words.js";
+import { date, instant, list } from "./words.js";
 
 // Each costs a call every time that the page is brought up to date.
 const SHOWN_INCOMING = 5;
 const SHOWN_ARRIVALS = 5;
 // The most that are added up, since every row that is read counts against the token's share.
 const SUMMED_INCOMING = 200;
+// Holders hear of a planned conjunction this many seconds ahead, which covers the last monthly payday before it.
+const BLACKOUT_NOTICE = 31 * 86400;
 // Holders are many, so their pages ask less often than an operator's.
 export const HOLDER_POLL_MS = 2000;
 
@@ -79,6 +81,14 @@ function delays({ unheard, home }) {
   ];
 }
 
+// comingBlackouts tells of the planned conjunctions that have not begun, so that holders can pay ahead of them.
+function comingBlackouts({ outposts, now }) {
+  const coming = (plan) => instant(plan.start) > now && instant(plan.start) - now < BLACKOUT_NOTICE;
+  return outposts.flatMap((o) => (o.plans ?? []).filter(coming).map((plan) => note("",
+    `${o.name} will be out of contact from ${date(plan.start)} to ${date(plan.end)} UTC.`,
+    `Money to or from ${o.here ? "any other outpost" : "there"} will wait until that is over, so send it a few hours before. Payments within an outpost go on as usual.`)));
+}
+
 // holderPage builds the page, and gives the function that shows it a picture of the network.
 export function holderPage(session) {
   const name = session.claims.sub;
@@ -114,7 +124,7 @@ export function holderPage(session) {
   network.addEventListener("toggle", drawNetwork);
   return (picture) => {
     latest = picture;
-    refresh(byId("delays"), delays(picture));
+    refresh(byId("delays"), delays(picture), comingBlackouts(picture));
     drawNetwork();
   };
 }

@@ -20,6 +20,8 @@ type Row struct {
 	ID       entry.ID
 	Position entry.Position // in the history only
 	State    string         // in statements only
+	// SpendableBy is set in statements, for a credit whose payee's home knows by when it could be spent.
+	SpendableBy entry.Time
 }
 
 // TakenBack is the state and kind of a feed's row that is no entry, and stands for an api.TakenBack.
@@ -38,6 +40,9 @@ func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
 		Stamp: entry.Stamp(entry.TimeOf(e.Stamp.AsTime())), AcceptedAt: entry.TimeOf(e.AcceptedAt.AsTime()),
 		Amount: entry.Amount(e.AmountMinor), Memo: e.Memo,
 	}}
+	if e.SpendableBy != nil {
+		row.SpendableBy = entry.TimeOf(e.SpendableBy.AsTime())
+	}
 	for row.Kind.Valid() && row.Kind.String() != e.Kind {
 		row.Kind++
 	}
@@ -87,7 +92,7 @@ type Encoder struct {
 	// IDColumn gives the history's CSV a column of ids. Until a restore they follow from the outpost and number.
 	IDColumn bool
 
-	stamps, acceptances clock
+	stamps, acceptances, clearings clock
 }
 
 func (e *Encoder) byPosition() bool { return e.Account.None() && !e.ByID }
@@ -104,7 +109,7 @@ func (e *Encoder) Header() string {
 	case e.Account.None():
 		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,date_in_doubt\n"
 	}
-	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,date_in_doubt\n"
+	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by,date_in_doubt\n"
 }
 
 // Append appends one row.
@@ -142,6 +147,9 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	b = e.acceptances.append(append(b, ','), r.AcceptedAt)
 	if !e.Account.None() {
 		b = append(append(b, ','), words.Amount(r.Change(e.Account))...)
+		if b = append(b, ','); r.SpendableBy != 0 {
+			b = e.clearings.append(b, r.SpendableBy)
+		}
 	} else if e.IDColumn {
 		b = n.AppendID(append(b, ','), r.ID)
 	}
@@ -170,6 +178,9 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	b = e.acceptances.append(append(b, `,"accepted_at":"`...), r.AcceptedAt)
 	if !e.Account.None() {
 		b = strconv.AppendInt(append(b, `","change_minor":"`...), int64(r.Change(e.Account)), 10)
+		if r.SpendableBy != 0 {
+			b = e.clearings.append(append(b, `","spendable_by":"`...), r.SpendableBy)
+		}
 	} else if e.byPosition() {
 		b = n.AppendID(append(b, `","id":"`...), r.ID)
 	}
