@@ -10,6 +10,7 @@
 //	memory   whether the process is over its budget, and what that leaves of a bound
 //	table    a fast map from accounts to values
 //	warm     a hint that has the processor fetch memory ahead of its use
+//	watch    the index by which a change to an account wakes the reads that wait for it
 //	words    amounts, times and text as people write them
 //
 // knowntest marks the tests of known issues as expected to fail.

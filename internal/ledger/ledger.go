@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
@@ -65,6 +66,9 @@ type Config struct {
 	Runtime loop.Runtime
 	Log     *slog.Logger
 	Options Options
+
+	// Watches, if set, has the reads that wait for a change.
+	Watches *watch.Index
 
 	// OnReady is called, on any loop, when a step's background work has ended.
 	OnReady func()
@@ -127,8 +131,9 @@ type Ledger struct {
 	step    atomic.Pointer[step]
 	summary atomic.Pointer[Summary]
 	digest  uint64
-	// delivered belongs to the apply loop.
+	// delivered and standing belong to the apply loop.
 	delivered intake.Deliveries
+	standing  standing
 	// reached is the last step's stamp up to which all is final, or 0. It is only announced, and belongs to the apply loop.
 	reached  entry.Stamp
 	applying atomic.Uint64
@@ -151,6 +156,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	}
 	l.streams.Spare, l.streams.Doubts = l.spare, doubts.Part.In(l.parts)
 	l.streams.Spendable = spendable.Part.In(l.parts)
+	l.accounts.Watches = c.Watches
 	stamps := &l.order.Stamps
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
 	l.own = &paying.OwnStream{Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
@@ -310,6 +316,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	if err != nil {
 		return nil, err
 	}
+	l.wakeWatchers(c.kind)
 	return answer, l.updateDigest(c.kind)
 }
 

@@ -71,7 +71,7 @@ const reportLast = 8
 func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 	var l *ledger.Ledger
 	config := m.config
-	config.Dir = dir
+	config.Dir, config.Watches = dir, &m.state.watches
 	config.OnReady = func() {
 		m.digests.stepEnded()
 		m.wakeStepper()
@@ -93,6 +93,7 @@ func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 	m.clock.reach(l.Summary().Reading)
 	m.announcer.publish(l.Summary()) // it was confirmed before it was saved
 	m.onChange()
+	m.state.watches.WakeAll()
 	return nil
 }
 
@@ -121,6 +122,7 @@ func (m *machine) Close() {
 			m.log.Warn("closing the ledger", "err", err)
 		}
 		m.onChange()
+		m.state.watches.WakeAll()
 	}
 }
 

@@ -191,6 +191,7 @@ func (n *Node) Close() error {
 		err = l.Close()
 	}
 	n.changed.wake()
+	n.watches.WakeAll()
 	return errors.Join(err, n.release())
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/clock"
@@ -174,6 +175,9 @@ func (r *Replica) AdminLife() entry.Incarnation {
 
 // Changed gives a channel that is closed when the ledger next changes.
 func (r *Replica) Changed() <-chan struct{} { return r.changed.next() }
+
+// Watches has the reads that wait for the ledger to change. All are woken if it is replaced, or can no longer be read.
+func (r *Replica) Watches() *watch.Index { return &r.watches }
 
 // LogPaused reports whether this replica has stopped following its leader for
 // lack of space. Its ledger is out of date, so it can't answer reads.

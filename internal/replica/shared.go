@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -28,6 +29,7 @@ func (p place) openingsEnd() entry.Stamp { return entry.OpeningsEnd(entry.TimeOf
 
 // state is what the machine sets on the apply loop, and the other parts read from any loop.
 type state struct {
+	watches watch.Index
 	// ledger is nil while the Raft group replaces it.
 	ledger  atomic.Pointer[ledger.Ledger]
 	leading atomic.Bool

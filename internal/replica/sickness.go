@@ -146,5 +146,6 @@ func (r *Replica) releaseCallers() {
 	r.givingUp.set(giveUp)
 	if giveUp || g.CutOff || g.LogPaused {
 		r.changed.wake() // the ledger will not change
+		r.watches.WakeAll()
 	}
 }

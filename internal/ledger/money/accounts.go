@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/base/watch"
 )
 
 // Account holds running totals, so that a balance costs the same however many
@@ -58,6 +59,9 @@ type Totals struct {
 // Accounts is every account that a held entry names, at any outpost.
 type Accounts struct {
 	Totals
+	// Watches, if set, hears of every account that changes.
+	Watches *watch.Index
+
 	// Arrivals is nil while no account has credits that cleared on arrival. Nothing may be unsettled unless it is.
 	Arrivals Arrivals
 

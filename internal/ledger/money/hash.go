@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/watch"
 )
 
 // change names a changed account both ways, since finding its id again would miss the cache.
@@ -19,6 +20,7 @@ func (as *Accounts) change(id entry.Account) *Account {
 	i := as.table.Index(id)
 	a := as.table.Values().Edit(i)
 	if !a.changing {
+		as.Watches.Changed(watch.Account(id))
 		as.sum -= a.hash(id)
 		a.changing, as.changed = true, append(as.changed, change{id, int32(i)})
 	}
