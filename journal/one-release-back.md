@@ -69,7 +69,7 @@ An old folder's identity is kept word for word, since it names the witness, and 
 | Issue | Outcome |
 |---|---|
 | An old cursor after a forgotten restore | Ended. This release always puts the cuts in a cursor. An older cursor is refused with what to do, which [is the only right answer](bugs/old-cursor-refused-after-forgotten-restore.md) |
-| The third release's batch key | Kept. Refusing whatever may be such a key [also refuses batches that are new](bugs/released-batch-key-pays-again.md) |
+| The third release's batch key | Kept then, and fixed since. Refusing whatever may be such a key [also refuses batches that are new](bugs/released-batch-key-pays-again.md) |
 | A tail after the third release's restore | Kept. The two histories leave the same data, so a refusal would lose an acknowledged payment in one of them |
 
 ## What a tester tried

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/copies"
 	"meridian.example/meridian/internal/replica/folder"
@@ -28,6 +29,7 @@ type restoreBackupCommand struct {
 	localReplica
 	KeepTokens bool     `help:"Leave the copy's tokens working, but for the admin folder's. --revoke must name all whose revocation it lacks. If another outpost heard of one more, all are ended."`
 	Revoke     []string `placeholder:"ID" help:"Tokens that were revoked after the copy was made."`
+	CalledLost string   `enum:",remake,drop" default:"" placeholder:"remake|drop" help:"What to do with a last disk's payments that a restore by the third release called lost. Give it when the restore stops and asks."`
 	consent
 }
 
@@ -253,7 +255,7 @@ func (c *restoreBackupCommand) firstCommand() (restore ledger.Restore, operator 
 	life := closing.NewLife(rand.Uint64())
 	operator = folder.OperatorClaims(0, life)
 	operator.ID = token.OfRestore(life)
-	restore = ledger.Restore{Life: life, Rank: uint64(max(time.Now().UnixNano(), 0))}
+	restore = ledger.Restore{Life: life, Rank: uint64(max(time.Now().UnixNano(), 0)), Ruling: recovery.Ruling(c.CalledLost)}
 	restore.Operator = &ledger.Token{ID: ledger.TokenID(operator.ID), Role: string(operator.Role), Label: token.RestoreLabel, Issued: time.Now(), Expires: operator.Expires}
 	for _, text := range c.Revoke {
 		id, err := token.ParseID(strings.TrimSpace(text))

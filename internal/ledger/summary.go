@@ -20,7 +20,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.Refuted, l.streams.CommonFormat
 	s.Accounts, s.NameBytes, s.Summary = l.accounts.Len(), l.accounts.NameBytes(), l.adviser.Summary()
 	s.Owed, s.HeldAtPromise = l.accounts.Covered-l.accounts.Settled, st.HeldAtPromise
-	s.Revoked, s.Tallies = st.Revoked, st.RevokedAt
+	s.Revoked, s.Tallies, s.AwaitsRuling = st.Revoked, st.RevokedAt, st.AwaitsRuling()
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts
 	s.Unreadable = l.streams.DescribeUnreadable(l.format.Get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {

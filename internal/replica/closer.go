@@ -141,7 +141,7 @@ func (c *closer) move() {
 	leader := closing.Leader{
 		Home: c.home, Closings: s.Closings, Rank: s.Rank, Peers: peers,
 		Streams: s.View, Unchecked: s.Unchecked, HeldAtPromise: s.HeldAtPromise, Refuted: s.Refuted, Random: c.random, Wall: c.wall(),
-		Rehearse: l.Rehearse, TailAfter: l.TailAfter,
+		Rehearse: l.Rehearse, TailAfter: l.TailAfter, AwaitsRuling: s.AwaitsRuling,
 	}
 	move, wait, err := leader.Next()
 	if c.check(err) != nil {
@@ -178,6 +178,8 @@ var awaited = map[closing.Reason]string{
 	closing.Contradicted: "stopped, since the copy here and the one at %s hold different entries of %s's stream" + chooseASide,
 	closing.Disputed:     "stopped, since the final history at %s contradicts the others; restore that outpost too",
 	closing.Unfunded:     "stopped, since %s has spent money that the final history has no room for, which only a fork can cause; restore that outpost from its peers",
+	closing.Unruled: "stopped, since the last disk of %s has payments that a restore by the third release called lost; " +
+		"restore it again with --called-lost (docs/runbook.md, \"Payments that the third release called lost\")",
 }
 
 // progress says what a closing is waiting for. Only the leader reads statuses, so only the leader knows.

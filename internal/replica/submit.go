@@ -18,6 +18,9 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 	if err == nil {
 		proposal, err = ledger.Prepare(b, r.home, len(r.net.Outposts))
 	}
+	if l := r.ledger.Load(); err == nil && l != nil && proposal.Size() > 0 {
+		proposal, err = l.StopOldBatch(b, proposal)
+	}
 	switch {
 	case err != nil:
 		done(ledger.Receipt{}, err)

@@ -16,11 +16,12 @@ A mark in the life, which needs no closer, fails too: a closer of the third rele
 
 **Cost.** None.
 
-## Still open: a restore that the third release made
+## A restore that the third release made
 
 Let that release restore Mars, in one history from a backup and in the other from the last disk, and let the new life die before any entry of it has left. That release sends nothing of a tail, so the closing,
 the peers and the last disk are the same in both. In the first history the payment was lost, and its payer may have paid in some other way. In the second Mars had said that it was made again, and it is on the disk.
 So any rule pays one twice or loses the other.
 
-The payment is kept. That release's manual says that its `lost` doesn't prove that no money moved, and that the request must be sent again with its key, which pays once in both histories.
-`ledger.TestKnownIssueATailBringsBackWhatTheThirdReleasesRestoreCalledLost` shows it.
+The fourth release kept the payment. That was a guess, and the operator knows which restore it was. So the restore now stops before it accepts a closing,
+and `backup restore --called-lost` gives the answer. It stops only then, because entries that come back from the peers can settle the question first.
+A model made this change. `restoring.TestATailBringsBackWhatWasCalledLostOnlyOnAnOperatorsWord` and `closing.TestNoClosingIsAcceptedWhileATailAwaitsARuling` show it.

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -75,7 +74,7 @@ func storedByTheThirdRelease(t *testing.T) (*World, *Machine) {
 }
 
 // That release stored the same for a holder's batch as for a gateway's, whose key is now used up for all payers.
-func TestKnownIssueABatchOfTheThirdReleasePaysAgainWithOtherPayers(t *testing.T) {
+func TestABatchOfTheThirdReleaseIsNotPaidAgainWithOtherPayers(t *testing.T) {
 	w, m := storedByTheThirdRelease(t)
 	m.Start()
 	w.ledgerOf(m)
@@ -84,7 +83,7 @@ func TestKnownIssueABatchOfTheThirdReleasePaysAgainWithOtherPayers(t *testing.T)
 	w.Require(w.answersTo(again)[0].Replayed, "the batch is not in the stored data")
 	again.Requests[0].From, again.Requests[1].From = entry.NewAccount(Near, 10), entry.NewAccount(Near, 11)
 	got := w.answersTo(again)[0]
-	knowntest.ExpectFailure(t, got.Reason == ledger.KeyReused, "with other payers it gets %+v", got)
+	w.Require(got == ledger.Answer{Outcome: ledger.Invalid, Reason: ledger.KeyReused}, "with other payers it gets %+v", got)
 }
 
 // The stored replica's peers had last reported format 3, and only it is started.

@@ -44,6 +44,8 @@ type Leader struct {
 	Unchecked []bool
 	// HeldAtPromise is the length of each stream when this outpost last promised a ballot, or nil.
 	HeldAtPromise []entry.Number
+	// AwaitsRuling says that this outpost's tail has entries which only an operator can tell it to make again.
+	AwaitsRuling bool
 	// Refuted has a bit for each stream whose latest piece contradicted the entries that are held.
 	Refuted uint64
 	Random  func() uint64
@@ -73,6 +75,7 @@ const (
 	Contradicted // they hold other entries of the Stream than this outpost does
 	Disputed     // they have made entries final that no cut can keep
 	Unfunded     // they have spent money that no lost credit can explain
+	Unruled      // their tail awaits an operator's ruling
 )
 
 // Wait is why there is no move. It is zero if no closing is under way.
@@ -103,6 +106,9 @@ func (l *Leader) Next() (*Move, Wait, error) {
 		return nil, Wait{}, nil
 	}
 	move, wait, err := l.next()
+	if move != nil && move.Accept != nil && l.AwaitsRuling { // by now the peers have sent all that could have settled it
+		return nil, Wait{Reason: Unruled, Outposts: []entry.Outpost{l.Home}}, nil
+	}
 	if move != nil {
 		move.LastClosing = l.Closings.ID()
 	} else if err == nil {

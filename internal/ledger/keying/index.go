@@ -1,6 +1,8 @@
 package keying
 
 import (
+	"sync/atomic"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/money"
@@ -23,6 +25,8 @@ type Index struct {
 	Streams  *streams.Held
 	Recovery *recovery.State
 	Work     *int
+	// NoneBeforeFormat4 remembers that the outpost accepted no request before that format. It only saves searches.
+	NoneBeforeFormat4 atomic.Bool
 	// scratch is space for the keys that are fetched together.
 	scratch []keys.Key
 	// nextRanks has the ranks that the build of guards has reached, from Format3 on. It only

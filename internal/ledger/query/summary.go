@@ -64,8 +64,9 @@ type Summary struct {
 	Rank                   uint64
 	// Unchecked is by stream, or nil: the peers have yet to confirm what the backup has of it.
 	Unchecked []bool
-	// HeldAtPromise is as in closing.Leader.
+	// HeldAtPromise and AwaitsRuling are as in closing.Leader.
 	HeldAtPromise []entry.Number
+	AwaitsRuling  bool
 	// Refuted has a bit for each stream whose latest piece contradicted the entries that are held.
 	Refuted uint64
 	// V1Restores is by stream, or nil. Restorations are this outpost's own, oldest first.

@@ -17,6 +17,8 @@ type TailState struct {
 	TailMarks uint64          `json:",omitempty"`
 	Noting    bool            `json:",omitempty"`
 	Numbered  []entry.Account `json:",omitempty"`
+	// Ruling is that of the last Restore.
+	Ruling Ruling `json:",omitempty"`
 	// Tail lasts from the Restore until the outpost serves again.
 	Tail *Tail `json:",omitempty"`
 }
@@ -34,6 +36,23 @@ type Tail struct {
 	Keyed entry.Number `json:",omitempty"`
 	// Overlooked counts its last entries that a closing has gone on without. They only give keys back.
 	Overlooked int `json:",omitempty"`
+	// Doubted is the first number that a closing of format 3 called lost, or 0. That closing doesn't say whether its life had this tail.
+	Doubted entry.Number `json:",omitempty"`
+}
+
+// Ruling is an operator's word on the doubted entries of a tail. With none, the restore stops and asks for it.
+type Ruling string
+
+// The rulings.
+const (
+	Remake Ruling = "remake"
+	Drop   Ruling = "drop"
+)
+
+// AwaitsRuling reports whether doubted entries would be made again if the restore went on.
+func (s *State) AwaitsRuling() bool {
+	t := s.Tail
+	return s.Closing.Recovering && s.Ruling == "" && t != nil && t.Doubted != 0 && t.Told.Last >= t.Doubted
 }
 
 // Live is how many of its entries may be made again. They end with a whole batch.

@@ -33,6 +33,8 @@ type Restore struct {
 	Operator *tokens.Token `json:",omitempty"`
 	// From is the standing of the copy that the restore begins with.
 	From *recovery.Standing `json:",omitempty"`
+	// Ruling settles the entries of a tail that a restore by format 3 may or may not have had.
+	Ruling recovery.Ruling `json:",omitempty"`
 	// V1ID is set in place of Life by format 1.
 	V1ID uint64 `json:"Era,omitempty"`
 }
@@ -88,7 +90,8 @@ func (rc *Restorer) Restore(r *Restore) error {
 		return nil
 	}
 	rc.beginLife(r.Life, r.Rank)
-	s.From = r.From
+	s.From, s.Ruling = r.From, r.Ruling
+	rc.followRuling()
 	rc.Keeper.Restore(r.Life, r.KeepTokens, r.Operator)
 	rc.Keeper.CountKept()
 	return nil

@@ -56,22 +56,42 @@ func (rc *Restorer) setTailAside() error {
 // tailOutlives follows a cut that opened another life than this one. That life may have come from
 // the same disk, so the tail stays as long as the entries that it follows do. It needs the lock.
 // What that life lacked of it has been called lost, and may have been covered, so it is never made again.
-// Unless told is set, the cut doesn't say what that was, and has no covers.
+// Unless told is set, the cut doesn't say what that was, and only an operator can.
 func (rc *Restorer) tailOutlives(cut closing.Cut, told bool) {
 	s := rc.State
-	if s.Tail != nil && told && cut.Count+cut.Remade < s.Tail.After+entry.Number(s.Tail.Live()) {
+	if told {
+		rc.overlookAfter(cut.Count + cut.Remade)
+	} else if s.Tail != nil && s.Tail.Doubted == 0 && rc.Format.Get() >= formats.V5 {
 		t := *s.Tail
-		more := t.Live() - int(max(cut.Count+cut.Remade, t.After)-t.After)
-		if t.Overlooked += more; t.Live() == 0 || t.Told.Last == 0 {
-			t.Told.Last = 0
-		} else {
-			t.Told.Last -= entry.Number(more)
-		}
-		s.Tail = &t
+		t.Doubted, s.Tail = cut.Count+1, &t
+		rc.followRuling()
 	}
 	if s.Tail != nil && (cut.Count < s.Tail.After || rc.Format.Get() < formats.V4) {
 		rc.Log.Warn("the last disk's newest entries are dropped, since an earlier restore went on without them", "entries", len(s.Tail.Entries))
 		s.Tail = nil
+	}
+}
+
+// overlookAfter keeps the tail's entries after a number from being made again. It needs the lock.
+func (rc *Restorer) overlookAfter(last entry.Number) {
+	s := rc.State
+	if s.Tail == nil || last >= s.Tail.After+entry.Number(s.Tail.Live()) {
+		return
+	}
+	t := *s.Tail
+	more := t.Live() - int(max(last, t.After)-t.After)
+	if t.Overlooked += more; t.Live() == 0 || t.Told.Last == 0 {
+		t.Told.Last = 0
+	} else {
+		t.Told.Last -= entry.Number(more)
+	}
+	s.Tail = &t
+}
+
+// followRuling drops the doubted entries if the operator has said so. It needs the lock.
+func (rc *Restorer) followRuling() {
+	if t := rc.State.Tail; t != nil && t.Doubted != 0 && rc.State.Ruling == recovery.Drop {
+		rc.overlookAfter(t.Doubted - 1)
 	}
 }
 

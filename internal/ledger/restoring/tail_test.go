@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/recovery"
 )
 
 // Mars's last disk is of format 2. It has one committed payment, and a tail of three, of which the last spends a credit from Earth.
@@ -98,30 +98,56 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 }
 
 // remadeAfter restores a last disk whose one payment an earlier closing, with that ID, has called lost. Its cut has only the
-// fields that the third release stores. It gives the number of payments that are made again.
-func remadeAfter(t *testing.T, earlier uint64) entry.Number {
-	const life = 7
+// fields that the third release stores. It gives the number of payments that are made again, unless the restore stops.
+// The restore is started with each ruling in turn, and the earlier closing is learned after the first.
+func remadeAfter(t *testing.T, earlier uint64, rulings ...recovery.Ruling) (remade entry.Number, stopped bool) {
 	o := NewOutpost(t, Mars)
 	o.Tick(time.Second)
 	o.Commit(ledger.TailMark(), nil)
 	id := entry.ID{Stream: Mars, Number: o.Pay(Account(Mars, 1), Account(Mars, 2), 1).Number}
-	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
-	for i, opens := range []entry.Incarnation{life + 1, life} {
+	learn := func(closingID uint64, opens entry.Incarnation) {
 		cuts := []closing.Cut{{Stream: Mars, Count: AccountsEach, Opens: opens, Floor: entry.Stamp(o.Clock)}}
-		decided := &closing.Closing{ID: earlier << i, Cuts: cuts, Needs: make([]closing.Prefix, 3)}
+		decided := &closing.Closing{ID: closingID, Cuts: cuts, Needs: make([]closing.Prefix, 3)}
 		Must(t, o.Control(ledger.Control{Move: &closing.Move{LastClosing: o.Summary().Closings.ID(), Learn: decided}}))
 		Want(t, "whether the id is lost", o.Summary().Closings.Lost(id), true)
 	}
+	life := entry.Incarnation(7)
+	for i, ruling := range rulings {
+		life++
+		if Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: life, Ruling: ruling}})); i == 0 {
+			learn(earlier, 99)
+		}
+	}
+	o.UntilSnapshot()
+	if o.Crash(); o.Summary().AwaitsRuling {
+		return 0, true
+	}
+	learn(earlier<<1, life)
 	o.Tick(time.Second)
 	o.Tick(time.Second)
-	return o.Count(Mars) - AccountsEach
+	return o.Count(Mars) - AccountsEach, false
 }
 
-func TestATailBringsBackNothingThatARestoreDuringAnUpgradeCalledLost(t *testing.T) {
-	Want(t, "the lost payments that are made again", remadeAfter(t, 2), 0)
-}
-
-func TestKnownIssueATailBringsBackWhatTheThirdReleasesRestoreCalledLost(t *testing.T) {
-	remade := remadeAfter(t, 1)
-	knowntest.ExpectFailure(t, remade == 0, "%d lost payments were made again", remade)
+// The third release drew odd IDs, and its closings are the same whether it had the last disk or not.
+func TestATailBringsBackWhatWasCalledLostOnlyOnAnOperatorsWord(t *testing.T) {
+	for name, c := range map[string]struct {
+		earlier uint64
+		rulings []recovery.Ruling
+		remade  entry.Number
+		stopped bool
+	}{
+		"a restore during an upgrade":   {2, []recovery.Ruling{""}, 0, false},
+		"which no word overrules":       {2, []recovery.Ruling{recovery.Remake}, 0, false},
+		"the third release's":           {1, []recovery.Ruling{""}, 0, true},
+		"started again with no word":    {1, []recovery.Ruling{recovery.Remake, ""}, 0, true},
+		"told at once to drop":          {1, []recovery.Ruling{recovery.Drop}, 0, false},
+		"started again, told to drop":   {1, []recovery.Ruling{"", recovery.Drop}, 0, false},
+		"started again, told to remake": {1, []recovery.Ruling{"", recovery.Remake}, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			remade, stopped := remadeAfter(t, c.earlier, c.rulings...)
+			Want(t, "the lost payments that are made again", remade, c.remade)
+			Want(t, "whether the restore stops", stopped, c.stopped)
+		})
+	}
 }
