@@ -39,6 +39,7 @@ type (
 	Proposals   = request.Proposals
 	Reason      = request.Reason
 	Receipt     = request.Receipt
+	ReleaseTime = request.ReleaseTime
 	Request     = request.Request
 )
 
@@ -64,6 +65,8 @@ const (
 	PayeeNameMismatch = request.PayeeNameMismatch
 	PayerChanged      = request.PayerChanged
 	PossibleDuplicate = request.PossibleDuplicate
+	ReleaseInPast     = request.ReleaseInPast
+	ReleaseTooFar     = request.ReleaseTooFar
 	Refused           = request.Refused
 	UnknownAccount    = request.UnknownAccount
 	UnknownPayee      = request.UnknownPayee
@@ -72,11 +75,14 @@ const (
 
 // These are package request's.
 var (
-	ErrBadBatch     = request.ErrBadBatch
-	ErrRevoked      = request.ErrRevoked
-	ErrStaleVerdict = request.ErrStaleVerdict
-	Prepare         = request.Prepare
-	ValidKey        = request.ValidKey
+	ErrBadBatch        = request.ErrBadBatch
+	ErrNoDatedPayments = request.ErrNoDatedPayments
+	ReleaseAfter       = request.ReleaseAfter
+	ReleaseAt          = request.ReleaseAt
+	ErrRevoked         = request.ErrRevoked
+	ErrStaleVerdict    = request.ErrStaleVerdict
+	Prepare            = request.Prepare
+	ValidKey           = request.ValidKey
 )
 
 //nolint:revive // These are package intake's.

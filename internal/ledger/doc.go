@@ -15,6 +15,7 @@
 //	query      reads, and the Summary that the links may tell
 //	restoring  applies restores and the moves of a closing
 //	paying     answers batches, and extends the own stream
+//	dating     dated payments, and their release
 //	keying     each key's first answer, and guards for keys that were lost
 //	advising   credit advices for an outpost that is far behind
 //	recovery   the state of forks and restores: whether the outpost may serve

@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
@@ -45,6 +46,7 @@ const (
 	keysDir    = "keys"
 	historyDir = "history"
 	backlogDir = "backlog"
+	datedDir   = "dated"
 )
 
 // Config is what a ledger is opened with.
@@ -95,6 +97,7 @@ type Options struct {
 	Store       streamstore.Options
 	Keys        keys.Options
 	History     history.Options
+	Dated       dating.Options
 }
 
 // Ledger is one replica's copy of the state machine. It wires the packages together
@@ -124,6 +127,7 @@ type Ledger struct {
 	ingester *intake.Ingester
 	restorer *restoring.Restorer
 	adviser  *advising.Adviser
+	releaser *dating.Releaser
 	keeper   *revoking.Keeper
 	upkeep   upkeep
 	debts    paying.Debts
@@ -137,6 +141,8 @@ type Ledger struct {
 	// reached is the last step's stamp up to which all is final, or 0. It is only announced, and belongs to the apply loop.
 	reached  entry.Stamp
 	applying atomic.Uint64
+	// moreDue says that the last step left dated payments to release.
+	moreDue atomic.Bool
 	// work counts what a restart would have to do again.
 	work   int
 	saving atomic.Bool
@@ -159,7 +165,8 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	l.accounts.Watches = c.Watches
 	stamps := &l.order.Stamps
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
-	l.own = &paying.OwnStream{Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
+	l.releaser = &dating.Releaser{State: dating.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
+	l.own = &paying.OwnStream{Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.batches = &paying.Applier{
 		Log: l.log, Format: format, Work: &l.work, Debts: &l.debts,
@@ -219,6 +226,11 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if l.streams.Archive, err = history.OpenArchive(l.fs, l.fs.PathJoin(c.Dir, historyDir), c.Options.History, saved.Tip); err != nil {
 		return err
 	}
+	datedOptions := c.Options.Dated
+	datedOptions.Calendar.Seed = keyOptions.Seed
+	if err := l.releaser.Open(l.fs, l.fs.PathJoin(c.Dir, datedDir), datedOptions, l.mu.RLocker()); err != nil {
+		return err
+	}
 	l.streams.Backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), l.Outposts, cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
 	l.streams.View, l.streams.Tip = l.streams.Store.View(), saved.Tip
 	l.streams.StartFinalizer(l.accounts)
@@ -249,7 +261,7 @@ func (l *Ledger) closeStores() (err error) {
 	if l.streams.Archive != nil {
 		err = errors.Join(err, l.streams.Archive.Close())
 	}
-	return err
+	return errors.Join(err, l.releaser.Close())
 }
 
 // Apply applies a committed command. The tag is nil except on the replica that

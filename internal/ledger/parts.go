@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/roster"
@@ -13,6 +14,7 @@ var parts = []part.Kind{
 	roster.Part,
 	shipping.Part,
 	doubts.Part,
+	dating.Part,
 	spendable.Part,
 }
 

@@ -76,16 +76,17 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	l.mu.Lock()
 	accounts, streams, keys := l.accounts.Copy(l.mu.RLocker()), l.streams.Store.Checkpoint(), l.keys.Checkpoint()
 	credits, encodeParts := l.accounts.CopyCredits(l.mu.RLocker()), l.parts.Freeze()
+	dated := l.releaser.Checkpoint()
 	l.mu.Unlock()
 
 	release := func() error {
 		defer l.saving.Store(false)
 		keys.Release()
-		return errors.Join(streams.Release(), archive.Release())
+		return errors.Join(streams.Release(), archive.Release(), dated.Release())
 	}
 	l.upkeep.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
-		var files [3][]disk.File
+		var files [4][]disk.File
 		if saved.Streams, files[0], err = streams.Save(); err != nil {
 			return err
 		}
@@ -95,7 +96,10 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if files[2], err = archive.Sync(saved.Tip); err != nil {
 			return err
 		}
-		for i, dir := range []string{streamsDir, keysDir, historyDir} {
+		if files[3], err = dated.Sync(); err != nil {
+			return err
+		}
+		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir} {
 			for _, f := range files[i] {
 				snapshot.Files = append(snapshot.Files, disk.File{Name: path.Join(dir, f.Name), Size: f.Size})
 			}

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/order"
@@ -30,7 +31,9 @@ type finality struct {
 	reached entry.Stamp
 	// summed is the work on advices, which shares the job.
 	summed advising.Summed
-	err    error
+	// dated is the work on dated payments, which follows the merge.
+	dated *dating.Filed
+	err   error
 }
 
 // Ready reports whether a Step could be applied without waiting.
@@ -47,7 +50,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 		return false, false
 	}
 	in, final := s.ingest(), s.final()
-	return in.More || final.More || final.summed.More || s.guarding, len(in.Seen)+len(in.Held)+len(final.Flows) > 0
+	return in.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+len(final.Flows) > 0
 }
 
 func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
@@ -62,6 +65,9 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	}
 	if err == nil {
 		err = l.keys.BuildGuards()
+	}
+	if err == nil {
+		err = l.releaseDue()
 	}
 	if err == nil {
 		last := l.order.Reading
@@ -112,7 +118,13 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	}
 	known, tip, sum := l.order.Heard, l.streams.Tip, l.adviser.Begin(next.Limit)
 	s.ingest = loop.Start(l.config.Loops.Ingest, func() intake.Result { return l.ingester.Ingest(next, known) }, done)
+	file := l.releaser.Begin()
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
+		defer func() {
+			if f.err == nil {
+				f.dated, f.err = file(f.Dated)
+			}
+		}()
 		if f.summed, f.err = sum(); f.err != nil || summary.Fork != "" || summary.Answer.Frozen() {
 			f.Tip = tip
 			return f
@@ -207,6 +219,9 @@ func (l *Ledger) takeEffect(in *intake.Result, final *finality) error {
 	l.streams.NoteRefuted(&in.OfferResult)
 	l.settle(final.Step)
 	l.reached = final.reached
+	if err := l.releaser.Install(final.dated, final.reached); err != nil {
+		return err
+	}
 	l.adviser.Install(&final.summed, final.reached)
 	l.work += final.summed.Entries / summedPerWork
 	if final.reached >= l.recovery.Shown {

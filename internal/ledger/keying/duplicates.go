@@ -111,7 +111,7 @@ func (s guardSeries) key(rank int) keys.Key {
 func (k *keyless) appendSeries(dst []guardSeries, e *entry.Entry, format formats.Format) []guardSeries {
 	r := request.Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}
 	switch {
-	case e.Kind == entry.Freeze && format < formats.V4, e.Kind == entry.Unfreeze && format < formats.V3:
+	case e.Kind == entry.Freeze && format < formats.V4, e.Kind == entry.Unfreeze && format < formats.V3, e.Kind == entry.Release:
 		return dst
 	case e.Kind == entry.Open:
 		unnumbered := r

@@ -13,8 +13,10 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/oldtest"
+	"meridian.example/meridian/internal/storage/calendar"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
@@ -88,7 +90,7 @@ func (o *Outpost) Start() {
 		FS: o.FS, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.Self, Genesis: GenesisTime, Openings: network.Listed(openings), Founded: o.Founded,
 		Loops: ledger.NewLoops(o.process), Runtime: o.process, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
-			SnapshotWork: 3000, BacklogSpan: 20,
+			SnapshotWork: 3000, BacklogSpan: 20, Dated: dating.Options{PerStep: 7, Calendar: calendar.Options{InMemory: 16}},
 			Keys: keys.Options{MemtableKeys: 256}, History: history.Options{PointEvery: 64, BalancesEvery: 128},
 		},
 		OnReady:    func() {},

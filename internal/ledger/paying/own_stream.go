@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/money"
@@ -20,6 +21,7 @@ type OwnStream struct {
 	Accounts *money.Accounts
 	Streams  *streams.Held
 	Recovery *recovery.State
+	Releaser *dating.Releaser
 
 	// InDoubt says that the clock that dates new entries is in doubt. It is set for each command.
 	InDoubt bool
@@ -72,6 +74,9 @@ func (own *OwnStream) Book(e *entry.Entry) {
 // follow is what an entry does besides changing accounts.
 func (own *OwnStream) follow(e *entry.Entry) {
 	own.Stamps.Pass(e.Stamp)
+	if !e.Extras.None() {
+		own.Releaser.Book(e)
+	}
 	if e.Kind == entry.Open {
 		own.Recovery.NoteReopened(e)
 	}

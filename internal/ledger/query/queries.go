@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/keying"
@@ -35,6 +36,7 @@ type Queries struct {
 	streams  *streams.Held
 	recovery *recovery.State
 	parts    *part.Set
+	dated    *dating.State
 	caller   streamstore.Caller // or nil
 }
 
@@ -46,6 +48,7 @@ func New(
 	return &Queries{
 		Membership: held.Membership, mu: mu, format: format, summary: summary, closed: closed,
 		order: order, accounts: accounts, tokens: tokens, keys: keys, streams: held, recovery: recovery, parts: parts,
+		dated: dating.Part.In(parts),
 	}
 }
 
@@ -64,6 +67,8 @@ type moment struct {
 	archive  *history.Archive
 	backlog  *backlog.Sums
 	closings closing.Closings
+	// released says which dated payments to this outpost can be spent.
+	released entry.Reach
 	// cleared is set in a read about one account.
 	cleared clearedFor
 }
@@ -84,6 +89,7 @@ func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 func (qs *Queries) moment() moment {
 	ss := qs.streams
 	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
+	m.released = qs.dated.Reach()
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}
@@ -116,7 +122,10 @@ func (qs *Queries) Plans() []order.Plan {
 // Bytes is the disk space that the history and the keys take.
 func (qs *Queries) Bytes() (history, keys int64) {
 	at := qs.current()
-	history = at.view.Bytes()
+	qs.mu.RLock()
+	history = qs.dated.Bytes()
+	qs.mu.RUnlock()
+	history += at.view.Bytes()
 	for _, f := range at.archive.Files(at.tip) {
 		history += f.Size
 	}
@@ -125,10 +134,12 @@ func (qs *Queries) Bytes() (history, keys int64) {
 
 // Rehearse plays r from the end of the final history. It may take as long as making those entries final.
 func (qs *Queries) Rehearse(r history.Rehearsal) ([]history.Shortfall, error) {
-	qs.mu.Lock()
-	at, balances := qs.moment(), qs.accounts.OpenBalances(qs.mu.RLocker())
-	qs.mu.Unlock()
-	return r.Play(at.view, at.tip.Point, balances)
+	return dating.Rehearse(r, func() dating.Stage {
+		qs.mu.Lock()
+		defer qs.mu.Unlock()
+		at := qs.moment()
+		return dating.Stage{Held: at.view, Final: at.tip.Point, Balances: qs.accounts.OpenBalances(qs.mu.RLocker()), Calendar: qs.dated.Calendar()}
+	})
 }
 
 // Format is the outpost's format as of the last command applied. It takes no lock.

@@ -25,9 +25,15 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
 	e.Memo = strings.Clone(e.Memo) // or one row would keep all its block's memos alive
 	row := Row{Entry: e, Outpost: s, Number: n, Incarnation: m.closings.Incarnation(s, n), State: StateAccepted}
+	if e.Dated() && e.To.Home() == m.home {
+		row.Unreleased = s != m.home && n > m.tip.Counts[s] || !m.released.Releases(e.Extras.Fields().Release, e.Stamp, s == m.home)
+	}
 	switch {
 	case n <= m.tip.Counts[s]:
 		row.State = StateFinal
+	case row.Unreleased && s != m.home:
+		row.State = StateIncoming
+	case row.Unreleased:
 	case s != m.home && e.To == m.cleared.account && e.Stamp <= m.cleared.Through:
 		row.State = StateSpendable
 	case s != m.home:
@@ -51,7 +57,7 @@ func (qs *Queries) Balance(id entry.Account) (Balance, error) {
 	}
 	return Balance{
 		Name: qs.accounts.Name(a), Final: a.Final, PendingIn: a.In, PendingOut: a.Out,
-		AtHome: id.Home() == qs.Home, Available: a.Available, Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
+		AtHome: id.Home() == qs.Home, Available: a.Available, DatedIn: qs.dated.Waiting(id), Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
 		FinalPosition: qs.streams.Tip.Position,
 	}, nil
 }
@@ -83,7 +89,7 @@ func (qs *Queries) paymentAt(at moment, s entry.Outpost, n entry.Number) (Found,
 // tell whose advices matter, so these are read later than the moment, when finality may have taken an advice's place.
 func (qs *Queries) markCleared(at moment, rows []Row) {
 	awaited := func(row Row) bool { // the moment has judged the credits of the account that it is about
-		return row.State == StateIncoming && !row.To.None() && row.To.Home() == qs.Home && row.To != at.cleared.account
+		return row.State == StateIncoming && !row.Unreleased && !row.To.None() && row.To.Home() == qs.Home && row.To != at.cleared.account
 	}
 	if !slices.ContainsFunc(rows, awaited) {
 		return

@@ -56,7 +56,7 @@ type State uint8
 
 // The states of an entry.
 const (
-	StateAccepted  State = iota + 1 // acknowledged here; it credits no account here
+	StateAccepted  State = iota + 1 // acknowledged here; no account here can spend it
 	StateIncoming                   // from another outpost, and not final yet
 	StateSpendable                  // its payee here can spend it: it was acknowledged here, or an advice has cleared it
 	StateFinal
@@ -76,6 +76,8 @@ type Row struct {
 	// Position is set for final entries by Payment and History. Statements
 	// leave it out, as it costs a look-up in every stream.
 	Position entry.Position
+	// Unreleased says that it is a dated payment to an account here, which can't spend it yet.
+	Unreleased bool
 	// SpendableBy is a time by which its payee here could spend it, or 0. Only DateCredits sets it.
 	SpendableBy entry.Time
 }
@@ -85,9 +87,10 @@ type Balance struct {
 	Name                  string
 	Final                 entry.Amount
 	PendingIn, PendingOut entry.Total
-	// Available, Ahead and Frozen are known only if AtHome.
+	// Available, DatedIn, Ahead and Frozen are known only if AtHome.
 	AtHome        bool
 	Available     entry.Amount
+	DatedIn       entry.Amount
 	Ahead         money.Ahead
 	Frozen        bool
 	FinalPosition entry.Position

@@ -30,6 +30,10 @@ func (p *tailPlace) next() entry.Entry {
 	if e.Kind == entry.Open && slices.Contains(p.Numbered, e.To) {
 		e.To = entry.NewAccount(e.To.Home(), 0)
 	}
+	if fields := e.Extras.Fields(); e.Kind == entry.Release { // the payments that it reached may get later stamps
+		fields.Last = entry.AnyStamp
+		e.Extras = fields.Pack()
+	}
 	e.From, e.To = cmp.Or(p.renumbered[e.From], e.From), cmp.Or(p.renumbered[e.To], e.To)
 	return e
 }
@@ -164,7 +168,9 @@ func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) erro
 		rc.Keys.Keyless.Add(p.last, r.Recovered)
 	}
 	if p.goesOn(cut) {
-		rc.remake(p, authorize)
+		if err := rc.remake(p, authorize); err != nil {
+			return err
+		}
 		r.Remade += entry.Number(p.held - found)
 	}
 	if p.split != 0 { // an atomic batch may lie on both sides, and only its guards can then stop its retry
@@ -181,7 +187,7 @@ func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) erro
 
 // remake appends the rest of a tail, in whole batches. It stops where it can't tell who would get the money: at a payment to an
 // account whose opening another outpost has lost, and at the opening of an account that was paid, perhaps as someone else's.
-func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request.Reason) {
+func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request.Reason) error {
 	var paid []entry.Account
 	if rc.Format.Get() >= formats.V4 {
 		paid = rc.Accounts.PaidButNotOpen()
@@ -189,23 +195,27 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 	for inBatch := false; p.held < p.Live(); {
 		e := p.next()
 		if !inBatch && e.Extras.More() && !p.mayRemakeBatch(authorize) {
-			return
+			return nil
 		}
 		again, extras := requestFor(&e), e.Extras
 		var reason request.Reason
-		if e.Kind != entry.Cover {
+		if e.Kind != entry.Cover && e.Kind != entry.Release {
 			reason = authorize(&again)
 		}
 		if reason == request.InsufficientFunds && rc.Format.Get() >= formats.V4 { // it spent a credit that another outpost has lost
 			again.Request = request.Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.Accounts.Known(e.From).Available, Memo: entry.CoverMemo}
 			extras = entry.Extra{More: inBatch}.Pack()
 		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
-			return
+			return nil
 		}
 		made, _ := rc.Own.Append(&again.Request, extras)
 		p.take(made)
 		inBatch = extras.More()
+		if err := rc.Own.Releaser.CatchUp(); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 func requestFor(e *entry.Entry) request.Logged {

@@ -38,6 +38,11 @@ func (rc *Restorer) Rewind(to RewindTo) error {
 	}
 	rc.Mu.Lock()
 	defer rc.Mu.Unlock()
+	filed, kept := slices.Clone(rc.Streams.Tip.Counts), slices.Clone(r.tip.Counts)
+	filed[rc.Home], kept[rc.Home] = rc.Streams.OwnCount(), r.suffixes[rc.Home].kept
+	if err := rc.Own.Releaser.Rewind(rc.Streams.View, filed, kept); err != nil {
+		return err
+	}
 	moved := r.tip.Position != rc.Streams.Tip.Position
 	rc.Streams.Archive, rc.Streams.Tip = r.archive, r.tip
 	rc.Accounts.Unsettle(r.unsettled)

@@ -9,8 +9,8 @@ import (
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
-	"meridian.example/meridian/internal/ledger/spendable"
 	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/spendable"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 

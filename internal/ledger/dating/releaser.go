@@ -1,0 +1,184 @@
+package dating
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/storage/calendar"
+)
+
+// defaultPerStep takes about a millisecond, for which acknowledgements wait (journal/dated-payments.md).
+const defaultPerStep = 8192
+
+// Options sizes the releaser. Zero values are the defaults.
+type Options struct {
+	// PerStep is about the most payments that one Release takes from each of two lists. It decides
+	// entries, so it is part of the format, and only tests may set it.
+	PerStep  int
+	Calendar calendar.Options
+}
+
+// Releaser files dated payments, and moves their money between waiting and available.
+type Releaser struct {
+	*State
+	Home     entry.Outpost
+	Accounts *money.Accounts
+	perStep  int
+}
+
+// Open opens the calendar's files, after any snapshot has been loaded. The lock must exclude changes.
+func (r *Releaser) Open(fs vfs.FS, dir string, options Options, lock sync.Locker) (err error) {
+	r.calendar, err = calendar.Open(fs, dir, options.Calendar, r.manifest)
+	r.perStep, r.lock, r.manifest = cmp.Or(options.PerStep, defaultPerStep), lock, nil
+	return err
+}
+
+// Close closes the files, if they were opened.
+func (r *Releaser) Close() error {
+	if r.calendar == nil {
+		return nil
+	}
+	return r.calendar.Close()
+}
+
+// Checkpoint captures the files that go with a Freeze at the same moment.
+func (r *Releaser) Checkpoint() *calendar.Checkpoint { return r.calendar.Checkpoint() }
+
+// Book follows the accounts' booking of an own entry. A Release frees its money at the next CatchUp.
+func (r *Releaser) Book(e *entry.Entry) {
+	switch {
+	case e.Kind == entry.Release:
+		r.booked = e.Extras.Reach()
+		r.calendar.Add(ownRelease(e, r.Home))
+	case !e.Dated():
+		return
+	}
+	d := datedOf(r.Home, e)
+	record := recordOf(d)
+	r.filedSum += hashOf(d)
+	r.calendar.Add(record)
+	if record.List == paymentsTo(r.Home) && !releases(r.reach, &record) {
+		r.free(e.To, -e.Amount)
+	}
+}
+
+// free moves money from waiting to available, and a negative amount moves it back.
+func (r *Releaser) free(id entry.Account, amount entry.Amount) {
+	r.addWaiting(id, -amount)
+	r.Accounts.Spend(0, id, amount)
+}
+
+// Filed is the result of filing what a step has made final.
+type Filed struct {
+	filed calendar.Filed
+	sum   uint64
+	dated []history.Dated
+}
+
+// Begin gives a step's work, which runs without the lock. Its result is nil if there was none.
+func (r *Releaser) Begin() func(final []history.Dated) (*Filed, error) {
+	file, reach, unused := r.calendar.Begin(), r.reach, r.unused()
+	return func(final []history.Dated) (_ *Filed, err error) {
+		if unused && len(final) == 0 {
+			return nil, nil
+		}
+		f, records := &Filed{dated: final}, make([]calendar.Record, 0, len(final))
+		for i := range final {
+			if d := &final[i]; d.Stream != r.Home {
+				record := recordOf(d)
+				f.sum, records = f.sum+hashOf(d), append(records, record)
+				if record.List == paymentsTo(r.Home) && isOverdue(reach, &record) {
+					records = append(records, asOverdue(record))
+				}
+			}
+		}
+		f.filed, err = file(records)
+		return f, err
+	}
+}
+
+// Install gives effect to that work, once all up to the stamp reached is final, and then calls CatchUp.
+func (r *Releaser) Install(f *Filed, reached entry.Stamp) error {
+	if f != nil {
+		r.calendar.Install(f.filed)
+		r.filedSum, r.final = r.filedSum+f.sum, max(r.final, reached)
+		for i := range f.dated {
+			if d := &f.dated[i]; d.Stream != r.Home && !d.To.None() && d.To.Home() == r.Home {
+				r.addWaiting(d.To, d.Amount)
+				if r.reach.Releases(d.Release, d.Stamp, false) { // its Release has come back first, after a restore
+					r.free(d.To, d.Amount)
+				}
+			}
+		}
+	}
+	return r.CatchUp()
+}
+
+// between asks for all that may be released by to and not by from, each once.
+func (r *Releaser) between(from, to entry.Reach) (late, due calendar.Query) {
+	return calendar.Query{List: overdue, After: calendar.Place{Stamp: from.Final}, UpTo: calendar.Place{Stamp: to.Final}},
+		calendar.Query{List: paymentsTo(r.Home), After: placeOf(from), UpTo: placeOf(to)}
+}
+
+// Due gives the Reach of the Release that is due at a clock reading, or the zero Reach. more says that it had to stop short.
+func (r *Releaser) Due(now entry.Time) (to entry.Reach, more bool, err error) {
+	if r.unused() {
+		return to, false, nil
+	}
+	if to = r.reach; now >= to.Time {
+		to.Time, to.Last = now, entry.AnyStamp
+	}
+	to.Final = max(to.Final, r.final)
+	late, due := r.between(r.reach, to)
+	lastLate, moreLate, err := r.firstOf(late)
+	if err != nil {
+		return to, false, err
+	}
+	lastDue, moreDue, err := r.firstOf(due)
+	if err != nil || lastLate.Stamp == 0 && lastDue.Stamp == 0 {
+		return entry.Reach{}, false, err
+	}
+	if moreLate {
+		to.Final = lastLate.Stamp
+	}
+	if moreDue {
+		to.Time, to.Last = entry.Time(lastDue.At), lastDue.Stamp
+	}
+	return to, moreLate || moreDue, nil
+}
+
+// firstOf gives the place where one step's share of a query ends, which is zero if there are no records.
+func (r *Releaser) firstOf(q calendar.Query) (last calendar.Place, more bool, _ error) {
+	n := 0
+	for payment, err := range r.calendar.Scan(q) {
+		if err != nil || n == r.perStep {
+			return last, true, err
+		}
+		last, n = payment.Place, n+1
+	}
+	return last, false, nil
+}
+
+// CatchUp frees the money of the Releases that have been booked. No step's work may be running.
+func (r *Releaser) CatchUp() error {
+	from, to := r.reach, r.booked
+	if from == to {
+		return nil
+	}
+	r.reach = to
+	late, due := r.between(from, to)
+	return each(r.calendar.View, func(payment *calendar.Record) {
+		switch {
+		case payment.List == overdue && !isOverdue(from, payment): // the Release that passed it has been dropped
+		case releases(to, payment):
+			r.free(payment.Account, payment.Amount)
+		default:
+			r.calendar.Add(asOverdue(*payment))
+		}
+	}, late, due)
+}
