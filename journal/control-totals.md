@@ -87,4 +87,8 @@ Still paid: a date with no year or no format under an unknown heading, and statu
 
 A file that mixed `1,350.00` and `1.350,00` could be cut to `1.35` unnoticed, because the row before vouched for the decimal mark. That was a guess, and it went. Unless commas part the cells, a last amount
 from 1 to 999.99 with no line end now needs a total. Between commas only `1.350.000` can be cut that way. Doubting every such file would stop each hand-written one that ends in `310.00`,
-so it is doubted only if an earlier amount marks thousands with points or cents with a comma. The rest is a known issue.
+so it is doubted only if an earlier amount marks thousands with points or cents with a comma.
+
+That still paid 1.35 for a first row of `1.350.000`, or for one after `950`. So the burden was turned round: between commas, such a last amount needs a total unless an earlier amount has a decimal point, and after such an amount `1.350.000` is refused.
+No cut inside an amount of a file that can be paid now pays another sum, which a test shows for every pair of nine spellings. A file that would be refused whole can still be cut to one that is paid, as `1.35E+6` can.
+Only a total for every file without a last line end would stop that. It was not built, since a well-formed file needs no total, and RFC 4180 makes that line end optional.

@@ -42,7 +42,9 @@ One thing is not in old data: where a waiting restore began. The `Restore` comma
 ## Backups
 
 A backup is a vault that a command writes, and `backup.toml` still says how far it must reach. Without that file a log that lost its last object would pass for an older backup.
-An unmounted share is told by a missing parent folder, or by `/etc/fstab`. A replica also remembers the mount points that took its backups. So only a first backup to a share that is in no table can land on the disk beneath.
+An unmounted share is told by a missing parent folder, or by `/etc/fstab`. A replica also remembers the mount points that took its backups.
+Nothing tells a first backup to a share that is in no table from one that is meant for the disk beneath, so that one stops and asks for `--on MOUNT`. A script that names its share is then safe on every run, which a flag that merely allowed the local disk would not give.
+A folder that has a backup needs no flag, so existing scripts go on. Nor does an outpost on loopback, which is a trial. A share over a folder that has a backup already is therefore known only from the table or the record.
 
 ## What the runs found
 
@@ -58,7 +60,8 @@ It had not written the code, and used it as an operator on real processes.
 
 | Tried | Found | Now |
 |---|---|---|
-| A fork whose sides opened one number for two holders | The sheet had rows that paid and debited the wrong holder | A row is left out unless both accounts are open under their old names. Two holders with one name and one number are not told apart |
+| A fork whose sides opened one number for two holders | The sheet had rows that paid and debited the wrong holder | A row is left out unless both accounts are open under their old names. That still paid a namesake, so an account is now known by its opening entry, and one that was opened again needs `--same-holder` |
+| A revocation in the side that was given up | `backup compare` said nothing, since a revocation is no entry | It compares the tokens too, and says which may work again |
 | A sheet with more than nine entries from Mars | `pay --file` refused it, since the reference `mars-10` is a date in French | References begin with `lost-` |
 | A second loss 0.5 s after a restore | The vault had the new lineage's log and no snapshot of it, so the restore could only discard that log. The wait for that snapshot grows with the data, since every file is hashed | The log is read on top of the ancestor's snapshot. That must be at the very index where the log begins, so that one side of a fork is not taken for the other |
 | `--discard vault` | The restore offered to compare only the data that it had kept, and the refusal's advice left `--keep-tokens` in | It names each copy that was given up, and says to leave that flag out |

@@ -79,6 +79,7 @@ const catchUpWait = 5 * time.Second
 
 type createBackupCommand struct {
 	To string `arg:"" help:"A new folder, or an earlier backup of this outpost. The folder above it must exist."`
+	On string `placeholder:"MOUNT" help:"The mount point of the file system that it must be on, such as /mnt/nas or /. The first backup in a folder needs it."`
 	localReplica
 }
 
@@ -89,13 +90,16 @@ If the outpost has no majority, the replica need not run. The backup then holds 
 
 Examples:
 
-	meridian backup create /backups/mars --dir /var/lib/meridian
+	meridian backup create /backups/mars --on /backups --dir /var/lib/meridian
 	meridian backup create mars-monday --replica mars/leader`
 }
 
 func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 	r, err := c.load(ctx, env)
 	if err != nil {
+		return err
+	}
+	if err := r.CheckIntended(c.To, c.On); err != nil {
 		return err
 	}
 	serving, err := servingReplica(ctx, r)

@@ -27,13 +27,14 @@ import (
 type compareBackupCommand struct {
 	Old string `arg:"" help:"A backup, a data folder that a restore set aside, or 'vault' for what the vault had before the last restore."`
 	localReplica
-	Format string `enum:",text,csv,jsonl" default:"" placeholder:"text|csv|jsonl" help:"text is the default. csv is safe to open in a spreadsheet. jsonl is lossless."`
-	Sheet  string `placeholder:"FILE" help:"Also write the payments to this new file, with their original keys, for 'pay --file'."`
+	Format     string   `enum:",text,csv,jsonl" default:"" placeholder:"text|csv|jsonl" help:"text is the default. csv is safe to open in a spreadsheet. jsonl is lossless."`
+	Sheet      string   `placeholder:"FILE" help:"Also write the payments to this new file, with their original keys, for 'pay --file'."`
+	SameHolder []string `placeholder:"ACCOUNT" help:"Accounts that you have opened again for their old holders. The sheet then has their payments too."`
 	timeoutFlag
 }
 
 func (*compareBackupCommand) Help() string {
-	return `Lists the entries that an outpost made in an old copy of its data, and that the running outpost doesn't have. They moved no money, even if they were acknowledged, but a retry may have. A payment with the fields of one that came back without its key is marked, since that may be its retry. Run it on a replica's machine once the restore has ended. It leaves the old copy as it is, and needs room for two more in $TMPDIR.
+	return `Lists the entries that an outpost made in an old copy of its data, and that the running outpost doesn't have. It also lists the tokens that only the old copy has as revoked. The entries moved no money, even if they were acknowledged, but a retry may have. A payment with the fields of one that came back without its key is marked, since that may be its retry. Run it on a replica's machine once the restore has ended. It leaves the old copy as it is, and needs room for two more in $TMPDIR.
 
 Paying the sheet pays no row twice: a row whose key has been paid since is passed over, and a client that sends its request again afterwards gets the sheet's payment as its answer. Remove the rows that were made good in some other way first.
 
@@ -53,6 +54,8 @@ type comparison struct {
 	// NotCompared names the copy's parts from before earlier restores, and Gaps describes what it has lost to damage.
 	NotCompared []string `json:"not_compared,omitempty"`
 	Gaps        []string `json:"gaps,omitempty"`
+	// Revocations are those that only the old copy has.
+	Revocations []*lostRevocation `json:"lost_revocations,omitempty"`
 	// Sheet is set if one was asked for.
 	Sheet *writtenSheet `json:"sheet,omitempty"`
 }
@@ -61,6 +64,14 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	r, err := c.load(ctx, env)
 	if err != nil {
 		return err
+	}
+	vouched := map[entry.Account]bool{}
+	for _, text := range c.SameHolder {
+		account, err := r.Network.ParseAccount(text)
+		if err != nil {
+			return usagef("--same-holder: %w", err)
+		}
+		vouched[account] = true
 	}
 	scratch, err := os.MkdirTemp("", "meridian-copy-")
 	if err != nil {
@@ -72,7 +83,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	name := r.Network.Name(r.Home)
-	config, err := directConfig(r, token.Auditor)
+	config, err := directConfig(r, token.Operator) // an auditor can't list tokens
 	if err != nil {
 		return err
 	}
@@ -103,8 +114,11 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		result.Missing = old.Count(r.Home) - result.Shared
+		if result.Revocations, err = findLostRevocations(ctx, r.Network, old, outpost); err != nil {
+			return err
+		}
 		if c.Sheet != "" {
-			if result.Sheet, err = writeSheet(ctx, c.Sheet, r, old, outpost, result.Shared); err != nil {
+			if result.Sheet, err = writeSheet(ctx, c.Sheet, r, old, newHolders(r.Network, old, outpost, vouched), result.Shared); err != nil {
 				return err
 			}
 		}
@@ -112,6 +126,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	})
 	switch {
 	case !text:
+		describeLostRevocations(env.Stderr, result.Revocations, c.Old, name)
 		return out.end(result, err)
 	case err != nil:
 	case result.Missing == 0:
@@ -124,20 +139,29 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 		fmt.Fprintf(env.Stdout, "\n%d entries are only in %s, after %d that %s has too. %s\n", result.Missing, c.Old, result.Shared, name, verdict)
 		result.Sheet.describe(env.Stdout)
 	}
+	describeLostRevocations(env.Stdout, result.Revocations, c.Old, name)
 	return err
+}
+
+// runningEntry gets the entry that the running outpost has under an id.
+func runningEntry(ctx context.Context, n *network.Network, outpost *client.Client, id entry.ID) (entry.Entry, error) {
+	answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: n.FormatID(id)})
+	if err != nil {
+		return entry.Entry{}, err
+	}
+	row, err := export.RowOf(n, answer.Entry)
+	return row.Entry, err
+}
+
+// isAbsent reports whether runningEntry failed because no entry has the id.
+func isAbsent(err error) bool {
+	return slices.Contains([]string{api.ReasonNotFound, api.ReasonLost, api.ReasonRemade}, client.Reason(err))
 }
 
 // sharedEntries finds where the two streams diverge. They never match again after that, since later entries differ
 // in their ids, or else in their stamps and times of acceptance. It then adds those that a restore made again from a last disk.
 func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client, closings closing.Closings) (entry.Number, error) {
-	running := func(id entry.ID) (entry.Entry, error) {
-		answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: r.Network.FormatID(id)})
-		if err != nil {
-			return entry.Entry{}, err
-		}
-		row, err := export.RowOf(r.Network, answer.Entry)
-		return row.Entry, err
-	}
+	running := func(id entry.ID) (entry.Entry, error) { return runningEntry(ctx, r.Network, outpost, id) }
 	var failure error
 	// A remade entry may follow covers, and its accounts may have new numbers.
 	covers, renumbered := entry.Number(0), map[entry.Account]entry.Account{}
@@ -164,7 +188,7 @@ func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, o
 		if reason := client.Reason(err); remade && (reason == api.ReasonRemade || reason == api.ReasonNotFound) { // as the last release says it
 			same, err = remadeAs(found.Row.Entry, n)
 		}
-		if err != nil && !slices.Contains([]string{api.ReasonNotFound, api.ReasonLost, api.ReasonRemade}, client.Reason(err)) {
+		if err != nil && !isAbsent(err) {
 			failure = err
 		}
 		return err == nil && same

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -46,4 +47,50 @@ func TestASheetOfLostPaymentsLeavesAnAtomicBatchToItsSender(t *testing.T) {
 	// The sheet has no payee's name, so the key stops the first request without replaying it.
 	o.run(single, 1, "key_reused")
 	o.run("balance mars:1 --json", 0, `"available_minor":"99400"`)
+}
+
+func TestCompareListsTheRevocationsThatARestoreLost(t *testing.T) {
+	o := newFundedMars(t)
+	o.run("fault blackout mars", 0, "")
+	issue := func(label string) string {
+		var issued struct{ ID string }
+		o.check(json.Unmarshal(o.run("token issue --account mars:1 --json --timeout 2m --label "+label, 0, ""), &issued))
+		return issued.ID
+	}
+	early, stolen := issue("early"), issue("stolen")
+	o.run("token revoke --at mars "+early, 0, "")
+	o.awaitBackup("before", "mars/1")
+	late := issue("late")
+	o.run("token revoke --at mars "+stolen, 0, "")
+	o.run("token revoke --at mars "+late, 0, "")
+	o.awaitBackup("after", "mars/1")
+	o.run("fault kill mars", 0, "")
+	o.run("backup restore before --keep-tokens --discard data --discard vault --replica mars/1 --yes", 0, "")
+	o.run("fault restart mars", 0, "")
+	o.run("fault restore mars", 0, "")
+	o.awaitBackup("restored", "mars/1")
+
+	mayWork := func() string {
+		var compared struct {
+			Lost []struct {
+				Label   string
+				MayWork bool `json:"may_work"`
+			} `json:"lost_revocations"`
+		}
+		o.check(json.Unmarshal(o.run("backup compare after --replica mars/1 --json", 0, ""), &compared))
+		byLabel := map[string]bool{}
+		for _, each := range compared.Lost {
+			byLabel[each.Label] = each.MayWork
+		}
+		return fmt.Sprint(byLabel)
+	}
+	if got := mayWork(); got != "map[late:false stolen:true]" {
+		t.Errorf("the lost revocations are %s", got)
+	}
+	advice := "token revoke " + stolen + " --at mars"
+	o.run("backup compare after --replica mars/1", 0, advice)
+	o.run(advice, 0, "")
+	if got := mayWork(); got != "map[late:false]" {
+		t.Errorf("after the advice, the lost revocations are %s", got)
+	}
 }

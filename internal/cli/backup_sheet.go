@@ -8,10 +8,7 @@ import (
 	"io"
 	"os"
 
-	"meridian.example/meridian/api"
-	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/folder"
@@ -38,49 +35,13 @@ func (s *writtenSheet) describe(w io.Writer) {
 	}
 }
 
-// holders tells whether accounts of an old copy are the same ones at the running outpost.
-// The two sides of a fork can give one number to two holders.
-type holders struct {
-	network *network.Network
-	old     *ledger.Ledger
-	outpost *client.Client
-	changes map[entry.Account]string
-}
-
-// change says what has become of the first of the accounts that is not open under its old name, if there is one.
-func (h *holders) change(ctx context.Context, accounts ...entry.Account) (string, error) {
-	for _, id := range accounts {
-		if _, known := h.changes[id]; !known {
-			was, err := h.old.Balance(id)
-			if err != nil {
-				return "", err
-			}
-			account := h.network.FormatAccount(id)
-			switch now, err := h.outpost.GetBalance(ctx, &api.GetBalanceRequest{Account: account}); {
-			case client.Reason(err) == api.ReasonNotFound:
-				h.changes[id] = account + " is not open"
-			case err != nil:
-				return "", err
-			case now.Name != was.Name:
-				h.changes[id] = fmt.Sprintf("%s was %q, and is now %q", account, was.Name, now.Name)
-			default:
-				h.changes[id] = ""
-			}
-		}
-		if change := h.changes[id]; change != "" {
-			return change, nil
-		}
-	}
-	return "", nil
-}
-
 // referencePrefix keeps an id such as mars-10 from reading as a date, which a sheet may not have as a reference.
 const referencePrefix = "lost-"
 
 // writeSheet writes the old copy's payments after the shared entries. It leaves out any that has no key, since nothing
 // could tell whether that has been paid since, the rows of atomic batches, which a sheet could pay in part,
 // and any that would move another holder's money.
-func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, outpost *client.Client, shared entry.Number) (s *writtenSheet, err error) {
+func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, accounts *holders, shared entry.Number) (s *writtenSheet, err error) {
 	keys, err := old.KeysAfter(ctx, shared)
 	if err != nil {
 		return nil, err
@@ -97,7 +58,6 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 		}
 	}()
 	s = &writtenSheet{File: path, Why: map[string]string{}}
-	accounts := holders{n, old, outpost, map[entry.Account]string{}}
 	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key"}) // out keeps the error
 	for first, continued := shared+1, false; ; {
 		rows, err := old.Run(r.Home, first)

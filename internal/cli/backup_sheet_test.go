@@ -42,7 +42,12 @@ func TestASheetOfLostPaymentsMovesNoOtherHoldersMoney(t *testing.T) {
 	}
 	o.run("pay --file missing.csv --run missing --json", 0, `"new":4,`)
 	o.run("account open mars:3 --name Bob", 0, "")
-	o.run("backup compare vault --replica mars/1 --sheet more.csv", 0, "more.csv has 5 of them")
+	// This may be another Bob, who was given the next free number on the other side of the fork.
+	out = string(o.run("backup compare vault --replica mars/1 --sheet namesake.csv", 0, "namesake.csv has 4 of them"))
+	if !strings.Contains(out, `if that is the same "Bob", add --same-holder mars:3`) {
+		t.Errorf("it marks:\n%s", out)
+	}
+	o.run("backup compare vault --replica mars/1 --same-holder mars:2,mars:3 --sheet more.csv", 0, "more.csv has 5 of them")
 	o.run("pay --file more.csv --run missing --json", 0, `"new":1,`)
 	o.run("balance mars:2 --json", 0, `"available_minor":"0"`)
 	o.run("balance mars:1 --json", 0, `"available_minor":"98400"`)

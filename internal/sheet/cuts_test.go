@@ -3,8 +3,6 @@ package sheet
 import (
 	"strings"
 	"testing"
-
-	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // A file that is cut anywhere is refused, or pays some of its rows as they were meant.
@@ -36,9 +34,28 @@ func TestNoCutChangesAPayment(t *testing.T) {
 	expectTotalNeeded(t, "reference,from,to,amount,pay_date\na,mars:1,mars:2,13.00", "cut short", 13_00)
 }
 
-// What is left is just what a spreadsheet that ends its last row with no line end saves for 1.35.
-func TestKnownIssueACutAmountOfMillionsLooksWhole(t *testing.T) {
-	const text = "reference,from,to,amount\na,mars:1,mars:2,1.350.000\n"
-	got, _ := read(strings.TrimSuffix(text, "0.000\n"))
-	knowntest.ExpectFailure(t, len(got) == 0, "the cut file pays %v minor units", sum(got))
+// Whatever amounts a sheet has, either the whole file is refused or no cut of it pays another sum.
+func TestNoCutOfASheetThatCanBePaidChangesAnAmount(t *testing.T) {
+	amounts := []string{"950", "12.5", "12.50", "1350.00", "1.350.000", "310.000.000", `"1.350,00"`, `"1,350.00"`, "1 350.25"}
+	for _, first := range amounts {
+		for _, second := range amounts {
+			text := "reference,from,to,amount\na,mars:1,mars:2," + first + "\nb,mars:1,mars:3," + second + "\n"
+			whole, err := read(text)
+			if err != nil {
+				if !strings.Contains(err.Error(), "an earlier amount's marks cents") {
+					t.Errorf("%q: %v", text, err)
+				}
+				continue
+			}
+			for end := range len(text) {
+				if got, _ := read(text[:end]); len(got) > 0 && sum(got) != sum(whole[:len(got)]) {
+					t.Errorf("%q pays %v", text[:end], sum(got))
+				}
+			}
+		}
+	}
+	expectTotalNeeded(t, "reference,from,to,amount\na,mars:1,mars:2,1.35", "cut short", 1_35)
+	if got, err := read("reference,from,to,amount\na,mars:1,mars:2,12.50\nb,mars:1,mars:3,310.00"); err != nil || sum(got) != 322_50 {
+		t.Errorf("a whole sheet with no last line end gives %v, %v", got, err)
+	}
 }

@@ -32,7 +32,8 @@ func (t *textTable) cutShort(cells []string, line string) (doubt, problem error)
 		return errCutShort, nil // such as its date to pay
 	case column == t.amount:
 		// 1,25 may be the start of 1,250.00, and 1.25 of 1.250,00. Where commas part the cells, those would be in quotes.
-		mayGoOn := ambiguousAmount.MatchString(cells[last]+"0") && (t.Separator != ',' || t.pointGroups)
+		// That leaves 1.250.000, which notePoints refuses after an amount such as 12.50.
+		mayGoOn := ambiguousAmount.MatchString(cells[last]+"0") && (t.Separator != ',' || t.pointGroups || !t.pointCents)
 		if decimalMark(cells[last]) != 0 && !mayGoOn {
 			return nil, nil
 		}
@@ -43,6 +44,19 @@ func (t *textTable) cutShort(cells []string, line string) (doubt, problem error)
 		return errCutShort, nil
 	}
 	return nil, nil
+}
+
+// notePoints records what the points of an amount stand for. Between commas, a point that has marked cents can't go on to mark thousands.
+func (t *textTable) notePoints(amount string) error {
+	grouped := strings.Count(amount, ".") > 1
+	if grouped && t.pointCents && t.Separator == ',' {
+		if a, err := ParseAmount(amount); err == nil && !strings.Contains(amount, ",") {
+			return fmt.Errorf("the points of %s mark thousands, but an earlier amount's marks cents; write it as %s", amount, words.Amount(a))
+		}
+	}
+	t.pointGroups = t.pointGroups || grouped || decimalMark(amount) == ','
+	t.pointCents = t.pointCents || decimalMark(amount) == '.' || len(amount) > 1 && amount[len(amount)-2] == '.'
+	return nil
 }
 
 // decimalMark gives the point or comma before an amount's cents, or 0 if it has none.

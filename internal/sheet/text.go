@@ -16,6 +16,7 @@ type textTable struct {
 	header
 	delimited.File
 	pointGroups bool // an amount has shown that points may mark thousands, as in 1.250.000
+	pointCents  bool // an amount has shown that a point marks cents, as in 12.50
 }
 
 // openText takes the first line that has all the required names, with whichever separator gives them.
@@ -82,7 +83,7 @@ func (t *textTable) examine(r *record, line string) {
 	}
 	r.doubt = cmp.Or(t.splitAmount(r.cells, line), t.shiftedAmount(r.cells, line), r.doubt)
 	if place := t.places[t.amount]; place < len(r.cells) {
-		t.pointGroups = t.pointGroups || strings.Count(r.cells[place], ".") > 1 || decimalMark(r.cells[place]) == ','
+		r.unclear = cmp.Or(r.unclear, t.notePoints(r.cells[place]))
 	}
 }
 

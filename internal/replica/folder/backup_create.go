@@ -137,15 +137,7 @@ func (r *Replica) checkOwnData() (unproven bool, err error) {
 
 // checkDestination fails unless to is a backup, or a new or empty folder, on the disk that it is meant to be on.
 func (r *Replica) checkDestination(to string) (sameDisk bool, _ error) {
-	if err := checkLocal(to); err != nil {
-		return false, err
-	}
-	at, err := placeOf(to)
-	if parent := filepath.Dir(filepath.Clean(to)); errors.Is(err, os.ErrNotExist) {
-		if at, err = placeOf(parent); errors.Is(err, os.ErrNotExist) {
-			return false, fmt.Errorf("%s is not there; mount its share, or make that folder first", parent)
-		}
-	}
+	at, err := placeOfDestination(to)
 	if err != nil {
 		return false, err
 	}

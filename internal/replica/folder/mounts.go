@@ -96,6 +96,54 @@ func (r *Replica) checkShare(at place) error {
 	return nil
 }
 
+// CheckIntended fails unless a backup in the folder to is known to be on the file system that is meant. On is that file
+// system's mount point, if the operator has named it. A mount point with nothing mounted on it is a folder like any other,
+// so a first backup in a folder needs either that name or some sign that the folder is the real one.
+func (r *Replica) CheckIntended(to, on string) error {
+	at, err := placeOfDestination(to)
+	if err != nil {
+		return err
+	}
+	if on != "" {
+		if named, err := placeOf(on); err != nil || named.Path != at.Mount {
+			return fmt.Errorf("%s is on the file system that is mounted at %s, not at %s; mount the share, or correct --on", to, at.Mount, on)
+		}
+		return nil
+	}
+	own, _ := placeOf(r.Dir)
+	switch {
+	case !r.Network.Outposts[r.Home].Remote(): // a trial on one machine
+	case at.Path == at.Mount, strings.HasPrefix(own.Path+"/", at.Path+"/"), holdsBackup(at.Path):
+	default:
+		return fmt.Errorf("this is the first backup in %s, which is on the file system that is mounted at %s; if a share belongs there, mount it, "+
+			"and if that file system is the right one, add --on %[2]s", at.Path, at.Mount)
+	}
+	return nil
+}
+
+// placeOfDestination gives the place of a backup's folder, or of the one above it if it is new.
+func placeOfDestination(to string) (place, error) {
+	if err := checkLocal(to); err != nil {
+		return place{}, err
+	}
+	at, err := placeOf(to)
+	if parent := filepath.Dir(filepath.Clean(to)); errors.Is(err, os.ErrNotExist) {
+		if at, err = placeOf(parent); errors.Is(err, os.ErrNotExist) {
+			return at, fmt.Errorf("%s is not there; mount its share, or make that folder first", parent)
+		}
+	}
+	return at, err
+}
+
+// holdsBackup reports whether a folder is a backup, or has one directly in it.
+func holdsBackup(dir string) bool {
+	names, _ := vfs.Default.List(dir)
+	return slices.ContainsFunc(append(names, "."), func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, name, backupFile))
+		return err == nil
+	})
+}
+
 // missingMount gives the mount point in a table of file systems, as /etc/fstab has it, that should hold a folder and doesn't.
 func (p place) missingMount(table string) string {
 	for line := range strings.Lines(table) {

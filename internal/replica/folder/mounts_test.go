@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"meridian.example/meridian/internal/base/knowntest"
 )
 
 func TestAReplicaDoesNotStartOnADiskThatIsNotMounted(t *testing.T) {
@@ -78,8 +76,23 @@ func TestAShareThatTookABackupIsMissed(t *testing.T) {
 }
 
 // A mount point with nothing mounted on it is an empty folder like any other.
-func TestKnownIssueAFirstBackupMissesAShareThatIsInNoTable(t *testing.T) {
+func TestAFirstBackupInAFolderMustNameItsFileSystem(t *testing.T) {
 	r, mount := create(t).load(0, 0), t.TempDir()
-	_, err := r.checkDestination(filepath.Join(mount, "mars"))
-	knowntest.ExpectFailure(t, err != nil, "the backup goes to the disk beneath %s", mount)
+	to, beneath := filepath.Join(mount, "mars"), must(placeOf(mount)).Mount
+	for on, want := range map[string]string{"": "add --on " + beneath, mount: "mount the share"} {
+		if err := r.CheckIntended(to, on); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("with --on %q, a backup beneath the share gives %v", on, err)
+		}
+	}
+	if err := r.CheckIntended(to, beneath); err != nil {
+		t.Errorf("a backup that is meant for this disk gives %v", err)
+	}
+	if err := errors.Join(os.Mkdir(to, 0o700), os.WriteFile(filepath.Join(to, backupFile), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, later := range []string{to, to + "-tuesday", filepath.Join(beneath, "mars"), filepath.Join(r.Dir, "backup")} {
+		if err := r.CheckIntended(later, ""); err != nil {
+			t.Errorf("a backup in %s gives %v", later, err)
+		}
+	}
 }
