@@ -38,8 +38,13 @@ type Payment struct {
 	// Says that the payment is new, though it may match one whose key was lost in a restore.
 	// It is not one of the fields that a key must repeat.
 	AllowDuplicate bool `protobuf:"varint,7,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Either of these makes it a dated payment: the payer is debited now, and the payee can spend it only from that time, which
+	// is up to five years ahead. release_after counts from acceptance. A key must repeat whichever it was first sent with.
+	// In binary protobuf, send one only if GetStatus gives dated_payments. The Go client checks that for you.
+	ReleaseAt     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=release_at,json=releaseAt,proto3" json:"release_at,omitempty"`
+	ReleaseAfter  *durationpb.Duration   `protobuf:"bytes,9,opt,name=release_after,json=releaseAfter,proto3" json:"release_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
@@ -119,6 +124,20 @@ func (x *Payment) GetAllowDuplicate() bool {
 		return x.AllowDuplicate
 	}
 	return false
+}
+
+func (x *Payment) GetReleaseAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReleaseAt
+	}
+	return nil
+}
+
+func (x *Payment) GetReleaseAfter() *durationpb.Duration {
+	if x != nil {
+		return x.ReleaseAfter
+	}
+	return nil
 }
 
 // Answer is what became of one request.
@@ -712,7 +731,7 @@ var File_meridian_v1_payments_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x01\n" +
+	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb9\x02\n" +
 	"\aPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -721,7 +740,10 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
 	"payee_name\x18\x06 \x01(\tR\tpayeeName\x12'\n" +
-	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\xac\x03\n" +
+	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\x129\n" +
+	"\n" +
+	"release_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\treleaseAt\x12>\n" +
+	"\rrelease_after\x18\t \x01(\v2\x19.google.protobuf.DurationR\freleaseAfter\"\xac\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -795,22 +817,24 @@ var file_meridian_v1_payments_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
 }
 var file_meridian_v1_payments_proto_depIdxs = []int32{
-	2,  // 0: meridian.v1.Answer.matches:type_name -> meridian.v1.Matches
-	3,  // 1: meridian.v1.Answer.first_answer:type_name -> meridian.v1.FirstAnswer
-	8,  // 2: meridian.v1.Answer.cleared_through:type_name -> google.protobuf.Timestamp
-	7,  // 3: meridian.v1.Matches.newest:type_name -> meridian.v1.Matches.Match
-	0,  // 4: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
-	8,  // 5: meridian.v1.PayBatchRequest.not_after:type_name -> google.protobuf.Timestamp
-	1,  // 6: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
-	9,  // 7: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
-	2,  // 8: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
-	3,  // 9: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
-	8,  // 10: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 0: meridian.v1.Payment.release_at:type_name -> google.protobuf.Timestamp
+	9,  // 1: meridian.v1.Payment.release_after:type_name -> google.protobuf.Duration
+	2,  // 2: meridian.v1.Answer.matches:type_name -> meridian.v1.Matches
+	3,  // 3: meridian.v1.Answer.first_answer:type_name -> meridian.v1.FirstAnswer
+	8,  // 4: meridian.v1.Answer.cleared_through:type_name -> google.protobuf.Timestamp
+	7,  // 5: meridian.v1.Matches.newest:type_name -> meridian.v1.Matches.Match
+	0,  // 6: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
+	8,  // 7: meridian.v1.PayBatchRequest.not_after:type_name -> google.protobuf.Timestamp
+	1,  // 8: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
+	9,  // 9: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
+	2,  // 10: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
+	3,  // 11: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
+	8,  // 12: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_payments_proto_init() }

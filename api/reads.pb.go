@@ -34,6 +34,7 @@ type Entry struct {
 	// Its index in the outpost's stream, from 1.
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// "payment", "open", "deposit", "withdrawal", "freeze", "unfreeze" or "cover", which a restore makes in place of a lost credit that was spent.
+	// A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
 	Kind        string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	From        string `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
 	To          string `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
@@ -50,6 +51,10 @@ type Entry struct {
 	DateInDoubt bool `protobuf:"varint,13,opt,name=date_in_doubt,json=dateInDoubt,proto3" json:"date_in_doubt,omitempty"`
 	// The bytes that the history hash covers besides the fields above, in hexadecimal. Most entries have none. See docs/formats/ledger.md.
 	Extra string `protobuf:"bytes,14,opt,name=extra,proto3" json:"extra,omitempty"`
+	// Set for a dated payment: its payee can't spend it before this time.
+	ReleaseAt *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=release_at,json=releaseAt,proto3" json:"release_at,omitempty"`
+	// Set by the payee's home while a dated payment can't be spent, even if it is final.
+	Unreleased bool `protobuf:"varint,16,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
 	// A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
 	// payee's home sets it, in statements and in GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
 	SpendableBy   *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=spendable_by,json=spendableBy,proto3" json:"spendable_by,omitempty"`
@@ -183,6 +188,20 @@ func (x *Entry) GetExtra() string {
 		return x.Extra
 	}
 	return ""
+}
+
+func (x *Entry) GetReleaseAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReleaseAt
+	}
+	return nil
+}
+
+func (x *Entry) GetUnreleased() bool {
+	if x != nil {
+		return x.Unreleased
+	}
+	return false
 }
 
 func (x *Entry) GetSpendableBy() *timestamppb.Timestamp {
@@ -868,8 +887,11 @@ type Balance struct {
 	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
 	// What has been spent already of the money that cleared ahead: a decimal sum, or empty for none.
 	SpentAheadMinor string `protobuf:"bytes,13,opt,name=spent_ahead_minor,json=spentAheadMinor,proto3" json:"spent_ahead_minor,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Dated payments to the account that wait for their time: those that are final, and any from its own
+	// outpost. They are no part of available_minor. Known only at the account's home.
+	DatedInMinor  int64 `protobuf:"varint,19,opt,name=dated_in_minor,json=datedInMinor,proto3" json:"dated_in_minor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Balance) Reset() {
@@ -991,6 +1013,13 @@ func (x *Balance) GetSpentAheadMinor() string {
 		return x.SpentAheadMinor
 	}
 	return ""
+}
+
+func (x *Balance) GetDatedInMinor() int64 {
+	if x != nil {
+		return x.DatedInMinor
+	}
+	return 0
 }
 
 type GetStatementRequest struct {
@@ -2212,7 +2241,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xd2\x03\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xad\x04\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -2229,7 +2258,12 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x02id\x18\v \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\f \x01(\tR\x05state\x12\"\n" +
 	"\rdate_in_doubt\x18\r \x01(\bR\vdateInDoubt\x12\x14\n" +
-	"\x05extra\x18\x0e \x01(\tR\x05extra\x12=\n" +
+	"\x05extra\x18\x0e \x01(\tR\x05extra\x129\n" +
+	"\n" +
+	"release_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\treleaseAt\x12\x1e\n" +
+	"\n" +
+	"unreleased\x18\x10 \x01(\bR\n" +
+	"unreleased\x12=\n" +
 	"\fspendable_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vspendableBy\"\x9c\x01\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
@@ -2298,7 +2332,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\v2\x12.meridian.v1.EntryR\x05entry\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
-	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xc1\x04\n" +
+	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xe7\x04\n" +
 	"\aBalance\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2314,7 +2348,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	" \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x12.\n" +
 	"\x13cleared_ahead_minor\x18\v \x01(\x03R\x11clearedAheadMinor\x12C\n" +
 	"\x0fcleared_through\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12*\n" +
-	"\x11spent_ahead_minor\x18\r \x01(\tR\x0fspentAheadMinorB\x12\n" +
+	"\x11spent_ahead_minor\x18\r \x01(\tR\x0fspentAheadMinor\x12$\n" +
+	"\x0edated_in_minor\x18\x13 \x01(\x03R\fdatedInMinorB\x12\n" +
 	"\x10_available_minorB\x11\n" +
 	"\x0f_as_of_position\"\xe5\x01\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
@@ -2441,53 +2476,54 @@ var file_meridian_v1_reads_proto_goTypes = []any{
 var file_meridian_v1_reads_proto_depIdxs = []int32{
 	26, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
 	26, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
-	26, // 2: meridian.v1.Entry.spendable_by:type_name -> google.protobuf.Timestamp
-	26, // 3: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	26, // 4: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
-	26, // 5: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
-	3,  // 6: meridian.v1.Coverage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	26, // 7: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
-	26, // 8: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
-	27, // 9: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 10: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	26, // 11: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	26, // 12: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	26, // 13: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	26, // 14: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
-	21, // 15: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	22, // 16: meridian.v1.LookUpKeysRequest.references:type_name -> meridian.v1.LookUpKeysRequest.Reference
-	23, // 17: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	26, // 18: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	24, // 19: meridian.v1.LookUpKeysResponse.paid_references:type_name -> meridian.v1.LookUpKeysResponse.Paid
-	1,  // 20: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	2,  // 21: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
-	26, // 22: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 23: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 24: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
-	0,  // 25: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	2,  // 26: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
-	26, // 27: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 28: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	27, // 29: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 30: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	14, // 31: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
-	1,  // 32: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 33: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	27, // 34: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 35: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	3,  // 36: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	1,  // 37: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 38: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	25, // 39: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 40: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 41: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	28, // 42: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	0,  // 43: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	26, // 2: meridian.v1.Entry.release_at:type_name -> google.protobuf.Timestamp
+	26, // 3: meridian.v1.Entry.spendable_by:type_name -> google.protobuf.Timestamp
+	26, // 4: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	26, // 5: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
+	26, // 6: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
+	3,  // 7: meridian.v1.Coverage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	26, // 8: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
+	26, // 9: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
+	27, // 10: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 11: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
+	26, // 12: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	26, // 13: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	26, // 14: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	26, // 15: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
+	21, // 16: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	22, // 17: meridian.v1.LookUpKeysRequest.references:type_name -> meridian.v1.LookUpKeysRequest.Reference
+	23, // 18: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	26, // 19: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	24, // 20: meridian.v1.LookUpKeysResponse.paid_references:type_name -> meridian.v1.LookUpKeysResponse.Paid
+	1,  // 21: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	2,  // 22: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
+	26, // 23: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 24: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 25: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	0,  // 26: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
+	2,  // 27: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
+	26, // 28: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 29: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	27, // 30: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 31: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	14, // 32: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
+	1,  // 33: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 34: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	27, // 35: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 36: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	3,  // 37: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	1,  // 38: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 39: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	25, // 40: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 41: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 42: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	28, // 43: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	0,  // 44: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }

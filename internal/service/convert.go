@@ -99,6 +99,8 @@ func (s *service) entry(row *ledger.Row) *api.Entry {
 		Id:          s.net.FormatID(row.ID()),
 		State:       row.State.String(),
 		DateInDoubt: row.DateInDoubt(entry.TimeOf(s.net.Genesis)),
+		ReleaseAt:   stamp(row.ReleaseAt()),
+		Unreleased:  row.Unreleased,
 		Extra:       row.Extras.String(),
 		SpendableBy: stamp(row.SpendableBy),
 	}

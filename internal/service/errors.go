@@ -37,6 +37,7 @@ var reasons = []struct {
 	{ledger.ErrNotFinal, api.ReasonNotFinal},
 	{ledger.ErrLateCredit, api.ReasonLateCredit},
 	{ledger.ErrKeyReused, api.ReasonKeyReused},
+	{ledger.ErrNoDatedPayments, api.ReasonRejected},
 	{ledger.ErrControl, api.ReasonRejected},
 }
 
@@ -99,6 +100,8 @@ var advice = map[ledger.Reason]string{
 	ledger.DepositLimit:      "this would pass the limit on all deposits at this outpost",
 	ledger.NoAccountNumbers:  "this outpost has no account numbers left",
 	ledger.BatchRefused:      "another payment of the atomic batch was refused, so the batch did not pay this one, or use its own key",
+	ledger.ReleaseInPast:     "the release time has passed, by the outpost's clock; give a later one, or none to pay at once",
+	ledger.ReleaseTooFar:     "the release time is over five years ahead",
 	ledger.WrongOutpost:      "the account's home is another outpost; send the request there",
 	ledger.InvalidKey:        "a key is 1 to 64 printable ASCII characters",
 	ledger.InvalidAmount:     "an amount is a positive whole number of minor units",

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/lab/rig"
@@ -71,13 +74,15 @@ func TestWriteWaitsForANewLeaderToBeReady(t *testing.T) {
 }
 
 func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
-	full := &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5, Memo: "rent", PayeeName: "Ada", AllowDuplicate: true}
+	full := &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5, Memo: "rent", PayeeName: "Ada", AllowDuplicate: true, ReleaseAt: timestamppb.Now()}
+	waiting := payment("l") // no payment can have both times
+	waiting.ReleaseAfter = durationpb.New(time.Hour)
 	for m, i := full.ProtoReflect(), 0; i < m.Descriptor().Fields().Len(); i++ {
-		if field := m.Descriptor().Fields().Get(i); !m.Has(field) {
+		if field := m.Descriptor().Fields().Get(i); !m.Has(field) && !waiting.ProtoReflect().Has(field) {
 			t.Fatalf("set %s here, since it must be passed on too", field.Name())
 		}
 	}
-	for name, rows := range map[string][]*api.Payment{"sound": {full, payment("l")}, "flawed": {full, {Key: "l", From: "earth-1:1", To: "nowhere"}}} {
+	for name, rows := range map[string][]*api.Payment{"sound": {full, waiting}, "flawed": {full, {Key: "l", From: "earth-1:1", To: "nowhere"}}} {
 		t.Run(name, func(t *testing.T) {
 			arrived := make(chan []ledger.Request, 3)
 			script := &rig.Script{}

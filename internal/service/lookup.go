@@ -40,7 +40,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 		if visible = err == nil; errors.Is(err, ledger.ErrNotFound) {
 			return false, nil
 		}
-		return found.Refusal != 0 || api.StateRank(found.Row.State.String()) >= wanted, err
+		return found.Refusal != 0 || hasReached(&found.Row, wanted), err
 	})
 	switch {
 	case err != nil:
@@ -212,6 +212,7 @@ func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
 		out.ExpectedFinalAtPayee, out.FinalAtPayee, silent = stamp(there.At), there.Final, append(silent, there.Silent...)
 		out.ExpectedSpendableAt, out.ClearedAtPayee = stamp(there.Spendable), there.Cleared
 	}
+	s.expectRelease(&row, out)
 	slices.Sort(silent)
 	out.Silent = each(slices.Compact(silent), func(o *entry.Outpost) string { return s.net.Name(*o) })
 	return out

@@ -19,6 +19,9 @@ func (s *service) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, e
 	if problem != nil {
 		return nil, problem
 	}
+	if err := s.checkDated(request); err != nil {
+		return nil, err
+	}
 	answer, err := s.submitOne(ctx, apiconnect.LedgerPayProcedure, payment, request)
 	if err == nil {
 		callerOf(ctx).waiveRecorded(answer)
@@ -56,6 +59,9 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 	}
 	if forbidden == len(in.Payments) {
 		return nil, flaws[0]
+	}
+	if err := s.checkDated(batch.Requests...); err != nil {
+		return nil, err
 	}
 	response, err := write(ctx, s, apiconnect.LedgerPayBatchProcedure, in, func() (*api.PayBatchResponse, error) {
 		if in.NotAfter != nil && s.node.Now().UTC().After(in.NotAfter.AsTime()) {
@@ -105,6 +111,9 @@ func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *
 		return request, errNotYours
 	}
 	to, problem := s.account(p.To)
+	if problem == nil && p.Dated() {
+		request.Release, problem = releaseOf(p)
+	}
 	if problem == nil {
 		request.From, request.To = from, to
 	}
@@ -113,7 +122,9 @@ func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *
 
 // requestedPayment undoes paymentRequest.
 func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
+	at, after := r.Release.Fields()
 	return &api.Payment{
+		ReleaseAt: at, ReleaseAfter: after,
 		From: s.net.FormatAccount(r.From), To: s.net.FormatAccount(r.To), AmountMinor: int64(r.Amount),
 		Key: r.Key, Memo: r.Memo, PayeeName: r.PayeeName, AllowDuplicate: r.AllowDuplicate,
 	}

@@ -40,7 +40,7 @@ func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*a
 		PendingInMinor: b.PendingIn.String(), PendingOutMinor: b.PendingOut.String(), FinalPosition: uint64(b.FinalPosition),
 	}
 	if b.AtHome {
-		out.AvailableMinor = new(int64(b.Available))
+		out.AvailableMinor, out.DatedInMinor = new(int64(b.Available)), int64(b.DatedIn)
 		out.ClearedAheadMinor, out.SpentAheadMinor, out.ClearedThrough = int64(b.Ahead.Unspent), sumOrEmpty(b.Ahead.Spent), stamp(b.Ahead.Through)
 	}
 	return out, nil

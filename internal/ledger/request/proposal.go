@@ -23,6 +23,8 @@ type Proposal struct {
 	allowed []int
 	// laterFlags are those that the batch has only in a format that knows them.
 	laterFlags byte
+	// dated says that a row has a release time, which no format before V5 can carry.
+	dated bool
 	// named lists the encoded rows that have a payee name.
 	named []namedPayee
 }
@@ -109,6 +111,7 @@ func (p *Proposal) encode(b *Batch, valid int) {
 			if flags&rowKeysFlag != 0 {
 				buf = keys.AppendText(buf, r.Key)
 			}
+			p.dated = p.dated || r.Release != 0
 			if r.AllowDuplicate {
 				p.allowed = append(p.allowed, row)
 			}
@@ -199,7 +202,9 @@ func (ps Proposals) Fail(err error) {
 func (ps Proposals) Command(format formats.Format, reading entry.Time) []byte {
 	size := 0
 	for _, p := range ps {
-		size += p.Size()
+		if size += p.Size(); p.dated {
+			format = max(format, formats.V5)
+		}
 	}
 	buf := formats.Header(format, formats.BatchesCommand, reading, size)
 	for _, p := range ps {

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"meridian.example/meridian/internal/base/entry"
 )
 
@@ -26,6 +29,16 @@ func ReleaseAfter(wait time.Duration) ReleaseTime {
 		return ReleaseAt(0)
 	}
 	return ReleaseTime(-wait)
+}
+
+// Fields gives r as the API has it.
+func (r ReleaseTime) Fields() (at *timestamppb.Timestamp, after *durationpb.Duration) {
+	if r > 0 {
+		at = timestamppb.New(entry.Time(r).UTC())
+	} else if r < 0 {
+		after = durationpb.New(time.Duration(-r))
+	}
+	return at, after
 }
 
 // From gives the time for a payment that is accepted now, or the reason to refuse it.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 	"pgregory.net/rapid"
 
@@ -25,6 +26,10 @@ import (
 func fill(t *rapid.T, m protoreflect.Message) {
 	if stamp, ok := m.Interface().(*timestamppb.Timestamp); ok {
 		stamp.Seconds = rapid.Int64Range(0, 1<<32).Draw(t, "seconds")
+		return
+	}
+	if wait, ok := m.Interface().(*durationpb.Duration); ok {
+		wait.Seconds = rapid.Int64Range(-1<<32, 1<<32).Draw(t, "seconds")
 		return
 	}
 	for i, fields := 0, m.Descriptor().Fields(); i < fields.Len(); i++ {

@@ -1,0 +1,23 @@
+package sheet
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// ParseRelease reads when a dated payment is to be released: a time, or a wait such as +3d. Only forms that mean the same in every country are read.
+func ParseRelease(text string) (ledger.ReleaseTime, error) {
+	if wait, relative := strings.CutPrefix(strings.TrimSpace(text), "+"); relative {
+		if d, err := words.ParseDuration(wait); err == nil && d > 0 {
+			return ledger.ReleaseAfter(d), nil
+		}
+	} else if t, err := words.ParseTime(text); err == nil {
+		return ledger.ReleaseAt(entry.Time(t.Sub(time.Unix(0, 0)))), nil // Sub saturates
+	}
+	return 0, fmt.Errorf("%.80q is not a release time; write it like 2027-03-31 or 2027-03-31T18:00 (both UTC), 2027-03-31T18:00+02:00, or +3d", text)
+}
