@@ -269,8 +269,10 @@ func entryOf(n *network.Network, e *api.Entry) entry.Entry {
 	for f.Kind.Valid() && f.Kind.String() != e.Kind {
 		f.Kind++
 	}
+	var extras entry.Extras
+	_ = extras.UnmarshalText([]byte(e.Extra)) // fields that can't be read match no receipt
 	return entry.Entry{
-		Kind: f.Kind, From: f.From, To: f.To, Amount: f.Amount, Memo: f.Memo,
+		Kind: f.Kind, From: f.From, To: f.To, Amount: f.Amount, Memo: f.Memo, Extras: extras,
 		Stamp: entry.Stamp(entry.TimeOf(e.Stamp.AsTime())), AcceptedAt: entry.TimeOf(e.AcceptedAt.AsTime()),
 	}
 }

@@ -19,6 +19,7 @@ type Receipt struct {
 
 	change            *entry.Amount // to the account whose statement has it
 	stamp, acceptedAt time.Time
+	releaseAt         time.Time
 	memo              *string
 	guarded           bool // the memo is a CSV cell, which may have gained apostrophes
 }
@@ -49,6 +50,7 @@ func (r *Receipt) differs(n *network.Network, e entry.Entry) string {
 	compare("amount", r.Amount != 0, words.Amount(e.Amount), words.Amount(r.Amount))
 	compare("stamp", !r.stamp.IsZero(), exact(entry.Time(e.Stamp).UTC()), exact(r.stamp))
 	compare("time of acceptance", !r.acceptedAt.IsZero(), exact(e.AcceptedAt.UTC()), exact(r.acceptedAt))
+	compare("release time", !r.releaseAt.IsZero(), exact(e.ReleaseAt().UTC()), exact(r.releaseAt))
 	if r.change != nil {
 		moved := e.Amount
 		if e.From == e.To {

@@ -179,6 +179,11 @@ func (t receiptText) parse(n *network.Network, r *Receipt) (err error) {
 	if r.ID, err = n.ParseID(t["id"]); err != nil {
 		return err
 	}
+	if text := t["release_at"]; text != "" {
+		if r.releaseAt, err = words.ParseTime(text); err != nil {
+			return err
+		}
+	}
 	// A statement has the id's parts in columns of their own.
 	outpost, hasOutpost := t["outpost"]
 	if number, hasNumber := t["number"]; hasOutpost && hasNumber && (outpost != n.Name(r.ID.Stream) || number != fmt.Sprint(uint64(r.ID.Number))) {

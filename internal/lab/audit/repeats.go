@@ -141,7 +141,7 @@ func eachRequest(history io.Reader, stream entry.Outpost, visit func(n entry.Num
 		_, memo, _ := entry.Parts(record[:size])
 		size, record[kindAt] = memoBytesAt+copy(record[memoBytesAt:], memo), record[kindAt]&^entry.Extended
 		switch entry.Kind(record[kindAt]) {
-		case entry.Freeze, entry.Cover:
+		case entry.Freeze, entry.Release, entry.Cover:
 			continue
 		case entry.Open: // a repeat takes the next free number
 			clear(record[toAt:outpostAt])

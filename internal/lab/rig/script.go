@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -96,4 +97,8 @@ func (n *scripted) Submit(_ context.Context, batch *ledger.Batch) (ledger.Receip
 		answers[i] = ledger.Answer{Outcome: ledger.Accepted, Number: entry.Number(first) + entry.Number(i)}
 	}
 	return ledger.Receipt{Answers: answers}, nil
+}
+
+func (n *scripted) Status() *api.Status {
+	return &api.Status{Replica: new(api.ReplicaStatus), DatedPayments: true}
 }

@@ -22,6 +22,8 @@ type Row struct {
 	State    string         // in statements only
 	// SpendableBy is set in statements, for a credit whose payee's home knows by when it could be spent.
 	SpendableBy entry.Time
+	// Unreleased is set in statements, for a dated payment that its payee can't spend yet.
+	Unreleased bool
 }
 
 // TakenBack is the state and kind of a feed's row that is no entry, and stands for an api.TakenBack.
@@ -36,7 +38,7 @@ func (r *Row) kind() string {
 
 // RowOf converts an entry of the API.
 func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
-	row = Row{Position: entry.Position(e.Position), State: e.State, Entry: entry.Entry{
+	row = Row{Position: entry.Position(e.Position), State: e.State, Unreleased: e.Unreleased && e.Position == 0, Entry: entry.Entry{
 		Stamp: entry.Stamp(entry.TimeOf(e.Stamp.AsTime())), AcceptedAt: entry.TimeOf(e.AcceptedAt.AsTime()),
 		Amount: entry.Amount(e.AmountMinor), Memo: e.Memo,
 	}}
@@ -92,7 +94,7 @@ type Encoder struct {
 	// IDColumn gives the history's CSV a column of ids. Until a restore they follow from the outpost and number.
 	IDColumn bool
 
-	stamps, acceptances, clearings clock
+	stamps, acceptances, clearings, releases clock
 }
 
 func (e *Encoder) byPosition() bool { return e.Account.None() && !e.ByID }
@@ -103,13 +105,13 @@ func (e *Encoder) Header() string {
 	case e.Format > ScreenCSV:
 		return ""
 	case e.byPosition() && e.IDColumn:
-		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,id,date_in_doubt\n"
+		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,id,release_at,date_in_doubt\n"
 	case e.byPosition():
-		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,date_in_doubt\n"
+		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,release_at,date_in_doubt\n"
 	case e.Account.None():
-		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,date_in_doubt\n"
+		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,release_at,date_in_doubt\n"
 	}
-	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by,date_in_doubt\n"
+	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by,release_at,date_in_doubt\n"
 }
 
 // Append appends one row.
@@ -153,6 +155,9 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	} else if e.IDColumn {
 		b = n.AppendID(append(b, ','), r.ID)
 	}
+	if b = append(b, ','); r.Dated() {
+		b = e.releases.append(b, r.ReleaseAt())
+	}
 	if b = append(b, ','); e.inDoubt(r) {
 		b = append(b, "true"...)
 	}
@@ -184,13 +189,19 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	} else if e.byPosition() {
 		b = n.AppendID(append(b, `","id":"`...), r.ID)
 	}
+	if r.Dated() {
+		b = e.releases.append(append(b, `","release_at":"`...), r.ReleaseAt())
+	}
 	if !r.Extras.None() {
 		b = append(append(b, `","extra":"`...), r.Extras.String()...)
 	}
-	if e.inDoubt(r) {
-		return append(b, `","date_in_doubt":true}`...)
+	if b = append(b, '"'); r.Unreleased {
+		b = append(b, `,"unreleased":true`...)
 	}
-	return append(b, `"}`...)
+	if e.inDoubt(r) {
+		b = append(b, `,"date_in_doubt":true`...)
+	}
+	return append(b, '}')
 }
 
 // clock writes times in RFC 3339 with nine decimals, so that they sort as text.

@@ -156,7 +156,7 @@ func FuzzRow(f *testing.F) {
 			}
 		}
 		records, err := csv.NewReader(bytes.NewReader(write(CSV))).ReadAll()
-		if err != nil || len(records) != 1 || len(records[0]) != 11 || strings.IndexAny(records[0][8], "=+-@\t\r") == 0 {
+		if err != nil || len(records) != 1 || len(records[0]) != 12 || strings.IndexAny(records[0][8], "=+-@\t\r") == 0 {
 			t.Errorf("CSV came back as %q, %v", records, err)
 		}
 	})
