@@ -65,20 +65,35 @@ func (m *Merge) read(s entry.Outpost, first entry.Number) (entry.Packed, error) 
 		}
 		src.current, src.next = src.next, nil
 	}
-	left := src.current.blocks[src.current.read:]
+	left, passed := src.current.blocks[src.current.read:], (first-1)%block.Size
 	if src.current.read++; src.next == nil {
-		src.next = m.nextBatch(s, first+entry.Number(len(left)*block.Size))
+		src.next = m.nextBatch(s, first-passed+entry.Number(len(left)*block.Size))
 	}
 	m.readAhead()
-	return *left[0], nil
+	_, run := left[0].Cut(int(passed))
+	return run, nil
 }
 
-// nextBatch gives the batch that begins at first, or nil if no whole block does.
+// Expect says that the merge will stop by a position of the final history. It then reads ahead only
+// to the next stored point. Otherwise a page of the history would decode three times what it holds.
+func (m *Merge) Expect(a *Archive, tip Point, position entry.Position) (err error) {
+	if next := (position + a.options.PointEvery - 1) / a.options.PointEvery; next*a.options.PointEvery < tip.Position {
+		tip, _, err = a.stored(next)
+	}
+	m.expected = tip.Counts
+	return err
+}
+
+// nextBatch gives the batch that has first, or nil if its block is not whole. A merge that follows
+// the streams' ends finishes a block from the entries in memory, so its batches begin only with a block.
 func (m *Merge) nextBatch(s entry.Outpost, first entry.Number) *batch {
 	streams, from := m.streams, block.Of(first)
 	most := min(max(blocksInAll/len(m.cursors), 1), batchBlocks)
 	end := min(from+uint64(most), uint64(streams.Count(s)/block.Size))
-	if m.spare == nil || first%block.Size != 1 || from >= end {
+	if m.expected != nil {
+		end = min(end, block.Of(m.expected[s]+1)+1) // the merge looks at the entry after its last
+	}
+	if m.spare == nil || first%block.Size != 1 && m.expected == nil || from >= end {
 		return nil
 	}
 	b := new(batch)

@@ -26,7 +26,9 @@ type Merge struct {
 	streams Streams
 	spare   Spare
 	cursors []cursor
-	last    entry.Stamp // of the entry that was merged last
+	// expected is nil, or by stream a count that the merge is not expected to pass.
+	expected []entry.Number
+	last     entry.Stamp // of the entry that was merged last
 
 	// These are the space of Items.
 	packed  entry.Packed
@@ -46,11 +48,17 @@ type cursor struct {
 // NewMerge starts a merge after the given count of each stream. With a
 // Spare it reads ahead, which pays for a long merge only.
 func NewMerge(streams Streams, counts []entry.Number, spare Spare) (*Merge, error) {
+	m := MergeAfter(counts, spare)
+	return m, m.Follow(streams)
+}
+
+// MergeAfter is like NewMerge, but reads nothing until Follow is called.
+func MergeAfter(counts []entry.Number, spare Spare) *Merge {
 	m := &Merge{spare: spare, cursors: make([]cursor, len(counts))}
 	for s, count := range counts {
 		m.cursors[s].count = count
 	}
-	return m, m.Follow(streams)
+	return m
 }
 
 // Follow carries the merge over to a later view of the same streams.

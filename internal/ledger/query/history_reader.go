@@ -1,6 +1,9 @@
 package query
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -11,6 +14,9 @@ import (
 
 // maxPackedBytes ends a page of long memos early. A full page of ordinary entries takes half of it.
 const maxPackedBytes = 6 << 20
+
+// usualPackedBytes is a little more than the reference workload's mean.
+const usualPackedBytes = entry.CanonicalHeader + 4
 
 // HistoryReader reads a period of the final history, and follows it as it grows.
 type HistoryReader struct {
@@ -38,7 +44,7 @@ func (r *HistoryReader) follow(p past) error {
 		}
 		if p.view.Rewinds() == r.at.view.Rewinds() {
 			r.at = p.moment
-			return r.merge.Follow(p.view)
+			return nil
 		}
 		from = Bound{Position: r.position} // the merge has read ahead, perhaps into entries that are gone
 	}
@@ -49,14 +55,13 @@ func (r *HistoryReader) follow(p past) error {
 	if err != nil {
 		return err
 	}
-	r.position, r.at = start.Position, p.moment
-	r.merge, err = history.NewMerge(p.view, start.Counts, r.queries.streams.Spare)
-	return err
+	r.position, r.at, r.merge = start.Position, p.moment, history.MergeAfter(start.Counts, r.queries.streams.Spare)
+	return nil
 }
 
 // Rows gives up to limit further entries as rows.
 func (r *HistoryReader) Rows(limit int) (HistoryPage, error) {
-	return r.next(limit, func(frontier entry.Stamp, limit int) (int, error) {
+	return r.next(limit, 0, func(frontier entry.Stamp, limit int) (int, error) {
 		items, err := r.merge.Items(frontier, limit)
 		for i, it := range items {
 			row := r.at.row(it.Outpost, it.Number, *it.Entry)
@@ -69,14 +74,15 @@ func (r *HistoryReader) Rows(limit int) (HistoryPage, error) {
 
 // Packed gives up to limit further entries in their canonical encoding, or fewer if their memos are long.
 func (r *HistoryReader) Packed(limit int) (HistoryPage, error) {
-	return r.next(limit, func(frontier entry.Stamp, limit int) (n int, err error) {
+	return r.next(limit, usualPackedBytes, func(frontier entry.Stamp, limit int) (n int, err error) {
 		r.page.Packed, n, err = r.merge.Append(r.page.Packed, frontier, limit)
 		return n, err
 	})
 }
 
-// next fills a page by calls of add, which takes entries from the merge and counts them.
-func (r *HistoryReader) next(limit int, add func(frontier entry.Stamp, limit int) (int, error)) (HistoryPage, error) {
+// next fills a page by calls of add, which takes entries from the merge and counts them. It makes
+// room for so many packed bytes of each.
+func (r *HistoryReader) next(limit, bytesEach int, add func(frontier entry.Stamp, limit int) (int, error)) (HistoryPage, error) {
 	if r.queries.Closed() {
 		return HistoryPage{}, ErrClosed
 	}
@@ -93,6 +99,11 @@ func (r *HistoryReader) next(limit int, add func(frontier entry.Stamp, limit int
 	} else if ends {
 		end = max(min(end, last.Position), r.position)
 	}
+	expected := entry.Position(min(uint64(end-r.position), uint64(limit)))
+	if err := cmp.Or(r.merge.Expect(p.archive, p.tip.Point, r.position+expected), r.merge.Follow(p.view)); err != nil {
+		return r.page, err
+	}
+	r.page.Packed = slices.Grow(r.page.Packed, min(int(expected)*bytesEach, maxPackedBytes))
 	for r.page.Count < limit && len(r.page.Packed) < maxPackedBytes {
 		n, err := add(frontier, int(min(uint64(end-r.position), uint64(limit-r.page.Count), block.Size)))
 		if err != nil {

@@ -1,0 +1,16 @@
+# Pages of the history
+
+A model did this work and wrote it up.
+
+`history` and `verify` cost a replica about 450 ns for each entry, against a floor of 60. A profile put half of that in decoding blocks. Each page starts a merge of its own,
+and a merge reads up to 16 blocks ahead in every stream, as suits a catch-up. A page holds 16 blocks in all, so most of what it decoded was thrown away.
+
+| Option | Outcome |
+|---|---|
+| Keep each reader's merge between its pages | Rejected by reasoning: up to 14 MB for each reader, and `verify` asks for several pages at once |
+| Larger pages | Rejected by reasoning: a page is already 3 MB |
+| **Read ahead only to the stored point after the page's end** | Chosen. That point has a count for each stream, and costs one small read |
+
+The page's buffer is now made at its full size too, and its first blocks are decoded in packed form. Those two were not timed by themselves.
+
+With 10 million entries on a busy host, a replica's CPU for each entry went from about 600 ns to 150. A third of what is left is copying the page into the answer and the socket.
