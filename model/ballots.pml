@@ -6,6 +6,7 @@ inline forgetAnswers(b) {
 	answers[b].held = 0;
 	answers[b].needs = 0;
 	answers[b].final = 0;
+	answers[b].barred = 0;
 	answers[b].relied = false;
 	answers[b].shown = 0;
 	answers[b].accepted = 0;
@@ -39,6 +40,8 @@ inline stop(p) {
 	at[p].held = 0;
 	at[p].final = 0;
 	at[p].target = 0;
+	at[p].awaits = 0;
+	at[p].arrived = 0;
 	at[p].watermark = 0;
 	at[p].accepted = 0;
 	at[p].retiring = 0;
@@ -75,6 +78,7 @@ inline promise(p, b) {
 		owed = (SIZE(struck) == 1 -> owed & STREAMS(struck) & ~unowed : 0)
 	:: else
 	fi;
+	at[p].arrived = (at[p].promised || at[p].recovering -> at[p].arrived : ARRIVED(p));
 	leave(p);
 	at[p].promised = b;
 	at[p].advised = at[p].advised && !RULE(WITHDRAW);
@@ -95,7 +99,8 @@ inline promise(p, b) {
 			answers[b].survivors = answers[b].survivors | BIT(HOME(p));
 			answers[b].final = answers[b].final | at[p].final;
 			answers[b].relied = answers[b].relied || at[p].relied;
-			answers[b].needs = answers[b].needs | (at[p].held & ofStream[HOME(p)])
+			answers[b].needs = answers[b].needs | (at[p].held & ofStream[HOME(p)]);
+			tellArrivals(p, b)
 		fi
 	:: else
 	fi
@@ -183,14 +188,14 @@ inline rehearse(p) {
 	set = (NEEDS(p) & ~STREAMS(CUTS(p))) | (LINEAGE(p).valid & STREAMS(LINEAGE(p).retired & ~CUTS(p)));
 	for (i : 0 .. entries - 1) {
 		if
-		:: HAS(at[p].held & STREAMS(CUTS(p)), i) && WITHIN(entry[i].earlier | !RULE(KEEP_UNFUNDED) * entry[i].spends, set) -> set = set | BIT(i)
+		:: HAS(at[p].held & STREAMS(CUTS(p)) & ~HEARD(p).barred, i) && WITHIN(entry[i].earlier | !RULE(KEEP_UNFUNDED) * entry[i].spends, set) -> set = set | BIT(i)
 		:: else
 		fi
 	}
 	missing = 0;
 	for (i : 0 .. entries - 1) {
 		check(KEEPS_HELD, !HAS(at[p].held & STREAMS(CUTS(p)) & ~set, i) || !WITHIN(entry[i].earlier, at[p].held));
-		missing = missing | (RULE(COVER) * HAS(set, i) * (entry[i].spends & ~FUNDS(set)))
+		missing = missing | (RULE(COVER) * HAS(set, i) * (entry[i].spends & (~FUNDS(set) | UNCOUNTED(p, entry[i].stream))))
 	}
 }
 
@@ -204,8 +209,8 @@ inline addCover(p) {
 	for (i : 0 .. entries - 1) {
 		if
 		:: HAS(set, i) && entry[i].spends & missing ->
-			stamp = (HAS(HEARD(p).survivors, entry[i].stream) || entry[i].stamp <= stamp -> entry[i].stamp - 1 : stamp);
-			stamp = (HEARD(p).relied && HAS(HEARD(p).survivors, entry[i].stream) && advice.through < stamp -> advice.through : stamp)
+			stamp = (arriving || HAS(HEARD(p).survivors, entry[i].stream) || entry[i].stamp <= stamp -> entry[i].stamp - 1 : stamp);
+			stamp = (!arriving && HEARD(p).relied && HAS(HEARD(p).survivors, entry[i].stream) && advice.through < stamp -> advice.through : stamp)
 		:: else
 		fi
 	}
@@ -234,7 +239,7 @@ inline addCover(p) {
 	ofStream[host] = ofStream[host] | BIT(entries);
 	closing[n].cover = BIT(entries);
 	closing[n].valid = closing[n].valid | BIT(entries);
-	closing[n].target = closing[n].target | BIT(entries);
+	closing[n].target = closing[n].target | !arriving * BIT(entries); /* with credit on arrival it may be far from final */
 	closing[n].floor[host] = (stamp > closing[n].floor[host] -> stamp : closing[n].floor[host]);
 	entries++
 }
@@ -279,6 +284,7 @@ inline invent(p) {
 	if
 	:: missing ->
 		check(KEEPS_HELD, SIZE(struck) > 1); /* one loss costs no credit that was spent */
+		check(NO_LOST_CREDIT, !(missing & closing[n].valid));
 		addCover(p)
 	:: else
 	fi
@@ -349,6 +355,7 @@ inline learn(p, c) {
 		:: at[p].recovering -> rewind(p, c)
 		:: else -> check(ONE_HISTORY, WITHIN(at[p].final, closing[c].valid))
 		fi;
+		at[p].awaits = (arriving && RULE(AWAIT_COVERS) && !SERVING(p) -> (at[p].awaits | closing[c].cover) & closing[c].valid : 0);
 		if
 		:: OPENING(p, c) && READY(p, c) ->
 			at[p].recovering = false;
@@ -363,6 +370,7 @@ inline learn(p, c) {
 		fi;
 		leave(p);
 		at[p].accepted = 0;
+		at[p].arrived = 0;
 		at[p].lineage = c;
 		at[p].held = at[p].held & closing[c].valid;
 		at[p].retiring = at[p].retiring & ~closing[c].retired

@@ -6,6 +6,7 @@
  */
 #include "properties.pml"
 #include "state.pml"
+#include "arrivals.pml"
 #include "streams.pml"
 #include "advices.pml"
 #include "ballots.pml"
@@ -186,6 +187,7 @@ inline judge() {
 		:: HAS(current, i) ->
 			check(NO_STALE_READ, !SERVING(i) || at[i].replaced || WITHIN(shown[HOME(i)] & LINEAGE(i).valid, at[i].final));
 			check(ONE_HISTORY, IN_ORDER(i));
+			check(NO_STALE_READ, FUNDED(i));
 			for (n : 0 .. entries - 1) {
 				check(NO_LOST_CREDIT, !HAS(at[i].held, n) || !HAS(LINEAGE(i).prefixes, entry[n].lineage) || WITHIN(entry[n].spends, FUNDS(LINEAGE(i).valid)))
 			}

@@ -20,9 +20,9 @@
  * list likewise who may lose its disks and who may be retired. The three lists
  * interleave freely, or as ORDER begins: "ppl" is two payments and then a loss. An event
  * with a capital letter waits until no closing is under way. ADVICE=1 allows one credit advice, which is an "a".
- * BALLOTS can lower the bound on ballots, which is ROWS.
+ * ARRIVAL=1 allows credit on arrival. BALLOTS can lower the bound on ballots, which is ROWS.
  */
-hidden byte payers[4], losable[12], retirable[4], order[12], advising, mostBallots;
+hidden byte payers[4], losable[12], retirable[4], order[12], advising, arriving, mostBallots;
 c_code {
 	static void readSets(const char *name, uchar *sets) {
 		for (const char *c = getenv(name); c && *c; c++) {
@@ -37,6 +37,7 @@ inline readScenario() {
 		readSets("LOSES", losable);
 		readSets("RETIRES", retirable);
 		advising = readNumber("ADVICE", 0);
+		arriving = readNumber("ARRIVAL", 0);
 		mostBallots = readNumber("BALLOTS", 7);
 		strncpy((char *)order, getenv("ORDER") ? getenv("ORDER") : "", sizeof order);
 	}
@@ -66,6 +67,8 @@ typedef Process {
 	byte held;
 	byte final;
 	byte target;    /* it serves once these entries are final */
+	byte awaits;    /* and once it holds these covers */
+	byte arrived;   /* while it is frozen: the entries that may have cleared on arrival */
 	byte watermark;
 	byte promised;  /* a ballot, or 0. While there is one, the outpost is frozen */
 	byte accepted;  /* a ballot, or 0 */
@@ -122,6 +125,7 @@ typedef Answers {
 	byte held;
 	byte needs;
 	byte final;   /* the survivors' final entries */
+	byte barred;  /* see tellArrivals */
 	bool relied;  /* a survivor has spent on the advice */
 	byte shown;   /* the survivors' lowest watermark */
 	byte accepted /* the highest ballot that any had accepted */
@@ -173,7 +177,7 @@ hidden byte i, j, n, set, stamp, other, missing, host;
 #define COVERED(e, set) (HAS(set, e) * entry[e].covers)
 #define FUNDS(set) ((set) | UP_TO_4(|, COVERED, set))
 #define DIVERGED(x, y) (!HAS(closing[x].prefixes, y) && !HAS(closing[y].prefixes, x))
-#define SERVING(p) (at[p].up && !at[p].recovering && WITHIN(at[p].target & LINEAGE(p).valid, at[p].final))
+#define SERVING(p) (at[p].up && !at[p].recovering && WITHIN(at[p].target & LINEAGE(p).valid, at[p].final) && WITHIN(at[p].awaits, at[p].held))
 
 /* Promela has no quantifiers, so these write the cases out. */
 #define ANY_ENTRY(F, p) (F(p, 0) || F(p, 1) || F(p, 2) || F(p, 3))
@@ -195,7 +199,7 @@ hidden byte i, j, n, set, stamp, other, missing, host;
 #define UNIQUE_NAMES 1     /* no name, and no number at one outpost, stands for two entries */
 #define ONE_HISTORY 2      /* final histories are prefixes of one sequence, and a survivor's never shrinks */
 #define ONE_LINEAGE 4      /* so are the lineages of those not recovering, and a slot is decided again only if its whole quorum was lost */
-#define NO_LOST_CREDIT 8   /* no kept entry spends a lost credit that has no cover */
+#define NO_LOST_CREDIT 8   /* no kept entry spends a lost credit that has no cover, and no kept credit has one */
 #define KEEPS_HELD 16      /* all that the closer has gathered is kept, and when one outpost is lost, that has what a survivor held unbroken at its freeze */
 #define NO_STALE_READ 32   /* an outpost serves all that it ever showed and that was kept, and nothing new sorts before that */
 #define NO_FALSE_HALT 64   /* only a replaced process halts */
@@ -234,3 +238,10 @@ hidden byte i, j, n, set, stamp, other, missing, host;
 #define WITHDRAW 31
 #define KEEP_UNFUNDED 32
 #define NEEDS_COVER_FINAL 33 /* and BID_AGAIN with it, which is a second guard against the same fault */
+#define NO_GAP 34
+#define TELL_ARRIVED 35
+#define TELL_UNSPENT 36
+#define NOT_AN_ADVICE 37
+#define COUNT_FOR_LOST 38
+#define COUNT_FOR_SURVIVORS 39
+#define AWAIT_COVERS 40

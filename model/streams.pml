@@ -1,10 +1,11 @@
 /* Ordinary work: paying, taking in entries and finalizing them. */
 
 #define CAN_PAY(p) (entries < ENTRIES && TURN('p') && HAS(payers[payments], HOME(p)) && SERVING(p))
-#define CREDITS(p) ((at[p].final | at[p].advised * advice.credits) & ~ofStream[HOME(p)])
+#define CREDITS(p) ((at[p].final | at[p].advised * advice.credits | CLEARS(p)) & ~ofStream[HOME(p)])
 
 /* pay stamps an entry just above the watermark, or with a fast clock after all others. */
 inline pay(p, fast, credit) {
+	passCredit(p, credit);
 	n = entries;
 	printf("%c pays entry %d, spending the set %d\n", 'A' + HOME(p), n, credit);
 	entries++;
@@ -14,7 +15,7 @@ inline pay(p, fast, credit) {
 	entry[n].lineage = at[p].lineage;
 	entry[n].earlier = at[p].held & ofStream[HOME(p)];
 	entry[n].spends = credit;
-	at[p].relied = at[p].relied || !WITHIN(credit, at[p].final);
+	at[p].relied = at[p].relied || !WITHIN(credit, at[p].final | CLEARS(p));
 	stamp = at[p].watermark;
 	for (i : 0 .. n - 1) {
 		stamp = (fast && entry[i].stamp > stamp -> entry[i].stamp : stamp)
@@ -69,8 +70,7 @@ inline take(p, e) {
 	WITHIN(entry[e].before & at[p].held, at[p].final) && !MISSES(p, e, 0) && !MISSES(p, e, 1) && !MISSES(p, e, 2) && !MISSES(p, e, 3) && \
 	PASSES(p, e, 0) && PASSES(p, e, 1) && PASSES(p, e, 2) && PASSES(p, e, 3) && PASSES(p, e, 4))
 
-#define SPENT_BY(e, p) (HAS(at[p].held & ofStream[HOME(p)], e) * entry[e].spends)
-#define SPENT_AHEAD(p) (UP_TO_4(|, SPENT_BY, p) & advice.credits)
+#define SPENT_AHEAD(p) (SPENT(p) & advice.credits)
 
 inline finalize(p, e) {
 	printf("%c finalizes entry %d\n", 'A' + HOME(p), e);
@@ -81,8 +81,8 @@ inline finalize(p, e) {
 		fi
 	}
 	check(NO_LOST_CREDIT, at[p].replaced || WITHIN(entry[e].spends, FUNDS(at[p].final)));
-	/* An advice that the final history falls short of is a fork (R15). */
-	check(NO_LOST_CREDIT, at[p].replaced || !at[p].relied || entry[e].stamp <= advice.through || !(entry[e].covers & SPENT_AHEAD(p)));
+	/* An advice that the final history falls short of is a fork (R15). With credit on arrival, that is judged only after the last cover. */
+	check(NO_LOST_CREDIT, arriving || at[p].replaced || !at[p].relied || entry[e].stamp <= advice.through || !(entry[e].covers & SPENT_AHEAD(p)));
 	at[p].final = at[p].final | BIT(e);
 	shown[HOME(p)] = shown[HOME(p)] | (!at[p].replaced * BIT(e));
 	remember(p)
