@@ -25,9 +25,10 @@ type Answer struct {
 	Replayed bool
 	Final    entry.Position // the final position that came with it
 	Cleared  entry.Stamp    // and the advised time, or 0
+	Arrived  Arrived
 }
 
-func (a Answer) reach() Reach { return Reach{a.Final, a.Cleared} }
+func (a Answer) reach() Reach { return Reach{a.Final, a.Cleared, a.Arrived} }
 
 // The reasons that the checker has to understand.
 const (
@@ -62,6 +63,7 @@ type outpost struct {
 	// acceptedBy maps a Reach to the highest number that had been accepted within it.
 	acceptedBy map[Reach]entry.Number
 	receipts   []held
+	choseFinal []period
 }
 
 // SoleClient declares that from the number first on, home's stream must hold

@@ -86,7 +86,7 @@ func (t *Attempt) appendTo(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Reference), t.Memo), t.Reason)
 	b = wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount)
 	b = wire.Int(wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor), t.Cleared)
-	b = wire.Bytes(wire.Uint(b, t.First.Number), t.First.Reason)
+	b = wire.Bytes(wire.Uint(wire.Bytes(b, string(t.Arrived)), t.First.Number), t.First.Reason)
 	return wire.Bool(wire.Int(wire.Int(b, t.Called), t.Returned), t.Replayed)
 }
 
@@ -94,7 +94,7 @@ func readAttempt(r *wire.Reader) (t Attempt) {
 	t.Key, t.Reference, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
 	t.From, t.To, t.Amount = entry.Account(r.Uint()), entry.Account(r.Uint()), entry.Amount(r.Int())
 	t.Number, t.Final, t.Floor = entry.Number(r.Uint()), entry.Position(r.Uint()), entry.Position(r.Uint())
-	t.Cleared = entry.Stamp(r.Int())
+	t.Cleared, t.Arrived = entry.Stamp(r.Int()), Arrived(r.Bytes())
 	t.First.Number, t.First.Reason = entry.Number(r.Uint()), string(r.Bytes())
 	t.Called, t.Returned, t.Replayed = r.Int(), r.Int(), r.Bool()
 	return t
@@ -154,7 +154,7 @@ func (c *Checker) settle(attempts []Attempt) {
 		default:
 			merged.Called, merged.Returned = min(merged.Called, t.Called), min(merged.Returned, t.Returned)
 			if merged.Floor = min(merged.Floor, t.Floor); t.reach().compare(merged.reach()) < 0 {
-				merged.Final, merged.Cleared = t.Final, t.Cleared
+				merged.Final, merged.Cleared, merged.Arrived = t.Final, t.Cleared, t.Arrived
 			}
 			merged.Replayed = merged.Replayed && t.Replayed
 		}

@@ -31,7 +31,7 @@ const (
 	RuleRetry        Rule = "retry"        // a key always gets the same answer
 	RuleGrowth       Rule = "growth"       // an outpost's final position never shrinks
 	RuleRead         Rule = "read"         // a read shows what was acknowledged before it began
-	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final or advised, and no advice passes a dark outpost
+	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final, advised, or has arrived where that is chosen, and no advice passes a dark outpost
 	RuleLoss         Rule = "loss"         // a restore loses only entries that no surviving outpost held and that its backup lacks
 	RuleAtomic       Rule = "atomic"       // a restore keeps an atomic batch whole or not at all
 	RuleUniqueID     Rule = "unique-id"    // an id never names two payments
@@ -54,6 +54,9 @@ const findingsPerRule = 10
 type Checker struct {
 	// Closings gives the ids in findings their incarnations, and says where a restore may have lost an account's opening.
 	Closings closing.Closings
+	// AnswersTellArrivals says that every answer's Reach has its Arrived. Pending credits are then kept in memory.
+	// Otherwise an outpost that has chosen credit on arrival is allowed every credit that sorts before a debit.
+	AnswersTellArrivals bool
 
 	network  *network.Network
 	outposts []outpost

@@ -69,6 +69,7 @@ type replay struct {
 	accounts  *accounts
 	streams   []streamReplay
 	spending  spending
+	arrivals  arrivals
 	unreached []sighting
 	summary   Summary
 
@@ -90,6 +91,7 @@ func (c *Checker) newReplay(h History) *replay {
 		accounts:  new(accounts),
 		streams:   make([]streamReplay, len(c.outposts)),
 		spending:  newSpending(c.outposts[h.Outpost].acceptedBy),
+		arrivals:  arrivals{unarrived: map[entry.Account]entry.Amount{}},
 		unreached: c.sightings,
 		lastStamp: math.MinInt64,
 	}
@@ -160,7 +162,9 @@ func (r *replay) checkBatch(e *record) {
 func (r *replay) matchAnswers(e *record) {
 	s := &r.streams[e.stream]
 	if s.firstOwn != 0 && s.count >= s.firstOwn {
-		s.held.add(s.count, e.fingerprint())
+		if e.kind != entry.Choice { // no answer names its entry
+			s.held.add(s.count, e.fingerprint())
+		}
 		if s.count%bucketSize == 0 {
 			r.closeBucket(e.stream, bucketOf(s.count))
 		}

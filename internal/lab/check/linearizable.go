@@ -20,6 +20,9 @@ type watchedAccount struct {
 	calls   []porcupine.Operation
 	ahead   []BalanceRead
 	credits []remoteCredit // from its home's history
+	// arrivals has the same credits by stream. chosen means that its home chose credit on arrival at some time.
+	arrivals map[entry.Outpost][]arrival
+	chosen   bool
 }
 
 // remoteCredit is the sum of an account's credits from other outposts, up to a position.
@@ -36,14 +39,17 @@ func (w *watchedAccount) credit(position entry.Position, stamp entry.Stamp, amou
 func (w *watchedAccount) creditsAt(reach Reach) entry.Amount {
 	n := sort.Search(len(w.credits), func(i int) bool { return !reach.covers(w.credits[i].position, w.credits[i].stamp) })
 	if n == 0 {
-		return 0
+		return w.arrivedAt(reach)
 	}
-	return w.credits[n-1].sum
+	return max(w.credits[n-1].sum, w.arrivedAt(reach))
 }
 
 // leastFor is the least that an account's credits from other outposts can have come to, if they were enough
-// for a need. They arrive whole, and in the history's order.
+// for a need. They arrive whole, and in the history's order unless they clear on arrival.
 func (w *watchedAccount) leastFor(need entry.Amount, then *creditsThen) entry.Amount {
+	if w.chosen {
+		return need
+	}
 	least := entry.Amount(math.MaxInt64)
 	if then == nil {
 		if i := sort.Search(len(w.credits), func(i int) bool { return w.credits[i].sum >= need }); i < len(w.credits) {
@@ -71,15 +77,18 @@ func (w *watchedAccount) leastFor(need entry.Amount, then *creditsThen) entry.Am
 type BalanceRead struct {
 	Available entry.Amount
 	Final     entry.Position
-	// Ahead is what an advice has added to the final credits, spent or not. Cleared is that advice's
-	// time, or 0 once a closing has withdrawn what was unspent.
+	// Ahead is what an advice or arrivals have added to the final credits, spent or not. Cleared is that advice's
+	// time. It is 0, and Arrived is empty, once what was unspent has been withdrawn.
 	Ahead            entry.Amount
 	Cleared          entry.Stamp
+	Arrived          Arrived
 	Called, Returned int64 // on the clock of Attempt
 	// lost is the most that its advice can have counted of credits which a restore then lost, beyond what stands in for them.
 	// added is what a restore then put within its advice's time.
 	lost, added entry.Amount
 }
+
+func (read *BalanceRead) reach() Reach { return Reach{read.Final, read.Cleared, read.Arrived} }
 
 // Watch has the calls on an account kept in memory for Linearizable. Every
 // payment of the account must go through Attempts, from its opening on.
@@ -102,6 +111,9 @@ func (c *Checker) ReadBalance(account entry.Account, read BalanceRead) {
 }
 
 func (c *Checker) recordPayment(t *Attempt) {
+	if !c.AnswersTellArrivals {
+		t.Arrived = allArrived
+	}
 	if t.Accepted() || t.Reason == reasonNoFunds {
 		c.recordCall(t.From, t, t.Called, t.Returned)
 	}
@@ -129,9 +141,9 @@ func (c *Checker) Linearizable(steps int) (calls int) {
 	for _, account := range slices.Sorted(maps.Keys(c.watched)) {
 		w := c.watched[account]
 		calls += len(w.calls)
-		result := porcupine.Ok
+		result, withdrawals := porcupine.Ok, slices.Concat(c.restores, c.outposts[account.Home()].choseFinal)
 		for searched := range inLayers(withoutImpliedReads(w.calls)) {
-			if result = search(w.model(account, c.restores), searched, steps); result != porcupine.Ok {
+			if result = search(w.model(account, withdrawals), searched, steps); result != porcupine.Ok {
 				break
 			}
 		}

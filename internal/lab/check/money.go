@@ -42,6 +42,8 @@ func (r *replay) apply(ctx context.Context, e *record) error {
 		return r.debit(ctx, e)
 	case entry.Freeze, entry.Unfreeze:
 		r.own(e, e.from).frozen = e.kind == entry.Freeze
+	case entry.Choice:
+		r.choose(e)
 	}
 	return nil
 }
@@ -70,6 +72,9 @@ func (r *replay) credit(e *record) {
 	a.balance += e.amount
 	if e.to.Home() != e.stream {
 		a.unconfirmed += e.amount
+		if a.watched || r.AnswersTellArrivals {
+			r.noteArrival(e, a.watched)
+		}
 		if a.watched {
 			r.watched[e.to].credit(r.reader.position, e.stamp, e.amount)
 		}

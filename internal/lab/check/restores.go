@@ -95,6 +95,7 @@ type Reply struct {
 	Invalid          bool
 	Final            entry.Position
 	Cleared          entry.Stamp
+	Arrived          Arrived
 	Called, Returned int64
 }
 

@@ -17,9 +17,10 @@ type period struct{ from, until int64 }
 // the order of their numbers, which prunes the search.
 type specification struct {
 	*watchedAccount
-	account  entry.Account
-	restores []period
-	payments []*Attempt
+	account entry.Account
+	// withdrawals is when unspent credits that aren't final may be taken back: in a restore, and as credit on arrival ends.
+	withdrawals []period
+	payments    []*Attempt
 	// stages[n] is the account after n of those.
 	stages []stage
 }
@@ -37,7 +38,7 @@ type stage struct {
 type accountState struct {
 	applied int
 	shown
-	// That read came after readAt payments, and no earlier than readFrom. They are kept only in a run with restores.
+	// That read came after readAt payments, and no earlier than readFrom. They are kept only in a run with withdrawals.
 	readAt   int
 	readFrom int64
 }
@@ -50,8 +51,8 @@ type shown struct {
 	left, off entry.Amount
 }
 
-func (w *watchedAccount) model(account entry.Account, restores []period) porcupine.Model {
-	sp := &specification{watchedAccount: w, account: account, restores: restores, stages: []stage{{local: w.opening, period: period{0, never}}}}
+func (w *watchedAccount) model(account entry.Account, withdrawals []period) porcupine.Model {
+	sp := &specification{watchedAccount: w, account: account, withdrawals: withdrawals, stages: []stage{{local: w.opening, period: period{0, never}}}}
 	for _, call := range w.calls {
 		if t, ok := call.Input.(*Attempt); ok && t.Accepted() {
 			sp.payments = append(sp.payments, t)
@@ -84,24 +85,24 @@ func (w *watchedAccount) model(account entry.Account, restores []period) porcupi
 	}
 }
 
-// provedBy is the credits from other outposts that an account must still have at some time. Only a restore takes any back.
+// provedBy is the credits from other outposts that an account must still have at some time. Only a withdrawal takes any back.
 func (sp *specification) provedBy(at stage, by int64) entry.Amount {
-	if slices.ContainsFunc(sp.restores, func(r period) bool { return max(r.from, at.provedFrom) <= min(r.until, by) }) {
+	if slices.ContainsFunc(sp.withdrawals, func(r period) bool { return max(r.from, at.provedFrom) <= min(r.until, by) }) {
 		return 0
 	}
 	return at.proved
 }
 
-// possible yields what may have become of the last read's advice by some time. At any moment of
-// a restore, and at no other, it may have been withdrawn but for what was spent at that moment.
+// possible yields what may have become of the last read's advice and arrivals by some time. At any moment of
+// a withdrawal, and at no other, they may have been withdrawn but for what was spent at that moment.
 func (sp *specification) possible(s accountState, by int64) iter.Seq[shown] {
 	return func(yield func(shown) bool) {
-		if !yield(s.shown) || sp.restores == nil {
+		if !yield(s.shown) || sp.withdrawals == nil {
 			return
 		}
 		for _, at := range sp.stages[s.readAt : s.applied+1] {
 			meets := func(r period) bool { return max(r.from, at.from, s.readFrom) <= min(r.until, at.until, by) }
-			if slices.ContainsFunc(sp.restores, meets) && !yield(shown{Reach: Reach{Final: s.Final}, left: max(-at.local, 0)}) {
+			if slices.ContainsFunc(sp.withdrawals, meets) && !yield(shown{Reach: Reach{Final: s.Final}, left: max(-at.local, 0)}) {
 				return
 			}
 		}
@@ -109,20 +110,20 @@ func (sp *specification) possible(s accountState, by int64) iter.Seq[shown] {
 }
 
 func (sp *specification) read(s accountState, read BalanceRead) (bool, accountState) {
-	now, final := shown{Reach: Reach{read.Final, read.Cleared}}, sp.creditsAt(Reach{Final: read.Final})
+	now, final := shown{Reach: read.reach()}, sp.creditsAt(Reach{Final: read.Final})
 	at := sp.stages[s.applied]
 	if read.Final < s.Final || read.Available != at.local+final+read.Ahead || read.Available < 0 || final+read.Ahead < sp.provedBy(at, read.Returned) {
 		return false, s
 	}
 	for was := range sp.possible(s, read.Returned) {
-		if now.left = 0; read.Cleared == 0 && was.left > final {
+		if now.left = 0; (read.Cleared == 0 || sp.chosen) && was.left > final {
 			now.left = was.left
 		}
 		credits := sp.creditsAt(now.Reach)
 		now.off = final + read.Ahead - max(credits, now.left)
 		before := sp.creditsAt(was.Reach)
 		if credits >= before && credits+now.off >= before+was.off && -read.added <= now.off && now.off <= read.lost {
-			if s.shown = now; sp.restores != nil {
+			if s.shown = now; sp.withdrawals != nil {
 				s.readAt, s.readFrom = s.applied, max(s.readFrom, read.Called)
 			}
 			return true, s

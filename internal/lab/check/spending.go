@@ -12,15 +12,17 @@ import (
 )
 
 // Reach is how much of the history an answer says that its outpost could spend from: the entries
-// up to the position Final, and those stamped up to Cleared, which an advice had summed up.
+// up to the position Final, and those stamped up to Cleared, which an advice had summed up. An
+// account can spend those, or else the final ones and those that had Arrived.
 type Reach struct {
 	Final   entry.Position
 	Cleared entry.Stamp
+	Arrived Arrived
 }
 
 // compare orders one outpost's answers. Cleared falls only once the final history has passed it.
 func (a Reach) compare(b Reach) int {
-	return cmp.Or(cmp.Compare(a.Final, b.Final), cmp.Compare(a.Cleared, b.Cleared))
+	return cmp.Or(cmp.Compare(a.Final, b.Final), cmp.Compare(a.Cleared, b.Cleared), cmp.Compare(a.Arrived, b.Arrived))
 }
 
 func (a Reach) covers(position entry.Position, stamp entry.Stamp) bool {
@@ -62,7 +64,7 @@ func (r *replay) compareAhead() {
 			if account.Home() != r.history.Outpost {
 				break
 			}
-			if want := w.creditsAt(Reach{read.Final, read.Cleared}) - w.creditsAt(Reach{Final: read.Final}); read.Ahead != want {
+			if want := w.creditsAt(read.reach()) - w.creditsAt(Reach{Final: read.Final}); read.Ahead != want {
 				r.fail(RuleConservation, "%s was paid %d after position %d and up to stamp %d, but %d had cleared ahead",
 					r.network.FormatAccount(account), want, read.Final, read.Cleared, read.Ahead)
 			}
@@ -109,8 +111,8 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 	s := &r.spending
 	i, _ := slices.BinarySearchFunc(s.bounds, r.streams[debit.stream].count,
 		func(b spendingBound, n entry.Number) int { return cmp.Compare(b.number, n) })
-	if i == len(s.bounds) {
-		return nil // no answer says how much was final then
+	if i == len(s.bounds) || !r.AnswersTellArrivals && debit.stamp < r.arrivals.through {
+		return nil // no answer says how much was final then, or had arrived
 	}
 	if s.trailer == nil {
 		source, err := r.history.Open(ctx)
@@ -120,6 +122,9 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 		s.source, s.trailer = source, newPackedReader(source)
 	}
 	reach := s.bounds[i].Reach
+	if !r.AnswersTellArrivals {
+		reach.Cleared = max(reach.Cleared, r.arrivals.through)
+	}
 	for e := &s.next; ; s.pending = false {
 		if !s.pending {
 			if err := s.trailer.next(e); err != nil {
@@ -138,8 +143,12 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 	if reach.Cleared != 0 {
 		lost = r.mayHaveSpent[entry.ID{Stream: debit.stream, Number: r.streams[debit.stream].count}]
 	}
-	if short := payer.unconfirmed - payer.balance - lost; short > 0 {
-		r.fail(RuleSpendable, "%s spends %d that %s got after position %d and stamp %d, which was then all that was final or advised",
+	short := payer.unconfirmed - payer.balance - lost
+	if r.AnswersTellArrivals {
+		short = min(short, r.arrivals.unarrivedOf(debit.from, reach)-payer.balance)
+	}
+	if short > 0 {
+		r.fail(RuleSpendable, "%s spends %d that %s got after position %d and stamp %d, which was then all that was final or advised, and that had not cleared on arrival",
 			r.id(debit), short, r.network.FormatAccount(debit.from), reach.Final, reach.Cleared)
 	}
 	return nil

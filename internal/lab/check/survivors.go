@@ -127,7 +127,7 @@ func (lr *lossReview) submitRequest(q *request, sound func(*reply) bool) {
 	// decided reports whether the life that gave an answer is the one that came to it.
 	decided := func(p *reply) bool { return sound(p) && !p.Invalid && (!p.Replayed || q.sends[0].to == p.by) }
 	if p := q.firstKept(); p != nil {
-		t := &Attempt{Key: q.key, Fields: *lr.entry(p.ID), Answer: Answer{Number: p.ID.Number, Final: p.Final, Cleared: p.Cleared}, Called: q.sends[0].at, Returned: p.Returned}
+		t := &Attempt{Key: q.key, Fields: *lr.entry(p.ID), Answer: Answer{Number: p.ID.Number, Final: p.Final, Cleared: p.Cleared, Arrived: p.Arrived}, Called: q.sends[0].at, Returned: p.Returned}
 		if !decided(p) {
 			t.Final = math.MaxInt64 // nothing says which credits were final then
 		}
