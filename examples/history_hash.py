@@ -13,7 +13,7 @@ import struct
 import sys
 import time
 
-KINDS = ["payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover"]
+KINDS = ["payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice"]
 OUTPOSTS = sys.argv[1:] or ["earth-1", "earth-2", "luna", "mars", "ceres"]
 
 

@@ -88,6 +88,8 @@ func (l *Ledger) mayUndo(c *Control) bool {
 	switch {
 	case c.Lead != nil:
 		return *c.Lead != l.order.Lead
+	case c.Credit != "":
+		return c.Credit == entry.OnArrival != l.clearer.State.OnArrival(l.Home)
 	case c.Plan != nil:
 		return !slices.ContainsFunc(l.order.Plans, c.Plan.Repeats)
 	case c.LoadContacts != nil:

@@ -30,6 +30,8 @@ type Control struct {
 	Plan        *Plan          `json:",omitempty"`
 	CancelPlan  uint64         `json:",omitempty"`
 	Lead        *time.Duration `json:",omitempty"`
+	// Credit is entry.OnArrival or entry.OnceFinal, and needs Format5.
+	Credit string `json:",omitempty"`
 	// LoadContacts is an encoded contact plan from an operator, and AdoptContacts one from another outpost.
 	LoadContacts  []byte `json:",omitempty"`
 	AdoptContacts []byte `json:",omitempty"`
@@ -66,6 +68,8 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 			}
 			return nil
 		})
+	case c.Credit != "" && l.recovery.Unfit(): // it makes an entry, so like a payment it gets no answer that would settle its key
+		return ErrHalted, nil
 	case c.Move != nil:
 		return nil, l.betweenSteps(index, func() error {
 			defer l.recordRise(l.order.Reading) // a closing may pull the clock
@@ -121,6 +125,8 @@ func (l *Ledger) control(c *Control) error {
 		refusal = l.order.CancelPlan(c.CancelPlan)
 	case c.Lead != nil:
 		refusal = l.order.SetLead(*c.Lead)
+	case c.Credit != "":
+		refusal = l.chooseCredit(c.Credit)
 	case c.LoadContacts != nil:
 		refusal = l.loadContacts(c.LoadContacts)
 	case c.AdoptContacts != nil:

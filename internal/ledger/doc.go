@@ -18,6 +18,7 @@
 //	dating     dated payments, and their release
 //	keying     each key's first answer, and guards for keys that were lost
 //	advising   credit advices for an outpost that is far behind
+//	arriving   credits that can be spent as they arrive
 //	recovery   the state of forks and restores: whether the outpost may serve
 //	revoking   issues and revokes tokens
 //	intake     steps, and taking in what the links brought

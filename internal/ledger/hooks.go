@@ -4,7 +4,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
-	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/restoring"
 )
@@ -76,7 +75,7 @@ func (h Hooks) ComeBack(s Step) error {
 	s.Limit = 1 << 20
 	in := l.ingester.Ingest(&s, l.order.Heard)
 	l.step.Store(&step{
-		ingest: func() intake.Result { return in },
+		ingest: func() arrival { return arrival{Result: in} },
 		final:  func() finality { return finality{Step: history.Step{Tip: l.streams.Tip}} },
 	})
 	defer l.step.Store(nil)

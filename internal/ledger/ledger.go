@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
@@ -127,6 +128,7 @@ type Ledger struct {
 	ingester *intake.Ingester
 	restorer *restoring.Restorer
 	adviser  *advising.Adviser
+	clearer  *arriving.Clearer
 	releaser *dating.Releaser
 	keeper   *revoking.Keeper
 	upkeep   upkeep
@@ -168,8 +170,12 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	l.releaser = &dating.Releaser{State: dating.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
 	l.own = &paying.OwnStream{Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
 	l.reader = newCommandReader(m, c.Loops.Decode)
+	l.clearer = &arriving.Clearer{
+		State: arriving.Part.In(l.parts), Sums: arriving.SumsPart.In(l.parts), Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
+	}
+	l.clearer.Sums.Lock = l.mu.RLocker()
 	l.batches = &paying.Applier{
-		Log: l.log, Format: format, Work: &l.work, Debts: &l.debts,
+		Log: l.log, Format: format, Work: &l.work, Debts: &l.debts, Credit: l.clearer.State,
 		Stamps: stamps, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Recovery: l.recovery,
 	}
 	l.adviser = &advising.Adviser{
@@ -178,7 +184,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	}
 	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
 	l.restorer = &restoring.Restorer{
-		Membership: m, Mu: &l.mu, Log: l.log, Format: format, Work: &l.work, State: l.recovery,
+		Membership: m, Mu: &l.mu, Log: l.log, Format: format, Work: &l.work, State: l.recovery, Clearer: l.clearer,
 		Order: l.order, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Adviser: l.adviser, Keeper: l.keeper,
 	}
 	l.Queries = query.New(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/part"
@@ -14,6 +15,8 @@ var parts = []part.Kind{
 	roster.Part,
 	shipping.Part,
 	doubts.Part,
+	arriving.Part,
+	arriving.SumsPart,
 	dating.Part,
 	spendable.Part,
 }

@@ -11,6 +11,7 @@ func (l *Ledger) recordSpendable() {
 	// An outpost that is unfit lets nobody spend anything.
 	if !l.recovery.Unfit() {
 		p.Through = max(l.reached, p.Final-1, l.adviser.InForce.Through())
+		p.ByStream = l.clearer.State.Through
 	}
 	p.InDoubt = l.streams.Doubts.Lasts(l.Home)
 	l.streams.Spendable.Follow(p)

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
@@ -17,11 +18,18 @@ import (
 // step is the background work of the last Step command. Both halves are pure
 // functions of the state at that command, and neither touches what readers see.
 type step struct {
-	ingest  loop.Future[intake.Result]
+	ingest  loop.Future[arrival]
 	final   loop.Future[finality]
 	running atomic.Int32
 	// guarding says that the step left guards to build.
 	guarding bool
+}
+
+// arrival is the result of taking in what the links brought.
+type arrival struct {
+	intake.Result
+	// cleared is the work on credit on arrival, which shares the job.
+	cleared arriving.Summed
 }
 
 // finality is the result of merging and hashing up to the frontier.
@@ -50,7 +58,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 		return false, false
 	}
 	in, final := s.ingest(), s.final()
-	return in.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+len(final.Flows) > 0
+	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+len(final.Flows) > 0 || in.cleared.Credits()
 }
 
 func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
@@ -61,6 +69,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	if err = l.restorer.ClearStreams(); err == nil {
 		l.recovery.ForkIfSuspected()
 		l.tick(next)
+		l.clearer.EndSumming()
 		err = l.restorer.EndTail(l.batches.Authorize)
 	}
 	if err == nil {
@@ -70,6 +79,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		err = l.releaseDue()
 	}
 	if err == nil {
+		l.clearer.Follow()
 		last := l.order.Reading
 		err = l.adviser.Follow(next)
 		l.recordRise(last)
@@ -117,7 +127,13 @@ func (l *Ledger) begin(index uint64, next *Step) {
 		}
 	}
 	known, tip, sum := l.order.Heard, l.streams.Tip, l.adviser.Begin(next.Limit)
-	s.ingest = loop.Start(l.config.Loops.Ingest, func() intake.Result { return l.ingester.Ingest(next, known) }, done)
+	clearArrived := l.clearer.Begin(next.FinalLimits(summary.Format))
+	s.ingest = loop.Start(l.config.Loops.Ingest, func() (a arrival) {
+		if a.Result = l.ingester.Ingest(next, known); a.Err == nil {
+			a.cleared, a.Err = clearArrived(l.streams.Store.View(), &a.Result)
+		}
+		return a
+	}, done)
 	file := l.releaser.Begin()
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
 		defer func() {
@@ -190,7 +206,7 @@ func (l *Ledger) endStep() error {
 	return nil
 }
 
-func (l *Ledger) takeEffect(in *intake.Result, final *finality) error {
+func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.accounts.PendAll(in.Flows)
@@ -213,10 +229,12 @@ func (l *Ledger) takeEffect(in *intake.Result, final *finality) error {
 	l.streams.View, l.order.Heard = l.streams.Store.View(), in.Heard
 	if l.format.Get() >= Format5 {
 		l.observe(in.Newest) // no debit may be dated before a credit that it spends
-		l.followHeardDoubts(in)
+		l.followHeardDoubts(&in.Result)
 	}
 	l.streams.NoteUnreadable(in.Unreadable)
 	l.streams.NoteRefuted(&in.OfferResult)
+	l.clearer.Install(&in.cleared)
+	l.work += in.cleared.Reread / summedPerWork
 	l.settle(final.Step)
 	l.reached = final.reached
 	if err := l.releaser.Install(final.dated, final.reached); err != nil {

@@ -22,6 +22,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.Owed, s.HeldAtPromise = l.accounts.Covered-l.accounts.Settled, st.HeldAtPromise
 	s.Revoked, s.Tallies, s.AwaitsRuling = st.Revoked, st.RevokedAt, st.AwaitsRuling()
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts
+	s.Credit = *l.clearer.State
 	s.Unreadable = l.streams.DescribeUnreadable(l.format.Get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise
@@ -44,6 +45,6 @@ func (l *Ledger) publishSettings(index uint64) {
 	s := *l.Summary()
 	s.Index, s.Lead, s.Plans, s.Contacts = index, l.order.CurrentLead(), l.order.Plans, l.contacts
 	s.Revoked, s.Tallies = l.recovery.Revoked, l.recovery.RevokedAt
-	s.ControlReading = l.order.Reading
+	s.ControlReading, s.Credit = l.order.Reading, *l.clearer.State
 	l.summary.Store(&s)
 }

@@ -37,6 +37,7 @@ const (
 
 func (w *World) startClients() {
 	var err error
+	w.Checker.AnswersTellArrivals = true
 	w.attempts, err = w.Checker.NewAttempts(w.t.TempDir(), 0)
 	w.Must(err)
 	// A finished test keeps its cleanups, so this one lets go of the world, or a long run would fill memory.
@@ -116,12 +117,12 @@ func (w *World) send(m *Machine, c *Call, done func()) {
 }
 
 func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
-	returned, first := w.tick(), c.Answers == nil
+	returned, first, arrived := w.tick(), c.Answers == nil, check.ArrivedOf(receipt.Arrived)
 	c.Answers = receipt.Answers
 	for i, a := range receipt.Answers {
 		r := &c.batch.Requests[i]
 		fields := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
-		answer := check.Answer{Reason: a.Reason.String(), Replayed: a.Replayed, Final: receipt.FinalPosition, Cleared: receipt.Cleared}
+		answer := check.Answer{Reason: a.Reason.String(), Replayed: a.Replayed, Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}
 		if r.Kind == entry.Open {
 			fields.To = a.Account
 		}
@@ -136,7 +137,7 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 			}
 			w.Must(w.attempts.Add(&attempt))
 		} else if first {
-			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared}, w.accepted[home])
+			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}, w.accepted[home])
 			w.opened = append(w.opened, a.Account)
 		}
 	}
@@ -229,7 +230,7 @@ func (w *World) read(m *Machine, done func(error)) {
 		}
 		w.Checker.Reflected(m.Home, floor, b.FinalPosition)
 		w.noteCleared(m.Home, b.Ahead.Through, &w.readAhead)
-		w.Checker.ReadBalance(own, balanceRead(&b, called, w.tick()))
+		w.Checker.ReadBalance(own, balanceRead(l, &b, called, w.tick()))
 		w.Checker.SawBalance(m.Home, b.FinalPosition, own, b.Final)
 		if w.reads++; w.reads%8 == 0 {
 			past, err := l.BalanceAt(other, ledger.Bound{Position: 1 + entry.Position(w.rand.Uint64N(uint64(b.FinalPosition)))})
@@ -263,10 +264,11 @@ func (w *World) read(m *Machine, done func(error)) {
 	})
 }
 
-func balanceRead(b *ledger.Balance, called, returned int64) check.BalanceRead {
+// balanceRead must follow the read within one task, so that no command comes between.
+func balanceRead(l *ledger.Ledger, b *ledger.Balance, called, returned int64) check.BalanceRead {
 	return check.BalanceRead{
 		Available: b.Available, Final: b.FinalPosition, Called: called, Returned: returned,
-		Ahead: entry.Amount(b.Ahead.Total().Lo), Cleared: b.Ahead.Through,
+		Ahead: entry.Amount(b.Ahead.Total().Lo), Cleared: b.Ahead.Through, Arrived: check.ArrivedOf(l.Summary().Credit.Counts),
 	}
 }
 

@@ -73,7 +73,7 @@ func (c *lossClients) record(m *Machine, b *ledger.Batch, receipt ledger.Receipt
 	for i, a := range receipt.Answers {
 		reply := check.Reply{
 			Opened: a.Account, Reason: a.Reason.String(), Replayed: a.Replayed, Invalid: a.Outcome == ledger.Invalid,
-			Final: receipt.FinalPosition, Cleared: receipt.Cleared, Called: called, Returned: returned,
+			Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: check.ArrivedOf(receipt.Arrived), Called: called, Returned: returned,
 		}
 		if a.Outcome == ledger.Accepted || a.Reason == ledger.PossibleDuplicate {
 			reply.ID = a.ID(m.Home)
@@ -90,8 +90,10 @@ func (c *lossClients) record(m *Machine, b *ledger.Batch, receipt ledger.Receipt
 }
 
 // look reads a balance, the history's hash and an earlier payment at one replica.
-func (c *lossClients) look(m *Machine) {
-	v := check.View{BalanceRead: check.BalanceRead{Called: c.tick()}, Account: c.PoorAccount(m.Home)}
+func (c *lossClients) look(m *Machine) { c.lookAt(m, c.PoorAccount(m.Home)) }
+
+func (c *lossClients) lookAt(m *Machine, account entry.Account) {
+	v := check.View{BalanceRead: check.BalanceRead{Called: c.tick()}, Account: account}
 	if given := c.given[m.Home]; len(given) > 0 {
 		v.Asked = given[len(given)-1-c.rand.IntN(min(len(given), pick(c.Sim, 1, 30, len(given))))]
 	}
@@ -125,7 +127,7 @@ func fill(v *check.View, l *ledger.Ledger) error {
 	if err != nil {
 		return err
 	}
-	v.BalanceRead, v.Balance = balanceRead(&b, v.Called, 0), b.Final
+	v.BalanceRead, v.Balance = balanceRead(l, &b, v.Called, 0), b.Final
 	if v.Hash, _, err = l.HashAt(v.Final); err != nil || v.Asked.Number == 0 {
 		return err
 	}

@@ -46,6 +46,10 @@ type Answer struct {
 	Clocks []entry.Time
 	// Revoked is by outpost: the last tally that it heard of each that the ballot names.
 	Revoked []token.Tally
+	// These two are set only then too, from format 5 on (R21). OnArrival has a bit for each outpost that it knows to have ever chosen
+	// credit on arrival. Arrived is by stream, or nil: the entries that have cleared so at this outpost.
+	OnArrival uint64
+	Arrived   []entry.Number
 
 	// Teaches is the last of its closings, which some peer still lacks. After is the
 	// ID of the closing that they follow.
@@ -106,7 +110,7 @@ func (a *Answer) appendFormat5(dst []byte) []byte {
 	for _, c := range a.closings() {
 		dst = wire.Int(dst, c.ByDate)
 	}
-	return dst
+	return a.appendArrivals(dst)
 }
 
 // appendFormat4 appends what format 4 has added. Earlier releases stop reading before it.
@@ -209,6 +213,9 @@ func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
 		if len(r.Rest) > 0 {
 			c.ByDate = entry.Stamp(r.Int())
 		}
+	}
+	if len(r.Rest) > 0 {
+		a.readArrivals(r, outposts)
 	}
 	return a
 }

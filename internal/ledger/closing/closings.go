@@ -67,6 +67,8 @@ type Closing struct {
 	Spendable []entry.Stamp `json:",omitempty"`
 	// ByDate is that of its rehearsals. It is 0 if Spendable is nil, or some outpost doesn't read format 5.
 	ByDate entry.Stamp `json:",omitempty"`
+	// OnArrival has a bit for each outpost whose kept entries may have spent credits on arrival.
+	OnArrival uint64 `json:",omitempty"`
 }
 
 // KnowsTails reports whether the lives that c opens make again no more than their cuts say. It is false if one of them ran an
@@ -147,6 +149,11 @@ func (l Closings) opening(stream entry.Outpost, n entry.Number) Cut {
 // Current gives the incarnation that a stream's next entries belong to.
 func (l Closings) Current(stream entry.Outpost) entry.Incarnation {
 	return l.Incarnation(stream, math.MaxUint64)
+}
+
+// Floor is that of the cut which opened a stream's current incarnation, or 0.
+func (l Closings) Floor(stream entry.Outpost) entry.Stamp {
+	return l.opening(stream, math.MaxUint64).Floor
 }
 
 // BeginsWithTail reports whether a stream's number n belongs to an incarnation that was to make a tail again.

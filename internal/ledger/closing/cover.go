@@ -104,6 +104,9 @@ func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 		}
 		after[i] = max(frontier, last.Stamp, entry.Stamp(cut.Dated)-1)
 	}
+	if err := l.spendOnArrival(c, spendable, after); err != nil {
+		return nil, Wait{}, err
+	}
 	tails, short, err := l.rehearseForTails(c, history.Rehearsal{Counts: c.counts(), Spendable: spendable, ByDate: c.ByDate}, after)
 	if err != nil || short == nil && !relies && tails.count == 0 {
 		return nil, Wait{}, err
@@ -127,8 +130,8 @@ func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 			cut.Covers, cut.OpensAfter, cut.Floor = entry.Number(len(list)), list[0].Stamp-1, max(cut.Floor, list[len(list)-1].Stamp)
 		} else if tails.count > 0 && (cut.Remade != 0 || i == tails.first) {
 			cut.InPlace, cut.OpensAfter = true, after[i]
-			for o, stamp := range spendable { // only the grace for covers can reach above the floor
-				if l.Peers[o].spentAhead() {
+			for o, stamp := range spendable { // only the grace for covers, and credit on arrival, can reach above the floor
+				if l.Peers[o].spentAhead() || c.OnArrival&(1<<o) != 0 {
 					cut.Floor = max(cut.Floor, stamp)
 				}
 			}

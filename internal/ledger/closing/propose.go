@@ -61,12 +61,12 @@ func (l *Leader) mayBeDecided() *Closing {
 
 // seen bounds how much of a survivor's stream a lost outpost can have spent from. That is the
 // stream's length when the survivor promised, or more if an old copy of an outpost has since made
-// more of it final.
+// more of it final, or an outpost that promised later has cleared more of it on arrival.
 func (l *Leader) seen(s entry.Outpost) entry.Number {
 	count := l.Peers[s].AtPromise.Count
 	for _, p := range l.Peers {
 		if !p.Recovering {
-			count = max(count, p.Final[s])
+			count = max(count, p.Final[s], p.arrived(s))
 		}
 	}
 	return count
@@ -158,7 +158,7 @@ func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error
 	var final entry.Number
 	for _, p := range l.Peers {
 		if !p.Recovering {
-			final = max(final, p.Final[s])
+			final = max(final, p.Final[s], p.arrived(s))
 		}
 	}
 	count = l.Streams.Count(s)
@@ -166,7 +166,7 @@ func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error
 		if p.Recovering {
 			continue
 		}
-		// An entry that is final anywhere stays, whatever watermark it broke.
+		// An entry that is final anywhere, or has cleared on arrival, stays whatever watermark it broke.
 		relied := entry.Watermark{Count: max(p.Relied[s].Count, final), Time: p.Relied[s].Time}
 		for i, w := range []entry.Watermark{relied, {Count: p.Final[s], Time: p.FinalStamp - 1}} {
 			// Nobody could count the entries that were made in place, so an advice doesn't.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/money"
@@ -30,6 +31,7 @@ type Applier struct {
 	Streams  *streams.Held
 	Recovery *recovery.State
 	Debts    *Debts
+	Credit   *arriving.State
 	Work     *int
 
 	scratch batchScratch
@@ -131,6 +133,7 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 	if relied := ba.Accounts.Relied; relied != nil {
 		p.Receipt.Cleared = relied.Through
 	}
+	p.Receipt.Arrived = ba.Credit.Reached
 	p.Receipt.FinalPosition, p.Receipt.Closings = ba.Streams.Tip.Position, ba.Recovery.Closings
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
@@ -36,6 +37,7 @@ type Queries struct {
 	streams  *streams.Held
 	recovery *recovery.State
 	parts    *part.Set
+	credit   *arriving.State
 	dated    *dating.State
 	caller   streamstore.Caller // or nil
 }
@@ -48,7 +50,8 @@ func New(
 	return &Queries{
 		Membership: held.Membership, mu: mu, format: format, summary: summary, closed: closed,
 		order: order, accounts: accounts, tokens: tokens, keys: keys, streams: held, recovery: recovery, parts: parts,
-		dated: dating.Part.In(parts),
+		credit: arriving.Part.In(parts),
+		dated:  dating.Part.In(parts),
 	}
 }
 
@@ -69,6 +72,8 @@ type moment struct {
 	closings closing.Closings
 	// released says which dated payments to this outpost can be spent.
 	released entry.Reach
+	// arrived is by stream, or nil: the entries that have cleared on arrival.
+	arrived []entry.Number
 	// cleared is set in a read about one account.
 	cleared clearedFor
 }
@@ -90,7 +95,7 @@ func (qs *Queries) moment() moment {
 	ss := qs.streams
 	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
 	m.released = qs.dated.Reach()
-	if qs.caller != nil {
+	if m.arrived = qs.credit.Counts; qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}
 	return m

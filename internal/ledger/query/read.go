@@ -36,6 +36,8 @@ func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
 	case row.Unreleased:
 	case s != m.home && e.To == m.cleared.account && e.Stamp <= m.cleared.Through:
 		row.State = StateSpendable
+	case m.arrived != nil && n <= m.arrived[s] && !e.To.None() && e.To.Home() == m.home:
+		row.State = StateSpendable
 	case s != m.home:
 		row.State = StateIncoming
 	case !e.To.None() && e.To.Home() == m.home:

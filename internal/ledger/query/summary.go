@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/doubts"
@@ -19,7 +20,7 @@ import (
 )
 
 // Summary is the committed state as of a Step, a Restore or a Move. Any other
-// Control brings only Index, Lead, Plans and Contacts up to date. A Summary is never
+// Control brings only Index, Lead, Credit, Plans and Contacts up to date. A Summary is never
 // changed, and it is all that the links may tell other outposts.
 type Summary struct {
 	// Index is the log index of the last command that the Summary shows.
@@ -50,7 +51,9 @@ type Summary struct {
 	// Accounts counts the accounts of all outposts, and NameBytes is the length of all their names.
 	Accounts, NameBytes int
 	advising.Summary
-	Fork string
+	// Credit has each outpost's choice of when credits can be spent, and what has cleared here on arrival.
+	Credit arriving.State
+	Fork   string
 	// ForkEnding means that the outposts to blame for the Fork are being restored, which will end it.
 	ForkEnding bool
 	Halted     bool

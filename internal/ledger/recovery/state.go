@@ -52,6 +52,8 @@ type LifeState struct {
 	HeldAtPromise []entry.Number `json:",omitempty"`
 	// Shown is how far the final history must reach before a reopened outpost serves again, or 0.
 	Shown entry.Stamp `json:",omitempty"`
+	// Summing means that a reopened outpost may have spent credits on arrival, and has yet to count them again (R21).
+	Summing bool `json:",omitempty"`
 	// CoveredBy is the stamp by which a closing has made up for the lost credits of an advice that was relied on.
 	CoveredBy entry.Stamp `json:",omitempty"`
 	// Unchecked is by stream: the entries from the backup that the peers have not
@@ -85,7 +87,7 @@ func (s *State) Recovering() bool {
 func (s *State) Unfit() bool { return s.Recovering() || s.CatchingUp() || s.Halted }
 
 // CatchingUp reports whether the outpost has yet to show again all that it may have shown before its restore.
-func (s *State) CatchingUp() bool { return s.Shown != 0 || s.Tail != nil }
+func (s *State) CatchingUp() bool { return s.Shown != 0 || s.Summing || s.Tail != nil }
 
 // CurrentRank is the rank of the outpost's life, whichever format restored it.
 func (s *State) CurrentRank() uint64 { return max(s.Rank, s.V1Restore(s.Home).ID) }

@@ -162,6 +162,8 @@ type Receipt struct {
 	FinalPosition entry.Position
 	// Cleared is the latest advised time that a debit here has relied on, or 0 once that is final (R15).
 	Cleared entry.Stamp
+	// Arrived is by stream, or nil: the entries that a debit here can have spent on arrival (R21).
+	Arrived []entry.Number
 	// Closings is the restores that the outpost knew of as it answered.
 	Closings closing.Closings
 }

@@ -46,6 +46,7 @@ func (rc *Restorer) Move(m *closing.Move) error {
 		}
 		s.DeferFork()
 		rc.Adviser.Withdraw()
+		rc.Clearer.Withdraw()
 	case m.Accept != nil:
 		s.Closing.Accepted = m.Accept
 	case m.Superseded:
@@ -122,6 +123,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 	}
 	if s.Closing.Opens(c, rc.Home) {
 		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
+		s.Summing = c.OnArrival&(1<<rc.Home) != 0
 		s.SkipLostNumbers(rc.Accounts.HighestAccount)
 		if err := rc.openWith(m); err != nil {
 			return err
@@ -219,6 +221,10 @@ func (rc *Restorer) Answer() closing.Answer {
 	}
 	if !a.HasPromised() {
 		return a
+	}
+	a.OnArrival, a.Arrived = rc.Clearer.State.EverChosen(), rc.Clearer.State.Reached
+	if s.Tail != nil && slices.ContainsFunc(s.Tail.Entries, func(e entry.Entry) bool { return e.Kind == entry.Choice }) {
+		a.OnArrival |= 1 << rc.Home
 	}
 	a.Final, a.FinalStamp = rc.Adviser.ReliedOn()
 	a.Settled, a.Frontier, a.Spendable = rc.Streams.Tip.Counts, max(s.Pinned, rc.Streams.Tip.Stamp), max(a.FinalStamp, s.Shown, s.CoveredBy)

@@ -150,10 +150,10 @@ func (rc *Restorer) renumberTail(n int) (entries []entry.Entry, _ error) {
 }
 
 // EndTail gives the tail its keys back, as far as the stream agrees with it, and makes the rest of it again. It
-// waits until the credits that the tail spends are final. It needs the lock, and authorize is that of new requests.
+// waits until the credits that the tail spends are final, or have cleared on arrival. It needs the lock, and authorize is that of new requests.
 func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) error {
 	s, t := rc.State, rc.State.Tail
-	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Halted {
+	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Summing || s.Halted {
 		return nil
 	}
 	p, err := rc.place(t, rc.Streams.OwnCount())
@@ -199,7 +199,7 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 		}
 		again, extras := requestFor(&e), e.Extras
 		var reason request.Reason
-		if e.Kind != entry.Cover && e.Kind != entry.Release {
+		if e.Kind != entry.Cover && e.Kind != entry.Release && e.Kind != entry.Choice {
 			reason = authorize(&again)
 		}
 		if reason == request.InsufficientFunds && rc.Format.Get() >= formats.V4 { // it spent a credit that another outpost has lost
@@ -208,7 +208,8 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
 			return nil
 		}
-		made, _ := rc.Own.Append(&again.Request, extras)
+		made, number := rc.Own.Append(&again.Request, extras)
+		rc.Clearer.State.Note(rc.Home, number, made)
 		p.take(made)
 		inBatch = extras.More()
 		if err := rc.Own.Releaser.CatchUp(); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/keying"
@@ -57,11 +58,15 @@ type Restorer struct {
 	Own      *paying.OwnStream
 	Streams  *streams.Held
 	Adviser  *advising.Adviser
+	Clearer  *arriving.Clearer
 	Work     *int
 }
 
 // Restore begins a recovery.
 func (rc *Restorer) Restore(r *Restore) error {
+	rc.Mu.Lock()
+	rc.Clearer.Forget() // before the final history can move back
+	rc.Mu.Unlock()
 	if err := rc.setTailAside(); err != nil {
 		return err
 	}
@@ -111,6 +116,9 @@ func (rc *Restorer) beginLife(life entry.Incarnation, rank uint64) {
 // putBack extends the own stream with entries that have their stamps, and that no client's key leads to. It needs the lock.
 func (rc *Restorer) putBack(entries []entry.Entry) {
 	rc.Streams.Doubts.Follow(rc.Home, rc.Streams.OwnCount()+1, entry.Packed{}.Append(rc.Home, entries))
+	for i := range entries {
+		rc.Clearer.State.Note(rc.Home, rc.Streams.OwnCount()+entry.Number(i+1), &entries[i])
+	}
 	rc.Streams.Store.Append(rc.Home, entries)
 	rc.Streams.View = rc.Streams.Store.View()
 	for i := range entries {

@@ -211,6 +211,7 @@ func (rc *Restorer) drop(s entry.Outpost, x *suffix) error {
 	rc.Log.Warn("entries are dropped", "stream", rc.Names[s], "first", x.kept+1, "last", count)
 	rc.Accounts.Drop(s, &x.Dropped)
 	rc.Streams.Doubts.Cut(s, x.kept)
+	rc.Clearer.State.Cut(s, x.kept)
 	if s == rc.Home {
 		rc.Keys.Rewind(x.kept, count)
 	}

@@ -80,9 +80,12 @@ func decodeOffered(p block.Piece, m *block.Model, s *scratch) (run Run, last ent
 			return run, 0, &Fork{Stream: p.Stream, Number: p.First, Why: "stamps don't rise"}
 		}
 		accounts[i], accounts[i+1] = h.From(), h.To()
-		i, last, opens, extended = i+2, h.Stamp(), opens || h.Kind() == entry.Open, extended || h.Extended()
+		i, last, extended = i+2, h.Stamp(), extended || h.Extended()
+		if kind := h.Kind(); kind != entry.Payment {
+			opens, run.Chooses = opens || kind == entry.Open, run.Chooses || kind == entry.Choice
+		}
 	}
-	return Run{Stream: p.Stream, First: p.First, Count: p.Count, Entries: s.packed, Opens: opens, Extended: extended}, last, nil
+	return Run{Stream: p.Stream, First: p.First, Count: p.Count, Entries: s.packed, Opens: opens, Chooses: run.Chooses, Extended: extended}, last, nil
 }
 
 // compare checks two copies of the entries from number first on.

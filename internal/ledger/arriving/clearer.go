@@ -1,0 +1,136 @@
+package arriving
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/recovery"
+	"meridian.example/meridian/internal/ledger/streams"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// Clearer says when credits clear on arrival, and has the accounts follow. Its methods need the lock.
+type Clearer struct {
+	State    *State
+	Sums     *Sums
+	Order    *order.State
+	Accounts *money.Accounts
+	Streams  *streams.Held
+	Recovery *recovery.State
+
+	// tally belongs to a step's work until that is installed.
+	tally *tally
+}
+
+// clears reports whether credits may clear now. A restored outpost that once chose that needs them to find what it has spent.
+func (c *Clearer) clears() bool {
+	r := c.Recovery
+	return (c.State.OnArrival(r.Home) || r.Summing) && r.Fork == "" && r.Suspects == 0 && !r.Closing.Frozen()
+}
+
+// Follow starts or stops the clearing, before a step's work begins.
+func (c *Clearer) Follow() {
+	switch s, clears := c.State, c.clears(); {
+	case clears && s.Counts == nil:
+		s.Counts, s.Through, s.Lagging = slices.Clone(c.Streams.Tip.Counts), make([]entry.Stamp, c.Streams.Outposts), true
+		s.Counts[c.Streams.Home] = 0
+	case !clears && s.Counts != nil:
+		c.Withdraw()
+	}
+}
+
+// Begin gives the work of a step that may make limit entries final, and further more. That runs without the lock.
+func (c *Clearer) Begin(limit, further int) Work {
+	var p *plan
+	if s := c.State; s.Counts == nil {
+		c.tally = nil
+	} else {
+		p = &plan{
+			counts: s.Counts, through: s.Through, held: c.Streams.Counts(), final: c.Streams.Tip.Counts,
+			own: order.SpendableUpTo(c.Order.Watermark), limit: entry.Number(limit), finalLimit: entry.Number(limit + further),
+		}
+		if p.frontier, _ = c.Order.Frontier(c.Streams.Home); c.tally == nil {
+			c.tally = &tally{home: c.Streams.Home}
+		}
+	}
+	credits := c.tally
+	return func(view *streamstore.View, in *intake.Result) (s Summed, err error) {
+		if s.choices, err = findChoices(view, in.Held); err != nil || p == nil || len(in.Conflicts) > 0 {
+			return s, err
+		}
+		credits.reset()
+		s.credits = credits
+		err = p.sum(&s, view, in)
+		return s, err
+	}
+}
+
+// Install gives effect to that work.
+func (c *Clearer) Install(summed *Summed) {
+	s := c.State
+	for i, choice := range summed.choices {
+		s.Note(choice.stream, choice.number, &summed.choices[i].entry)
+	}
+	c.Sums.shrink()
+	switch {
+	case s.Counts == nil:
+	case summed.counts == nil: // the step met a conflict
+		c.Withdraw()
+	default:
+		for _, id := range summed.credits.paid {
+			credit := *summed.credits.sums.Find(id)
+			before, after := c.Sums.change(id, func(r row) row { return row{r.cleared.Plus(credit), r.spent} })
+			c.Accounts.Arrive(id, before, after)
+		}
+		reached := slices.Clone(summed.counts)
+		for stream, count := range s.Reached {
+			reached[stream] = max(reached[stream], count)
+		}
+		s.Counts, s.Through, s.Lagging, s.Reached = summed.counts, summed.through, summed.More, reached
+	}
+	c.Attach()
+}
+
+// Attach shows the sums to the accounts, unless there are none. It must follow the loading of a snapshot.
+func (c *Clearer) Attach() {
+	if c.Accounts.Arrivals = nil; c.Sums.live > 0 {
+		c.Accounts.Arrivals = c.Sums
+	}
+}
+
+// Withdraw stops the clearing, and takes back the arrived money that is unspent.
+func (c *Clearer) Withdraw() {
+	for id := range c.Sums.accounts {
+		c.Sums.set(id, row{spent: c.Accounts.WithdrawArrived(id)})
+	}
+	c.State.Counts, c.State.Through, c.State.Lagging = nil, nil, false
+	c.Attach()
+}
+
+// Forget takes back all arrived money, spent or not. It is for an outpost that is being restored.
+func (c *Clearer) Forget() {
+	for id := range c.Sums.accounts {
+		before, after := c.Sums.set(id, row{})
+		c.Accounts.Arrive(id, before, after)
+	}
+	*c.State = State{Choices: c.State.Choices}
+	c.Attach()
+}
+
+// EndSumming lets a restored outpost serve, once all has cleared that its kept entries and its tail can have spent. That
+// includes the covers and the tails with which other outposts have opened, which lie at or below the floors of their cuts.
+func (c *Clearer) EndSumming() {
+	r := c.Recovery
+	if !r.Summing || r.Shown != 0 || !c.clears() || c.State.Counts == nil || c.State.Lagging {
+		return
+	}
+	for stream := range entry.Outpost(r.Outposts) {
+		if stream != r.Home && c.Order.Heard[stream].Usable < r.Closings.Floor(stream) {
+			return
+		}
+	}
+	r.Summing = false
+}

@@ -1,0 +1,102 @@
+package arriving
+
+import (
+	"errors"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/part"
+)
+
+// Part has the choices and the cursors. It has no commands, since a choice is an entry.
+var Part = part.Define[State, struct{}]("credit")
+
+var errNoCommands = errors.New("credit on arrival has no commands")
+
+// maxChoices bounds the choices that are remembered of each outpost.
+const maxChoices = 16
+
+// Choice is an entry with which an outpost has changed its rule. So those of one stream alternate, and the first is for credit on arrival.
+type Choice struct {
+	Stream    entry.Outpost
+	Number    entry.Number
+	Stamp     entry.Stamp
+	Date      entry.Time
+	OnArrival bool
+}
+
+// State is the small state. Its slices are replaced and never changed in place, so a copy is safe to share.
+type State struct {
+	// Choices has the latest of each stream, in order.
+	Choices []Choice `json:",omitempty"`
+	// Counts is by stream: the entries whose credits have cleared here. It is nil while nothing clears, and otherwise never
+	// behind the final history. Those entries are all that the stream has up to its stamp in Through.
+	Counts  []entry.Number `json:",omitempty"`
+	Through []entry.Stamp  `json:",omitempty"`
+	// Lagging means that more could have cleared than the steps so far had time for.
+	Lagging bool `json:",omitempty"`
+	// Reached is the highest that Counts has been, and so has all that a debit can have relied on.
+	Reached []entry.Number `json:",omitempty"`
+}
+
+// Apply implements part.State.
+func (*State) Apply(part.Env, *struct{}) error { return errNoCommands }
+
+// Restore implements part.State. The choices stay as long as their entries do, and Clearer.Forget has ended the rest.
+func (*State) Restore(part.Env) {}
+
+// Last gives an outpost's latest choice that is held here. It is zero if there is none.
+func (s *State) Last(o entry.Outpost) Choice {
+	for _, c := range slices.Backward(s.Choices) {
+		if c.Stream == o {
+			return c
+		}
+	}
+	return Choice{}
+}
+
+// OnArrival reports whether that choice is for credit on arrival.
+func (s *State) OnArrival(o entry.Outpost) bool { return s.Last(o).OnArrival }
+
+// EverChosen has a bit for each outpost that has chosen credit on arrival at some time.
+func (s *State) EverChosen() (outposts uint64) {
+	for _, c := range s.Choices {
+		outposts |= 1 << c.Stream
+	}
+	return outposts
+}
+
+// Note takes in a stream's entry n, if that is a Choice.
+func (s *State) Note(stream entry.Outpost, n entry.Number, e *entry.Entry) {
+	if e.Kind != entry.Choice {
+		return
+	}
+	own, others := s.split(stream)
+	s.Choices = slices.Concat(others, own[max(len(own)+1-maxChoices, 0):], []Choice{{stream, n, e.Stamp, e.AcceptedAt, e.Memo == entry.OnArrival}})
+}
+
+// Cut forgets the choices that a restore has dropped from a stream.
+func (s *State) Cut(stream entry.Outpost, kept entry.Number) {
+	if int(stream) < len(s.Reached) && s.Reached[stream] > kept {
+		s.Reached = slices.Clone(s.Reached)
+		s.Reached[stream] = kept
+	}
+	own, others := s.split(stream)
+	switch first := slices.IndexFunc(own, func(c Choice) bool { return c.Number > kept }); {
+	case first == 0 && (len(own) == maxChoices || !own[0].OnArrival): // the one before has been forgotten, and was its opposite
+		s.Choices = slices.Concat(others, []Choice{{Stream: stream, OnArrival: !own[0].OnArrival}})
+	case first >= 0:
+		s.Choices = slices.Concat(others, own[:first])
+	}
+}
+
+func (s *State) split(stream entry.Outpost) (own, others []Choice) {
+	for _, c := range s.Choices {
+		if c.Stream == stream {
+			own = append(own, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	return own, others
+}

@@ -1,0 +1,148 @@
+package arriving
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/part"
+)
+
+// SumsPart has the arrived credits of the outpost's own accounts.
+var SumsPart = part.Define[Sums, struct{}]("arrived")
+
+// Sums says by how much each account's arrived credits exceed its final ones. Its size follows the accounts that have such credits.
+type Sums struct {
+	// Lock must exclude changes. A snapshot takes it now and then.
+	Lock sync.Locker
+
+	rows *table.Table[row] // nil if there are none
+	// live counts the rows that aren't zero, and hash adds up their hashes.
+	live int
+	hash uint64
+}
+
+// row is one account's credits beyond the final ones. It can spend the greater of the two.
+type row struct {
+	// cleared is the sum up to the cursors. spent is what the last withdrawal had to leave.
+	cleared, spent entry.Total
+}
+
+func (r *row) ahead() entry.Total { return r.cleared.Max(r.spent) }
+
+func (r *row) hash(id entry.Account) uint64 {
+	var b [32]byte
+	for i, word := range [...]uint64{r.cleared.Hi, r.cleared.Lo, r.spent.Hi, r.spent.Lo} {
+		binary.LittleEndian.PutUint64(b[8*i:], word)
+	}
+	return xxh3.HashSeed(b[:], uint64(id))
+}
+
+// change is the only way to change a row. It gives the account's excess before and after.
+func (s *Sums) change(id entry.Account, to func(row) row) (before, after entry.Total) {
+	if s.rows == nil {
+		s.rows = new(table.Table[row])
+	}
+	r := s.rows.At(id)
+	if before = r.ahead(); *r != (row{}) {
+		s.live, s.hash = s.live-1, s.hash-r.hash(id)
+	}
+	if *r = to(*r); *r != (row{}) {
+		s.live, s.hash = s.live+1, s.hash+r.hash(id)
+	}
+	return before, r.ahead()
+}
+
+func (s *Sums) set(id entry.Account, to row) (before, after entry.Total) {
+	return s.change(id, func(row) row { return to })
+}
+
+// Ahead implements money.Arrivals.
+func (s *Sums) Ahead(id entry.Account) entry.Total {
+	if s.rows != nil {
+		if r := s.rows.Find(id); r != nil {
+			return r.ahead()
+		}
+	}
+	return entry.Total{}
+}
+
+// Settle implements money.Arrivals.
+func (s *Sums) Settle(id entry.Account, credits entry.Total) (before, after entry.Total) {
+	if s.Ahead(id) == (entry.Total{}) {
+		return before, after
+	}
+	return s.change(id, func(r row) row {
+		return row{r.cleared.Max(credits).Minus(credits), r.spent.Max(credits).Minus(credits)}
+	})
+}
+
+// accounts lists those that have a row which isn't zero. Their rows may be changed meanwhile.
+func (s *Sums) accounts(yield func(entry.Account) bool) {
+	if s.rows == nil {
+		return
+	}
+	for id, r := range s.rows.All() {
+		if *r != (row{}) && !yield(id) {
+			return
+		}
+	}
+}
+
+// shrink drops the rows that are zero, once they are three in four. A few thousand are cheaper to keep.
+func (s *Sums) shrink() {
+	if old := s.rows; old != nil && old.Len() > 4*s.live+1<<14 {
+		s.rows, s.live, s.hash = nil, 0, 0
+		for id, r := range old.All() {
+			if *r != (row{}) {
+				s.set(id, *r)
+			}
+		}
+	}
+}
+
+// Apply implements part.State.
+func (*Sums) Apply(part.Env, *struct{}) error { return errNoCommands }
+
+// Restore implements part.State. Clearer.Forget has emptied the sums by then.
+func (*Sums) Restore(part.Env) {}
+
+// Hash implements part.Large.
+func (s *Sums) Hash() uint64 {
+	if s.live == 0 {
+		return 0
+	}
+	return max(s.hash, 1)
+}
+
+// Freeze implements part.Large. The encoding begins with the hash, so that Load finds a row that has changed in memory.
+func (s *Sums) Freeze() (encode func() []byte) {
+	rows, hash := s.rows.Freeze(s.Lock), s.hash
+	return func() []byte {
+		data := wire.Uint(nil, hash)
+		for id, r := range rows {
+			if *r != (row{}) {
+				data = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(data, id), r.cleared.Hi), r.cleared.Lo), r.spent.Hi), r.spent.Lo)
+			}
+		}
+		return data
+	}
+}
+
+// Load implements part.Large.
+func (s *Sums) Load(data []byte) error {
+	r := wire.Reader{Rest: data}
+	hash := r.Uint()
+	for len(r.Rest) > 0 {
+		s.set(entry.Account(r.Uint()), row{entry.Total{Hi: r.Uint(), Lo: r.Uint()}, entry.Total{Hi: r.Uint(), Lo: r.Uint()}})
+	}
+	if r.Err() != nil || s.hash != hash {
+		return disk.Corruptf("the arrived credits don't match their hash")
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package arriving
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// Work is one step's summing. It is a pure function of the state at that step and of what the step has taken in, which view includes.
+type Work func(view *streamstore.View, in *intake.Result) (Summed, error)
+
+// Summed is what a step's Work came to. It is valid until the next.
+type Summed struct {
+	// Reread counts the entries that it had to read again. More means that it stopped at its limit.
+	Reread int
+	More   bool
+
+	counts  []entry.Number
+	through []entry.Stamp
+	credits *tally
+	choices []heldChoice
+}
+
+// Credits reports whether it lets any account spend more.
+func (s *Summed) Credits() bool { return s.credits != nil && len(s.credits.paid) > 0 }
+
+type heldChoice struct {
+	stream entry.Outpost
+	number entry.Number
+	entry  entry.Entry
+}
+
+// tally sums a step's credits by account, so that the apply loop makes one change for each.
+type tally struct {
+	home entry.Outpost
+	sums table.Table[entry.Total]
+	paid []entry.Account
+}
+
+// reset keeps the table for the next step, unless it has grown far beyond what a step needs.
+func (t *tally) reset() {
+	if t.sums.Len() > 4*len(t.paid)+1<<16 {
+		*t = tally{home: t.home}
+	}
+	for _, id := range t.paid {
+		*t.sums.At(id) = entry.Total{}
+	}
+	t.paid = t.paid[:0]
+}
+
+// add must be given only credits of the outpost's own accounts.
+func (t *tally) add(to entry.Account, amount entry.Amount) {
+	if amount == 0 || to.None() {
+		return
+	}
+	sum := t.sums.At(to)
+	if *sum == (entry.Total{}) {
+		t.paid = append(t.paid, to)
+	}
+	sum.Add(amount)
+}
+
+// cursor moves through another outpost's stream, up to the stamp goal. It has passed count entries, which are all up to through.
+type cursor struct {
+	*tally
+	stream        entry.Outpost
+	count         entry.Number
+	through, goal entry.Stamp
+}
+
+// takeRun passes entries that the step has just decoded. Most take this way, at a nanosecond or two each.
+func (c *cursor) takeRun(entries entry.Packed) {
+	count, goal, home := c.count, c.goal, c.home
+	for ; len(entries) > 0; count++ {
+		h := entries.First()
+		if h.Stamp() > goal {
+			break
+		}
+		if h.To().Home() == home && !entries.FirstHasRelease() {
+			c.add(h.To(), h.Amount())
+		}
+		entries = entries[h.Size():]
+	}
+	c.count = count
+}
+
+func (c *cursor) take(entries []entry.Entry) {
+	for i := 0; i < len(entries) && entries[i].Stamp <= c.goal; i++ {
+		e := &entries[i]
+		if c.count, c.through = c.count+1, e.Stamp; e.To.Home() == c.home && !e.Dated() {
+			c.add(e.To, e.Amount)
+		}
+	}
+}
+
+// reread passes entries that have waited on disk, as they do under a lead or a promise. It reports whether it has come to its goal, or else to the count last.
+func (c *cursor) reread(view *streamstore.View, last entry.Number) (atGoal bool, _ error) {
+	if c.count >= last {
+		return false, nil
+	}
+	next, err := view.Read(c.stream, c.count+1) // this block is cached, since every step looks at it until its time comes
+	if err != nil {
+		return false, err
+	}
+	end := min(c.count+entry.Number(len(next)), last)
+	if c.take(next[:end-c.count]); c.count < end || end == last {
+		return c.count < end, nil
+	}
+	due, err := view.CountAt(c.stream, c.goal)
+	if err != nil {
+		return false, err
+	}
+	return due < last, view.Scan(c.stream, entry.Range{First: c.count + 1, Last: min(due, last)}, c.take)
+}
+
+// plan is what a step knows as its work begins.
+type plan struct {
+	// counts and through are the State's. held and final are by stream too: the entries that are held, and those that are final.
+	counts, held, final []entry.Number
+	through             []entry.Stamp
+	// own is the highest stamp that the outpost's next entry may spend.
+	own entry.Stamp
+	// The step rereads up to limit entries of a stream. It may make up to finalLimit final, as far as frontier.
+	limit, finalLimit entry.Number
+	frontier          entry.Stamp
+}
+
+func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
+	s.counts, s.through = slices.Clone(p.counts), slices.Clone(p.through)
+	for stream := range entry.Outpost(len(p.counts)) {
+		if stream == s.credits.home {
+			continue
+		}
+		c := cursor{s.credits, stream, p.counts[stream], p.through[stream], min(in.Heard[stream].Usable, p.own)}
+		last, err := p.rereadTo(view, stream)
+		if err != nil {
+			return err
+		}
+		atGoal, err := c.reread(view, last)
+		if err != nil {
+			return err
+		}
+		s.Reread += int(c.count - p.counts[stream])
+		for _, run := range in.Held {
+			if run.Stream == stream && run.First == c.count+1 {
+				c.takeRun(run.Entries)
+			}
+		}
+		if atGoal || last == p.held[stream] {
+			c.through = c.goal
+		} else {
+			s.More = true
+		}
+		s.counts[stream], s.through[stream] = c.count, c.through
+	}
+	return nil
+}
+
+// rereadTo bounds a step's rereading. That must keep ahead of the final history, or a credit would be settled before it was summed.
+func (p *plan) rereadTo(view *streamstore.View, stream entry.Outpost) (entry.Number, error) {
+	last := p.counts[stream] + p.limit
+	if last >= p.held[stream] {
+		return p.held[stream], nil
+	}
+	mayBeFinal, err := view.CountAt(stream, p.frontier)
+	return max(last, min(mayBeFinal, p.final[stream]+p.finalLimit, p.held[stream])), err
+}
+
+// findChoices reads those that a step has taken in. A run need not have their memos.
+func findChoices(view *streamstore.View, runs []streamstore.Run) (choices []heldChoice, err error) {
+	for _, run := range runs {
+		for entries, n := run.Entries, run.First; run.Chooses && len(entries) > 0; entries, n = entries[entries.First().Size():], n+1 {
+			if entries.First().Kind() != entry.Choice {
+				continue
+			}
+			c := heldChoice{stream: run.Stream, number: n}
+			if c.entry, _, err = view.Get(run.Stream, n); err != nil {
+				return nil, err
+			}
+			choices = append(choices, c)
+		}
+	}
+	return choices, nil
+}
