@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xd9\x13\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xe0\x14\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
@@ -61,7 +61,9 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0fPreviewContacts\x12 .meridian.v1.LoadContactsRequest\x1a!.meridian.v1.LoadContactsResponse\x12E\n" +
 	"\rClearContacts\x12!.meridian.v1.ClearContactsRequest\x1a\x11.meridian.v1.Done\x12M\n" +
 	"\vGetContacts\x12\x1f.meridian.v1.GetContactsRequest\x1a\x18.meridian.v1.ContactPlan\"\x03\x90\x02\x02\x129\n" +
-	"\aSetLead\x12\x1b.meridian.v1.SetLeadRequest\x1a\x11.meridian.v1.Done\x12P\n" +
+	"\aSetLead\x12\x1b.meridian.v1.SetLeadRequest\x1a\x11.meridian.v1.Done\x12?\n" +
+	"\tSetCredit\x12\x1d.meridian.v1.SetCreditRequest\x1a\x13.meridian.v1.Credit\x12D\n" +
+	"\tGetCredit\x12\x1d.meridian.v1.GetCreditRequest\x1a\x13.meridian.v1.Credit\"\x03\x90\x02\x02\x12P\n" +
 	"\vAcceptClock\x12\x1f.meridian.v1.AcceptClockRequest\x1a .meridian.v1.AcceptClockResponse\x125\n" +
 	"\x05Vouch\x12\x19.meridian.v1.VouchRequest\x1a\x11.meridian.v1.Done\x12D\n" +
 	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x13.meridian.v1.Status\"\x03\x90\x02\x02\x12@\n" +
@@ -93,32 +95,35 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*ClearContactsRequest)(nil),     // 22: meridian.v1.ClearContactsRequest
 	(*GetContactsRequest)(nil),       // 23: meridian.v1.GetContactsRequest
 	(*SetLeadRequest)(nil),           // 24: meridian.v1.SetLeadRequest
-	(*AcceptClockRequest)(nil),       // 25: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 26: meridian.v1.VouchRequest
-	(*GetStatusRequest)(nil),         // 27: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 28: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 29: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 30: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 31: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 32: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 33: meridian.v1.FoundPayments
-	(*Balance)(nil),                  // 34: meridian.v1.Balance
-	(*Statement)(nil),                // 35: meridian.v1.Statement
-	(*AccountFeedPage)(nil),          // 36: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 37: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 38: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 39: meridian.v1.Settlement
-	(*IssueTokenResponse)(nil),       // 40: meridian.v1.IssueTokenResponse
-	(*ListTokensResponse)(nil),       // 41: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 42: meridian.v1.Done
-	(*SignInResponse)(nil),           // 43: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 44: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 45: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 46: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 47: meridian.v1.ContactPlan
-	(*AcceptClockResponse)(nil),      // 48: meridian.v1.AcceptClockResponse
-	(*Status)(nil),                   // 49: meridian.v1.Status
-	(*Location)(nil),                 // 50: meridian.v1.Location
+	(*SetCreditRequest)(nil),         // 25: meridian.v1.SetCreditRequest
+	(*GetCreditRequest)(nil),         // 26: meridian.v1.GetCreditRequest
+	(*AcceptClockRequest)(nil),       // 27: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 28: meridian.v1.VouchRequest
+	(*GetStatusRequest)(nil),         // 29: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 30: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 31: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 32: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 33: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 34: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 35: meridian.v1.FoundPayments
+	(*Balance)(nil),                  // 36: meridian.v1.Balance
+	(*Statement)(nil),                // 37: meridian.v1.Statement
+	(*AccountFeedPage)(nil),          // 38: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 39: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 40: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 41: meridian.v1.Settlement
+	(*IssueTokenResponse)(nil),       // 42: meridian.v1.IssueTokenResponse
+	(*ListTokensResponse)(nil),       // 43: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 44: meridian.v1.Done
+	(*SignInResponse)(nil),           // 45: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 46: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 47: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 48: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 49: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 50: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 51: meridian.v1.AcceptClockResponse
+	(*Status)(nil),                   // 52: meridian.v1.Status
+	(*Location)(nil),                 // 53: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -151,46 +156,50 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	22, // 27: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
 	23, // 28: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
 	24, // 29: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	25, // 30: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	26, // 31: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	27, // 32: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	28, // 33: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	29, // 34: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	30, // 35: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	31, // 36: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	32, // 37: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	33, // 38: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	34, // 39: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	35, // 40: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	36, // 41: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	36, // 42: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	37, // 43: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	37, // 44: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	38, // 45: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	39, // 46: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	29, // 47: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	29, // 48: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	29, // 49: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	29, // 50: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	29, // 51: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	40, // 52: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	41, // 53: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	42, // 54: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	43, // 55: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	44, // 56: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	45, // 57: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	42, // 58: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	46, // 59: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	46, // 60: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	42, // 61: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	47, // 62: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	42, // 63: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	48, // 64: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	42, // 65: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	49, // 66: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	50, // 67: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	34, // [34:68] is the sub-list for method output_type
-	0,  // [0:34] is the sub-list for method input_type
+	25, // 30: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
+	26, // 31: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
+	27, // 32: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	28, // 33: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	29, // 34: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	30, // 35: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	31, // 36: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	32, // 37: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	33, // 38: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	34, // 39: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	35, // 40: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	36, // 41: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	37, // 42: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	38, // 43: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	38, // 44: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	39, // 45: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	39, // 46: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	40, // 47: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	41, // 48: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	31, // 49: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	31, // 50: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	31, // 51: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	31, // 52: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	31, // 53: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	42, // 54: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	43, // 55: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	44, // 56: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	45, // 57: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	46, // 58: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	47, // 59: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	44, // 60: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	48, // 61: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	48, // 62: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	44, // 63: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	49, // 64: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	44, // 65: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	50, // 66: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	50, // 67: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	51, // 68: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	44, // 69: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	52, // 70: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	53, // 71: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	36, // [36:72] is the sub-list for method output_type
+	0,  // [0:36] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -202,6 +211,7 @@ func file_meridian_v1_ledger_proto_init() {
 		return
 	}
 	file_meridian_v1_contacts_proto_init()
+	file_meridian_v1_credit_proto_init()
 	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_payments_proto_init()
 	file_meridian_v1_reads_proto_init()

@@ -12,7 +12,7 @@ import (
 func withKey(request proto.Message) proto.Message {
 	switch request.(type) {
 	case *api.IssueTokenRequest, *api.SetLeadRequest, *api.AcceptClockRequest, *api.PlanConjunctionRequest,
-		*api.CancelConjunctionRequest, *api.LoadContactsRequest, *api.ClearContactsRequest:
+		*api.CancelConjunctionRequest, *api.LoadContactsRequest, *api.ClearContactsRequest, *api.SetCreditRequest:
 	default:
 		return request
 	}

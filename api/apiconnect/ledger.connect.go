@@ -84,6 +84,10 @@ const (
 	LedgerGetContactsProcedure = "/meridian.v1.Ledger/GetContacts"
 	// LedgerSetLeadProcedure is the procedure name of the Ledger's SetLead RPC.
 	LedgerSetLeadProcedure = "/meridian.v1.Ledger/SetLead"
+	// LedgerSetCreditProcedure is the procedure name of the Ledger's SetCredit RPC.
+	LedgerSetCreditProcedure = "/meridian.v1.Ledger/SetCredit"
+	// LedgerGetCreditProcedure is the procedure name of the Ledger's GetCredit RPC.
+	LedgerGetCreditProcedure = "/meridian.v1.Ledger/GetCredit"
 	// LedgerAcceptClockProcedure is the procedure name of the Ledger's AcceptClock RPC.
 	LedgerAcceptClockProcedure = "/meridian.v1.Ledger/AcceptClock"
 	// LedgerVouchProcedure is the procedure name of the Ledger's Vouch RPC.
@@ -317,6 +321,21 @@ var (
 			Procedure:  LedgerSetLeadProcedure,
 		}
 	})
+	ledgerSetCreditSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("SetCredit"),
+			Procedure:  LedgerSetCreditProcedure,
+		}
+	})
+	ledgerGetCreditSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetCredit"),
+			Procedure:        LedgerGetCreditProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
 	ledgerAcceptClockSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -415,6 +434,10 @@ type LedgerClient interface {
 	GetContacts(context.Context, *api.GetContactsRequest) (*api.ContactPlan, error)
 	// SetLead sets how far ahead of its clock this outpost stamps.
 	SetLead(context.Context, *api.SetLeadRequest) (*api.Done, error)
+	// SetCredit chooses when this outpost lets credits from other outposts be spent. A change is an entry in the history.
+	SetCredit(context.Context, *api.SetCreditRequest) (*api.Credit, error)
+	// GetCredit gives every outpost's choice, as this one knows it.
+	GetCredit(context.Context, *api.GetCreditRequest) (*api.Credit, error)
 	// AcceptClock makes the outpost follow its replicas' wall clocks, however far ahead they are.
 	AcceptClock(context.Context, *api.AcceptClockRequest) (*api.AcceptClockResponse, error)
 	// Vouch tells the replica that takes the call that its disk is current. One that has no
@@ -538,6 +561,10 @@ type LedgerHandler interface {
 	GetContacts(context.Context, *api.GetContactsRequest) (*api.ContactPlan, error)
 	// SetLead sets how far ahead of its clock this outpost stamps.
 	SetLead(context.Context, *api.SetLeadRequest) (*api.Done, error)
+	// SetCredit chooses when this outpost lets credits from other outposts be spent. A change is an entry in the history.
+	SetCredit(context.Context, *api.SetCreditRequest) (*api.Credit, error)
+	// GetCredit gives every outpost's choice, as this one knows it.
+	GetCredit(context.Context, *api.GetCreditRequest) (*api.Credit, error)
 	// AcceptClock makes the outpost follow its replicas' wall clocks, however far ahead they are.
 	AcceptClock(context.Context, *api.AcceptClockRequest) (*api.AcceptClockResponse, error)
 	// Vouch tells the replica that takes the call that its disk is current. One that has no
@@ -583,6 +610,8 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerClearContactsSpec(), Handler: adapter.clearContacts},
 		connect.Method{Spec: ledgerGetContactsSpec(), Handler: adapter.getContacts},
 		connect.Method{Spec: ledgerSetLeadSpec(), Handler: adapter.setLead},
+		connect.Method{Spec: ledgerSetCreditSpec(), Handler: adapter.setCredit},
+		connect.Method{Spec: ledgerGetCreditSpec(), Handler: adapter.getCredit},
 		connect.Method{Spec: ledgerAcceptClockSpec(), Handler: adapter.acceptClock},
 		connect.Method{Spec: ledgerVouchSpec(), Handler: adapter.vouch},
 		connect.Method{Spec: ledgerGetStatusSpec(), Handler: adapter.getStatus},
@@ -741,6 +770,14 @@ func (UnimplementedLedgerHandler) GetContacts(context.Context, *api.GetContactsR
 
 func (UnimplementedLedgerHandler) SetLead(context.Context, *api.SetLeadRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SetLead is not implemented")
+}
+
+func (UnimplementedLedgerHandler) SetCredit(context.Context, *api.SetCreditRequest) (*api.Credit, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SetCredit is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetCredit(context.Context, *api.GetCreditRequest) (*api.Credit, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetCredit is not implemented")
 }
 
 func (UnimplementedLedgerHandler) AcceptClock(context.Context, *api.AcceptClockRequest) (*api.AcceptClockResponse, error) {
@@ -998,6 +1035,22 @@ func (c *ledgerClient) GetContacts(ctx context.Context, req *api.GetContactsRequ
 func (c *ledgerClient) SetLead(ctx context.Context, req *api.SetLeadRequest) (*api.Done, error) {
 	var res api.Done
 	if err := c.client.CallUnary(ctx, ledgerSetLeadSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) SetCredit(ctx context.Context, req *api.SetCreditRequest) (*api.Credit, error) {
+	var res api.Credit
+	if err := c.client.CallUnary(ctx, ledgerSetCreditSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetCredit(ctx context.Context, req *api.GetCreditRequest) (*api.Credit, error) {
+	var res api.Credit
+	if err := c.client.CallUnary(ctx, ledgerGetCreditSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1383,6 +1436,30 @@ func (h ledgerHandler) setLead(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.SetLead(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) setCredit(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.SetCreditRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetCredit(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getCredit(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.GetCreditRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetCredit(ctx, &req)
 	if err != nil {
 		return err
 	}

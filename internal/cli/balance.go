@@ -19,7 +19,7 @@ type balanceCommand struct {
 }
 
 func (*balanceCommand) Help() string {
-	return `"Available" is what can be spent now, and only the account's home knows it. A credit from the same outpost is available at once, and one from elsewhere when it is final. After a blackout it is available sooner, and shows as "cleared ahead" until it is final.
+	return `"Available" is what can be spent now, and only the account's home knows it. A credit from the same outpost is available at once, and one from elsewhere when it is final. After a blackout, or where credit is on-arrival, it is available sooner, and shows as "cleared ahead" until it is final.
 
 --as-of a time counts every entry accepted before then, final or not, and says if more may still arrive. So it is the closing balance of a statement --until that time. With --by stamp it counts the entries stamped before then, and needs them to be final.
 

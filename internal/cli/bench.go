@@ -56,6 +56,7 @@ type networkFlags struct {
 	Loss     *float64 `placeholder:"2" help:"The far links' loss, in percent."`
 	Burst    *float64 `placeholder:"1" help:"The mean length of their runs of losses."`
 	Timeline string   `placeholder:"FILE" help:"Write backlog, finality and memory through the run as CSV."`
+	creditFlag
 	contactFlags
 }
 
@@ -78,7 +79,7 @@ type loadFlags struct {
 func (f *networkFlags) options() (o bench.Options, err error) {
 	o = bench.Options{
 		Seed: f.Seed, BasePort: f.BasePort, Outposts: f.Outposts, Replicas: f.Replicas,
-		Leads: f.Leads, LinkRate: int64(f.LinkRate * 1e6), Burst: f.Burst,
+		Leads: f.Leads, LinkRate: int64(f.LinkRate * 1e6), Burst: f.Burst, Credit: f.rule(),
 	}
 	if err := checkEmulation(f.Speed, &f.BasePort); err != nil {
 		return o, err

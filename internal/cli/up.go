@@ -26,6 +26,7 @@ type upCommand struct {
 	BasePort *int     `placeholder:"7400" help:"The first of the loopback ports to use; the reference network takes 58. With 0, a new network takes any that are free."`
 	Leads    bool     `help:"Give each outpost of a new network its light time to the first as its lead."`
 	Detach   bool     `help:"Return once it is serving, and leave it running until 'meridian down'."`
+	creditFlag
 	sheetChecks
 	contactFlags
 }
@@ -84,6 +85,9 @@ func (c *upCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	result, err := describeUp(ctx, l)
+	if err == nil {
+		_, err = l.SetCredit(ctx, c.rule())
+	}
 	if err == nil {
 		result.Notes, err = l.LoadContacts(ctx, plans)
 	}

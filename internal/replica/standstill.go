@@ -94,7 +94,15 @@ func (r *Replica) stalled(o *OutpostStatus) string {
 	}
 	const stands = "finality has stood still for over an hour longer than light times and plans explain; "
 	if s, _ := o.waitsFor(r.home); s != r.home {
-		return stands + "it waits for " + r.net.Name(s)
+		return stands + "it waits for " + r.net.Name(s) + "; " + r.creditsMeanwhile()
 	}
 	return stands + "the cause is at this outpost"
+}
+
+// creditsMeanwhile says what a silent outpost does to the money that the others send.
+func (r *Replica) creditsMeanwhile() string {
+	if l := r.ledger.Load(); l != nil && l.Summary().Credit.OnArrival(r.home) {
+		return "credit is on-arrival here, so money that arrives can still be spent"
+	}
+	return "money from all other outposts waits too, unless you run `meridian credit set " + r.net.Name(r.home) + " on-arrival`"
 }

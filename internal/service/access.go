@@ -93,6 +93,8 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerPreviewContactsProcedure:   operator,
 	apiconnect.LedgerClearContactsProcedure:     operator,
 	apiconnect.LedgerGetContactsProcedure:       auditor,
+	apiconnect.LedgerSetCreditProcedure:         operator,
+	apiconnect.LedgerGetCreditProcedure:         reader,
 	apiconnect.LedgerSetLeadProcedure:           operator,
 	apiconnect.LedgerAcceptClockProcedure:       operator,
 	apiconnect.LedgerVouchProcedure:             operator,

@@ -143,6 +143,8 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"PreviewContacts":   {operators, `{"file":"YSBjb250YWN0ICswICs5IGVhcnRoLTEgZWFydGgtMiA5OTk5OTk5"}`},
 		"ClearContacts":     {operators, `{}`},
 		"GetContacts":       {auditors, `{}`},
+		"SetCredit":         {operators, `{"credit":"final"}`},
+		"GetCredit":         {everyone, `{}`},
 		"SetLead":           {operators, `{"lead":"0s"}`},
 		"AcceptClock":       {operators, `{}`},
 		"Vouch":             {operators, `{}`},

@@ -38,6 +38,9 @@ type Options struct {
 	// Contacts are loaded just before the scenario begins.
 	Contacts lab.Contacts
 
+	// Credit, unless it is empty, is chosen at every outpost just before the scenario begins.
+	Credit string
+
 	// Dark names an outpost whose links are dark while the load of Steady runs.
 	Dark string
 

@@ -67,6 +67,9 @@ func (r *rig) open(s scenario) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.chooseCredit(); err != nil {
+		return err
+	}
 	notes, err := r.lab.LoadContacts(r.ctx, o.Contacts)
 	if err != nil {
 		return err
@@ -83,6 +86,17 @@ func (r *rig) open(s scenario) (err error) {
 	f.add("outposts", outposts)
 	f.add("replicas", len(r.lab.Replicas()))
 	return nil
+}
+
+// chooseCredit counts the entries that make the choice among those that must become final.
+func (r *rig) chooseCredit() error {
+	choices, err := r.lab.SetCredit(r.ctx, r.options.Credit)
+	for _, choice := range choices {
+		if id, err := r.network.ParseID(choice.Id); err == nil { // it is empty if there has never been a change
+			r.sites[id.Stream].raise(id.Number)
+		}
+	}
+	return err
 }
 
 func (r *rig) findNetwork(s scenario) (err error) {

@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 )
 
-// findLostCredits lists the lost credits that their payee's home can have had final, advised or arrived. A second
+// findLostCredits lists the lost credits that their payee's home can have had final or advised. A second
 // outpost held each of those, and was lost while it existed.
 func (lr *lossReview) findLostCredits() {
 	lr.lostCredits, lr.checker.mayHaveSpent = map[entry.Account][]suspect{}, map[entry.ID]entry.Amount{}

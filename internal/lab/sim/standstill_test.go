@@ -52,6 +52,7 @@ func TestEveryReplicaRaisesTheAlarmWhileABacklogNeverArrives(t *testing.T) {
 	requireAlarm := func() {
 		for _, m := range w.Outposts[Far] {
 			w.Require(strings.Contains(m.stalledAlarm(Far).GetDetail(), "it waits for "), "%v has the alarms %v", m, m.Own().Alarms)
+			w.Require(strings.Contains(m.stalledAlarm(Far).GetDetail(), "credit set "+w.Net.Name(Far)+" on-arrival"), "%v doesn't name the way out: %v", m, m.Own().Alarms)
 		}
 	}
 	requireAlarm()
