@@ -77,6 +77,8 @@ func TestASilentOutpostStopsCreditsOnlyWhereTheyWaitToBeFinal(t *testing.T) {
 	w.spendWage()
 	found, err := w.ledgerOf(w.Leader(Far)).Payment(Near, credit)
 	w.Require(err == nil && found.Row.State == ledger.StateSpendable, "the wage is %+v, %v", found, err)
+	page, err := w.ledgerOf(w.Leader(Far)).Arrivals(farEarner, 5)
+	w.Require(err == nil && len(page.Rows) == 1 && page.Ahead.Total() == entry.Total{}, "the earner's arrivals are %+v, %v", page, err)
 	w.pass(5 * time.Minute)
 	b := w.balanceOf(nearEarner)
 	w.Require(b.Available == poor && b.PendingIn.Lo == wage, "near has not chosen it, and shows %+v", b)

@@ -72,16 +72,8 @@ type moment struct {
 	closings closing.Closings
 	// released says which dated payments to this outpost can be spent.
 	released entry.Reach
-	// arrived is by stream, or nil: the entries that have cleared on arrival.
-	arrived []entry.Number
 	// cleared is set in a read about one account.
 	cleared clearedFor
-}
-
-// clearedFor is what an advice lets an account spend (R15).
-type clearedFor struct {
-	account entry.Account
-	money.Ahead
 }
 
 // Closed reports whether the ledger has been closed, which explains a failed read.
@@ -95,7 +87,7 @@ func (qs *Queries) moment() moment {
 	ss := qs.streams
 	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
 	m.released = qs.dated.Reach()
-	if m.arrived = qs.credit.Counts; qs.caller != nil {
+	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}
 	return m

@@ -18,7 +18,7 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 		return "", qs.moment(), ErrNotFound
 	}
 	at = qs.moment()
-	at.cleared = clearedFor{id, qs.accounts.Ahead(id)}
+	at.cleared = qs.clearedFor(id)
 	return qs.accounts.Name(a), at, nil
 }
 
@@ -34,9 +34,7 @@ func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
 	case row.Unreleased && s != m.home:
 		row.State = StateIncoming
 	case row.Unreleased:
-	case s != m.home && e.To == m.cleared.account && e.Stamp <= m.cleared.Through:
-		row.State = StateSpendable
-	case m.arrived != nil && n <= m.arrived[s] && !e.To.None() && e.To.Home() == m.home:
+	case s != m.home && m.cleared.covers(&row):
 		row.State = StateSpendable
 	case s != m.home:
 		row.State = StateIncoming
@@ -102,7 +100,7 @@ func (qs *Queries) markCleared(at moment, rows []Row) {
 		return
 	}
 	for i, row := range rows {
-		if awaited(row) && (row.Number <= qs.streams.Tip.Counts[row.Outpost] || row.Stamp <= qs.accounts.Ahead(row.To).Through) {
+		if awaited(row) && (row.Number <= qs.streams.Tip.Counts[row.Outpost] || qs.clearedFor(row.To).covers(&row)) {
 			rows[i].State = StateSpendable
 		}
 	}

@@ -98,7 +98,7 @@ func (qs *Queries) Arrivals(id entry.Account, limit int) (Page, error) {
 // fromOthers lists other outposts' payments to an account, going away from the point up to which they can be spent.
 func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, error) {
 	_, at, err := qs.about(id)
-	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.Ahead}
+	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.advised()}
 	if err != nil {
 		return page, err
 	}
@@ -108,7 +108,7 @@ func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, 
 			ranges[s] = entry.Range{First: 1}
 			continue
 		}
-		settled := at.tip.Counts[s]
+		settled := max(at.tip.Counts[s], at.cleared.arrivedIn(s))
 		if through := at.cleared.Through; through != 0 {
 			cleared, err := at.view.SkipTo(s, through)
 			if err != nil {
@@ -136,7 +136,7 @@ func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, 
 // cursor asks for the first page.
 func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, limit int) (Page, error) {
 	_, at, err := qs.about(id)
-	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.Ahead}
+	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.advised()}
 	if err != nil {
 		return page, err
 	}
