@@ -174,7 +174,9 @@ func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, o
 			renumbered[was.To] = e.To
 		}
 		was.From, was.To = cmp.Or(renumbered[was.From], was.From), cmp.Or(renumbered[was.To], was.To)
-		was.Stamp, was.AcceptedAt = e.Stamp, e.AcceptedAt
+		if was.Stamp, was.AcceptedAt = e.Stamp, e.AcceptedAt; was.Kind == entry.Release { // it may reach further
+			was.Extras = e.Extras
+		}
 		return e == was, err
 	}
 	// shares looks for the old copy's entry n under its id, or else as remade.

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
@@ -46,6 +48,10 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 	if err != nil {
 		return nil, err
 	}
+	status, err := accounts.outpost.GetStatus(ctx, &api.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
@@ -58,7 +64,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 		}
 	}()
 	s = &writtenSheet{File: path, Why: map[string]string{}}
-	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key"}) // out keeps the error
+	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key", "release_at"}) // out keeps the error
 	for first, continued := shared+1, false; ; {
 		rows, err := old.Run(r.Home, first)
 		if err = errors.Join(err, ctx.Err()); err != nil || len(rows) == 0 {
@@ -68,6 +74,8 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			key, keyed := keys[row.Number]
 			var why string
 			switch {
+			case row.Kind == entry.Release: // the outpost makes another by itself
+				continue
 			case row.Kind != entry.Payment:
 				why = "it is not a payment"
 			case continued || row.Extras.More():
@@ -85,7 +93,11 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 				continue
 			}
 			s.Rows++
-			_ = out.Write([]string{referencePrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), sheet.KeyCell(key)})
+			release := "" // a time that has passed would be refused
+			if at := row.ReleaseAt().UTC(); at.After(status.Clock.AsTime()) {
+				release = at.Format(time.RFC3339Nano)
+			}
+			_ = out.Write([]string{referencePrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), sheet.KeyCell(key), release})
 		}
 		first += entry.Number(len(rows))
 	}

@@ -19,7 +19,7 @@ type balanceCommand struct {
 }
 
 func (*balanceCommand) Help() string {
-	return `"Available" is what can be spent now, and only the account's home knows it. A credit from the same outpost is available at once, and one from elsewhere when it is final. After a blackout, or where credit is on-arrival, it is available sooner, and shows as "cleared ahead" until it is final.
+	return `"Available" is what can be spent now, and only the account's home knows it. A credit from the same outpost is available at once, and one from elsewhere when it is final. After a blackout, or where credit is on-arrival, it is available sooner, and shows as "cleared ahead" until it is final. "Dated in" is dated payments that wait for their time.
 
 --as-of a time counts every entry accepted before then, final or not, and says if more may still arrive. So it is the closing balance of a statement --until that time. With --by stamp it counts the entries stamped before then, and needs them to be final.
 
@@ -41,6 +41,7 @@ type balanceReport struct {
 	ClearedThrough time.Time `json:"cleared_through,omitzero"`
 	PendingIn      string    `json:"pending_in_minor"`
 	PendingOut     string    `json:"pending_out_minor"`
+	DatedIn        *int64    `json:"dated_in_minor,string,omitempty"`
 	Frozen         *bool     `json:"frozen,omitempty"`
 	FinalPosition  uint64    `json:"final_position"`
 	AsOfPosition   *uint64   `json:"as_of_position,omitempty"`
@@ -68,7 +69,7 @@ func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
 		coverageReport: c.coverageReport(b.Coverage),
 	}
 	if b.AvailableMinor != nil { // only its home knows, and only of now
-		r.Frozen = &b.Frozen
+		r.Frozen, r.DatedIn = &b.Frozen, &b.DatedInMinor
 	}
 	if c.AsOf.bound != nil {
 		r.PeriodFinal = new(b.Coverage == nil || b.Coverage.Final)
@@ -86,6 +87,9 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	}
 	if r.Available != nil {
 		line("Available", words.Amount(*r.Available))
+	}
+	if r.DatedIn != nil && *r.DatedIn != 0 {
+		line("Dated in", words.Amount(*r.DatedIn))
 	}
 	line("Final", words.Amount(r.Final))
 	if r.AsOfPosition != nil {

@@ -8,6 +8,8 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/sheet"
 )
 
 type payCommand struct {
@@ -16,8 +18,9 @@ type payCommand struct {
 	Amount string `arg:"" optional:"" help:"Such as 12.50."`
 
 	keyFlag
-	Memo      string `type:"text" placeholder:"M" help:"Up to 140 characters, which the payee sees."`
-	PayeeName string `placeholder:"N" help:"Refuse the payment unless the payee's account has this name."`
+	Memo      string  `type:"text" placeholder:"M" help:"Up to 140 characters, which the payee sees."`
+	PayeeName string  `placeholder:"N" help:"Refuse the payment unless the payee's account has this name."`
+	ReleaseAt *string `placeholder:"TIME" help:"Debit the payer now, and let the payee spend it only from this time, even in a blackout. A time is UTC unless it has an offset, and +3d counts from acceptance. With --file, it dates every row."`
 	duplicateFlag
 	waitFlags
 
@@ -33,21 +36,28 @@ Examples:
 
 	meridian pay earth-1:1 mars:42 12.50 --memo "Seed potatoes" --key order-1041
 	meridian pay earth-1:1 mars:42 12.50 --wait spendable --timeout 2m
+	meridian pay earth-1:1 mars:42 2400.00 --release-at +3d --key wages-42-march
 	meridian pay --file march.xlsx --run payroll-2027-03 --dry-run
 	meridian pay --file march.xlsx --run payroll-2027-03 --results paid.csv`
 }
 
-func (c *payCommand) Run(ctx context.Context, env *Env) error {
+func (c *payCommand) Run(ctx context.Context, env *Env) (err error) {
+	var release ledger.ReleaseTime
+	if c.ReleaseAt != nil { // an empty one is most likely an unset shell variable, and must not pay at once
+		if release, err = sheet.ParseRelease(*c.ReleaseAt); err != nil {
+			return usagef("--release-at: %w", err)
+		}
+	}
 	switch {
 	case !c.Sheet.given():
-		return c.payOne(ctx, env)
+		return c.payOne(ctx, env, release)
 	case c.From != "" || c.Key != nil || c.Memo != "" || c.PayeeName != "" || c.Wait != "":
 		return usagef("FROM, TO, AMOUNT, --key, --memo, --payee-name and --wait are for one payment, and can't go with a sheet's flags")
 	}
-	return c.Sheet.pay(ctx, env, c.AllowDuplicate)
+	return c.Sheet.pay(ctx, env, c.AllowDuplicate, release)
 }
 
-func (c *payCommand) payOne(ctx context.Context, env *Env) error {
+func (c *payCommand) payOne(ctx context.Context, env *Env, release ledger.ReleaseTime) error {
 	if c.Amount == "" {
 		return usagef("give FROM, TO and AMOUNT, as in `meridian pay earth-1:1 mars:42 12.50`, or a sheet with --file and --run")
 	}
@@ -59,7 +69,7 @@ func (c *payCommand) payOne(ctx context.Context, env *Env) error {
 	if err := c.setKey(env, r); err != nil {
 		return err
 	}
-	answer, err := c.send(ctx, env, r)
+	answer, err := c.send(ctx, env, r, release)
 	if err := r.take(env, answer, err); err != nil {
 		return err
 	}
@@ -76,7 +86,7 @@ func (c *payCommand) payOne(ctx context.Context, env *Env) error {
 	return cmp.Or(r.report(env, fmt.Sprintf("%s from %s to %s", words.Amount(amount), c.From, c.To)), waitErr)
 }
 
-func (c *payCommand) send(ctx context.Context, env *Env, r *receipt) (*api.Answer, error) {
+func (c *payCommand) send(ctx context.Context, env *Env, r *receipt, release ledger.ReleaseTime) (*api.Answer, error) {
 	if _, _, err := env.account(ctx, c.To); err != nil {
 		return nil, err
 	}
@@ -84,5 +94,14 @@ func (c *payCommand) send(ctx context.Context, env *Env, r *receipt) (*api.Answe
 	if err != nil {
 		return nil, err
 	}
-	return home.Pay(ctx, &api.Payment{Key: r.Key, From: c.From, To: c.To, AmountMinor: r.Amount, Memo: c.Memo, PayeeName: c.PayeeName, AllowDuplicate: c.AllowDuplicate})
+	payment := &api.Payment{Key: r.Key, From: c.From, To: c.To, AmountMinor: r.Amount, Memo: c.Memo, PayeeName: c.PayeeName, AllowDuplicate: c.AllowDuplicate}
+	payment.ReleaseAt, payment.ReleaseAfter = release.Fields()
+	answer, err := home.Pay(ctx, payment)
+	if r.ReleaseAt = optionalTime(payment.ReleaseAt); answer.GetId() != "" && payment.ReleaseAfter != nil {
+		asking, cancel := context.WithTimeout(ctx, payeePatience)
+		defer cancel()
+		found, _ := home.GetPayment(asking, &api.GetPaymentRequest{Id: answer.Id}) // the receipt is good without the time
+		r.ReleaseAt = optionalTime(found.GetEntry().GetReleaseAt())
+	}
+	return answer, err
 }

@@ -18,12 +18,13 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/sheet"
 	"meridian.example/meridian/internal/sheet/payrun"
 )
 
 type sheetFlags struct {
-	File              string   `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo and payee_name. - is standard input."`
+	File              string   `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo, payee_name and release_at. - is standard input."`
 	Worksheet         string   `placeholder:"NAME" help:"Which of a workbook's worksheets to pay, if several have those columns."`
 	RunName           string   `name:"run" placeholder:"NAME" help:"Names this set of payments, such as payroll-2027-03. Within a run, a reference is paid at most once."`
 	DryRun            bool     `help:"Check the sheet, its payers' funds and its payees, and show what would be paid, without paying."`
@@ -39,7 +40,7 @@ func (f *sheetFlags) given() bool {
 	return f.File != "" || f.Worksheet != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.AllowDuplicateRef != nil || f.sheetChecks.given()
 }
 
-func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool) (err error) {
+func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, release ledger.ReleaseTime) (err error) {
 	if f.File == "" {
 		return usagef("--run, --worksheet, --total, --ignore-column, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref and --results are for a sheet; name it with --file")
 	}
@@ -50,6 +51,7 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool) (er
 	if err != nil {
 		return err
 	}
+	options.Release = release
 	bar := env.progress()
 	defer bar.clear()
 	run := &payrun.Run{Name: f.RunName, Atomic: f.Atomic, RetryRefused: f.RetryRefused, AllowDuplicate: allowDuplicate, AllowedReferences: f.AllowDuplicateRef}

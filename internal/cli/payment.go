@@ -22,7 +22,7 @@ type paymentCommand struct {
 }
 
 func (*paymentCommand) Help() string {
-	return `A payment is accepted (saved at the payer's home), then incoming (seen at the payee's home), spendable (by the payee) and final. With the operator's folder, both homes are asked, and "final" means at both. With a token or --at, the state is as that one outpost sees it.
+	return `A payment is accepted (saved at the payer's home), then incoming (seen at the payee's home), spendable (by the payee) and final. A dated one can be final before it is spendable. With the operator's folder, both homes are asked, and "final" means at both. With a token or --at, the state is as that one outpost sees it.
 
 Examples:
 
@@ -44,6 +44,7 @@ type paymentReport struct {
 	Memo          string    `json:"memo"`
 	AcceptedAt    time.Time `json:"accepted_at,omitzero"`
 	DateInDoubt   bool      `json:"date_in_doubt,omitempty"`
+	ReleaseAt     time.Time `json:"release_at,omitzero"`
 	Stamp         time.Time `json:"stamp,omitzero"`
 	Position      uint64    `json:"position,omitempty"`
 	At            string    `json:"at"`
@@ -57,7 +58,8 @@ type paymentReport struct {
 	FinalAtPayee         bool      `json:"final_at_payee"`
 	ClearedAtPayee       bool      `json:"cleared_at_payee"`
 	Silent               []string  `json:"silent,omitempty"`
-	// SpendableBy is known only if the payee's home was asked.
+	// Unreleased and SpendableBy are known only if the payee's home was asked.
+	Unreleased  bool         `json:"unreleased,omitempty"`
 	SpendableBy time.Time    `json:"spendable_by,omitzero"`
 	Blackouts   []planReport `json:"planned_blackouts,omitempty"`
 
@@ -90,6 +92,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 		Outcome: p.Outcome, Reason: p.Reason, State: p.State,
 		ID: e.GetId(), Kind: e.GetKind(), From: e.GetFrom(), To: e.GetTo(), Amount: e.GetAmountMinor(), Memo: e.GetMemo(),
 		AcceptedAt: optionalTime(e.GetAcceptedAt()), DateInDoubt: e.GetDateInDoubt(), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
+		ReleaseAt: optionalTime(e.GetReleaseAt()), Unreleased: e.GetUnreleased(),
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
 		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
 		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt), ClearedAtPayee: p.ClearedAtPayee, SpendableBy: optionalTime(e.GetSpendableBy()),
@@ -131,6 +134,9 @@ func (r *paymentReport) write(w io.Writer) {
 		if row[1] != "" {
 			fmt.Fprintf(rows, "%s\t%s\n", row[0], row[1])
 		}
+	}
+	if !r.ReleaseAt.IsZero() {
+		fmt.Fprintf(rows, "Release at\t%s\n", spendableText(r.ReleaseAt))
 	}
 	if r.Position > 0 {
 		fmt.Fprintf(rows, "Position\t%d\n", r.Position)

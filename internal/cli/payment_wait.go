@@ -125,7 +125,10 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 	defer cancel()
 	there, _ := w.payee.GetPayment(ctx, &api.GetPaymentRequest{Id: r.ID}) // with no answer, it is not known to have arrived
 	r.PayeeSees, r.SpendableBy = there.GetState(), optionalTime(there.GetEntry().GetSpendableBy())
+	r.Unreleased = there.GetEntry().GetUnreleased()
 	switch {
+	case there == nil && !r.ReleaseAt.IsZero():
+		r.State = api.StateAccepted
 	case there == nil && r.ClearedAtPayee:
 		r.State = api.StateSpendable
 	case there == nil:
@@ -138,12 +141,16 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 		r.State, r.FinalAtPayee, r.ExpectedFinalAtPayee = there.State, false, optionalTime(there.ExpectedFinalAt)
 		r.ExpectedSpendable = optionalTime(there.ExpectedSpendableAt)
 		r.Silent = slices.Compact(slices.Sorted(slices.Values(append(r.Silent, there.Silent...))))
+	case r.State != api.StateFinal && r.Unreleased:
+		r.State = api.StateIncoming
 	case r.State != api.StateFinal:
 		r.State = api.StateSpendable
 	default:
 		r.Silent = nil
 	}
-	if api.StateRank(r.State) >= api.StateRank(api.StateSpendable) {
+	if r.Unreleased {
+		r.ExpectedSpendable = optionalTime(there.ExpectedSpendableAt)
+	} else if api.StateRank(r.State) >= api.StateRank(api.StateSpendable) {
 		r.ExpectedSpendable = time.Time{}
 	}
 	if r.PayeeSees == api.StateFinal {
@@ -172,6 +179,8 @@ func (w *watcher) delay(r *paymentReport, err error) string {
 		return fmt.Sprintf("%s shows this token no such payment yet. Still waiting, since one from %s takes time to arrive.", w.at, w.home)
 	case err != nil:
 		return ""
+	case r.State == api.StateFinal && r.ReleaseAt.After(r.Clock):
+		return fmt.Sprintf("%s is final. Still waiting for its release at %s.", r.ID, spendableText(r.ReleaseAt))
 	case len(r.Silent) > 0:
 		return fmt.Sprintf("%s is %s. Still waiting, and there is no recent news of %s.", r.ID, r.State, strings.Join(r.Silent, ", "))
 	}
@@ -180,6 +189,9 @@ func (w *watcher) delay(r *paymentReport, err error) string {
 
 // reached reports whether the payment has come as far as a state.
 func (w *watcher) reached(ctx context.Context, r *paymentReport, wanted string) bool {
+	if wanted == api.StateSpendable && (r.Unreleased || r.PayeeSees == "" && r.ReleaseAt.After(r.Clock)) {
+		return false
+	}
 	payee, err := w.net.Outpost(homeName(r.To))
 	if w.both || err != nil || w.net.Name(payee) == w.at || wanted == api.StateAccepted || wanted == api.StateFinal {
 		return api.StateRank(r.State) >= api.StateRank(wanted)

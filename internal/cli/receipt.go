@@ -35,6 +35,7 @@ type receipt struct {
 	To          string       `json:"to,omitempty"`
 	Amount      int64        `json:"amount_minor,string,omitempty"`
 	Memo        string       `json:"memo,omitempty"`
+	ReleaseAt   time.Time    `json:"release_at,omitzero"`
 	State       string       `json:"state,omitempty"`
 	// Vault says whether the outpost's vault has a freeze.
 	Vault string `json:"vault,omitempty"`
@@ -163,6 +164,9 @@ func (r *receipt) write(w io.Writer, done string) {
 		fmt.Fprintf(w, "Already accepted as %s (replayed, not done again): %s.\n", r.ID, done)
 	default:
 		fmt.Fprintf(w, "Accepted as %s: %s.\n", r.ID, done)
+	}
+	if r.Outcome == api.OutcomeAccepted && !r.ReleaseAt.IsZero() {
+		fmt.Fprintf(w, "The payee can't spend it before %s.\n", spendableText(r.ReleaseAt))
 	}
 	if r.State != "" {
 		fmt.Fprintf(w, "It is %s.\n", r.State)

@@ -289,6 +289,8 @@ func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row) []
 	spendable := ""
 	if row.SpendableBy != 0 {
 		spendable = spendableText(row.SpendableBy.UTC())
+	} else if row.Dated() {
+		spendable = "due " + row.ReleaseAt().UTC().Format("2006-01-02T15:04")
 	}
 	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, e.State, amount, what, spendable, words.Printable(e.Memo))
 	return append(append(b, strings.TrimRight(line, " ")...), '\n')

@@ -220,6 +220,6 @@ func (x *extraColumns) err() error {
 	if objections == nil {
 		return nil
 	}
-	return fmt.Errorf("%w\nThe ledger takes each amount as it stands, at once and in its one currency. Take out the rows that aren't meant so. If they all are, add %s",
+	return fmt.Errorf("%w\nThe ledger takes each amount as it stands, at once and in its one currency. Only a column headed release_at holds money back until a date. Take out the rows that aren't meant so. If they all are, add %s",
 		errors.Join(objections...), strings.Join(flags, " "))
 }

@@ -26,12 +26,12 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 	for want, columns := range map[string][]string{
 		"a date that may still be ahead": {
 			"pay_date / 2027-03-10 / 2027-03-11", "Payment Date / 15/05/2027", "Value date / 5/15/27", "due / 01/04/2027", "date / 04/01/2027", "Pay on / 15 May 2027",
-			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "release_at / 2027-03-10T18:00Z", "pay month / April 2027",
+			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "pay_at / 2027-03-10T18:00Z", "pay month / April 2027",
 			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027", "pay no earlier than / 2027-05-15",
 			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Eräpäivä / 15.5.2027", "지급일 / 2027년 5월 15일", "Fälligkeit / 15. Mai 2027", "Дата выплаты / 15 мая 2027 г.",
 			"Vencimiento / 15 de mayo de 2027", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / Saturday, May 15, 2027", "Scadenza / 05-15-27", "Scadenza / subito / 15/05/2027",
 		},
-		"a date that can't be read": {"pay date / next Friday", "release_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May"},
+		"a date that can't be read": {"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May"},
 		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "unit / $ / €", "code / EUR / EUR / CHF", "Währung / Euro / Franken"},
 		"a debit":                   {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "x / Dr.", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
 		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / ", "approved / AB / ", "Statut / validé / en attente", "State / approved / pending", "Date paid / 2027-03-01 / "},
@@ -51,7 +51,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 
 func TestOtherColumnsAreIgnored(t *testing.T) {
 	for _, column := range []string{
-		"pay_date / 2027-03-10 / 15/02/2027 / 9 March 2027 / 03/03/27 /  / -", "release_at / 2027-03-10T09:00Z", "contract end / 2090-01-01", "pay period end / 2027-03-31",
+		"pay_date / 2027-03-10 / 15/02/2027 / 9 March 2027 / 03/03/27 /  / -", "pay_at / 2027-03-10T09:00Z", "contract end / 2090-01-01", "pay period end / 2027-03-31",
 		"next pay date / 2027-04-10", "net pay / 46522 / 1.250.00 / 20270515", "payment method / wire / cash", "payment ref / 2090-01-01", "days paid / 20 / 21",
 		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ", "debit account / 4100 / 4200",
 		"status / approved / Approved. / ａｐｐｒｏｖｅｄ", "statut / validé / valide\u0301", "status / pending", "marital status / single / married", "state / CA / NY", "approved by / Ann / Bo", "approved / yes / yes", "paid / no / no",

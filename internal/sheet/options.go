@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
 )
 
 // Options is what the clerk says about a sheet. The zero value reads any sheet that leaves no doubt.
@@ -16,6 +17,8 @@ type Options struct {
 	AskTotal func(why error) *entry.Amount
 	// Ignore has the headings of columns that must not stop the sheet.
 	Ignore []string
+	// Release, if set, dates every row of a sheet of payments. No row may then have another time.
+	Release ledger.ReleaseTime
 	// Now is called at most once, if the sheet has dates to pay. The default is time.Now.
 	Now func() time.Time
 }

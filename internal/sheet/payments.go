@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
 )
 
 // Payment is one row of a sheet of payments.
@@ -19,19 +20,20 @@ type Payment struct {
 	Memo, PayeeName     string
 	// OriginalKey, if set, is the key that the payment was first sent with. It is paid under that one.
 	OriginalKey string
+	Release     ledger.ReleaseTime
 }
 
 var paymentLayout = layout{
-	columns: []string{"reference", "from", "to", "amount", "memo", "payee_name", "original_key"}, required: 4,
+	columns: []string{"reference", "from", "to", "amount", "memo", "payee_name", "original_key", "release_at"}, required: 4,
 	accounts: []int{1, 2}, account: 2, amount: 3, name: 5, text: []int{4, 5}, checked: []int{1, 2, 5},
 }
 
 // Payments reads a sheet with the columns reference, from, to and amount, and perhaps
-// memo, payee_name and original_key. Its notes say how any other columns and rows were taken.
+// memo, payee_name, original_key and release_at. Its notes say how any other columns and rows were taken.
 func Payments(source io.Reader, n *network.Network, o Options) (payments []Payment, notes []string, err error) {
 	t, notes, err := openTable(source, paymentLayout, o)
 	if err == nil {
-		payments, err = readPayments(t, n)
+		payments, err = readPayments(t, n, o.Release)
 	}
 	if err == nil {
 		err = t.confirm()
@@ -42,17 +44,20 @@ func Payments(source io.Reader, n *network.Network, o Options) (payments []Payme
 	if t.spare > 0 {
 		notes = append(notes, fmt.Sprintf("Rows with no payee and no amount are left out: %d.", t.spare))
 	}
-	return payments, notes, nil
+	return payments, append(notes, releaseNotes(payments)...), nil
 }
 
-func readPayments(t *table, n *network.Network) ([]Payment, error) {
+func readPayments(t *table, n *network.Network, release ledger.ReleaseTime) ([]Payment, error) {
 	payments := make([]Payment, 0, t.expected)
 	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
 		p, err := readPayment(n, cells)
 		if err != nil {
 			return 0, err
 		}
-		p.Row = row
+		if release != 0 && p.Release != 0 && p.Release != release {
+			return 0, errors.New("its release_at is not the time that --release-at gives every row")
+		}
+		p.Row, p.Release = row, cmp.Or(p.Release, release)
 		payments = append(payments, p)
 		return p.Amount, nil
 	})
@@ -72,14 +77,17 @@ func readPayments(t *table, n *network.Network) ([]Payment, error) {
 
 func readPayment(n *network.Network, cells []string) (Payment, error) {
 	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[5]}
-	var badFrom, badTo, badAmount, badKey error
+	var badFrom, badTo, badAmount, badKey, badRelease error
 	if p.OriginalKey, badKey = originalKey(cells[6]); p.OriginalKey != "" {
 		p.Memo, badKey = originalMemo(p.Memo)
+	}
+	if cells[7] != "" {
+		p.Release, badRelease = ParseRelease(cells[7])
 	}
 	p.From, badFrom = account(n, "from", cells[1])
 	p.To, badTo = account(n, "to", cells[2])
 	if p.Amount, badAmount = ParseAmount(cells[3]); badAmount == nil && p.Amount == 0 {
 		badAmount = errors.New("the amount is zero; correct it, or delete the row")
 	}
-	return p, cmp.Or(checkReference(p.Reference, p.Identity), badFrom, badTo, badAmount, badKey, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
+	return p, cmp.Or(checkReference(p.Reference, p.Identity), badFrom, badTo, badAmount, badKey, badRelease, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
 }

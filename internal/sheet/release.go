@@ -21,3 +21,17 @@ func ParseRelease(text string) (ledger.ReleaseTime, error) {
 	}
 	return 0, fmt.Errorf("%.80q is not a release time; write it like 2027-03-31 or 2027-03-31T18:00 (both UTC), 2027-03-31T18:00+02:00, or +3d", text)
 }
+
+// releaseNotes tells the clerk if only some rows are dated, since a blank cell is easily missed.
+func releaseNotes(payments []Payment) []string {
+	dated := 0
+	for i := range payments {
+		if payments[i].Release != 0 {
+			dated++
+		}
+	}
+	if dated == 0 || dated == len(payments) {
+		return nil
+	}
+	return []string{fmt.Sprintf("Rows with no release_at are not held back for a date: %d of %d.", len(payments)-dated, len(payments))}
+}

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"meridian.example/meridian/internal/base/delimited"
@@ -96,6 +97,11 @@ func (w *worksheet) records(yield func(record) bool) {
 		r := record{row: row.Number, err: err}
 		for i, cell := range row.Cells {
 			switch {
+			case w.columns[i] == "release_at" && !cell.Time.IsZero() && w.places[i] < len(row.Text):
+				// A date's text may have its day or its month first, and its number leaves no doubt.
+				if row.Text[w.places[i]] = words.Time(cell.Time.Round(time.Second)); errors.Is(cell.Unclear, xlsx.ErrFormat) {
+					cell.Unclear = nil
+				}
 			case cell.Unclear == nil && cell.Date && w.columns[i] == "reference" && w.places[i] < len(row.Text):
 				r.unclear = errDateReference(strings.TrimSpace(row.Text[w.places[i]]))
 			case cell.Unclear == nil && i != w.amount:

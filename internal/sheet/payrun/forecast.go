@@ -54,7 +54,7 @@ func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("row %d: the name of %s is %q, not %q", row.Row, payee.Account, payee.Name, row.PayeeName))
 		}
 	}
-	warnings = append(r.payerWarnings(seen, owed), warnings...)
+	warnings = slices.Concat(r.payerWarnings(seen, owed), warnings, r.releaseWarnings(ctx, rows))
 	if more := len(warnings) - maxWarnings; more > 0 {
 		warnings = append(warnings[:maxWarnings], fmt.Sprintf("there are %d more like these", more))
 	}

@@ -140,7 +140,7 @@ func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
 
 // fingerprint is what the ledger would record of the row's fields.
 func (r *Row) fingerprint() uint64 {
-	request := ledger.Request{Kind: entry.Payment, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, PayeeName: r.PayeeName}
+	request := ledger.Request{Kind: entry.Payment, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, PayeeName: r.PayeeName, Release: r.Release}
 	return request.Fingerprint()
 }
 
@@ -204,6 +204,9 @@ func (r *Run) paidBefore(row *Row, e *api.Entry) {
 	}
 	if e.GetMemo() != row.Memo && sheet.Identity(e.GetMemo()) != sheet.Identity(row.Memo) {
 		differences = append(differences, fmt.Sprintf("with the memo %q", e.GetMemo()))
+	}
+	if difference := otherRelease(row, e); difference != "" {
+		differences = append(differences, difference)
 	}
 	if len(differences) == 0 {
 		row.settle(Replayed, e.GetId(), "", "")

@@ -93,12 +93,16 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 		p.Key, p.From, p.To = row.Key(), s.Network.FormatAccount(row.From), s.Network.FormatAccount(row.To)
 		p.AmountMinor, p.Memo, p.PayeeName = int64(row.Amount), row.Memo, row.PayeeName
 		p.AllowDuplicate = row.allowed
+		p.ReleaseAt, p.ReleaseAfter = row.Release.Fields()
 		request.Payments[i] = p
 	}
 	if s.atomic {
 		digest := sha256.New()
-		for _, p := range request.Payments {
+		for i, p := range request.Payments {
 			fmt.Fprintf(digest, "%s %s %s %d %q %q\n", p.Key, p.From, p.To, p.AmountMinor, p.Memo, p.PayeeName)
+			if release := rows[i].Release; release != 0 {
+				fmt.Fprintln(digest, int64(release))
+			}
 		}
 		request.Key = fmt.Sprintf("%s.%d", hex.EncodeToString(digest.Sum(nil)[:16]), s.batchAttempt)
 	}

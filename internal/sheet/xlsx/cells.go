@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/xuri/excelize/v2"
 )
 
 // Cell is what a cell's text doesn't tell. Its errors read on from the cell's name.
@@ -22,7 +25,15 @@ type Cell struct {
 	// Spaced says that the library has put the format's spaces wrongly. Unless the cell is Unclear, it shows the number that is stored.
 	Spaced bool
 	Date   bool // the number is shown as a date or a time
+	// Time is what the number stands for if it may be shown so, or else the zero time.
+	Time time.Time
 }
+
+// lastDay is the number of the last date that a spreadsheet can show, 31 December 9999.
+const lastDay = 2_958_465
+
+// ErrFormat is part of the error of a cell whose text is not known, although its number is.
+var ErrFormat = errors.New("in a format that can't be read here, such as a date that each country shows its own way" + formatAdvice)
 
 func (c *Cell) value() float64 {
 	value, _ := strconv.ParseFloat(c.Number, 64) // a date in letters counts as 0
@@ -120,13 +131,17 @@ func (e *examiner) checkFormat(c *storedCell, cell *Cell, shown string) {
 	}
 	first := own.sectionsFor(cell)[0]
 	cell.Date = first.kind == dateSection || c.Type == "d"
+	if (cell.Date || first.kind == unknownSection) && cell.value() > 0 && cell.value() <= lastDay {
+		settings := e.book.file.WorkBook.WorkbookPr
+		cell.Time, _ = excelize.ExcelDateToTime(cell.value(), settings != nil && settings.Date1904) // only a negative number fails
+	}
 	switch {
 	case cell.Number == "" && !own.showsText(), shown == "" && cell.value() != 0:
 		cell.Doubt = errHidden
 	case first.kind == wordsSection && cell.value() != 0:
 		cell.Doubt = errHidden
 	case first.kind == unknownSection, cell.Date && shown == cell.Number:
-		cell.Unclear = fmt.Errorf("holds %s in a format that can't be read here, such as a date that each country shows its own way"+formatAdvice, cell.Number)
+		cell.Unclear = fmt.Errorf("holds %s %w", cell.Number, ErrFormat)
 	}
 	cell.Spaced = first.misgrouped()
 	own.compare(cell, first)

@@ -1,0 +1,50 @@
+package payrun
+
+import (
+	"context"
+	"fmt"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// otherRelease says how the release time of the entry that paid a row is not the row's, or gives "".
+func otherRelease(row *Row, e *api.Entry) string {
+	switch at := e.GetReleaseAt().AsTime(); {
+	case e.GetReleaseAt() == nil && row.Release == 0:
+		return ""
+	case e.GetReleaseAt() == nil:
+		return "with no release time"
+	case row.Release == ledger.ReleaseAt(entry.TimeOf(at)), row.Release == ledger.ReleaseAfter(at.Sub(e.AcceptedAt.AsTime())):
+		return ""
+	default:
+		return "for release at " + words.Time(at)
+	}
+}
+
+// releaseWarnings names the rows whose release times their outposts would refuse now.
+func (r *Run) releaseWarnings(ctx context.Context, rows []*Row) (warnings []string) {
+	clocks := map[entry.Outpost]entry.Time{}
+	for _, row := range rows {
+		home := row.From.Home()
+		if row.Release == 0 {
+			continue
+		}
+		if clocks[home] == 0 {
+			status, err := retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
+			if err != nil {
+				return append(warnings, fmt.Sprintf("release times were not checked: %v", err))
+			}
+			clocks[home] = entry.TimeOf(status.GetClock().AsTime())
+		}
+		switch _, refusal := row.Release.From(clocks[home]); refusal {
+		case ledger.ReleaseInPast:
+			warnings = append(warnings, fmt.Sprintf("row %d: its release time has passed, since it is %s at %s", row.Row, words.Time(clocks[home].UTC()), r.Network.Name(home)))
+		case ledger.ReleaseTooFar:
+			warnings = append(warnings, fmt.Sprintf("row %d: its release time is over five years ahead", row.Row))
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,46 @@
+package sheet
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/xuri/excelize/v2"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+)
+
+var secondOfMarch = time.Date(2031, time.March, 2, 18, 0, 0, 0, time.UTC)
+
+func TestOnlyReleaseTimesThatLeaveNoDoubtAreRead(t *testing.T) {
+	at := ledger.ReleaseAt(entry.TimeOf(secondOfMarch))
+	for text, want := range map[string]ledger.ReleaseTime{
+		"2031-03-02 18:00": at, "2031-03-02T20:00+02:00": at, " +1d12h": ledger.ReleaseAfter(36 * time.Hour),
+		"9999-01-01": ledger.ReleaseAt(1<<63 - 1), "0001-01-01": ledger.ReleaseAt(0),
+		"02/03/2031": 0, "47909": 0, "3d": 0, "+3": 0, "+0s": 0, "+-1h": 0, "Friday": 0, "-": 0,
+	} {
+		rows, _, err := Payments(strings.NewReader("reference,from,to,amount,release_at\nA,earth-1:1,mars:1,1.00,"+text+"\n"), network.Reference(), Options{})
+		if want == 0 && (err == nil || !strings.Contains(err.Error(), "is not a release time")) || want != 0 && (err != nil || rows[0].Release != want) {
+			t.Errorf("%q gave %+v, %v", text, rows, err)
+		}
+	}
+}
+
+func TestAWorkbooksReleaseTimeIsReadFromItsNumber(t *testing.T) {
+	for _, style := range []excelize.Style{{NumFmt: 14}, {NumFmt: 22}, {CustomNumFmt: new("dd/mm/yyyy hh:mm")}, {CustomNumFmt: new(`[$-F800]dddd\,\ mmmm\ dd\,\ yyyy`)}} {
+		for _, from1904 := range []bool{false, true} {
+			book := excelize.NewFile()
+			id, _ := book.NewStyle(&style)
+			_ = book.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: &from1904})
+			_ = book.SetSheetRow("Sheet1", "A1", &[]any{"reference", "from", "to", "amount", "Release at"})
+			_ = book.SetSheetRow("Sheet1", "A2", &[]any{"A", "earth-1:1", "mars:1", 1.5, secondOfMarch})
+			_ = book.SetCellStyle("Sheet1", "E2", "E2", id)
+			file, _ := book.WriteToBuffer()
+			if rows, _, err := Payments(file, network.Reference(), Options{}); err != nil || rows[0].Release != ledger.ReleaseAt(entry.TimeOf(secondOfMarch)) {
+				t.Errorf("%+v, from 1904: %t, gave %+v, %v", style, from1904, rows, err)
+			}
+		}
+	}
+}
