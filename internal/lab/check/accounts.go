@@ -7,7 +7,9 @@ type account struct {
 	balance entry.Amount
 	// unconfirmed is the part of balance that came from other outposts, and is not yet known to have been
 	// final here. It wraps round harmlessly on huge turnover.
-	unconfirmed  entry.Amount
+	unconfirmed entry.Amount
+	// dated is the part of balance that waits for a release.
+	dated        entry.Amount
 	open, frozen bool
 	watched      bool
 }

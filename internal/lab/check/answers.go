@@ -16,6 +16,7 @@ type Fields struct {
 	From, To entry.Account
 	Amount   entry.Amount
 	Memo     string
+	Release  entry.Time // of a dated payment
 }
 
 // Answer is what settled a request: a number if it was accepted, or else a reason.

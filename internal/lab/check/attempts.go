@@ -84,7 +84,7 @@ func (a *Attempts) Add(t *Attempt) error {
 
 func (t *Attempt) appendTo(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Reference), t.Memo), t.Reason)
-	b = wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount)
+	b = wire.Int(wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount), t.Release)
 	b = wire.Int(wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor), t.Cleared)
 	b = wire.Bytes(wire.Uint(wire.Bytes(b, string(t.Arrived)), t.First.Number), t.First.Reason)
 	return wire.Bool(wire.Int(wire.Int(b, t.Called), t.Returned), t.Replayed)
@@ -93,6 +93,7 @@ func (t *Attempt) appendTo(b []byte) []byte {
 func readAttempt(r *wire.Reader) (t Attempt) {
 	t.Key, t.Reference, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
 	t.From, t.To, t.Amount = entry.Account(r.Uint()), entry.Account(r.Uint()), entry.Amount(r.Int())
+	t.Release = entry.Time(r.Int())
 	t.Number, t.Final, t.Floor = entry.Number(r.Uint()), entry.Position(r.Uint()), entry.Position(r.Uint())
 	t.Cleared, t.Arrived = entry.Stamp(r.Int()), Arrived(r.Bytes())
 	t.First.Number, t.First.Reason = entry.Number(r.Uint()), string(r.Bytes())

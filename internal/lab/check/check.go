@@ -4,7 +4,7 @@
 //
 // Callers first tell a Checker what they saw, from any goroutine. When no more
 // is to come they call Histories, and then read Findings. Memory grows with
-// accounts, and by a tenth of a byte for each payment.
+// accounts and with the dated payments that wait, and by a tenth of a byte for each payment.
 package check
 
 import (
@@ -32,6 +32,7 @@ const (
 	RuleGrowth       Rule = "growth"       // an outpost's final position never shrinks
 	RuleRead         Rule = "read"         // a read shows what was acknowledged before it began
 	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final, advised, or has arrived where that is chosen, and no advice passes a dark outpost
+	RuleRelease      Rule = "release"      // a dated payment is spent only after its release, which comes neither before its time nor before it is final
 	RuleLoss         Rule = "loss"         // a restore loses only entries that no surviving outpost held and that its backup lacks
 	RuleAtomic       Rule = "atomic"       // a restore keeps an atomic batch whole or not at all
 	RuleUniqueID     Rule = "unique-id"    // an id never names two payments

@@ -82,6 +82,7 @@ type streamReplay struct {
 	firstOwn  entry.Number
 	held      bucket
 	unreached []held
+	releasing releasing
 }
 
 func (c *Checker) newReplay(h History) *replay {
@@ -162,7 +163,7 @@ func (r *replay) checkBatch(e *record) {
 func (r *replay) matchAnswers(e *record) {
 	s := &r.streams[e.stream]
 	if s.firstOwn != 0 && s.count >= s.firstOwn {
-		if e.kind != entry.Choice { // no answer names its entry
+		if e.kind != entry.Choice && e.kind != entry.Release { // no answer names its entry
 			s.held.add(s.count, e.fingerprint())
 		}
 		if s.count%bucketSize == 0 {
@@ -181,7 +182,7 @@ func (r *replay) matchAnswers(e *record) {
 // admits reports whether got agrees with those of f's fields that are known.
 func (f Fields) admits(got Fields) bool {
 	return f.Kind == got.Kind && (f.From.None() || f.From == got.From) && (f.To.None() || f.To == got.To) &&
-		(f.Amount == 0 || f.Amount == got.Amount) && (f.Memo == "" || f.Memo == got.Memo)
+		(f.Amount == 0 || f.Amount == got.Amount) && (f.Memo == "" || f.Memo == got.Memo) && (f.Release == 0 || f.Release == got.Release)
 }
 
 func (r *replay) closeBucket(stream entry.Outpost, index int) {

@@ -117,7 +117,7 @@ func (c *Checker) recordPayment(t *Attempt) {
 	if t.Accepted() || t.Reason == reasonNoFunds {
 		c.recordCall(t.From, t, t.Called, t.Returned)
 	}
-	if t.Accepted() && t.To != t.From && t.To.Home() == t.From.Home() {
+	if t.Accepted() && t.Release == 0 && t.To != t.From && t.To.Home() == t.From.Home() {
 		c.recordCall(t.To, t, t.Called, t.Returned)
 	}
 }

@@ -14,7 +14,13 @@ func (r *replay) apply(ctx context.Context, e *record) error {
 		if err := r.debit(ctx, e); err != nil {
 			return err
 		}
-		r.credit(e)
+		if e.release() != 0 {
+			r.creditDated(e)
+		} else {
+			r.credit(e)
+		}
+	case entry.Release:
+		r.release(e)
 	case entry.Open:
 		a := r.accounts.at(e.to)
 		if a.open || e.to.None() {
@@ -64,11 +70,16 @@ func (r *replay) mayHaveLostOpening(e *record) bool {
 	return home != e.stream && int(home) < len(r.streams) && r.Closings.Incarnation(home, r.streams[home].count+1) != 0
 }
 
-func (r *replay) credit(e *record) {
+func (r *replay) payee(e *record) *account {
 	a := r.accounts.at(e.to)
 	if !a.open && !r.mayHaveLostOpening(e) {
 		r.fail(RuleAuthority, "%s credits %q, which is not open", r.id(e), r.network.FormatAccount(e.to))
 	}
+	return a
+}
+
+func (r *replay) credit(e *record) {
+	a := r.payee(e)
 	a.balance += e.amount
 	if e.to.Home() != e.stream {
 		a.unconfirmed += e.amount
@@ -90,7 +101,9 @@ func (r *replay) debit(ctx context.Context, e *record) error {
 	switch {
 	case a.balance < 0:
 		r.fail(RuleOverdraft, "%s leaves %s with %d", r.id(e), r.network.FormatAccount(e.from), a.balance)
-	case a.balance-a.unconfirmed < 0 && e.stream == r.history.Outpost:
+	case a.balance < a.dated:
+		r.fail(RuleRelease, "%s spends %d of %s's dated payments before their release", r.id(e), a.dated-a.balance, r.network.FormatAccount(e.from))
+	case a.balance-a.dated-a.unconfirmed < 0 && e.stream == r.history.Outpost:
 		return r.checkSpendable(ctx, e, a)
 	}
 	return nil

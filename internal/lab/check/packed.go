@@ -41,7 +41,7 @@ type record struct {
 }
 
 func (r *record) fields() Fields {
-	return Fields{Kind: r.kind, From: r.from, To: r.to, Amount: r.amount, Memo: string(r.memo)}
+	return Fields{Kind: r.kind, From: r.from, To: r.to, Amount: r.amount, Memo: string(r.memo), Release: r.release()}
 }
 
 func (r *record) entry() entry.Entry {

@@ -43,6 +43,7 @@ type Life struct {
 	parts             []part // likewise
 	held              [entry.MaxOutposts]entry.Number
 	views             []View
+	releases          []suspect
 	replies           []*reply
 }
 

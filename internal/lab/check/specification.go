@@ -66,7 +66,7 @@ func (w *watchedAccount) model(account entry.Account, withdrawals []period) porc
 				next.proved, next.provedFrom = w.leastFor(-next.local, t.met), next.from
 			}
 		}
-		if t.To == account {
+		if t.To == account && t.Release == 0 {
 			next.local += t.Amount
 		}
 		sp.stages = append(sp.stages, next)

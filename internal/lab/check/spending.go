@@ -101,6 +101,15 @@ func newSpending(acceptedBy map[Reach]entry.Number) spending {
 	return s
 }
 
+// reachAt bounds what the outpost could spend from when it made its entry n.
+func (s *spending) reachAt(n entry.Number) (_ Reach, known bool) {
+	i, _ := slices.BinarySearchFunc(s.bounds, n, func(b spendingBound, n entry.Number) int { return cmp.Compare(b.number, n) })
+	if i == len(s.bounds) {
+		return Reach{}, false
+	}
+	return s.bounds[i].Reach, true
+}
+
 func (s *spending) close() {
 	if s.source != nil {
 		s.source.Close()
@@ -109,9 +118,8 @@ func (s *spending) close() {
 
 func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *account) error {
 	s := &r.spending
-	i, _ := slices.BinarySearchFunc(s.bounds, r.streams[debit.stream].count,
-		func(b spendingBound, n entry.Number) int { return cmp.Compare(b.number, n) })
-	if i == len(s.bounds) || !r.AnswersTellArrivals && debit.stamp < r.arrivals.through {
+	reach, known := s.reachAt(r.streams[debit.stream].count)
+	if !known || !r.AnswersTellArrivals && debit.stamp < r.arrivals.through {
 		return nil // no answer says how much was final then, or had arrived
 	}
 	if s.trailer == nil {
@@ -121,7 +129,6 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 		}
 		s.source, s.trailer = source, newPackedReader(source)
 	}
-	reach := s.bounds[i].Reach
 	if !r.AnswersTellArrivals {
 		reach.Cleared = max(reach.Cleared, r.arrivals.through)
 	}
@@ -134,7 +141,7 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 		if s.pending = true; s.trailer.position == r.reader.position || !reach.covers(s.trailer.position, e.stamp) {
 			break
 		}
-		if (e.kind == entry.Payment || e.kind == entry.Cover) && e.to.Home() != e.stream {
+		if (e.kind == entry.Payment || e.kind == entry.Cover) && e.to.Home() != e.stream && e.release() == 0 {
 			r.accounts.at(e.to).unconfirmed -= e.amount
 		}
 	}
@@ -147,7 +154,7 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 	if r.AnswersTellArrivals {
 		short = min(short, r.arrivals.unarrivedOf(debit.from, reach)-payer.balance)
 	}
-	if short > 0 {
+	if short += payer.dated; short > 0 {
 		r.fail(RuleSpendable, "%s spends %d that %s got after position %d and stamp %d, which was then all that was final or advised, and that had not cleared on arrival",
 			r.id(debit), short, r.network.FormatAccount(debit.from), reach.Final, reach.Cleared)
 	}

@@ -28,6 +28,7 @@ type clients struct {
 	reads    int
 	// These count the answers that came after spending on an advice, and the reads that showed one.
 	spentAhead, readAhead int
+	datedLoad
 }
 
 const (
@@ -121,7 +122,7 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 	c.Answers = receipt.Answers
 	for i, a := range receipt.Answers {
 		r := &c.batch.Requests[i]
-		fields := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
+		fields := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, Release: entry.Time(r.Release)}
 		answer := check.Answer{Reason: a.Reason.String(), Replayed: a.Replayed, Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}
 		if r.Kind == entry.Open {
 			fields.To = a.Account
@@ -182,7 +183,7 @@ func (w *World) persist(home entry.Outpost, answered func() bool, attempt func(m
 
 // Payment makes a request with a new key, and now and then a memo.
 func (w *World) Payment(from, to entry.Account, amount entry.Amount) ledger.Request {
-	r := ledger.Request{From: from, To: to, Amount: amount, Key: w.newKey()}
+	r := ledger.Request{From: from, To: to, Amount: amount, Key: w.newKey(), Release: w.someRelease()}
 	if w.rand.IntN(8) == 0 {
 		r.Memo = fmt.Sprint("Rechnung № ", w.rand.IntN(1000))
 	}
@@ -244,7 +245,7 @@ func (w *World) read(m *Machine, done func(error)) {
 		}
 		found, err := l.Payment(m.Home, receipt.Number)
 		if row := found.Row; err == nil {
-			w.Checker.Read(m.Home, receipt, &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo})
+			w.Checker.Read(m.Home, receipt, &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo, Release: row.ReleaseAt()})
 		} else if errors.Is(err, ledger.ErrNotFound) {
 			w.Checker.Read(m.Home, receipt, nil)
 		}

@@ -26,7 +26,7 @@ type lossClients struct {
 }
 
 func fieldsOf(r *ledger.Request) check.Fields {
-	f := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
+	f := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, Release: entry.Time(r.Release)}
 	if r.Kind == entry.Open {
 		f.To = 0
 	}
@@ -133,7 +133,7 @@ func fill(v *check.View, l *ledger.Ledger) error {
 	}
 	found, err := l.PaymentByID(v.Asked)
 	if row := found.Row; err == nil {
-		v.Found = &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo}
+		v.Found = &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo, Release: row.ReleaseAt()}
 	} else if errors.Is(err, ledger.ErrNotFound) || errors.Is(err, ledger.ErrLost) {
 		return nil
 	}

@@ -42,6 +42,8 @@ type lossStorm struct {
 	// vaultsAlone has restores see nothing but healthy vaults. aSecondAgo is then a tick from at least that long ago.
 	vaultsAlone bool
 	aSecondAgo  int64
+	// scanned says how far each life's own stream has been searched for releases.
+	scanned map[*check.Life]scan
 	// recorded is datagrams to replay.
 	recorded map[network.LinkID][][]byte
 }
@@ -98,6 +100,9 @@ func beginLosses(t *testing.T, v Variant, prepare ...func(*World)) (_ *lossStorm
 	}
 	w := NewWorld(t, sim, net)
 	w.Options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
+	if v.Dated {
+		w.DatePayments()
+	}
 	for _, f := range prepare {
 		f(w)
 	}
@@ -216,6 +221,7 @@ func (s *lossStorm) observe() {
 		for stream := range entry.Outpost(len(s.sites)) {
 			s.users.lives[m].Holds(stream, now.View.Count(stream))
 		}
+		s.noteReleases(m, now)
 		s.users.lives[m].Knew(branchOf(now.Closings)...)
 		if accepted := now.Answer.Accepted; accepted != nil {
 			s.users.lives[m].Knew(accepted.ID)

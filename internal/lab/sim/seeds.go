@@ -39,6 +39,8 @@ type Variant struct {
 	Speed float64 // at 1, every timer is production's
 	// NoVaults runs a storm as in a network whose operator has named no vault.
 	NoVaults bool
+	// Dated has a storm's clients date some of their payments.
+	Dated bool
 }
 
 // paced turns a mission time that was chosen for the default speed into one that takes as much wall

@@ -47,6 +47,9 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if !v.NoVaults {
 		w.AddVaults()
 	}
+	if v.Dated {
+		w.DatePayments()
+	}
 	w.Heal()
 	w.peerLoss = pick(sim, 0, 0, 0, 0.02)
 	w.Watch()

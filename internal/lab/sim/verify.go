@@ -69,6 +69,7 @@ func (w *World) total() (total entry.Position) {
 func (w *World) Converge() {
 	w.t.Helper()
 	w.Await(time.Minute, "every call to be settled", func() bool { return w.unsettled == 0 })
+	w.awaitReleases()
 	var farthest time.Duration
 	for _, l := range w.Net.Links {
 		farthest = max(farthest, w.Net.Wall(l.Delay))
