@@ -10,7 +10,7 @@ func (l *Ledger) recordSpendable() {
 	p := spendable.Progress{Now: l.order.Reading, Final: l.streams.Tip.Stamp}
 	// An outpost that is unfit lets nobody spend anything.
 	if !l.recovery.Unfit() {
-		p.Through = max(l.reached, p.Final-1, l.adviser.InForce.Through())
+		p.Through = max(l.reached, p.Final-1, l.accounts.Coverage().Through())
 		p.ByStream = l.clearer.State.Through
 	}
 	p.InDoubt = l.streams.Doubts.Lasts(l.Home)

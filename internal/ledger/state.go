@@ -35,6 +35,7 @@ type smallState struct {
 	Coverage        advice.Coverage   `json:",omitempty"`
 	Recount         *advising.Recount `json:",omitempty"`
 	Running         order.Running     `json:",omitzero"`
+	Bridge          advising.Bridge   `json:",omitzero"`
 }
 
 // smallState collects the packages' state, without the tokens.
@@ -42,7 +43,7 @@ func (l *Ledger) smallState() smallState {
 	return smallState{
 		Stamps: l.order.Stamps, Totals: l.accounts.Totals, Saved: l.keys.Saved, Heard: l.order.Heard,
 		State: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.LinkCursor, ContactsVersion: l.contacts.Version(),
-		Drafts: l.adviser.Author.Drafts, Coverage: l.adviser.InForce, Recount: l.adviser.Recount,
+		Drafts: l.adviser.Author.Drafts, Coverage: *l.accounts.Coverage(), Recount: l.adviser.Recount, Bridge: l.adviser.Bridge,
 		CommonFormat: l.streams.CommonFormat, Running: l.order.Running,
 	}
 }
@@ -52,6 +53,6 @@ func (l *Ledger) setSmallState(s smallState) {
 	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard, Running: s.Running}
 	l.accounts.Totals, l.keys.Saved, l.streams.LinkCursor = s.Totals, s.Saved, s.LinkCursor
 	l.streams.CommonFormat = s.CommonFormat
-	l.adviser.InForce, l.adviser.Recount = s.Coverage, s.Recount
+	*l.accounts.Coverage(), l.adviser.Recount, l.adviser.Bridge = s.Coverage, s.Recount, s.Bridge
 	l.recovery.Load(s.State)
 }

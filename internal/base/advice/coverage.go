@@ -45,6 +45,9 @@ func (cv Coverage) above(after uint32) entry.Stamp {
 	return cv[i-1].Through
 }
 
+// Of is the stamp up to which one account has been advised, or 0.
+func (cv Coverage) Of(id entry.Account) entry.Stamp { return cv.above(id.Number() - 1) }
+
 // Through is the stamp up to which every account has been advised, or 0.
 func (cv Coverage) Through() entry.Stamp {
 	through := cv.above(0)

@@ -27,15 +27,18 @@ type Adviser struct {
 	Recovery *recovery.State
 
 	Author Author
-	// InForce says how far the chunks that are in force have advised each account.
-	InForce advice.Coverage
+	Bridge Bridge
 	// Recount is set until the final credits include those from before Format3.
 	Recount *Recount
+
+	// extension passes from Install to the next Follow.
+	extension extension
 }
 
 // Summed is the result of the adviser's share of a step's background work.
 type Summed struct {
 	Result
+	extension extension
 	// recounted is set if the step recounted, and recount is then what is left.
 	recounted []history.Flow
 	recount   *Recount
@@ -53,16 +56,12 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 		ad.Withdraw()
 		return ad.draft(&intake.Step{})
 	}
+	ad.clearExtension()
 	for _, chunk := range next.Advices {
 		c, credits, err := advice.Read(chunk, ad.Outposts)
 		// A debit must sort after the credits that it spends, so the own watermark must have passed them.
 		if err == nil && c.Receiver == ad.Home && c.LastClosing == ad.Recovery.Closings.ID() && c.Through <= ad.Order.Watermark && c.Through >= ad.Streams.Tip.Stamp {
-			if ad.Format.Get() >= formats.V5 { // it must also leave room for their covers, and not be dated before them
-				ad.Order.Pass(c.Through + order.RoomForCovers - 1)
-				ad.Order.Observe(entry.Time(c.Through).Reading())
-			}
-			ad.Accounts.Clear(c.Header, credits)
-			ad.InForce = ad.InForce.With(c)
+			ad.clear(c, credits)
 		}
 	}
 	if next.LastClosing != ad.Recovery.Closings.ID() { // the leader judged reports by other closings
@@ -71,10 +70,37 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 	return ad.draft(next)
 }
 
+// clear makes a chunk's credits spendable.
+func (ad *Adviser) clear(c advice.Chunk, credits []advice.Credit) {
+	all, coverage := ad.Accounts.Clear(c.Header, credits), ad.Accounts.Coverage()
+	if ad.Format.Get() < formats.V5 {
+		*coverage = coverage.With(c)
+		return
+	}
+	// A debit must leave room for the covers of the credits that it spends, and not be dated before them.
+	ad.Order.Pass(c.Through + order.RoomForCovers - 1)
+	ad.Order.Observe(entry.Time(c.Through).Reading())
+	if all {
+		*coverage = coverage.With(c)
+		ad.Bridge.hear(c.Header, coverage.Through())
+	}
+}
+
+// clearExtension clears what the last step found beyond the advices, unless the final history has come into it.
+func (ad *Adviser) clearExtension() {
+	x := ad.extension
+	if ad.extension = (extension{}); x.to == nil || x.from != ad.Bridge.From {
+		return
+	}
+	if totals, known := x.totals(ad.Accounts); known {
+		ad.clear(advice.Chunk{Header: x.to, UpTo: entry.MaxAccountNumber}, totals)
+	}
+}
+
 // Withdraw takes back the advised money that is unspent.
 func (ad *Adviser) Withdraw() {
 	ad.Accounts.Withdraw()
-	ad.InForce = nil
+	*ad.Accounts.Coverage(), ad.Bridge, ad.extension = nil, Bridge{}, extension{}
 }
 
 func (ad *Adviser) draft(next *intake.Step) error {
@@ -106,9 +132,12 @@ func (ad *Adviser) draft(next *intake.Step) error {
 func (ad *Adviser) Begin(limit int) func() (Summed, error) {
 	view, recount := ad.Streams.View, ad.Recount
 	work := ad.Author.Begin(view, ad.Recovery.Closings.ID(), limit)
+	from, heard, latest := ad.Bridge.From, ad.Order.Heard, min(entry.Stamp(ad.Order.Reading), ad.Order.Watermark)
 	return func() (s Summed, err error) {
 		if recount == nil {
-			s.Result, err = work()
+			if s.Result, err = work(); err == nil && from != nil {
+				s.extension, err = extend(from, view, heard, latest, limit)
+			}
 			return s, err
 		}
 		s.recounted, s.recount, err = recount.Next(view, limit)
@@ -122,9 +151,11 @@ func (ad *Adviser) Install(s *Summed, reached entry.Stamp) {
 	ad.Author.Install(&s.Result)
 	ad.Accounts.CountCredits(s.recounted)
 	ad.Recount = s.recount
-	if !ad.InForce.Passes(reached) {
-		ad.InForce = nil
+	if coverage := ad.Accounts.Coverage(); !coverage.Passes(reached) {
+		*coverage = nil
 	}
+	ad.Bridge.overtake(max(reached, ad.Streams.Tip.Stamp-1))
+	ad.extension = s.extension
 	if reached < ad.Recovery.CoveredBy {
 		return
 	}
@@ -153,7 +184,7 @@ func (ad *Adviser) Summary() Summary {
 	if !ad.sound() {
 		return Summary{}
 	}
-	return Summary{Behind: ad.Author.Behind(), Advices: ad.Author.Advices(), Cleared: ad.InForce.Through()}
+	return Summary{Behind: ad.Author.Behind(), Advices: ad.Author.Advices(), Cleared: ad.Accounts.Coverage().Through()}
 }
 
 // ReliedOn gives the history as far as the outpost must keep it: what is final, and what a debit has relied on.

@@ -77,11 +77,16 @@ func scan(streams Streams, from, to []entry.Number, limit int, visit func(entry.
 	return reached, nil
 }
 
-// adder adds the undated payments and covers to an outpost's accounts. It must be given only other outposts' entries.
+// credits reports whether another outpost's entry counts in the advices for home.
+func credits(e *entry.Entry, home entry.Outpost) bool {
+	return e.To.Home() == home && (e.Kind == entry.Payment || e.Kind == entry.Cover) && e.Amount != 0 && !e.Dated()
+}
+
+// adder adds the credits to an outpost's accounts. It must be given only other outposts' entries.
 func (t *totals) adder(home entry.Outpost) func(entry.Outpost, []entry.Entry) {
 	return func(_ entry.Outpost, entries []entry.Entry) {
 		for i := range entries {
-			if e := &entries[i]; e.To.Home() == home && (e.Kind == entry.Payment || e.Kind == entry.Cover) && e.Amount != 0 && !e.Dated() {
+			if e := &entries[i]; credits(e, home) {
 				t.At(e.To).Add(e.Amount)
 			}
 		}

@@ -10,6 +10,8 @@ import (
 type cleared struct {
 	table table.Table[advised]
 	sum   uint64 // of their hashes
+	// coverage speaks for the accounts that advices have left out too.
+	coverage advice.Coverage
 	// These two only save searching. No advice in force ends before oldest, which is 0 if there
 	// is none, and none is left to withdraw unless standing is set.
 	oldest   entry.Stamp
@@ -58,13 +60,26 @@ func (as *Accounts) advise(id entry.Account, to advised) {
 	as.cleared.set(id, to)
 }
 
+// Coverage says how far all the credits of each own account can be spent. The caller keeps it up to date.
+func (as *Accounts) Coverage() *advice.Coverage { return &as.cleared.coverage }
+
+// Credited is the greater of an own account's final and its advised credits.
+func (as *Accounts) Credited(id entry.Account) entry.Total {
+	return as.credits.at(as.table.Index(id)).Plus(as.advisedAhead(id))
+}
+
 // Clear makes a chunk's credits spendable. It passes over an account that has been told of a later time or a higher total.
-func (as *Accounts) Clear(h *advice.Header, credits []advice.Credit) {
+// It reports whether every account can now spend its total, which one whose advice was withdrawn may not.
+func (as *Accounts) Clear(h *advice.Header, credits []advice.Credit) (all bool) {
+	all = true
 	for _, credit := range credits {
 		if old := as.cleared.table.At(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
 			as.advise(credit.Account, advised{total: credit.Total, advice: h})
+		} else if old.total.Less(credit.Total) {
+			all = false
 		}
 	}
+	return all
 }
 
 // unspent is how much of an amount that is ahead an account still has. Other money counts as spent first.
@@ -129,7 +144,7 @@ func (as *Accounts) ForgetAdvices() {
 			as.advise(id, advised{})
 		}
 	}
-	as.cleared, as.Relied = cleared{}, nil
+	as.cleared, as.Relied = cleared{coverage: as.cleared.coverage}, nil
 }
 
 // Confirm ends the advices that the final history has passed, now that all up to reached is settled.
@@ -150,7 +165,7 @@ func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advic
 			}
 		}
 		if cl.oldest == 0 {
-			*cl = cleared{}
+			*cl = cleared{coverage: cl.coverage}
 		}
 	}
 	if by == nil && as.Relied != nil && as.Relied.Through <= reached {
@@ -173,8 +188,12 @@ func (a Ahead) Total() entry.Total { return a.Spent.Plus(entry.Total{Lo: uint64(
 
 // Ahead describes the credits that an account can spend, or has spent, before they are final.
 func (as *Accounts) Ahead(id entry.Account) (a Ahead) {
-	if c := as.cleared.table.Find(id); c != nil && c.advice != nil && !c.withdrawn {
-		a.Through = c.advice.Through
+	switch c := as.cleared.table.Find(id); {
+	case id.Home() != as.home:
+	case c == nil || c.advice == nil:
+		a.Through = as.cleared.coverage.Of(id)
+	case !c.withdrawn:
+		a.Through = max(c.advice.Through, as.cleared.coverage.Of(id))
 	}
 	if ahead := as.advisedAhead(id).Max(as.arrived(id)); ahead != (entry.Total{}) {
 		a.Unspent = unspent(as.table.Find(id).Available, ahead)
