@@ -1,6 +1,7 @@
 package advising_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -85,7 +86,7 @@ func TestNoCreditCountsTwiceAsTheBacklogOvertakesAnAdviceThatIsCarriedOn(t *test
 		if n == 3 {
 			s = x.e.Entries(AccountsEach + 1)
 		}
-		s.Watermarks = append(x.e.Watermark().Watermarks, x.c.Watermark().Watermarks...)
+		s.Watermarks = slices.Concat(x.e.Watermark().Watermarks, x.c.Watermark().Watermarks)
 		x.m.Step(s)
 		x.hearWatermarks()
 		Want(t, "what is available", x.m.BalanceOf(miner).Available, OpeningBalance+101+entry.Amount(n))
