@@ -44,7 +44,7 @@ simulations() {
 
 link_simulations() {
   # The full-size experiments give figures for the journal, and take hours.
-  local full='^TestFull(Repair|Conjunction|Steady|Flap|Outage|Drift|Slow|Contacts|DailyPasses|Trouble)$|^TestFullHealthy$/^shrink=1$'
+  local full='^TestFull(Advices|Repair|Conjunction|Steady|Flap|Outage|Drift|Slow|Contacts|DailyPasses|Trouble)$|^TestFullHealthy$/^shrink=1$'
   run_tests links -tags long -skip "$full" ./internal/link
 }
 

@@ -152,6 +152,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 		if f.Step, f.err = l.streams.Finalizer.Advance(summary.View, f.reached, limit, further); f.More || f.Fault != "" {
 			f.reached = f.Tip.Stamp - 1
 		}
+		l.adviser.Author.Preserve(f.Flows)
 		return f
 	}, done)
 	l.step.Store(s)

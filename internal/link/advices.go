@@ -17,9 +17,26 @@ import (
 // maxTakenAdvices bounds the chunks in one step.
 const maxTakenAdvices = 1024
 
-// adviceShares keeps advices and their parity under 1% of a link. Large ones then come less often.
-// A busy link sends a small one in every second live stripe (journal/advices.md).
-var adviceShares = chunkShares{round: 140, repeat: 140, ticks: 3 * busyTicks / 2}
+const (
+	// adviceRound is how long a round should take, and so how much later than the first account the last can spend.
+	adviceRound = 2 * time.Minute
+	// A round gets the share of the link that this needs, from 1/leastAdviceShare to 1/mostAdviceShare. The
+	// least keeps small advices and their parity under 1%.
+	leastAdviceShare, mostAdviceShare = 140, 4
+	// adviceTicks has a busy link send a small advice in every second live stripe (journal/advices.md).
+	adviceTicks = 3 * busyTicks / 2
+)
+
+// adviceShares limits the rounds of so many chunks, which would take the whole link for airtime.
+func adviceShares(chunks int, airtime time.Duration) chunkShares {
+	const leastStripes = 4 // of the six that a busy link sends in a round
+	share := min(max(adviceRound/max(airtime, 1), mostAdviceShare), leastAdviceShare)
+	extra := max(min(chunks/leastStripes, maxLiveShards)-maxStripeChunks, 0)
+	if extra > 0 { // a fast link would repeat a large advice to no purpose
+		return chunkShares{share, share, leastStripes * busyTicks, extra}
+	}
+	return chunkShares{share, share, adviceTicks, 0}
+}
 
 // advices is the chunks that this replica has heard, or that its outpost has written.
 type advices struct {
@@ -36,7 +53,7 @@ type newestChunks []advice.Chunk
 
 func (list *newestChunks) keep(c advice.Chunk) {
 	*list = append(*list, make([]advice.Chunk, max(c.Index+1-len(*list), 0))...)
-	if old := &(*list)[c.Index]; old.Header == nil || c.Through > old.Through {
+	if old := &(*list)[c.Index]; old.Header == nil || c.Supersedes(*old) {
 		*old = c
 	}
 }
@@ -52,6 +69,18 @@ func (list *newestChunks) remove(unwanted func(advice.Chunk) bool) {
 		}
 	}
 	*list = (*list)[:end]
+}
+
+// trim drops the end of a longer advice that a shorter one has replaced.
+func (list *newestChunks) trim() {
+	var end advice.Chunk
+	list.remove(func(c advice.Chunk) bool {
+		replaced := end.Header != nil && end.Supersedes(c)
+		if !replaced && c.UpTo == entry.MaxAccountNumber {
+			end = c
+		}
+		return replaced
+	})
 }
 
 func readAdviceChunk(r *wire.Reader, outposts int) advice.Chunk {
@@ -102,6 +131,9 @@ func (l *Links) followAdvices(h *Holdings) {
 			}
 		}
 	}
+	for to := range l.in {
+		a.passing[to].trim()
+	}
 	if !l.leading {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -125,23 +157,51 @@ func (s *sender) leadsTowards(o entry.Outpost) bool {
 	return !isLong(s.link) || s.routes.cost[s.link.To][o] < s.routes.cost[s.Home][o] || s.routes.light[s.link.To][o] < s.routes.light[s.Home][o]
 }
 
+// adviceCursor is how far a link has come in a round. Each advice is cut differently, so the place is an account.
+type adviceCursor struct {
+	rotation
+	// sent is the last account that the chunks so far speak for.
+	sent entry.Account
+	// chunks is space for the list that is being sent.
+	chunks []advice.Chunk
+}
+
+func lastAccount(c advice.Chunk) entry.Account { return entry.NewAccount(c.Receiver, c.UpTo) }
+
 // appendAdviceChunks adds the chunks that are due. Advices for several outposts share one rotation.
 func (s *sender) appendAdviceChunks(payload []byte, now time.Duration) []byte {
-	if now < s.adviceRotation.due {
+	r := &s.adviceRotation
+	if now < r.due {
 		return payload
 	}
-	var chunks []advice.Chunk
+	clear(r.chunks)
+	chunks, based := r.chunks[:0], 0
 	for to, list := range s.advices.passing[:len(s.in)] {
-		if len(list) > 0 && s.leadsTowards(entry.Outpost(to)) {
-			chunks = append(chunks, list...)
+		if len(list) == 0 || !s.leadsTowards(entry.Outpost(to)) {
+			continue
+		}
+		for _, c := range list {
+			if c.Header == nil || c.Author == s.link.To {
+				continue
+			}
+			// An advice with no base would stay as large for the whole catch-up, so it earns no more of the link.
+			if chunks = append(chunks, c); c.Base != 0 {
+				based += len(c.Encoded)
+			}
 		}
 	}
-	chunks = slices.DeleteFunc(chunks, func(c advice.Chunk) bool { return c.Header == nil })
-	// Leaders that each last less than a round would otherwise never come to its end.
-	if r := &s.adviceRotation; !r.started && len(chunks) > 0 {
+	switch r.chunks = chunks; {
+	case len(chunks) == 0:
+		return payload
+	case !r.started: // leaders that each last less than a round would otherwise never come to its end
 		r.started, r.next = true, int(s.Runtime.Uint64()%uint64(len(chunks)))
+	default:
+		if r.next = slices.IndexFunc(chunks, func(c advice.Chunk) bool { return lastAccount(c) > r.sent }); r.next < 0 {
+			r.next = len(chunks)
+		}
 	}
-	return s.rotate(&s.adviceRotation, adviceShares, len(chunks), func(dst []byte, i int) []byte {
+	return s.rotate(&r.rotation, adviceShares(len(chunks), s.airtime(s.ShardsFor(based))), len(chunks), func(dst []byte, i int) []byte {
+		r.sent = lastAccount(chunks[i])
 		return wire.Bytes(append(dst, tagAdviceChunk), chunks[i].Encoded)
 	}, payload, now)
 }

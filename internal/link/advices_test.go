@@ -12,13 +12,16 @@ import (
 
 // advise has an outpost write an advice that sums up count entries of its own stream.
 func (w *world) advise(author, to entry.Outpost, count entry.Number, accounts int) []advice.Chunk {
+	return w.adviseSince(0, author, to, count, accounts, 1)
+}
+
+// adviseSince gives it a base, and accounts that are a stride apart.
+func (w *world) adviseSince(base entry.Stamp, author, to entry.Outpost, count entry.Number, accounts, stride int) []advice.Chunk {
 	h := &advice.Header{Author: author, Receiver: to, Through: entry.Stamp(w.now()), Counts: make([]entry.Number, len(w.outposts))}
 	h.Counts[author] = count
-	credits := make([]advice.Credit, accounts)
-	for i := range credits {
-		credits[i] = advice.Credit{Account: entry.NewAccount(to, uint32(i+1)), Total: entry.Total{Lo: 1 << 27}}
-	}
-	chunks := advice.Cut(h, credits)
+	chunks := advice.CutSince(h, base, accounts, func(i int) advice.Credit {
+		return advice.Credit{Account: entry.NewAccount(to, uint32(i*stride+1)), Total: entry.Total{Lo: 1 << 27}}
+	})
 	w.outposts[author].holdings.Advices = [][]advice.Chunk{chunks}
 	return chunks
 }
@@ -107,5 +110,48 @@ func TestABusyLinkSendsAnAdviceInEverySecondStripe(t *testing.T) {
 	w.run(rounds * 2 * busyTicks * time.Second)
 	if got := float64(len(far.advices)) / float64(len(chunks)); got < rounds-1 || got > rounds+1 {
 		t.Errorf("%.1f rounds have come, want %d", got, rounds)
+	}
+}
+
+// covers reports whether the chunks that an outpost hears from now on speak for all its accounts.
+func (w *world) covers(to entry.Outpost) func() bool {
+	var coverage advice.Coverage
+	w.outposts[to].advices = nil
+	return func() bool {
+		for _, c := range w.outposts[to].advices {
+			coverage = coverage.With(c, c.Base)
+		}
+		w.outposts[to].advices = nil
+		return coverage.Through() != 0
+	}
+}
+
+func TestAMillionAccountsAreAdvisedInTwoMinutesOrAQuarterOfTheLink(t *testing.T) {
+	const delay = time.Minute
+	for rate, round := range map[int64]time.Duration{2_000_000: 2 * time.Minute, 250_000: 9 * time.Minute} {
+		w := newWorld(t, pair(delay, rate), 1, 1, Options{})
+		w.run(3 * delay)
+		w.grow(earth1, 100e6, earth1)
+		w.run(3 * delay)
+		w.adviseSince(1, earth1, earth2, 1<<40, 1_000_000, 1)
+		began := w.now()
+		w.until(delay+round+40*time.Second, w.covers(earth2))
+		if took := w.now() - began - delay; took < round*3/4 {
+			t.Errorf("at %d bit/s a round took only %v", rate, took)
+		}
+	}
+}
+
+func TestARoundMissesNoAccountWhileTheAdviceIsCutAnew(t *testing.T) {
+	const delay = time.Minute
+	w := newWorld(t, pair(delay, 2_000_000), 1, 1, Options{})
+	w.run(3 * delay)
+	covered := w.covers(earth2)
+	for stride := 4; w.now() < 4*delay+adviceRound+30*time.Second; stride++ {
+		w.adviseSince(1, earth1, earth2, 1<<40, 1_000_000/stride, stride)
+		w.run(10 * time.Second)
+	}
+	if !covered() {
+		t.Error("some accounts fell between two chunks")
 	}
 }

@@ -6,12 +6,15 @@ import "time"
 // backlog. They go in chunks on the live lane, round after round, until a report shows that they
 // are no longer needed. So they need no flights and no repair of their own.
 
-// maxStripeChunks bounds what one rotation adds to a live stripe, and so the delay of live entries.
+// maxStripeChunks usually bounds what one rotation adds to a live stripe, and so the delay of live entries.
 const maxStripeChunks = 64
 
 // chunkShares limits a rotation. A round takes at most 1/round of the link while it is sent, and
-// the rounds together 1/repeat. They start at least ticks apart.
-type chunkShares struct{ round, repeat, ticks time.Duration }
+// the rounds together 1/repeat. They start at least ticks apart. A stripe may have extra more chunks than usual.
+type chunkShares struct {
+	round, repeat, ticks time.Duration
+	extra                int
+}
 
 // rotation is how far one link has come with sending a list of chunks.
 type rotation struct {
@@ -31,7 +34,7 @@ func (s *sender) appendChunks(payload []byte, now time.Duration) []byte {
 func (s *sender) rotate(r *rotation, shares chunkShares, count int, appendChunk func(dst []byte, index int) []byte, payload []byte, now time.Duration) []byte {
 	// The allowance builds up between stripes, but only for as long as they can be apart.
 	r.due = max(r.due, now-busyTicks*s.timing.tick)
-	for sent := 0; count > 0 && r.due <= now && sent < maxStripeChunks; sent++ {
+	for sent := 0; count > 0 && r.due <= now && sent < maxStripeChunks+shares.extra; sent++ {
 		if r.next >= count || !r.started {
 			if now < max(r.again, r.spent) {
 				break

@@ -94,7 +94,7 @@ type liveLane struct {
 	nextFlush   time.Duration
 	announcing
 	standbyLoad
-	adviceRotation rotation
+	adviceRotation adviceCursor
 }
 
 func (s *sender) offerLive(p block.Piece) {

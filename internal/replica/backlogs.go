@@ -19,6 +19,10 @@ const (
 	reportSlack = 30 * time.Second
 )
 
+// worthAdvising is how many overdue entries call for advices, however many accounts there are. It is 30 s of
+// the reference load, so that one lost stripe doesn't start them.
+const worthAdvising = 12_000
+
 // backlogs reads from the other outposts' reports what steps need for writing advices (R15). Followers do
 // so too, so that a new leader knows at once. A wrong choice of who is behind costs only time or bytes.
 type backlogs struct {
@@ -34,6 +38,7 @@ type backlogs struct {
 type backlogView struct {
 	lastClosing, heard, behind uint64
 	seconded                   entry.Number
+	confirmed                  []entry.Stamp
 }
 
 // fill adds what is known to a step, with the chunks that the links have brought.
@@ -41,6 +46,9 @@ func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary
 	step.Behind = own.Behind // until there is news of them
 	if v := b.latest.Load(); v != nil && v.lastClosing == step.LastClosing {
 		step.Behind, step.Seconded = b.nearest(v.behind|own.Behind&^v.heard), v.seconded
+		if step.Behind != 0 && own.EveryOutpostReads(ledger.Format5) {
+			step.Confirmed = v.confirmed
+		}
 	}
 	for _, c := range in.Advices {
 		if c.Through > own.Final.Stamp {
@@ -56,7 +64,7 @@ func (b *backlogs) look() {
 		return
 	}
 	own, links := l.Summary(), b.links()
-	v := &backlogView{lastClosing: own.Closings.ID()}
+	v := &backlogView{lastClosing: own.Closings.ID(), confirmed: make([]entry.Stamp, len(b.net.Outposts))}
 	for _, heard := range links.Outposts {
 		from := heard.Peer.From
 		if v.heard |= 1 << from; heard.Peer.Recovering {
@@ -67,6 +75,7 @@ func (b *backlogs) look() {
 			if peer.answer.Halted || peer.answer.LastClosing != v.lastClosing {
 				continue
 			}
+			v.confirmed[from] = max(peer.Cleared, peer.FinalThrough, 1)
 			if held := peer.Held[b.home]; held > v.seconded && held <= own.View.Count(b.home) {
 				if chain, err := chainOf(own.View, b.home, held); b.check(err) == nil && chain == peer.chains[b.home] {
 					v.seconded = held
@@ -117,7 +126,11 @@ func farBehind(own *ledger.Summary, to entry.Outpost, held []entry.Number, onThe
 		}
 		overdue += max(count, held[s]) - held[s]
 	}
-	return overdue > entry.Number(own.Accounts/len(held)), nil
+	least := own.Accounts / len(held)
+	if own.EveryOutpostReads(ledger.Format5) { // it then lists only the accounts that were paid
+		least = min(least, worthAdvising)
+	}
+	return overdue > entry.Number(least), nil
 }
 
 // nearest keeps those of the outposts that are behind which this one reaches through no others but

@@ -3,11 +3,13 @@
 // An advice is a prefix of the history, with one number for each account of the outpost that
 // receives it: all that other outposts have paid that account up to a stamp. It travels in
 // chunks. Each has the whole header and its own accounts, so it can be used without the others.
+//
+// An advice leaves out the accounts that were not paid after its base, which is a stamp that the receiver has confirmed.
 package advice
 
 import (
+	"cmp"
 	"math"
-	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
@@ -18,6 +20,9 @@ const ChunkAccounts = 256
 
 // maxChunks is enough for every account number.
 const maxChunks = entry.MaxAccountNumber/ChunkAccounts + 1
+
+// baseMark begins a chunk that has a base. Other chunks begin with their author, whose number is lower.
+const baseMark = entry.MaxOutposts
 
 // Header says which prefix of which history an advice sums up. It is never changed.
 type Header struct {
@@ -60,22 +65,40 @@ type Chunk struct {
 	*Header
 	// Index is its place in the advice.
 	Index int
-	// It speaks for the account numbers above After and up to UpTo. Those that it leaves out were never paid.
+	// It speaks for the account numbers above After and up to UpTo. Those that it leaves out were not paid after
+	// the stamp Base. That must be 0 until every outpost reads format 5.
 	After, UpTo uint32
+	Base        entry.Stamp
 	// Encoded is the whole chunk, as Read takes it.
 	Encoded []byte
 }
 
-// Cut encodes an advice. The credits must be of the receiver's accounts, in order.
-func Cut(h *Header, credits []Credit) (chunks []Chunk) {
-	after := uint32(0)
-	for part := range slices.Chunk(credits, ChunkAccounts) {
-		c := Chunk{Header: h, Index: len(chunks), After: after, UpTo: part[len(part)-1].Account.Number()}
-		if len(credits) <= (c.Index+1)*ChunkAccounts {
-			c.UpTo = entry.MaxAccountNumber
+// Supersedes reports whether c is from a better advice than old: a later one, or else a shorter one.
+func (c Chunk) Supersedes(old Chunk) bool {
+	return cmp.Or(cmp.Compare(c.Through, old.Through), cmp.Compare(c.Base, old.Base), cmp.Compare(old.Author, c.Author)) > 0
+}
+
+// Cut encodes an advice that has no base. The credits must be of the receiver's accounts, in order.
+func Cut(h *Header, credits []Credit) []Chunk {
+	return CutSince(h, 0, len(credits), func(i int) Credit { return credits[i] })
+}
+
+// CutSince is Cut for count credits and a base. An advice with a base has a chunk even if nobody was paid, since that is news too.
+func CutSince(h *Header, base entry.Stamp, count int, credit func(int) Credit) (chunks []Chunk) {
+	part := make([]Credit, 0, ChunkAccounts)
+	for next, after := 0, uint32(0); next < count || base != 0 && chunks == nil; {
+		for part = part[:0]; next < count && len(part) < ChunkAccounts; next++ {
+			part = append(part, credit(next))
 		}
-		buf := h.Append(make([]byte, 0, 40+5*len(h.Counts)+5*len(part)))
-		c.Encoded = appendCredits(wire.Uint(wire.Uint(wire.Uint(buf, c.Index), after), c.UpTo-after), after, part)
+		c := Chunk{Header: h, Index: len(chunks), After: after, UpTo: entry.MaxAccountNumber, Base: base}
+		if next < count {
+			c.UpTo = part[len(part)-1].Account.Number()
+		}
+		buf := make([]byte, 0, 50+5*len(h.Counts)+5*len(part))
+		if base != 0 {
+			buf = wire.Int(append(buf, baseMark), base)
+		}
+		c.Encoded = appendCredits(wire.Uint(wire.Uint(wire.Uint(h.Append(buf), c.Index), after), c.UpTo-after), after, part)
 		chunks, after = append(chunks, c), c.UpTo
 	}
 	return chunks
@@ -106,8 +129,13 @@ func appendCredits(dst []byte, last uint32, credits []Credit) []byte {
 // Read decodes a chunk, which keeps data. It is safe on any input.
 func Read(data []byte, outposts int) (Chunk, []Credit, error) {
 	r := wire.Reader{Rest: data}
+	var base entry.Stamp
+	if len(data) > 0 && data[0] == baseMark {
+		r.Byte()
+		base = entry.Stamp(r.Int())
+	}
 	h := ReadHeader(&r, outposts)
-	c := Chunk{Header: h, Index: int(r.Below(maxChunks)), After: uint32(r.Below(entry.MaxAccountNumber)), Encoded: data}
+	c := Chunk{Header: h, Base: base, Index: int(r.Below(maxChunks)), After: uint32(r.Below(entry.MaxAccountNumber)), Encoded: data}
 	c.UpTo = c.After + uint32(r.Below(uint64(entry.MaxAccountNumber-c.After)+1))
 	credits := make([]Credit, 0, ChunkAccounts)
 	for last := uint64(c.After); len(r.Rest) > 0; {

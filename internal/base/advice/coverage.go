@@ -17,8 +17,8 @@ type Span struct {
 	Through entry.Stamp
 }
 
-// With adds a chunk.
-func (cv Coverage) With(c Chunk) (merged Coverage) {
+// With adds a chunk, for those of its accounts that have its base: by earlier chunks, or because all up to the stamp final is final.
+func (cv Coverage) With(c Chunk, final entry.Stamp) (merged Coverage) {
 	edges := []uint32{c.After, c.UpTo}
 	for _, s := range cv {
 		edges = append(edges, s.After)
@@ -26,7 +26,7 @@ func (cv Coverage) With(c Chunk) (merged Coverage) {
 	slices.Sort(edges)
 	for _, after := range edges {
 		through := cv.above(after)
-		if c.After <= after && after < c.UpTo {
+		if c.After <= after && after < c.UpTo && max(through, final) >= c.Base {
 			through = max(through, c.Through)
 		}
 		if after < entry.MaxAccountNumber && through != merged.above(after) {

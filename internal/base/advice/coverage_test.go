@@ -27,7 +27,7 @@ func TestCoverageIsThatOfTheLeastAdvisedAccount(t *testing.T) {
 		flying = slices.DeleteFunc(flying, func(c Chunk) bool {
 			fate := rng.IntN(3)
 			if fate == 0 {
-				cv = cv.With(c)
+				cv = cv.With(c, 0)
 				for n := c.After + 1; n <= min(c.UpTo, accounts); n++ {
 					advised[n] = max(advised[n], c.Through)
 				}
@@ -40,5 +40,20 @@ func TestCoverageIsThatOfTheLeastAdvisedAccount(t *testing.T) {
 	}
 	if last := slices.Max(advised[:]); cv.Through() == 0 || !cv.Passes(last-1) || cv.Passes(last) {
 		t.Errorf("%v doesn't end at %d", cv, last)
+	}
+}
+
+func TestAChunkCoversOnlyTheAccountsThatHaveItsBase(t *testing.T) {
+	encoded := CutSince(&Header{Receiver: 2, Through: 30, Counts: header.Counts}, 20, 0, nil)[0].Encoded
+	c, _, err := Read(encoded, len(header.Counts))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cv := Coverage{{0, 20}, {100, 19}}
+	if got := cv.With(c, 19); !slices.Equal(got, Coverage{{0, 30}, {100, 19}}) || got.Of(entry.NewAccount(2, 100)) != 30 || got.Of(entry.NewAccount(2, 101)) != 19 {
+		t.Errorf("the coverage is %v", got)
+	}
+	if got := cv.With(c, 20); got.Through() != 30 {
+		t.Errorf("with the base final, the coverage is %v", got)
 	}
 }

@@ -31,8 +31,9 @@ type Adviser struct {
 	// Recount is set until the final credits include those from before Format3.
 	Recount *Recount
 
-	// extension passes from Install to the next Follow.
+	// These pass from Install to the next Follow. All up to the stamp final is final.
 	extension extension
+	final     entry.Stamp
 }
 
 // Summed is the result of the adviser's share of a step's background work.
@@ -72,16 +73,19 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 
 // clear makes a chunk's credits spendable.
 func (ad *Adviser) clear(c advice.Chunk, credits []advice.Credit) {
-	all, coverage := ad.Accounts.Clear(c.Header, credits), ad.Accounts.Coverage()
+	coverage := ad.Accounts.Coverage()
 	if ad.Format.Get() < formats.V5 {
-		*coverage = coverage.With(c)
+		if c.Base == 0 { // the previous release can't read any other
+			ad.Accounts.Clear(c.Header, credits)
+			*coverage = coverage.With(c, 0)
+		}
 		return
 	}
 	// A debit must leave room for the covers of the credits that it spends, and not be dated before them.
 	ad.Order.Pass(c.Through + order.RoomForCovers - 1)
 	ad.Order.Observe(entry.Time(c.Through).Reading())
-	if all {
-		*coverage = coverage.With(c)
+	if ad.Accounts.Clear(c.Header, slices.DeleteFunc(credits, ad.Accounts.HasCleared)) {
+		*coverage = coverage.With(c, ad.final)
 		ad.Bridge.hear(c.Header, coverage.Through())
 	}
 }
@@ -109,6 +113,7 @@ func (ad *Adviser) draft(next *intake.Step) error {
 	}
 	view := ad.Streams.View
 	return ad.Author.Schedule(&Outlook{
+		Based: ad.Streams.CommonFormat >= formats.V5, Confirmed: next.Confirmed,
 		Behind: next.Behind, Usable: ad.Order.Usable(ad.Home), Now: ad.Order.Reading, StepEntries: next.Limit,
 		Streams: view, Final: ad.Streams.Tip.Point, Accounts: ad.Accounts,
 		// Promises put watermarks weeks ahead, where the receiver's own would not be. And money
@@ -154,8 +159,8 @@ func (ad *Adviser) Install(s *Summed, reached entry.Stamp) {
 	if coverage := ad.Accounts.Coverage(); !coverage.Passes(reached) {
 		*coverage = nil
 	}
-	ad.Bridge.overtake(max(reached, ad.Streams.Tip.Stamp-1))
-	ad.extension = s.extension
+	ad.extension, ad.final = s.extension, max(reached, ad.Streams.Tip.Stamp-1)
+	ad.Bridge.overtake(ad.final)
 	if reached < ad.Recovery.CoveredBy {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
@@ -20,15 +19,17 @@ type Streams interface {
 // Accounts is the credits of the final history.
 type Accounts interface {
 	Len() int
+	FinalCredit(entry.Account) entry.Total
 	FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total]
 }
 
 // A round writes one advice. Rounds come several times as often as the links send one, so that those
-// find a fresh one. A round costs a pass over the accounts, and a larger advice takes longer to
-// send, so more accounts make them rarer (journal/advices.md).
+// find a fresh one. A larger advice takes longer to write and to send, so its rounds are rarer (journal/advices.md).
+// One that has no base goes by all the accounts that there are.
 const (
 	leastRound      = 10 * time.Second
 	roundPerAccount = 125 * time.Microsecond
+	roundPerListed  = 30 * time.Microsecond
 )
 
 // Draft is the small part of the advice that is being kept up for one outpost. Its fields are part of the stored format.
@@ -44,11 +45,22 @@ type Draft struct {
 	Due entry.Time
 	// Hash is that of the last advice, which puts it in the digest.
 	Hash uint64
+
+	// The rest is zero until every outpost reads format 5.
+
+	// Base is the stamp that the receiver has confirmed, and Listed how many accounts the last advice had.
+	Base   entry.Stamp `json:",omitempty"`
+	Listed int         `json:",omitempty"`
+	// The totals know each account that was paid after Since, once the entries of Earlier have been read too.
+	Since   entry.Stamp `json:",omitempty"`
+	Earlier *Recount    `json:",omitempty"`
 }
 
 // Author is an outpost's drafts.
 type Author struct {
 	Home entry.Outpost
+	// Final lets the background work read the accounts.
+	Final func(read func(Accounts))
 	// Drafts is replaced and never changed in place.
 	Drafts []Draft
 	// These are by receiver. Advices are not stored, since the next round writes them again.
@@ -56,17 +68,13 @@ type Author struct {
 	advices [entry.MaxOutposts][]advice.Chunk
 }
 
-// totals is the credits of one outpost's accounts.
-type totals struct {
-	table.Table[entry.Total]
-	// order has the table's indexes by account, as of the last advice.
-	order []int32
-}
-
 // Outlook is what a step knows.
 type Outlook struct {
 	// Behind has a bit for each outpost that should get advices.
 	Behind uint64
+	// Based means that advices may have a base. Confirmed is then that of the step.
+	Based     bool
+	Confirmed []entry.Stamp
 	// Usable is each stream's usable watermark. Limit bounds every advice besides.
 	Usable []entry.Stamp
 	Limit  func() (entry.Stamp, error)
@@ -83,7 +91,7 @@ func (a *Author) Schedule(o *Outlook) error {
 	var drafts []Draft
 	for to := range entry.Outpost(len(o.Usable)) {
 		d := Draft{Receiver: to}
-		if i := slices.IndexFunc(a.Drafts, func(d Draft) bool { return d.Receiver == to }); i >= 0 {
+		if i := slices.IndexFunc(a.Drafts, func(d Draft) bool { return d.Receiver == to }); i >= 0 && o.Based == (a.Drafts[i].Base != 0) {
 			d = a.Drafts[i]
 		}
 		if o.Behind&(1<<to) == 0 || to == a.Home {
@@ -105,6 +113,12 @@ func (a *Author) Schedule(o *Outlook) error {
 
 func (a *Author) startRound(d *Draft, o *Outlook) error {
 	d.Due = o.Now.Add(max(leastRound, time.Duration(o.Accounts.Len())*roundPerAccount))
+	if o.Based {
+		d.Due, d.Base = o.Now.Add(max(leastRound, time.Duration(d.Listed)*roundPerListed)), max(d.Base, 1)
+		if o.Confirmed != nil && o.Confirmed[d.Receiver] > 0 {
+			d.Base = o.Confirmed[d.Receiver]
+		}
+	}
 	through, err := o.Limit()
 	if err != nil {
 		return err
@@ -117,6 +131,9 @@ func (a *Author) startRound(d *Draft, o *Outlook) error {
 	if d.Summed == nil || o.Final.Stamp <= through && d.Through <= o.Final.Stamp && d.lacks(o.Final.Counts) > o.Accounts.Len() {
 		a.startFromFinal(d, o)
 	}
+	if err := a.reachBack(d, o); err != nil {
+		return err
+	}
 	aboutToBeFinal, err := d.countsAt(o.Streams, min(through, o.Usable[d.Receiver]))
 	if err == nil && d.lacks(aboutToBeFinal) > o.StepEntries {
 		through = min(through, o.Final.Stamp) // the finalizer is about to sum those entries anyway
@@ -128,12 +145,37 @@ func (a *Author) startRound(d *Draft, o *Outlook) error {
 }
 
 func (a *Author) startFromFinal(d *Draft, o *Outlook) {
-	t := new(totals)
-	for id, total := range o.Accounts.FinalCredits(d.Receiver) {
-		*t.At(id) = total
+	switch {
+	case d.Base == 0:
+		a.totals[d.Receiver] = new(totals)
+		a.totals[d.Receiver].listAll(o.Accounts.FinalCredits(d.Receiver), 1)
+	case d.Summed == nil:
+		a.totals[d.Receiver], d.Since = new(totals), o.Final.Stamp
+	default:
+		a.totals[d.Receiver].skipToFinal(o.Accounts, o.Final.Stamp)
 	}
-	a.totals[d.Receiver], d.Summed, d.Floor = t, slices.Clone(o.Final.Counts), o.Final.Stamp
+	d.Summed, d.Floor = slices.Clone(o.Final.Counts), o.Final.Stamp
 	d.Summed[d.Receiver] = 0
+}
+
+// reachBack finds who was paid between the base and the draft's start. It lists every account if that costs less than reading those entries.
+func (a *Author) reachBack(d *Draft, o *Outlook) error {
+	if d.Base >= d.Since {
+		return nil
+	}
+	from, err := d.countsAt(o.Streams, d.Base)
+	if err != nil {
+		return err
+	}
+	end, err := d.countsAt(o.Streams, d.Since)
+	if d.Earlier != nil {
+		end = d.Earlier.End
+	}
+	if d.Earlier, d.Since = (&Recount{from, end}), d.Base; between(from, end) > o.Accounts.Len() {
+		a.totals[d.Receiver].listAll(o.Accounts.FinalCredits(d.Receiver), d.Floor)
+		d.Earlier, d.Since = nil, 0
+	}
+	return err
 }
 
 func (d *Draft) countsAt(streams Streams, stamp entry.Stamp) (counts []entry.Number, err error) {
@@ -147,11 +189,14 @@ func (d *Draft) countsAt(streams Streams, stamp entry.Stamp) (counts []entry.Num
 }
 
 // lacks is how many of the entries up to counts are still to be summed.
-func (d *Draft) lacks(counts []entry.Number) (entries int) {
-	for s, count := range counts {
-		if entry.Outpost(s) != d.Receiver && count > d.Summed[s] {
-			entries += int(count - d.Summed[s])
-		}
+func (d *Draft) lacks(counts []entry.Number) int {
+	return between(d.Summed, counts) - int(counts[d.Receiver])
+}
+
+// between is how many entries lie above one count of each stream, up to another.
+func between(from, to []entry.Number) (entries int) {
+	for s, count := range to {
+		entries += int(max(count, from[s]) - from[s])
 	}
 	return entries
 }
@@ -177,4 +222,4 @@ func (a *Author) Advices() (all [][]advice.Chunk) {
 }
 
 // Forget drops every draft.
-func (a *Author) Forget() { *a = Author{Home: a.Home} }
+func (a *Author) Forget() { *a = Author{Home: a.Home, Final: a.Final} }

@@ -8,12 +8,17 @@ import (
 )
 
 // Copy is the drafts' totals at one moment.
-type Copy []iter.Seq2[entry.Account, *entry.Total]
+type Copy []copiedTotals
+
+type copiedTotals struct {
+	rows  iter.Seq2[entry.Account, *row]
+	based bool
+}
 
 // Copy copies the totals, for a snapshot.
 func (a *Author) Copy() (c Copy) {
 	for _, d := range a.Drafts {
-		c = append(c, a.totals[d.Receiver].Copy())
+		c = append(c, copiedTotals{a.totals[d.Receiver].rows.Copy(), d.Base != 0})
 	}
 	return c
 }
@@ -22,8 +27,10 @@ func (a *Author) Copy() (c Copy) {
 func (c Copy) Append(buf []byte) []byte {
 	var all []byte
 	for _, totals := range c {
-		for id, total := range totals {
-			all = wire.Uint(wire.Uint(wire.Uint(all, id), total.Hi), total.Lo)
+		for id, r := range totals.rows {
+			if all = wire.Uint(wire.Uint(wire.Uint(all, id), r.total.Hi), r.total.Lo); totals.based {
+				all = wire.Int(all, r.paid)
+			}
 		}
 	}
 	return wire.Bytes(buf, all)
@@ -31,15 +38,19 @@ func (c Copy) Append(buf []byte) []byte {
 
 // Read reads what Append wrote, given the drafts that were saved with it.
 func (a *Author) Read(drafts []Draft, from *wire.Reader) {
+	var based [entry.MaxOutposts]bool
 	a.Drafts = drafts
 	for _, d := range drafts {
-		a.totals[d.Receiver] = new(totals)
+		a.totals[d.Receiver], based[d.Receiver] = new(totals), d.Base != 0
 	}
 	r := wire.Reader{Rest: from.Bytes()}
 	for len(r.Rest) > 0 {
-		id, total := entry.Account(r.Uint()), entry.Total{Hi: r.Uint(), Lo: r.Uint()}
+		id, total, paid := entry.Account(r.Uint()), entry.Total{Hi: r.Uint(), Lo: r.Uint()}, entry.Stamp(1)
+		if based[id.Home()] {
+			paid = entry.Stamp(r.Int())
+		}
 		if t := a.totals[id.Home()]; t != nil {
-			*t.At(id) = total
+			t.pay(t.rows.Index(id), paid).total = total
 		} else {
 			r.Fail()
 		}

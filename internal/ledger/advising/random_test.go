@@ -21,9 +21,10 @@ const (
 
 // world is streams in memory, and a final history that ends at a stamp.
 type world struct {
-	streams [outposts][]entry.Entry
-	final   entry.Stamp
-	read    int
+	streams      [outposts][]entry.Entry
+	final        entry.Stamp
+	finalCredits map[entry.Account]entry.Total
+	read         int
 }
 
 func (w *world) CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error) {
@@ -36,10 +37,12 @@ func (w *world) Scan(s entry.Outpost, r entry.Range, visit func([]entry.Entry)) 
 	return nil
 }
 
-func (w *world) Len() int { return 30 }
+func (w *world) Len() int { return 100 }
+
+func (w *world) FinalCredit(id entry.Account) entry.Total { return w.finalCredits[id] }
 
 func (w *world) FinalCredits(entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
-	return maps.All(w.credits(w.final))
+	return maps.All(w.finalCredits)
 }
 
 func (w *world) credits(through entry.Stamp) map[entry.Account]entry.Total {
@@ -63,12 +66,14 @@ func (w *world) point() history.Point {
 }
 
 // Watermarks, limits and finality move at random, the leader loses track of who is behind, and the author restarts.
+// With odd seeds the receiver confirms stamps, and sometimes takes them back.
 func TestEveryAdviceIsExactAndWithinItsLimits(t *testing.T) {
-	for seed := range uint64(30) {
-		rng, w, a := rand.New(rand.NewPCG(seed, 0)), new(world), new(Author)
-		usable := make([]entry.Stamp, outposts)
+	for seed := range uint64(40) {
+		rng, w, based := rand.New(rand.NewPCG(seed, 0)), new(world), seed%2 == 1
+		a := &Author{Final: func(read func(Accounts)) { read(w) }}
+		usable, confirmed := make([]entry.Stamp, outposts), make([]entry.Stamp, outposts)
 		var allowed, last entry.Stamp
-		advices := 0
+		advices, leftOut := 0, 0
 		for step := range 300 {
 			s := entry.Outpost(rng.IntN(outposts))
 			if s == behind && step%100 < 60 { // it is dark
@@ -76,16 +81,19 @@ func TestEveryAdviceIsExactAndWithinItsLimits(t *testing.T) {
 			}
 			for range rng.IntN(40) {
 				usable[s] += 1 + entry.Stamp(rng.IntN(3))
-				to := entry.NewAccount(entry.Outpost(rng.IntN(outposts)), 1+rng.Uint32N(10))
+				to := entry.NewAccount(entry.Outpost(rng.IntN(outposts)), 1+rng.Uint32N(100))
 				w.streams[s] = append(w.streams[s], entry.Entry{Stamp: usable[s], From: entry.NewAccount(s, 1), To: to, Amount: 1 + entry.Amount(rng.Int64N(1<<62))})
 			}
-			if rng.IntN(4) == 0 {
-				w.final = min(usable[0], usable[1], usable[2])
+			if seed%4 == 3 { // it has promised, so finality goes on
+				usable[behind] = max(usable[behind], usable[0])
 			}
-			limit := usable[0] - entry.Stamp(rng.IntN(100))
+			limit := min(usable[0], usable[1]+50) - entry.Stamp(rng.IntN(100))
 			allowed = max(allowed, min(limit, usable[1]))
+			if rng.IntN(10) == 0 {
+				confirmed[behind] = max(last-entry.Stamp(rng.IntN(1<<rng.IntN(12))), 0)
+			}
 			o := &Outlook{
-				Behind: 1 << behind, Usable: usable, Limit: func() (entry.Stamp, error) { return limit, nil },
+				Behind: 1 << behind, Usable: usable, Limit: func() (entry.Stamp, error) { return limit, nil }, Based: based, Confirmed: confirmed,
 				Now: entry.Time(step) * entry.Time(7*time.Second), StepEntries: 50, Streams: w, Final: w.point(), Accounts: w,
 			}
 			if rng.IntN(20) == 0 {
@@ -96,28 +104,50 @@ func TestEveryAdviceIsExactAndWithinItsLimits(t *testing.T) {
 			}
 			if rng.IntN(20) == 0 {
 				saved, drafts := wire.Reader{Rest: a.Copy().Append(nil)}, a.Drafts
-				a = new(Author)
+				a.Forget()
 				a.Read(drafts, &saved)
 			}
 			result, err := a.Begin(w, 0, o.StepEntries)()
+			if rng.IntN(4) == 0 {
+				w.finalize(a, min(usable[0], usable[1], usable[2]))
+			}
 			if a.Install(&result); err != nil || result.Entries > o.StepEntries {
 				t.Fatal(err, result.Entries)
 			}
 			for _, chunks := range a.Advices() {
-				c, credits, err := advice.Read(chunks[0].Encoded, outposts)
-				got := map[entry.Account]entry.Total{}
-				for _, credit := range credits {
-					got[credit.Account] = credit.Total
+				if through := chunks[0].Through; through > allowed || through < last {
+					t.Fatalf("seed %d: an advice through %d follows one through %d, with %d allowed", seed, through, last, allowed)
 				}
-				if err != nil || c.Through > allowed || c.Through < last || !maps.Equal(got, w.credits(c.Through)) {
-					t.Fatalf("seed %d: after an advice through %d, with %d allowed: %+v, %v, %v", seed, last, allowed, c.Header, got, err)
-				}
-				last = c.Through
-				advices++
+				last, advices, leftOut = chunks[0].Through, advices+1, leftOut+w.check(t, chunks[0].Encoded)
 			}
 		}
-		if held := len(w.streams[0]) + len(w.streams[1]); advices < 50 || w.read > held {
-			t.Errorf("seed %d: %d advices took %d reads of %d entries", seed, advices, w.read, held)
+		if held := len(w.streams[0]) + len(w.streams[1]); advices < 50 || !based && w.read > held || w.read > 2*held || based != (leftOut > 10*advices) {
+			t.Errorf("seed %d: %d advices left out %d accounts, and took %d reads of %d entries", seed, advices, leftOut, w.read, held)
 		}
 	}
+}
+
+func (w *world) finalize(a *Author, upTo entry.Stamp) {
+	var flows []history.Flow
+	before := w.credits(w.final)
+	for id, total := range w.credits(upTo) {
+		flows = append(flows, history.Flow{Account: id, RemoteIn: total.Minus(before[id])})
+	}
+	a.Preserve(flows)
+	w.final, w.finalCredits = upTo, w.credits(upTo)
+}
+
+// check requires that the totals at a chunk's base, with those that it lists, are the totals at its end. It counts those that it leaves out.
+func (w *world) check(t *testing.T, chunk []byte) (leftOut int) {
+	t.Helper()
+	c, credits, err := advice.Read(chunk, outposts)
+	got := w.credits(min(c.Base, c.Through))
+	for _, credit := range credits {
+		got[credit.Account] = credit.Total
+	}
+	maps.DeleteFunc(got, func(_ entry.Account, total entry.Total) bool { return total == entry.Total{} })
+	if err != nil || !maps.Equal(got, w.credits(c.Through)) {
+		t.Fatalf("the advice %+v with base %d is wrong: %v", c.Header, c.Base, err)
+	}
+	return max(len(got)-len(credits), 0)
 }

@@ -7,7 +7,7 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 )
 
-// Recount is a scan, a step at a time, of the entries that were final before credits were counted.
+// Recount is a scan, a step at a time, of entries that were final before their credits mattered.
 // It is never changed, and its fields are part of the stored format.
 type Recount struct{ Done, End []entry.Number }
 
@@ -23,8 +23,13 @@ func NewRecount(final history.Point) *Recount {
 func (r *Recount) Next(streams Streams, limit int) (flows []history.Flow, rest *Recount, err error) {
 	var sums history.Flows
 	done, err := scan(streams, r.Done, r.End, limit, sums.Add)
-	if !slices.Equal(done, r.End) {
-		rest = &Recount{done, r.End}
+	return sums.Take(), r.after(done), err
+}
+
+// after is what is left once the scan has reached some counts, or nil.
+func (r *Recount) after(done []entry.Number) *Recount {
+	if slices.Equal(done, r.End) {
+		return nil
 	}
-	return sums.Take(), rest, err
+	return &Recount{done, r.End}
 }

@@ -1,13 +1,13 @@
 package advising
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // Work is one step's summing. It is a pure function of the state at that step.
@@ -35,21 +35,67 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 			if d.Goal == nil {
 				continue
 			}
-			t, before := a.totals[d.Receiver], d.lacks(d.Goal)
-			if d.Summed, err = scan(streams, d.Summed, d.Goal, limit-r.Entries, t.adder(d.Receiver)); err != nil {
+			read, err := a.sum(d, streams, limit-r.Entries)
+			if r.Entries += read; err != nil {
 				return r, err
 			}
-			if r.Entries += before - d.lacks(d.Goal); !slices.Equal(d.Summed, d.Goal) {
+			if d.Earlier != nil || !slices.Equal(d.Summed, d.Goal) {
 				r.More = true
-				continue
-			}
-			chunks := advice.Cut(&advice.Header{Author: a.Home, Receiver: d.Receiver, LastClosing: lastClosing, Through: d.Through, Counts: d.Goal}, t.inOrder())
-			r.advices[d.Receiver], d.Goal, d.Hash = chunks, nil, 0
-			for _, c := range chunks {
-				d.Hash = xxh3.HashSeed(c.Encoded, d.Hash)
+			} else {
+				r.advices[d.Receiver] = a.write(d, lastClosing)
 			}
 		}
 		return r, nil
+	}
+}
+
+// sum reads up to limit of the entries that a round needs.
+func (a *Author) sum(d *Draft, streams Streams, limit int) (read int, err error) {
+	t, before := a.totals[d.Receiver], d.Summed
+	if d.Base != 0 {
+		defer t.addFinal(a.Final, t.rows.Len())
+	}
+	if d.Summed, err = scan(streams, before, d.Goal, limit, t.reader(d.Receiver, true)); err != nil {
+		return 0, err
+	}
+	if read = between(before, d.Summed); d.Earlier == nil {
+		return read, nil
+	}
+	before = d.Earlier.Done
+	done, err := scan(streams, before, d.Earlier.End, limit-read, t.reader(d.Receiver, false))
+	d.Earlier = d.Earlier.after(done)
+	return read + between(before, done), err
+}
+
+// write ends a round.
+func (a *Author) write(d *Draft, lastClosing uint64) []advice.Chunk {
+	h := &advice.Header{Author: a.Home, Receiver: d.Receiver, LastClosing: lastClosing, Through: d.Through, Counts: d.Goal}
+	count, credit := a.totals[d.Receiver].paidAfter(d.Base)
+	chunks := advice.CutSince(h, d.Base, count, credit)
+	if d.Goal, d.Hash = nil, 0; d.Base != 0 {
+		d.Listed = count
+	}
+	for _, c := range chunks {
+		d.Hash = xxh3.HashSeed(c.Encoded, d.Hash)
+	}
+	return chunks
+}
+
+// Preserve must be shown each step's final flows before they are settled, after that step's Work and on its terms. An
+// account that the totals lack has its final credits as its total, so the totals must take those before they change.
+func (a *Author) Preserve(flows []history.Flow) {
+	for _, d := range a.Drafts {
+		if d.Base == 0 {
+			continue
+		}
+		t := a.totals[d.Receiver]
+		known := t.rows.Len()
+		for i := range flows {
+			if f := &flows[i]; f.Account.Home() == d.Receiver && f.RemoteIn != (entry.Total{}) {
+				t.rows.Index(f.Account)
+			}
+		}
+		t.addFinal(a.Final, known)
 	}
 }
 
@@ -80,31 +126,4 @@ func scan(streams Streams, from, to []entry.Number, limit int, visit func(entry.
 // credits reports whether another outpost's entry counts in the advices for home.
 func credits(e *entry.Entry, home entry.Outpost) bool {
 	return e.To.Home() == home && (e.Kind == entry.Payment || e.Kind == entry.Cover) && e.Amount != 0 && !e.Dated()
-}
-
-// adder adds the credits to an outpost's accounts. It must be given only other outposts' entries.
-func (t *totals) adder(home entry.Outpost) func(entry.Outpost, []entry.Entry) {
-	return func(_ entry.Outpost, entries []entry.Entry) {
-		for i := range entries {
-			if e := &entries[i]; credits(e, home) {
-				t.At(e.To).Add(e.Amount)
-			}
-		}
-	}
-}
-
-// inOrder lists the totals by account, since the table's own order differs between replicas.
-func (t *totals) inOrder() []advice.Credit {
-	ids, values := t.Accounts(), t.Values()
-	if len(t.order) < len(ids) {
-		for i := len(t.order); i < len(ids); i++ {
-			t.order = append(t.order, int32(i))
-		}
-		slices.SortFunc(t.order, func(i, j int32) int { return cmp.Compare(ids[i], ids[j]) })
-	}
-	credits := make([]advice.Credit, len(ids))
-	for n, i := range t.order {
-		credits[n] = advice.Credit{Account: ids[i], Total: *values.At(int(i))}
-	}
-	return credits
 }

@@ -48,7 +48,14 @@ type Step struct {
 	// the own stream that another outpost with the same closings has reported holding unbroken.
 	Behind   uint64
 	Seconded entry.Number
+
+	// Confirmed is by outpost: the stamp up to which it has reported all its credits as spendable, or 0 if
+	// there is no such report. It must be nil until every outpost reads Format5.
+	Confirmed []entry.Stamp
 }
+
+// hasConfirmed is added to the byte of the common format if Confirmed follows.
+const hasConfirmed = 0x80
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
 func (s *Step) Command(format formats.Format, reading entry.Time) []byte {
@@ -63,11 +70,17 @@ func (s *Step) command(kind byte, format formats.Format, reading entry.Time) []b
 	return s.Append(formats.Header(format, kind, reading, size+64))
 }
 
-// Append appends the body of the step, which is the same in every format from 3 on.
+// Append appends the body of the step, for any format from 3 on.
 func (s *Step) Append(buf []byte) []byte {
 	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
 	buf = wire.Int(wire.Int(wire.Uint(buf, s.LastClosing), s.PlannedLead), s.Promise)
-	buf = wire.Uint(wire.Uint(append(buf, byte(s.CommonFormat)), s.Behind), s.Seconded)
+	if buf = append(buf, byte(s.CommonFormat)); s.Confirmed != nil {
+		buf[len(buf)-1] |= hasConfirmed
+	}
+	for _, stamp := range s.Confirmed {
+		buf = wire.Int(buf, stamp)
+	}
+	buf = wire.Uint(wire.Uint(buf, s.Behind), s.Seconded)
 	buf = wire.Uint(buf, len(s.Advices))
 	for _, chunk := range s.Advices {
 		buf = wire.Bytes(buf, chunk)
@@ -90,7 +103,13 @@ func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
 		s.LastClosing, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
 	}
 	if format >= formats.V3 {
-		s.CommonFormat, s.Behind, s.Seconded = formats.Format(r.Byte()), r.Uint(), entry.Number(r.Uint())
+		if s.CommonFormat = formats.Format(r.Byte()); format >= formats.V5 && s.CommonFormat&hasConfirmed != 0 {
+			s.CommonFormat &^= hasConfirmed
+			for range outposts {
+				s.Confirmed = append(s.Confirmed, entry.Stamp(r.Int()))
+			}
+		}
+		s.Behind, s.Seconded = r.Uint(), entry.Number(r.Uint())
 		for range r.Count() {
 			s.Advices = append(s.Advices, r.Bytes())
 		}

@@ -12,9 +12,8 @@ type cleared struct {
 	sum   uint64 // of their hashes
 	// coverage speaks for the accounts that advices have left out too.
 	coverage advice.Coverage
-	// These two only save searching. No advice in force ends before oldest, which is 0 if there
-	// is none, and none is left to withdraw unless standing is set.
-	oldest   entry.Stamp
+	// These two only save searching. No advice is left to withdraw unless standing is set.
+	endings
 	standing bool
 }
 
@@ -43,8 +42,14 @@ func (cl *cleared) set(id entry.Account, to advised) {
 	if *c = to; to.advice == nil {
 		return
 	}
-	if cl.standing = cl.standing || !to.withdrawn; cl.oldest == 0 || to.advice.Through < cl.oldest {
-		cl.oldest = to.advice.Through
+	cl.standing = cl.standing || !to.withdrawn
+	if cl.file(id, to.advice.Through); cl.filed > 4*cl.table.Len() { // most of those have been advised again since
+		cl.endings = endings{}
+		for id, c := range cl.table.All() {
+			if c.advice != nil {
+				cl.file(id, c.advice.Through)
+			}
+		}
 	}
 }
 
@@ -63,9 +68,25 @@ func (as *Accounts) advise(id entry.Account, to advised) {
 // Coverage says how far all the credits of each own account can be spent. The caller keeps it up to date.
 func (as *Accounts) Coverage() *advice.Coverage { return &as.cleared.coverage }
 
+// FinalCredit is all that other outposts have paid an account in the final history. It changes nothing.
+func (as *Accounts) FinalCredit(id entry.Account) entry.Total {
+	if as.table.Find(id) == nil {
+		return entry.Total{}
+	}
+	return as.credits.at(as.table.Index(id))
+}
+
+// HasCleared reports whether an advice's credit is no news to its account.
+func (as *Accounts) HasCleared(credit advice.Credit) bool {
+	if c := as.cleared.table.Find(credit.Account); c != nil && c.advice != nil {
+		return !c.withdrawn && c.total == credit.Total
+	}
+	return as.FinalCredit(credit.Account) == credit.Total
+}
+
 // Credited is the greater of an own account's final and its advised credits.
 func (as *Accounts) Credited(id entry.Account) entry.Total {
-	return as.credits.at(as.table.Index(id)).Plus(as.advisedAhead(id))
+	return as.FinalCredit(id).Plus(as.advisedAhead(id))
 }
 
 // Clear makes a chunk's credits spendable. It passes over an account that has been told of a later time or a higher total.
@@ -152,14 +173,13 @@ func (as *Accounts) ForgetAdvices() {
 func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advice.Header) {
 	cl := &as.cleared
 	if cl.oldest != 0 && cl.oldest <= reached {
-		cl.oldest = 0
-		for id, c := range cl.table.All() {
-			switch {
-			case c.advice == nil:
-			case c.advice.Through <= reached && as.ahead(id, c) == entry.Total{}:
+		for _, id := range cl.takeEnded(reached) {
+			switch c := cl.table.Find(id); {
+			case c.advice == nil || c.advice.Through > reached:
+			case as.ahead(id, c) == entry.Total{}:
 				cl.set(id, advised{})
 			default:
-				if cl.set(id, *c); c.advice.Through <= reached && (by == nil || id < short) {
+				if cl.file(id, c.advice.Through); by == nil || id < short {
 					short, by = id, c.advice
 				}
 			}
