@@ -24,6 +24,7 @@ import (
 var (
 	benchEntries  = flag.Int("entries", 30e6, "entries in the benchmark's backlog")
 	benchAccounts = flag.Int("accounts", 60000, "accounts in the benchmark's workload")
+	benchCredit   = flag.String("credit", entry.OnceFinal, "when the outpost that catches up lets credits be spent")
 )
 
 // catchingUp is Mars's ledger, on real threads and a real disk, with no Raft before it.
@@ -69,6 +70,20 @@ func (c *catchingUp) runIn(format ledger.Format, pieces []block.Piece, clock ent
 		undone, result := c.Behind()
 		behind = undone || result
 	}
+}
+
+// chooseCredit follows the flag. Credits that are held already must then be read again, which is the slow way.
+func (c *catchingUp) chooseCredit() {
+	if *benchCredit == entry.OnceFinal {
+		return
+	}
+	step := ledger.Step{Limit: 1, CommonFormat: ledger.NewestFormat}
+	choice, err := (&ledger.Control{Credit: *benchCredit}).Command(ledger.NewestFormat, GenesisTime)
+	Must(c.b, err)
+	Must(c.b, c.Apply(c.index+1, step.Command(ledger.NewestFormat, GenesisTime), nil))
+	<-c.ready
+	c.index += 2
+	Must(c.b, c.Apply(c.index, choice, func(refusal error) { Must(c.b, refusal) }))
 }
 
 // backlog is the other outposts' streams as they would cross a link: in coded blocks, level in stamp.
@@ -128,6 +143,7 @@ func BenchmarkCatchUp(b *testing.B) {
 						b.Fatalf("the set-up has made %d entries final", c.Summary().Final.Position)
 					}
 				}
+				c.chooseCredit()
 				cpu -= cpuTime(b)
 				b.StartTimer()
 				c.run(arriving, GenesisTime.Add(365*24*time.Hour))

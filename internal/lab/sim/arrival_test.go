@@ -309,6 +309,16 @@ func TestASpentCreditThatIsLostWithBothItsHoldersIsCovered(t *testing.T) {
 	w.Blackout(Third, false)
 	w.restore(Near, nil, ledger.Restore{})
 	w.restore(Far, nil, ledger.Restore{})
+
+	// Far reopens well before near has made the cover.
+	near := w.inspect(w.Leader(Near))
+	w.Await(time.Minute, "near to accept the cut", func() bool { return near.Summary().Answer.Accepted != nil })
+	for _, from := range []entry.Outpost{Far, Third} {
+		w.darkenLink(from, Near, true)
+	}
+	w.pass(5 * time.Second)
+	w.Blackout(Near, true)
+	w.Sim.After(w.Net.Wall(10*time.Minute), func() { w.Blackout(Near, false) })
 	w.requireFirstServed(0)
 	w.recovered(Near)
 	w.recovered(Far)

@@ -75,19 +75,22 @@ func (s *State) Note(stream entry.Outpost, n entry.Number, e *entry.Entry) {
 	s.Choices = slices.Concat(others, own[max(len(own)+1-maxChoices, 0):], []Choice{{stream, n, e.Stamp, e.AcceptedAt, e.Memo == entry.OnArrival}})
 }
 
-// Cut forgets the choices that a restore has dropped from a stream.
-func (s *State) Cut(stream entry.Outpost, kept entry.Number) {
+// Cut follows a restore that has kept so many entries of a stream, and dropped so many of its choices.
+func (s *State) Cut(stream entry.Outpost, kept entry.Number, dropped int) {
 	if int(stream) < len(s.Reached) && s.Reached[stream] > kept {
 		s.Reached = slices.Clone(s.Reached)
 		s.Reached[stream] = kept
 	}
-	own, others := s.split(stream)
-	switch first := slices.IndexFunc(own, func(c Choice) bool { return c.Number > kept }); {
-	case first == 0 && (len(own) == maxChoices || !own[0].OnArrival): // the one before has been forgotten, and was its opposite
-		s.Choices = slices.Concat(others, []Choice{{Stream: stream, OnArrival: !own[0].OnArrival}})
-	case first >= 0:
-		s.Choices = slices.Concat(others, own[:first])
+	if dropped == 0 {
+		return
 	}
+	own, others := s.split(stream)
+	if dropped >= len(own) { // what is kept may have been forgotten, but choices alternate
+		own = []Choice{{Stream: stream, OnArrival: s.OnArrival(stream) == (dropped%2 == 0)}}
+	} else {
+		own = own[:len(own)-dropped]
+	}
+	s.Choices = slices.Concat(others, own)
 }
 
 func (s *State) split(stream entry.Outpost) (own, others []Choice) {

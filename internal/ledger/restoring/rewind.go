@@ -119,6 +119,7 @@ type rewinding struct {
 type suffix struct {
 	kept entry.Number
 	money.Dropped
+	choices int // how many are of that kind
 }
 
 func (rc *Restorer) prepareRewind(to RewindTo) (r rewinding, err error) {
@@ -175,6 +176,8 @@ func (rc *Restorer) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, e
 				x.Deposited, x.Covered = x.Deposited+e.Amount, x.Covered+e.Amount
 			case entry.Withdrawal:
 				x.Settled += money.Settlement(e)
+			case entry.Choice:
+				x.choices++
 			case entry.Freeze, entry.Unfreeze:
 				x.Frozen[e.From] = false
 			}
@@ -211,7 +214,7 @@ func (rc *Restorer) drop(s entry.Outpost, x *suffix) error {
 	rc.Log.Warn("entries are dropped", "stream", rc.Names[s], "first", x.kept+1, "last", count)
 	rc.Accounts.Drop(s, &x.Dropped)
 	rc.Streams.Doubts.Cut(s, x.kept)
-	rc.Clearer.State.Cut(s, x.kept)
+	rc.Clearer.State.Cut(s, x.kept, x.choices)
 	if s == rc.Home {
 		rc.Keys.Rewind(x.kept, count)
 	}

@@ -1,0 +1,96 @@
+package arriving_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+var miner = Account(Mars, 1)
+
+// chosen gives Earth, and a Mars that has chosen credit on arrival and whose clock is a minute ahead. Ceres is never heard.
+func chosen(t *testing.T) (earth, mars *Outpost) {
+	all := NewFoundedOutposts(t)
+	Must(t, all[Mars].Control(ledger.Control{Credit: entry.OnArrival}))
+	all[Mars].Tick(time.Minute)
+	return all[Earth], all[Mars]
+}
+
+func wage(amount entry.Amount) ledger.Request {
+	return ledger.Request{From: Account(Earth, 1), To: miner, Amount: amount}
+}
+
+func wantArrived(t *testing.T, mars *Outpost, amount entry.Amount) {
+	t.Helper()
+	b := mars.BalanceOf(miner)
+	Want(t, "what is available, and how much of it isn't final", [2]entry.Amount{b.Available, b.Ahead.Unspent}, [2]entry.Amount{OpeningBalance + amount, amount})
+}
+
+func TestAnAtomicBatchClearsOnlyWhole(t *testing.T) {
+	earth, mars := chosen(t)
+	earth.Request(wage(1))
+	earth.Receipt(&ledger.Batch{Atomic: true, Key: "wages", Requests: []ledger.Request{wage(10), wage(100)}})
+	earth.Tick(time.Second)
+	piece, err := earth.Summary().View.Piece(Earth, AccountsEach+1, AccountsEach+2, true)
+	Must(t, err)
+	mars.Step(ledger.Step{Pieces: []block.Piece{piece}})
+	wantArrived(t, mars, 1)
+	mars.Hear(earth)
+	wantArrived(t, mars, 111)
+}
+
+func TestADatedCreditDoesNotClearOnArrival(t *testing.T) {
+	for _, lead := range []time.Duration{0, time.Hour} { // with the lead, the entries are read again from disk
+		earth, mars := chosen(t)
+		Must(t, earth.Control(ledger.Control{Lead: &lead}))
+		dated := wage(10)
+		dated.Release = ledger.ReleaseAt(earth.Clock.Add(time.Second))
+		Want(t, "the dated payment", earth.Request(dated).Outcome, ledger.Accepted)
+		earth.Request(wage(1))
+		earth.Tick(time.Second)
+		mars.Hear(earth)
+		mars.Tick(lead)
+		wantArrived(t, mars, 1)
+	}
+}
+
+func TestADebitLeavesRoomForACover(t *testing.T) {
+	earth, mars := chosen(t)
+	Must(t, earth.Control(ledger.Control{Lead: new(mars.Clock.Sub(earth.Clock) - time.Duration(order.RoomForCovers) + 1)}))
+	earth.Request(wage(7))
+	earth.Tick(0)
+	mars.Hear(earth)
+	wantArrived(t, mars, 0)
+	mars.Tick(time.Millisecond)
+	wantArrived(t, mars, 7)
+}
+
+func TestArrivedCreditsOutlastASnapshotAndCountOnce(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	earth, mars := all[Earth], all[Mars]
+	Must(t, mars.Control(ledger.Control{Credit: entry.OnArrival}))
+	earth.Request(wage(7))
+	Converge(all[:Ceres])
+	mars.UntilSnapshot()
+	mars.Log = mars.Log[:mars.LastSnapshot.Index]
+	mars.Start()
+	wantArrived(t, mars, 7)
+	Converge(all)
+	b := mars.BalanceOf(miner)
+	Want(t, "the balance once it is final", [3]entry.Amount{b.Available, b.Final, b.Ahead.Unspent}, [3]entry.Amount{OpeningBalance + 7, OpeningBalance + 7, 0})
+}
+
+func TestTheChoiceWaitsUntilEveryOutpostReadsIt(t *testing.T) {
+	mars := NewOutpost(t, Mars)
+	err := mars.Control(ledger.Control{Credit: entry.OnArrival})
+	Want(t, "whether it is refused", errors.Is(err, ledger.ErrControl), true)
+	mars.Step(ledger.Step{CommonFormat: ledger.Format5})
+	Must(t, mars.Control(ledger.Control{Credit: entry.OnArrival}))
+	Want(t, "the entry", mars.Row(Mars, AccountsEach+1).Kind, entry.Choice)
+}
