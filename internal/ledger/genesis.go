@@ -35,7 +35,8 @@ func (l *Ledger) applyGenesis() error {
 		l.accounts.Hash() // so that the list of changed accounts stays short
 		more = final.More
 	}
-	l.ingester.Arrivals.Begin(l.accounts.FinalBalances)
+	l.streams.StartFinalizer(l.accounts) // both sum in another way if the accounts are many
+	l.ingester.Arrivals.Begin(l.accounts, l.config.Runtime.Parallel)
 	if founded := l.config.Founded; founded != 0 {
 		if _, err := formats.Read("the network", byte(founded)); err != nil {
 			return err
@@ -66,7 +67,7 @@ func (l *Ledger) openAccounts(s entry.Outpost, entries []entry.Entry) (err error
 	l.accounts.Hash()
 	l.streams.Store.Append(s, entries)
 	for more := len(entries) == openingsAtOnce; more && err == nil; {
-		more, err = l.streams.Store.Maintain()
+		more, err = l.maintainStreams()
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 // Layout is that of a file that a snapshot lists, or nil if its records don't say where they belong.
 func (c *Config) Layout(file string) disk.Layout {
 	switch name := path.Base(file); path.Dir(file) {
-	case streamsDir, datedDir:
+	case streamsDir, accountsDir, datedDir:
 		return record.Layout(name)
 	case historyDir:
 		return history.Layout(name, c.Options.History, len(c.Names))

@@ -43,11 +43,12 @@ import (
 
 // The ledger's folders.
 const (
-	streamsDir = "streams"
-	keysDir    = "keys"
-	historyDir = "history"
-	backlogDir = "backlog"
-	datedDir   = "dated"
+	streamsDir  = "streams"
+	keysDir     = "keys"
+	historyDir  = "history"
+	backlogDir  = "backlog"
+	accountsDir = "accounts"
+	datedDir    = "dated"
 )
 
 // Config is what a ledger is opened with.
@@ -133,6 +134,8 @@ type Ledger struct {
 	keeper   *revoking.Keeper
 	upkeep   upkeep
 	debts    paying.Debts
+
+	accountFiles *money.Folder
 
 	step    atomic.Pointer[step]
 	summary atomic.Pointer[Summary]
@@ -227,6 +230,10 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	storeOptions, keyOptions := c.Options.Store, c.Options.Keys
 	storeOptions.Streams, storeOptions.Home, storeOptions.Parallel = l.Outposts, l.Home, c.Runtime.Parallel
 	keyOptions.Parallel, keyOptions.Seed = c.Runtime.Parallel, c.Runtime.Uint64()
+	l.accounts.Parallel = c.Runtime.Parallel
+	if l.accountFiles, err = money.OpenFolder(l.accounts, l.fs, l.fs.PathJoin(c.Dir, accountsDir), c.Runtime.Uint64(), l.Outposts, saved.accounts); err != nil {
+		return err
+	}
 	if l.streams.Store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), storeOptions, saved.Streams); err != nil {
 		return err
 	}
@@ -245,7 +252,7 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	l.streams.View, l.streams.Tip = l.streams.Store.View(), saved.Tip
 	l.streams.StartFinalizer(l.accounts)
 	l.ingester.Store = l.streams.Store
-	l.ingester.Arrivals.Begin(l.accounts.FinalBalances)
+	l.ingester.Arrivals.Begin(l.accounts, c.Runtime.Parallel)
 	return nil
 }
 
@@ -264,6 +271,9 @@ func (l *Ledger) Close() error {
 func (l *Ledger) closeStores() (err error) {
 	if l.streams.Store != nil {
 		err = l.streams.Store.Close()
+	}
+	if l.accountFiles != nil {
+		err = errors.Join(err, l.accountFiles.Close())
 	}
 	if l.keys.Store != nil {
 		err = errors.Join(err, l.keys.Close())
@@ -335,7 +345,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		l.recovery.Mark(c.body)
 		l.mu.Unlock()
 	}
-	if err != nil {
+	if err := cmp.Or(err, l.accounts.Err()); err != nil {
 		return nil, err
 	}
 	l.wakeWatchers(c.kind)

@@ -16,7 +16,6 @@ import (
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
-	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
@@ -55,6 +54,8 @@ type savedState struct {
 	Step, Streams, Keys []byte `json:"-"`
 	// parts has a section for each part that isn't empty, from Format5 on.
 	parts []byte
+	// accounts is the manifest of their folder, from Format5 on.
+	accounts []byte
 }
 
 // snapshotIfDue cuts a snapshot at a Step, between installing the last step's
@@ -64,8 +65,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	if l.format.Get() < formats.Floor { // an old log is being replayed, and the next new command raises the format
 		return
 	}
-	// A snapshot rewrites every account, so the more accounts there are, the rarer snapshots are.
-	if l.work < l.config.Options.SnapshotWork+4*l.accounts.Len() || !l.saving.CompareAndSwap(false, true) {
+	if l.work < l.snapshotWork() || !l.saving.CompareAndSwap(false, true) {
 		return
 	}
 	l.work = 0
@@ -74,15 +74,15 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	format, table, archive := l.format.Get(), l.tokens.Clone(), l.streams.Archive
 	drafts := l.adviser.Author.Copy()
 	l.mu.Lock()
-	accounts, streams, keys := l.accounts.Copy(l.mu.RLocker()), l.streams.Store.Checkpoint(), l.keys.Checkpoint()
-	credits, encodeParts := l.accounts.CopyCredits(l.mu.RLocker()), l.parts.Freeze()
+	addAccounts, streams, keys := l.freezeAccounts(), l.streams.Store.Checkpoint(), l.keys.Checkpoint()
+	encodeParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
 	l.mu.Unlock()
 
 	release := func() error {
 		defer l.saving.Store(false)
 		keys.Release()
-		return errors.Join(streams.Release(), archive.Release(), dated.Release())
+		return errors.Join(streams.Release(), archive.Release(), l.accountFiles.Release(), dated.Release())
 	}
 	l.upkeep.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
@@ -106,7 +106,10 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		}
 		saved.parts = encodeParts()
 		snapshot.Verify = func() error { return l.verify(snapshot.Files) }
-		if snapshot.State, err = saved.encode(format, accounts, credits, table, drafts); err != nil {
+		if snapshot.State, err = saved.encode(format, table, drafts); err != nil {
+			return err
+		}
+		if err := addAccounts(&snapshot); err != nil {
 			return err
 		}
 		l.config.OnSnapshot(snapshot, func(err error) {
@@ -130,7 +133,7 @@ func (l *Ledger) verify(files []disk.File) error {
 	return nil
 }
 
-func (s *savedState) encode(format Format, accounts money.Copy, credits money.CreditsCopy, table *tokens.Table, drafts advising.Copy) ([]byte, error) {
+func (s *savedState) encode(format Format, table *tokens.Table, drafts advising.Copy) ([]byte, error) {
 	if err := table.Verify(); err != nil {
 		return nil, err
 	}
@@ -141,17 +144,14 @@ func (s *savedState) encode(format Format, accounts money.Copy, credits money.Cr
 	if err != nil {
 		return nil, err
 	}
-	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+len(s.parts)+table.Bytes()+accounts.EncodedSize()+64), byte(format))
+	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+len(s.parts)+table.Bytes()+64), byte(format))
 	for _, part := range [][]byte{small, s.Step, s.Streams, s.Keys} {
 		buf = wire.Bytes(buf, part)
 	}
 	if format >= Format5 {
 		buf = wire.Bytes(buf, s.parts)
 	}
-	if buf, err = credits.Append(drafts.Append(table.Append(buf))); err != nil {
-		return nil, err
-	}
-	return accounts.Append(buf)
+	return drafts.Append(table.Append(buf)), nil
 }
 
 // readSaved reads a snapshot's state up to its tokens.
@@ -203,14 +203,10 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 		r.Fail()
 	}
 	l := newLedger(c, table)
-	var credits []byte
 	if format >= Format3 {
 		l.adviser.Author.Read(saved.State.Drafts, &r)
-		credits = r.Bytes()
 	}
-	if l.accounts.Read(&r); format >= Format3 && l.accounts.ReadCredits(credits, l.Outposts) != nil {
-		r.Fail()
-	}
+	saved.accounts = l.readAccounts(&r, format)
 	if saved.Contacts != nil && l.adoptContacts(saved.Contacts) != nil {
 		r.Fail()
 	}

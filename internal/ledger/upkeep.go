@@ -96,9 +96,17 @@ func (l *Ledger) startUpkeep() {
 			})
 		})
 	}
-	start(&l.upkeep.streams, l.config.Loops.Streams, l.streams.Store.Maintain)
+	start(&l.upkeep.streams, l.config.Loops.Streams, l.maintainStreams)
 	start(&l.upkeep.keys, l.config.Loops.Keys, l.keys.Maintain)
 	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.Backlog.Work(l.Summary().Backlog()), nil })
+}
+
+// maintainStreams writes out what new entries have left in memory: full blocks, and the names of new accounts.
+func (l *Ledger) maintainStreams() (more bool, err error) {
+	if err := l.accountFiles.Maintain(); err != nil {
+		return false, err
+	}
+	return l.streams.Store.Maintain()
 }
 
 // keepUp wakes the background tasks, except for a small command of batches, since

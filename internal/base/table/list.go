@@ -1,9 +1,11 @@
 package table
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // chunkSize trades the memory of a small List against the size of a large one's directory.
@@ -14,6 +16,8 @@ const chunkSize = 1024
 type List[T any] struct {
 	chunked[T]
 	views []*view[T]
+	// reading counts the views whose readers have not ended.
+	reading *atomic.Int32
 }
 
 type chunked[T any] struct {
@@ -34,9 +38,9 @@ func (c *chunked[T]) Extend(n int) {
 // At gives a value to read.
 func (c *chunked[T]) At(i int) *T { return &c.chunks[uint(i)/chunkSize][uint(i)%chunkSize] }
 
-// Edit gives a value to change, until the next Freeze.
+// Edit gives a value to change, until the next Freeze. Several goroutines may edit different values at once.
 func (l *List[T]) Edit(i int) *T {
-	if len(l.views) > 0 {
+	if l.reading != nil && l.reading.Load() > 0 {
 		l.preserve(i)
 	}
 	return l.At(i)
@@ -45,34 +49,33 @@ func (l *List[T]) Edit(i int) *T {
 // spanSize is how many values a reader copies under the lock. With fewer, it would mostly wait for a busy writer.
 const spanSize = 16 * chunkSize
 
-// view is the values at one moment: the List's own, but for those that have been edited since.
+// view is some values at one moment: the List's own, but for those that have been edited since.
 type view[T any] struct {
 	values chunked[T]
-	next   int      // the first that is still to be read
-	kept   []uint64 // a bit for each value that is in old
-	old    chunked[oldValue[T]]
-	latest []int32 // by span: its last in old, from 1
+	wanted Bits
+	next   int // the first that is still to be read
+
+	mu   sync.Mutex
+	kept Bits            // the values that are in old
+	old  [][]oldValue[T] // by span
 }
 
 type oldValue[T any] struct {
-	value           T
-	index, previous int32
+	value T
+	index int
 }
 
 func (v *view[T]) ended() bool { return v.next >= v.values.len }
 
 func (l *List[T]) preserve(i int) {
-	if l.views[0].ended() {
-		l.views = slices.DeleteFunc(l.views, (*view[T]).ended)
-	}
 	for _, v := range l.views {
-		if i < v.next || i >= v.values.len || v.kept[i/64]&(1<<(i%64)) != 0 {
-			continue
+		if v.next <= i && i < v.values.len && v.wanted.Has(i) && !v.kept.Has(i) {
+			v.kept.Set(i)
+			old := oldValue[T]{*l.At(i), i}
+			v.mu.Lock()
+			v.old[i/spanSize] = append(v.old[i/spanSize], old)
+			v.mu.Unlock()
 		}
-		v.kept[i/64] |= 1 << (i % 64)
-		v.old.Extend(v.old.len + 1)
-		*v.old.At(v.old.len - 1) = oldValue[T]{*l.At(i), int32(i), v.latest[i/spanSize]}
-		v.latest[i/spanSize] = int32(v.old.len)
 	}
 }
 
@@ -80,21 +83,33 @@ func (l *List[T]) preserve(i int) {
 // passed a value, Edit keeps the old one. The reader takes lock for a moment now and then, and that
 // must exclude Edit and Freeze.
 func (l *List[T]) Freeze(lock sync.Locker) iter.Seq2[int, *T] {
+	all := NewBits(l.len)
+	all.SetRange(0, l.len)
+	return l.FreezeSome(lock, all)
+}
+
+// FreezeSome is Freeze for some of the values. It keeps wanted.
+func (l *List[T]) FreezeSome(lock sync.Locker, wanted Bits) iter.Seq2[int, *T] {
 	end := l.len
-	v := &view[T]{values: l.chunked, kept: make([]uint64, end/64+1), latest: make([]int32, end/spanSize+1)}
+	v := &view[T]{values: l.chunked, wanted: wanted, kept: NewBits(end), old: make([][]oldValue[T], end/spanSize+1)}
 	l.views = append(slices.DeleteFunc(l.views, (*view[T]).ended), v)
+	reading := cmp.Or(l.reading, new(atomic.Int32))
+	l.reading = reading
+	reading.Add(1)
 	return func(yield func(int, *T) bool) {
 		defer func() {
 			lock.Lock()
 			defer lock.Unlock()
-			*v = view[T]{}
+			v.values, v.wanted, v.kept, v.old = chunked[T]{}, nil, nil, nil
+			reading.Add(-1)
 		}()
-		var span []T
+		span := make([]T, min(spanSize, end))
 		for first := 0; first < end; first += spanSize {
+			some := wanted[first/64 : min((first+spanSize)/64, len(wanted))]
 			lock.Lock()
-			span = v.take(span[:0])
+			v.take(span, some)
 			lock.Unlock()
-			for i := range span {
+			for i := range some.All {
 				if !yield(first+i, &span[i]) {
 					return
 				}
@@ -103,15 +118,14 @@ func (l *List[T]) Freeze(lock sync.Locker) iter.Seq2[int, *T] {
 	}
 }
 
-// take copies the next span, as it was.
-func (v *view[T]) take(dst []T) []T {
+// take copies some values of the next span, as they were.
+func (v *view[T]) take(span []T, some Bits) {
 	first := v.next
-	for ; !v.ended() && len(dst) < spanSize; v.next += chunkSize {
-		dst = append(dst, v.values.chunks[v.next/chunkSize][:min(chunkSize, v.values.len-v.next)]...)
+	for i := range some.All {
+		span[i] = *v.values.At(first + i)
 	}
-	for k := v.latest[first/spanSize]; k != 0; {
-		old := v.old.At(int(k - 1))
-		dst[int(old.index)-first], k = old.value, old.previous
+	for _, old := range v.old[first/spanSize] {
+		span[old.index-first] = old.value
 	}
-	return dst
+	v.next, v.old[first/spanSize] = first+spanSize, nil
 }

@@ -49,7 +49,7 @@ func TestAFrozenListIsReadAsItWasWhileItChanges(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	if change(); len(list.views) > 0 {
-		t.Errorf("edits are still kept for %d readers that have ended", len(list.views))
+	if change(); list.reading.Load() > 0 {
+		t.Errorf("edits are still kept for %d readers that have ended", list.reading.Load())
 	}
 }

@@ -1,6 +1,6 @@
-// Package table maps accounts to values. Where numbers are dense a look-up is two array
-// reads, which matters because every entry makes several. Arrays would be mostly empty for
-// sparse numbers, so they have a budget, and a hash table takes the accounts that don't fit.
+// Package table maps accounts to values. A look-up is two array reads as a rule, which matters
+// because every entry makes several. Arrays would be mostly empty for very sparse
+// numbers, so they have a budget, and a hash table takes the accounts that don't fit.
 package table
 
 import (
@@ -11,38 +11,20 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-const (
-	pageSize = 64
-	// The arrays' budget, in cells of 4 bytes. Dense numbers need one for each account, and
-	// spareCells lets those come in any order, or begin at a high number.
-	spareCells      = 1 << 19
-	cellsPerAccount = 4
-)
-
 // Table holds a T for each account in it. The zero Table is empty.
 type Table[T any] struct {
-	pages    [entry.MaxOutposts][]int32 // account number / pageSize -> page in slots, from 1
-	slots    [][pageSize]int32          // index in values, from 1
-	cells    int                        // in pages and slots
-	sparse   map[entry.Account]int32    // like slots, for the accounts that had no room there
+	index
 	accounts []entry.Account
 	values   List[T]
 }
 
-// slot is the account's index in values, from 1, or 0.
-func (t *Table[T]) slot(a entry.Account) int32 {
-	if pages, page := t.pages[a.Home()], a.Number()/pageSize; int(page) < len(pages) && pages[page] != 0 {
-		if slot := t.slots[pages[page]-1][a%pageSize]; slot != 0 {
-			return slot
-		}
-	}
-	return t.sparse[a]
-}
+// Lookup is Index for an account that must not be added.
+func (t *Table[T]) Lookup(a entry.Account) (i int, found bool) { return t.find(a) }
 
 // Find gives the account's value, or nil. A Table that may be frozen must not be changed through it.
 func (t *Table[T]) Find(a entry.Account) *T {
-	if slot := t.slot(a); slot != 0 {
-		return t.values.At(int(slot - 1))
+	if i, found := t.find(a); found {
+		return t.values.At(i)
 	}
 	return nil
 }
@@ -52,10 +34,12 @@ func (t *Table[T]) At(a entry.Account) *T { return t.values.Edit(t.Index(a)) }
 
 // Index gives the account's place in the order of adding, and adds it if need be.
 func (t *Table[T]) Index(a entry.Account) int {
-	if slot := t.slot(a); slot != 0 {
-		return int(slot - 1)
+	if i, found := t.find(a); found {
+		return i
 	}
-	t.add(a)
+	t.add(a, int32(t.Len()))
+	t.accounts = append(t.accounts, a)
+	t.values.Extend(t.Len())
 	return t.Len() - 1
 }
 
@@ -65,32 +49,17 @@ func (t *Table[T]) Accounts() []entry.Account { return t.accounts }
 // Values lists their values likewise. Only the Table may extend it.
 func (t *Table[T]) Values() *List[T] { return &t.values }
 
-func (t *Table[T]) add(a entry.Account) {
-	t.accounts = append(t.accounts, a)
-	t.values.Extend(t.Len())
-	if page := t.page(a); page != nil {
-		page[a%pageSize] = int32(t.Len())
-		return
+// Load fills an empty Table. read must set all the accounts, which the Table keeps, and their values.
+func (t *Table[T]) Load(accounts []entry.Account, read func(*List[T]) error) error {
+	t.values.Extend(len(accounts))
+	if err := read(&t.values); err != nil {
+		return err
 	}
-	if t.sparse == nil {
-		t.sparse = map[entry.Account]int32{}
+	t.accounts = accounts
+	for i, a := range accounts {
+		t.add(a, int32(i))
 	}
-	t.sparse[a] = int32(t.Len())
-}
-
-// page gives the account's page of slots, and adds it if the budget allows.
-func (t *Table[T]) page(a entry.Account) *[pageSize]int32 {
-	pages, page := &t.pages[a.Home()], int(a.Number()/pageSize)
-	if page >= len(*pages) || (*pages)[page] == 0 {
-		longer := max(page+1-len(*pages), 0)
-		if t.cells+longer+pageSize > spareCells+cellsPerAccount*t.Len() {
-			return nil
-		}
-		t.cells += longer + pageSize
-		*pages, t.slots = append(*pages, make([]int32, longer)...), append(t.slots, [pageSize]int32{})
-		(*pages)[page] = int32(len(t.slots))
-	}
-	return &t.slots[(*pages)[page]-1]
+	return nil
 }
 
 // Len is the number of accounts.

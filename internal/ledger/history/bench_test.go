@@ -193,14 +193,13 @@ func finalize(b *testing.B, people *workload.Population, view *streamstore.View)
 	defer rt.Stop()
 	archive, err := OpenArchive(vfs.Default, b.TempDir(), Options{}, tip)
 	check(b, err)
-	rich := func(yield func(entry.Account, entry.Amount) bool) {
-		for home := range entry.Outpost(people.Outposts()) {
-			for _, account := range people.Accounts(home) {
-				yield(account, 1<<50)
-			}
+	rich := book{of: map[entry.Account]entry.Amount{}}
+	for home := range entry.Outpost(people.Outposts()) {
+		for _, account := range people.Accounts(home) {
+			rich.of[account] = 1 << 50
 		}
 	}
-	f, step := NewFinalizer(archive, tip, rich, rt.Spare), Step{More: true}
+	f, step := NewFinalizer(archive, tip, rich, rt.Spare, rt.Parallel), Step{More: true}
 	for step.More {
 		if step, err = f.Advance(view, Endless, benchStep, 5*benchStep/3); err != nil || step.Fault != "" {
 			b.Fatal(err, step.Fault)

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"fmt"
-	"iter"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -45,16 +44,43 @@ type Finalizer struct {
 	tip     Tip
 	tally   *tally
 	merge   *Merge
+	before  Balances
 	flows   Flows
-	dated   []Dated
+	// moved names the step's entries that may have moves, in case one of them turns out to overdraw.
+	moved []stamped
+	dated []Dated
 	// hashing has the use of the tally's hasher until it has been waited for.
 	hashing lots
 }
 
-// NewFinalizer resumes at tip, given the balances there.
-func NewFinalizer(archive *Archive, tip Tip, balances iter.Seq2[entry.Account, entry.Amount], spare Spare) *Finalizer {
-	f := &Finalizer{archive: archive, spare: spare, tip: tip, tally: tip.tally(), hashing: lots{spare: spare}}
-	f.flows.Begin(balances)
+// stamped names an entry.
+type stamped struct {
+	stamp  entry.Stamp
+	stream entry.Outpost
+}
+
+const overdraws = " would overdraw its account"
+
+// overdraft is the fault of that entry, which comes after so many of each stream.
+func (s stamped) overdraft(streams Streams, after []entry.Number) (fault string, _ error) {
+	for number := after[s.stream] + 1; ; {
+		entries, err := streams.Read(s.stream, number)
+		if err != nil {
+			return "", err
+		}
+		for i := range entries {
+			if entries[i].Stamp >= s.stamp {
+				return fmt.Sprintf("entry %d of stream %d", number, s.stream) + overdraws, nil
+			}
+			number++
+		}
+	}
+}
+
+// NewFinalizer resumes at tip, given the balances there. The caller must settle each step in those before it takes the next.
+func NewFinalizer(archive *Archive, tip Tip, balances Balances, spare Spare, parallel func(n int, f func(i int))) *Finalizer {
+	f := &Finalizer{archive: archive, spare: spare, tip: tip, before: balances, tally: tip.tally(), hashing: lots{spare: spare}}
+	f.flows.Begin(balances, parallel)
 	return f
 }
 
@@ -84,6 +110,10 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, furthe
 			end, further = end+entry.Position(further), 0
 		}
 	}
+	if place, found := f.flows.moves.overdraft(f.before); found && err == nil { // it comes before any fault at which the step stopped
+		fault, err = f.moved[place].overdraft(streams, before.Counts)
+	}
+	f.moved = f.moved[:0]
 	flows := f.flows.Take() // while the last lots are hashed
 	if err = cmp.Or(f.hashing.wait(), err); err != nil {
 		return Step{}, err
@@ -142,8 +172,8 @@ func (f *Finalizer) settle(entries entry.Packed) (fault string) {
 		if h.Amount() < 0 || int(h.To().Home()) >= streams || !h.From().None() && h.From().Home() != h.Stream() {
 			return f.name(entries) + " is one that its outpost may not make"
 		}
-		if f.flows.add(entries) < 0 && !h.From().None() {
-			return f.name(entries) + " would overdraw its account"
+		if f.moved = append(f.moved, stamped{h.Stamp(), h.Stream()}); f.flows.add(entries, uint32(len(f.moved)-1)) {
+			return f.name(entries) + overdraws
 		}
 		if f.tally.count(h); entries.FirstHasRelease() {
 			f.dated = append(f.dated, firstDated(entries))
@@ -168,8 +198,8 @@ func (f *Finalizer) name(entries entry.Packed) string {
 func (f *Finalizer) storeBalances() (err error) {
 	// Balances cost about five bytes an account, so space them by the number of accounts too.
 	at := f.tally.at.Position
-	if gap := at - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.flows.index.used) {
-		f.tip.Balances, err = f.archive.putBalances(at, f.tip.Balances, f.flows.balances())
+	if gap := at - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.before.Count()) {
+		f.tip.Balances, err = f.archive.putBalances(at, f.tip.Balances, f.flows.balances(f.before))
 	}
 	return err
 }

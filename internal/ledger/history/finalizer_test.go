@@ -145,13 +145,13 @@ func TestFinalizerMatchesASort(t *testing.T) {
 		}
 		var spares sync.WaitGroup
 		defer spares.Wait()
-		offers := 0
-		f := NewFinalizer(archive, tip, maps.All(want.balances), func(work func()) bool {
+		offers, settled := 0, book{maps.Clone(want.balances), rapid.Bool().Draw(t, "many accounts")}
+		f := NewFinalizer(archive, tip, settled, func(work func()) bool {
 			if offers++; offers%2 == 0 {
 				spares.Go(work)
 			}
 			return offers%2 == 0
-		})
+		}, allAtOnce)
 		for frontier := entry.Stamp(-20); len(items) > 0; {
 			frontier += entry.Stamp(rapid.SampledFrom([]int{9000, 500, 1}).Draw(t, "frontier"))
 			limit := rapid.SampledFrom([]int{20000, 777, 1}).Draw(t, "limit")
@@ -166,6 +166,7 @@ func TestFinalizerMatchesASort(t *testing.T) {
 			} else if fault != "" {
 				return
 			}
+			settled.settle(step.Flows)
 			got := map[entry.Account]Flow{}
 			for _, flow := range step.Flows {
 				got[flow.Account] = flow
@@ -193,9 +194,11 @@ func TestOnlyAStepOfFewAccountsGoesFurther(t *testing.T) {
 		for i := range 200 {
 			deposits = append(deposits, entry.Entry{Stamp: entry.Stamp(i), Kind: entry.Deposit, To: entry.Account(1 + i%accounts)})
 		}
-		f := NewFinalizer(&Archive{options: Options{PointEvery: 1000}}, Tip{Point: Origin(1)}, maps.All(map[entry.Account]entry.Amount{}), nil)
-		if step, err := f.Advance(plainStreams{deposits}, Endless, 100, 50); err != nil || step.Tip.Position != want || !step.More {
-			t.Errorf("with %d accounts the step ends at %d, want %d: %v", accounts, step.Tip.Position, want, err)
+		for _, many := range []bool{false, true} {
+			f := NewFinalizer(&Archive{options: Options{PointEvery: 1000}}, Tip{Point: Origin(1)}, book{many: many}, nil, nil)
+			if step, err := f.Advance(plainStreams{deposits}, Endless, 100, 50); err != nil || step.Tip.Position != want || !step.More {
+				t.Errorf("with %d accounts the step ends at %d, want %d: %v", accounts, step.Tip.Position, want, err)
+			}
 		}
 	}
 }

@@ -2,10 +2,10 @@ package history
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 )
 
 // Flow is what some entries moved into and out of one account.
@@ -23,6 +23,7 @@ func (f *Flow) Net() entry.Amount { return entry.Amount(f.In.Lo - f.Out.Lo) }
 // a step its effect costs one update for each account, not two for each entry.
 //
 // An account's row takes a quarter of a cache line, since misses would otherwise take most of the time.
+// There are rows only for a network whose accounts fit in the cache. Any other accounts have moves.
 type Flows struct {
 	// index also has rows for "no account", which are left out of every result.
 	index rowIndex
@@ -31,10 +32,11 @@ type Flows struct {
 	remoteIn []uint64
 	// began is what sums.in was after the last Take.
 	began   []uint64
-	touched []uint64 // a bit for each
+	touched table.Bits
 	// carries has the high words of the sums that have passed 64 bits since the last Take.
 	carries map[uint32]highWords
 
+	moves  moves
 	list   []Flow
 	packed entry.Packed
 }
@@ -45,25 +47,39 @@ type sums struct{ in, out uint64 }
 
 type highWords struct{ in, out, remoteIn uint64 }
 
-// Begin sets the accounts' starting balances.
-func (fs *Flows) Begin(balances iter.Seq2[entry.Account, entry.Amount]) {
-	for account, balance := range balances {
-		row := fs.row(account)
-		fs.sums[row].in, fs.began[row] = uint64(balance), uint64(balance)
-		fs.index.mark(int(row/pageRows), 1<<(row%pageRows))
+// Balances is the accounts' final balances, with every step settled but the one that is running.
+type Balances interface {
+	// These may be called from any goroutine.
+
+	Count() int
+	// FinalBalances lists those that aren't zero.
+	FinalBalances(yield func(entry.Account, entry.Amount) bool)
+	ReadFinal(accounts []entry.Account, into []entry.Amount)
+}
+
+// Begin sets the starting balances of a new Flows. parallel, unless it is nil, shares work among threads.
+func (fs *Flows) Begin(balances Balances, parallel func(n int, f func(i int))) {
+	if fs.moves.parallel, fs.index.closed = parallel, balances.Count() > mostRows; fs.index.closed {
+		return
+	}
+	for account, balance := range balances.FinalBalances {
+		if row := fs.row(account); row != 0 {
+			fs.sums[row].in, fs.began[row] = uint64(balance), uint64(balance)
+		}
 	}
 }
 
-// row gives the account's row, and makes room for it.
+// row gives the account's row, or 0 if it can't have one.
 func (fs *Flows) row(a entry.Account) uint32 {
-	row := fs.index.row(a)
-	if more := fs.index.rows() - len(fs.sums); more > 0 {
-		fs.sums = append(fs.sums, make([]sums, more)...)
-		fs.remoteIn = append(fs.remoteIn, make([]uint64, more)...)
-		fs.began = append(fs.began, make([]uint64, more)...)
-		fs.touched = append(fs.touched, make([]uint64, more/pageRows)...)
+	if row := fs.index.find(a); row != 0 || fs.index.closed || !fs.index.grow(a) {
+		return row
 	}
-	return row
+	more := fs.index.rows() - len(fs.sums)
+	fs.sums = append(fs.sums, make([]sums, more)...)
+	fs.remoteIn = append(fs.remoteIn, make([]uint64, more)...)
+	fs.began = append(fs.began, make([]uint64, more)...)
+	fs.touched.Extend(fs.index.rows())
+	return fs.index.find(a)
 }
 
 // Add counts entries of a stream.
@@ -76,36 +92,61 @@ func (fs *Flows) Add(stream entry.Outpost, entries []entry.Entry) {
 
 // AddPacked counts entries.
 func (fs *Flows) AddPacked(entries entry.Packed) {
+	fs.moves.squeeze()
 	for {
 		if entries = entries[sumQuickly(fs, entries, nil, 0):]; len(entries) == 0 {
 			return
 		}
-		fs.add(entries)
+		fs.add(entries, 0)
 		entries = entries[entries.First().Size():]
 	}
 }
 
-// add counts the first entry. It gives the payer's balance once the money has left, and before it arrives.
-func (fs *Flows) add(entries entry.Packed) (balance entry.Amount) {
+// add counts the first entry, which has some place among those with moves. It reports whether
+// the entry overdraws a payer that has a row, once the money has left and before it arrives.
+func (fs *Flows) add(entries entry.Packed, place uint32) (overdraws bool) {
 	h := entries.First()
-	payer, payee, amount := h.From(), h.To(), uint64(h.Amount())
-	fromRow, toRow := fs.row(payer), fs.row(payee)
-	fs.touched[fromRow/pageRows] |= 1 << (fromRow % pageRows)
-	fs.touched[toRow/pageRows] |= 1 << (toRow % pageRows)
+	payer, payee, amount, kind := h.From(), h.To(), uint64(h.Amount()), uint32(credit)
 	if !payer.None() && payer.Home() != payee.Home() && !entries.FirstHasRelease() || h.Kind() == entry.Cover && h.Stream() != payee.Home() {
-		if fs.remoteIn[toRow] += amount; fs.remoteIn[toRow] < amount {
-			fs.carry(toRow, highWords{remoteIn: 1})
-		}
+		kind = remoteCredit
 	}
-	from, to := &fs.sums[fromRow], &fs.sums[toRow]
-	if from.out += amount; from.out < amount {
-		fs.carry(fromRow, highWords{out: 1})
+	var fromRow, toRow uint32
+	if !fs.index.closed || len(fs.sums) > 0 {
+		fromRow, toRow = fs.row(payer), fs.row(payee)
 	}
-	balance = entry.Amount(from.in - from.out)
-	if to.in += amount; to.in < amount {
-		fs.carry(toRow, highWords{in: 1})
+	if fromRow == 0 {
+		fs.moves.list = append(fs.moves.list, move{payer, place<<kindBits | debit, amount})
+	} else {
+		overdraws = fs.debit(fromRow, amount) < 0 && !payer.None()
 	}
-	return balance
+	if toRow == 0 {
+		fs.moves.list = append(fs.moves.list, move{payee, kind, amount})
+	} else {
+		fs.credit(toRow, amount, kind == remoteCredit)
+	}
+	return overdraws
+}
+
+func (fs *Flows) debit(row uint32, amount uint64) (balance entry.Amount) {
+	fs.touched[row/pageRows] |= 1 << (row % pageRows)
+	s := &fs.sums[row]
+	if s.out += amount; s.out < amount {
+		fs.carry(row, highWords{out: 1})
+	}
+	return entry.Amount(s.in - s.out)
+}
+
+func (fs *Flows) credit(row uint32, amount uint64, remote bool) {
+	fs.touched[row/pageRows] |= 1 << (row % pageRows)
+	if fs.sums[row].in += amount; fs.sums[row].in < amount {
+		fs.carry(row, highWords{in: 1})
+	}
+	if !remote {
+		return
+	}
+	if fs.remoteIn[row] += amount; fs.remoteIn[row] < amount {
+		fs.carry(row, highWords{remoteIn: 1})
+	}
 }
 
 func (fs *Flows) carry(row uint32, more highWords) {
@@ -119,47 +160,48 @@ func (fs *Flows) carry(row uint32, more highWords) {
 // Take gives the flows since the last call, one for each account. They are valid until the next Take.
 func (fs *Flows) Take() []Flow {
 	list := fs.list[:0]
-	for row, account := range fs.index.each(fs.touched) {
+	for row := range fs.touched.All {
 		var high highWords
 		if fs.carries != nil {
 			high = fs.carries[uint32(row)]
 		}
 		s := &fs.sums[row]
-		if !account.None() {
+		if account := fs.index.owner(row); !account.None() {
 			in := entry.Total{Hi: high.in, Lo: s.in}.Minus(entry.Total{Lo: fs.began[row]})
 			list = append(list, Flow{account, in, entry.Total{Hi: high.out, Lo: s.out}, entry.Total{Hi: high.remoteIn, Lo: fs.remoteIn[row]}})
 		}
 		*s = sums{in: s.in - s.out}
 		fs.began[row], fs.remoteIn[row] = s.in, 0
 	}
-	fs.markTouched()
 	clear(fs.touched)
-	fs.list, fs.carries = list, nil
-	return list
+	fs.list, fs.carries = fs.moves.appendFlows(list), nil
+	fs.moves.clear()
+	return fs.list
 }
 
 // touchedRows counts the accounts that entries have named since the last Take, with "no account".
-func (fs *Flows) touchedRows() (n int) {
-	for _, set := range fs.touched {
-		n += bits.OnesCount64(set)
-	}
-	return n
-}
+func (fs *Flows) touchedRows() int { return fs.touched.Count() + fs.moves.accounts() }
 
-func (fs *Flows) markTouched() {
-	for page, set := range fs.touched {
-		if set != 0 {
-			fs.index.mark(page, set)
-		}
-	}
-}
-
-func (fs *Flows) balances() iter.Seq2[entry.Account, entry.Amount] {
+// balances lists the balances that aren't zero, given those at the last Take.
+func (fs *Flows) balances(before Balances) iter.Seq2[entry.Account, entry.Amount] {
 	return func(yield func(entry.Account, entry.Amount) bool) {
-		fs.markTouched()
-		for row, account := range fs.index.each(fs.index.inUse) {
-			s := fs.sums[row]
-			if !account.None() && !yield(account, entry.Amount(s.in-s.out)) {
+		var net table.Table[entry.Amount]
+		for row := range fs.touched.All {
+			*net.At(fs.index.owner(row)) = entry.Amount(fs.sums[row].in - fs.sums[row].out - fs.began[row])
+		}
+		for _, f := range fs.moves.appendFlows(nil) {
+			*net.At(f.Account) = f.Net()
+		}
+		for account, balance := range before.FinalBalances {
+			if more := net.Find(account); more != nil {
+				balance, *more = balance+*more, 0
+			}
+			if balance != 0 && !yield(account, balance) {
+				return
+			}
+		}
+		for account, balance := range net.All() {
+			if *balance != 0 && !account.None() && !yield(account, *balance) {
 				return
 			}
 		}

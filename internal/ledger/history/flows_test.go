@@ -13,7 +13,11 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	account := func() entry.Account { return entry.NewAccount(entry.Outpost(rng.IntN(3)), rng.Uint32N(40)*1000) }
 	var fs Flows
-	for range 5 {
+	for round := range 10 {
+		if round == 5 {
+			fs = Flows{}
+			fs.Begin(book{many: true}, nil)
+		}
 		want, got := map[entry.Account]Flow{}, map[entry.Account]Flow{}
 		add := func(sums map[entry.Account]Flow, f Flow) {
 			if old := sums[f.Account]; !f.Account.None() {
@@ -59,7 +63,7 @@ func TestSparseAccountsTakeFewRows(t *testing.T) {
 			}
 		}
 	}
-	if rows := len(fs.sums); rows > spareRows+rowsPerAccount*accounts {
+	if rows := len(fs.sums); rows > mostRows {
 		t.Errorf("%d accounts take %d rows", accounts, rows)
 	}
 }
@@ -67,8 +71,8 @@ func TestSparseAccountsTakeFewRows(t *testing.T) {
 func TestOverdraftStopsTheHistory(t *testing.T) {
 	payer, payee := entry.NewAccount(0, 1), entry.NewAccount(0, 2)
 	for amount, faulty := range map[entry.Amount]bool{5: false, 6: true, math.MaxInt64: true, -1: true} {
-		balances := func(yield func(entry.Account, entry.Amount) bool) { yield(payer, 5) }
-		f := NewFinalizer(nil, Tip{Point: Origin(1)}, balances, nil)
+		balances := book{of: map[entry.Account]entry.Amount{payer: 5}}
+		f := NewFinalizer(nil, Tip{Point: Origin(1)}, balances, nil, nil)
 		if fault := f.settle(entry.Packed{}.Append(0, []entry.Entry{{From: payer, To: payee, Amount: amount}})); (fault != "") != faulty {
 			t.Errorf("paying %d out of 5 gave the fault %q", amount, fault)
 		}

@@ -31,7 +31,7 @@ func mergeQuickly(cursors []cursor, space []byte, frontier entry.Stamp, limit in
 // sumQuickly is Flows.add for undated entries with a payer, whose accounts have rows in pages and whose
 // sums don't carry. Given streams and their gross sums, it is Finalizer.settle for such entries that are sound payments.
 func sumQuickly(fs *Flows, entries entry.Packed, gross []entry.Total, streams int) (size int) {
-	if !quick {
+	if !quick || len(fs.sums) == 0 {
 		return 0
 	}
 	return sumEntries(fs, entries, gross, streams)

@@ -115,8 +115,8 @@ done:
 	JAE  looked                    \
 	MOVQ (R8)(R14*8), R14          \
 	MOVL (R14)(R15*4), R14         \
-	CMPL R14, $const_scattered     \
-	JBE  looked                    \
+	TESTL R14, R14                 \
+	JZ   looked                    \
 	ANDL $(const_pageRows-1), account \
 	ADDL R14, account
 

@@ -1,5 +1,6 @@
 // Package money holds the accounts and the rules for spending from them (R6):
-// which requests are authorized, and when a credit becomes spendable. It does no I/O.
+// which requests are authorized, and when a credit becomes spendable. The rules do no I/O.
+// A Folder keeps the holders' names on disk, and saves the accounts that have changed.
 //
 // It guarantees that an entry which Authorize lets through can never overdraw an
 // account in the final history. A debit counts at once. A credit from the same
@@ -12,37 +13,17 @@
 package money
 
 import (
+	"cmp"
 	"iter"
+	"maps"
 	"sync"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/base/watch"
+	"meridian.example/meridian/internal/storage/names"
 )
-
-// Account holds running totals, so that a balance costs the same however many
-// entries are pending. It fills one cache line.
-type Account struct {
-	// Available is what can be spent. It is kept for this outpost's own accounts only.
-	Available entry.Amount
-	Final     entry.Amount
-	// In and Out sum the pending entries.
-	In, Out entry.Total
-	// Opened is the stamp of the account's opening, or 0 if that isn't held.
-	Opened entry.Stamp
-	name   uint32
-	Frozen bool
-	// changing means that the account's hash is left out of the sum until the next
-	// call of Hash. Otherwise check holds the low bits of that hash.
-	changing bool
-	check    uint16
-}
-
-// HasMoney reports whether one of the outpost's own accounts has money to spend, on its way, or final and waiting for its date.
-func (a *Account) HasMoney() bool {
-	return a.Available != 0 || a.In != entry.Total{} || a.Out.Less(entry.Total{Lo: uint64(a.Final)})
-}
 
 // Totals sums up the outpost's own stream. Its fields are part of the stored format.
 type Totals struct {
@@ -65,26 +46,41 @@ type Accounts struct {
 	// Arrivals is nil while no account has credits that cleared on arrival. Nothing may be unsettled unless it is.
 	Arrivals Arrivals
 
-	table   table.Table[Account]
+	// Parallel is loop.Runtime's.
+	Parallel func(n int, f func(i int))
+
+	table table.Table[Account]
+	// growing is held while an account is added, so that a step's background work can read final balances without the caller's lock.
+	growing sync.RWMutex
+	high    highWords
 	home    entry.Outpost
-	names   names
-	credits credits
+	names   names.Store
+	// unread is the first error of Name.
+	unread  error
 	cleared cleared
-	// sum adds up the hashes of all accounts, except those in changed.
-	sum     uint64
-	changed []change
+	// sum adds up the hashes of all accounts, except those in changed, and creditsSum those of all their final credits.
+	sum, creditsSum uint64
+	changed         []change
+	// unsaved has the rows that have changed since the last Checkpoint.
+	unsaved table.Bits
 	// namedUpTo saves searching for a free number: an entry has named every number up to it.
 	namedUpTo uint32
 }
 
 // New gives the accounts of the outpost home before its first entry.
-func New(home entry.Outpost) *Accounts { return &Accounts{home: home} }
+func New(home entry.Outpost) *Accounts {
+	return &Accounts{home: home, high: highWords{}, unsaved: table.NewBits(0), Parallel: func(n int, f func(int)) {
+		for i := range n {
+			f(i)
+		}
+	}}
+}
 
 // Len is the number of accounts.
 func (as *Accounts) Len() int { return as.table.Len() }
 
-// NameBytes is the length of all names that are in memory.
-func (as *Accounts) NameBytes() int { return as.names.bytes }
+// NameBytes is about the length of all names.
+func (as *Accounts) NameBytes() int { return as.names.Checkpoint().Bytes() }
 
 // Known gives an account whose opening is held, or nil.
 func (as *Accounts) Known(id entry.Account) *Account {
@@ -94,49 +90,84 @@ func (as *Accounts) Known(id entry.Account) *Account {
 	return nil
 }
 
-// Name gives the holder's name of a known account.
+// ReadName gives the holder's name of a known account. It may read the disk.
+func (as *Accounts) ReadName(a *Account) (string, error) {
+	return as.names.Get(uint64(a.Opened), a.name)
+}
+
+// Name is ReadName for the goroutine that changes the accounts. That must check Err before it lets out anything that it has decided.
 func (as *Accounts) Name(a *Account) string {
-	name, _ := as.names.at(a.name)
+	name, err := as.ReadName(a)
+	as.unread = cmp.Or(as.unread, err)
 	return name
 }
+
+// Err is the first error of Name.
+func (as *Accounts) Err() error { return as.unread }
 
 // Open records an account's opening.
 func (as *Accounts) Open(e *entry.Entry) {
 	a := as.change(e.To)
-	a.Opened, a.name = e.Stamp, as.names.add(e.To, e.Memo)
+	a.Opened = e.Stamp
+	a.setName(as.names.Add(uint64(e.Stamp), e.Memo))
 }
 
-// FinalBalances lists the final balances that aren't zero.
+// Count implements history.Balances.
+func (as *Accounts) Count() int {
+	as.growing.RLock()
+	defer as.growing.RUnlock()
+	return as.Len()
+}
+
+// FinalBalances implements history.Balances.
 func (as *Accounts) FinalBalances(yield func(entry.Account, entry.Amount) bool) {
-	for id, a := range as.table.All() {
+	as.growing.RLock()
+	all := as.table.All()
+	as.growing.RUnlock()
+	for id, a := range all {
 		if a.Final != 0 && !yield(id, a.Final) {
 			return
 		}
 	}
 }
 
+// ReadFinal implements history.Balances.
+func (as *Accounts) ReadFinal(ids []entry.Account, into []entry.Amount) {
+	as.growing.RLock()
+	defer as.growing.RUnlock()
+	for i, id := range ids {
+		if into[i] = 0; i+2*lookahead < len(ids) {
+			as.warmRow(ids[i+2*lookahead])
+		}
+		if a := as.table.Find(id); a != nil {
+			into[i] = a.Final
+		}
+	}
+}
+
 // Copy is the accounts at one moment, for one Append. Later changes leave it alone.
 type Copy struct {
-	all   iter.Seq2[entry.Account, *Account]
-	names names
+	ids        []entry.Account
+	rows       iter.Seq2[int, *Account]
+	high       highWords
+	names      names.Checkpoint
+	advised    iter.Seq2[entry.Account, *advised]
+	advisedSum uint64
 }
 
 // Copy takes next to no time, however many accounts there are. The caller must exclude all others
 // meanwhile, and must use the result. That needs no lock: it takes the given one, which must exclude changes.
-func (as *Accounts) Copy(lock sync.Locker) Copy { return Copy{as.table.Freeze(lock), as.names} }
-
-// CreditsCopy is to the final and the advised credits what Copy is to the accounts.
-type CreditsCopy struct {
-	count   int
-	sum     uint64
-	ids     []entry.Account
-	final   iter.Seq2[int, *entry.Total]
-	cleared iter.Seq2[entry.Account, *advised]
+func (as *Accounts) Copy(lock sync.Locker) Copy {
+	all := table.NewBits(as.Len())
+	all.SetRange(0, as.Len())
+	return as.copy(lock, all)
 }
 
-// CopyCredits has the terms of Copy.
-func (as *Accounts) CopyCredits(lock sync.Locker) CreditsCopy {
-	return CreditsCopy{as.credits.final.Len(), as.CreditsHash(), as.table.Accounts(), as.credits.final.Freeze(lock), as.cleared.table.Freeze(lock)}
+func (as *Accounts) copy(lock sync.Locker, rows table.Bits) Copy {
+	return Copy{
+		ids: as.table.Accounts(), rows: as.table.Values().FreezeSome(lock, rows), high: maps.Clone(as.high), names: as.names.Checkpoint(),
+		advised: as.cleared.table.Freeze(lock), advisedSum: as.cleared.sum,
+	}
 }
 
 // OpenBalances lists the final balance that every known account has now, on the terms of Copy.

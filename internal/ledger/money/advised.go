@@ -55,7 +55,7 @@ func (cl *cleared) set(id entry.Account, to advised) {
 
 // ahead is by how much c exceeds the account's final credits.
 func (as *Accounts) ahead(id entry.Account, c *advised) entry.Total {
-	final := as.credits.at(as.table.Index(id))
+	final := as.sumsOf(id).credits
 	return c.total.Max(final).Minus(final)
 }
 
@@ -70,10 +70,7 @@ func (as *Accounts) Coverage() *advice.Coverage { return &as.cleared.coverage }
 
 // FinalCredit is all that other outposts have paid an account in the final history. It changes nothing.
 func (as *Accounts) FinalCredit(id entry.Account) entry.Total {
-	if as.table.Find(id) == nil {
-		return entry.Total{}
-	}
-	return as.credits.at(as.table.Index(id))
+	return as.sumsOf(id).credits
 }
 
 // HasCleared reports whether an advice's credit is no news to its account.

@@ -2,19 +2,10 @@ package money
 
 import (
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/history"
 )
 
 // Pend counts an entry of any stream as pending. It makes nothing spendable.
 func (as *Accounts) Pend(e *entry.Entry) { as.move(e.From, e.To, 0, e.Amount) }
-
-// PendAll is Pend for entries that were summed beforehand.
-func (as *Accounts) PendAll(flows []history.Flow) {
-	for i := range flows {
-		a := as.changeFor(flows, i)
-		a.In, a.Out = a.In.Plus(flows[i].In), a.Out.Plus(flows[i].Out)
-	}
-}
 
 // Book gives an entry of the outpost's own stream its effect at home.
 func (as *Accounts) Book(e *entry.Entry) { as.book(e, 0) }
@@ -56,39 +47,21 @@ func Settlement(withdrawal *entry.Entry) entry.Amount {
 func (as *Accounts) Spend(from, to entry.Account, amount entry.Amount) { as.move(from, to, amount, 0) }
 
 func (as *Accounts) move(from, to entry.Account, amount, pending entry.Amount) {
+	carry := entry.Total{Hi: 1}
 	if !from.None() {
 		a := as.change(from)
 		a.Available -= amount
-		a.Out.Add(pending)
+		if a.low.out += uint64(pending); a.low.out < uint64(pending) {
+			as.addPending(from, entry.Total{}, carry)
+		}
 	}
 	if !to.None() {
 		a := as.change(to)
-		if a.In.Add(pending); to.Home() == as.home {
+		if to.Home() == as.home {
 			a.Available += amount
 		}
-	}
-}
-
-// Settle turns pending money final. This is where a credit from another outpost becomes
-// spendable, unless an advice has made it so.
-func (as *Accounts) Settle(flows []history.Flow) {
-	for i := range flows {
-		f, a := &flows[i], as.changeFor(flows, i)
-		a.Final += f.Net()
-		a.In, a.Out = a.In.Minus(f.In), a.Out.Minus(f.Out)
-		if f.RemoteIn != (entry.Total{}) {
-			as.credit(f.Account, a, f.RemoteIn, entry.Total{})
+		if a.low.in += uint64(pending); a.low.in < uint64(pending) {
+			as.addPending(to, carry, entry.Total{})
 		}
 	}
-}
-
-// changeFor is change for the account of one of many flows.
-func (as *Accounts) changeFor(flows []history.Flow, i int) *Account {
-	// Flows come in order, and cover much of a small table. Warming that, and so hashing twice, takes half as long again (journal/growth.md).
-	const small = 1 << 17
-	if as.Len() > small {
-		soon, later := Upcoming(flows, i)
-		as.Warm(soon.Account, later.Account)
-	}
-	return as.change(flows[i].Account)
 }

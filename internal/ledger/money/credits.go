@@ -4,33 +4,11 @@ import (
 	"iter"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
 // An account's credits are all that other outposts have ever paid it. Advices start from the
-// final ones, and are measured against them (R15). An Account has no room left, so they are kept
-// beside the table, under the same indexes.
-
-// credits is every account's final credits.
-type credits struct {
-	final table.List[entry.Total] // it may be shorter than the table
-	sum   uint64                  // of their hashes
-}
-
-func (c *credits) at(i int) entry.Total {
-	if i >= c.final.Len() {
-		return entry.Total{}
-	}
-	return *c.final.At(i)
-}
-
-func (c *credits) set(i int, id entry.Account, total entry.Total) {
-	c.final.Extend(i + 1)
-	final := c.final.Edit(i)
-	c.sum += hashTotal(id, total) - hashTotal(id, *final)
-	*final = total
-}
+// final ones, and are measured against them (R15).
 
 func hashTotal(id entry.Account, t entry.Total) uint64 {
 	if t == (entry.Total{}) {
@@ -41,10 +19,9 @@ func hashTotal(id entry.Account, t entry.Total) uint64 {
 
 // credit changes an account's final credits. At home it can spend the greatest of those, its arrived and its advised ones.
 func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total) {
-	i := as.table.Index(id)
-	before := as.credits.at(i)
-	after := before.Plus(more).Minus(less)
-	as.credits.set(i, id, after)
+	s := as.high.sums(id, a)
+	before, after := s.credits, s.credits.Plus(more).Minus(less)
+	as.setSums(id, a, sums{s.in, s.out, after})
 	if id.Home() != as.home {
 		return
 	}
@@ -58,11 +35,20 @@ func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total)
 	a.Available += entry.Amount(after.Lo - before.Lo)
 }
 
+// mayBeAhead reports whether a credit that becomes final may have been spendable already.
+func (as *Accounts) mayBeAhead(id entry.Account) bool {
+	_, advised := as.cleared.table.Lookup(id)
+	return advised || as.Arrivals != nil
+}
+
 // FinalCredits lists the final credits of one outpost's accounts, where they aren't zero.
 func (as *Accounts) FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
 	return func(yield func(entry.Account, entry.Total) bool) {
 		for i, id := range as.table.Accounts() {
-			if id.Home() == home && as.credits.at(i) != (entry.Total{}) && !yield(id, as.credits.at(i)) {
+			if id.Home() != home {
+				continue
+			}
+			if total := as.high.sums(id, as.table.Values().At(i)).credits; total != (entry.Total{}) && !yield(id, total) {
 				return
 			}
 		}
@@ -70,17 +56,24 @@ func (as *Accounts) FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, en
 }
 
 // ForgetCredits sets all final credits to zero, so that they can be counted again. No advice may be in force.
-func (as *Accounts) ForgetCredits() { as.credits = credits{} }
+func (as *Accounts) ForgetCredits() {
+	for id, a := range as.table.All() {
+		if s := as.high.sums(id, a); s.credits != (entry.Total{}) {
+			as.setSums(id, as.change(id), sums{in: s.in, out: s.out})
+		}
+	}
+}
 
 // CountCredits adds to the final credits those of entries that were settled before ForgetCredits.
 func (as *Accounts) CountCredits(flows []history.Flow) {
 	for i := range flows {
 		if f := &flows[i]; f.RemoteIn != (entry.Total{}) {
-			index := as.table.Index(f.Account)
-			as.credits.set(index, f.Account, as.credits.at(index).Plus(f.RemoteIn))
+			a := as.change(f.Account)
+			s := as.high.sums(f.Account, a)
+			as.setSums(f.Account, a, sums{s.in, s.out, s.credits.Plus(f.RemoteIn)})
 		}
 	}
 }
 
 // CreditsHash is to the final and the advised credits what Hash is to the accounts.
-func (as *Accounts) CreditsHash() uint64 { return as.credits.sum + as.cleared.sum }
+func (as *Accounts) CreditsHash() uint64 { return as.creditsSum + as.cleared.sum }

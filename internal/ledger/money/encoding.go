@@ -1,67 +1,83 @@
 package money
 
 import (
+	"slices"
+
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// EncodedSize estimates the bytes that Append adds, and those of the credits.
-func (c Copy) EncodedSize() int { return c.names.bytes + 24*c.names.count }
+// Up to format 4, a snapshot's state has all the accounts and their names. It is still written in that
+// format, since a replica of the previous release may fetch it.
 
-// Append encodes the accounts for a snapshot, without their Totals. It fails if one is damaged.
+// EncodedSize estimates the bytes that Append adds.
+func (c Copy) EncodedSize() int { return c.names.Bytes() + 20*len(c.ids) }
+
+// Append encodes the credits and then the accounts, without their Totals. It fails if one is damaged.
 func (c Copy) Append(buf []byte) ([]byte, error) {
-	var previous struct {
-		id     entry.Account
-		opened entry.Stamp
-	}
-	for id, a := range c.all {
-		if err := a.Verify(id); err != nil {
+	var previous previousRow
+	start, credits := len(buf), wire.Uint(make([]byte, 0, 4*len(c.ids)), len(c.ids))
+	for row, a := range c.rows {
+		id := c.ids[row]
+		if err := c.high.verify(id, a); err != nil {
 			return nil, err
 		}
+		s := c.high.sums(id, a)
+		credits = appendTotal(credits, s.credits)
 		buf = wire.Int(wire.Int(buf, int64(id)-int64(previous.id)), a.Opened-previous.opened)
 		buf = wire.Bool(wire.Int(wire.Int(buf, a.Final), a.Available-a.Final), a.Frozen)
-		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint(buf, a.In.Hi), a.In.Lo), a.Out.Hi), a.Out.Lo)
-		if a.Opened != 0 {
-			name, check := c.names.at(a.name)
-			if check != nameCheck(id, name) {
-				return nil, disk.Corruptf("the name of account %d of outpost %d has changed in memory", id.Number(), id.Home())
+		if buf = appendTotal(appendTotal(buf, s.in), s.out); a.Opened != 0 {
+			name, err := c.names.Get(uint64(a.Opened), a.name)
+			if err != nil {
+				return nil, err
 			}
 			buf = wire.Bytes(buf, name)
 		}
 		previous.id, previous.opened = id, a.Opened
 	}
-	return buf, nil
+	credits, err := c.appendAdvised(credits)
+	return slices.Insert(buf, start, wire.Bytes(nil, credits)...), err
 }
 
-// Read adds the accounts that Append wrote, up to the end of r.
-func (as *Accounts) Read(r *wire.Reader) {
-	var id entry.Account
-	var opened entry.Stamp
+func appendTotal(buf []byte, t entry.Total) []byte { return wire.Uint(wire.Uint(buf, t.Hi), t.Lo) }
+
+func readTotal(r *wire.Reader) entry.Total { return entry.Total{Hi: r.Uint(), Lo: r.Uint()} }
+
+// Read adds the accounts that Append wrote, up to the end of r. credits is what it wrote before them, or nil before format 3.
+func (as *Accounts) Read(r *wire.Reader, credits []byte, outposts int) {
+	var p previousRow
+	var credited uint64
+	c := wire.Reader{Rest: credits}
+	if credits != nil {
+		credited = c.Uint()
+	}
 	for len(r.Rest) > 0 {
-		id += entry.Account(r.Int())
-		opened += entry.Stamp(r.Int())
-		a := as.change(id)
-		a.Opened, a.Final = opened, entry.Amount(r.Int())
+		p.id += entry.Account(r.Int())
+		p.opened += entry.Stamp(r.Int())
+		a := as.change(p.id)
+		a.Opened, a.Final = p.opened, entry.Amount(r.Int())
 		a.Available, a.Frozen = a.Final+entry.Amount(r.Int()), r.Bool()
-		a.In, a.Out = entry.Total{Hi: r.Uint(), Lo: r.Uint()}, entry.Total{Hi: r.Uint(), Lo: r.Uint()}
-		if opened != 0 {
-			a.name = as.names.add(id, string(r.Bytes()))
+		s := sums{in: readTotal(r), out: readTotal(r)}
+		if credited > 0 {
+			s.credits, credited = readTotal(&c), credited-1
 		}
+		if as.setSums(p.id, a, s); p.opened != 0 {
+			a.setName(as.names.Add(uint64(p.opened), string(r.Bytes())))
+		}
+		as.Hash() // so that the list of changed accounts stays short
+	}
+	if credited > 0 || c.Err() != nil || as.readAdvised(c.Rest, outposts) != nil {
+		r.Fail()
 	}
 }
 
-// Append encodes the final credits in the order of the accounts, and then the advised ones. It fails if one is damaged.
-func (c CreditsCopy) Append(buf []byte) ([]byte, error) {
+// appendAdvised encodes the advised credits. It fails if one is damaged.
+func (c Copy) appendAdvised(part []byte) ([]byte, error) {
 	var sum uint64
-	part := wire.Uint(make([]byte, 0, 6*c.count), c.count)
-	for i, total := range c.final {
-		sum += hashTotal(c.ids[i], *total)
-		part = wire.Uint(wire.Uint(part, total.Hi), total.Lo)
-	}
 	var last *advice.Header
-	for id, a := range c.cleared {
+	for id, a := range c.advised {
 		if sum += a.hash(id); a.advice == nil {
 			continue
 		}
@@ -70,19 +86,14 @@ func (c CreditsCopy) Append(buf []byte) ([]byte, error) {
 			part, last = a.advice.Append(part), a.advice
 		}
 	}
-	if sum != c.sum {
+	if sum != c.advisedSum {
 		return nil, disk.Corruptf("an account's credits have changed in memory")
 	}
-	return wire.Bytes(buf, part), nil
+	return part, nil
 }
 
-// ReadCredits reads the bytes that a CreditsCopy appended. It must follow Read.
-func (as *Accounts) ReadCredits(data []byte, outposts int) error {
+func (as *Accounts) readAdvised(data []byte, outposts int) error {
 	r := wire.Reader{Rest: data}
-	ids := as.table.Accounts()
-	for i := range int(r.Below(uint64(len(ids)) + 1)) {
-		as.credits.set(i, ids[i], entry.Total{Hi: r.Uint(), Lo: r.Uint()})
-	}
 	var last *advice.Header
 	for len(r.Rest) > 0 {
 		id, a := entry.Account(r.Uint()), advised{total: entry.Total{Hi: r.Uint(), Lo: r.Uint()}, withdrawn: r.Bool()}

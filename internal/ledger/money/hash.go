@@ -17,14 +17,28 @@ type change struct {
 // change gives an account that is about to change, and adds it if need be. It is
 // the only way to change one.
 func (as *Accounts) change(id entry.Account) *Account {
-	i := as.table.Index(id)
+	i, found := as.table.Lookup(id)
+	if !found {
+		i = as.add(id)
+	}
 	a := as.table.Values().Edit(i)
-	if !a.changing {
+	if a.flags&changing == 0 {
 		as.Watches.Changed(watch.Account(id))
-		as.sum -= a.hash(id)
-		a.changing, as.changed = true, append(as.changed, change{id, int32(i)})
+		// The check is made afresh, so any damage that it shows goes into the sum, for the other replicas to find.
+		h, credits := as.high.hashes(id, a)
+		rest := uint16(credits) + a.nameCheck()
+		as.sum, a.check = as.sum-h+uint64(a.check-rest-uint16(h)), rest
+		as.unsaved.Set(i)
+		a.flags, as.changed = a.flags|changing, append(as.changed, change{id, int32(i)})
 	}
 	return a
+}
+
+func (as *Accounts) add(id entry.Account) int {
+	as.growing.Lock()
+	defer as.growing.Unlock()
+	as.unsaved.Extend(as.Len() + 1)
+	return as.table.Index(id)
 }
 
 // Hash is the sum of the accounts' hashes. A sum costs only the accounts that
@@ -33,27 +47,40 @@ func (as *Accounts) Hash() uint64 {
 	all := as.table.Values()
 	for _, c := range as.changed {
 		a := all.At(int(c.index)) // a frozen copy is sound with or without this change
-		h := a.hash(c.id)
-		a.changing, a.check = false, uint16(h)
+		h := as.high.hash(c.id, a)
+		a.flags, a.check = a.flags&^changing, a.check+uint16(h)
 		as.sum += h
 	}
 	as.changed = as.changed[:0]
 	return as.sum
 }
 
+func (h highWords) hash(id entry.Account, a *Account) uint64 {
+	if a.flags&wide == 0 {
+		return a.hash(id, 0, 0)
+	}
+	return a.hash(id, h[id].in, h[id].out)
+}
+
+// hashes gives what an account adds to Hash and to CreditsHash.
+func (h highWords) hashes(id entry.Account, a *Account) (account, credits uint64) {
+	s := h.sums(id, a)
+	return a.hash(id, s.in.Hi, s.out.Hi), hashTotal(id, s.credits)
+}
+
 // hash is 0 for an account that is as good as absent. It runs four times for
 // each payment, so it is the multiply-and-fold step of XXH3 with nothing around it.
-func (a *Account) hash(id entry.Account) uint64 {
+func (a *Account) hash(id entry.Account, inHi, outHi uint64) uint64 {
 	opened := uint64(a.Opened) << 1
 	if a.Frozen {
 		opened |= 1
 	}
-	if opened|uint64(a.Available|a.Final)|a.In.Hi|a.In.Lo|a.Out.Hi|a.Out.Lo == 0 {
+	if opened|uint64(a.Available|a.Final)|inHi|a.low.in|outHi|a.low.out == 0 {
 		return 0
 	}
 	// The constants are the first words of SHA-512's initial state: any that look random would do.
-	first := mix(uint64(a.Available)^0x6a09e667f3bcc908, uint64(a.Final)^0xbb67ae8584caa73b) + mix(a.In.Lo^0x3c6ef372fe94f82b, a.In.Hi^0xa54ff53a5f1d36f1)
-	second := mix(a.Out.Lo^0x510e527fade682d1, a.Out.Hi^0x9b05688c2b3e6c1f) + mix(opened^0x1f83d9abfb41bd6b, uint64(id)^0x5be0cd19137e2179)
+	first := mix(uint64(a.Available)^0x6a09e667f3bcc908, uint64(a.Final)^0xbb67ae8584caa73b) + mix(a.low.in^0x3c6ef372fe94f82b, inHi^0xa54ff53a5f1d36f1)
+	second := mix(a.low.out^0x510e527fade682d1, outHi^0x9b05688c2b3e6c1f) + mix(opened^0x1f83d9abfb41bd6b, uint64(id)^0x5be0cd19137e2179)
 	return mix(first, second)
 }
 
@@ -64,8 +91,14 @@ func mix(x, y uint64) uint64 {
 
 // Verify finds a change that no command made, such as a flipped bit. The digest
 // would show that only once a command used the account.
-func (a *Account) Verify(id entry.Account) error {
-	if !a.changing && a.check != uint16(a.hash(id)) {
+func (as *Accounts) Verify(id entry.Account, a *Account) error { return as.high.verify(id, a) }
+
+func (h highWords) verify(id entry.Account, a *Account) error {
+	hash, credits := h.hashes(id, a)
+	if a.flags&changing != 0 {
+		hash = 0
+	}
+	if a.check != uint16(hash+credits)+a.nameCheck() {
 		return disk.Corruptf("account %d of outpost %d has changed in memory", id.Number(), id.Home())
 	}
 	return nil

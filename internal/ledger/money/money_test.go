@@ -100,7 +100,7 @@ func TestAccountsSurviveEncoding(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if read.Read(&wire.Reader{Rest: data}); read.Hash() != as.Hash() || read.Name(read.Known(remote)) != "C" {
+	if readAll(read, data); read.Hash() != as.Hash() || read.Name(read.Known(remote)) != "C" {
 		t.Error("the accounts that were read differ")
 	}
 }
@@ -120,7 +120,7 @@ func TestACopyIsLeftAloneByLaterChanges(t *testing.T) {
 	book(as, payment(entry.NewAccount(0, 1), entry.NewAccount(0, count), 3))
 	as.Hash()
 	data, err := copied.Append(nil)
-	if read.Read(&wire.Reader{Rest: data}); err != nil || read.Hash() != want {
+	if readAll(read, data); err != nil || read.Hash() != want {
 		t.Fatalf("the copy has changed: %v", err)
 	}
 	for n := uint32(1); n <= count; n++ {
@@ -128,4 +128,9 @@ func TestACopyIsLeftAloneByLaterChanges(t *testing.T) {
 			t.Errorf("account %d is named %q", n, got)
 		}
 	}
+}
+
+func readAll(as *money.Accounts, data []byte) {
+	r := &wire.Reader{Rest: data}
+	as.Read(r, r.Bytes(), 2)
 }

@@ -10,10 +10,10 @@ import (
 // Unpend undoes Pend, for an entry that is discarded before it was ever held.
 func (as *Accounts) Unpend(e *entry.Entry) {
 	if !e.From.None() {
-		as.change(e.From).Out.Sub(e.Amount)
+		as.takePending(e.From, entry.Total{}, entry.Total{Lo: uint64(e.Amount)})
 	}
 	if !e.To.None() {
-		as.change(e.To).In.Sub(e.Amount)
+		as.takePending(e.To, entry.Total{Lo: uint64(e.Amount)}, entry.Total{})
 	}
 }
 
@@ -21,9 +21,8 @@ func (as *Accounts) Unpend(e *entry.Entry) {
 func (as *Accounts) Unsettle(flows []history.Flow) {
 	for i := range flows {
 		f := &flows[i]
-		a := as.change(f.Account)
+		a := as.addPending(f.Account, f.In, f.Out)
 		a.Final -= f.Net()
-		a.In, a.Out = a.In.Plus(f.In), a.Out.Plus(f.Out)
 		if f.RemoteIn != (entry.Total{}) {
 			as.credit(f.Account, a, entry.Total{}, f.RemoteIn)
 		}
@@ -44,8 +43,7 @@ type Dropped struct {
 func (as *Accounts) Drop(stream entry.Outpost, d *Dropped) {
 	for i := range d.Flows {
 		f := &d.Flows[i]
-		a := as.change(f.Account)
-		a.In, a.Out = a.In.Minus(f.In), a.Out.Minus(f.Out)
+		a := as.takePending(f.Account, f.In, f.Out)
 		if stream == as.home && f.Account.Home() == as.home {
 			a.Available -= f.Net()
 		}

@@ -16,10 +16,25 @@ const hashEvery = 128
 // are at hand, so a pointer from change is no good afterwards.
 func (as *Accounts) Warm(soon, later entry.Account) {
 	as.table.WarmIndex(later)
-	warm.At(as.table.Find(soon))
+	as.warmRow(soon)
 	if len(as.changed) >= hashEvery {
 		as.Hash()
 	}
+}
+
+// warmAtOnce is how many rows are fetched together, when many are due.
+const warmAtOnce = 32
+
+// warmRow starts to fetch an account, and gives its row or -1.
+func (as *Accounts) warmRow(id entry.Account) int {
+	row, found := as.table.Lookup(id)
+	if !found {
+		return -1
+	}
+	a := as.table.Values().At(row)
+	warm.At(a)
+	warm.At(&a.flags) // it may lie across two cache lines
+	return row
 }
 
 // Upcoming gives the items that are one lookahead and two after the ith, or else the last.

@@ -56,11 +56,14 @@ func (qs *Queries) balanceAccepted(id entry.Account, t entry.Time) (PastBalance,
 	qs.mu.RLock()
 	a, at := qs.accounts.Known(id), qs.moment()
 	result := PastBalance{FinalPosition: at.tip.Position}
+	err := ErrNotFound
 	if a != nil {
-		result.Name, result.Final = qs.accounts.Name(a), a.Final+entry.Amount(a.In.Lo-a.Out.Lo)
+		in, out := qs.accounts.Pending(id)
+		result.Final = a.Final + entry.Amount(in.Lo-out.Lo)
+		result.Name, err = qs.accounts.ReadName(a)
 	}
-	if qs.mu.RUnlock(); a == nil {
-		return result, ErrNotFound
+	if qs.mu.RUnlock(); err != nil {
+		return result, err
 	}
 	p := qs.past(at)
 	counts, countsErr := p.countsAt(Bound{Accepted: t}, 0)

@@ -19,7 +19,8 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 	}
 	at = qs.moment()
 	at.cleared = qs.clearedFor(id)
-	return qs.accounts.Name(a), at, nil
+	name, err = qs.accounts.ReadName(a)
+	return name, at, err
 }
 
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
@@ -52,11 +53,13 @@ func (qs *Queries) Balance(id entry.Account) (Balance, error) {
 	if a == nil {
 		return Balance{FinalPosition: qs.streams.Tip.Position}, ErrNotFound
 	}
-	if err := a.Verify(id); err != nil {
+	name, err := qs.accounts.ReadName(a)
+	if err := cmp.Or(qs.accounts.Verify(id, a), err); err != nil {
 		return Balance{}, err
 	}
+	in, out := qs.accounts.Pending(id)
 	return Balance{
-		Name: qs.accounts.Name(a), Final: a.Final, PendingIn: a.In, PendingOut: a.Out,
+		Name: name, Final: a.Final, PendingIn: in, PendingOut: out,
 		AtHome: id.Home() == qs.Home, Available: a.Available, DatedIn: qs.dated.Waiting(id), Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
 		FinalPosition: qs.streams.Tip.Position,
 	}, nil

@@ -65,7 +65,7 @@ func (ss *Held) OwnCount() entry.Number { return ss.View.Count(ss.Home) }
 
 // StartFinalizer begins again at the tip, and forgets whatever the last finalizer had read ahead.
 func (ss *Held) StartFinalizer(accounts *money.Accounts) {
-	ss.Finalizer = history.NewFinalizer(ss.Archive, ss.Tip, accounts.FinalBalances, ss.Spare)
+	ss.Finalizer = history.NewFinalizer(ss.Archive, ss.Tip, accounts, ss.Spare, accounts.Parallel)
 }
 
 // SoundPosition is how much of the final history stays right if each stream ends at kept, and no stamp above latest is final.

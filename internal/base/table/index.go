@@ -1,0 +1,84 @@
+package table
+
+import (
+	"math/bits"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/warm"
+)
+
+const (
+	pageSize = 64
+	// The budget is a page for each account. sparePages lets dense numbers come in any order, or begin at a high number.
+	sparePages = 1 << 17
+)
+
+// index gives each account its row.
+type index struct {
+	pages  [entry.MaxOutposts][]page // by account number / pageSize
+	paged  int                       // the length of all those lists
+	lists  List[[]int32]
+	sparse map[entry.Account]int32 // the accounts whose pages were over the budget
+}
+
+// page has the rows of 64 account numbers, in order of number. Accounts are mostly added in that order, so their rows
+// follow each other from first. The index of millions then fits in the processor's cache. Otherwise the rows are listed.
+type page struct {
+	held  uint64 // a bit for each number
+	first int32
+	list  int32 // in lists, from 1
+}
+
+// rank counts the page's accounts below a.
+func (p *page) rank(a entry.Account) int { return bits.OnesCount64(p.held & (1<<(a%pageSize) - 1)) }
+
+func (x *index) find(a entry.Account) (row int, found bool) {
+	if pages, n := x.pages[a.Home()], a.Number()/pageSize; int(n) < len(pages) && pages[n].held&(1<<(a%pageSize)) != 0 {
+		p := &pages[n]
+		if p.list == 0 {
+			return int(p.first) + p.rank(a), true
+		}
+		return int((*x.lists.At(int(p.list - 1)))[p.rank(a)]), true
+	}
+	listed, found := x.sparse[a]
+	return int(listed), found
+}
+
+func (x *index) add(a entry.Account, row int32) {
+	pages, n := &x.pages[a.Home()], int(a.Number()/pageSize)
+	if longer := n + 1 - len(*pages); longer > 0 && x.paged+longer > sparePages+int(row) {
+		if x.sparse == nil {
+			x.sparse = map[entry.Account]int32{}
+		}
+		x.sparse[a] = row
+		return
+	} else if longer > 0 {
+		*pages, x.paged = append(*pages, make([]page, longer)...), x.paged+longer
+	}
+	p := &(*pages)[n]
+	rank, count := p.rank(a), bits.OnesCount64(p.held)
+	if p.held |= 1 << (a % pageSize); count == 0 {
+		p.first = row
+	}
+	if p.list == 0 && rank == count && row == p.first+int32(count) {
+		return
+	}
+	if p.list == 0 {
+		rows := make([]int32, count, count+1)
+		for i := range rows {
+			rows[i] = p.first + int32(i)
+		}
+		x.lists.Extend(x.lists.Len() + 1)
+		p.list, *x.lists.At(x.lists.Len() - 1) = int32(x.lists.Len()), rows
+	}
+	rows := x.lists.At(int(p.list - 1))
+	*rows = slices.Insert(*rows, rank, row)
+}
+
+// WarmIndex starts to fetch what a look-up of the account reads before its value.
+func (x *index) WarmIndex(a entry.Account) {
+	if pages, n := x.pages[a.Home()], a.Number()/pageSize; int(n) < len(pages) {
+		warm.At(&pages[n])
+	}
+}

@@ -1,0 +1,143 @@
+package money
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/rowlog"
+)
+
+// Folder holds the accounts' names and, from format 5 on, the checkpoints of their rows.
+type Folder struct {
+	accounts *Accounts
+	fs       vfs.FS
+	dir      string
+	rows     *rowlog.Log
+	// serial names the next file. It begins at random, since the same rows lie in another order at each
+	// replica, and a file that is fetched from one must not pass for another's.
+	serial uint64
+}
+
+// OpenFolder loads the checkpoint of a manifest into new accounts. With no manifest
+// the accounts stay as they are. It deletes whatever else the folder holds.
+func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, outposts int, manifest []byte) (_ *Folder, err error) {
+	f := &Folder{accounts: as, fs: fs, dir: dir, serial: random}
+	var names, rows, advised []byte
+	if r := (wire.Reader{Rest: manifest}); len(manifest) > 0 {
+		if names, rows, advised = r.Bytes(), r.Bytes(), r.Bytes(); r.Err() != nil {
+			return nil, disk.Corruptf("the accounts' manifest: %v", r.Err())
+		}
+	}
+	if err := disk.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	if f.rows, err = rowlog.Open(fs, dir, rows); err != nil {
+		return nil, err
+	}
+	if len(manifest) > 0 {
+		if err := cmp.Or(f.loadRows(), as.readAdvised(advised, outposts)); err != nil {
+			return nil, err
+		}
+	}
+	if err := as.names.Attach(fs, dir, f.newName("names"), names); err != nil {
+		return nil, err
+	}
+	return f, f.Release()
+}
+
+func (f *Folder) newName(kind string) string {
+	f.serial++
+	return fmt.Sprintf("%s-%016x", kind, f.serial)
+}
+
+func (f *Folder) loadRows() error {
+	as, ids := f.accounts, make([]entry.Account, f.rows.Rows())
+	as.unsaved = table.NewBits(len(ids))
+	var mu sync.Mutex
+	return as.table.Load(ids, func(rows *table.List[Account]) error {
+		return f.rows.Load(as.Parallel, func(span int, records [][]byte) error {
+			first, high := span*rowlog.SpanRows, highWords{}
+			own := ids[first:min(first+rowlog.SpanRows, len(ids))]
+			for _, data := range records {
+				if !decodeRows(data, first, own, rows, high) {
+					return disk.Corruptf("the accounts from row %d are malformed", first)
+				}
+			}
+			var s share
+			for i, id := range own {
+				a := rows.At(first + i)
+				hash, credits := high.hashes(id, a)
+				a.check, s.sum, s.creditsSum = uint16(hash+credits)+a.nameCheck(), s.sum+hash, s.creditsSum+credits
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			as.sum, as.creditsSum = as.sum+s.sum, as.creditsSum+s.creditsSum
+			maps.Copy(as.high, high)
+			return nil
+		})
+	})
+}
+
+// Maintain moves new names from memory to the disk. It may run beside anything.
+func (f *Folder) Maintain() error { return f.accounts.names.Flush() }
+
+// Close closes the files.
+func (f *Folder) Close() error { return f.accounts.names.Close() }
+
+// Checkpoint is the accounts that have changed since the last one.
+type Checkpoint struct {
+	folder *Folder
+	copy   Copy
+	swept  rowlog.Range
+}
+
+// Checkpoint has the terms of Accounts.Copy. Each must have been saved before the next is made.
+func (f *Folder) Checkpoint(lock sync.Locker) Checkpoint {
+	as := f.accounts
+	due := as.unsaved
+	swept := f.rows.Sweep(as.Len(), due.Count())
+	due.SetRange(swept.From, swept.To)
+	as.unsaved = table.NewBits(as.Len())
+	return Checkpoint{f, as.copy(lock, due), swept}
+}
+
+// Save makes the checkpoint durable. It gives the manifest to pass to OpenFolder, and the files that it refers to.
+func (c Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
+	f := c.folder
+	advised, err := c.copy.appendAdvised(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := f.rows.Append(f.newName("rows"), len(c.copy.ids), c.swept, c.copy.encodeRows); err != nil {
+		return nil, nil, err
+	}
+	names, files, err := c.copy.names.Save()
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, rowFiles := f.rows.Manifest()
+	return wire.Bytes(wire.Bytes(wire.Bytes(nil, names), rows), advised), append(files, rowFiles...), disk.SyncDir(f.fs, f.dir)
+}
+
+// Release deletes the files that only older checkpoints needed. Call it once the last manifest is durable.
+func (f *Folder) Release() error {
+	_, needed := f.rows.Manifest()
+	all, err := f.fs.List(f.dir)
+	slices.Sort(all) // a simulation must do the same each time
+	for _, name := range all {
+		if name != f.accounts.names.FileName() && !slices.ContainsFunc(needed, func(n disk.File) bool { return n.Name == name }) {
+			err = errors.Join(err, f.fs.Remove(f.fs.PathJoin(f.dir, name)))
+		}
+	}
+	return err
+}

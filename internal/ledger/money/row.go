@@ -1,0 +1,108 @@
+package money
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/names"
+)
+
+// Account holds running totals, so that a balance costs the same however many
+// entries are pending. It is all that memory has of an account, in 56 bytes.
+type Account struct {
+	// Available is what can be spent. It is kept for this outpost's own accounts only.
+	Available entry.Amount
+	Final     entry.Amount
+	// low has the low 64 bits of the account's sums.
+	low words
+	// Opened is the stamp of the account's opening, or 0 if that isn't held.
+	Opened entry.Stamp
+	name   names.Ref
+	// check is the low bits of what the account adds to Hash and CreditsHash, plus nameCheck.
+	check  uint16
+	Frozen bool
+	flags  uint8
+}
+
+const (
+	// changing means that the account's hash is left out of the sum until the next call of Hash.
+	changing = 1 << iota
+	// The others say which sums have passed 64 bits. Few ever do, so their high words are kept apart.
+	wideIn
+	wideOut
+	wideCredits
+	wide = wideIn | wideOut | wideCredits
+)
+
+// nameCheck stands for the place of the name, which differs between replicas and so is in no hash.
+func (a *Account) nameCheck() uint16 { return uint16(a.name) + uint16(a.name>>16) }
+
+func (a *Account) setName(name names.Ref) {
+	a.check -= a.nameCheck()
+	a.name = name
+	a.check += a.nameCheck()
+}
+
+// sums is an account's totals that no balance bounds. in and out sum the pending entries,
+// and credits is all that other outposts have paid it in the final history.
+type sums struct{ in, out, credits entry.Total }
+
+// words is one half of each of the sums.
+type words struct{ in, out, credits uint64 }
+
+// highWords has the other halves, where they aren't zero.
+type highWords map[entry.Account]words
+
+func (h highWords) sums(id entry.Account, a *Account) sums {
+	var high words
+	if a.flags&wide != 0 {
+		high = h[id]
+	}
+	return sums{entry.Total{Hi: high.in, Lo: a.low.in}, entry.Total{Hi: high.out, Lo: a.low.out}, entry.Total{Hi: high.credits, Lo: a.low.credits}}
+}
+
+func (h highWords) set(id entry.Account, a *Account, high words) {
+	if a.flags&wide != 0 {
+		delete(h, id)
+	}
+	if a.flags &^= wide; high == (words{}) {
+		return
+	}
+	h[id] = high
+	a.flags |= uint8(min(high.in, 1)*wideIn | min(high.out, 1)*wideOut | min(high.credits, 1)*wideCredits)
+}
+
+// setSums changes an account that change has given.
+func (as *Accounts) setSums(id entry.Account, a *Account, s sums) {
+	more := hashTotal(id, s.credits) - hashTotal(id, as.high.sums(id, a).credits)
+	as.creditsSum, a.check, a.low = as.creditsSum+more, a.check+uint16(more), words{s.in.Lo, s.out.Lo, s.credits.Lo}
+	as.high.set(id, a, words{s.in.Hi, s.out.Hi, s.credits.Hi})
+}
+
+// addPending and takePending change the pending sums of an account, and give it.
+func (as *Accounts) addPending(id entry.Account, in, out entry.Total) *Account {
+	a := as.change(id)
+	s := as.high.sums(id, a)
+	as.setSums(id, a, sums{s.in.Plus(in), s.out.Plus(out), s.credits})
+	return a
+}
+
+func (as *Accounts) takePending(id entry.Account, in, out entry.Total) *Account {
+	return as.addPending(id, entry.Total{}.Minus(in), entry.Total{}.Minus(out))
+}
+
+// Pending sums the pending entries that pay into and out of an account.
+func (as *Accounts) Pending(id entry.Account) (in, out entry.Total) {
+	s := as.sumsOf(id)
+	return s.in, s.out
+}
+
+func (as *Accounts) sumsOf(id entry.Account) sums {
+	if a := as.table.Find(id); a != nil {
+		return as.high.sums(id, a)
+	}
+	return sums{}
+}
+
+// HasMoney reports whether one of the outpost's own accounts has money to spend, on its way, or final and waiting for its date.
+func (a *Account) HasMoney() bool {
+	return a.Available != 0 || a.low.in != 0 || a.flags&wideIn != 0 || a.flags&wideOut == 0 && a.low.out < uint64(a.Final)
+}

@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"path"
+	"slices"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// The accounts end a snapshot's state. Up to format 4 they are all there. From format 5 on they are in files, and the state has their manifest.
+
+// snapshotWork is the work after which a snapshot is due.
+func (l *Ledger) snapshotWork() int {
+	if l.format.Get() < Format5 { // it rewrites every account, so the more there are, the rarer it is
+		return l.config.Options.SnapshotWork + 4*l.accounts.Len()
+	}
+	return l.config.Options.SnapshotWork
+}
+
+// freezeAccounts needs the lock. The result adds the accounts to a snapshot, and runs beside later commands.
+func (l *Ledger) freezeAccounts() func(*Snapshot) error {
+	if l.format.Get() < Format5 {
+		all := l.accounts.Copy(l.mu.RLocker())
+		return func(s *Snapshot) (err error) {
+			s.State, err = all.Append(slices.Grow(s.State, all.EncodedSize()))
+			return err
+		}
+	}
+	changed := l.accountFiles.Checkpoint(l.mu.RLocker())
+	return func(s *Snapshot) error {
+		manifest, files, err := changed.Save()
+		for _, f := range files {
+			s.Files = append(s.Files, disk.File{Name: path.Join(accountsDir, f.Name), Size: f.Size})
+		}
+		s.State = wire.Bytes(s.State, manifest)
+		return err
+	}
+}
+
+// readAccounts reads the rest of a snapshot's state. It gives the accounts' manifest, if they are in files.
+func (l *Ledger) readAccounts(r *wire.Reader, format Format) (manifest []byte) {
+	switch {
+	case format >= Format5:
+		if manifest = r.Bytes(); len(manifest) == 0 || len(r.Rest) > 0 {
+			r.Fail()
+		}
+	case format >= Format3:
+		l.accounts.Read(r, r.Bytes(), l.Outposts)
+	default:
+		l.accounts.Read(r, nil, l.Outposts)
+	}
+	return manifest
+}
