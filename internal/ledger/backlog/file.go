@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -20,7 +21,11 @@ const pageAccounts = 1024
 type file struct {
 	name  string
 	index record.Span
+	// unnamed is errLeftOut if the span may have accounts that the file lacks.
+	unnamed error
 }
+
+var errLeftOut = errors.New("the account was not summed")
 
 func writeFile(fs vfs.FS, dir, name string, sums *table.Table[entry.Amount]) (_ file, err error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
@@ -49,7 +54,11 @@ func writeFile(fs vfs.FS, dir, name string, sums *table.Table[entry.Amount]) (_ 
 			return file{}, err
 		}
 	}
-	return file{name, batch.Add(index)}, batch.Write()
+	written := file{name: name, index: batch.Add(index)}
+	if sums.Len() == mostAccounts {
+		written.unnamed = errLeftOut
+	}
+	return written, batch.Write()
 }
 
 // lookUp gives 0 for an account that the span doesn't name.
@@ -70,7 +79,7 @@ func (f file) lookUp(fs vfs.FS, dir string, id entry.Account) (entry.Amount, err
 		page = record.Span{Offset: page.End(), Size: int64(in.Uint())}
 	}
 	if !found {
-		return 0, nil
+		return 0, f.unnamed
 	}
 	data, err = open.Read(page, &buf)
 	for in, account := (wire.Reader{Rest: data}), entry.Account(0); len(in.Rest) > 0; {
@@ -79,5 +88,5 @@ func (f file) lookUp(fs vfs.FS, dir string, id entry.Account) (entry.Amount, err
 			return sum, nil
 		}
 	}
-	return 0, err
+	return 0, cmp.Or(err, f.unnamed)
 }

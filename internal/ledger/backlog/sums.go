@@ -23,6 +23,8 @@ const (
 	DefaultSpan = 1 << 20
 	// spanPerAccount lengthens spans where accounts are many, which keeps the sums under a byte for each entry.
 	spanPerAccount = 8
+	// mostAccounts bounds a span's memory. The first so many that its entries name include the busy ones, and any other has few blocks to decode.
+	mostAccounts = 1 << 18
 	// turnBlocks is how many blocks one call of Work reads, since snapshots wait for it.
 	turnBlocks = 16
 	// restAfterFailure is how many calls of Work do nothing after one has failed, as on a full disk.
@@ -76,6 +78,14 @@ type job struct {
 	sums table.Table[entry.Amount]
 }
 
+func (j *job) add(id entry.Account, amount entry.Amount) {
+	if j.sums.Len() < mostAccounts {
+		*j.sums.At(id) += amount
+	} else if sum := j.sums.Find(id); sum != nil {
+		*sum += amount
+	}
+}
+
 // Open empties dir, and makes spans of at least so many entries there.
 func Open(fs vfs.FS, dir string, streams int, least entry.Number) *Sums {
 	_ = fs.RemoveAll(dir) // whatever is left is written over, and never read
@@ -111,7 +121,7 @@ func (ss *Sums) next(now State, s entry.Outpost) (r entry.Range, held bool) {
 	if spans := ss.of(s); len(spans) > 0 {
 		after = max(after, spans[len(spans)-1].upTo.count)
 	}
-	r = entry.Range{First: after + 1, Last: after + max(ss.least, spanPerAccount*entry.Number(now.Accounts))}
+	r = entry.Range{First: after + 1, Last: after + max(ss.least, spanPerAccount*entry.Number(min(now.Accounts, mostAccounts)))}
 	return r, r.Last <= now.View.Count(s)
 }
 
@@ -170,8 +180,8 @@ func (ss *Sums) advance(j *job, view *streamstore.View) (err error) {
 	turn := entry.Range{First: j.done.count + 1, Last: min(j.Last, (j.done.count/block.Size+turnBlocks)*block.Size)}
 	err = view.Scan(j.stream, turn, func(entries []entry.Entry) {
 		for i := range entries { // a sum may wrap, as a balance's does on the way
-			*j.sums.At(entries[i].From) -= entries[i].Amount
-			*j.sums.At(entries[i].To) += entries[i].Amount
+			j.add(entries[i].From, -entries[i].Amount)
+			j.add(entries[i].To, entries[i].Amount)
 		}
 	})
 	if j.done.count = turn.Last; err == nil {

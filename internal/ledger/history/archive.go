@@ -3,14 +3,12 @@ package history
 import (
 	"encoding/binary"
 	"errors"
-	"iter"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/wire"
 )
 
 // The archive's files. Both are append-only, and a snapshot records their
@@ -162,51 +160,6 @@ func (a *Archive) stored(i entry.Position) (p Point, latest BalanceSet, err erro
 	}
 	_, err = binary.Decode(record[pointSize(a.streams):], binary.LittleEndian, &latest)
 	return p, latest, err
-}
-
-func (a *Archive) putBalances(at entry.Position, after BalanceSet, balances iter.Seq2[entry.Account, entry.Amount]) (BalanceSet, error) {
-	buf := wire.Uint(nil, at)
-	var previous entry.Account
-	for account, balance := range balances {
-		buf = wire.Int(wire.Int(buf, int64(account)-int64(previous)), balance)
-		previous = account
-	}
-	buf = disk.Seal(buf, 0)
-	set := BalanceSet{Position: at, Offset: after.Offset + after.Size, Size: int64(len(buf))}
-	_, err := a.balances.WriteAt(buf, set.Offset)
-	return set, err
-}
-
-// scanBalances goes through a stored set of balances until visit returns false.
-func (a *Archive) scanBalances(set BalanceSet, visit func(entry.Account, entry.Amount) bool) error {
-	if set.Size == 0 {
-		return nil
-	}
-	data, err := disk.ReadSealed(a.balances, "a set of past balances", make([]byte, set.Size), set.Offset)
-	if err != nil {
-		return err
-	}
-	r := wire.Reader{Rest: data}
-	if entry.Position(r.Uint()) != set.Position {
-		return disk.Corruptf("the balances of position %d are out of place", set.Position)
-	}
-	for account := entry.Account(0); len(r.Rest) > 0; {
-		account += entry.Account(r.Int())
-		if !visit(account, entry.Amount(r.Int())) {
-			break
-		}
-	}
-	return r.Err()
-}
-
-func (a *Archive) balanceIn(set BalanceSet, account entry.Account) (balance entry.Amount, err error) {
-	err = a.scanBalances(set, func(other entry.Account, amount entry.Amount) bool {
-		if other == account {
-			balance = amount
-		}
-		return other != account
-	})
-	return balance, err
 }
 
 // BalanceBefore finds the latest stored point, at or before position, that has a set of balances.

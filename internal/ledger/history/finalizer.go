@@ -39,6 +39,9 @@ const finalAtOnce = 256
 // threads decode ahead of it, also between steps, and hash behind it. It does itself whatever no
 // thread is spare for.
 type Finalizer struct {
+	// PageBalances is set between steps, once the outpost is in format 5.
+	PageBalances bool
+
 	archive *Archive
 	spare   Spare
 	tip     Tip
@@ -199,7 +202,7 @@ func (f *Finalizer) storeBalances() (err error) {
 	// Balances cost about five bytes an account, so space them by the number of accounts too.
 	at := f.tally.at.Position
 	if gap := at - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.before.Count()) {
-		f.tip.Balances, err = f.archive.putBalances(at, f.tip.Balances, f.flows.balances(f.before))
+		f.tip.Balances, err = f.archive.putBalances(at, f.tip.Balances, f.flows.balances(f.before), f.PageBalances)
 	}
 	return err
 }
