@@ -19,13 +19,14 @@ func (l *Ledger) applyGenesis() error {
 	end := entry.OpeningsEnd(l.Genesis)
 	l.order.Heard = make([]order.Heard, l.Outposts)
 	l.format.Set(Format1)
-	if err := l.config.eachOpeningRun(l.openAccounts); err != nil {
+	if err := l.config.eachOpeningRun(l.openRun); err != nil {
 		return err
 	}
 	for s := range l.order.Heard {
 		l.order.Heard[s].Usable = end
 	}
 	l.order.Watermark, l.streams.View = end, l.streams.Store.View()
+	l.streams.StartFinalizer(l.accounts) // it sums in another way if the accounts are many
 	for more := true; more; {
 		final, err := l.streams.Finalizer.Advance(l.streams.View, end, openingsAtOnce, 0)
 		if err != nil {
@@ -35,7 +36,6 @@ func (l *Ledger) applyGenesis() error {
 		l.accounts.Hash() // so that the list of changed accounts stays short
 		more = final.More
 	}
-	l.streams.StartFinalizer(l.accounts) // both sum in another way if the accounts are many
 	l.ingester.Arrivals.Begin(l.accounts, l.config.Runtime.Parallel)
 	if founded := l.config.Founded; founded != 0 {
 		if _, err := formats.Read("the network", byte(founded)); err != nil {
@@ -52,7 +52,14 @@ func (l *Ledger) applyGenesis() error {
 	return nil
 }
 
-func (l *Ledger) openAccounts(s entry.Outpost, entries []entry.Entry) (err error) {
+// openRun does the two halves of the work side by side.
+func (l *Ledger) openRun(s entry.Outpost, entries []entry.Entry) error {
+	halves, errs := []func(entry.Outpost, []entry.Entry) error{l.storeOpenings, l.openAccounts}, make([]error, 2)
+	l.config.Runtime.Parallel(len(halves), func(i int) { errs[i] = halves[i](s, entries) })
+	return errors.Join(errs...)
+}
+
+func (l *Ledger) openAccounts(s entry.Outpost, entries []entry.Entry) error {
 	for i := range entries {
 		e := &entries[i]
 		if s == l.Home && l.accounts.AuthorizeDeposit(e.Amount) != 0 {
@@ -65,6 +72,10 @@ func (l *Ledger) openAccounts(s entry.Outpost, entries []entry.Entry) (err error
 		}
 	}
 	l.accounts.Hash()
+	return nil
+}
+
+func (l *Ledger) storeOpenings(s entry.Outpost, entries []entry.Entry) (err error) {
 	l.streams.Store.Append(s, entries)
 	for more := len(entries) == openingsAtOnce; more && err == nil; {
 		more, err = l.maintainStreams()

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	accounts "meridian.example/meridian/internal/base/table"
 )
 
 var accountLayout = layout{
@@ -20,17 +22,19 @@ func Accounts(source io.Reader, n *network.Network, o Options) (openings []netwo
 	if err != nil {
 		return nil, nil, err
 	}
-	rowOf := make(map[entry.Account]int, t.expected)
+	var rowOf accounts.Table[int32]
+	openings = slices.Grow(openings, t.expected)
 	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
 		id, badAccount := account(n, "account", cells[0])
 		balance, badBalance := ParseAmount(cells[2])
 		if err := cmp.Or(badAccount, checkLength("name", cells[1]), badBalance); err != nil {
 			return 0, err
 		}
-		if first, seen := rowOf[id]; seen {
-			return 0, fmt.Errorf("%s is also in row %d", n.FormatAccount(id), first)
+		first := rowOf.At(id)
+		if *first != 0 {
+			return 0, fmt.Errorf("%s is also in row %d", n.FormatAccount(id), *first)
 		}
-		rowOf[id] = row
+		*first = int32(row)
 		openings = append(openings, network.Opening{Account: id, Name: cells[1], Balance: balance})
 		return balance, nil
 	})

@@ -33,7 +33,7 @@ func openText(source io.Reader, l layout) (*table, error) {
 		return nil, err
 	}
 	// A row is at least as long as its two accounts, which bounds the estimate for a file of empty lines.
-	return &table{header: t.header, records: t.records, expected: min(strings.Count(t.Body, "\n")+1, len(t.Body)/len("r,a:1,a:1,1"))}, nil
+	return &table{header: t.header, records: readAhead(t.records), expected: min(strings.Count(t.Body, "\n")+1, len(t.Body)/len("r,a:1,a:1,1"))}, nil
 }
 
 var errQuote = errors.New(`a quote (") is out of place or never closed; put the whole cell in quotes, and write each quote inside it twice`)

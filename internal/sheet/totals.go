@@ -40,14 +40,44 @@ var groupTotalLabel = regexp.MustCompile(`(?i)\s(` + strings.Join(totalWords, "|
 
 // callsItselfTotal reports whether a cell's first or last word is one for a total. It sees every cell, for which a regular expression is too slow.
 func callsItselfTotal(cell string) bool {
-	notLetter := func(r rune) bool { return !unicode.IsLetter(r) }
-	var first, last string
-	for last = range strings.FieldsFuncSeq(cell, notLetter) {
-		first = cmp.Or(first, last)
+	first, last := outerWords(cell)
+	return isTotalWord(first, strings.HasPrefix) || isTotalWord(last, strings.HasSuffix)
+}
+
+// outerWords gives a cell's first and last runs of letters.
+func outerWords(cell string) (first, last string) {
+	start := -1
+	for i, r := range cell {
+		switch letter := unicode.IsLetter(r); {
+		case letter && start < 0:
+			start = i
+		case !letter && start >= 0:
+			if last, start = cell[start:i], -1; first == "" {
+				first = last
+			}
+		}
 	}
-	return slices.ContainsFunc(totalWords, func(known string) bool {
-		return len(known) == len(first) && strings.EqualFold(known, first) || len(known) == len(last) && strings.EqualFold(known, last)
-	}) || slices.ContainsFunc(totalSigns, func(sign string) bool { return strings.HasPrefix(first, sign) || strings.HasSuffix(last, sign) })
+	if start >= 0 {
+		last = cell[start:]
+	}
+	return cmp.Or(first, last), last
+}
+
+// totalWordsByLength spares most words most comparisons.
+var totalWordsByLength = func() (by [32][]string) {
+	for _, word := range totalWords {
+		by[len(word)] = append(by[len(word)], word)
+	}
+	return by
+}()
+
+// isTotalWord reports whether a word is one of totalWords, or has one of totalSigns.
+func isTotalWord(word string, has func(word, sign string) bool) bool {
+	if len(word) < len(totalWordsByLength) && slices.ContainsFunc(totalWordsByLength[len(word)], func(known string) bool { return strings.EqualFold(known, word) }) {
+		return true
+	}
+	mayHaveSign := word != "" && word[0]|word[len(word)-1] > unicode.MaxASCII
+	return mayHaveSign && slices.ContainsFunc(totalSigns, func(sign string) bool { return has(word, sign) })
 }
 
 // isTotal reports whether a row claims to be a sum: it has an amount, nothing

@@ -132,6 +132,21 @@ func ReadFile(fs vfs.FS, path string, version byte) ([]byte, error) {
 	return content[1:], CheckVersion(path, content[0], version)
 }
 
+// CheckFile is ReadFile for an open file that may be too large for memory. It gives a reader of the content.
+func CheckFile(f *os.File, version byte) (*io.SectionReader, error) {
+	sum, first := crc32.New(castagnoli), make([]byte, 1)
+	size, err := io.Copy(sum, f)
+	if err != nil {
+		return nil, err
+	} else if size <= SumSize || sum.Sum32() != SealedSum {
+		return nil, Corruptf("%s fails its checksum", f.Name())
+	}
+	if _, err := f.ReadAt(first, 0); err != nil {
+		return nil, err
+	}
+	return io.NewSectionReader(f, 1, size-1-SumSize), CheckVersion(f.Name(), first[0], version)
+}
+
 // SyncDir makes the creations, renames and removals in a directory durable.
 func SyncDir(fs vfs.FS, dir string) error {
 	d, err := fs.OpenDir(dir)

@@ -108,6 +108,9 @@ func (a *Admin) Openings() ([]network.Opening, error) {
 	return CollectOpenings(a.Network, readOpenings(a.Dir))
 }
 
+// EachOpening goes through the same accounts, without holding them in memory.
+func (a *Admin) EachOpening() network.Openings { return readOpenings(a.Dir) }
+
 // SetNetwork changes the admin folder's addresses, links, leads or speed. The
 // other folders get the change when they are written again.
 func (a *Admin) SetNetwork(n *network.Network) error {
@@ -189,6 +192,9 @@ func (a *Admin) writeFolder(dir string, secrets any, shared []string) error {
 		return err
 	}
 	for _, name := range shared {
+		if name == openingsFile && a.linkOpenings(dir) {
+			continue
+		}
 		content, err := os.ReadFile(filepath.Join(a.Dir, name))
 		if err != nil {
 			return err

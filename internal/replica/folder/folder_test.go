@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -269,10 +270,11 @@ func FuzzDecodeOpenings(f *testing.F) {
 	f.Add([]byte{1, 2, 3, 'a', 'b', 'c', 4, 200})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		count := 0
-		for _, err := range decodeOpenings(data) {
-			if count++; err == nil && count > len(data) {
+		_ = decodeOpenings(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), func(network.Opening, error) bool {
+			if count++; count > len(data) {
 				t.Fatalf("%d accounts from %d bytes", count, len(data))
 			}
-		}
+			return true
+		})
 	})
 }

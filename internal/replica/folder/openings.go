@@ -2,8 +2,11 @@ package folder
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"iter"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -37,6 +40,9 @@ func CollectOpenings(n *network.Network, source iter.Seq2[network.Opening, error
 			return nil, fmt.Errorf("the name of %s must be UTF-8 text of at most %d characters", n.FormatAccount(o.Account), entry.MaxMemoRunes)
 		}
 		funded[home] += o.Balance
+		if len(openings) == cap(openings) {
+			openings = slices.Grow(openings, len(openings)+1) // append would grow it by only a quarter
+		}
 		openings = append(openings, o)
 	}
 	slices.SortFunc(openings, func(a, b network.Opening) int { return cmp.Compare(a.Account, b.Account) })
@@ -49,7 +55,7 @@ func CollectOpenings(n *network.Network, source iter.Seq2[network.Opening, error
 }
 
 func writeOpenings(dir string, openings []network.Opening) error {
-	var data []byte
+	data := make([]byte, 0, 32*len(openings))
 	for _, o := range openings {
 		data = wire.Bytes(wire.Int(wire.Uint(data, o.Account), o.Balance), o.Name)
 	}
@@ -59,12 +65,18 @@ func writeOpenings(dir string, openings []network.Opening) error {
 // readOpenings reads the file afresh each time that it is gone through.
 func readOpenings(dir string) network.Openings {
 	return func(yield func(network.Opening, error) bool) {
-		data, err := disk.ReadFile(vfs.Default, filepath.Join(dir, openingsFile), version)
+		var content *io.SectionReader
+		f, err := os.Open(filepath.Join(dir, openingsFile))
+		if err == nil {
+			defer f.Close()
+			content, err = disk.CheckFile(f, version)
+		}
+		if err == nil {
+			err = decodeOpenings(content, yield)
+		}
 		if err != nil {
 			yield(network.Opening{}, explainOpenings(err))
-			return
 		}
-		decodeOpenings(data)(yield)
 	}
 }
 
@@ -72,13 +84,38 @@ func explainOpenings(err error) error {
 	return fmt.Errorf("%w; the file %q is the same in every folder of a network, so copy it from another", err, openingsFile)
 }
 
-func decodeOpenings(data []byte) network.Openings {
-	return func(yield func(network.Opening, error) bool) {
-		for r := (wire.Reader{Rest: data}); len(r.Rest) > 0; {
-			o := network.Opening{Account: entry.Account(r.Below(1 << 32)), Balance: entry.Amount(r.Int()), Name: string(r.Bytes())}
-			if !yield(o, r.Err()) || r.Err() != nil {
-				return
+// decodeOpenings holds only a part of the file at a time, since that has 25 bytes for each account.
+func decodeOpenings(content *io.SectionReader, yield func(network.Opening, error) bool) error {
+	const longest = 3*binary.MaxVarintLen64 + entry.MaxMemoBytes
+	for at, buf := int64(0), make([]byte, min(content.Size(), 256<<10)); at < content.Size(); {
+		n, err := content.ReadAt(buf, at)
+		last := at+int64(n) == content.Size()
+		if err != nil && !last {
+			return err
+		}
+		r, text := wire.Reader{Rest: buf[:n]}, string(buf[:n]) // the names share one string
+		for len(r.Rest) > longest || last && len(r.Rest) > 0 {
+			o := network.Opening{Account: entry.Account(r.Below(1 << 32)), Balance: entry.Amount(r.Int())}
+			length := len(r.Bytes())
+			if o.Name = text[n-len(r.Rest)-length:][:length]; r.Err() != nil || !yield(o, nil) {
+				return r.Err()
 			}
 		}
+		at += int64(n - len(r.Rest))
 	}
+	return nil
+}
+
+// linkOpenings gives a folder of an emulated network a hard link to a large genesis, and reports whether it has one.
+// Copies on the same disk would only take time and room.
+func (a *Admin) linkOpenings(dir string) bool {
+	const large = 16 << 20
+	from, to := filepath.Join(a.Dir, openingsFile), filepath.Join(dir, openingsFile)
+	source, err := os.Stat(from)
+	if err != nil || source.Size() < large || a.Network.Emulator == nil || filepath.Dir(dir) != a.Root() {
+		return false
+	}
+	_ = os.Link(from, to) // it may be there already
+	linked, err := os.Stat(to)
+	return err == nil && os.SameFile(source, linked)
 }

@@ -80,7 +80,7 @@ func (st *stream) seal() error {
 		}
 		next.models = append(next.models, batch.Add(data))
 	}
-	for some := range slices.Chunk(v.full[:n], max(st.store.short.Cut(sealWidth(m)), 1)) {
+	for some := range slices.Chunk(v.full[:n], max(st.store.short.Cut(sealWidth(m, len(v.full))), 1)) {
 		if err := next.addBlocks(batch, v, some, m); err != nil {
 			return err
 		}
@@ -105,9 +105,9 @@ func (st *stream) seal() error {
 }
 
 // sealWidth is how many blocks are encoded side by side. With habits, one thread encodes only
-// 700,000 entries a second. Without, it keeps up, and waking others would only cost time.
-func sealWidth(m *block.Model) int {
-	if m.HasHabits() {
+// 700,000 entries a second. Without, it keeps up, and waking others would only cost time, unless a whole batch is waiting.
+func sealWidth(m *block.Model, waiting int) int {
+	if m.HasHabits() || waiting >= sealBatch {
 		return 4
 	}
 	return 1
