@@ -49,12 +49,17 @@ type genesisAccounts struct {
 	TotalMinor string `json:"opening_total_minor"`
 }
 
-func countOpenings(openings []network.Opening) genesisAccounts {
+func countOpenings(openings network.Openings) (g genesisAccounts, _ error) {
 	var total entry.Total
-	for _, o := range openings {
+	for o, err := range openings {
+		if err != nil {
+			return g, err
+		}
+		g.Accounts++
 		total.Add(o.Balance)
 	}
-	return genesisAccounts{len(openings), total.String()}
+	g.TotalMinor = total.String()
+	return g, nil
 }
 
 func (g genesisAccounts) summary() string {

@@ -90,11 +90,11 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	openings, err := admin.Openings()
+	opened, err := countOpenings(admin.EachOpening())
 	if err != nil {
 		return err
 	}
-	result := initResult{genesisAccounts: countOpenings(openings), Network: admin.Network.ID, Admin: admin.Dir}
+	result := initResult{genesisAccounts: opened, Network: admin.Network.ID, Admin: admin.Dir}
 	if n.Emulator != nil {
 		result.Emulator = folder.EmulatorDir(admin.Root())
 	}

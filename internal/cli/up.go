@@ -134,7 +134,7 @@ type outpostURL struct {
 
 func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 	n := l.Network
-	openings, err := l.Admin.Openings()
+	opened, err := countOpenings(l.Admin.EachOpening())
 	if err != nil {
 		return nil, err
 	}
@@ -147,8 +147,8 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 		return nil, err
 	}
 	result := &upResult{
-		Dir: l.Dir(), Network: n.ID, Resumed: l.Resumed, Speed: n.Speed, genesisAccounts: countOpenings(openings),
-		Console: console.Link(l.Replica(0, 0).API, code), Curl: curlExample(l, openings), Faults: linkFaults(n, links),
+		Dir: l.Dir(), Network: n.ID, Resumed: l.Resumed, Speed: n.Speed, genesisAccounts: opened,
+		Console: console.Link(l.Replica(0, 0).API, code), Curl: curlExample(l, l.Admin.EachOpening()), Faults: linkFaults(n, links),
 	}
 	for i, o := range n.Outposts {
 		out := outpostURL{Name: o.Name, TokenFile: l.Admin.TokenPath(entry.Outpost(i))}
@@ -162,11 +162,14 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 
 // curlExample pays from the first account that can afford it, to Mars if
 // there is an account there. With too few accounts it asks for the status.
-func curlExample(l *lab.Lab, openings []network.Opening) string {
+func curlExample(l *lab.Lab, openings network.Openings) string {
 	const amount = 12_50
 	var from, to entry.Account
 	mars, _ := l.Network.Outpost("mars")
-	for _, o := range openings {
+	for o, err := range openings {
+		if err != nil || !from.None() && !to.None() && to.Home() == mars {
+			break
+		}
 		if from.None() && o.Balance >= amount {
 			from = o.Account
 		} else if to.None() || o.Account.Home() == mars && to.Home() != mars {

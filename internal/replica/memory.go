@@ -23,10 +23,11 @@ const (
 	// The collector keeps all of the runtime's memory to memoryGoal, and under load to memoryCeiling. The program's
 	// file takes 30 MiB more, and the rest is slack.
 	memoryGoal, memoryCeiling = 416 << 20, 456 << 20
-	// An account takes accountBytes for its rows and its part of a snapshot, and its name is held nameCopies times while a snapshot is saved.
-	accountBytes, nameCopies = 320, 2
-	// promisedAccounts is what the budget has for them: 600,000 with names of 40 bytes, or 166,000 with the longest. Any more is added to the budget and the ceiling.
-	promisedAccounts = 600_000 * (accountBytes + nameCopies*40)
+	// An account takes accountBytes: 60 for its row, and the rest for an index of scattered numbers and for advices.
+	// Before format 5 a snapshot holds all accounts in memory, which may take snapshotBytes more for each, and nameCopies of its name.
+	accountBytes, snapshotBytes, nameCopies = 76, 244, 2
+	// The budget has room for so many. Any more are added to the budget and the ceiling.
+	promisedAccounts, promisedNameBytes = 600_000, 600_000 * 40
 )
 
 // growthPercent is twice Go's default, since each collection shows in the slowest acknowledgements.
@@ -83,7 +84,12 @@ func (m *Memory) forAccounts() int64 {
 }
 
 func beyondPromise(s *ledger.Summary) int64 {
-	return int64(max(s.Accounts*accountBytes+s.NameBytes*nameCopies-promisedAccounts, 0))
+	more := s.Accounts - promisedAccounts
+	bytes := more * accountBytes
+	if s.Format < ledger.Format5 {
+		bytes += more*snapshotBytes + (s.NameBytes-promisedNameBytes)*nameCopies
+	}
+	return int64(max(bytes, 0))
 }
 
 // measureHeap gives the heap that the last collection found live, the stacks, and all that counts against the collector's limit.

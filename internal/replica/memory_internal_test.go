@@ -27,6 +27,9 @@ func TestLongNamesAreNotTakenFromTheCallersBudget(t *testing.T) {
 	if got := extra(600_000, 40) + extra(166_000, longest); got != 0 {
 		t.Errorf("accounts that the promise covers add %d bytes", got)
 	}
+	if got := beyondPromise(&ledger.Summary{Format: ledger.Format5, Accounts: 20_000_000, NameBytes: 20_000_000 * longest}); got > 1536<<20 {
+		t.Errorf("with their names on disk, 20 million accounts add %d MiB", got>>20)
+	}
 	if got, names := extra(600_000, longest), int64(600_000*(longest-40)); got != 2*names {
 		t.Errorf("%d MiB more of names, and their snapshot, add %d to the budget", names>>20, got>>20)
 	}

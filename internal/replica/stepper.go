@@ -198,18 +198,11 @@ func (s *stepper) wakeAt(due, now time.Duration) {
 	}
 }
 
-// stepLimit shortens steps once a step has under four entries for each account. Payments wait while a step's sums
-// go into the accounts, and ever more of its entries then touch one of their own, far from any cache (journal/growth.md).
-func stepLimit(most, accounts int) int {
-	const shortest = 16
-	return max(min(most, most*most/4/max(accounts, 1)), most/shortest)
-}
-
 // deliveredLimit is the limit of a step whose pieces are delivered ahead. Installing costs the same
 // for any step that touches most accounts, so with few accounts a longer one delays no payment more.
 func deliveredLimit(most, accounts int) int {
-	if limit := stepLimit(most, accounts); limit < most {
-		return limit
+	if accounts > most/4 {
+		return most
 	}
 	return 2 * most
 }
@@ -222,15 +215,15 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		room = 0
 	}
 	s.hasWork.Store(false)
-	take, limit := s.links.Take, stepLimit
+	take, limit := s.links.Take, s.limit
 	if s.delivered.bytes > 0 { // a small step commits sooner
-		take, limit = s.links.TakeLive, deliveredLimit
+		take, limit = s.links.TakeLive, deliveredLimit(s.limit, summary.Accounts)
 	}
 	in := take(room)
 	if common < oldestFormat { // the links offer them again
 		in.Watermarks, in.Advices = nil, nil
 	}
-	step := &ledger.Step{Limit: limit(s.limit, summary.Accounts), FileLead: s.net.Outposts[s.home].Lead, LastClosing: in.LastClosing, CommonFormat: common}
+	step := &ledger.Step{Limit: limit, FileLead: s.net.Outposts[s.home].Lead, LastClosing: in.LastClosing, CommonFormat: common}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}

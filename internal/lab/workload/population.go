@@ -52,6 +52,10 @@ type Config struct {
 	Shares []float64
 	// Sizes replaces the number of accounts at some outposts. Their shares of the payments stay.
 	Sizes map[entry.Outpost]int
+	// Scattered spreads each outpost's accounts over all the numbers that it has.
+	Scattered bool
+	// Dormant is the share of accounts that neither pay nor are paid, unless there are Habits.
+	Dormant float64
 	// Payments is how many payments, over all outposts, the opening balances
 	// must last for. The default is a full conjunction.
 	Payments int64
@@ -74,7 +78,9 @@ type community struct {
 	accounts []entry.Account
 	regulars [][regularPayees]entry.Account
 	zipf     alias
-	abroad   alias // over the other outposts, by their shares
+	// spread is how many numbers there are for each account.
+	spread uint32
+	abroad alias // over the other outposts, by their shares
 }
 
 // NewPopulation builds the population that c describes.
@@ -96,7 +102,7 @@ func NewPopulation(c Config) *Population {
 		placedShare += share
 		size := max(2, int(math.Round(placedShare*float64(c.Accounts)))-placed)
 		placed += size
-		p.outposts[i] = newCommunity(entry.Outpost(i), cmp.Or(c.Sizes[entry.Outpost(i)], size), shares, rng)
+		p.outposts[i] = c.newCommunity(entry.Outpost(i), cmp.Or(c.Sizes[entry.Outpost(i)], size), shares, rng)
 	}
 	for i := range p.outposts {
 		home := &p.outposts[i]
@@ -121,22 +127,34 @@ func (c *Config) shares() []float64 {
 	return normalize(shares)
 }
 
-func newCommunity(home entry.Outpost, size int, shares []float64, rng *rand.Rand) community {
-	c := community{
+func (c *Config) newCommunity(home entry.Outpost, size int, shares []float64, rng *rand.Rand) community {
+	made := community{
 		share:    shares[home],
 		accounts: make([]entry.Account, size),
 		regulars: make([][regularPayees]entry.Account, size),
-		zipf:     newAlias(zipfWeights(size)),
+		zipf:     newAlias(c.weights(size)),
+		spread:   1,
+	}
+	if c.Scattered {
+		made.spread = entry.MaxAccountNumber / uint32(size)
 	}
 	for rank, index := range rng.Perm(size) {
-		c.accounts[rank] = entry.NewAccount(home, uint32(index+1))
+		made.accounts[rank] = entry.NewAccount(home, uint32(index)*made.spread+1)
+		if made.spread > 1 {
+			made.accounts[rank] += entry.Account(rng.Uint32N(made.spread))
+		}
 	}
 	if len(shares) > 1 {
 		others := append([]float64(nil), shares...)
 		others[home] = 0
-		c.abroad = newAlias(normalize(others))
+		made.abroad = newAlias(normalize(others))
 	}
-	return c
+	return made
+}
+
+// weights gives the shares of the payments that so many accounts make, up to the first dormant one.
+func (c *Config) weights(accounts int) []float64 {
+	return zipfWeights(max(accounts-int(c.Dormant*float64(accounts)), min(accounts, 2)))
 }
 
 func zipfWeights(n int) []float64 {
@@ -174,6 +192,11 @@ func (p *Population) Share(home entry.Outpost) float64 { return p.outposts[home]
 // Accounts lists an outpost's accounts, busiest first. The caller must not change it.
 func (p *Population) Accounts(home entry.Outpost) []entry.Account { return p.outposts[home].accounts }
 
+// Index is an account's place among those of its outpost, in order of number.
+func (p *Population) Index(a entry.Account) int {
+	return int((a.Number() - 1) / p.outposts[a.Home()].spread)
+}
+
 // Openings funds every account, in order of account. Each gets half as much
 // again as it is expected to spend, and no credit is counted on, because
 // credits from other outposts can't be spent while one outpost is dark.
@@ -183,13 +206,14 @@ func (p *Population) Openings() []network.Opening {
 	for i := range p.outposts {
 		c := &p.outposts[i]
 		openings := make([]network.Opening, len(c.accounts))
-		for rank, weight := range zipfWeights(len(c.accounts)) {
-			account := c.accounts[rank]
-			spending := weight * c.share * float64(p.config.Payments) * meanAmount
+		weights := make([]float64, len(c.accounts))
+		copy(weights, p.config.weights(len(c.accounts)))
+		for rank, account := range c.accounts {
+			spending := weights[rank] * c.share * float64(p.config.Payments) * meanAmount
 			if len(p.config.Habits) > 0 {
 				spending = min(c.share*float64(p.config.Payments)*habitAmount, float64(entry.MaxAmount)/4/float64(len(c.accounts)))
 			}
-			openings[account.Number()-1] = network.Opening{
+			openings[p.Index(account)] = network.Opening{
 				Account: account,
 				Name:    fmt.Sprintf("Holder %d", account.Number()),
 				Balance: leastBalance + entry.Amount(1.5*spending/leastBalance+1)*leastBalance,
