@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
@@ -14,7 +15,7 @@ func TestRandomDatedPayments(t *testing.T) {
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Dated = true
-		RunStorm(t, v, (*Storm).roughFaults)
+		RunStorm(t, v, []func(*Storm, *Machine) []Fault{(*Storm).roughFaults, (*Storm).diskErrors, (*Storm).creditFaults}[v.Seed%3])
 	})
 }
 
@@ -23,7 +24,7 @@ func TestRandomDatedRestores(t *testing.T) {
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Dated = true
-		t.Logf("%+v", runLosses(t, v, nil, func(w *World) {
+		t.Logf("%+v", runLosses(t, v, []func(*Storm, *Machine) []Fault{nil, (*Storm).creditFaults}[v.Seed%2], func(w *World) {
 			if v.Seed%3 == 0 {
 				w.AddVaults()
 			}
@@ -37,7 +38,12 @@ func TestRandomDatedCovers(t *testing.T) {
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Dated = true
-		loseEveryHolder(t, v, func(*lossStorm) {})
+		loseEveryHolder(t, v, func(s *lossStorm) {
+			for _, machines := range s.Outposts[:v.Seed%3] {
+				s.Sim.Run(time.Second)
+				s.strike(machines[0], s.creditFaults(machines[0]))
+			}
+		})
 	})
 }
 
