@@ -20,7 +20,7 @@ import { explain } from "./problems.js";
 import { homeOf } from "./words.js";
 
 /**
- * @typedef {{from: string, to: string, amount_minor: string, memo: string, payee_name: string}} Payment
+ * @typedef {{from: string, to: string, amount_minor: string, memo: string, payee_name: string, release_at?: string}} Payment
  * @typedef {{payment?: Payment, key?: string, others?: string[]}} Attempt
  * @typedef {Attempt & {stage?: string, id?: string, replayed?: boolean, why?: string, turnedAway?: boolean, matches?: any[]}} Verdict
  */
@@ -112,8 +112,8 @@ export async function check(session, { payment, others }, spent = 0) {
 /** @param {import("./session.js").Session} session @param {Attempt} attempt @returns {Promise<Verdict | undefined>} */
 export async function review(session, { payment, others, key }) {
   const { outcome, reason, entry } = await answerTo(session, payment.from, key);
-  if (entry?.memo === payment.memo) return { payment, stage: "paid", id: entry.id, replayed: true };
-  // The key went to the same payment with another memo, which another page sent.
+  if (entry?.memo === payment.memo && (entry.release_at ?? undefined) === payment.release_at) return { payment, stage: "paid", id: entry.id, replayed: true };
+  // The key went to the same payment with another memo or release time, which another page sent.
   if (entry) return question(session, { payment, others }, [entry]);
   const matches = await matchesOf(session, payment);
   if (anyNew(matches, others)) return { payment, others, key: outcome ? undefined : key, stage: "duplicate", matches };

@@ -3,7 +3,7 @@
 import { facts, foreign, html, tag } from "./dom.js";
 import { amount, count, date, homeOf, instant, list, moment, span, upTo } from "./words.js";
 
-const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen", cover: "In place of a lost payment" };
+const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen", release: "Dated payments released", cover: "In place of a lost payment" };
 
 export const money = (minor) => html("span", { class: "amount" }, amount(minor));
 
@@ -33,15 +33,16 @@ export function change(entry, account) {
 export function asItStands(entry, balance, status) {
   const here = status.outposts.find((o) => o.name === status.location.outpost);
   if (upTo(entry.stamp, here.final_through)) return { ...entry, state: "final" };
-  return entry.state === "incoming" && upTo(entry.stamp, balance.cleared_through) ? { ...entry, state: "spendable" } : entry;
+  return entry.state === "incoming" && !entry.release_at && upTo(entry.stamp, balance.cleared_through) ? { ...entry, state: "spendable" } : entry;
 }
 
 // progress tags a payment whose payee is not known to be able to spend it. A payment that is final
 // here counts as final at the payee's home only once that outpost has announced so.
 export function progress(entry, account, status) {
   if (entry.kind !== "payment" || entry.state === "spendable") return undefined;
+  if (entry.unreleased || instant(entry.release_at) > instant(status.clock)) return tag("warn", `due ${date(entry.release_at)} UTC`);
   const there = status.outposts.find((o) => o.name === homeOf(entry.to));
-  if (there.name !== status.location.outpost && upTo(entry.stamp, there.cleared_through)) return undefined;
+  if (there.name !== status.location.outpost && !entry.release_at && upTo(entry.stamp, there.cleared_through)) return undefined;
   if (entry.state !== "final") return tag("warn", entry.to === account ? "can't be spent yet" : "on its way");
   return there.name !== status.location.outpost && !upTo(entry.stamp, there.final_through) && tag("", "arrival not confirmed yet");
 }
@@ -67,6 +68,7 @@ export function whenSpendable({ entry, silent, clock }, time, who, status) {
 export function outlook(found, status) {
   const { entry, state } = found;
   if (entry.kind !== "payment") return "";
+  if (entry.release_at && (entry.unreleased || found.expected_spendable_at)) return whenSpendable(found, found.expected_spendable_at, "The payee", status);
   if (found.final_at_payee || found.cleared_at_payee) return "The payee can spend it.";
   if (homeOf(entry.to) !== status.location.outpost) return whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at_payee, "The payee", status);
   return state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "The payee", status) : "The payee can spend it.";
@@ -84,6 +86,7 @@ export function details(found, status, named, frozen) {
       ["To", named(entry.to)],
       ["Amount", money(entry.amount_minor)],
       ["Accepted", `${moment(entry.accepted_at)} UTC${orLater(entry)}`],
+      ["Due", entry.release_at && `${moment(entry.release_at)} UTC`],
       ["Spendable by", entry.spendable_by && `${moment(new Date(Math.ceil(instant(entry.spendable_by)) * 1000).toISOString())} UTC`],
       ["Position", entry.position !== "0" && count(entry.position)],
       ["Should be final here", state !== "final" && (found.expected_final_at ? `${moment(found.expected_final_at)} UTC` : "not known")],

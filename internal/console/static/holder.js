@@ -20,8 +20,8 @@ export const HOLDER_POLL_MS = 2000;
 
 // readIncoming gives the next payments that have reached the outpost and can't be spent yet, and the sum of all such.
 async function readIncoming(session, b) {
-  // Pending credits from the same outpost are available already.
-  const least = BigInt(b.final_minor) + BigInt(b.pending_in_minor) - BigInt(b.pending_out_minor) - BigInt(b.available_minor);
+  // Pending credits from the same outpost are available already, or wait for their dates.
+  const least = BigInt(b.final_minor) + BigInt(b.pending_in_minor) - BigInt(b.pending_out_minor) - BigInt(b.available_minor) - BigInt(b.dated_in_minor ?? 0);
   // Money that has cleared ahead is available before it is pending, so the balance then doesn't give the sum.
   const ahead = Boolean(b.cleared_through || b.spent_ahead_minor);
   if (!ahead && least <= 0n) return { payments: [], sum: 0n, atLeast: false };
@@ -52,6 +52,7 @@ function balanceCard(balance, { sum, atLeast }) {
     html("p", { class: `available ${balance.available_minor.length > 8 ? "long" : ""}` }, money(balance.available_minor)),
     html("p", { class: "soft" }, balance.frozen ? "in the account" : "available to spend now", sum > 0n && [", with ", atLeast, money(String(sum)), " more on its way"]),
     BigInt(balance.cleared_ahead_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.cleared_ahead_minor), " of it has cleared ahead of its details, which may not be in the statement yet."),
+    BigInt(balance.dated_in_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.dated_in_minor), " more has been paid for a later date. The statement says when each payment is due."),
     balance.frozen && note("bad", "This account is frozen.", "It can receive money, but can't pay until an operator unfreezes it."),
   ];
 }

@@ -57,6 +57,7 @@ export class Lookup {
         html("h3", {}, balance.account, " ", foreign(balance.name), " ", balance.frozen && tag("bad", "frozen")),
         facts([
           ["Available", balance.available_minor === undefined ? "known only at its home" : money(balance.available_minor)],
+          ["Paid for a later date", Number(balance.dated_in_minor) > 0 && money(balance.dated_in_minor)],
           ["Of it cleared ahead", BigInt(balance.cleared_ahead_minor ?? 0) > 0n && money(balance.cleared_ahead_minor)],
           ["Spent ahead", balance.spent_ahead_minor && money(balance.spent_ahead_minor)],
           ["Final", money(balance.final_minor)],

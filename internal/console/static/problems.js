@@ -7,6 +7,8 @@ const REASONS = {
   unknown_payee: "No such account is known here, so check its number. A new account at another outpost takes a while to be known.",
   unknown_account: "There is no such account to pay from.",
   payee_name_mismatch: "That account belongs to someone with another name. Check the number and the name.",
+  release_in_past: "The time from which the payee can spend it has passed. Choose a later one, in UTC, or none.",
+  release_too_far: "A payment can be dated up to five years ahead.",
   frozen: "The account is frozen. An operator can unfreeze it.",
   invalid_memo: "A memo or a name can have up to 140 characters.",
   no_majority: "Too few of the outpost's servers are working, so it can't take payments or show accounts for now.",
