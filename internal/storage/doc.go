@@ -5,6 +5,7 @@
 //	streamstore/index   which blocks have postings for an account
 //	streamstore/record  append-only files of checksummed records
 //	keys                the first answer to every request, under the client's key
+//	calendar            dated payments, in order of time
 //	block               the codec for entries, used on disk, on links and in the Raft log
 //
 // The two stores, streamstore and keys, give the same guarantees:
