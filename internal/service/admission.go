@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -34,88 +36,66 @@ func (g admissionMux) Handle(pattern string, h http.Handler) {
 // admission guards one procedure. It makes every check that needs no body, and holds each call to its token's share.
 type admission struct {
 	access
-	s        *service
-	pattern  string
-	timer    func() prometheus.Observer
-	next     http.Handler
-	watching bool
-	stops    bool
-	looks    bool
-	largest  int64
+	s       *service
+	pattern string
+	timer   func() prometheus.Observer
+	next    http.Handler
+
+	ofLedger, watching, stops, looks bool
 }
 
 func (s *service) withAdmission(pattern string, a access, next http.Handler) *admission {
 	return &admission{
-		access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern), stops: stops(pattern), looks: onlyLooks(pattern, a),
-		largest: bodyCopies*int64(rpc.MaxRequestBytes(pattern)) + gate.Large,
+		access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next,
+		ofLedger: strings.HasPrefix(pattern, "/"+apiconnect.LedgerName), watching: watches(pattern), stops: stops(pattern), looks: onlyLooks(pattern, a),
 	}
 }
 
 func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	start, ctx := time.Now(), r.Context()
-	call, ok := claimCall(w, r)
-	if !ok {
-		return
+	call := w.(exchange)
+	who := &caller{
+		began: time.Now(), request: r.Header, response: w.Header(), class: g.class, watching: g.watching, stops: g.stops,
+		shares: g.s.shares, connection: call.Connection(), call: call, headerBytes: headerBytes(r),
 	}
-	who := &caller{began: start, request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, stops: g.stops, shares: g.s.shares, connection: connectionOf(r), call: call, largest: g.largest, headerBytes: headerBytes(r)}
-	if g.class.reads() {
-		ctx, who.cancel = context.WithCancel(ctx)
-		defer who.cancel()
+	ctx := context.WithValue(r.Context(), callerKey{}, who)
+	problem := g.s.authenticate(r.Context(), r.Header, who)
+	if who.waiter, who.resumed = call.Kept().(*waiter); who.resumed {
+		who.progress, who.watching, problem = who.waiter.progress, true, cmp.Or(problem, who.waiter.ended.Load())
 	}
-	problem := g.s.authenticate(ctx, r.Header, who)
 	who.enter()
-	defer who.finish()
-	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0, chunked: len(r.TransferEncoding) > 0}, &download{w, who}
-	if problem == nil {
-		problem = g.admit(ctx, r, wire)
+	if call.Then(who.leave); problem == nil {
+		problem = g.admit(ctx, r, who)
 	}
-	if problem != nil {
+	metered := r.WithContext(ctx)
+	switch {
+	case who.resumed: // only its handler can end an answer that has begun
+		who.ended.CompareAndSwap(nil, problem)
+	case problem != nil:
 		g.s.metrics.failed(g.pattern, problem.Reason)
 		who.recordProblem(problem)
-		if !who.beforeRejection(r, wire) && r.ProtoMajor > 1 {
-			refuseBare(w, r, g.s.errors, problem)
-			return
-		}
-		_ = g.s.errors.Write(response, r, problem.Wire()) // a caller that has gone needs no answer
+		who.beforeRejection(r)
+		g.s.refuse(w, r, problem)
 		return
-	}
-	if g.looks {
-		g.s.auditUse(who, g.pattern)
-	}
-	if large := r.ContentLength > api.MaxRequestBytes || r.ContentLength < 0 && rpc.MaxRequestBytes(g.pattern) > api.MaxRequestBytes; large || g.class == classStream {
-		liftWriteDeadline(w)
-		if large {
-			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // likewise
+	default:
+		if meterBody(metered, who, g.pattern); g.looks {
+			g.s.auditUse(who, g.pattern)
 		}
 	}
-	metered := r.WithContext(context.WithValue(ctx, callerKey{}, who))
-	meterBody(metered, wire, g.pattern)
-	g.next.ServeHTTP(response, metered)
-	g.timer().Observe(time.Since(start).Seconds())
-	if who.answered = true; who.rejected {
-		who.beforeRejection(r, wire) // net/http is still holding the short answer
+	if g.ofLedger && g.class != classStream {
+		call.SendWhole()
+	}
+	if g.next.ServeHTTP(w, metered); who.rejected {
+		who.beforeRejection(r) // the short answer has not left yet
+	}
+	if who.shrink(); !call.Parked() {
+		g.timer().Observe(time.Since(who.firstBegan()).Seconds())
 	}
 }
 
-// forever stands in for no deadline. With none, net/http would start a timer for a later deadline even on a stream that has ended.
-const forever = 10 * 365 * 24 * time.Hour
-
-// liftWriteDeadline lets a response take as long as it keeps moving. If that fails, the connection has closed already.
-func liftWriteDeadline(w http.ResponseWriter) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(forever))
-}
-
-func (g *admission) ofLedger() bool { return strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName) }
-
-var errConnectionEnded = rpc.Problemf(api.ReasonOverloaded, "this connection was being closed; send the call again, with the same key")
-
-func (g *admission) admit(ctx context.Context, r *http.Request, wire *upload) *rpc.Problem {
-	who := wire.who
+func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
+	most := int64(rpc.MaxRequestBytes(g.pattern))
 	switch signsIn := g.pattern == apiconnect.LedgerSignInProcedure; {
-	case r.ProtoMajor == 1 && r.Context().Err() != nil: // net/http ends a connection's context for good if one of its reads is interrupted
-		who.response.Set("Connection", "close")
-		return errConnectionEnded
-	case r.Method != http.MethodPost && g.ofLedger(): // Connect would take a GET's request from its URL, unmetered
+	case r.Method != http.MethodPost && g.ofLedger: // Connect would take a GET's request from its URL, unmetered
 		return malformed("every call is a POST, with its request as the body")
 	case who.Link && !signsIn:
 		return errOnlyALink
@@ -123,33 +103,23 @@ func (g *admission) admit(ctx context.Context, r *http.Request, wire *upload) *r
 		return errNoLink
 	case !g.allows(who.Claims):
 		return rpc.Problemf(api.ReasonForbidden, "this call needs %s", g.needs)
-	case r.ContentLength > int64(rpc.MaxRequestBytes(g.pattern)):
+	case r.ContentLength > most:
 		return rpc.TooLarge(g.pattern)
-	case r.Header.Get("Content-Type") == curlDefault && g.ofLedger():
+	case r.Header.Get("Content-Type") == curlDefault && g.ofLedger:
 		return malformed(`add the header "Content-Type: application/json"`)
 	case who.unwelcome, g.class == classPayment && g.s.node.Overloaded():
 		return errOverloaded
 	}
-	var buffered int64
-	if r.ProtoMajor > 1 {
-		buffered = min(max(r.ContentLength, 0), http2Window)
-	}
-	if problem := who.take(ctx, bodyCopies*r.ContentLength, buffered); problem != nil {
+	if problem := who.take(ctx, bodyCopies*r.ContentLength, 0); problem != nil {
 		return problem
 	}
-	if g.class == classStream && !who.mayWait() { // its first page would be wasted
-		return errNoWaiting
-	}
-	if r.ContentLength > 0 {
-		who.largest = 0 // its charge says how large it will be
-	}
-	who.call.Cover()
-	// HTTP/2 goes on buffering a request while its call waits for a turn. Most are short, which reading on shows.
-	mayWait := who.share.limits.public || who.indebted || who.yielding
-	if r.ProtoMajor > 1 && r.ContentLength < 0 && mayWait && g.ofLedger() && !wire.endsSoon() {
-		if problem := who.take(ctx, 0, http2Window); problem != nil {
+	if g.class == classStream { // its first page would be wasted
+		if problem := who.mayWait(); problem != nil {
 			return problem
 		}
+	}
+	if who.call.Cover(); r.ContentLength < 0 {
+		who.largest = bodyCopies*most + gate.Large
 	}
 	if problem := who.awaitAdmission(ctx); problem != nil {
 		return problem
@@ -158,4 +128,33 @@ func (g *admission) admit(ctx context.Context, r *http.Request, wire *upload) *r
 		who.queue(ctx, turnCallCost)
 	}
 	return who.ended.Load()
+}
+
+// headerBytes is the memory of a request's headers and path.
+func headerBytes(r *http.Request) int64 {
+	const field = 96
+	bytes := 2*len(r.RequestURI) + len(r.Host) + len(r.Trailer)*(field+front.MaxHeaderBytes/100)
+	for name, values := range r.Header {
+		for _, value := range values {
+			bytes += field + len(name) + len(value)
+		}
+	}
+	return int64(bytes)
+}
+
+var errTooManyWatches = rpc.Problemf(api.ReasonOverloaded, "too many are watching; call Check")
+
+// withoutToken gives a handler that needs no token a slot in a lane. A short answer is sent even with none, so no caller can take another's room.
+// The connection counts as idle meanwhile, and so is closed if a new one needs its place.
+func (s *service) withoutToken(lane *gate.Lane, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		call, slot := w.(exchange), new(gate.Slot)
+		if call.Then(slot.Release); slot.Take(lane, callBytes+headerBytes(r)) {
+			call.Cover()
+		} else if lane == s.shares.room.watches {
+			s.refuse(w, r, errTooManyWatches)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }

@@ -3,9 +3,10 @@ package service
 import (
 	"context"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/token"
@@ -14,6 +15,26 @@ import (
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
+
+// exchange is a call's request and answer. *front.Call documents the methods.
+type exchange interface {
+	Connection() *gate.Connection
+	Cover()
+	SendWhole()
+	Then(func())
+	Park(kept any, wake func())
+	Parked() bool
+	Kept() any
+	Resume()
+	Cancel()
+	Interrupt(why error, patience time.Duration)
+	Waited() (_ time.Duration, now bool)
+	ForgetWaits()
+	Stalled() bool
+	Unread() int64
+}
+
+var _ exchange = (*front.Call)(nil)
 
 // caller is one call in progress: who is making it, and what it has taken of their share.
 type caller struct {
@@ -26,20 +47,21 @@ type caller struct {
 
 	shares     *shares
 	share      *share
-	connection *connection
-	call       *front.Call
+	connection *gate.Connection
+	call       exchange
 	class      class
 	// slot holds the call and page its page, and own and ownPage are their parts of the token's caps.
 	slot, page   gate.Slot
 	own, ownPage charge
 	// headerBytes is the memory of the request's headers, and largest that of the largest request that the call may have.
 	headerBytes, largest int64
+	// bodyBytes have been read and inflated.
+	bodyBytes int
 	// inLineFor is how long it has waited for room.
 	inLineFor time.Duration
-	// The sweep reads these: the slot that it is waiting for, the sizes of slot and page if they can be made to give way, and whether it waits for news.
+	// The sweep reads these: the slot that it is waiting for, and the sizes of slot and page if they can be made to give way.
 	awaited atomic.Pointer[wish]
 	long    [2]atomic.Int64
-	waits   atomic.Bool
 	// cost is work that has yet to be charged to a holder. Staff (gateways, auditors and
 	// operators) are charged only for waste.
 	cost  float64
@@ -57,25 +79,21 @@ type caller struct {
 	favoured bool
 	// stops says that the call freezes an account or revokes a token.
 	stops bool
-	// reads counts the call's reads of the ledger, and readTime is their time.
-	reads    int
-	readTime time.Duration
+	// reads counts the call's reads of the ledger.
+	reads int
 
-	upload, download progress
 	// rejected says that the call was turned away for its size or for lack of room.
 	rejected bool
-	// answered says that a handler has written the response.
-	answered bool
 	// overloaded says that the room was lacking through no fault of the caller's.
 	overloaded bool
-	// ended is why the sweep has ended the call. cancel is set unless the call writes,
-	// as a write that has been proposed must be waited for to know its outcome.
-	ended  atomic.Pointer[rpc.Problem]
-	cancel context.CancelFunc
+	// ended is why the sweep has ended the call.
+	ended atomic.Pointer[rpc.Problem]
 
-	mu sync.Mutex
-	// writer is nil once the call is over.
-	writer http.ResponseWriter
+	// A read that may wait has a waiter, which keeps its message and progress. resumed says that it has waited.
+	waiter   *waiter
+	message  proto.Message
+	progress any
+	resumed  bool
 }
 
 type callerKey struct{}
@@ -117,18 +135,14 @@ func (c *caller) use() gate.Use {
 	return gate.Reading
 }
 
-// finish ends the handler's part of the call, which leaves once its answer has gone.
-func (c *caller) finish() {
-	c.mu.Lock()
-	if c.call != nil {
-		limitAnswer(c.writer)
-		c.shrink()
+func (c *caller) firstBegan() time.Time {
+	if c.resumed {
+		return c.waiter.began
 	}
-	c.writer = nil
-	c.mu.Unlock()
-	c.call.Return(c.leave)
+	return c.began
 }
 
+// leave gives back what the call has taken, once its answer has gone or it is parked.
 func (c *caller) leave() {
 	c.own.release()
 	c.slot.Release()
@@ -138,9 +152,16 @@ func (c *caller) leave() {
 	}
 	now := uptime()
 	c.shares.mu.Lock()
-	defer c.shares.mu.Unlock()
-	c.spend(now)
+	if c.spend(now); c.call.Stalled() {
+		c.share.trouble.stalled++
+	}
 	delete(c.share.calls, c)
+	c.shares.mu.Unlock()
+	if c.call.Parked() {
+		c.waiter.sleep()
+	} else if c.waiter != nil {
+		c.waiter.leave()
+	}
 }
 
 func rateLimited(wait time.Duration, why string) *rpc.Problem {
@@ -160,30 +181,10 @@ func (c *caller) pause(ctx context.Context, d time.Duration) {
 }
 
 // end records why the call must end, and reports whether that is the first reason recorded.
+// A write is not cancelled, since one that has been proposed must be waited for to know its outcome.
 func (c *caller) end(why *rpc.Problem) bool {
-	if c.cancel != nil {
-		defer c.cancel()
+	if c.class.reads() {
+		defer c.call.Cancel()
 	}
 	return c.ended.CompareAndSwap(nil, why)
-}
-
-// longAgo is a deadline that has passed.
-var longAgo = time.Unix(1, 0)
-
-// interrupt breaks a call that has been ended out of waiting for its caller. A
-// response that is only passing through the socket is left to say why the call ended.
-func (c *caller) interrupt(now float64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.writer == nil {
-		return
-	}
-	// Deadlines fail only on a connection that has closed already.
-	control := http.NewResponseController(c.writer)
-	if c.upload.waited(now) > 0 {
-		_ = control.SetReadDeadline(longAgo)
-	}
-	if c.download.waited(now) > sweepEvery {
-		_ = control.SetWriteDeadline(longAgo)
-	}
 }

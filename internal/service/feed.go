@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -28,63 +29,42 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 		since.Position = 1 // position 0 is the very start, where no bound at all means now
 	}
 	var page ledger.Page
-	var start, next string
-	watch := balanceWatch{account: account}
-	err := s.await(ctx, in.Wait.AsDuration(), watch.moved, func() (done bool, err error) {
+	start := progressOf[string](ctx)
+	err := s.await(ctx, in.Wait.AsDuration(), new(watch.Account(account)), func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Queries) (_ ledger.Page, err error) {
 			if err := at.trusted(); err != nil {
 				return ledger.Page{}, err
 			}
-			watch.reset(l)
 			if at.place == nil {
 				if at.place, err = l.FeedCursor(since); err != nil {
 					return ledger.Page{}, err
 				}
-				start = at.encode()
+				*start = at.encode()
 			}
 			page, err := l.Feed(account, at.place, limit)
-			next = cursor{label: at.label, place: page.Next}.encode()
+			in.Cursor = cursor{label: at.label, place: page.Next}.encode()
 			return page, err
 		})
-		at.place = page.Next
 		return len(page.Rows) > 0 || page.TakenBack != nil, err
 	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
 	return &api.AccountFeedPage{
-		Entries: each(page.Rows, s.entry), Cursor: next, StartCursor: start, FinalPosition: uint64(page.FinalPosition),
+		Entries: each(page.Rows, s.entry), Cursor: in.Cursor, StartCursor: *start, FinalPosition: uint64(page.FinalPosition),
 		TakenBack: each(page.TakenBack, func(id *entry.ID) *api.TakenBack {
 			return &api.TakenBack{Outpost: s.net.Name(id.Stream), Number: uint64(id.Number)}
 		}),
 	}, nil
 }
 
-// balanceWatch tells whether an account probably has new entries, far more cheaply than polling its feed.
-// It misses only entries that leave every total as it was.
-type balanceWatch struct {
-	account entry.Account
-	ledger  *ledger.Queries
-	last    ledger.Balance
-}
-
-func (w *balanceWatch) reset(l *ledger.Queries) {
-	w.ledger = l
-	w.last = w.balance()
-}
-
-func (w *balanceWatch) moved() bool { return w.balance() != w.last }
-
-func (w *balanceWatch) balance() ledger.Balance {
-	b, _ := w.ledger.Balance(w.account) // the poll itself reports an unknown account
-	b.FinalPosition = 0
-	return b
-}
-
 // FollowAccount sends a first page at once, so that the caller has a cursor. After
 // that an empty page is a heartbeat.
 func (s *service) FollowAccount(ctx context.Context, in *api.AccountFeedRequest, stream apiconnect.LedgerFollowAccountServerStream) error {
-	for in.Wait = nil; !s.stopped(); {
+	if !callerOf(ctx).resumed {
+		in.Wait = nil
+	}
+	for !s.stopped() {
 		page, err := s.GetAccountFeed(ctx, in)
 		if err != nil {
 			return err
@@ -92,7 +72,7 @@ func (s *service) FollowAccount(ctx context.Context, in *api.AccountFeedRequest,
 		if err := stream.Send(page); err != nil {
 			return err
 		}
-		in.Cursor, in.Wait = page.Cursor, durationpb.New(api.MaxWait)
+		*progressOf[string](ctx), in.Wait = "", durationpb.New(api.MaxWait)
 	}
 	return errStopping
 }
@@ -119,7 +99,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	atEnd := within.Until.Position != 0 && within.Since.Position == within.Until.Position+1
 	var page ledger.HistoryPage
 	var inDoubt []*api.DoubtSpan
-	err := s.await(ctx, in.Wait.AsDuration(), nil, func() (done bool, err error) {
+	err := s.await(ctx, in.Wait.AsDuration(), new(watch.Anything), func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Queries) (ledger.HistoryPage, error) {
 			if err := l.CheckPeriod(within); err != nil && !atEnd {
 				return ledger.HistoryPage{}, err
@@ -154,7 +134,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 }
 
 func (s *service) FollowHistory(ctx context.Context, in *api.HistoryRequest, stream apiconnect.LedgerFollowHistoryServerStream) error {
-	var place rpc.HistoryPlace
+	place := progressOf[rpc.HistoryPlace](ctx)
 	for in.Wait = durationpb.New(api.MaxWait); !s.stopped(); {
 		page, err := s.GetHistory(ctx, in)
 		if err != nil {

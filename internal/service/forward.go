@@ -81,7 +81,7 @@ func mayTryAgain(err error) bool {
 func (s *service) forward(ctx context.Context, leader int, procedure string, request, response proto.Message) *rpc.Problem {
 	who := callerOf(ctx)
 	if !s.forwards.take(ctx, who.share, who.privileged(), who.mayHold(forwardLimit)) {
-		return who.overShare()
+		return who.share.limits.overShare()
 	}
 	defer s.forwards.release(who.share)
 	if s.node.Leader() != leader {

@@ -16,7 +16,7 @@ const (
 	kindReads
 	kindPages    // read from the ledger and not yet sent
 	kindUrgent   // the calls of classUrgent, which the token's reads can't shut out
-	kindRefusals // on HTTP/2, where each needs a slot
+	kindRefusals // held back before they are sent
 	kinds
 )
 
@@ -28,6 +28,8 @@ type limits struct {
 	scans           int
 	inLine          int64
 	idleConnections int
+	// waiting caps its places in the lobby, and resumed those of its reads that have been woken and are running.
+	waiting, resumed int
 	// A batch goes into the log in parts of so many rows, or bytes of memos and names.
 	partRows, partText int
 	// public says that all of the token's work is paced. For staff, only waste and long scans are.
@@ -48,20 +50,20 @@ const (
 var (
 	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
 	holderLimits = &limits{
-		inProgress: [kinds]int64{kindWrites: 12 << 20, kindReads: 3 << 20, kindPages: 8 << 20, kindUrgent: 32 * gate.Small, kindRefusals: 12 << 20},
-		light:      4 * gate.Small, scans: 1, inLine: 2, idleConnections: 128, partRows: api.BatchPart, partText: 32 << 10, public: true,
+		inProgress: [kinds]int64{kindWrites: 12 << 20, kindReads: 3 << 20, kindPages: 8 << 20, kindUrgent: 32 * gate.Small},
+		light:      4 * gate.Small, scans: 1, inLine: 2, idleConnections: 128, waiting: 128, resumed: 2, partRows: api.BatchPart, partText: 32 << 10, public: true,
 	}
 	// Callers who have shown no good token have one share between them.
-	anonymousLimits = &limits{idleConnections: 1024, public: true}
+	anonymousLimits = &limits{public: true}
 )
 
 // staffLimits are for the other roles, which act for the whole outpost and may use all of its speed. Their caps only leave room for other tokens.
 func (r *room) staffLimits() *limits {
 	return &limits{
 		inProgress: [kinds]int64{
-			kindWrites: r.general.Size() * 3 / 4, kindReads: r.waiting.Size() * 2 / 3, kindPages: r.pages.Size() / 4, kindUrgent: 512 * gate.Small, kindRefusals: 12 << 20,
+			kindWrites: r.general.Size() * 3 / 4, kindReads: r.general.Size() / 2, kindPages: r.pages.Size() / 4, kindUrgent: 512 * gate.Small,
 		},
-		light: 16 * gate.Small, scans: maxScans - 2, inLine: 32, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
+		light: 16 * gate.Small, scans: maxScans - 2, inLine: 32, idleConnections: 2048, waiting: r.lobby.places * 2 / 3, resumed: 16, partRows: api.MaxBatch, partText: 512 << 10,
 	}
 }
 
@@ -89,6 +91,6 @@ const (
 	allowanceBurst = 2.0
 	// maxHold is the longest that a call waits for its turn, or for its rejection.
 	maxHold = time.Second
-	// maxHeldRejections is for each token, and leaves connections for the others. allHeldRejections bounds their memory, since on HTTP/1 they have no slot.
-	maxHeldRejections, allHeldRejections = 1024, 3072
+	// maxRefusals is the memory of the rejections that are held for one token. It leaves connections for the others.
+	maxRefusals = 1024 * gate.Small
 )

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
@@ -28,8 +29,8 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	}
 
 	var found ledger.Found
-	visible := false
-	err = s.await(ctx, wait, nil, func() (done bool, err error) {
+	visible, topic := false, watch.Anything // a refusal changes no account
+	err = s.await(ctx, wait, &topic, func() (done bool, err error) {
 		found, err = scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) {
 			found, err := find(l)
 			rows := []ledger.Row{found.Row}
@@ -39,6 +40,9 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 		})
 		if visible = err == nil; errors.Is(err, ledger.ErrNotFound) {
 			return false, nil
+		}
+		if !found.Row.To.None() {
+			topic = watch.Account(found.Row.To)
 		}
 		return found.Refusal != 0 || hasReached(&found.Row, wanted), err
 	})

@@ -114,9 +114,12 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		g.set("vault_lag_seconds", "Wall age of the oldest command that the outpost's vault lacks.", here.VaultLag.AsDuration().Seconds())
 	}
 	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertificatesExpireAt.AsTime()).Seconds())
-	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(s.shares.heldCalls()))
+	const laneHelp = "The part of a lane's memory that calls have taken."
+	held, places := s.shares.room.lobby.use()
+	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(held))
+	g.set("lane_use_ratio", laneHelp, float64(places)/float64(s.shares.room.lobby.places), "lane", "waiting")
 	for name, lane := range s.shares.room.lanes() {
-		g.set("lane_use_ratio", "The part of a lane's memory that calls have taken.", float64(lane.Used())/float64(lane.Size()), "lane", name)
+		g.set("lane_use_ratio", laneHelp, float64(lane.Used())/float64(lane.Size()), "lane", name)
 	}
 	for _, kind := range replica.AlarmKinds {
 		raised := slices.ContainsFunc(here.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(kind) })

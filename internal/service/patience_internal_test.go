@@ -45,7 +45,7 @@ func TestARejectionIsHeldForHalfOfItsCallersWait(t *testing.T) {
 			who := enterAs(newShares(), 1, token.Holder)
 			who.began, who.request = time.Now(), http.Header{rpc.HeaderPatience: {patience}}
 			who.share.rejections.charge(uptime(), 100)
-			who.beforeRejection(&http.Request{ProtoMajor: 1}, &upload{finished: true})
+			who.beforeRejection(&http.Request{ProtoMajor: 1})
 			if held := time.Since(who.began); held != want {
 				t.Errorf("a caller that waits %q ms was held for %v", patience, held)
 			}
@@ -83,8 +83,8 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 			s.shares.of(&claims).work.charge(uptime(), allowanceBurst+c.turn.Seconds())
 
 			const pay = apiconnect.LedgerPayProcedure
-			request, answer, start := requestOn(s.shares.connect(), pay), httptest.NewRecorder(), time.Now()
-			request.Method, request.Header = http.MethodPost, http.Header{"Authorization": {"Bearer " + secret}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
+			request, answer, start := httptest.NewRequestWithContext(t.Context(), http.MethodPost, pay, nil), &playedCall{ResponseRecorder: httptest.NewRecorder(), on: s.shares.connect()}, time.Now()
+			request.Header = http.Header{"Authorization": {"Bearer " + secret}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
 			s.withAdmission(pay, accessOf(pay), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				time.Sleep(c.atLeader)
 				callerOf(r.Context()).recordProblem(errBusy)

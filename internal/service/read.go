@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"errors"
-	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
@@ -51,9 +50,7 @@ func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) 
 
 // confirmed runs f, and gives its result once a majority is known to share the state that it saw (R13).
 func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
-	start := time.Now()
 	result, err := f(l)
-	callerOf(ctx).readTime += time.Since(start)
 	if err != nil && !errors.As(err, new(*rpc.Problem)) {
 		err = s.node.Check(err)
 	}
@@ -80,7 +77,6 @@ func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, e
 	who := callerOf(ctx)
 	who.releasePage() // a stream has sent its last page
 	return func(l *ledger.Ledger) (none T, _ error) {
-		queued := time.Now()
 		if !acquire(ctx, who.share.scans) {
 			return none, ctx.Err()
 		}
@@ -102,7 +98,6 @@ func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, e
 		if problem := who.takePage(ctx, 0); problem != nil {
 			return none, problem
 		}
-		who.readTime -= time.Since(queued)
 		var result T
 		var err error
 		work := &scanWork{left: ctx.Err}

@@ -52,86 +52,56 @@ func (c *caller) recordProblem(problem *rpc.Problem) {
 	}
 }
 
-// beforeRejection runs before the answer to a call that is being turned away, and reports whether that answer may have a body.
+// refuse answers a call that reaches no handler. On HTTP/2 the body may find no window, so a header has the reason too.
+func (s *service) refuse(w http.ResponseWriter, r *http.Request, problem *rpc.Problem) {
+	w.Header().Set(rpc.HeaderReason, problem.Reason)
+	_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
+}
+
+// beforeRejection runs before the answer to a call that is being turned away.
 //
 // It delays a caller that is turned away too often, since a client that retries at once
 // would otherwise take whole cores. It also discards the rest of an HTTP/1 request, since
-// unread bytes would reset the connection and the answer would be lost.
+// most clients read no answer until they have sent it all.
 // Staff are told of overload without delay, unless they are in debt or yielding to
 // others, because overload is how a busy gateway finds the outpost's speed.
-func (c *caller) beforeRejection(r *http.Request, wire *upload) (hasRoom bool) {
+func (c *caller) beforeRejection(r *http.Request) {
+	unread, wait := c.call.Unread(), time.Duration(0)
+	if unread < 0 {
+		unread = api.MaxBatchBytes
+	}
 	c.shares.mu.Lock()
-	c.spend(uptime()) // before the hold, during which the token's other calls would get in free
-	c.shares.mu.Unlock()
-	// A caller that asked whether to continue, and has not been told to, has sent no body.
-	unread := r.ProtoMajor == 1 && !wire.finished && (wire.bytes > 0 || r.Header.Get("Expect") == "")
-	if hasRoom = c.roomToRefuse(r); c.unwelcome { // holding it would keep the connection all the same
-		c.hangUp(unread)
-		return hasRoom
-	}
+	now, rejections := uptime(), &c.share.rejections
+	c.spend(now) // before the hold, during which the token's other calls would get in free
 	if c.share.limits.public || !c.overloaded || c.indebted || c.yielding {
-		size := int64(0)
-		if unread {
-			size = r.ContentLength - wire.bytes
-			if r.ContentLength < 0 {
-				size = api.MaxBatchBytes
-			}
-		}
-		wait, crowded := c.shares.holdRejection(c.share, size, hasRoom)
-		if c.pause(r.Context(), c.mayHold(min(wait, maxHold))); wait > 0 && !crowded {
-			c.shares.releaseRejection(c.share)
-		}
-		if crowded || wait > maxHold && size > api.MaxRequestBytes {
-			c.hangUp(unread)
-			return hasRoom
+		if wait = seconds(rejections.owed(now) - allowanceBurst); wait <= maxHold {
+			rejections.charge(now, rejectionCost+float64(min(unread, maxDiscardCharged))*discardedByteCost)
 		}
 	}
-	if unread {
-		if _, err := io.Copy(io.Discard, wire); err != nil {
-			c.hangUp(true)
-		}
+	c.shares.mu.Unlock()
+	hangsUp := c.unwelcome || !c.roomToRefuse() && wait > 0
+	if !hangsUp {
+		c.pause(r.Context(), c.mayHold(min(wait, maxHold)))
 	}
-	return hasRoom
+	if hangsUp || wait > maxHold && unread > api.MaxRequestBytes {
+		c.response.Set("Connection", "close") // HTTP/2 ignores it, since its connection has other calls
+	} else if unread > 0 {
+		_, _ = io.Copy(io.Discard, r.Body) // if that fails, the connection is closed after the answer
+	}
 }
 
 // roomToRefuse gives up the memory of a request that is being turned away, and reports whether its answer has any.
-// An HTTP/1 connection needs none but its own.
-func (c *caller) roomToRefuse(r *http.Request) bool {
-	if c.shrink(); c.call == nil {
-		c.slot.Release()
-		c.own.release()
-		return true
+func (c *caller) roomToRefuse() bool {
+	room, bytes := c.shares.room, callBytes+c.headerBytes
+	if c.shrink(); c.slot.Bytes() == 0 {
+		c.own.used = &c.share.inProgress[kindRefusals]
+		inGeneral := room.general.Used() < room.general.Size()/2 && c.own.raise(gate.SlotFor(bytes), maxRefusals)
+		if (!inGeneral || !c.slot.Take(room.general, bytes)) && !c.slot.Take(room.tokenless, bytes) {
+			return false
+		}
 	}
-	r.Body.Close() // frees what has been buffered
-	if c.slot.Bytes() > 0 {
-		return true
-	}
-	room, bytes := c.shares.room, gate.Small-shortRequest+c.headerBytes
-	c.own.used = &c.share.inProgress[kindRefusals]
-	inGeneral := room.general.Used() < room.general.Size()/2 && c.own.raise(gate.SlotFor(bytes), c.share.limits.inProgress[kindRefusals])
-	hasRoom := !c.unwelcome && (inGeneral && c.slot.Take(room.general, bytes) || c.slot.Take(room.tokenless, bytes))
-	if hasRoom {
-		c.call.Cover()
-	}
-	return hasRoom
-}
-
-// hangUp reads no more of the request, and closes the connection after the answer unless that has been written.
-//
-// Once a request has been read, net/http is itself reading, and would end the connection's context for good at a deadline. It
-// may also have read the rest by itself when the answer was written. So then the deadline is one that only a stalled caller meets.
-func (c *caller) hangUp(unread bool) {
-	if c.call != nil { // the connection has other calls, and this one's request needs no reading
-		return
-	}
-	c.response.Set("Connection", "close")
-	deadline := longAgo
-	if c.answered {
-		deadline = time.Now().Add(uploadStall)
-	}
-	if unread {
-		_ = http.NewResponseController(c.writer).SetReadDeadline(deadline) // fails only if it has closed already
-	}
+	c.call.Cover()
+	return true
 }
 
 // retrySeconds is a problem's time to retry, as HTTP gives it.

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -23,7 +24,7 @@ const relayPing = time.Second
 func (s *service) newRelay(address string, config *tls.Config) http.Handler {
 	target := &url.URL{Scheme: "https", Host: address}
 	transport := &http.Transport{
-		TLSClientConfig: config, TLSHandshakeTimeout: relayPing, Protocols: new(http.Protocols), IdleConnTimeout: idleTimeout / 2,
+		TLSClientConfig: config, TLSHandshakeTimeout: relayPing, Protocols: new(http.Protocols), IdleConnTimeout: front.IdleTimeout / 2,
 		DisableCompression: true, HTTP2: &http.HTTP2Config{SendPingTimeout: relayPing, PingTimeout: relayPing},
 	}
 	transport.Protocols.SetHTTP2(true)
@@ -48,7 +49,7 @@ func (s *service) newRelay(address string, config *tls.Config) http.Handler {
 // for lack of space, so that every address of the outpost keeps working.
 func (s *service) relayIfPaused(local http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.node.LogPaused() && !callerOf(r.Context()).forwarded {
+		if who := callerOf(r.Context()); s.node.LogPaused() && !who.forwarded && !who.resumed {
 			if leader := s.node.Leader(); leader >= 0 {
 				s.relay(leader, w, r)
 				return

@@ -4,14 +4,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/gate"
 )
 
 // What callers take of the replica's memory, in bytes. journal/gate.md has the measurements.
 const (
-	// shortRequest is what a small slot has for a request's headers and the copies of its body.
-	shortRequest = 6 << 10
+	// callBytes is a call's goroutine and buffers. The rest of a small slot is for its headers and the copies of its body.
+	callBytes = gate.Small - 6<<10
 	// bodyCopies is the size of a request as read, decoded and passed on, over that of its body.
 	bodyCopies = 4
 	// rowBytes is the least that a row of a request takes, with its answer.
@@ -24,12 +26,6 @@ const (
 	// largestCall and largestPage are the largest slots. The largest page is a whole contact plan.
 	largestCall = bodyCopies*api.MaxBatchBytes + 2*gate.Large
 	largestPage = 31 << 20
-
-	// A connection that has shown a good token counts as what it usually takes. A stranger counts as the most that it can be made to take.
-	plainConnection, tlsExtra, http2Extra = 24 << 10, 8 << 10, 32 << 10
-	http1Stranger, http2Stranger          = 96 << 10, 256 << 10
-	// uncoveredCall is the most that a call takes before it has a slot, or if it needs no token.
-	uncoveredCall = 72 << 10
 )
 
 const (
@@ -41,11 +37,12 @@ const (
 // room is all that callers may take. Each lane is fixed, so no kind of call can crowd out another.
 type room struct {
 	connections *gate.Connections
-	// general takes any call, pages any page, and waiting the reads that wait for news.
-	general, pages, waiting *gate.Lane
+	lobby       *lobby
+	// general takes any call, and pages any page.
+	general, pages *gate.Lane
 	// The other lanes are kept for the short calls of tokens that have little in progress, and for operators. stops is for Freeze and RevokeToken.
 	payments, reads, commands, stops *gate.Lane
-	// tokenless is for HTTP/2 calls that need no token or are refused, and watches for those that watch the replica's health.
+	// tokenless is for calls that need no token or are refused, and watches for those that watch the replica's health.
 	tokenless, watches *gate.Lane
 	// manyWaiting is what waiting reads and their connections may take while the heap still has room for the other lanes.
 	manyWaiting int64
@@ -56,24 +53,26 @@ type room struct {
 // newRoom adds extra bytes to the least room. Most of those go to holders that wait, with their connections.
 // The default memory can't hold the large parts all full at once, so they give way while the heap is short: see tendLanes.
 //
-// It also divides a limit on open files. Callers get half, and connections to the other
-// replicas, each of which may have led lately, a quarter. The rest is the log's and the ledger's.
-func newRoom(extra int64, files uint64, replicas int) *room {
+// It also divides a limit on open files. Callers get at least half, and connections to the other
+// replicas, each of which may have led lately, up to a quarter. The rest is the log's and the ledger's.
+func newRoom(extra int64, short memory.Short, files uint64, replicas int) *room {
+	const ledgerFiles = 4096
 	reserve := func(size int64) *gate.Lane { return gate.NewLane(size, 0, 0) }
-	connections := 160<<20 + extra/2
-	sockets := int(min(files/2, uint64(connections/plainConnection)))
+	bytes, others := 176<<20+extra/32*22, max(ledgerFiles, files/8)+uint64(replicas-1)*(maxForwards+urgentForwards)
+	sockets := int(min(files-min(others, files/2), uint64(bytes/front.LeastBytes)))
+	connections := gate.NewConnections(bytes, sockets)
 	return &room{
-		connections: gate.NewConnections(connections, connections/4, sockets, anonymousLimits.owner(0)),
-		general:     gate.NewLane(128<<20+extra/16, largestCall, 64),
-		pages:       gate.NewLane(72<<20+extra/16, largestPage, maxScans/2), // a page that waits keeps its scan's place
-		waiting:     reserve(3200*gate.Small + extra/8*3),
-		payments:    reserve(12 << 20), // a second of the peak, which waits out an election
+		connections: connections,
+		lobby:       &lobby{places: 11_000 + int(extra/32*8/placeBytes), short: short, connections: connections, waiters: map[*waiter]struct{}{}, parties: map[token.ID]*party{}},
+		general:     gate.NewLane(128<<20+extra/32, largestCall, 64),
+		pages:       gate.NewLane(72<<20+extra/32, largestPage, maxScans/2), // a page that waits keeps its scan's place
+		payments:    reserve(12 << 20),                                      // a second of the peak, which waits out an election
 		reads:       reserve(8 << 20),
 		commands:    reserve(1 << 20),
 		stops:       reserve(1 << 20),
 		tokenless:   reserve(128 * gate.Small),
 		watches:     reserve(256 * gate.Small),
-		manyWaiting: 200<<20 + 2*extra,
+		manyWaiting: 128<<20 + 2*extra,
 		sockets:     sockets,
 		forwards:    int(max(min(files/4/uint64(max(replicas-1, 1)), maxForwards), 1)),
 	}
@@ -81,20 +80,19 @@ func newRoom(extra int64, files uint64, replicas int) *room {
 
 func (r *room) lanes() map[string]*gate.Lane {
 	return map[string]*gate.Lane{
-		"general": r.general, "pages": r.pages, "waiting": r.waiting, "payments": r.payments, "reads": r.reads,
+		"general": r.general, "pages": r.pages, "payments": r.payments, "reads": r.reads,
 		"commands": r.commands, "stops": r.stops, "tokenless": r.tokenless, "watches": r.watches,
 	}
 }
 
 // CallersBound is the most memory that callers take, with so much as Config.ExtraRoom.
 func CallersBound(extra int64) int64 {
-	r := newRoom(extra, 1<<30, 1)
-	bytes := r.connections.Size()
+	r := newRoom(extra, nil, 1<<30, 1)
+	bytes := r.connections.Size() + int64(r.lobby.places)*placeBytes
 	for _, lane := range r.lanes() {
 		bytes += lane.Size()
 	}
-	noToken := (r.tokenless.Size() + r.watches.Size()) / gate.Small
-	return bytes + noToken*(uncoveredCall-gate.Small) + front.SharedStreams*uncoveredCall + maxScans*scanBytes + metricsCopies
+	return bytes + front.Bound + maxScans*scanBytes + metricsCopies
 }
 
 // openFileLimit is that of this process, which Go has raised as far as it may. Tests replace it.

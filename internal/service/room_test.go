@@ -64,7 +64,7 @@ func TestFeedsLeaveConnectionsForWrites(t *testing.T) {
 
 func TestAFullHeapEndsFeedsAndTakesPayments(t *testing.T) {
 	t.Parallel()
-	const feeds, spared = 760, 750
+	const feeds, spared = 1500, 1400
 	var full atomic.Bool
 	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real, Configure: func(c *service.Config) { c.MemoryShort, c.MemoryOver = full.Load, full.Load }})
 	c, gateway := n.Client(0, 0, client.Config{}), n.Mint(token.Claims{Role: token.Gateway})

@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/prometheus/common/expfmt"
+
+	"meridian.example/meridian/internal/service/front"
 )
 
 // renderEvery bounds the work that scrapes can cause, and the copies of the page that unread answers can keep.
 const renderEvery = 100 * time.Millisecond
 
 // metricsCopies is the memory of those copies. A page takes about 25 KiB with five outposts.
-const metricsCopies = int64(downloadStall/renderEvery) * 32 << 10
+const metricsCopies = int64(front.DownloadStall/renderEvery) * 32 << 10
 
 // metricsPage is the metrics as text. Scrapes that wait together share one.
 type metricsPage struct {
@@ -30,7 +32,7 @@ func (m *metrics) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
-	_, _ = writeInFrames(w, text) // a caller that has gone needs no answer
+	_, _ = w.Write(text) // a caller that has gone needs no answer
 }
 
 func (m *metrics) gatheredAfter(asked time.Time) ([]byte, error) {

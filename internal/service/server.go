@@ -15,7 +15,6 @@ package service
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -35,6 +34,7 @@ import (
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
@@ -54,7 +54,7 @@ type Node interface {
 	Inspect(context.Context) (*ledger.Ledger, error)
 	Confirm(context.Context, *ledger.Ledger) error
 	Check(error) error
-	Changed() <-chan struct{}
+	Watches() *watch.Index
 	revocations
 	Debt(ledger.TokenID) time.Duration
 	Overloaded() bool
@@ -101,17 +101,8 @@ const ConsoleOperatorPath = "/operator/"
 const ConsoleSignedInPath = "/signed-in/"
 
 const (
-	headerTimeout = 10 * time.Second
-	readTimeout   = time.Minute
-	writeTimeout  = 2 * time.Minute // above api.MaxWait; streams and large calls have neither, and end if they stall
-	idleTimeout   = 2 * time.Minute
-	stopTimeout   = 2 * time.Second
-	maxHeader     = 16 << 10
-	gzipFrom      = 16 << 10
-	// http2Window is how much of a request HTTP/2 buffers before its handler reads it. The default is 1 MiB.
-	http2Window = 128 << 10
-	// http2Streams is above all the feeds and payments that a token's share allows, so that no call waits for a stream of its connection.
-	http2Streams = 8192
+	stopTimeout = 2 * time.Second
+	gzipFrom    = 16 << 10
 )
 
 // service implements the API.
@@ -150,48 +141,23 @@ func Serve(ctx context.Context, config Config) error {
 			return fmt.Errorf("serving the API of %s: %w", r.Name(), err)
 		}
 	}
-	door := &front.Listener{Listener: listener}
+	server := &front.Server{Handler: allowReplicaOrigins(s.routes(config.Console)), Connections: s.shares.room.connections, Log: s.log}
 	if !network.IsLoopback(r.Self().API) {
-		door.TLS = r.TLS.Server()
-		door.TLS.NextProtos = []string{"h2", "http/1.1"}
+		server.TLS = r.TLS.Server()
+		server.TLS.NextProtos = []string{"h2", "http/1.1"}
 	}
-	server := &http.Server{
-		Handler:           fewHeaders(allowReplicaOrigins(s.routes(config.Console))),
-		BaseContext:       func(net.Listener) context.Context { return context.WithValue(context.Background(), serviceKey{}, s) },
-		Protocols:         new(http.Protocols),
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       readTimeout,
-		WriteTimeout:      writeTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeader,
-		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: http2Streams, MaxReadFrameSize: front.MaxFrame, MaxReceiveBufferPerStream: http2Window, WriteByteTimeout: downloadStall,
-		},
-	}
-	s.shares.room.watchConnections(server, door.TLS != nil)
-	go s.sweep(ctx, config.MemoryShort, config.MemoryOver)
+	go s.sweep(ctx, config.MemoryOver)
 	go s.awaitCatchUp(ctx)
 	for slot := range r.Peers() {
 		if slot != r.Slot {
 			go s.watchReach(ctx, slot)
 		}
 	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true) // the listener has undone TLS
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(door) }()
-	select {
-	case err = <-failed:
-	case <-ctx.Done():
-		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
-		defer cancel()
-		_ = server.Shutdown(grace) // what is left is cut off below
-	}
+	err = server.Serve(context.WithValue(ctx, serviceKey{}, s), listener, stopTimeout)
 	for _, p := range s.sites.Load().peers {
 		p.Close()
 	}
-	return errors.Join(err, server.Close())
+	return err
 }
 
 func newService(ctx context.Context, config Config) (*service, error) {
@@ -204,7 +170,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	room := newRoom(config.ExtraRoom, files, len(r.Peers()))
+	room := newRoom(config.ExtraRoom, config.MemoryShort, files, len(r.Peers()))
 	s := &service{
 		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: tokens,
 		errors:   connecthttp.NewErrorWriter(),
@@ -216,7 +182,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}
-	if room.sockets == int(files/2) {
+	if room.sockets < room.lobby.places {
 		s.log.Info("the limit on open files allows fewer connections than usual", "open_files", files, "connections", room.sockets)
 	}
 	s.move(r.Network, r.TLS)
@@ -228,7 +194,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 }
 
 func (s *service) routes(console http.Handler) http.Handler {
-	calls := connect.NewServer(s.explain, recordFailures)
+	calls := connect.NewServer(s.explain, recordFailures, resumable)
 	apiconnect.RegisterLedgerHandler(calls, s)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()
@@ -239,12 +205,13 @@ func (s *service) routes(console http.Handler) http.Handler {
 			return []connecthttp.Option{connecthttp.WithReadMaxBytes(rpc.MaxRequestBytes(spec.Procedure))}
 		}))
 
-	mux.Handle("GET /healthz", s.withoutToken(http.HandlerFunc(alive)))
-	mux.Handle("GET /readyz", s.withoutToken(http.HandlerFunc(s.ready)))
+	open := s.shares.room.tokenless
+	mux.Handle("GET /healthz", s.withoutToken(open, http.HandlerFunc(alive)))
+	mux.Handle("GET /readyz", s.withoutToken(open, http.HandlerFunc(s.ready)))
 	healthPath, health := s.healthHandler()
-	mux.Handle(healthPath, s.withoutToken(health))
-	mux.Handle(healthPath+"Watch", s.watchingHealth(health))
-	mux.Handle("GET /metrics", s.withoutToken(s.metrics))
+	mux.Handle(healthPath, s.withoutToken(open, health))
+	mux.Handle(healthPath+"Watch", s.withoutToken(s.shares.room.watches, health))
+	mux.Handle("GET /metrics", s.withoutToken(open, s.metrics))
 
 	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.withAdmission(pattern, operatorRead, h)) }
 	forOperators("/debug/pprof/", s.confirmingToken(pprof.Index))
@@ -253,7 +220,7 @@ func (s *service) routes(console http.Handler) http.Handler {
 	if console != nil {
 		forOperators(ConsoleOperatorPath, console)
 		mux.Handle(ConsoleSignedInPath, s.withAdmission(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
-		mux.Handle("/", s.withoutToken(console))
+		mux.Handle("/", s.withoutToken(open, console))
 	}
 	return mux
 }

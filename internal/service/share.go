@@ -19,6 +19,8 @@ type share struct {
 	// inProgress is the bytes of its slots, and inLine counts its calls that wait for one.
 	inProgress [kinds]atomic.Int64
 	inLine     atomic.Int64
+	// impatientUntil is an uptime in nanoseconds. See take.
+	impatientUntil atomic.Int64
 	// scans and submissions have a slot for each that may be in progress. lateScan has one, for a scan that waits its turn.
 	scans, submissions, lateScan chan struct{}
 	// turns spreads out the token's work while it yields. It is guarded by the one slot of firstInQueue.
@@ -33,11 +35,7 @@ type share struct {
 	demand     meter
 	heavyUntil float64
 	// promised gives, by its number of rows, the time at which a batch that found no room for its answers was told to retry.
-	promised       map[int]float64
-	heldRejections int
-	// held counts the calls that are waiting for a change, and pollTime is a moving average of how long their polls take.
-	held     int
-	pollTime time.Duration
+	promised map[int]float64
 	trouble  trouble
 }
 
@@ -48,9 +46,6 @@ type shares struct {
 
 	mu      sync.Mutex
 	byToken map[token.ID]*share
-	// held counts the calls that are waiting for a change, and holding counts the tokens that have such calls.
-	held, holding  int
-	heldRejections int
 	// recent tracks the callers of all calls, and light only those that heavy tokens yield to.
 	recent, light recentCallers
 	// yieldingUntil is yieldSeconds after a heavy token last had to yield.
@@ -91,32 +86,6 @@ func (ss *shares) of(claims *token.Claims) *share {
 func (sh *share) unused(now float64) bool {
 	return len(sh.calls) == 0 && sh.trouble == trouble{} && now >= sh.heavyUntil &&
 		sh.demand.owed(now)+sh.work.owed(now)+sh.scanning.owed(now)+sh.rejections.owed(now)+sh.recorded.owed(now) == 0
-}
-
-// holdRejection says how long to hold back a rejection that discards so many bytes. If that is above
-// zero, the caller must call releaseRejection afterwards. With too many held already, or no room, it reports crowded.
-func (ss *shares) holdRejection(sh *share, discarded int64, hasRoom bool) (wait time.Duration, crowded bool) {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	now := uptime()
-	if wait = seconds(sh.rejections.owed(now) - allowanceBurst); wait <= maxHold {
-		sh.rejections.charge(now, rejectionCost+float64(min(discarded, maxDiscardCharged))*discardedByteCost)
-	}
-	if wait > 0 {
-		if sh.heldRejections == maxHeldRejections || ss.heldRejections == allHeldRejections || !hasRoom {
-			return 0, true
-		}
-		sh.heldRejections++
-		ss.heldRejections++
-	}
-	return wait, false
-}
-
-func (ss *shares) releaseRejection(sh *share) {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	sh.heldRejections--
-	ss.heldRejections--
 }
 
 // owe raises the token's recorded answers to the ledger's count, which has what earlier leaders let in, and lacks the batches in progress.

@@ -15,8 +15,8 @@ const (
 	busyRetry = 250 * time.Millisecond
 	// maxLineWait is how long a long call waits for room in all. The Go client leaves an attempt that is silent for 5 s.
 	maxLineWait = 3 * time.Second
-	// maxInLineOnConnection keeps the unread requests of those in line from taking an HTTP/2 connection's whole window.
-	maxInLineOnConnection = 4
+	// impatientFor is how long a token's short calls don't wait for room, after one has waited in vain.
+	impatientFor = 5 * time.Second
 	// lightPage is the largest page that may have a place in the lane for light readers.
 	lightPage = 2 * gate.Large
 )
@@ -26,7 +26,6 @@ var (
 	// errStaffBusy reads the same to the caller, but is the token's own doing.
 	errStaffBusy = new(*errOverloaded)
 	errBusy      = rateLimited(busyRetry, "this token has as many calls in progress as its share allows")
-	errNoWaiting = &rpc.Problem{Reason: api.ReasonOverloaded, Message: "as many reads are waiting at this replica as it has room for; try another, or again in a second", RetryAfter: time.Second}
 )
 
 // charge is one call's part of what its token has in progress.
@@ -58,8 +57,8 @@ func (c *charge) release() {
 }
 
 // overShare is the problem of a token that is at its cap. For the roles whose cap is most of a lane, that is overload.
-func (c *caller) overShare() *rpc.Problem {
-	if c.share.limits.public {
+func (l *limits) overShare() *rpc.Problem {
+	if l.public {
 		return errBusy
 	}
 	return errStaffBusy
@@ -68,18 +67,41 @@ func (c *caller) overShare() *rpc.Problem {
 // take finds room for a request that will need declared bytes, and needs arrived bytes so far.
 // The token is charged for the first, and a lane only for the second, so that a slow upload keeps nothing that it doesn't use.
 func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem {
-	const overhead = gate.Small - shortRequest
+	bytes, sh := callBytes+c.headerBytes+arrived, c.share
+	charged := gate.SlotFor(max(bytes, callBytes+declared))
+	if max(charged, c.own.bytes) > gate.Medium {
+		if !c.own.raise(charged, sh.limits.inProgress[c.class.kind()]) {
+			return sh.limits.overShare()
+		}
+		// A request that must wait asks for twice what it has, so that it waits only a few times.
+		return c.await(ctx, &c.slot, c.shares.room.general, bytes, min(2*bytes, max(c.own.bytes, c.largest)))
+	}
+	problem := c.takeShort(charged)
+	if problem == nil || sh.limits.public {
+		return problem
+	}
+	// A gateway's burst is over in moments, and an HTTP/2 connection is not read while a few of its calls wait here. If no
+	// room comes, the calls that have it may need that connection to be read. So for a while the rest are refused at once.
+	defer sh.inLine.Add(-1)
+	if sh.inLine.Add(1) > sh.limits.inLine || seconds(uptime()) < time.Duration(sh.impatientUntil.Load()) {
+		return problem
+	}
+	for end := time.Now().Add(c.mayHold(maxHold)); problem != nil && time.Now().Before(end) && rpc.Pause(ctx, time.Millisecond); {
+		problem = c.takeShort(charged)
+	}
+	if problem != nil {
+		sh.impatientUntil.Store(int64(seconds(uptime()) + impatientFor))
+	}
+	return problem
+}
+
+func (c *caller) takeShort(bytes int64) *rpc.Problem {
 	kind, limits, room := c.class.kind(), c.share.limits, c.shares.room
-	bytes := overhead + c.headerBytes + arrived
-	if !c.own.raise(gate.SlotFor(max(bytes, overhead+declared)), limits.inProgress[kind]) {
-		return c.overShare()
+	if !c.own.raise(bytes, limits.inProgress[kind]) {
+		return limits.overShare()
 	}
 	if bytes <= c.slot.Bytes() {
 		return nil
-	}
-	if c.own.bytes > gate.Medium {
-		// A request that must wait asks for twice what it has, so that it waits only a few times.
-		return c.await(ctx, &c.slot, room.general, bytes, min(2*bytes, max(c.own.bytes, c.largest)))
 	}
 	light := c.own.used.Load() <= limits.light
 	reserve := room.reads
@@ -96,10 +118,6 @@ func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem
 	if light && c.slot.Take(reserve, bytes) || welcome && c.slot.Take(room.general, bytes) {
 		return nil
 	}
-	// A gateway's burst is over in moments, so it may borrow the half of the waiting lane that is filled first.
-	if !limits.public && kind == kindWrites && !room.waiting.Crowded() && c.slot.Take(room.waiting, bytes) {
-		return nil
-	}
 	room.general.Want(bytes)
 	return errOverloaded
 }
@@ -110,7 +128,7 @@ func (c *caller) takePage(ctx context.Context, bytes int64) *rpc.Problem {
 	limits, room := c.share.limits, c.shares.room
 	switch {
 	case !c.ownPage.raise(max(bytes, 1), limits.inProgress[kindPages]):
-		return c.overShare()
+		return limits.overShare()
 	case bytes == 0, c.ownPage.used.Load() <= lightPage && room.reads.Used() < room.reads.Size()/2 && c.page.Take(room.reads, bytes):
 		return nil
 	}
@@ -128,8 +146,7 @@ func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, by
 		lane.Want(bytes)
 	}
 	defer c.share.inLine.Add(-1)
-	defer c.connection.inLine.Add(-1)
-	if ofToken, onConnection := c.share.inLine.Add(1), c.connection.inLine.Add(1); ofToken > c.share.limits.inLine || onConnection > maxInLineOnConnection {
+	if c.share.inLine.Add(1) > c.share.limits.inLine {
 		return errOverloaded
 	}
 	start := time.Now()
@@ -142,32 +159,16 @@ func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, by
 	return nil
 }
 
-// mayWait reports whether a read may wait for news. It then leaves its place to the reads that end soon.
-// A holder that has many reads gets no more once half of the room is taken, so that a few holders can't take all of it.
-func (c *caller) mayWait() bool {
-	c.releasePage()
-	defer c.noteSlots()
-	lane := c.shares.room.waiting
-	if c.slot.In(lane) {
-		return true
-	}
-	many := c.share.limits.public && c.own.used.Load() > c.share.limits.light
-	if many && (lane.Crowded() || c.shares.room.connections.Crowded()) {
-		return false
-	}
-	return c.connection.MayWait() && c.slot.Take(lane, c.slot.Bytes())
-}
-
 func (c *caller) releasePage() {
 	c.ownPage.release()
 	c.page.Release()
-	c.download.before.Store(0) // a stream is slow or not by each page
+	c.call.ForgetWaits() // a stream is slow or not by each page
 	c.noteSlots()
 }
 
 // shrink gives back all that a call needs no longer once its answer is short, or nearly all written.
 func (c *caller) shrink() {
-	c.slot.ShrinkTo(gate.SlotFor(gate.Small - shortRequest + c.headerBytes))
+	c.slot.ShrinkTo(gate.SlotFor(callBytes + c.headerBytes))
 	if c.own.bytes > c.slot.Bytes() {
 		c.own.used.Add(c.slot.Bytes() - c.own.bytes)
 		c.own.bytes = c.slot.Bytes()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,11 +14,12 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func newShares() *shares { return sharesOf(newRoom(0, 1<<20, 3)) }
+func newShares() *shares { return sharesOf(newRoom(0, nil, 1<<20, 3)) }
 
 // inFakeTime runs f on a clock that needs no waiting for.
 func inFakeTime(t *testing.T, f func(*testing.T)) {
@@ -29,18 +29,65 @@ func inFakeTime(t *testing.T, f func(*testing.T)) {
 	})
 }
 
-func (ss *shares) connect() *connection {
-	return &connection{Connection: ss.room.connections.Open(func() {}, http1Stranger, plainConnection)}
+// secureBytes is what a connection with TLS counts as.
+const secureBytes = 2 * front.LeastBytes
+
+func (ss *shares) connect() *gate.Connection {
+	c := ss.room.connections.New(func() {})
+	c.Open(secureBytes)
+	return c
 }
 
-func (ss *shares) uncounted() *connection {
+func (ss *shares) uncounted() *gate.Connection {
 	c := ss.connect()
 	c.Closed()
 	return c
 }
 
-func requestOn(c *connection, path string) *http.Request {
-	return httptest.NewRequestWithContext(context.WithValue(context.Background(), connectionKey{}, c), http.MethodGet, path, nil)
+// playedCall is a call with no caller. It waits for one only when a test says so.
+type playedCall struct {
+	exchange
+	*httptest.ResponseRecorder
+	on           *gate.Connection
+	then, resume func()
+
+	mu     sync.Mutex
+	waited time.Duration
+	since  time.Time
+}
+
+func (c *playedCall) Connection() *gate.Connection { return c.on }
+func (c *playedCall) Then(f func())                { c.then = f }
+func (c *playedCall) Resume()                      { c.resume() }
+func (*playedCall) Cover()                         {}
+func (*playedCall) SendWhole()                     {}
+func (*playedCall) Cancel()                        {}
+func (*playedCall) ForgetWaits()                   {}
+func (*playedCall) Parked() bool                   { return false }
+func (*playedCall) Stalled() bool                  { return false }
+func (*playedCall) Kept() any                      { return nil }
+func (*playedCall) Unread() int64                  { return 0 }
+
+func (c *playedCall) Waited() (_ time.Duration, now bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.since.IsZero() {
+		return c.waited, false
+	}
+	return c.waited + time.Since(c.since), true
+}
+
+// awaitCaller has a played call wait for its caller until done is called.
+func (c *caller) awaitCaller() (done func()) {
+	call := c.call.(*playedCall)
+	set := func(since time.Time) {
+		waited, _ := call.Waited()
+		call.mu.Lock()
+		defer call.mu.Unlock()
+		call.waited, call.since = waited, since
+	}
+	set(time.Now())
+	return func() { set(time.Time{}) }
 }
 
 // enterAs starts a write on a connection that is not counted.
@@ -48,17 +95,18 @@ func enterAs(ss *shares, id token.ID, role token.Role) *caller {
 	return enterOn(ss, ss.uncounted(), id, role, classPayment)
 }
 
-func enterOn(ss *shares, on *connection, id token.ID, role token.Role, kind class) *caller {
-	who := &caller{Claims: &token.Claims{ID: id, Role: role}, shares: ss, class: kind, connection: on, response: http.Header{}}
+func enterOn(ss *shares, on *gate.Connection, id token.ID, role token.Role, kind class) *caller {
+	who := &caller{Claims: &token.Claims{ID: id, Role: role}, shares: ss, class: kind, connection: on, call: new(playedCall), response: http.Header{}}
 	who.enter()
 	return who
 }
 
 // sweeping tends the lanes until the test ends.
 func sweeping(t *testing.T, ss *shares, short memory.Short) {
+	ss.room.lobby.short = short
 	go func() {
 		for rpc.Pause(t.Context(), sweepEvery) {
-			ss.tendLanes(short)
+			ss.tendLanes()
 		}
 	}()
 }
@@ -75,9 +123,9 @@ var gone = func() context.Context {
 	return ctx
 }()
 
-// fill makes 10,000 calls, and counts those that have room. The others leave, and keep their connections open.
+// fill makes 12,000 calls, and counts those that have room. The others leave, and keep their connections open.
 func (c *crowd) fill(role token.Role, kind class, hasRoom func(*caller) bool) (calls int) {
-	for range 10_000 {
+	for range 12_000 {
 		c.last++
 		if who := enterOn(c.shares, c.connect(), c.last, role, kind); !who.unwelcome && hasRoom(who) {
 			calls++
@@ -92,13 +140,13 @@ func takes(bytes int64) func(*caller) bool {
 	return func(who *caller) bool { return who.take(gone, bytes, bytes) == nil }
 }
 
-func waits(who *caller) bool { return takes(0)(who) && who.mayWait() }
+func waits(who *caller) bool { return who.mayWait() == nil }
 
 func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		const peak, paymentBytes = 400, 1 << 10 // the payments that wait out an election of a second
 		c := &crowd{shares: newShares()}
-		if feeds := c.fill(token.Holder, classStream, waits); feeds != 3200 {
+		if feeds := c.fill(token.Holder, classStream, waits); feeds < 10_000 {
 			t.Errorf("%d feeds have room, and docs/api.md says otherwise", feeds)
 		}
 		c.fill(token.Gateway, classPayment, takes(1000*rowBytes))
@@ -119,70 +167,30 @@ func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 	})
 }
 
-func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
-	for name, known := range map[string]int64{"in the lane": plainConnection, "among the connections": plainConnection + tlsExtra + http2Extra} {
+func TestGatewaysBurstsGetThroughBesideAFullHouse(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		ss := newShares()
-		begins := func(id token.ID) bool {
-			who := enterOn(ss, &connection{Connection: ss.room.connections.Open(func() {}, http2Stranger, known)}, id, token.Holder, classStream)
-			if !who.unwelcome && waits(who) {
-				return true
-			}
-			who.leave()
-			return false
+		sweeping(t, ss, nil)
+		(&crowd{ss, 6}).fill(token.Holder, classStream, waits)
+		time.Sleep(time.Second)
+		var calls sync.WaitGroup
+		for id := range token.ID(6) {
+			calls.Go(func() { // as one connection is read
+				for i := range 4000 {
+					who := enterAs(ss, id+1, token.Gateway)
+					if problem := who.take(t.Context(), 0, 0); problem != nil {
+						t.Errorf("payment %d: %v", i, problem)
+						return
+					}
+					calls.Go(func() {
+						time.Sleep(100 * time.Millisecond)
+						who.leave()
+					})
+				}
+			})
 		}
-		for id := range token.ID(100) {
-			for begins(id + 1) {
-				continue
-			}
-		}
-		for id := range token.ID(500) {
-			if !begins(id + 1000) {
-				t.Fatalf("only %d others have room %s", id, name)
-			}
-		}
-	}
-}
-
-func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
-	ss := newShares()
-	var gateways, holders []*caller
-	for i := range token.ID(1500) {
-		gateways = append(gateways, enterOn(ss, ss.uncounted(), 1, token.Gateway, classStream))
-		holders = append(holders, enterOn(ss, ss.uncounted(), i+2, token.Holder, classStream))
-		if !waits(gateways[i]) || !waits(holders[i]) {
-			t.Fatal("a read has no room")
-		}
-	}
-	shed := func(sweeps int) {
-		ended := func(who *caller) bool {
-			if who.ended.Load() != nil {
-				who.leave()
-			}
-			return who.ended.Load() != nil
-		}
-		for range sweeps {
-			ss.shedWaiting()
-			gateways, holders = slices.DeleteFunc(gateways, ended), slices.DeleteFunc(holders, ended)
-		}
-	}
-	if shed(1); len(gateways) != 1440 || len(holders) != 1500 {
-		t.Errorf("one sweep left %d of the gateway's, and %d of the holders'", len(gateways), len(holders))
-	}
-	if shed(300); len(gateways) > 16 || len(gateways)+len(holders) != 400 {
-		t.Errorf("in the end %d of the gateway's are left, and %d of the holders'", len(gateways), len(holders))
-	}
-}
-
-func TestGatewaysBurstsHaveRoomAndLeaveSomeForFeeds(t *testing.T) {
-	ss, calls := newShares(), 0
-	for id := range token.ID(6) {
-		for takes(0)(enterAs(ss, id+1, token.Gateway)) {
-			calls++
-		}
-	}
-	if feeds := (&crowd{ss, 6}).fill(token.Holder, classStream, waits); calls < 7000 || feeds < 1600 {
-		t.Errorf("%d payments have room, and %d feeds", calls, feeds)
-	}
+		calls.Wait()
+	})
 }
 
 func TestTwoTokensUnreadPagesKeepNoOtherWaiting(t *testing.T) {
@@ -217,9 +225,9 @@ func sendBatch(ctx context.Context, ss *shares, id token.ID, declared, bytes int
 		who.largest = largestCall
 	}
 	for arrived := int64(0); arrived < bytes; {
-		who.upload.begin()
+		done := who.awaitCaller()
 		time.Sleep(apart)
-		who.upload.end()
+		done()
 		if arrived = min(arrived+100<<10, bytes); who.ended.Load() != nil || who.take(ctx, bodyCopies*declared, bodyCopies*arrived) != nil {
 			return false
 		}
@@ -273,7 +281,7 @@ func TestSlowReadersGiveWayOnlyToCallsThatLackRoom(t *testing.T) {
 		if !takes(bodyCopies * api.MaxBatchBytes)(slow) {
 			t.Fatal("the largest call has no room")
 		}
-		slow.download.begin()
+		slow.awaitCaller()
 		go func() {
 			for slow.ended.Load() == nil && rpc.Pause(t.Context(), sweepEvery) {
 				continue
@@ -314,7 +322,7 @@ func TestSlowUploadsDoNotDisplaceEachOther(t *testing.T) {
 
 func TestEveryLegalCallFitsItsLane(t *testing.T) {
 	for procedure := range accessByProcedure {
-		if bytes := gate.SlotFor(gate.Small + 2*maxHeader + bodyCopies*int64(rpc.MaxRequestBytes(procedure))); bytes > largestCall {
+		if bytes := gate.SlotFor(gate.Small + 2*front.MaxHeaderBytes + bodyCopies*int64(rpc.MaxRequestBytes(procedure))); bytes > largestCall {
 			t.Errorf("%s needs %d bytes", procedure, bytes)
 		}
 	}

@@ -25,8 +25,8 @@ type wish struct {
 }
 
 func (c *caller) slow() bool {
-	now := uptime()
-	return c.upload.total(now)+c.download.total(now) > slowAfter
+	waited, _ := c.call.Waited()
+	return waited > slowAfter
 }
 
 // noteSlots tells the sweep what the call has of the contended lanes.
@@ -40,46 +40,21 @@ func (c *caller) noteSlots() {
 	}
 	c.long[0].Store(request)
 	c.long[1].Store(page)
-	c.waits.Store(c.class.reads() && c.slot.In(c.shares.room.waiting))
 }
 
-// tight is short, or that a great many reads are waiting. The rest of the room is then cut beforehand, since it fills faster than the heap is measured.
-func (r *room) tight(short memory.Short) memory.Short {
-	return func() bool { return short.Now() || r.waiting.Used()+r.connections.Reading() > r.manyWaiting }
+// tight reports whether memory is short, or a great many holders are connected. The large lanes are then cut beforehand, since they fill faster than the heap is measured.
+func (r *room) tight() bool {
+	_, places := r.lobby.use()
+	return r.lobby.short.Now() || int64(places)*placeBytes+r.connections.Used() > r.manyWaiting
 }
 
 // tendLanes makes slow calls give way. While the process is over its budget, it also cuts
 // the large lanes as the replica's other queues are cut, though never below what one call needs.
-func (ss *shares) tendLanes(short memory.Short) {
-	tight := ss.room.tight(short)
+func (ss *shares) tendLanes() {
+	tight := memory.Short(ss.room.tight)
 	for i, lane := range ss.room.contended() {
 		size := int64(tight.Cut(int(lane.Size())))
 		lane.Narrow(max(size, ss.giveWay(i, size)+lane.Parked()))
-	}
-	ss.room.waiting.Narrow(int64(short.Cut(int(ss.room.waiting.Size()))))
-}
-
-// shedWaiting ends a fiftieth of the waiting reads, until their lane is only an eighth full. They are let in while the
-// heap has room, and would otherwise keep it for ever. Tokens that have many lose theirs first.
-func (ss *shares) shedWaiting() {
-	lane := ss.room.waiting
-	left := min(lane.Used()/50, lane.Used()-lane.Size()/8) / gate.Small
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	for _, heavy := range []bool{true, false} {
-		for _, sh := range ss.byToken {
-			if sh.inProgress[kindReads].Load() > sh.limits.light != heavy {
-				continue
-			}
-			for c := range sh.calls {
-				if left <= 0 {
-					return
-				}
-				if c.waits.Load() && c.end(errNoWaiting) {
-					left--
-				}
-			}
-		}
 	}
 }
 
@@ -111,4 +86,7 @@ func (ss *shares) giveWay(i int, size int64) (lacked int64) {
 }
 
 // awaitsCaller reports whether the call is waiting for its caller now, and so is not being settled.
-func (c *caller) awaitsCaller() bool { return c.upload.since.Load()|c.download.since.Load() != 0 }
+func (c *caller) awaitsCaller() bool {
+	_, now := c.call.Waited()
+	return now
+}

@@ -16,7 +16,7 @@ import (
 
 // A gRPC channel is one connection. When that has no stream left, a call waits for one.
 func TestAPaymentPassesAllItsTokensFeedsOnOneConnection(t *testing.T) {
-	const feeds, query = 2000, `{"account":"earth-1:3"}`
+	const feeds, query = 5000, `{"account":"earth-1:3"}`
 	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	secret, base, channel := n.Mint(token.Claims{Role: token.Operator}), "http://"+n.Address(0, 0), http2Client(t)
 	transport := channel.Transport.(*http.Transport)

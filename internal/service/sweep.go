@@ -4,21 +4,21 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
 const (
 	// sweepEvery is how soon a revocation ends a token's calls. One sweep for all calls spares each its own timers.
 	sweepEvery = 50 * time.Millisecond
-	// A call is ended once it has waited this long for more of its request, or for its caller to take more of the response.
-	uploadStall   = 10 * time.Second
-	downloadStall = 30 * time.Second
 
 	troubleLogEvery = 10 * time.Second
 	// manyRefusals in troubleLogEvery are worth a line in the log.
@@ -34,57 +34,69 @@ type trouble struct {
 
 var (
 	errExpired = rpc.Problemf(api.ReasonTokenExpired, "the token has expired; ask an operator for a new one")
-	errStalled = rateLimited(busyRetry, "the call stalled, with its request unsent or its response unread")
+	errStalled = rateLimited(busyRetry, front.ErrStalled.Error())
 )
 
-// sweep enforces deadlines and revocations, and forgets the shares that are not in use, until ctx ends.
-func (s *service) sweep(ctx context.Context, short, over memory.Short) {
-	var all []*share
+// sweep ends the calls of tokens that have ended, tends the lanes, and forgets the shares that are not in use, until ctx ends.
+func (s *service) sweep(ctx context.Context, over memory.Short) {
+	ss, lobby := s.shares, s.shares.room.lobby
+	defer lobby.close(errStopping)
+	var controlled atomic.Bool
+	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
+	controls.Wake()
 	for rpc.Pause(ctx, sweepEvery) {
-		if s.shares.tendLanes(short); over.Now() {
-			s.shares.shedWaiting()
+		if ss.tendLanes(); over.Now() {
+			lobby.shed()
 		}
-		closed := s.shares.room.connections.Trim(s.shares.room.tight(short).Now())
-		s.shares.mu.Lock()
-		for id, count := range closed {
-			if sh := s.shares.byToken[token.ID(id)]; sh != nil {
-				sh.trouble.closed += count
+		closed, wall := ss.room.connections.Trim(), s.node.TokenTime()
+		ss.mu.Lock()
+		for _, id := range closed {
+			if sh := ss.byToken[token.ID(id)]; sh != nil {
+				sh.trouble.closed++
 			}
 		}
-		all = slices.AppendSeq(all[:0], maps.Values(s.shares.byToken))
-		s.shares.mu.Unlock()
-		wall := s.node.TokenTime()
+		all := slices.Collect(maps.Values(ss.byToken))
+		ss.mu.Unlock()
 		for _, sh := range all {
-			var ended *rpc.Problem
-			switch {
-			case sh.id == 0:
-			case s.node.Revoked(ledger.TokenID(sh.id)):
-				ended = errRevoked
-			case !wall.Before(sh.expires):
-				ended = errExpired
-			}
-			s.sweepShare(sh, ended)
+			s.sweepShare(sh, s.endOf(sh.id, sh.expires, wall))
 		}
-		clear(all)
+		// The waiting reads are too many to go through each time.
+		if reads, _ := lobby.use(); reads > 0 && (controlled.Swap(false) || lobby.hasExpired(wall)) {
+			s.node.Watches().Add(&controls, watch.Controls)
+			for _, w := range lobby.all() {
+				if why := s.endOf(w.claims.ID, w.claims.Expires, wall); why != nil {
+					w.end(why)
+				}
+			}
+		}
 	}
+}
+
+// endOf says why a token has ended, if it has.
+func (s *service) endOf(id token.ID, expires, now time.Time) *rpc.Problem {
+	switch {
+	case id == 0:
+	case s.node.Revoked(ledger.TokenID(id)):
+		return errRevoked
+	case !now.Before(expires):
+		return errExpired
+	}
+	return nil
 }
 
 func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 	ss, now := s.shares, uptime()
-	var interrupted []*caller
 	ss.mu.Lock()
 	for c := range sh.calls {
-		switch {
-		case ended != nil:
+		if ended != nil {
 			c.end(ended)
-			interrupted = append(interrupted, c)
-		case c.upload.waited(now) > uploadStall, c.download.waited(now) > downloadStall:
-			if c.end(errStalled) {
-				sh.trouble.stalled++
-			}
-			interrupted = append(interrupted, c)
-		case c.ended.Load() != nil:
-			interrupted = append(interrupted, c)
+		}
+		switch why := c.ended.Load(); why {
+		case nil:
+		case errGaveWay:
+			defer c.call.Interrupt(why, 0)
+		default: // an answer that is only passing through the socket is left to say why the call ended
+			defer c.call.Interrupt(why, sweepEvery)
 		}
 	}
 	report, due := sh.trouble.take(now)
@@ -92,10 +104,6 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 		delete(ss.byToken, sh.id)
 	}
 	ss.mu.Unlock()
-
-	for _, c := range interrupted {
-		c.interrupt(now)
-	}
 	if due {
 		s.logTrouble(sh.id, report)
 	}

@@ -44,7 +44,7 @@ func flood(t *testing.T, ss *shares, id token.ID) (made int) {
 func trickle(t *testing.T, ss *shares, watching bool) {
 	for range 200 {
 		start := time.Now()
-		who := &caller{Claims: &token.Claims{ID: 2, Role: token.Holder}, shares: ss, watching: watching, connection: ss.uncounted()}
+		who := &caller{Claims: &token.Claims{ID: 2, Role: token.Holder}, shares: ss, watching: watching, connection: ss.uncounted(), call: new(playedCall)}
 		who.enter()
 		takeTurn(t, who)
 		who.leave()
@@ -89,7 +89,7 @@ func TestOnlyATokensOwnExcessIsItsTrouble(t *testing.T) {
 	if who.share.trouble.metLimit() {
 		t.Error("a token is blamed for a replica that others have filled")
 	}
-	who.recordProblem(who.overShare())
+	who.recordProblem(who.share.limits.overShare())
 	if !who.share.trouble.metLimit() {
 		t.Error("a token that has used up its memory is not named")
 	}

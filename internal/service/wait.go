@@ -2,117 +2,124 @@ package service
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// A held call polls the ledger. A busy ledger changes thousands of times a second, so the
-// call sleeps between polls, and sleeps longer the more calls are held.
-const (
-	minSleep = 5 * time.Millisecond
-	// sleepPerHeld keeps the wake-ups of all held calls to about 20,000 a second.
-	sleepPerHeld = 50 * time.Microsecond
-	// sleepPerPoll is the ratio of sleep to polling, which keeps all polls to about an eighth of a core.
-	sleepPerPoll = 8
-	// A poll is assumed to cost at least minPoll, for its read barrier. Time beyond maxPoll is
-	// ignored, since it comes from a first page or a passing stall and won't be repeated.
-	minPoll = 25 * time.Microsecond
-	maxPoll = 2 * time.Millisecond
-	// pacedSleep keeps a holder's polls to a quarter of its allowance.
-	pacedSleep = time.Duration(4 * callCost * float64(time.Second))
-	// answerMargin is kept from a caller's deadline, so that the answer arrives before it.
-	answerMargin = 50 * time.Millisecond
+// A read that must wait for news keeps no goroutine. Its handler returns, and is run again from the top once there may be news.
+// It then gets its request as it left it, so a handler notes its progress there, or else in progressOf.
+
+// answerMargin is kept from a caller's deadline, so that the answer arrives before it.
+const answerMargin = 50 * time.Millisecond
+
+var (
+	// errParked unwinds the handler of a call that waits. No caller sees it.
+	errParked   = errors.New("the call is waiting for news")
+	errStopping = rpc.Problemf(api.ReasonNoMajority, "this replica is stopping; go on at another")
 )
 
-// await calls poll whenever the ledger may have changed, until it is done or has
-// failed, wait has passed, or the server stops.
-//
-// Polls are rationed. If hint is set, it is asked far more often, and by
-// reporting true has the next poll made at once. It must cost next to nothing.
-func (s *service) await(ctx context.Context, wait time.Duration, hint func() bool, poll func() (done bool, err error)) error {
-	end := time.Now().Add(min(wait, api.MaxWait))
-	// A stream has no last answer to make time for. It would send empty pages, without a pause, until its deadline.
-	if deadline, ok := ctx.Deadline(); ok && callerOf(ctx).class != classStream && deadline.Add(-answerMargin).Before(end) {
-		end = deadline.Add(-answerMargin)
+// await calls look. Unless that is done or has failed, or wait has passed, it parks the call until the topic changes,
+// and gives errParked. look may narrow the topic.
+func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
+	if wait <= 0 {
+		_, err := look()
+		return err
 	}
-	waiting, cancel := context.WithDeadline(ctx, end)
-	defer cancel()
-	for who := callerOf(ctx); ; {
-		changed := s.node.Changed() // taken first, so that no change is missed
-		who.readTime = 0
-		if done, err := poll(); done || err != nil || waiting.Err() != nil {
+	who := callerOf(ctx)
+	w := who.asWaiter()
+	if w.until.IsZero() {
+		w.until = time.Now().Add(min(wait, api.MaxWait))
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		// A stream has no last answer to make time for. It would send empty pages, without a pause, until its deadline.
+		if w.deadline = deadline; who.class != classStream {
+			w.until = earlier(w.until, deadline.Add(-answerMargin))
+		} else if !time.Now().Before(deadline) {
+			return context.DeadlineExceeded
+		}
+	}
+	for watched := ^*topic; watched != *topic; {
+		watched = *topic
+		w.listen(s.node.Watches(), watched) // first, so that no change is missed
+		if done, err := look(); done || err != nil || !time.Now().Before(w.until) {
+			w.until = time.Time{}
 			return err
 		}
-		if !who.mayWait() {
-			return errNoWaiting
+	}
+	if problem := who.mayWait(); problem != nil {
+		return problem
+	}
+	w.request, w.progress = who.message, who.progress
+	who.call.Park(w, w.watch.Wake)
+	return errParked
+}
+
+func earlier(a, b time.Time) time.Time {
+	if !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// progressOf gives a value that lasts through all runs of a call's handler.
+func progressOf[T any](ctx context.Context) *T {
+	who := callerOf(ctx)
+	if who.progress == nil {
+		who.progress = new(T)
+	}
+	return who.progress.(*T)
+}
+
+func (c *caller) asWaiter() *waiter {
+	if c.waiter == nil {
+		c.waiter = c.shares.room.lobby.newWaiter(c)
+	}
+	return c.waiter
+}
+
+// mayWait finds the call a place in the lobby, which it keeps until it ends.
+func (c *caller) mayWait() *rpc.Problem {
+	return c.asWaiter().takePlaces(c.headerBytes + int64(c.bodyBytes))
+}
+
+// resumable keeps the request of a read, and gives it to the handler again after a wait.
+func resumable(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		who := callerOf(ctx)
+		if !who.class.reads() || spec.StreamType&connect.StreamTypeClient != 0 {
+			return next(ctx, spec, stream)
 		}
-		s.shares.hold(who.share, who.readTime)
-		s.sleepUntilPoll(waiting, who.share, changed, hint)
-		s.shares.unhold(who.share)
-		if s.stopped() {
-			return errStopping
+		if why := who.ended.Load(); why != nil {
+			return why
 		}
+		if who.resumed && !who.waiter.deadline.IsZero() { // Connect has counted the timeout from now
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, who.waiter.deadline)
+			defer cancel()
+		}
+		if err := next(ctx, spec, keptStream{stream, who}); !errors.Is(err, errParked) {
+			return err
+		}
+		return nil
 	}
 }
 
-// sleepUntilPoll returns once the ledger has changed and another poll is due, or waiting has ended.
-func (s *service) sleepUntilPoll(waiting context.Context, sh *share, changed <-chan struct{}, hint func() bool) {
-	for began := time.Now(); ; {
-		brief, full := s.shares.pollIntervals(sh)
-		if !rpc.Pause(waiting, brief) {
-			return
-		}
-		select {
-		case <-changed:
-		case <-waiting.Done():
-			return
-		case <-s.stopping:
-			return
-		}
-		if time.Since(began) >= full || hint != nil && hint() {
-			return
-		}
+type keptStream struct {
+	connect.ServerStream
+	who *caller
+}
+
+func (k keptStream) Receive(message any) error {
+	if k.who.message = message.(proto.Message); !k.who.resumed {
+		return k.ServerStream.Receive(message)
 	}
+	proto.Merge(k.who.message, k.who.waiter.request)
+	return nil
 }
-
-func (ss *shares) hold(sh *share, poll time.Duration) {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	sh.pollTime += (min(poll, maxPoll) - sh.pollTime) / 8
-	ss.held++
-	if sh.held++; sh.held == 1 {
-		ss.holding++
-	}
-}
-
-func (ss *shares) unhold(sh *share) {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	ss.held--
-	if sh.held--; sh.held == 0 {
-		ss.holding--
-	}
-}
-
-// pollIntervals gives the time between one held call's hints, and between its polls. Every
-// token gets an equal part of both, so one with thousands of feeds slows only its own.
-func (ss *shares) pollIntervals(sh *share) (brief, full time.Duration) {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	crowd := time.Duration(min(sh.held*ss.holding, 2*ss.held))
-	full = crowd * sleepPerPoll * (minPoll + sh.pollTime)
-	if sh.limits.public {
-		full = max(full, time.Duration(sh.held)*pacedSleep)
-	}
-	return minSleep + crowd*sleepPerHeld, full
-}
-
-func (ss *shares) heldCalls() int {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	return ss.held
-}
-
-var errStopping = rpc.Problemf(api.ReasonNoMajority, "this replica is stopping; go on at another")

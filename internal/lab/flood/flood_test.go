@@ -79,22 +79,22 @@ func (r *target) numbers(path string, pattern *regexp.Regexp) (sum float64) {
 }
 
 func (r *target) waiting() int {
-	return int(r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_lane_use_ratio.*"waiting".* (\S+)$`))*defaultFeeds + 0.5)
+	return int(r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_held_calls.* (\S+)$`)))
 }
 
 // defaultFeeds may wait at a replica with the default memory.
-const defaultFeeds = 3200
+const defaultFeeds = 10_000
 
 func TestEveryLaneFullAtOnceStaysWithinMemory(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, r *target) {
 		rig.Must(r.client(token.Gateway).PayBatch(t.Context(), longMemos("earth-1:1", "earth-1:2")))(t)
-		r.bringHolders(3100, 1, token.Auditor, `{"account":"earth-1:7"}`)
+		r.bringHolders(defaultFeeds-100, 1, token.Auditor, `{"account":"earth-1:7"}`)
 		for range 2 {
 			feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(`{"account":"earth-1:7"}`))
 			feeds.open = true
 			r.keepUp(feeds, 2500)
 		}
-		labtest.Await(t, "feeds to fill their lane", func() bool { return r.waiting() > defaultFeeds*9/10 })
+		labtest.Await(t, "feeds to fill their lane", func() bool { return r.waiting() >= defaultFeeds })
 
 		for _, h := range tokenlessHabits {
 			for range 6 {
@@ -140,13 +140,13 @@ func (r *target) live() (bytes float64) {
 	return bytes
 }
 
-// The sizes in service/room.go are measured ones, and a new release of Go or Connect can change them.
+// The sizes in service/lobby.go and service/front are measured ones, and a new release of Go or Connect can change them.
 func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 	const holders = 1000
 	withAndWithoutTLS(t, func(t *testing.T, r *target) {
-		for version, kib := range map[int]float64{1: 24 + 24, 2: 56 + 24} {
+		for version, kib := range map[int]float64{1: 7 + 6, 2: 7 + 6} {
 			if r.tls != nil {
-				kib += 8
+				kib += 7
 			}
 			before := r.live()
 			var leave context.CancelFunc
@@ -175,7 +175,7 @@ func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 }
 
 func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
-	const gateways, each = 2, 3000
+	const gateways, each = 3, 6000
 	r := start(t, false, 1<<30)
 	for range gateways {
 		feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))
@@ -183,7 +183,7 @@ func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
 		r.keepUp(feeds, each)
 	}
 	labtest.Await(t, "all the feeds to wait", func() bool {
-		return r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_lane_use_ratio.*"waiting".* (\S+)$`))*(defaultFeeds+3072) > gateways*each-1
+		return r.waiting() == gateways*each
 	})
 	r.wantServed()
 	r.wantPeakWithin(1 << 10)

@@ -62,15 +62,14 @@ func TestAFullHouseOfHoldersIsKeptAndLeavesRoom(t *testing.T) {
 	for _, c := range []struct {
 		version int
 		secure  bool
-		least   int64
-	}{{1, false, defaultFeeds}, {1, true, defaultFeeds}, {2, false, 2100}, {2, true, 1900}} {
+	}{{1, false}, {1, true}, {2, false}, {2, true}} {
 		t.Run(fmt.Sprint("HTTP", c.version, " with TLS ", c.secure), func(t *testing.T) {
 			r := start(t, c.secure, 0)
-			h := r.bringHolders(6200, c.version, token.Holder, quietFeed)
+			h := r.bringHolders(defaultFeeds+1000, c.version, token.Holder, quietFeed)
 			r.wantServed()
 			time.Sleep(2 * time.Second)
-			if t.Logf("%d wait", h.waiting.Load()); h.waiting.Load() < c.least {
-				t.Errorf("want %d", c.least)
+			if t.Logf("%d wait", h.waiting.Load()); h.waiting.Load() < defaultFeeds {
+				t.Errorf("want %d", defaultFeeds)
 			}
 			r.wantPeakWithin(promisedMiB)
 		})

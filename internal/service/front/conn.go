@@ -1,200 +1,226 @@
-// Package front bounds what net/http holds for a caller where no handler can see it: a request whose
-// headers are still arriving, a call that has yet to reach its handler, and an answer that has left
-// its handler but not the connection.
-//
-// It stands between the socket and net/http, and does TLS itself so that it sees the plain bytes. The
-// server must therefore serve unencrypted HTTP/2, and pass its ConnState on to the Conn.
-//
-// It guarantees that a connection has only a few calls that no handler has covered, and that a handler
-// learns when its answer has gone. It never ends an HTTP/2 connection to keep those bounds. It stops
-// reading, so a burst waits in its sender's buffers.
 package front
 
 import (
-	"bytes"
+	"bufio"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
-	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"meridian.example/meridian/internal/service/gate"
 )
 
 const (
-	// MaxHeaderFields bounds a request's headers by number, since four bytes of a field take a hundred in memory.
-	MaxHeaderFields = 100
-	// maxHandshake bounds what a caller sends to set up TLS. A browser sends 2 KiB, and crypto/tls would keep 64.
-	maxHandshake = 12 << 10
-	// readBuffer is the size of net/http's buffer for HTTP/1. A longer read goes straight into a body.
-	readBuffer = 4 << 10
+	// A quiet connection takes quietBytes, and TLS adds tlsBytes, and grownTLSBytes more once it has had a large record. flood's tests measure them.
+	quietBytes, tlsBytes, grownTLSBytes = 7 << 10, 7 << 10, 80 << 10
 
-	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	// A connection keeps its buffer and its grown stack for warmFor after a request, since the next often follows at once. maxWarm may do so.
+	warmFor            = 100 * time.Millisecond
+	maxWarm, warmBytes = 1024, 16 << 10
+
+	// smallBuffer holds most requests, and largeBuffer the longest headers or frame.
+	smallBuffer, largeBuffer = 4 << 10, MaxHeaderBytes + 4<<10
 )
 
-// Listener gives Conns.
-type Listener struct {
-	net.Listener
-	// TLS is nil for plain connections.
-	TLS *tls.Config
-	// lent counts the SharedStreams that are in use.
-	lent atomic.Int64
+// LeastBytes is the least that a connection counts as.
+const LeastBytes = quietBytes
+
+var readers = map[int]*sync.Pool{
+	smallBuffer: {New: func() any { return bufio.NewReaderSize(nil, smallBuffer) }},
+	largeBuffer: {New: func() any { return bufio.NewReaderSize(nil, largeBuffer) }},
 }
 
-// Accept implements net.Listener.
-func (l *Listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
+// protocol is one version of HTTP on one connection.
+type protocol interface {
+	// next handles the request or frame that has begun to arrive, and reports whether this goroutine is to go on reading.
+	next() bool
+	// idleSince is when the last call ended, or now if one is in progress.
+	idleSince() time.Time
+	// hangUp ends the connection, from which nothing more can be read.
+	hangUp()
+	// retire closes the connection once its calls have ended.
+	retire()
+	// abort ends the calls of a connection that has been cut.
+	abort()
+}
+
+// conn is a caller's connection. One goroutine reads it at a time.
+type conn struct {
+	server *Server
+	place  *gate.Connection
+	socket socket
+	stream net.Conn // the socket, or TLS over it
+	http1  http1
+	http2  atomic.Pointer[http2Conn]
+
+	// in is nil while the connection is quiet. It reads early first, and then the stream.
+	in    *bufio.Reader
+	early []byte
+	first [1]byte
+}
+
+func (s *Server) open(accepted net.Conn) {
+	c, bytes := &conn{server: s}, int64(quietBytes)
+	c.socket.Conn, c.socket.owner, c.stream = accepted, c, &c.socket
+	c.http1.conn, c.http1.turn, c.http1.ended = c, make(chan struct{}, 1), time.Now()
+	start := c.rest
+	if s.TLS != nil {
+		c.stream, bytes, start = tls.Server(&c.socket, s.TLS), bytes+tlsBytes, c.shakeHands
+	}
+	c.place = s.Connections.New(c.cut)
+	c.place.Open(bytes)
+	s.mu.Lock()
+	s.conns[c] = struct{}{}
+	s.mu.Unlock()
+	if s.TLS != nil {
+		c.socket.lag = s.laggards.add(c.cut)
+	}
+	go start()
+}
+
+func (c *conn) protocol() protocol {
+	if h := c.http2.Load(); h != nil {
+		return h
+	}
+	return &c.http1
+}
+
+func (c *conn) shakeHands() {
+	c.server.handshakes <- struct{}{}
+	c.socket.awaitRest(time.Now().Add(headerTimeout))
+	c.socket.computing = true
+	err := c.stream.(*tls.Conn).Handshake() //nolint:noctx // the socket's deadline ends it
+	c.socket.computing = false
+	<-c.server.handshakes
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = io.WriteString(&c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis address needs https://\n") // it is closed next
+	}
+	if c.socket.sealed = 0; err != nil {
+		c.hangUp()
+		return
+	}
+	go c.rest()
+}
+
+// rest waits for the caller's next byte with no buffer. It must start a goroutine, whose stack is still small.
+func (c *conn) rest() {
+	for {
+		deadline := c.protocol().idleSince().Add(IdleTimeout)
+		if !time.Now().Before(deadline) {
+			c.retire()
+			deadline = time.Now().Add(IdleTimeout)
+		}
+		c.socket.await(deadline)
+		if n, err := c.Read(c.first[:]); n > 0 {
+			break
+		} else if !timedOut(err) {
+			c.hangUp()
+			return
+		}
+	}
+	c.early = c.first[:]
+	c.serve()
+}
+
+func (c *conn) serve() {
+	for c.protocol().next() {
+		if !c.hasInput() && !c.stayWarm() {
+			c.release()
+			go c.rest()
+			return
+		}
+	}
+}
+
+// stayWarm waits a moment for more input, and reports whether that came. If the connection has ended, rest finds that too.
+func (c *conn) stayWarm() bool {
+	if !takeFrom(&c.server.warm, 1, maxWarm) {
+		return false
+	}
+	defer c.server.warm.Add(-1)
+	c.socket.await(time.Now().Add(warmFor))
+	if c.in != nil && c.in.Size() > smallBuffer {
+		c.release()
+	}
+	_, err := c.peek(1)
+	return err == nil
+}
+
+func (c *conn) hasInput() bool { return len(c.early) > 0 || c.in != nil && c.in.Buffered() > 0 }
+
+// Read is for the buffer.
+func (c *conn) Read(p []byte) (int, error) {
+	if len(c.early) > 0 {
+		n := copy(p, c.early)
+		if c.early = c.early[n:]; len(c.early) == 0 {
+			c.early = nil
+		}
+		return n, nil
+	}
+	n, err := c.stream.Read(p)
+	if n > 0 {
+		c.socket.sealed = 0
+	}
+	return n, err
+}
+
+// peek waits for n bytes, and gives all that have come. Nothing is parsed before all of it is here, so a slow caller keeps only a buffer.
+func (c *conn) peek(n int) ([]byte, error) {
+	if size := smallBuffer; c.in == nil || n > c.in.Size() {
+		if n > smallBuffer {
+			size = largeBuffer
+		}
+		c.release()
+		c.in = readers[size].Get().(*bufio.Reader)
+		c.in.Reset(c)
+	}
+	if _, err := c.in.Peek(n); err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: socket, socket: socket, listener: l, preface: http2Preface}
-	c.Entered(http.StateNew)
-	if l.TLS != nil {
-		c.handshake = &handshakeSocket{Conn: socket, left: maxHandshake}
-		c.Conn = tls.Server(c.handshake, l.TLS)
-	}
-	return c, nil
+	return c.in.Peek(c.in.Buffered())
 }
 
-// Conn is a caller's connection, as net/http reads and writes it.
-type Conn struct {
-	net.Conn
-	// Upgraded, if it is set before the first read, is called when the caller turns out to speak HTTP/2.
-	Upgraded func()
-
-	socket    net.Conn
-	listener  *Listener
-	handshake *handshakeSocket // nil without TLS, and once that is set up
-	// preface is what has yet to come of HTTP/2's opening words. It is empty once the protocol is known.
-	preface string
-	http2   atomic.Pointer[streams]
-
-	// inHead says that net/http is waiting for an HTTP/1 request, or for the rest of its headers.
-	inHead atomic.Bool
-	// lines counts those read since the connection was last between requests, and deadlines those set since the last answer.
-	lines, deadlines atomic.Int64
+func (c *conn) release() {
+	if c.in == nil {
+		return
+	}
+	if unread, _ := c.in.Peek(c.in.Buffered()); len(unread) > 0 { // they are there already
+		c.early = slices.Concat(unread, c.early)
+	}
+	c.in.Reset(nil)
+	readers[c.in.Size()].Put(c.in)
+	c.in = nil
 }
 
-var (
-	errLongHead      = errors.New("the request has too many headers")
-	errLongHandshake = errors.New("the TLS handshake is too long")
-)
-
-// Entered takes the states that http.Server.ConnState reports.
-func (c *Conn) Entered(state http.ConnState) {
-	c.inHead.Store(state == http.StateNew || state == http.StateIdle)
-	if c.deadlines.Store(0); state == http.StateNew {
-		c.deadlines.Store(2) // a first request has nothing before it to forget
-	}
+func (c *conn) hangUp() {
+	c.socket.await(longAgo)
+	c.protocol().hangUp()
 }
 
-// SetReadDeadline implements net.Conn.
-func (c *Conn) SetReadDeadline(t time.Time) error {
-	c.deadlines.Add(1)
-	return c.Conn.SetReadDeadline(t)
-}
+func (c *conn) retire() { c.protocol().retire() }
 
-func (c *Conn) Read(p []byte) (int, error) {
-	if s := c.http2.Load(); s != nil {
-		return s.read(p)
-	}
-	if c.handshake != nil {
-		if err := c.secure(); err != nil {
-			return 0, err
-		}
-	}
-	if c.preface != "" {
-		p = p[:min(len(p), len(c.preface))]
-	}
-	n, err := c.readHTTP1(p)
-	switch {
-	case c.preface == "":
-	case string(p[:n]) != c.preface[:n]:
-		c.preface = ""
-	case n < len(c.preface):
-		c.preface = c.preface[n:]
-	default:
-		if c.http2.Store(newStreams(c.Conn, &c.listener.lent)); c.Upgraded != nil {
-			c.Upgraded()
-		}
-	}
-	return n, err
-}
-
-// readHTTP1 refuses to wait for more of a request that has too many headers already.
-//
-// Those may have come with the last request's body. So lines are forgotten only when net/http has used all that it
-// read, and waits for a new request. It does that under the first deadline after an answer, and sets another for the headers.
-func (c *Conn) readHTTP1(p []byte) (int, error) {
-	if c.inHead.Load() {
-		if c.deadlines.Load() == 1 {
-			c.lines.Store(0)
-		} else if c.lines.Load() > MaxHeaderFields+1 {
-			return 0, errLongHead
-		}
-	}
-	n, err := c.Conn.Read(p)
-	if len(p) <= readBuffer {
-		c.lines.Add(int64(bytes.Count(p[:n], []byte{'\n'})))
-	}
-	return n, err
-}
-
-// secure sets up TLS, within the deadline that net/http has set for the first request.
-func (c *Conn) secure() error {
-	err := c.Conn.(*tls.Conn).Handshake() //nolint:noctx // the deadline ends it
-	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-		_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis address needs https://\n") // it is closed next
-	}
-	if err == nil {
-		c.handshake.left, c.handshake = -1, nil
-	}
-	return err
-}
-
-func (c *Conn) Write(p []byte) (int, error) {
-	if s := c.http2.Load(); s != nil {
-		return s.write(p)
-	}
-	return c.Conn.Write(p)
-}
-
-// Close implements net.Conn.
-func (c *Conn) Close() error {
-	defer c.Cut()
-	return c.Conn.Close()
-}
-
-// Cut closes the connection without TLS's closing alert, which could block.
-func (c *Conn) Cut() {
+// cut closes the connection without TLS's closing alert, which could block. It may be called many times.
+func (c *conn) cut() {
 	c.socket.Close()
-	if s := c.http2.Load(); s != nil {
-		s.close()
-	}
+	c.protocol().abort()
+	c.place.Closed()
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	delete(c.server.conns, c)
 }
 
-// CloseWrite lets net/http end a connection without losing its last answer.
-func (c *Conn) CloseWrite() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
+// closeGently lets the last answer arrive. Closing with input unread resets a connection, which can overtake that answer.
+func (c *conn) closeGently() {
+	const linger = 500 * time.Millisecond
+	type halfCloser interface{ CloseWrite() error }
+	for _, layer := range []net.Conn{c.stream, c.socket.Conn} {
+		if half, ok := layer.(halfCloser); ok {
+			_ = half.CloseWrite() // it is cut anyway
+		}
 	}
-	return nil
-}
-
-// handshakeSocket fails once left bytes have been read, unless left is negative.
-type handshakeSocket struct {
-	net.Conn
-	left int
-}
-
-func (s *handshakeSocket) Read(p []byte) (int, error) {
-	switch {
-	case s.left < 0:
-		return s.Conn.Read(p)
-	case s.left == 0:
-		return 0, errLongHandshake
-	}
-	n, err := s.Conn.Read(p[:min(len(p), s.left)])
-	s.left -= n
-	return n, err
+	time.AfterFunc(linger, c.cut)
 }

@@ -1,126 +1,118 @@
 package front
 
 import (
-	"encoding/binary"
-	"io"
-	"strconv"
+	"bytes"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
-const (
-	frameHeaderBytes = 9
-	// MaxFrame must be the server's MaxReadFrameSize.
-	MaxFrame = 16 << 10
-	// streamField is added to each HTTP/2 request, since net/http doesn't tell a handler which stream it serves.
-	streamField, streamHeader = "meridian-stream", "Meridian-Stream"
-)
+// stuckAfter is how long a caller may leave its socket unread once one of its calls has been interrupted.
+const stuckAfter = 2 * time.Second
 
-func parseFrameHeader(b []byte) http2.FrameHeader {
-	return http2.FrameHeader{
-		Length: binary.BigEndian.Uint32(b) >> 8, Type: http2.FrameType(b[3]), Flags: http2.Flags(b[4]),
-		StreamID: binary.BigEndian.Uint32(b[5:]) &^ (1 << 31),
-	}
+// frames is what an HTTP/2 connection will write next.
+type frames struct {
+	*http2.Framer
+	bytes, block bytes.Buffer
+	encoder      *hpack.Encoder
+	of           *frameWriter
 }
 
-// inbound is the frame that net/http is reading. It gets start, then payload bytes from the connection, then tag, and then padding bytes.
-type inbound struct {
-	start, tag       []byte
-	payload, padding int
-	startSpace       [frameHeaderBytes + 1]byte
-	tagSpace         [32]byte
-	// opening is the stream whose request headers are arriving.
-	opening uint32
+var framePool = sync.Pool{New: func() any {
+	f := new(frames)
+	f.Framer, f.encoder = http2.NewFramer(&f.bytes, nil), hpack.NewEncoder(&f.block)
+	return f
+}}
+
+// field adds a header to the block. None goes into the caller's table, so any encoder can serve any connection.
+func (f *frames) field(name, value string) {
+	if f.of.resized {
+		f.of.resized = false
+		f.block.WriteByte(emptyTable)
+	}
+	_ = f.encoder.WriteField(hpack.HeaderField{Name: strings.ToLower(name), Value: value, Sensitive: true}) // a Buffer takes every write
 }
 
-func (s *streams) read(p []byte) (n int, err error) {
-	in := &s.in
-	if len(in.start)+in.payload+len(in.tag)+in.padding == 0 {
-		if err := s.nextFrame(); err != nil {
-			return 0, err
-		}
+func (f *frames) writeFields(id uint32, endStream bool) error {
+	part := f.block.Next(maxFrame)
+	err := f.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: part, EndStream: endStream, EndHeaders: f.block.Len() == 0})
+	for err == nil && f.block.Len() > 0 {
+		part = f.block.Next(maxFrame)
+		err = f.WriteContinuation(id, f.block.Len() == 0, part)
 	}
-	switch {
-	case len(in.start) > 0:
-		n = copy(p, in.start)
-		in.start = in.start[n:]
-	case in.payload > 0:
-		n, err = s.conn.Read(p[:min(len(p), in.payload)])
-		in.payload -= n
-	case len(in.tag) > 0:
-		n = copy(p, in.tag)
-		in.tag = in.tag[n:]
-	default:
-		n, err = s.conn.Read(p[:min(len(p), in.padding)])
-		in.padding -= n
-	}
-	return n, err
+	return err
 }
 
-// nextFrame reads a frame's header, and waits until net/http may have the frame. Malformed frames are left for net/http to refuse.
-func (s *streams) nextFrame() error {
-	in := &s.in
-	start := in.startSpace[:frameHeaderBytes]
-	if _, err := io.ReadFull(s.conn, start); err != nil {
-		return err
+// frameWriter writes an HTTP/2 connection. Frames that come during one write leave together in the next.
+type frameWriter struct {
+	conn *conn
+
+	mu      sync.Mutex
+	pending *frames
+	// added and taken count the calls of write whose frames are in pending or gone, and gone.
+	added, taken uint64
+	// resized says that the caller has changed the size of its table of headers, which the next block must acknowledge.
+	resized bool
+
+	writing sync.Mutex
+	failure error
+	// since is the uptime at which the write under way began, or 0.
+	since atomic.Int64
+}
+
+// write returns once the frames that add makes have left, so a caller that doesn't read holds up whoever writes to it, and nothing piles up.
+func (w *frameWriter) write(add func(*frames) error) error {
+	w.mu.Lock()
+	if w.pending == nil {
+		w.pending = framePool.Get().(*frames)
+		w.pending.of = w
 	}
-	frame := parseFrameHeader(start)
-	opens, err := s.admit(frame)
+	err := add(w.pending)
+	w.added++
+	turn := w.added
+	w.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	if in.start, in.payload = start, int(frame.Length); opens {
-		in.opening = frame.StreamID
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	if w.taken < turn {
+		w.flush()
 	}
-	headers := frame.Type == http2.FrameHeaders
-	if in.opening == 0 || !headers && frame.Type != http2.FrameContinuation || !frame.Flags.Has(http2.FlagHeadersEndHeaders) {
-		return nil
-	}
-	tag := appendTag(in.tagSpace[:0], in.opening)
-	if in.opening = 0; in.payload+len(tag) > MaxFrame { // such headers are at their limit, and the call is refused
-		return nil
-	}
-	if headers && frame.Flags.Has(http2.FlagHeadersPadded) && in.payload > 0 {
-		in.start = in.startSpace[:]
-		if _, err := io.ReadFull(s.conn, in.start[frameHeaderBytes:]); err != nil {
-			return err
-		}
-		in.padding = min(int(in.start[frameHeaderBytes]), in.payload-1)
-		in.payload -= 1 + in.padding
-	}
-	in.tag = tag
-	binary.BigEndian.PutUint32(start, (frame.Length+uint32(len(tag)))<<8|uint32(frame.Type))
-	return nil
+	return w.failure
 }
 
-// appendTag encodes streamField as a literal that is not indexed, which leaves HPACK's table as the caller believes it to be (RFC 7541, 6.2.2).
-func appendTag(dst []byte, id uint32) []byte {
-	dst = append(append(append(dst, 0, byte(len(streamField))), streamField...), 0)
-	value := len(dst)
-	dst = strconv.AppendUint(dst, uint64(id), 10)
-	dst[value-1] = byte(len(dst) - value)
-	return dst
-}
-
-// outbound is the frame that net/http is writing: so much of its header as has come, or the payload that is left.
-type outbound struct {
-	header        [frameHeaderBytes]byte
-	have, payload int
-}
-
-func (s *streams) write(p []byte) (int, error) {
-	out := &s.out
-	for rest := p; len(rest) > 0; {
-		skipped := min(out.payload, len(rest))
-		n := copy(out.header[out.have:], rest[skipped:])
-		out.payload, out.have, rest = out.payload-skipped, out.have+n, rest[skipped+n:]
-		if out.have == frameHeaderBytes {
-			frame := parseFrameHeader(out.header[:])
-			out.have, out.payload = 0, int(frame.Length)
-			s.sent(frame)
-		}
+func (w *frameWriter) flush() {
+	w.mu.Lock()
+	batch := w.pending
+	w.pending, w.taken = nil, w.added
+	w.mu.Unlock()
+	if w.failure != nil {
+		return
 	}
-	s.setWriting(true)
-	defer s.setWriting(false)
-	return s.conn.Write(p)
+	w.since.Store(uptime())
+	_, w.failure = batch.bytes.WriteTo(w.conn.stream)
+	if w.since.Store(0); w.failure != nil {
+		w.conn.cut()
+	} else if batch.of = nil; batch.bytes.Cap() <= 2*maxFrame {
+		framePool.Put(batch)
+	}
+}
+
+func (w *frameWriter) cutIfStuck() {
+	if since := w.since.Load(); since != 0 && uptime()-since > int64(stuckAfter) {
+		w.conn.cut()
+	}
+}
+
+func (w *frameWriter) reset(id uint32, code http2.ErrCode) error {
+	return w.write(func(f *frames) error { return f.WriteRSTStream(id, code) })
+}
+
+func (w *frameWriter) widen(id, by uint32) error {
+	return w.write(func(f *frames) error { return f.WriteWindowUpdate(id, by) })
 }

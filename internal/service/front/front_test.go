@@ -1,254 +1,363 @@
 package front
 
 import (
-	"bufio"
 	"bytes"
-	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
+	"meridian.example/meridian/internal/service/gate"
 )
 
-// pipeListener gives one connection, which buffers nothing, so that synctest can tell when the server has stopped reading.
-type pipeListener struct {
+// pipes is a listener whose connections buffer nothing, so that synctest can tell when the server has stopped reading.
+type pipes struct {
 	net.Listener
 	conns chan net.Conn
 }
 
-func (l pipeListener) Accept() (net.Conn, error) {
+func (l pipes) Accept() (net.Conn, error) {
 	if conn, ok := <-l.conns; ok {
 		return conn, nil
 	}
 	return nil, net.ErrClosed
 }
 
-func (l pipeListener) Close() error { close(l.conns); return nil }
+func (l pipes) Close() error { close(l.conns); return nil }
 
-// serve gives the caller's end of a connection to a server.
-func serve(t *testing.T, handle func(http.ResponseWriter, *http.Request, *Call)) net.Conn {
+func (l pipes) dial(t *testing.T) net.Conn {
 	ours, theirs := net.Pipe()
-	pipe := pipeListener{conns: make(chan net.Conn, 1)}
-	pipe.conns <- ours
-	listener := &Listener{Listener: pipe}
-	var conn *Conn
-	server := &http.Server{
-		Protocols: new(http.Protocols), ReadHeaderTimeout: time.Minute, IdleTimeout: time.Hour, MaxHeaderBytes: 16 << 10,
-		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 8192, MaxReadFrameSize: MaxFrame},
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context { conn = c.(*Conn); return ctx },
-		ConnState:   func(c net.Conn, state http.ConnState) { c.(*Conn).Entered(state) },
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if call, ok := conn.Claim(r); ok {
-				handle(w, r, call)
-			} else if r.Context().Err() == nil {
-				t.Errorf("%s has no call", r.URL)
-			}
-		}),
-	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
-	go func() { _ = server.Serve(listener) }() // it fails once closed
-	t.Cleanup(func() {
-		server.Close()
-		theirs.Close()
-		if synctest.Wait(); listener.lent.Load() != 0 {
-			t.Errorf("%d streams are still lent", listener.lent.Load())
-		}
-	})
+	t.Cleanup(func() { theirs.Close() })
+	l.conns <- ours
 	return theirs
 }
 
-// caller speaks HTTP/2, and gives no window for an answer's body unless told to.
-type caller struct {
-	*http2.Framer
-	// sent counts the calls that the server has read.
-	sent atomic.Int64
-}
-
-func newCaller(conn net.Conn, listens bool) *caller {
-	c := &caller{Framer: http2.NewFramer(conn, nil)}
-	if listens {
-		go func() { _, _ = io.Copy(io.Discard, conn) }()
+// start serves until the test ends, and then checks that nothing stays taken.
+func start(t *testing.T, listener net.Listener, secure *tls.Config, handle func(*Call, *http.Request)) {
+	s := &Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(w.(*Call), r) }),
+		TLS:     secure, Connections: gate.NewConnections(1<<30, 1<<20), Log: slog.New(slog.DiscardHandler),
 	}
-	_, _ = io.WriteString(conn, http2Preface)
-	_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
-	return c
-}
-
-func block(more ...string) []byte {
-	var out bytes.Buffer
-	encoder, fields := hpack.NewEncoder(&out), append([]string{":method", "GET", ":scheme", "http", ":authority", "x", ":path", "/"}, more...)
-	for i := 0; i < len(fields); i += 2 {
-		_ = encoder.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1], Sensitive: true})
-	}
-	return out.Bytes()
-}
-
-// calls sends requests until the server stops reading, and says how many it has read.
-func (c *caller) calls(n int, fields ...string) int {
-	go func() {
-		for i := range n {
-			if c.WriteHeaders(http2.HeadersFrameParam{StreamID: uint32(2*i + 1), BlockFragment: block(fields...), EndHeaders: true, EndStream: true}) != nil {
-				return
-			}
-			c.sent.Add(1)
+	served := make(chan error)
+	go func() { served <- s.Serve(t.Context(), listener, 0) }()
+	t.Cleanup(func() {
+		err := <-served
+		taken := func() int64 { return s.lent.Load() + s.unread.Load() + s.warm.Load() + s.Connections.Used() }
+		for patience := time.Now().Add(time.Minute); taken() != 0 && time.Now().Before(patience); {
+			time.Sleep(time.Millisecond)
 		}
-	}()
-	synctest.Wait()
-	return int(c.sent.Load())
+		if err != nil || taken() != 0 {
+			t.Errorf("%v; %d streams, %d bytes of bodies and %d of connections stay taken", err, s.lent.Load(), s.unread.Load(), s.Connections.Used())
+		}
+	})
 }
 
-func TestOnlyAFewUncoveredCallsAreRead(t *testing.T) {
-	const calls = 1000
-	body := func(w http.ResponseWriter, _ *http.Request, call *Call) { fmt.Fprint(w, "ok"); call.Return(nil) }
-	for name, c := range map[string]struct {
-		handle func(http.ResponseWriter, *http.Request, *Call)
-		fields []string
-		read   int
-	}{
-		"with a body":           {body, nil, mostUncovered},
-		"that net/http refuses": {body, []string{"connection", "illegal"}, mostUncovered},
-		"with headers alone":    {func(_ http.ResponseWriter, _ *http.Request, call *Call) { call.Return(nil) }, nil, calls},
-		"that are covered":      {func(w http.ResponseWriter, r *http.Request, call *Call) { call.Cover(); body(w, r, call) }, nil, calls},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			if read := newCaller(serve(t, c.handle), true).calls(calls, c.fields...); read != c.read {
-				t.Errorf("of calls %s, %d were read, want %d", name, read, c.read)
+func piped(t *testing.T, handle func(*Call, *http.Request)) pipes {
+	listener := pipes{conns: make(chan net.Conn)}
+	start(t, listener, nil, handle)
+	return listener
+}
+
+// inEveryProtocol gives a test net/http's client for each version, with and without TLS.
+func inEveryProtocol(t *testing.T, handle func(*Call, *http.Request), test func(_ *testing.T, _ *http.Client, url string)) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	for i, name := range []string{"HTTP1", "HTTP2", "HTTP1 with TLS", "HTTP2 with TLS"} {
+		t.Run(name, func(t *testing.T) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
 			}
+			transport := lender.Client().Transport.(*http.Transport).Clone()
+			transport.Protocols, transport.ExpectContinueTimeout = new(http.Protocols), time.Hour
+			transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerConnection: 1 << 16, MaxDecoderHeaderTableSize: 100}
+			transport.Protocols.SetHTTP1(i%2 == 0)
+			transport.Protocols.SetHTTP2(i%2 == 1)
+			transport.Protocols.SetUnencryptedHTTP2(i%2 == 1)
+			defer transport.CloseIdleConnections()
+			scheme, secure := "http://", (*tls.Config)(nil)
+			if i >= 2 {
+				scheme, secure = "https://", &tls.Config{Certificates: lender.TLS.Certificates, NextProtos: []string{"h2", "http/1.1"}}
+			}
+			start(t, listener, secure, handle)
+			test(t, &http.Client{Transport: transport, Timeout: time.Minute}, scheme+listener.Addr().String())
 		})
 	}
 }
 
-func TestAnAnswerIsReleasedOnlyOnceItHasGone(t *testing.T) {
-	for name, end := range map[string]func(*caller, net.Conn) error{
-		"read":      func(c *caller, _ net.Conn) error { return c.WriteWindowUpdate(1, 100) },
-		"cancelled": func(c *caller, _ net.Conn) error { return c.WriteRSTStream(1, http2.ErrCodeCancel) },
-		"cut off":   func(_ *caller, conn net.Conn) error { return conn.Close() },
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var released atomic.Int64
-			conn := serve(t, func(w http.ResponseWriter, _ *http.Request, call *Call) {
-				call.Cover()
-				fmt.Fprint(w, "ok")
-				call.Return(func() { released.Add(1) })
-			})
-			c := newCaller(conn, true)
-			if c.calls(1); released.Load() != 0 {
-				t.Error("it was released while it waited for a window")
-			}
-			err := end(c, conn)
-			if synctest.Wait(); released.Load() != 1 {
-				t.Errorf("once %s, it was released %d times: %v", name, released.Load(), err)
-			}
-		})
+func echo(c *Call, r *http.Request) {
+	c.Cover()
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		http.Error(c, err.Error(), http.StatusBadRequest)
+		return
 	}
+	_, _ = c.Write(body[:len(body)/3])
+	if r.Header.Get("Flushes") != "" {
+		c.Flush()
+		defer c.Header().Set(http.TrailerPrefix+"Length", fmt.Sprint(len(body)))
+	}
+	_, _ = c.Write(body[len(body)/3:])
 }
 
-func TestHeadersArriveWholeHoweverTheyAreFramed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		seen := make(chan string, 3)
-		c := newCaller(serve(t, func(_ http.ResponseWriter, r *http.Request, call *Call) {
-			seen <- fmt.Sprint(call.id, r.Header)
-			call.Return(nil)
-		}), true)
-		fields := block("a", "b", streamField, "99")
-		_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: fields, EndHeaders: true, PadLength: 7, Priority: http2.PriorityParam{Weight: 3}})
-		synctest.Wait()
-		_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 3, BlockFragment: fields[:9], PadLength: 7})
-		_ = c.WriteContinuation(3, true, fields[9:])
-		for _, want := range []string{"1 map[A:[b]]", "3 map[A:[b]]"} {
-			if got := <-seen; got != want {
-				t.Errorf("got %s, want %s", got, want)
-			}
-		}
-	})
-}
-
-func TestACallerThatReadsNothingIsNotReadEither(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conn := serve(t, nil)
-		var pings atomic.Int64
-		go func() {
-			for c := newCaller(conn, false); c.WritePing(false, [8]byte{}) == nil; {
-				pings.Add(1)
-			}
-		}()
-		if synctest.Wait(); pings.Load() == 0 || pings.Load() > 4*framesPerWrite {
-			t.Errorf("%d pings were read", pings.Load())
-		}
-	})
-}
-
-// net/http writes in a goroutine of its own, which a busy machine may not run for a long time.
-func TestPingsAreNotReadWhileTheirRepliesWaitForACore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ours, theirs := net.Pipe()
-		s := newStreams(ours, new(atomic.Int64))
-		defer s.close()
-		defer theirs.Close()
-		var pings atomic.Int64
-		go func() { _, _ = io.Copy(io.Discard, theirs) }()
-		go func() { _, _ = io.Copy(io.Discard, plain{s}) }()
-		go func() {
-			for c := http2.NewFramer(theirs, nil); pings.Load() < 1000 && c.WritePing(false, [8]byte{}) == nil; {
-				pings.Add(1)
-			}
-		}()
-		for replies := range int64(3) {
-			if synctest.Wait(); pings.Load() != framesPerWrite+replies {
-				t.Errorf("%d pings were read, with %d replies", pings.Load(), replies)
-			}
-			_ = http2.NewFramer(plain{s}, nil).WritePing(true, [8]byte{})
-		}
-	})
-}
-
-// plain is a connection's frames as net/http reads and writes them.
-type plain struct{ *streams }
-
-func (p plain) Read(b []byte) (int, error)  { return p.read(b) }
-func (p plain) Write(b []byte) (int, error) { return p.write(b) }
-
-func TestNoHTTP1RequestIsWaitedForWithTooManyHeaders(t *testing.T) {
-	const start = "POST / HTTP/1.1\r\nHost: x\r\n"
-	many := strings.Repeat("a:\n", 300)
-	whole := fmt.Sprint(start, "Content-Length: ", len(many), "\r\n\r\n", many)
-	for name, c := range map[string]struct {
-		writes  []string
-		answers int
-	}{
-		"alone":                   {[]string{start + many, "\r\n"}, 0},
-		"after a request":         {[]string{whole, start + many, "\r\n"}, 1},
-		"behind a request":        {[]string{whole + start + many, "\r\n"}, 1},
-		"after blank lines":       {[]string{whole, "\r\n\r\n" + start + many, "\r\n"}, 1},
-		"only bodies with lines":  {[]string{whole, start, "\r\n", whole, whole}, 4},
-		"a few, a line at a time": {append(strings.SplitAfter(start+many[:3*90], "\n"), "\r\n"), 1},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			conn := serve(t, func(_ http.ResponseWriter, r *http.Request, _ *Call) { _, _ = io.Copy(io.Discard, r.Body) })
-			var answers atomic.Int64
-			go func() {
-				for lines := bufio.NewScanner(conn); lines.Scan(); {
-					if lines.Text() == "HTTP/1.1 200 OK" {
-						answers.Add(1)
+func TestBodiesOfAnySizeComeBackWhole(t *testing.T) {
+	inEveryProtocol(t, echo, func(t *testing.T, client *http.Client, url string) {
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for seed := range byte(12) {
+			callers.Go(func() {
+				source := rand.NewChaCha8([32]byte{seed})
+				for random, i := rand.New(source), 0; i < 24; i++ {
+					sent := make([]byte, i&1+random.IntN(1<<random.IntN(21)))
+					_, _ = source.Read(sent)
+					r, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url, bytes.NewReader(sent))
+					if i&1 != 0 {
+						r.ContentLength, r.Trailer = -1, http.Header{"After": {"all"}}
+					}
+					if i&2 != 0 {
+						r.Header.Set("Flushes", "yes")
+					}
+					if i&4 != 0 {
+						r.Header.Set("Expect", "100-continue")
+					}
+					response, err := client.Do(r)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					got, err := io.ReadAll(response.Body)
+					if response.Body.Close(); err != nil || !bytes.Equal(got, sent) || i&2 != 0 && response.Trailer.Get("Length") != fmt.Sprint(len(sent)) {
+						t.Errorf("call %d sent %d bytes, and got %d, %v, %v", i, len(sent), len(got), response.Trailer, err)
 					}
 				}
-			}()
-			for _, text := range c.writes {
-				_, _ = io.WriteString(conn, text) // it may have been closed
-				synctest.Wait()
+			})
+		}
+	})
+}
+
+func TestAParkedCallGoesOnAndNoticesItsCallerLeave(t *testing.T) {
+	parked, woken := make(chan *Call), make(chan struct{}, 9)
+	inEveryProtocol(t, func(c *Call, r *http.Request) {
+		runs, _ := c.Kept().(int)
+		if r.Context().Err() != nil {
+			return
+		}
+		fmt.Fprint(c, runs)
+		c.Flush()
+		c.Park(runs+1, sync.OnceFunc(func() { woken <- struct{}{} }))
+		c.Then(func() { parked <- c })
+		fmt.Fprint(c, "discarded")
+	}, func(t *testing.T, client *http.Client, url string) {
+		response, err := client.Post(url, "text/plain", strings.NewReader("unread"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		go (<-parked).Resume()
+		go (<-parked).Resume()
+		call, got := <-parked, make([]byte, 3)
+		if _, err := io.ReadFull(response.Body, got); string(got) != "012" || len(woken) > 0 {
+			t.Errorf("got %q, %v, and it was woken %d times", got, err, len(woken))
+		}
+		response.Body.Close()
+		<-woken
+		call.Resume()
+	})
+}
+
+func TestARunningCallNoticesItsCallerLeave(t *testing.T) {
+	noticed := make(chan struct{})
+	inEveryProtocol(t, func(c *Call, r *http.Request) {
+		c.Flush()
+		noticed <- <-r.Context().Done()
+	}, func(t *testing.T, client *http.Client, url string) {
+		response, err := client.Get(url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		<-noticed
+	})
+}
+
+func TestAnAnswerThatPanicsIsNotTakenForWhole(t *testing.T) {
+	inEveryProtocol(t, func(c *Call, _ *http.Request) {
+		fmt.Fprint(c, "half")
+		c.Flush()
+		panic("a bug")
+	}, func(t *testing.T, client *http.Client, url string) {
+		response, err := client.Get(url)
+		if err == nil {
+			defer response.Body.Close()
+			_, err = io.ReadAll(response.Body)
+		}
+		if err == nil {
+			t.Error("it came with no error")
+		}
+	})
+}
+
+// hear reads a connection in the background, and gives what has come so far.
+func hear(conn net.Conn) func() string {
+	var heard atomic.Value
+	heard.Store("")
+	go func() {
+		for part := make([]byte, 1<<10); ; {
+			n, err := conn.Read(part)
+			if heard.Store(heard.Load().(string) + string(part[:n])); err != nil {
+				heard.Store(heard.Load().(string) + "(closed)")
+				return
 			}
-			if answers.Load() != int64(c.answers) {
-				t.Errorf("%s: %d answers, want %d", name, answers.Load(), c.answers)
-			}
-		})
+		}
+	}()
+	return func() string {
+		synctest.Wait()
+		return heard.Load().(string)
 	}
+}
+
+const post = "POST / HTTP/1.1\r\nHost: x\r\n"
+
+func TestHTTP1RequestsAsTheyAreWritten(t *testing.T) {
+	many := strings.Repeat("a:\n", 300)
+	whole := fmt.Sprint(post, "Content-Length: ", len(many), "\r\n\r\n", many)
+	for name, c := range map[string]struct{ text, want string }{
+		"pipelined":               {whole + "\r\n" + whole + post + "\r\n", "200 200 200"},
+		"the most headers":        {post + many[:3*99] + "\r\n" + whole, "200 200"},
+		"the longest headers":     {post + "a: " + strings.Repeat("b", MaxHeaderBytes-40) + "\r\n\r\n" + whole, "200 200"},
+		"too many headers":        {whole + post + many, "200 431 closed"},
+		"too long a header":       {post + strings.Repeat("a", MaxHeaderBytes), "431 closed"},
+		"no host":                 {"GET / HTTP/1.1\r\n\r\n", "400 closed"},
+		"a space in a name":       {post + "Content-Length : 5\r\n\r\n" + whole, "400 closed"},
+		"two lengths":             {post + "Content-Length: 5\r\nContent-Length: 6\r\n\r\n" + whole, "400 closed"},
+		"an unknown coding":       {post + "Transfer-Encoding: gzip\r\n\r\n" + whole, "400 closed"},
+		"a broken chunk":          {post + "Transfer-Encoding: chunked\r\n\r\nx\r\n" + whole, "400 closed"},
+		"HTTP/1.0":                {"GET / HTTP/1.0\r\n\r\n" + whole, "200 closed"},
+		"the last":                {post + "Connection: close\r\n\r\n" + whole, "200 closed"},
+		"headers that never end":  {whole + post, "200 closed"},
+		"a body that never ends":  {whole[:len(whole)-1], "400 closed"},
+		"HTTP/2 after a request":  {whole + "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "200 400 closed"},
+		"nothing but blank lines": {strings.Repeat("\r\n", MaxHeaderBytes), "400 closed"},
+	} {
+		for _, inPieces := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.OneByteReader} {
+			synctest.Test(t, func(t *testing.T) {
+				conn := piped(t, echo).dial(t)
+				heard := hear(conn)
+				go func() { _, _ = io.Copy(conn, inPieces(strings.NewReader(c.text))) }()
+				time.Sleep(2 * headerTimeout)
+				var got []string
+				for _, answer := range strings.Split(heard(), "HTTP/1.1 ")[1:] {
+					got = append(got, answer[:3])
+				}
+				if strings.HasSuffix(heard(), "(closed)") {
+					got = append(got, "closed")
+				}
+				if strings.Join(got, " ") != c.want {
+					t.Errorf("%s: got %v, want %s", name, got, c.want)
+				}
+			})
+		}
+	}
+}
+
+func TestALargeChunkOnASlowLineIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := piped(t, echo).dial(t)
+		heard := hear(conn)
+		fmt.Fprint(conn, post, "Transfer-Encoding: chunked\r\n\r\n10000\r\n")
+		for range 512 { // 8 kbit/s
+			time.Sleep(time.Second / 8)
+			_, _ = conn.Write(make([]byte, 128))
+		}
+		if fmt.Fprint(conn, "\r\n0\r\n\r\n"); !strings.HasPrefix(heard(), "HTTP/1.1 200") {
+			t.Errorf("got %.200s", heard())
+		}
+	})
+}
+
+func TestOnlyAConnectionWithNoCallTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := piped(t, func(*Call, *http.Request) { time.Sleep(time.Hour - time.Second) }).dial(t)
+		heard := hear(conn)
+		fmt.Fprint(conn, post, "\r\n")
+		if time.Sleep(time.Hour + IdleTimeout/2); !strings.HasPrefix(heard(), "HTTP/1.1 200") || strings.Contains(heard(), "(closed)") {
+			t.Errorf("after a long call: %s", heard())
+		}
+		if time.Sleep(IdleTimeout); !strings.Contains(heard(), "(closed)") {
+			t.Error("it stays open")
+		}
+	})
+}
+
+func TestTheOldestLaggardsMakeWayAtABoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const extra = 10
+		listener, began := piped(t, echo), time.Now()
+		var all []func() string
+		for range maxLaggards + extra {
+			conn := listener.dial(t)
+			all = append(all, hear(conn))
+			fmt.Fprint(conn, post)
+			time.Sleep(lagAfter / 10)
+		}
+		if time.Sleep(lagAfter); time.Since(began) < safeLag {
+			t.Errorf("the first had only %v", time.Since(began))
+		}
+		for i, heard := range all {
+			if closed := heard() != ""; closed != (i < extra) {
+				t.Fatalf("connection %d is closed: %v", i, closed)
+			}
+		}
+	})
+}
+
+func TestAnInterruptedCallStopsWaitingForItsCaller(t *testing.T) {
+	why, failures := errors.New("revoked"), make(chan error)
+	inEveryProtocol(t, func(c *Call, r *http.Request) {
+		c.Cover()
+		go func() {
+			for r.Context().Err() == nil {
+				if _, now := c.Waited(); now {
+					c.Interrupt(why, 100*time.Millisecond)
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}()
+		var err error
+		if r.Method == http.MethodPost {
+			_, err = io.ReadAll(r.Body)
+		}
+		for err == nil {
+			_, err = c.Write(make([]byte, 1<<20))
+		}
+		failures <- err
+	}, func(t *testing.T, client *http.Client, url string) {
+		withheld, never := io.Pipe()
+		defer never.Close()
+		go func() {
+			if response, err := client.Post(url, "text/plain", withheld); err == nil {
+				response.Body.Close()
+			}
+		}()
+		if err := <-failures; !errors.Is(err, why) {
+			t.Errorf("a read failed with %v", err)
+		}
+		if response, err := client.Get(url); err == nil {
+			defer response.Body.Close()
+		}
+		if err := <-failures; errors.Is(err, ErrStalled) {
+			t.Error("a write waited until it stalled")
+		}
+	})
 }

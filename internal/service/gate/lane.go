@@ -61,13 +61,6 @@ func (l *Lane) Size() int64 { return l.size }
 // Used is how much of the lane is taken.
 func (l *Lane) Used() int64 { return l.used.Load() }
 
-// Crowded reports whether half of the lane is taken, at the size that it has been narrowed to.
-func (l *Lane) Crowded() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return 2*l.Used() >= l.size-l.toSetAside
-}
-
 // Parked is what the shorter calls in line are keeping.
 func (l *Lane) Parked() int64 { return l.shortParked.Load() }
 

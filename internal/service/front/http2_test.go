@@ -1,0 +1,207 @@
+package front
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// caller speaks HTTP/2, and gives no window for an answer's body unless told to.
+type caller struct {
+	*http2.Framer
+	heard []string
+}
+
+func newCaller(conn net.Conn) *caller {
+	c := &caller{Framer: http2.NewFramer(conn, conn)}
+	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(0, nil)
+	go func() {
+		for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
+			switch f := frame.(type) {
+			case *http2.MetaHeadersFrame:
+				c.heard = append(c.heard, f.PseudoValue("status"))
+			case *http2.RSTStreamFrame:
+				c.heard = append(c.heard, f.ErrCode.String())
+			case *http2.GoAwayFrame:
+				c.heard = append(c.heard, "GOAWAY "+f.ErrCode.String())
+			}
+		}
+	}()
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	return c
+}
+
+func block(more ...string) []byte {
+	var out bytes.Buffer
+	encoder := hpack.NewEncoder(&out)
+	for field := range slices.Chunk(append([]string{":method", "POST", ":scheme", "http", ":authority", "x", ":path", "/"}, more...), 2) {
+		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
+	}
+	return out.Bytes()
+}
+
+func (c *caller) call(id uint32, ends bool, fields ...string) error {
+	return c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block(fields...), EndHeaders: true, EndStream: ends})
+}
+
+// untilUnread repeats a write until the server stops reading, and says how many it has read.
+func untilUnread(most uint32, write func(i uint32) error) int {
+	var read atomic.Int64
+	go func() {
+		for i := uint32(0); i < most && write(i) == nil; i++ {
+			read.Add(1)
+		}
+	}()
+	synctest.Wait()
+	return int(read.Load())
+}
+
+func TestOnlyAFewUncoveredCallsAreRead(t *testing.T) {
+	const calls = 1000
+	hang := func(_ *Call, r *http.Request) { <-r.Context().Done() }
+	for name, c := range map[string]struct {
+		handle func(*Call, *http.Request)
+		read   int
+		answer string
+	}{
+		"that hang":                {hang, mostUncovered + 1, ""},
+		"that are covered":         {func(c *Call, r *http.Request) { c.Cover(); hang(c, r) }, calls, ""},
+		"refused, with no window":  {func(c *Call, _ *http.Request) { http.Error(c, "no", http.StatusForbidden) }, calls, "403"},
+		"answered, with no window": {func(c *Call, _ *http.Request) { fmt.Fprint(c, "ok") }, calls, "INTERNAL_ERROR"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := newCaller(piped(t, c.handle).dial(t))
+			read := untilUnread(calls, func(i uint32) error { return client.call(2*i+1, true) })
+			if answers := strings.Join(client.heard, ""); read != c.read || answers != strings.Repeat(c.answer, calls) {
+				t.Errorf("of calls %s, %d were read, want %d; they got %.50s", name, read, c.read, answers)
+			}
+		})
+	}
+}
+
+func TestBodiesThatNoHandlerReadsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newCaller(piped(t, func(c *Call, r *http.Request) { c.Cover(); <-r.Context().Done() }).dial(t))
+		read := untilUnread(1000, func(i uint32) error {
+			_ = client.call(2*i+1, false)
+			return client.WriteData(2*i+1, false, make([]byte, maxFrame))
+		})
+		if want := sharedUnread/2/(maxFrame-ownUnread) + 1; read != want {
+			t.Errorf("%d were read, want %d", read, want)
+		}
+	})
+}
+
+func TestAnAnswerIsReleasedOnlyOnceItHasGone(t *testing.T) {
+	for name, end := range map[string]func(*caller, net.Conn) error{
+		"read": func(c *caller, _ net.Conn) error { return c.WriteWindowUpdate(1, 100) },
+		"let in": func(c *caller, _ net.Conn) error {
+			return c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2})
+		},
+		"cancelled": func(c *caller, _ net.Conn) error { return c.WriteRSTStream(1, http2.ErrCodeCancel) },
+		"cut off":   func(_ *caller, conn net.Conn) error { return conn.Close() },
+		"stalled":   func(*caller, net.Conn) error { time.Sleep(DownloadStall); return nil },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var released atomic.Int64
+			conn := piped(t, func(c *Call, _ *http.Request) {
+				c.Cover()
+				fmt.Fprint(c, "ok")
+				c.Then(func() { released.Add(1) })
+			}).dial(t)
+			c := newCaller(conn)
+			err := c.call(1, true)
+			if synctest.Wait(); released.Load() != 0 {
+				t.Errorf("it was released while it waited for a window: %v", err)
+			}
+			err = end(c, conn)
+			if synctest.Wait(); released.Load() != 1 {
+				t.Errorf("once %s, it was released %d times: %v", name, released.Load(), err)
+			}
+		})
+	}
+}
+
+func TestHTTP2RequestsAsTheyAreFramed(t *testing.T) {
+	type script func(c *caller) []error
+	for name, c := range map[string]struct {
+		send script
+		want string
+	}{
+		"padded and continued": {func(c *caller) []error {
+			return []error{
+				c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block()[:9], PadLength: 7, Priority: http2.PriorityParam{Weight: 3}}),
+				c.WriteContinuation(1, true, block()[9:]), c.WriteRawFrame(0xf0, 0, 1, nil), c.WriteDataPadded(1, true, nil, make([]byte, 9)),
+			}
+		}, "200"},
+		"too many headers": {func(c *caller) []error { return []error{c.call(1, true, slices.Repeat([]string{"a", "b"}, 101)...)} }, "431"},
+		"far too many":     {func(c *caller) []error { return []error{c.call(1, true, slices.Repeat([]string{"a", "b"}, 600)...)} }, "431"},
+		"a header of HTTP/1": {func(c *caller) []error {
+			return []error{c.call(1, false, "connection", "x"), c.WriteData(1, true, nil), c.call(3, true)}
+		}, "PROTOCOL_ERROR 200"},
+		"a name in capitals": {func(c *caller) []error { return []error{c.call(1, true, "A", "b"), c.call(3, true)} }, "PROTOCOL_ERROR 200"},
+		"less than its length": {func(c *caller) []error {
+			return []error{c.call(1, false, "content-length", "2"), c.WriteData(1, true, []byte("a"))}
+		}, "PROTOCOL_ERROR"},
+		"more than its length": {func(c *caller) []error {
+			return []error{c.call(1, false, "content-length", "0"), c.WriteData(1, true, []byte("a"))}
+		}, "PROTOCOL_ERROR"},
+		"data for no stream":        {func(c *caller) []error { return []error{c.WriteData(1, true, nil)} }, "GOAWAY PROTOCOL_ERROR"},
+		"a server's stream":         {func(c *caller) []error { return []error{c.call(2, true)} }, "GOAWAY PROTOCOL_ERROR"},
+		"too wide a window":         {func(c *caller) []error { return []error{c.WriteWindowUpdate(0, 1<<31-1)} }, "GOAWAY FLOW_CONTROL_ERROR"},
+		"too long a frame":          {func(c *caller) []error { return []error{c.WriteData(1, true, make([]byte, maxFrame+1))} }, "GOAWAY FRAME_SIZE_ERROR"},
+		"a continuation of nothing": {func(c *caller) []error { return []error{c.WriteContinuation(1, true, block())} }, "GOAWAY PROTOCOL_ERROR"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := newCaller(piped(t, echo).dial(t))
+			failures := c.send(client)
+			if synctest.Wait(); strings.Join(client.heard, " ") != c.want {
+				t.Errorf("%s: got %v, want %s: %v", name, client.heard, c.want, failures)
+			}
+		})
+	}
+}
+
+func TestACallerThatReadsNothingIsNotReadEither(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := piped(t, nil).dial(t)
+		_, _ = io.WriteString(conn, http2.ClientPreface)
+		c, greeting := http2.NewFramer(conn, nil), make([]byte, 1<<10)
+		_, _ = conn.Read(greeting)
+		_ = c.WriteSettings()
+		_, _ = conn.Read(greeting)
+		if pings := untilUnread(1000, func(uint32) error { return c.WritePing(false, [8]byte{}) }); pings != 1 {
+			t.Errorf("%d pings were read", pings)
+		}
+	})
+}
+
+// FuzzFrames checks that no input crashes the server or leaves anything taken.
+func FuzzFrames(f *testing.F) {
+	var seed bytes.Buffer
+	c := &caller{Framer: http2.NewFramer(&seed, nil)}
+	_ = []error{
+		c.WriteSettings(http2.Setting{ID: http2.SettingHeaderTableSize}), c.call(1, false, "expect", "100-continue"), c.WriteSettingsAck(), c.call(3, false, "content-length", "2"),
+		c.WriteData(3, true, []byte("ab")), c.WriteWindowUpdate(1, 5), c.WritePing(false, [8]byte{}), c.WriteRSTStream(1, 0), c.WriteGoAway(0, 0, nil),
+	}
+	f.Add(http2.ClientPreface + seed.String())
+	f.Add(post + "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\nFlushes: 1\r\n\r\n1\r\na\r\n0\r\n\r\nHEAD / HTTP/1.0\r\n\r\n")
+	f.Fuzz(func(t *testing.T, input string) {
+		conn := piped(t, echo).dial(t)
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		_ = conn.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
+		_, _ = io.WriteString(conn, input)
+	})
+}

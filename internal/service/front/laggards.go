@@ -1,0 +1,57 @@
+package front
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+const (
+	// lagAfter is how long a connection may wait for its caller before it counts as a laggard. Most waits are over by then, and need no lock.
+	lagAfter = 5 * time.Millisecond
+	// maxLaggards in safeLag is the rate at which new connections are taken during a flood.
+	maxLaggards, safeLag = 768, time.Second
+	// uncoveredBytes is the most that a laggard keeps, or a call that is not covered.
+	uncoveredBytes = 64 << 10
+)
+
+// laggards are the connections that wait for their callers with memory that no call has paid for: in a
+// handshake, in the middle of a request's headers, or in a call that is not covered. A new one displaces the oldest.
+type laggards struct {
+	mu   sync.Mutex
+	list list.List // of laggard, the oldest first
+}
+
+type laggard struct {
+	since time.Time
+	cut   func()
+}
+
+func (ls *laggards) add(cut func()) *list.Element {
+	ls.mu.Lock()
+	place := ls.list.PushBack(laggard{time.Now(), cut})
+	if ls.list.Len() > maxLaggards {
+		defer ls.list.Remove(ls.list.Front()).(laggard).cut()
+	}
+	ls.mu.Unlock()
+	return place
+}
+
+func (ls *laggards) remove(place *list.Element) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.list.Remove(place)
+}
+
+// awaitPlace holds new connections in the kernel's queue while they might displace a laggard that has not had safeLag.
+func (ls *laggards) awaitPlace() {
+	for ls.crowded() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (ls *laggards) crowded() bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.list.Len() >= maxLaggards*7/8 && time.Since(ls.list.Front().Value.(laggard).since) < safeLag
+}

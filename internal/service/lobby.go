@@ -1,0 +1,299 @@
+package service
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/watch"
+	"meridian.example/meridian/internal/service/gate"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+const (
+	// A place holds a waiting read with up to placeRequest of headers and body. A longer request takes more places.
+	placeBytes, placeRequest = 6 << 10, 3 << 10
+	// fewPlaces is all that a holder gets once half of the lobby is taken, so that a few holders can't take all of it.
+	fewPlaces = 4
+
+	// A read sleeps for at least minSleep, so that a busy account's news comes in pages.
+	minSleep = 5 * time.Millisecond
+	// One that any command wakes sleeps longer, the more there are. That keeps them all to 2,500 runs a second, and a holder's to a quarter of its allowance.
+	vagueSleep, holdersVagueSleep = 400 * time.Microsecond, time.Duration(4 * callCost * float64(time.Second))
+
+	// maxResumed woken reads run at a time, so that news for everyone takes little memory, and leaves cores for payments.
+	// One that takes over resumedFor is waiting for something, and no longer counts.
+	maxResumed, resumedFor = 64, 100 * time.Millisecond
+)
+
+var errNoWaiting = &rpc.Problem{Reason: api.ReasonOverloaded, Message: "as many reads are waiting at this replica as it has room for; try another, or again in a second", RetryAfter: time.Second}
+
+// lobby has the reads that wait for news. It runs those that are woken, taking tokens in turn.
+type lobby struct {
+	places      int
+	short       memory.Short
+	connections *gate.Connections
+
+	mu                           sync.Mutex
+	waiters                      map[*waiter]struct{}
+	parties                      map[token.ID]*party
+	turns                        []*party
+	taken, resumed, vagueParties int
+	// expires is no later than the first of the tokens expires, unless it is zero.
+	expires time.Time
+	// closed is why no read may wait any more.
+	closed *rpc.Problem
+}
+
+// party is one token's part of the lobby.
+type party struct {
+	limits                 *limits
+	places, vague, resumed int
+	woken                  []*waiter
+	hasTurn                bool
+}
+
+// waiter is what is kept of a read from one run of its handler to the next.
+type waiter struct {
+	lobby      *lobby
+	call       exchange
+	connection *gate.Connection
+	claims     *token.Claims
+	limits     *limits
+	ended      atomic.Pointer[rpc.Problem]
+
+	// These belong to the handler. until is the end of the wait, and deadline the caller's.
+	request                proto.Message
+	progress               any
+	began, until, deadline time.Time
+	index                  *watch.Index
+	watch                  watch.Watch
+	vague                  bool
+
+	// The rest is guarded by the lobby's lock.
+	party        *party
+	places       int
+	asleep, news bool
+	notBefore    time.Time
+	timer        *time.Timer
+}
+
+func (l *lobby) newWaiter(c *caller) *waiter {
+	w := &waiter{lobby: l, call: c.call, connection: c.connection, claims: c.Claims, limits: c.share.limits, began: c.began}
+	w.watch.Wake = w.wake
+	return w
+}
+
+// takePlaces makes sure that the waiter has the places for a request of so many bytes.
+func (w *waiter) takePlaces(request int64) *rpc.Problem {
+	l := w.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	more := int(request-placeRequest+2*placeBytes-1)/placeBytes - w.places
+	if more <= 0 || l.closed != nil {
+		return l.closed
+	}
+	p, room := l.parties[w.claims.ID], l.places
+	if p == nil {
+		p = &party{limits: w.limits}
+	}
+	if !w.connection.Waited() { // a newcomer must not take the place of one that is between two calls
+		room = l.short.Cut(l.places - l.places/32)
+	}
+	crowded := func() bool { return 2*l.taken >= l.short.Cut(l.places) || l.connections.Crowded() }
+	switch {
+	case p.places+more > w.limits.waiting:
+		return w.limits.overShare()
+	case l.taken+more > room, w.limits.public && p.places+more > fewPlaces && crowded(), w.party == nil && !w.connection.Wait():
+		return errNoWaiting
+	}
+	l.parties[w.claims.ID], l.waiters[w], w.party = p, struct{}{}, p
+	l.expires = earlier(w.claims.Expires, l.expires)
+	l.taken, p.places, w.places = l.taken+more, p.places+more, w.places+more
+	return nil
+}
+
+// listen has the waiter woken by the next change to a topic.
+func (w *waiter) listen(index *watch.Index, topic watch.Topic) {
+	w.lobby.mu.Lock()
+	w.news = false
+	w.lobby.mu.Unlock()
+	w.index, w.vague = index, topic == watch.Anything
+	index.Add(&w.watch, topic)
+}
+
+// sleep follows a run that has parked the call.
+func (w *waiter) sleep() {
+	l, p, least := w.lobby, w.party, minSleep
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w.vague {
+		l.countVague(p, 1)
+		// Every token gets an equal part of the runs, so one with thousands of such reads slows only its own.
+		if least += time.Duration(p.vague*l.vagueParties) * vagueSleep; p.limits.public {
+			least = max(least, time.Duration(p.vague)*holdersVagueSleep)
+		}
+	}
+	w.asleep = true
+	due := earlier(w.until, w.deadline)
+	if w.notBefore = earlier(time.Now().Add(least), due); w.ended.Load() != nil {
+		due = time.Now()
+	} else if w.news {
+		due = w.notBefore
+	}
+	if w.timer == nil {
+		w.timer = time.AfterFunc(time.Until(due), w.wake)
+	} else {
+		w.timer.Reset(time.Until(due))
+	}
+}
+
+func (l *lobby) countVague(p *party, by int) {
+	l.vagueParties += min(p.vague+by, 1) - min(p.vague, 1)
+	p.vague += by
+}
+
+func (w *waiter) wake() {
+	l := w.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w.news = true; !w.asleep {
+		return
+	}
+	if early := time.Until(w.notBefore); early > 0 && w.ended.Load() == nil {
+		w.timer.Reset(early)
+		return
+	}
+	if w.timer.Stop(); w.vague {
+		l.countVague(w.party, -1)
+	}
+	w.asleep, w.party.woken = false, append(w.party.woken, w)
+	l.dispatch(w.party)
+}
+
+// dispatch gives a party a turn if it needs one, and runs the reads whose turn has come. The caller holds the lock.
+func (l *lobby) dispatch(p *party) {
+	for {
+		if !p.hasTurn && len(p.woken) > 0 && p.resumed < p.limits.resumed {
+			p.hasTurn, l.turns = true, append(l.turns, p)
+		}
+		if len(l.turns) == 0 || l.resumed == maxResumed {
+			return
+		}
+		p = shift(&l.turns)
+		p.hasTurn, p.resumed, l.resumed = false, p.resumed+1, l.resumed+1
+		go l.resume(shift(&p.woken))
+	}
+}
+
+func shift[T any](queue *[]*T) *T {
+	first := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return first
+}
+
+func (l *lobby) resume(w *waiter) {
+	free := func(ofLobby, ofParty int) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.resumed, w.party.resumed = l.resumed-ofLobby, w.party.resumed-ofParty
+		l.dispatch(w.party)
+	}
+	overdue := time.AfterFunc(resumedFor, func() { free(1, 0) })
+	if w.call.Resume(); overdue.Stop() {
+		free(1, 1)
+	} else {
+		free(0, 1)
+	}
+}
+
+// leave follows the last run.
+func (w *waiter) leave() {
+	if w.index != nil {
+		w.index.Remove(&w.watch)
+	}
+	if w.party == nil {
+		return
+	}
+	w.connection.End(w.limits.owner(w.claims.ID))
+	l := w.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.waiters, w)
+	if l.taken, w.party.places = l.taken-w.places, w.party.places-w.places; w.party.places == 0 {
+		delete(l.parties, w.claims.ID)
+	}
+}
+
+// end has the read fail, and reports whether that is the first reason given.
+func (w *waiter) end(why *rpc.Problem) bool {
+	defer w.wake()
+	return w.ended.CompareAndSwap(nil, why)
+}
+
+func (l *lobby) all() []*waiter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.AppendSeq(make([]*waiter, 0, len(l.waiters)), maps.Keys(l.waiters))
+}
+
+// hasExpired reports whether a token may have expired since it was last asked.
+func (l *lobby) hasExpired(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.expires.IsZero() || now.Before(l.expires) {
+		return false
+	}
+	l.expires = time.Time{}
+	for w := range l.waiters {
+		if now.Before(w.claims.Expires) {
+			l.expires = earlier(w.claims.Expires, l.expires)
+		}
+	}
+	return true
+}
+
+// use gives the number of reads, and the places that they have.
+func (l *lobby) use() (reads, places int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiters), l.taken
+}
+
+// close ends every read, and lets no more wait.
+func (l *lobby) close(why *rpc.Problem) {
+	l.mu.Lock()
+	l.closed = why
+	l.mu.Unlock()
+	for _, w := range l.all() {
+		w.end(why)
+	}
+}
+
+// shed ends a fiftieth of the reads, until the lobby is only an eighth full. They are let in while the
+// heap has room, and would otherwise keep it for ever. Tokens that have many lose theirs first.
+func (l *lobby) shed() {
+	var first, rest []*waiter
+	l.mu.Lock()
+	left := min(l.taken/50, l.taken-l.places/8)
+	for w := range l.waiters {
+		if w.party.places > fewPlaces {
+			first = append(first, w)
+		} else if len(rest) < left {
+			rest = append(rest, w)
+		}
+	}
+	l.mu.Unlock()
+	for _, w := range append(first, rest...) {
+		if left > 0 && w.end(errNoWaiting) {
+			left--
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package service
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/watch"
+	"meridian.example/meridian/internal/service/gate"
+)
+
+func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
+	for name, connect := range map[string]func(*shares) *gate.Connection{"in the lobby": (*shares).uncounted, "among the connections": (*shares).connect} {
+		ss := newShares()
+		begins := func(id token.ID) bool {
+			who := enterOn(ss, connect(ss), id, token.Holder, classStream)
+			if !who.unwelcome && waits(who) {
+				return true
+			}
+			who.leave()
+			return false
+		}
+		for id := range token.ID(100) {
+			for begins(id + 1) {
+				continue
+			}
+		}
+		for id := range token.ID(4000) {
+			if !begins(id + 1000) {
+				t.Fatalf("only %d others have room %s", id, name)
+			}
+		}
+	}
+}
+
+func TestNoNewcomerTakesThePlaceOfAHolderBetweenTwoCalls(t *testing.T) {
+	for _, connect := range []func(*shares) *gate.Connection{(*shares).uncounted, (*shares).connect} {
+		ss := newShares()
+		own := connect(ss)
+		first := enterOn(ss, own, 1, token.Holder, classRead)
+		waits(first)
+		first.leave()
+		for id := token.ID(2); waits(enterOn(ss, connect(ss), id, token.Holder, classRead)); id++ {
+			continue
+		}
+		if !waits(enterOn(ss, own, 1, token.Holder, classRead)) {
+			t.Error("it has lost its place")
+		}
+	}
+}
+
+func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
+	ss := newShares()
+	var gateways, holders []*caller
+	for i := range token.ID(3000) {
+		gateways = append(gateways, enterOn(ss, ss.uncounted(), 1, token.Gateway, classStream))
+		holders = append(holders, enterOn(ss, ss.uncounted(), i+2, token.Holder, classStream))
+		if !waits(gateways[i]) || !waits(holders[i]) {
+			t.Fatal("a read has no room")
+		}
+	}
+	shed := func(sweeps int) {
+		ended := func(who *caller) bool {
+			if who.waiter.ended.Load() != nil {
+				who.leave()
+			}
+			return who.waiter.ended.Load() != nil
+		}
+		for range sweeps {
+			ss.room.lobby.shed()
+			gateways, holders = slices.DeleteFunc(gateways, ended), slices.DeleteFunc(holders, ended)
+		}
+	}
+	if shed(1); len(gateways) != 2880 || len(holders) != 3000 {
+		t.Errorf("one sweep left %d of the gateway's, and %d of the holders'", len(gateways), len(holders))
+	}
+	if shed(300); len(gateways) > fewPlaces || len(gateways)+len(holders) != ss.room.lobby.places/8 {
+		t.Errorf("in the end %d of the gateway's are left, and %d of the holders'", len(gateways), len(holders))
+	}
+}
+
+// asleep parks a read of a topic, each of whose runs calls run and parks it again, until its wait is over.
+func asleep(ss *shares, index *watch.Index, id token.ID, role token.Role, topic watch.Topic, run func()) {
+	who := enterOn(ss, ss.uncounted(), id, role, classRead)
+	waits(who)
+	w := who.waiter
+	w.until = time.Now().Add(api.MaxWait)
+	who.call.(*playedCall).resume = func() {
+		if w.listen(index, topic); time.Now().Before(w.until) {
+			run()
+			w.sleep()
+		}
+	}
+	w.listen(index, topic)
+	w.sleep()
+}
+
+func TestOnlyTheReadsOfAChangedAccountRun(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		ss, index := newShares(), new(watch.Index)
+		var runs [100]atomic.Int64
+		for i := range runs {
+			asleep(ss, index, token.ID(i+1), token.Holder, watch.Topic(i), func() { runs[i].Add(1) })
+		}
+		for range 1000 {
+			index.Changed(watch.Anything)
+			index.Changed(7)
+			time.Sleep(time.Millisecond)
+		}
+		for i := range runs {
+			if got := runs[i].Load(); i != 7 && got != 0 || i == 7 && (got < 150 || got > int64(time.Second/minSleep)) {
+				t.Errorf("read %d ran %d times", i, got)
+			}
+		}
+	})
+}
+
+func TestOtherTokensWokenReadsHoldUpNoHoldersNews(t *testing.T) {
+	for name, c := range map[string]struct {
+		reads, tokens int
+		each, limit   time.Duration
+	}{
+		"a gateway's many": {5000, 1, time.Millisecond, 0},
+		"stuck holders'":   {100, 100, 20 * time.Second, resumedFor},
+	} {
+		inFakeTime(t, func(t *testing.T) {
+			ss, index := newShares(), new(watch.Index)
+			for i := range c.reads {
+				asleep(ss, index, token.ID(i%c.tokens+2), token.Gateway, 1, func() { time.Sleep(c.each) })
+			}
+			var heard atomic.Bool
+			asleep(ss, index, 1, token.Holder, 2, func() { heard.Store(true) })
+			time.Sleep(time.Second)
+			index.Changed(1)
+			index.Changed(2)
+			time.Sleep(c.limit)
+			if synctest.Wait(); !heard.Load() {
+				t.Errorf("%s reads hold it up", name)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestReadsThatAnyCommandWakesAreRationed(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		ss, index := newShares(), new(watch.Index)
+		var many, one atomic.Int64
+		for range 2000 {
+			asleep(ss, index, 1, token.Gateway, watch.Anything, func() { many.Add(1) })
+		}
+		asleep(ss, index, 2, token.Auditor, watch.Anything, func() { one.Add(1) })
+		for range 10_000 {
+			index.Changed(watch.Anything)
+			time.Sleep(time.Millisecond)
+		}
+		if many.Load() > 25_000 || one.Load() < 1000 {
+			t.Errorf("in 10 s a gateway's ran %d times, and another token's one %d times", many.Load(), one.Load())
+		}
+	})
+}
