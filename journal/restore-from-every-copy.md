@@ -102,5 +102,5 @@ its digest was outvoted, or by appending their entries. A payment that the vault
 | A halted leader sends entries only to replicas that have taken some from it, and admits nobody | Chosen. It needs no new message. A leader that has just started sends none until it has replayed its disk, since the halt may be there. A halted replica gives up no data either, since it may have served while the vault was away |
 
 Before the halt, as while the vault is out of reach, only the logs can show the fork. A follower now exits if its leader's append differs from an entry that it has committed, in term or in command.
-That misses old disks that have gone on for so long without their vault that the two logs no longer overlap. The leader's snapshot then looks like any other to the returning replica.
-Closing that would take a hash of the whole log in each snapshot, with its value at every election.
+Old disks can go on for so long that the two logs no longer overlap. So it also exits if it is offered a snapshot that lacks one of its own shipping marks, which is the rule that a restore uses.
+Such a fork is not seen at an outpost that has no vault, or whose vault got no mark between the old disks and the fuller one.

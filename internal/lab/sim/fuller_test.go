@@ -18,7 +18,7 @@ func TestAFullerReplicaThatReturnsToOldDisksKeepsItsData(t *testing.T) {
 	for _, c := range []struct{ overtaken, halted, restarted bool }{
 		{halted: true}, {halted: true, restarted: true},
 		{halted: true, overtaken: true}, {halted: true, overtaken: true, restarted: true},
-		{},
+		{}, {overtaken: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			w := vaultedWorld(t)

@@ -125,6 +125,9 @@ func (r *replica) startTransfers(s *stored) {
 		Arriving: func(from int) uint64 { return r.g.arriving(from, LaneBulk) },
 		List: func() ([]transfer.File, error) {
 			s, err := f.readSnapshot(f.path(offeredName))
+			if err == nil && c.Continues != nil && s.point.Index > 0 {
+				err = c.Continues(s.forMachine())
+			}
 			if err != nil {
 				return nil, err
 			}
