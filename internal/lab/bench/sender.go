@@ -73,7 +73,12 @@ func (s *sender) await(due time.Time) bool {
 }
 
 func (s *sender) send(t ticket) error {
-	s.compose(t)
+	if s.resend != nil {
+		s.again[t.home], t.payments = s.resend.draw(s.again[t.home], t.home, t.payments), 0
+	}
+	if s.compose(t); len(s.requests) == 0 {
+		return nil
+	}
 	sent := time.Now()
 	if t.due.IsZero() {
 		t.due = sent
@@ -177,6 +182,9 @@ func (s *sender) record(t ticket, answers []*api.Answer, final entry.Position) e
 			s.rig.checker.Retried(r.key, *r.first, answer)
 			continue
 		}
+		if s.remember != nil {
+			s.remember.add(t.home, request{r.Payment, r.key, new(answer)})
+		}
 		if r.Twice {
 			s.again[t.home] = append(s.again[t.home], request{r.Payment, r.key, new(answer)})
 		}
@@ -188,6 +196,9 @@ func (s *sender) record(t ticket, answers []*api.Answer, final entry.Position) e
 		}
 	}
 	s.outposts[t.home].answered(t.due, len(s.receipts), t.payments-len(s.receipts), len(answers)-t.payments)
+	if s.timed != nil {
+		s.timed(t.home, t.due)
+	}
 	if len(s.receipts) == 0 {
 		return nil
 	}

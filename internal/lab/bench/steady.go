@@ -92,6 +92,8 @@ func (r *rig) switchDark(action string) error {
 	return r.faults(action, r.options.Dark)
 }
 
+var leaderFaults = []struct{ action, undo string }{{"kill", "restart"}, {"pause", "resume"}}
+
 // failLeaders spreads its faults over the load. Each is undone halfway to the
 // next, so a gap also covers the old leader's return.
 func (r *rig) failLeaders(l *load, lasting time.Duration) error {
@@ -104,7 +106,7 @@ func (r *rig) failLeaders(l *load, lasting time.Duration) error {
 	victims := min(len(r.sites), max(1, int(lasting/shortestTurn-1)/2))
 	turn := lasting / time.Duration(2*victims+1)
 	due := l.began.Add(turn / 2)
-	for _, f := range []struct{ action, undo string }{{"kill", "restart"}, {"pause", "resume"}} {
+	for _, f := range leaderFaults {
 		var worst time.Duration
 		var each Figures
 		for home := range r.outposts() {
