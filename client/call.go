@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -87,9 +88,13 @@ func (c *call) Receive(into any) error {
 	failure, backoff, silence := notSent(c.ctx), minBackoff, firstSilence
 	var limited time.Duration // the longest that a replica has held this call before turning it away for its share
 	for n := 1; c.ctx.Err() == nil && c.client.ctx.Err() == nil && c.gathered.beginAttempt(); n++ {
+		leave := c.enterWindow(deadline)
+		if leave == nil {
+			return failure.endedBy(cmp.Or(c.ctx.Err(), c.client.ctx.Err(), context.DeadlineExceeded))
+		}
 		to, start := router.pick(), time.Now()
 		problem := c.attempt(to, response, start, deadline, hold, silence)
-		if problem == nil {
+		if leave(problem == nil, time.Since(start)); problem == nil {
 			router.noteReached()
 			c.report(to, start, response, nil)
 			return nil
@@ -138,6 +143,22 @@ func (c *call) Receive(into any) error {
 		rpc.Pause(c.ctx, wait)
 	}
 	return failure.endedBy(c.ctx.Err())
+}
+
+// enterWindow waits for the call's turn, if it is a large batch. It gives nil if the call or the client ended first.
+func (c *call) enterWindow(deadline time.Time) (leave func(answered bool, took time.Duration)) {
+	batch, _ := c.request.(*api.PayBatchRequest)
+	rows, w := len(batch.GetPayments()), c.client.window
+	if rows < leastWindowedRows || c.gathered != nil { // the senders are a limit already
+		return func(bool, time.Duration) {}
+	}
+	ctx, cancel := context.WithDeadline(c.ctx, deadline)
+	defer cancel()
+	defer context.AfterFunc(c.client.ctx, cancel)()
+	if !w.enter(ctx, rows) {
+		return nil
+	}
+	return func(answered bool, took time.Duration) { w.leave(rows, answered, took) }
 }
 
 var (

@@ -74,6 +74,7 @@ type Client struct {
 
 	config   Config
 	router   *router
+	window   *window
 	payments chan *pendingPayment
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
@@ -102,7 +103,7 @@ func New(config Config) (*Client, error) {
 	if config.Timeout <= 0 {
 		config.Timeout = DefaultTimeout
 	}
-	c := &Client{config: config}
+	c := &Client{config: config, window: newWindow()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.router = newRouter(c.ctx, config, endpoints)
 	c.LedgerClient = apiconnect.NewLedgerClient(connect.NewClient(transport{c}))

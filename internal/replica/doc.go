@@ -18,6 +18,7 @@
 // The parts, each in the file of its name:
 //
 //	proposer    gathers clients' batches into commands
+//	retries     lets the retry of a batch wait for its first attempt
 //	stepper     proposes the steps, which take in what the links have brought
 //	controller  says whether this replica may propose, and commits control commands
 //	machine     applies committed commands to the ledger

@@ -32,6 +32,7 @@ type Replica struct {
 	group      groupRef
 	links      *link.Links
 	proposer   *proposer
+	retries    *retries
 	stepper    *stepper
 	controller *controller
 	digests    *digests

@@ -58,6 +58,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		loop: proposing, chores: chores, now: now, state: state,
 		inDoubt: r.time.inDoubt, mayPropose: r.controller.mayPropose, propose: group.propose, proposeUrgent: group.proposeUrgent, confirmOutcome: r.controller.confirmOutcome,
 	})
+	r.retries = &retries{proposer: r.proposer, answer: r.answerByReading, underWay: map[uint64]*firstAttempt{}}
 	r.closer = newCloser(closings, &closer{
 		place: here, state: state, random: c.Runtime.Uint64, wall: r.time.wall,
 		commit: r.controller.commit, check: r.Check,

@@ -26,8 +26,10 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 		done(ledger.Receipt{}, err)
 	case proposal.Size() == 0:
 		r.answerByReading(proposal.Receipt, done)
-	default:
+	case proposal.Size() < leastSharedBytes:
 		r.proposer.submit(proposal, b.Prompt, isUrgent(b), done)
+	default:
+		r.retries.submit(proposal, b.Prompt, done)
 	}
 }
 

@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/ledger"
 )
 
 // peerFaults each leave a majority of m's outpost well.
@@ -135,19 +133,4 @@ func (w *World) requireEveryReplicaReady() {
 			})
 		})
 	}
-}
-
-// A starved outpost answers later than its callers wait, so they send their batches again. It keeps every copy, and
-// journal/bugs/n6-starved-outpost-collapses.md shows what that does on real processes.
-func TestKnownIssueRetriesOfOneBatchFillAStarvedLeadersQueue(t *testing.T) {
-	w := CalmWorld(t)
-	leader, _, _ := w.Roles(Far)
-	for _, m := range w.Outposts[Far] {
-		m.hang("apply")
-	}
-	batch := w.Bulk(Far, 4000)
-	for range 60 {
-		leader.Replica.SubmitAsync(batch, func(ledger.Receipt, error) {})
-	}
-	knowntest.ExpectFailure(t, !leader.Replica.Overloaded(), "copies of one batch leave no room for any other payment")
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -57,6 +58,16 @@ func encodeRequest(buf *[]byte, to Endpoint, call *Call) ([]byte, *Problem) {
 	return b, nil
 }
 
+// asHTTPRequest reads back what encodeRequest wrote, so that a call has the same headers over HTTP/2.
+func asHTTPRequest(ctx context.Context, encoded []byte) (*http.Request, error) {
+	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(encoded), len(encoded)))
+	if err != nil {
+		return nil, err
+	}
+	request.URL.Scheme, request.URL.Host, request.RequestURI = "https", request.Host, ""
+	return request.WithContext(ctx), nil
+}
+
 // response is an HTTP response, with only the headers that matter here.
 type response struct {
 	status int
@@ -84,23 +95,15 @@ func readResponse(in *bufio.Reader) (r response, err error) {
 	}
 	length, chunked := -1, false
 	err = readHeaders(in, func(name, value []byte) {
-		is := func(header string) bool { return len(name) == len(header) && bytes.EqualFold(name, []byte(header)) }
 		switch {
-		case is("Content-Length"):
+		case isHeader(name, "Content-Length"):
 			if n, err := strconv.Atoi(string(value)); err == nil {
 				length = n
 			}
-		case is("Transfer-Encoding"):
+		case isHeader(name, "Transfer-Encoding"):
 			chunked = true
-		case is("Content-Type"):
-			r.proto = string(value) == ContentType
-		case is("Connection"):
-			r.last = r.last || bytes.EqualFold(value, []byte("close"))
-		case is(HeaderLeader):
-			r.leader = string(value)
-		case is("Retry-After"):
-			seconds, _ := strconv.ParseUint(string(value), 10, 16) // a date counts as no advice
-			r.retryAfter = time.Duration(seconds) * time.Second
+		default:
+			r.readHeader(name, value)
 		}
 	})
 	switch {
@@ -120,6 +123,25 @@ func readResponse(in *bufio.Reader) (r response, err error) {
 		_, err = io.ReadFull(in, r.body)
 	}
 	return r, err
+}
+
+func isHeader(name []byte, header string) bool {
+	return len(name) == len(header) && bytes.EqualFold(name, []byte(header))
+}
+
+// readHeader takes in a header that is not about the body's length.
+func (r *response) readHeader(name, value []byte) {
+	switch {
+	case isHeader(name, "Content-Type"):
+		r.proto = string(value) == ContentType
+	case isHeader(name, "Connection"):
+		r.last = r.last || bytes.EqualFold(value, []byte("close"))
+	case isHeader(name, HeaderLeader):
+		r.leader = string(value)
+	case isHeader(name, "Retry-After"):
+		seconds, _ := strconv.ParseUint(string(value), 10, 16) // a date counts as no advice
+		r.retryAfter = time.Duration(seconds) * time.Second
+	}
 }
 
 func readHeaders(in *bufio.Reader, each func(name, value []byte)) error {

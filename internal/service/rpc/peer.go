@@ -13,13 +13,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
 )
 
 const (
 	maxConns = 1024 // to one replica; further calls wait for one
 	// After a failover, a busy caller has a thousand calls for a replica to which it has no connection. A handshake costs as much
-	// as dozens of calls, so most of them had better wait for a connection that another has opened (journal/sick-machines.md).
-	maxDials = 32
+	// as dozens of calls. So once shareFrom dials are under way, payments share one connection (journal/failures-at-peak.md).
+	// Once maxDials are, other calls wait for a connection that another has opened.
+	shareFrom, maxDials = 2, 32
+	// maxSharedBytes is far below the window of an HTTP/2 stream, so such a request never waits to be sent.
+	maxSharedBytes = 4 << 10
 	// DialTimeout is for TCP and TLS together, unless a call allows more.
 	DialTimeout = 2 * time.Second
 	maxIdle     = time.Minute // shorter than the server's, which would close under a new call
@@ -42,6 +46,8 @@ type Peer struct {
 	// dials has a place for each dial under way, and freed passes a connection to a call that waits for one.
 	dials chan struct{}
 	freed chan *conn
+	// shared is used only with TLS.
+	shared shared
 	// dialFor is DialTimeout, except in tests.
 	dialFor time.Duration
 
@@ -58,6 +64,10 @@ func NewPeer(to Endpoint, config *tls.Config) *Peer {
 			p.tls = new(tls.Config)
 		}
 		p.tls.NextProtos = []string{"http/1.1"}
+		if p.tls.ServerName == "" {
+			p.tls.ServerName, _, _ = net.SplitHostPort(to.Address)
+		}
+		p.shared.dial = p.dialShared
 	}
 	return p
 }
@@ -120,28 +130,75 @@ func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Prob
 		return "", problem
 	}
 	call.movedAt = time.Now()
-	c, err := p.acquire(ctx, call)
-	if _, ok := errors.AsType[x509.HostnameError](err); ok {
-		return "", Problemf(ReasonUntrusted, "%s: %v; call the replica by its address in the network file", p.Address, err)
-	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		return "", Problemf(ReasonUntrusted, "%s: %v; give the network's CA certificate", p.Address, err)
-	} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
-		return "", Problemf(ReasonUntrusted, "%s does not speak TLS; for a replica on loopback, leave out https://", p.Address)
-	} else if err != nil {
-		return "", Problemf(api.ReasonUnreachable, "%s: %v", p.Address, err)
+	c, err := p.acquire(ctx, call, p.tls != nil && paysOnly(call) && len(request) <= maxSharedBytes)
+	if errors.Is(err, errCrowded) {
+		if leader, problem, settled := p.doShared(ctx, call, request); settled {
+			return leader, problem
+		}
+		c, err = p.acquire(ctx, call, false)
+	}
+	if err != nil {
+		return "", p.notReached(err)
 	}
 	r, err := c.exchange(ctx, call, request)
 	p.release(c, err == nil && !r.last)
+	return p.outcome(call, &r, err)
+}
+
+// doShared makes a call on the shared connection. It reports false, having sent nothing, if that can't take the call.
+func (p *Peer) doShared(ctx context.Context, call *Call, request []byte) (leader string, problem *Problem, settled bool) {
+	c := p.shared.join(max(p.dialFor, call.DialFor))
+	if c == nil {
+		return "", nil, false
+	}
+	watched, stop := call.watch(ctx)
+	defer stop()
+	if err := c.reserve(watched); err != nil {
+		p.shared.leave(c, ctx.Err() == nil)
+		return "", p.notReached(err), !errors.Is(err, errNoSharing)
+	}
+	r, err := c.exchange(watched, request)
+	p.shared.leave(c, err != nil && ctx.Err() == nil)
+	leader, problem = p.outcome(call, &r, err)
+	return leader, problem, true
+}
+
+// notReached explains why a call got no connection.
+func (p *Peer) notReached(err error) *Problem {
+	if _, ok := errors.AsType[x509.HostnameError](err); ok {
+		return Problemf(ReasonUntrusted, "%s: %v; call the replica by its address in the network file", p.Address, err)
+	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return Problemf(ReasonUntrusted, "%s: %v; give the network's CA certificate", p.Address, err)
+	} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+		return Problemf(ReasonUntrusted, "%s does not speak TLS; for a replica on loopback, leave out https://", p.Address)
+	}
+	return Problemf(api.ReasonUnreachable, "%s: %v", p.Address, err)
+}
+
+// outcome is that of a call that may have been sent.
+func (p *Peer) outcome(call *Call, r *response, err error) (leader string, _ *Problem) {
 	if err != nil {
 		return "", Problemf(api.ReasonUnknown, "no answer from %s: %v", p.Address, err)
 	}
 	return r.leader, r.decode(call.Response)
 }
 
-func (p *Peer) acquire(ctx context.Context, call *Call) (*conn, error) {
+// paysOnly reports whether a call is of payments, whose answers are as small as they are. Call.Silence can't be judged
+// on the shared connection, so it carries no call that may have a long answer.
+func paysOnly(call *Call) bool {
+	return call.Procedure == apiconnect.LedgerPayProcedure || call.Procedure == apiconnect.LedgerPayBatchProcedure
+}
+
+// errCrowded tells a call that may share a connection to do so.
+var errCrowded = errors.New("other calls are waiting for connections")
+
+func (p *Peer) acquire(ctx context.Context, call *Call, mayShare bool) (*conn, error) {
 	select {
 	case p.slots <- struct{}{}:
 	default:
+		if mayShare {
+			return nil, errCrowded
+		}
 		if err := p.awaitSlot(ctx, call); err != nil {
 			return nil, err
 		}
@@ -151,6 +208,10 @@ func (p *Peer) acquire(ctx context.Context, call *Call) (*conn, error) {
 			return c, nil
 		}
 		c.close()
+	}
+	if mayShare && len(p.dials) >= shareFrom {
+		<-p.slots
+		return nil, errCrowded
 	}
 	c, err := p.connect(ctx, call)
 	if err != nil {
@@ -214,15 +275,21 @@ func (p *Peer) dial(ctx context.Context, call *Call) (*conn, error) {
 	if p.tls == nil {
 		return c, nil
 	}
-	config := p.tls.Clone()
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(p.Address)
-	}
-	if err := c.secure(ctx, config); err != nil {
+	if err := c.secure(ctx, p.tls); err != nil {
 		c.close()
 		return nil, err
 	}
 	return c, nil
+}
+
+func (p *Peer) dialShared(ctx context.Context) (*tls.Conn, error) {
+	config := p.tls.Clone()
+	config.NextProtos = []string{"h2", "http/1.1"}
+	c, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", p.Address)
+	if err != nil {
+		return nil, err
+	}
+	return c.(*tls.Conn), nil
 }
 
 func (p *Peer) take() *conn {

@@ -14,7 +14,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
-	"meridian.example/meridian/internal/base/knowntest"
 )
 
 func TestABurstOfCallsSharesFewHandshakes(t *testing.T) {
@@ -52,38 +51,6 @@ func TestABurstOfCallsSharesFewHandshakes(t *testing.T) {
 	}
 }
 
-// After a failover a busy client has hundreds of calls at once for a replica to which it has no connection.
-func TestKnownIssueEachCallOfABurstCostsAHandshake(t *testing.T) {
-	const calls = 64
-	var handshakes atomic.Int64
-	var arrived, callers sync.WaitGroup
-	arrived.Add(calls)
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		arrived.Done()
-		arrived.Wait() // as for one commit
-		w.Header().Set("Content-Type", "application/proto")
-	}))
-	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		handshakes.Add(1)
-		return nil, nil
-	}}
-	server.StartTLS()
-	defer server.Close()
-	p := NewPeer(Endpoint{Address: server.Listener.Addr().String(), TLS: true}, server.Client().Transport.(*http.Transport).TLSClientConfig)
-	defer p.Close()
-	p.dialFor = time.Minute
-	for range calls {
-		callers.Go(func() {
-			call := &Call{Procedure: apiconnect.LedgerLocateProcedure, Request: &api.LocateRequest{}, Response: &api.Location{}, Deadline: time.Now().Add(time.Minute)}
-			if _, problem := p.Do(t.Context(), call); problem != nil {
-				t.Error(problem)
-			}
-		})
-	}
-	callers.Wait()
-	knowntest.ExpectFailure(t, handshakes.Load() < calls, "%d calls took %d handshakes", calls, handshakes.Load())
-}
-
 // Each of them asks now and then whether to give up, and the first does.
 func TestCallsGetConnectionsInTheOrderInWhichTheyCame(t *testing.T) {
 	for name, noSlots := range map[string]bool{"waiting to dial": false, "waiting for a slot": true} {
@@ -105,7 +72,7 @@ func TestCallsGetConnectionsInTheOrderInWhichTheyCame(t *testing.T) {
 					}
 					go func() {
 						call := &Call{Deadline: time.Now().Add(time.Minute), Patience: 40 * time.Millisecond, Abandon: func() error { return quit }}
-						if _, err := p.acquire(t.Context(), call); !errors.Is(err, quit) {
+						if _, err := p.acquire(t.Context(), call, false); !errors.Is(err, quit) {
 							t.Errorf("call %d got %v", i, err)
 						}
 						served <- i
