@@ -30,14 +30,18 @@ func (e logEnd) append(dst []byte) []byte {
 }
 
 // openLogEnd writes the file afresh. On a full disk it gives nil, and the replica does without.
-func (f folder) openLogEnd(e logEnd) (vfs.File, error) {
+func (f folder) openLogEnd(e logEnd) (*disk.Companion, error) {
 	path := f.path(logEndName)
 	if err := disk.WriteFile(f.fs, path, folderVersion, e.append(nil)); disk.NoRoom(err) {
 		return nil, errors.Join(f.fs.RemoveAll(path), disk.SyncDir(f.fs, f.dir))
 	} else if err != nil {
 		return nil, err
 	}
-	return f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return disk.NewCompanion(file), nil
 }
 
 func (f folder) readLogEnd() (e logEnd, err error) {
@@ -68,16 +72,9 @@ func (r *replica) writeRecord(record *raftlog.Record, after witness.DiskState) e
 		end.LastTerm = record.Entries[n-1].GetTerm()
 	}
 	sealed := disk.Seal(end.append([]byte{folderVersion}), 0)
-	if _, err := r.endFile.WriteAt(sealed, 0); err != nil {
-		return err
-	}
-	if _, err := r.endFile.SyncTo(int64(len(sealed))); err != nil { // starts it, so that the disk does both at once
-		return err
-	}
-	if err := r.log.Write(record); err != nil {
-		return err
-	}
-	return r.endFile.SyncData()
+	return r.log.WriteBy(record, func(segment vfs.File, data []byte, offset int64) error {
+		return r.endFile.WriteWith(sealed, segment, data, offset)
+	})
 }
 
 // remains is what a replica that can't be read still knows of its disk. With it, it answers a peer that has no witness as any

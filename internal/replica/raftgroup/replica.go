@@ -4,11 +4,11 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -35,7 +35,7 @@ type replica struct {
 	witnessed bool
 	log       *raftlog.Log
 	// endFile is the open file of logEndName, if there is one. It belongs to the log's loop.
-	endFile vfs.File
+	endFile *disk.Companion
 	// stopped makes the tasks that it has queued on any loop do nothing.
 	stopped atomic.Bool
 	// broken says that the machine has failed, and must be given nothing more.

@@ -90,7 +90,10 @@ type prepared struct {
 
 // Write makes a record durable where Open will find it. It fails with disk.ErrMoved if the file that
 // it synced is no longer there.
-func (l *Log) Write(r *Record) error {
+func (l *Log) Write(r *Record) error { return l.WriteBy(r, writeSynced) }
+
+// WriteBy is Write for a caller that makes something else durable along with the record. write must write data and sync it.
+func (l *Log) WriteBy(r *Record, write func(file vfs.File, data []byte, offset int64) error) error {
 	if l.offset >= l.files.capacity(l.tail.number) {
 		// The next segment may be made in a folder that has replaced ours.
 		if err := l.tail.checkPlace(l.files.fs); err != nil {
@@ -108,7 +111,7 @@ func (l *Log) Write(r *Record) error {
 	if cap(buf) <= maxKeptBuffer {
 		l.buf = buf
 	}
-	if err := writeSynced(l.tail.file, buf, l.offset); err != nil {
+	if err := write(l.tail.file, buf, l.offset); err != nil {
 		return err
 	}
 	if err := l.tail.checkPlace(l.files.fs); err != nil {
