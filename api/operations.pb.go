@@ -149,6 +149,104 @@ func (x *OpenAccountRequest) GetAllowDuplicate() bool {
 	return false
 }
 
+type OpenAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has its own key, and is decided by itself.
+	Accounts      []*OpenAccountRequest `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenAccountsRequest) Reset() {
+	*x = OpenAccountsRequest{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenAccountsRequest) ProtoMessage() {}
+
+func (x *OpenAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenAccountsRequest.ProtoReflect.Descriptor instead.
+func (*OpenAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OpenAccountsRequest) GetAccounts() []*OpenAccountRequest {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+type OpenAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each account, in order.
+	Answers       []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	FinalPosition uint64    `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenAccountsResponse) Reset() {
+	*x = OpenAccountsResponse{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenAccountsResponse) ProtoMessage() {}
+
+func (x *OpenAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenAccountsResponse.ProtoReflect.Descriptor instead.
+func (*OpenAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OpenAccountsResponse) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *OpenAccountsResponse) GetFinalPosition() uint64 {
+	if x != nil {
+		return x.FinalPosition
+	}
+	return 0
+}
+
 type CashRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Key         string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -163,7 +261,7 @@ type CashRequest struct {
 
 func (x *CashRequest) Reset() {
 	*x = CashRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[2]
+	mi := &file_meridian_v1_operations_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +273,7 @@ func (x *CashRequest) String() string {
 func (*CashRequest) ProtoMessage() {}
 
 func (x *CashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[2]
+	mi := &file_meridian_v1_operations_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +286,7 @@ func (x *CashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CashRequest.ProtoReflect.Descriptor instead.
 func (*CashRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CashRequest) GetKey() string {
@@ -239,7 +337,7 @@ type FreezeRequest struct {
 
 func (x *FreezeRequest) Reset() {
 	*x = FreezeRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[3]
+	mi := &file_meridian_v1_operations_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +349,7 @@ func (x *FreezeRequest) String() string {
 func (*FreezeRequest) ProtoMessage() {}
 
 func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[3]
+	mi := &file_meridian_v1_operations_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +362,7 @@ func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
 func (*FreezeRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FreezeRequest) GetKey() string {
@@ -315,7 +413,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[4]
+	mi := &file_meridian_v1_operations_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +425,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[4]
+	mi := &file_meridian_v1_operations_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +438,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Token) GetId() string {
@@ -419,7 +517,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[5]
+	mi := &file_meridian_v1_operations_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +529,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[5]
+	mi := &file_meridian_v1_operations_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +542,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Share) GetBurst() uint64 {
@@ -485,7 +583,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +595,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +608,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IssueTokenRequest) GetRole() string {
@@ -580,7 +678,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +690,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +703,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IssueTokenResponse) GetSecret() string {
@@ -632,7 +730,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +742,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +755,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListTokensRequest) GetPage() string {
@@ -682,7 +780,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +792,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +805,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -746,7 +844,7 @@ type SignInRequest struct {
 
 func (x *SignInRequest) Reset() {
 	*x = SignInRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +856,7 @@ func (x *SignInRequest) String() string {
 func (*SignInRequest) ProtoMessage() {}
 
 func (x *SignInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +869,7 @@ func (x *SignInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInRequest.ProtoReflect.Descriptor instead.
 func (*SignInRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
 }
 
 type SignInResponse struct {
@@ -784,7 +882,7 @@ type SignInResponse struct {
 
 func (x *SignInResponse) Reset() {
 	*x = SignInResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +894,7 @@ func (x *SignInResponse) String() string {
 func (*SignInResponse) ProtoMessage() {}
 
 func (x *SignInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +907,7 @@ func (x *SignInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInResponse.ProtoReflect.Descriptor instead.
 func (*SignInResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SignInResponse) GetSecret() string {
@@ -828,7 +926,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +938,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +951,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -881,7 +979,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +991,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1004,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Plan) GetId() uint64 {
@@ -967,7 +1065,7 @@ type PlanConjunctionRequest struct {
 
 func (x *PlanConjunctionRequest) Reset() {
 	*x = PlanConjunctionRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1077,7 @@ func (x *PlanConjunctionRequest) String() string {
 func (*PlanConjunctionRequest) ProtoMessage() {}
 
 func (x *PlanConjunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1090,7 @@ func (x *PlanConjunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanConjunctionRequest.ProtoReflect.Descriptor instead.
 func (*PlanConjunctionRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlanConjunctionRequest) GetStart() *timestamppb.Timestamp {
@@ -1038,7 +1136,7 @@ type ListConjunctionsRequest struct {
 
 func (x *ListConjunctionsRequest) Reset() {
 	*x = ListConjunctionsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1148,7 @@ func (x *ListConjunctionsRequest) String() string {
 func (*ListConjunctionsRequest) ProtoMessage() {}
 
 func (x *ListConjunctionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1161,7 @@ func (x *ListConjunctionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConjunctionsRequest.ProtoReflect.Descriptor instead.
 func (*ListConjunctionsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{17}
 }
 
 type ListConjunctionsResponse struct {
@@ -1078,7 +1176,7 @@ type ListConjunctionsResponse struct {
 
 func (x *ListConjunctionsResponse) Reset() {
 	*x = ListConjunctionsResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1188,7 @@ func (x *ListConjunctionsResponse) String() string {
 func (*ListConjunctionsResponse) ProtoMessage() {}
 
 func (x *ListConjunctionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1201,7 @@ func (x *ListConjunctionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConjunctionsResponse.ProtoReflect.Descriptor instead.
 func (*ListConjunctionsResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListConjunctionsResponse) GetPlans() []*Plan {
@@ -1138,7 +1236,7 @@ type CancelConjunctionRequest struct {
 
 func (x *CancelConjunctionRequest) Reset() {
 	*x = CancelConjunctionRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1248,7 @@ func (x *CancelConjunctionRequest) String() string {
 func (*CancelConjunctionRequest) ProtoMessage() {}
 
 func (x *CancelConjunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1261,7 @@ func (x *CancelConjunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelConjunctionRequest.ProtoReflect.Descriptor instead.
 func (*CancelConjunctionRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelConjunctionRequest) GetId() uint64 {
@@ -1192,7 +1290,7 @@ type SetLeadRequest struct {
 
 func (x *SetLeadRequest) Reset() {
 	*x = SetLeadRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1302,7 @@ func (x *SetLeadRequest) String() string {
 func (*SetLeadRequest) ProtoMessage() {}
 
 func (x *SetLeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1315,7 @@ func (x *SetLeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeadRequest.ProtoReflect.Descriptor instead.
 func (*SetLeadRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetLeadRequest) GetLead() *durationpb.Duration {
@@ -1244,7 +1342,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1354,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1367,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcceptClockRequest) GetKey() string {
@@ -1289,7 +1387,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[20]
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1399,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[20]
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1412,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcceptClockResponse) GetClock() *timestamppb.Timestamp {
@@ -1332,7 +1430,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[21]
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1442,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[21]
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,14 +1455,14 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{23}
 }
 
 var File_meridian_v1_operations_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\n" +
-	"\x1cmeridian/v1/operations.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1c\n" +
+	"\x1cmeridian/v1/operations.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
 	"\x05vault\x18\x01 \x01(\tR\x05vault\"\xa2\x01\n" +
 	"\x12OpenAccountRequest\x12\x10\n" +
@@ -1372,7 +1470,12 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12#\n" +
 	"\rbalance_minor\x18\x04 \x01(\x03R\fbalanceMinor\x12'\n" +
-	"\x0fallow_duplicate\x18\x05 \x01(\bR\x0eallowDuplicate\"\x99\x01\n" +
+	"\x0fallow_duplicate\x18\x05 \x01(\bR\x0eallowDuplicate\"R\n" +
+	"\x13OpenAccountsRequest\x12;\n" +
+	"\baccounts\x18\x01 \x03(\v2\x1f.meridian.v1.OpenAccountRequestR\baccounts\"l\n" +
+	"\x14OpenAccountsResponse\x12-\n" +
+	"\aanswers\x18\x01 \x03(\v2\x13.meridian.v1.AnswerR\aanswers\x12%\n" +
+	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"\x99\x01\n" +
 	"\vCashRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12!\n" +
@@ -1467,57 +1570,62 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_operations_proto_rawDescData
 }
 
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_meridian_v1_operations_proto_goTypes = []any{
 	(*Done)(nil),                     // 0: meridian.v1.Done
 	(*OpenAccountRequest)(nil),       // 1: meridian.v1.OpenAccountRequest
-	(*CashRequest)(nil),              // 2: meridian.v1.CashRequest
-	(*FreezeRequest)(nil),            // 3: meridian.v1.FreezeRequest
-	(*Token)(nil),                    // 4: meridian.v1.Token
-	(*Share)(nil),                    // 5: meridian.v1.Share
-	(*IssueTokenRequest)(nil),        // 6: meridian.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),       // 7: meridian.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),        // 8: meridian.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 9: meridian.v1.ListTokensResponse
-	(*SignInRequest)(nil),            // 10: meridian.v1.SignInRequest
-	(*SignInResponse)(nil),           // 11: meridian.v1.SignInResponse
-	(*RevokeTokenRequest)(nil),       // 12: meridian.v1.RevokeTokenRequest
-	(*Plan)(nil),                     // 13: meridian.v1.Plan
-	(*PlanConjunctionRequest)(nil),   // 14: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 15: meridian.v1.ListConjunctionsRequest
-	(*ListConjunctionsResponse)(nil), // 16: meridian.v1.ListConjunctionsResponse
-	(*CancelConjunctionRequest)(nil), // 17: meridian.v1.CancelConjunctionRequest
-	(*SetLeadRequest)(nil),           // 18: meridian.v1.SetLeadRequest
-	(*AcceptClockRequest)(nil),       // 19: meridian.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),      // 20: meridian.v1.AcceptClockResponse
-	(*VouchRequest)(nil),             // 21: meridian.v1.VouchRequest
-	(*timestamppb.Timestamp)(nil),    // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
+	(*OpenAccountsRequest)(nil),      // 2: meridian.v1.OpenAccountsRequest
+	(*OpenAccountsResponse)(nil),     // 3: meridian.v1.OpenAccountsResponse
+	(*CashRequest)(nil),              // 4: meridian.v1.CashRequest
+	(*FreezeRequest)(nil),            // 5: meridian.v1.FreezeRequest
+	(*Token)(nil),                    // 6: meridian.v1.Token
+	(*Share)(nil),                    // 7: meridian.v1.Share
+	(*IssueTokenRequest)(nil),        // 8: meridian.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),       // 9: meridian.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),        // 10: meridian.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 11: meridian.v1.ListTokensResponse
+	(*SignInRequest)(nil),            // 12: meridian.v1.SignInRequest
+	(*SignInResponse)(nil),           // 13: meridian.v1.SignInResponse
+	(*RevokeTokenRequest)(nil),       // 14: meridian.v1.RevokeTokenRequest
+	(*Plan)(nil),                     // 15: meridian.v1.Plan
+	(*PlanConjunctionRequest)(nil),   // 16: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 17: meridian.v1.ListConjunctionsRequest
+	(*ListConjunctionsResponse)(nil), // 18: meridian.v1.ListConjunctionsResponse
+	(*CancelConjunctionRequest)(nil), // 19: meridian.v1.CancelConjunctionRequest
+	(*SetLeadRequest)(nil),           // 20: meridian.v1.SetLeadRequest
+	(*AcceptClockRequest)(nil),       // 21: meridian.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),      // 22: meridian.v1.AcceptClockResponse
+	(*VouchRequest)(nil),             // 23: meridian.v1.VouchRequest
+	(*Answer)(nil),                   // 24: meridian.v1.Answer
+	(*timestamppb.Timestamp)(nil),    // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 26: google.protobuf.Duration
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
-	22, // 0: meridian.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	22, // 1: meridian.v1.Token.issued_at:type_name -> google.protobuf.Timestamp
-	5,  // 2: meridian.v1.Token.share:type_name -> meridian.v1.Share
-	23, // 3: meridian.v1.IssueTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	5,  // 4: meridian.v1.IssueTokenRequest.share:type_name -> meridian.v1.Share
-	4,  // 5: meridian.v1.IssueTokenResponse.token:type_name -> meridian.v1.Token
-	4,  // 6: meridian.v1.ListTokensResponse.tokens:type_name -> meridian.v1.Token
-	22, // 7: meridian.v1.Plan.start:type_name -> google.protobuf.Timestamp
-	22, // 8: meridian.v1.Plan.end:type_name -> google.protobuf.Timestamp
-	22, // 9: meridian.v1.Plan.promise_at:type_name -> google.protobuf.Timestamp
-	22, // 10: meridian.v1.Plan.until:type_name -> google.protobuf.Timestamp
-	22, // 11: meridian.v1.PlanConjunctionRequest.start:type_name -> google.protobuf.Timestamp
-	23, // 12: meridian.v1.PlanConjunctionRequest.duration:type_name -> google.protobuf.Duration
-	23, // 13: meridian.v1.PlanConjunctionRequest.notice:type_name -> google.protobuf.Duration
-	23, // 14: meridian.v1.PlanConjunctionRequest.drain:type_name -> google.protobuf.Duration
-	13, // 15: meridian.v1.ListConjunctionsResponse.plans:type_name -> meridian.v1.Plan
-	23, // 16: meridian.v1.SetLeadRequest.lead:type_name -> google.protobuf.Duration
-	22, // 17: meridian.v1.AcceptClockResponse.clock:type_name -> google.protobuf.Timestamp
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	1,  // 0: meridian.v1.OpenAccountsRequest.accounts:type_name -> meridian.v1.OpenAccountRequest
+	24, // 1: meridian.v1.OpenAccountsResponse.answers:type_name -> meridian.v1.Answer
+	25, // 2: meridian.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	25, // 3: meridian.v1.Token.issued_at:type_name -> google.protobuf.Timestamp
+	7,  // 4: meridian.v1.Token.share:type_name -> meridian.v1.Share
+	26, // 5: meridian.v1.IssueTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	7,  // 6: meridian.v1.IssueTokenRequest.share:type_name -> meridian.v1.Share
+	6,  // 7: meridian.v1.IssueTokenResponse.token:type_name -> meridian.v1.Token
+	6,  // 8: meridian.v1.ListTokensResponse.tokens:type_name -> meridian.v1.Token
+	25, // 9: meridian.v1.Plan.start:type_name -> google.protobuf.Timestamp
+	25, // 10: meridian.v1.Plan.end:type_name -> google.protobuf.Timestamp
+	25, // 11: meridian.v1.Plan.promise_at:type_name -> google.protobuf.Timestamp
+	25, // 12: meridian.v1.Plan.until:type_name -> google.protobuf.Timestamp
+	25, // 13: meridian.v1.PlanConjunctionRequest.start:type_name -> google.protobuf.Timestamp
+	26, // 14: meridian.v1.PlanConjunctionRequest.duration:type_name -> google.protobuf.Duration
+	26, // 15: meridian.v1.PlanConjunctionRequest.notice:type_name -> google.protobuf.Duration
+	26, // 16: meridian.v1.PlanConjunctionRequest.drain:type_name -> google.protobuf.Duration
+	15, // 17: meridian.v1.ListConjunctionsResponse.plans:type_name -> meridian.v1.Plan
+	26, // 18: meridian.v1.SetLeadRequest.lead:type_name -> google.protobuf.Duration
+	25, // 19: meridian.v1.AcceptClockResponse.clock:type_name -> google.protobuf.Timestamp
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -1525,13 +1633,14 @@ func file_meridian_v1_operations_proto_init() {
 	if File_meridian_v1_operations_proto != nil {
 		return
 	}
+	file_meridian_v1_payments_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

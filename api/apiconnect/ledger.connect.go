@@ -52,6 +52,8 @@ const (
 	LedgerGetSettlementProcedure = "/meridian.v1.Ledger/GetSettlement"
 	// LedgerOpenAccountProcedure is the procedure name of the Ledger's OpenAccount RPC.
 	LedgerOpenAccountProcedure = "/meridian.v1.Ledger/OpenAccount"
+	// LedgerOpenAccountsProcedure is the procedure name of the Ledger's OpenAccounts RPC.
+	LedgerOpenAccountsProcedure = "/meridian.v1.Ledger/OpenAccounts"
 	// LedgerDepositProcedure is the procedure name of the Ledger's Deposit RPC.
 	LedgerDepositProcedure = "/meridian.v1.Ledger/Deposit"
 	// LedgerWithdrawProcedure is the procedure name of the Ledger's Withdraw RPC.
@@ -204,6 +206,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("OpenAccount"),
 			Procedure:  LedgerOpenAccountProcedure,
+		}
+	})
+	ledgerOpenAccountsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("OpenAccounts"),
+			Procedure:  LedgerOpenAccountsProcedure,
 		}
 	})
 	ledgerDepositSpec = sync.OnceValue(func() connect.Spec {
@@ -401,6 +410,8 @@ type LedgerClient interface {
 	GetSettlement(context.Context, *api.GetSettlementRequest) (*api.Settlement, error)
 	// OpenAccount opens an account at this outpost.
 	OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error)
+	// OpenAccounts opens up to 10,000 accounts, with an answer for each.
+	OpenAccounts(context.Context, *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error)
 	// Deposit brings money into the ledger.
 	Deposit(context.Context, *api.CashRequest) (*api.Answer, error)
 	// Withdraw takes money out of the ledger.
@@ -528,6 +539,8 @@ type LedgerHandler interface {
 	GetSettlement(context.Context, *api.GetSettlementRequest) (*api.Settlement, error)
 	// OpenAccount opens an account at this outpost.
 	OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error)
+	// OpenAccounts opens up to 10,000 accounts, with an answer for each.
+	OpenAccounts(context.Context, *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error)
 	// Deposit brings money into the ledger.
 	Deposit(context.Context, *api.CashRequest) (*api.Answer, error)
 	// Withdraw takes money out of the ledger.
@@ -594,6 +607,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerGetHashSpec(), Handler: adapter.getHash},
 		connect.Method{Spec: ledgerGetSettlementSpec(), Handler: adapter.getSettlement},
 		connect.Method{Spec: ledgerOpenAccountSpec(), Handler: adapter.openAccount},
+		connect.Method{Spec: ledgerOpenAccountsSpec(), Handler: adapter.openAccounts},
 		connect.Method{Spec: ledgerDepositSpec(), Handler: adapter.deposit},
 		connect.Method{Spec: ledgerWithdrawSpec(), Handler: adapter.withdraw},
 		connect.Method{Spec: ledgerFreezeSpec(), Handler: adapter.freeze},
@@ -706,6 +720,10 @@ func (UnimplementedLedgerHandler) GetSettlement(context.Context, *api.GetSettlem
 
 func (UnimplementedLedgerHandler) OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.OpenAccount is not implemented")
+}
+
+func (UnimplementedLedgerHandler) OpenAccounts(context.Context, *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.OpenAccounts is not implemented")
 }
 
 func (UnimplementedLedgerHandler) Deposit(context.Context, *api.CashRequest) (*api.Answer, error) {
@@ -907,6 +925,14 @@ func (c *ledgerClient) GetSettlement(ctx context.Context, req *api.GetSettlement
 func (c *ledgerClient) OpenAccount(ctx context.Context, req *api.OpenAccountRequest) (*api.Answer, error) {
 	var res api.Answer
 	if err := c.client.CallUnary(ctx, ledgerOpenAccountSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) OpenAccounts(ctx context.Context, req *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error) {
+	var res api.OpenAccountsResponse
+	if err := c.client.CallUnary(ctx, ledgerOpenAccountsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1244,6 +1270,18 @@ func (h ledgerHandler) openAccount(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.OpenAccount(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) openAccounts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.OpenAccountsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.OpenAccounts(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -31,10 +31,13 @@ Examples:
 }
 
 type openCommand struct {
-	Account string `arg:"" optional:"" help:"An outpost, which then picks the number, or an account such as mars:9100."`
-	At      string `placeholder:"OUTPOST" help:"Another way to give the outpost."`
-	Name    string `placeholder:"NAME" help:"The holder's name, which payers can check with --payee-name."`
-	Balance string `default:"0" placeholder:"AMOUNT" help:"The opening balance."`
+	Account   string `arg:"" optional:"" help:"An outpost, which then picks the number, or an account such as mars:9100."`
+	At        string `placeholder:"OUTPOST" help:"Another way to give the outpost."`
+	Name      string `placeholder:"NAME" help:"The holder's name, which payers can check with --payee-name."`
+	Balance   string `default:"0" placeholder:"AMOUNT" help:"The opening balance."`
+	File      string `placeholder:"SHEET" help:"Open the accounts of an .xlsx or CSV file with the columns account, name and balance. - is standard input."`
+	Worksheet string `placeholder:"NAME" help:"Which of a workbook's worksheets to read, if several have those columns."`
+	sheetChecks
 	keyFlag
 	duplicateFlag
 }
@@ -42,13 +45,22 @@ type openCommand struct {
 func (*openCommand) Help() string {
 	return `Other outposts can pay the account once light has brought them the news.
 
+A sheet needs no --key: running it again opens only what is left.
+
 Examples:
 
 	meridian account open mars --name "Tharsis Bakery"
-	meridian account open luna:20000 --name "Crater Freight" --balance 2500.00`
+	meridian account open luna:20000 --name "Crater Freight" --balance 2500.00
+	meridian account open --file branch.csv --total 48200.00`
 }
 
 func (c *openCommand) Run(ctx context.Context, env *Env) error {
+	if c.File != "" {
+		return c.openFile(ctx, env)
+	}
+	if c.Worksheet != "" || c.given() {
+		return usagef("--worksheet, --total and --ignore-column are for a sheet; name it with --file")
+	}
 	balance, err := words.ParseAmount(c.Balance)
 	if err != nil {
 		return usagef("--balance: %w", err)

@@ -3,8 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"iter"
-	"os"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -20,27 +20,20 @@ func (c *sheetChecks) accountsFile(ctx context.Context, env *Env, path string, n
 		}
 		return nil, nil
 	}
+	openings, err := c.readAccounts(ctx, env, path, "", n)
+	if err != nil {
+		return nil, fmt.Errorf("accounts file %s: %w", path, err)
+	}
+	return network.Listed(openings), nil
+}
+
+func (c *sheetChecks) readAccounts(ctx context.Context, env *Env, path, worksheet string, n *network.Network) ([]network.Opening, error) {
 	options, err := c.options(env)
 	if err != nil {
 		return nil, err
 	}
-	var notes []string
-	openings, err := whileWanted(ctx, func() (openings []network.Opening, _ error) {
-		f, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer f.Close()
-		openings, notes, err = sheet.Accounts(f, n, options)
-		return openings, err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("accounts file %s: %w", path, err)
-	}
-	for _, note := range notes {
-		fmt.Fprintln(env.Stderr, note)
-	}
-	return network.Listed(openings), nil
+	options.Worksheet = worksheet
+	return readSheet(ctx, env, path, func(source io.Reader) ([]network.Opening, []string, error) { return sheet.Accounts(source, n, options) })
 }
 
 // genesisAccounts is what a network began with, to be tied to the books that it came from.

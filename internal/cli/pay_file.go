@@ -60,7 +60,7 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 	}
 	rows, err := f.read(ctx, env, run, options)
 	if err != nil {
-		return f.reject(env, err)
+		return rejectSheet(env, f.File, "Nothing was paid", err)
 	}
 	if err := reportPayersOutages(ctx, env, run, rows); err != nil {
 		return err
@@ -171,28 +171,14 @@ func reportPayersOutages(ctx context.Context, env *Env, run *payrun.Run, rows []
 
 func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run, options sheet.Options) ([]*payrun.Row, error) {
 	options.Worksheet, options.Now = f.Worksheet, func() time.Time { return missionTime(ctx, run) }
-	var notes []string
-	payments, err := whileWanted(ctx, func() (payments []sheet.Payment, err error) {
-		source := env.Stdin
-		if f.File != "-" {
-			file, err := os.Open(f.File)
-			if err != nil {
-				return nil, err
-			}
-			defer file.Close()
-			source = file
-		}
-		payments, notes, err = sheet.Payments(source, run.Network, options)
-		return payments, err
+	payments, err := readSheet(ctx, env, f.File, func(source io.Reader) ([]sheet.Payment, []string, error) {
+		return sheet.Payments(source, run.Network, options)
 	})
 	if _, several := errors.AsType[*sheet.WorksheetsError](err); several {
 		return nil, fmt.Errorf("%w, or choose one with --worksheet", err)
 	}
 	if err != nil {
 		return nil, err
-	}
-	for _, note := range notes {
-		fmt.Fprintln(env.Stderr, note)
 	}
 	return run.Prepare(payments)
 }
@@ -228,19 +214,6 @@ func whileWanted[T any](ctx context.Context, read func() (T, error)) (T, error) 
 	case <-ctx.Done():
 		return none, fmt.Errorf("it was still being read: %w", ctx.Err())
 	}
-}
-
-// reject reports a sheet that can't be used.
-func (f *sheetFlags) reject(env *Env, cause error) error {
-	err := fmt.Errorf("%s: %w\nNothing was paid", f.File, cause)
-	if problems, ok := errors.AsType[*sheet.Problems](cause); ok {
-		result := struct {
-			Error    string          `json:"error"`
-			Problems []sheet.Problem `json:"problems"`
-		}{err.Error(), problems.First}
-		return errors.Join(err, env.Print(result, func(io.Writer) {}))
-	}
-	return err
 }
 
 // openPayers opens the run's record of payers. The record is in the user's own folder, so a repeated

@@ -85,13 +85,22 @@ func (f keyFlag) setKey(env *Env, r *receipt) error {
 		fmt.Fprintf(env.Stderr, "Key: %s\n", r.Key)
 		return nil
 	}
+	var err error
+	r.Key, err = f.givenKey()
+	return err
+}
+
+// givenKey gives --key, or "" without that flag.
+func (f keyFlag) givenKey() (string, error) {
+	if f.Key == nil {
+		return "", nil
+	}
 	// An empty key is most likely an unset shell variable. Generating a key for it would make every retry
 	// a new payment.
 	if !ledger.ValidKey(*f.Key) {
-		return usagef("--key must be 1 to 64 printable ASCII characters")
+		return "", usagef("--key must be 1 to 64 printable ASCII characters")
 	}
-	r.Key = *f.Key
-	return nil
+	return *f.Key, nil
 }
 
 // take fills in the outpost's answer. It returns err if that is not an answer about the request.

@@ -2,7 +2,11 @@ package cli
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -48,4 +52,42 @@ func (env *Env) askTotal(why error) *entry.Amount {
 		}
 		fmt.Fprintln(env.Stderr, "Write it with a point and two decimals, such as 1250.00.")
 	}
+}
+
+// readSheet gives the rows of a file, or of standard input if path is "-", and prints the reader's notes.
+func readSheet[Row any](ctx context.Context, env *Env, path string, read func(io.Reader) ([]Row, []string, error)) ([]Row, error) {
+	var notes []string
+	rows, err := whileWanted(ctx, func() (rows []Row, err error) {
+		source := env.Stdin
+		if path != "-" {
+			file, err := os.Open(path)
+			if err != nil {
+				return nil, err
+			}
+			defer file.Close()
+			source = file
+		}
+		rows, notes, err = read(source)
+		return rows, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, note := range notes {
+		fmt.Fprintln(env.Stderr, note)
+	}
+	return rows, nil
+}
+
+// rejectSheet reports a sheet that can't be used, and what that means.
+func rejectSheet(env *Env, path, effect string, cause error) error {
+	err := fmt.Errorf("%s: %w\n%s", path, cause, effect)
+	if problems, ok := errors.AsType[*sheet.Problems](cause); ok {
+		result := struct {
+			Error    string          `json:"error"`
+			Problems []sheet.Problem `json:"problems"`
+		}{err.Error(), problems.First}
+		return errors.Join(err, env.Print(result, func(io.Writer) {}))
+	}
+	return err
 }

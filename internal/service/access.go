@@ -78,6 +78,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerGetHashProcedure:           auditor,
 	apiconnect.LedgerGetSettlementProcedure:     auditor,
 	apiconnect.LedgerOpenAccountProcedure:       operatorPayment,
+	apiconnect.LedgerOpenAccountsProcedure:      operatorPayment,
 	apiconnect.LedgerDepositProcedure:           operatorPayment,
 	apiconnect.LedgerWithdrawProcedure:          operatorPayment,
 	apiconnect.LedgerFreezeProcedure:            operator,

@@ -11,14 +11,6 @@ import (
 	"meridian.example/meridian/internal/ledger"
 )
 
-func (s *service) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (*api.Answer, error) {
-	request := ledger.Request{Kind: entry.Open, To: entry.NewAccount(s.home, 0), Amount: entry.Amount(in.BalanceMinor), Key: in.Key, Memo: in.Name, AllowDuplicate: in.AllowDuplicate}
-	if in.Account == "" {
-		return s.submitOne(ctx, apiconnect.LedgerOpenAccountProcedure, in, request)
-	}
-	return s.actOn(ctx, apiconnect.LedgerOpenAccountProcedure, in, request)
-}
-
 func (s *service) Deposit(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
 	return s.actOn(ctx, apiconnect.LedgerDepositProcedure, in, cashRequest(entry.Deposit, in))
 }
@@ -50,7 +42,7 @@ func (s *service) actOn(ctx context.Context, procedure string, in accountRequest
 	if problem != nil {
 		return nil, problem
 	}
-	if request.Kind == entry.Open || request.Kind == entry.Deposit {
+	if request.Kind == entry.Deposit {
 		request.To = account
 	} else {
 		request.From = account

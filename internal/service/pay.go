@@ -79,16 +79,11 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 			}
 			return nil, err
 		}
-		if err := who.awaitRoomToExplain(ctx, parts); err != nil {
+		answers, err := s.batchAnswers(ctx, parts, flaws)
+		if err != nil {
 			return nil, err
 		}
-		answers, last := s.answers(parts[0]), parts[len(parts)-1]
-		for _, part := range parts[1:] {
-			answers = append(answers, s.answers(part)...)
-		}
-		for i, problem := range flaws {
-			answers[i].Reason, answers[i].Message = problem.Reason, problem.Message
-		}
+		last := parts[len(parts)-1]
 		return &api.PayBatchResponse{
 			Answers: answers, FinalPosition: uint64(last.FinalPosition),
 			Outcome: outcomes[last.Batch.Outcome], Reason: last.Batch.Reason.String(), Replayed: last.Batch.Replayed,
@@ -96,6 +91,21 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 	})
 	who.waiveRecorded(response.GetAnswers()...)
 	return response, err
+}
+
+// batchAnswers converts the receipts of a batch's parts. The flaws, by row, say why some rows reached the ledger empty.
+func (s *service) batchAnswers(ctx context.Context, parts []ledger.Receipt, flaws map[int]*rpc.Problem) ([]*api.Answer, error) {
+	if err := callerOf(ctx).awaitRoomToExplain(ctx, parts); err != nil {
+		return nil, err
+	}
+	answers := s.answers(parts[0])
+	for _, part := range parts[1:] {
+		answers = append(answers, s.answers(part)...)
+	}
+	for i, problem := range flaws {
+		answers[i].Reason, answers[i].Message = problem.Reason, problem.Message
+	}
+	return answers, nil
 }
 
 var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only from its own account")

@@ -43,6 +43,8 @@ type batchScratch struct {
 	answers []request.Answer
 	verdict request.Answer // the batch's own, if it is atomic
 	keys    batchKeys
+	// operated says that the batch has made an entry other than a payment.
+	operated bool
 	// references has those of the rows that are being decided, if the batch is of a sheet's run.
 	references []keys.Key
 }
@@ -54,7 +56,7 @@ func (ba *Applier) Apply(batches []request.LoggedBatch, proposals request.Propos
 	}
 	t := &ba.scratch
 	for i := range batches {
-		t.batch = &batches[i]
+		t.batch, t.operated = &batches[i], false
 		if err := ba.turnAway(t.batch); err != nil {
 			if proposals != nil {
 				proposals[i].Err = err
@@ -65,6 +67,9 @@ func (ba *Applier) Apply(batches []request.LoggedBatch, proposals request.Propos
 			return err
 		}
 		ba.Keys.Answered(t.answers)
+		if t.operated {
+			ba.audit(t.batch, t.answers)
+		}
 		if by, found := ba.Tokens.Get(t.batch.Token); found && ba.Format.Get() >= formats.V4 {
 			ba.Debts.charge(&by, t.answers, ba.Stamps.Reading)
 		}
@@ -107,12 +112,10 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 		*answer = t.answers[row]
 		answer.Incarnation = ba.Recovery.Closings.Incarnation(ba.Streams.Home, answer.Number)
 		if t.batch.Rows[row].Kind == entry.Open && answer.Outcome == request.Accepted {
-			ba.Own.Flush()
-			opening, _, err := ba.Streams.View.Get(ba.Streams.Home, answer.Number)
-			if err != nil {
+			var err error
+			if answer.Account, err = ba.opened(&t.batch.Rows[row], answer.Number); err != nil {
 				return err
 			}
-			answer.Account = opening.To
 		}
 		if answer.Reason == request.PossibleDuplicate {
 			most := request.MaxListedMatches
@@ -136,6 +139,34 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 	p.Receipt.Arrived = ba.Credit.Reached
 	p.Receipt.FinalPosition, p.Receipt.Closings = ba.Streams.Tip.Position, ba.Recovery.Closings
 	return nil
+}
+
+// opened gives the account of an opening that was accepted as entry n.
+func (ba *Applier) opened(r *request.Logged, n entry.Number) (entry.Account, error) {
+	if !r.To.None() && len(ba.Recovery.Closings) == 0 { // a restore may have made the entry again
+		return r.To, nil
+	}
+	ba.Own.Flush()
+	opening, _, err := ba.Streams.View.Get(ba.Streams.Home, n)
+	return opening.To, err
+}
+
+// audit logs the entries of a batch that are not payments, with the token that made them. A batch of them gets one line.
+func (ba *Applier) audit(b *request.LoggedBatch, answers []request.Answer) {
+	first, count, sum := 0, 0, entry.Amount(0)
+	for i := len(b.Rows) - 1; i >= 0; i-- {
+		if answers[i].Outcome == request.Accepted && !answers[i].Replayed && b.Rows[i].Kind != entry.Payment {
+			first, count, sum = i, count+1, sum+b.Rows[i].Amount
+		}
+	}
+	if r := &b.Rows[first]; count > 0 {
+		account := max(r.From, r.To)
+		if r.Kind == entry.Open {
+			account, _ = ba.opened(r, answers[first].Number) // the line names the entry anyway
+		}
+		ba.Log.Info("operator entry", "kind", r.Kind.String(), "number", answers[first].Number, "entries", count, "token", fmt.Sprintf("%016x", b.Token),
+			"account", account.Number(), "amount_minor", sum)
+	}
 }
 
 func (ba *Applier) answerBatch(b *request.LoggedBatch) (err error) {
@@ -217,8 +248,7 @@ func (ba *Applier) accept(r *request.Request, extras entry.Extras) entry.Number 
 	}
 	e, number := ba.Own.Append(r, extras)
 	if e.Kind != entry.Payment {
-		ba.Log.Info("operator entry", "kind", e.Kind.String(), "number", number, "token", fmt.Sprintf("%016x", ba.scratch.batch.Token),
-			"account", max(e.From, e.To).Number(), "amount_minor", e.Amount)
+		ba.scratch.operated = true
 	}
 	return number
 }

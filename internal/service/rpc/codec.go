@@ -117,6 +117,10 @@ func decodeBinary(data []byte, msg proto.Message) (err error) {
 		m.Payments, err = decodeRows[api.Payment](data, m)
 	case *api.PayBatchResponse:
 		m.Answers, err = decodeRows[api.Answer](data, m)
+	case *api.OpenAccountsRequest:
+		m.Accounts, err = decodeRows[api.OpenAccountRequest](data, m)
+	case *api.OpenAccountsResponse:
+		m.Answers, err = decodeRows[api.Answer](data, m)
 	case generated:
 		err = m.UnmarshalVTUnsafe(data)
 	default:
@@ -125,7 +129,7 @@ func decodeBinary(data []byte, msg proto.Message) (err error) {
 	return err
 }
 
-var errTooManyRows = Problemf(api.ReasonTooLarge, "a batch holds at most %d payments; split it", api.MaxBatch)
+var errTooManyRows = Problemf(api.ReasonTooLarge, "a batch holds at most %d rows; split it", api.MaxBatch)
 
 // decodeRows decodes a batch, whose rows are field 1, and leaves the other fields
 // in rest. Counting first refuses an oversized batch before it costs memory, and
@@ -171,7 +175,7 @@ func decodeRows[T any, P interface {
 // MaxRequestBytes is the largest body that a procedure takes.
 func MaxRequestBytes(procedure string) int {
 	switch procedure {
-	case apiconnect.LedgerPayBatchProcedure:
+	case apiconnect.LedgerPayBatchProcedure, apiconnect.LedgerOpenAccountsProcedure:
 		return api.MaxBatchBytes
 	case apiconnect.LedgerFindPaymentsProcedure:
 		return api.MaxSearchBytes

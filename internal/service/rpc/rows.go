@@ -13,7 +13,7 @@ import (
 type list struct {
 	// number is the field's. If the request has two lists, they count as one, and second is the other's.
 	number, second protowire.Number
-	// mark comes once for each row in JSON. It may also be in a string, which counts too many.
+	// mark comes once for each row in JSON. It may also be in a string, which counts too many. Without one, the objects are counted exactly.
 	mark byte
 	// most is how many rows the decoder stops at. If it stops at none that bounds its memory, tooMany refuses more than api.MaxBatch.
 	most    int
@@ -27,6 +27,8 @@ func listOf(msg any) (_ list, has bool) {
 	switch msg.(type) {
 	case *api.PayBatchRequest:
 		return list{number: 1, mark: '{', most: api.MaxBatch}, true
+	case *api.OpenAccountsRequest:
+		return list{number: 1, most: api.MaxBatch, tooMany: errTooManyRows}, true
 	case *api.LookUpKeysRequest: // its body is small
 		return list{number: 1, second: 2, mark: '{', most: math.MaxInt}, true
 	case *api.LoadContactsRequest:
@@ -35,7 +37,23 @@ func listOf(msg any) (_ list, has bool) {
 	return list{}, false
 }
 
-func countJSON(data []byte, l list) int { return bytes.Count(data, []byte{l.mark}) }
+func countJSON(data []byte, l list) int {
+	if l.mark != 0 {
+		return bytes.Count(data, []byte{l.mark})
+	}
+	objects := 0
+	for i, quoted := 0, false; i < len(data); i++ {
+		switch {
+		case data[i] == '\\':
+			i++
+		case data[i] == '"':
+			quoted = !quoted
+		case data[i] == '{' && !quoted:
+			objects++
+		}
+	}
+	return max(objects-1, 0) // the first is the request
+}
 
 // countBinary stops at what is malformed, where decoding fails too.
 func countBinary(data []byte, l list) (rows int) {

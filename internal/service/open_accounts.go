@@ -1,0 +1,65 @@
+package service
+
+import (
+	"context"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+func (s *service) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (*api.Answer, error) {
+	request, problem := s.openingRequest(in)
+	if problem != nil {
+		return nil, problem
+	}
+	return s.submitOne(ctx, apiconnect.LedgerOpenAccountProcedure, in, request)
+}
+
+func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error) {
+	if len(in.Accounts) == 0 {
+		return nil, malformed("a batch needs at least one account")
+	}
+	const procedure = apiconnect.LedgerOpenAccountsProcedure
+	who := callerOf(ctx)
+	who.chargeRows(len(in.Accounts))
+	batch, flaws := &ledger.Batch{Token: who.tokenID(), Requests: make([]ledger.Request, len(in.Accounts))}, map[int]*rpc.Problem{}
+	for i, opening := range in.Accounts {
+		var problem *rpc.Problem
+		if batch.Requests[i], problem = s.openingRequest(opening); problem != nil {
+			flaws[i] = problem
+		}
+	}
+	response, err := write(ctx, s, procedure, in, func() (*api.OpenAccountsResponse, error) {
+		parts, err := s.submit(ctx, batch)
+		s.auditOpenings(who, batch, parts, err)
+		if err != nil {
+			return nil, err
+		}
+		answers, err := s.batchAnswers(ctx, parts, flaws)
+		if err != nil {
+			return nil, err
+		}
+		return &api.OpenAccountsResponse{Answers: answers, FinalPosition: uint64(parts[len(parts)-1].FinalPosition)}, nil
+	})
+	who.waiveRecorded(response.GetAnswers()...)
+	return response, err
+}
+
+// openingRequest converts an opening. With a problem it gives an empty request, which the ledger answers as invalid.
+func (s *service) openingRequest(in *api.OpenAccountRequest) (_ ledger.Request, problem *rpc.Problem) {
+	account := entry.NewAccount(s.home, 0)
+	if in.Account != "" {
+		if account, problem = s.account(in.Account); problem != nil {
+			return ledger.Request{}, problem
+		}
+	}
+	return ledger.Request{Kind: entry.Open, To: account, Amount: entry.Amount(in.BalanceMinor), Key: in.Key, Memo: in.Name, AllowDuplicate: in.AllowDuplicate}, nil
+}
+
+// auditOpenings logs the entries that a token has made, since no entry names its token.
+func (s *service) auditOpenings(who *caller, batch *ledger.Batch, parts []ledger.Receipt, err error) {
+	s.log.Info("operator call", "call", "OpenAccounts", "token", who.ID.String(), "rows", len(batch.Requests), "made", s.paidIDs(parts), "error", err)
+}

@@ -1,0 +1,90 @@
+// Package openrun opens the accounts of a sheet. A row's key is made from its account, so a sheet
+// that is run again, whatever its order, opens only what is left, and brings no balance in twice.
+package openrun
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// senders is how many batches are on their way to an outpost, which keeps its log busy while answers travel.
+const senders = 4
+
+// Outpost is the part of a client that a run needs.
+type Outpost interface {
+	OpenAccounts(context.Context, *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error)
+}
+
+// Run is one attempt at a sheet.
+type Run struct {
+	Network *network.Network
+	// Outposts must have the home of every row.
+	Outposts map[entry.Outpost]Outpost
+	// Key, if set, goes into every row's key. Rows that were refused under another are then decided afresh.
+	Key            string
+	AllowDuplicate bool
+	// Answered gets the answers to each batch. Its calls may overlap.
+	Answered func(rows []*network.Opening, answers []*api.Answer)
+}
+
+// Open sends every row to its home. An outpost that fails gets no more rows, and the others go on.
+func (r *Run) Open(ctx context.Context, rows []network.Opening) error {
+	byHome := map[entry.Outpost][]*network.Opening{}
+	for i := range rows {
+		home := rows[i].Account.Home()
+		byHome[home] = append(byHome[home], &rows[i])
+	}
+	var homes errgroup.Group
+	for home, rows := range byHome {
+		homes.Go(func() error {
+			// A failure cancels no batch that is on its way, since that would leave it in doubt.
+			batches, failed := errgroup.WithContext(context.WithoutCancel(ctx))
+			batches.SetLimit(senders)
+			for batch := range slices.Chunk(rows, api.MaxBatch) {
+				batches.Go(func() error {
+					if failed.Err() != nil {
+						return context.Cause(failed)
+					}
+					return r.send(ctx, home, batch)
+				})
+			}
+			return batches.Wait()
+		})
+	}
+	return homes.Wait()
+}
+
+func (r *Run) send(ctx context.Context, home entry.Outpost, rows []*network.Opening) error {
+	prefix := "sheet:"
+	if r.Key != "" {
+		prefix = fmt.Sprintf("sheet %.8x:", sha256.Sum256([]byte(r.Key)))
+	}
+	request := &api.OpenAccountsRequest{Accounts: make([]*api.OpenAccountRequest, len(rows))}
+	for i, row := range rows {
+		// With numbers of one length, the keys of a sorted sheet rise, and such keys are the cheapest to keep.
+		const tenDigits = 10_000_000_000
+		request.Accounts[i] = &api.OpenAccountRequest{
+			Key: prefix + strconv.FormatUint(tenDigits+uint64(row.Account.Number()), 10)[1:], Account: r.Network.FormatAccount(row.Account),
+			Name: row.Name, BalanceMinor: int64(row.Balance), AllowDuplicate: r.AllowDuplicate,
+		}
+	}
+	response, err := r.Outposts[home].OpenAccounts(ctx, request)
+	if err == nil && len(response.Answers) != len(rows) {
+		err = errors.New("it did not answer every row")
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.Network.Name(home), err)
+	}
+	r.Answered(rows, response.Answers)
+	return nil
+}
