@@ -21,13 +21,14 @@ import (
 )
 
 type benchCommand struct {
-	Steady      steadyCommand   `cmd:"" help:"Peak load, one payment a request: latency and time to finality."`
-	Failover    failoverCommand `cmd:"" help:"The same, while leaders are killed and paused."`
-	Capacity    capacityCommand `cmd:"" help:"As many payments as become final in a second."`
-	Conjunction catchUpCommand  `cmd:"" help:"Mars is dark for two weeks of payments, then one channel returns."`
-	Replay      replayCommand   `cmd:"" help:"Run a trace of payments and faults, and check every promise."`
-	Trace       traceCommand    `cmd:"" help:"Write a random trace for replay."`
-	Codec       codecCommand    `cmd:"" help:"Bytes that a payment takes on a link, for a trace or generated traffic."`
+	Steady      steadyCommand     `cmd:"" help:"Peak load, one payment a request: latency and time to finality."`
+	Failover    failoverCommand   `cmd:"" help:"The same, while leaders are killed and paused."`
+	Capacity    capacityCommand   `cmd:"" help:"As many payments as become final in a second."`
+	Conjunction catchUpCommand    `cmd:"" help:"Mars is dark for two weeks of payments, then one channel returns."`
+	Dated       datedBenchCommand `cmd:"" help:"Ten million dated payments wait on Mars, and a million fall due together in a blackout."`
+	Replay      replayCommand     `cmd:"" help:"Run a trace of payments and faults, and check every promise."`
+	Trace       traceCommand      `cmd:"" help:"Write a random trace for replay."`
+	Codec       codecCommand      `cmd:"" help:"Bytes that a payment takes on a link, for a trace or generated traffic."`
 }
 
 func (*benchCommand) Help() string {

@@ -283,6 +283,9 @@ func Fields(n *network.Network, e *api.Entry) check.Fields {
 	f := check.Fields{Amount: entry.Amount(e.GetAmountMinor()), Memo: e.GetMemo()}
 	f.From, _ = n.ParseAccount(e.GetFrom())
 	f.To, _ = n.ParseAccount(e.GetTo())
+	if at := e.GetReleaseAt(); at != nil {
+		f.Release = entry.TimeOf(at.AsTime())
+	}
 	return f
 }
 

@@ -187,6 +187,10 @@ func (c *Checker) sortEvidence() {
 }
 
 func (c *Checker) describe(f Fields) string {
-	return fmt.Sprintf("%v of %d from %q to %q with memo %q",
+	text := fmt.Sprintf("%v of %d from %q to %q with memo %q",
 		f.Kind, f.Amount, c.network.FormatAccount(f.From), c.network.FormatAccount(f.To), f.Memo)
+	if f.Release != 0 {
+		text += fmt.Sprintf(" for release at %d", f.Release)
+	}
+	return text
 }
