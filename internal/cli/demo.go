@@ -6,13 +6,15 @@ import (
 	"io"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/bench"
 )
 
 type demoCommand struct {
-	Keep     bool `help:"Leave the network running in --dir afterwards."`
-	Planned  bool `help:"Mars announces its blackout, so that the other outposts keep finalizing."`
-	BasePort int  `placeholder:"PORT" help:"The first loopback port (default: any that are free)."`
+	Keep     bool   `help:"Leave the network running in --dir afterwards."`
+	Planned  bool   `help:"Mars announces its blackout, so that the other outposts keep finalizing."`
+	Credit   string `enum:"final,on-arrival" default:"final" placeholder:"final|on-arrival" help:"With on-arrival, Earth and the Moon keep trading through the blackout."`
+	BasePort int    `placeholder:"PORT" help:"The first loopback port (default: any that are free)."`
 }
 
 func (*demoCommand) Help() string {
@@ -21,11 +23,15 @@ func (*demoCommand) Help() string {
 Examples:
 
 	meridian demo
+	meridian demo --credit on-arrival
 	meridian demo --planned --keep`
 }
 
 func (c *demoCommand) Run(ctx context.Context, env *Env) error {
 	o := bench.Options{Keep: c.Keep, BasePort: c.BasePort, Progress: env.Stderr}
+	if c.Credit == entry.OnArrival {
+		o.Credit = c.Credit
+	}
 	if c.Keep || env.dirGiven {
 		o.Dir = env.Dir
 	}
@@ -52,14 +58,17 @@ func (c *demoCommand) summarize(w io.Writer, env *Env, report *bench.Report) {
 	if spent := mission("spent_ahead_s"); spent > 0 {
 		fmt.Fprintf(rows, "  Wages on Mars\tfirst spent %v after the links returned, while the backlog was still draining\n", spent)
 	}
+	if trades := get("trades"); trades != nil {
+		fmt.Fprintf(rows, "  Earth and Moon\tpassed one sum to and fro %v times while Mars was dark, at %.1f mission seconds a turn\n", trades, get("trade_p50_s"))
+	}
 	fmt.Fprintf(rows, "  Final on Earth\tearth-1's payments took up to %v of mission time; light from Ceres takes %v\n", mission("earth_final_p99_s"), mission("earth_floor_s"))
 	fmt.Fprintf(rows, "  Final history\t%v entries, hash %v\n", get("final_position"), get("final_hash"))
 	for _, note := range report.Caveats {
 		fmt.Fprintf(rows, "  Note\t%s\n", note)
 	}
 	rows.Flush()
-	if !c.Planned {
-		fmt.Fprintln(w, "\nWhile Mars was dark, everyone's finality waited for it. `meridian demo --planned` shows how an announced blackout avoids that.")
+	if !c.Planned && c.Credit != entry.OnArrival {
+		fmt.Fprintln(w, "\nWhile Mars was dark, everyone's finality waited for it. `meridian demo --planned` shows how an announced blackout avoids that,\nand `meridian demo --credit on-arrival` how money keeps moving without one.")
 	}
 	if c.Keep {
 		fmt.Fprintf(w, "\nThe network is still running. `meridian status%s` shows it, and `meridian down%[1]s` stops it.\n", env.dirFlag())

@@ -145,7 +145,7 @@ func (r *paymentReport) write(w io.Writer) {
 	case !r.SpendableBy.IsZero():
 		fmt.Fprintf(rows, "Spendable\tby %s\n", spendableText(r.SpendableBy))
 	case r.ClearedAtPayee:
-		fmt.Fprintf(rows, "Spendable\tnow: %s has cleared it ahead of its entry\n", homeName(r.To))
+		fmt.Fprintf(rows, "Spendable\tnow: %s has cleared it, though it is not final there\n", homeName(r.To))
 	case expected.IsZero():
 	case expected.Before(r.Clock):
 		fmt.Fprintf(rows, "Spendable\texpected since %s; word from %s is on its way\n", words.Time(expected), homeName(r.To))
@@ -156,7 +156,9 @@ func (r *paymentReport) write(w io.Writer) {
 		r.writeExpected(rows, "Final at "+e.outpost, e.at)
 	}
 	rows.Flush()
-	if len(r.Silent) > 0 {
+	if len(r.Silent) > 0 && (r.State == api.StateSpendable || !r.ExpectedSpendable.IsZero()) {
+		fmt.Fprintf(w, "\nTo be final it needs news from %s, which is overdue. The payee doesn't wait for that.\n", strings.Join(r.Silent, " and "))
+	} else if len(r.Silent) > 0 {
 		fmt.Fprintf(w, "\nIt waits for news from %s, which is overdue. The payment is safe meanwhile.\n", strings.Join(r.Silent, " and "))
 	}
 	r.writeBlackouts(w)

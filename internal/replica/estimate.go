@@ -43,7 +43,12 @@ type Estimate struct {
 
 // Estimate says when an entry that this outpost knows of should be final at another, or here.
 func (r *Replica) Estimate(row ledger.Row, at entry.Outpost) Estimate {
-	return r.outlook(r.outposts()).estimate(row, at)
+	o := r.outlook(r.outposts())
+	e := o.estimate(row, at)
+	if s := r.announcer.summary(); s != nil && s.Credit.OnArrival(at) {
+		return o.onArrival(e, row, at)
+	}
+	return e
 }
 
 func (r *Replica) outlook(statuses []OutpostStatus) *outlook {

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A status has the least version that holds it. The second adds a closing.Answer, the third Cleared, and the fourth FinalThrough.
-	statusVersion, closingStatusVersion, advisedStatusVersion, finalStatusVersion = 1, 2, 3, 4
+	// A status has the least version that holds it. The second adds a closing.Answer, the third Cleared, the fourth FinalThrough, and the fifth OnArrival.
+	statusVersion, closingStatusVersion, advisedStatusVersion, finalStatusVersion, arrivedStatusVersion = 1, 2, 3, 4, 5
 	// statusPlans is how many of the nearest plans a status carries.
 	statusPlans = 3
 )
@@ -74,6 +74,10 @@ func (o *peerStatus) encode() []byte {
 		buf[0] = finalStatusVersion
 		buf = wire.Int(wire.Int(buf, o.Watermarks[o.HeldBackBy]-o.Frontier), o.Frontier-o.FinalThrough)
 		buf = wire.Bool(o.revoked.Append(buf), o.Cleared != 0)
+		for s, through := range o.OnArrival {
+			buf[0] = arrivedStatusVersion
+			buf = wire.Int(buf, o.Watermarks[s]-through)
+		}
 	}
 	if o.Cleared != 0 {
 		buf[0] = max(buf[0], advisedStatusVersion)
@@ -98,7 +102,7 @@ func (p place) entrance(status []byte) link.Entrance {
 func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 	r := wire.Reader{Rest: data}
 	version := r.Byte()
-	if err := disk.CheckVersion("an outpost's status", version, finalStatusVersion); err != nil && (version < statusVersion || version > finalStatusVersion) {
+	if err := disk.CheckVersion("an outpost's status", version, arrivedStatusVersion); err != nil && (version < statusVersion || version > arrivedStatusVersion) {
 		return peerStatus{}, err
 	}
 	o := peerStatus{OutpostStatus: OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, chains: make([]chainPrefix, outposts)}
@@ -126,11 +130,16 @@ func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 		o.Plans = append(o.Plans, ledger.Plan{ID: r.Uint(), Promised: r.Bool(), PromiseAt: since(), Start: since(), End: since(), Until: since()})
 	}
 	o.ReadsFormat = r.Byte()
-	if version == finalStatusVersion {
+	advised := version == advisedStatusVersion
+	if version >= finalStatusVersion {
 		o.Frontier -= entry.Stamp(r.Int())
 		o.FinalThrough, o.revoked = o.Frontier-entry.Stamp(r.Int()), token.ReadTally(&r)
+		advised = r.Bool()
 	}
-	if version == advisedStatusVersion || version == finalStatusVersion && r.Bool() {
+	for s := 0; version >= arrivedStatusVersion && s < outposts; s++ {
+		o.OnArrival = append(o.OnArrival, o.Watermarks[s]-entry.Stamp(r.Int()))
+	}
+	if advised {
 		o.Cleared = entry.Stamp(since())
 	}
 	if version == closingStatusVersion || version >= advisedStatusVersion && len(r.Rest) > 0 {

@@ -75,6 +75,8 @@ type OutpostStatus struct {
 	FinalThrough entry.Stamp
 	// Cleared is a stamp up to which advices have made all its accounts' credits spendable, or 0 (R15).
 	Cleared entry.Stamp
+	// OnArrival is by stream: a stamp up to which its credits have cleared on arrival (R21). It is nil unless they do, which needs format 5 everywhere.
+	OnArrival []entry.Stamp
 	// Advices is the newest that it has written for each outpost. It doesn't cross links.
 	Advices [][]advice.Chunk
 	// HeldBackBy is the outpost whose watermark is the frontier, or this one if it can't finalize at all.

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -102,19 +101,9 @@ func (p *payees) spendAll(b *api.Balance) error {
 		return err
 	}
 	fields := check.Fields{From: from, To: r.population.Accounts((p.at + 1) % entry.Outpost(len(r.sites)))[0], Amount: entry.Amount(b.GetAvailableMinor())}
-	payment := &api.Payment{Key: fmt.Sprint("ahead-", time.Now().UnixNano()), From: b.Account, To: r.names.of(fields.To), AmountMinor: int64(fields.Amount)}
-	var message *api.Answer
-	if err := r.persist(func() (err error) { message, err = r.clients[p.at].Pay(r.ctx, payment); return err }); err != nil {
-		return fmt.Errorf("spend what has cleared ahead for %s: %w", b.Account, err)
-	}
-	answer, err := r.readAnswer(p.at, message)
-	if err != nil || !answer.Accepted() {
+	if answer, err := r.pay(fields); err != nil || !answer.Accepted() {
 		return err
 	}
-	receipt := check.Receipt{Number: answer.Number, Fields: fields}
-	r.checker.Acknowledged(p.at, check.Reach{Final: answer.Final, Cleared: answer.Cleared}, receipt)
-	r.sites[p.at].acknowledged(receipt)
-	r.accepted.Add(1)
 	if p.spent++; p.spent == 1 {
 		p.firstSpent = time.Now()
 		r.say("%s spends %s, of which %s has cleared ahead of its entries, while %s has %s payments still to come", b.Account,

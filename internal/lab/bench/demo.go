@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/workload"
 )
@@ -27,6 +29,7 @@ const (
 
 // Demo drives peak load through a Mars blackout and a leader's crash, has Mars spend its
 // wages during the catch-up, and checks the run. With planned, Mars announces the blackout.
+// With credit on arrival, Earth and the Moon trade through it.
 func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 	cores := runtime.GOMAXPROCS(0)
 	reduced := o.Rate == 0 && cores < peakCores
@@ -47,7 +50,14 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 		}
 		return nil
 	}
-	return run(ctx, o, scenario{name: "demo", prepare: narrow, payments: expected, drive: func(r *rig) error {
+	var trading *trade
+	traders := func(r *rig) (openings []network.Opening) {
+		if o.Credit == entry.OnArrival {
+			trading, openings = r.newTrade(network.Earth1, network.Luna)
+		}
+		return openings
+	}
+	return run(ctx, o, scenario{name: "demo", prepare: narrow, extra: traders, payments: expected, drive: func(r *rig) error {
 		if reduced {
 			r.caveat("with %d cores the load is %s payments a wall second; from %d cores it is the peak of %s",
 				cores, grouped(uint64(r.wallRate())), peakCores, grouped(uint64(workload.PeakRate*r.network.Speed)))
@@ -61,8 +71,16 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 		}
 		// Payday's batches would swamp the figures of everyday payments, so those are timed from here.
 		paid, l := time.Now(), r.startLoad(everyday)
+		var trades sync.WaitGroup
+		if trading != nil {
+			trades.Go(func() { r.abortOn(trading.run(paid.Add(dark))) })
+		}
 		returned, err := r.demoBlackout(l, dark)
 		r.abortOn(err)
+		if trades.Wait(); trading != nil {
+			r.report.Figures.add("trades", trading.turns)
+			r.report.Figures.add("trade_p50_s", trading.took.seconds(50))
+		}
 		r.report.Figures.add("dark_s", r.network.Mission(returned.Sub(began)).Seconds())
 		earlier := r.highestAcknowledged()
 		r.sleep(demoLit)

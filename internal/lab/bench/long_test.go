@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/trace"
@@ -17,8 +18,16 @@ func reference(t *testing.T) Options { return Options{Dir: t.TempDir(), Binary: 
 func TestDemo(t *testing.T) {
 	for _, planned := range []bool{false, true} {
 		t.Run(fmt.Sprint("planned=", planned), func(t *testing.T) {
-			report, err := Demo(t.Context(), reference(t), planned)
-			fields(t, report, err, "catchup_s", "kill_gap_ms", "earth_final_p99_s", "spent_ahead_s")
+			o := reference(t)
+			if !planned {
+				o.Credit = entry.OnArrival
+			}
+			report, err := Demo(t.Context(), o, planned)
+			got := fields(t, report, err, "catchup_s", "kill_gap_ms", "earth_final_p99_s", "spent_ahead_s")
+			// If credits waited for finality, the first would outlast the blackout.
+			if trades, _ := got["trades"].(float64); !planned && trades < 3 {
+				t.Errorf("Earth and the Moon traded %v times", trades)
+			}
 		})
 	}
 }

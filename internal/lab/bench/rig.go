@@ -85,6 +85,8 @@ type scenario struct {
 	payments func(*network.Network) int64
 	// openings replaces the workload's accounts, and needs a fresh network.
 	openings func(*network.Network) iter.Seq2[network.Opening, error]
+	// extra, if set, gives accounts to open beside the workload's in a fresh network.
+	extra func(*rig) []network.Opening
 	// drive returns once every payment that it got acknowledged is final everywhere.
 	drive func(*rig) error
 	// judged, if set, runs after the histories are checked.

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -146,6 +147,11 @@ func (r *rig) startFresh(s scenario, payments int64) (err error) {
 	}
 	opened := make([]entry.Number, len(r.sites))
 	openings := network.Listed(r.population.Openings())
+	if s.extra != nil {
+		all := append(r.population.Openings(), s.extra(r)...)
+		slices.SortFunc(all, func(a, b network.Opening) int { return cmp.Compare(a.Account, b.Account) })
+		openings = network.Listed(all)
+	}
 	if s.openings != nil {
 		openings = s.openings(r.network)
 	}

@@ -182,6 +182,8 @@ type Summary struct {
 	Advices [][]advice.Chunk
 	// Cleared is a stamp up to which advices have made every own account's credits spendable, or 0.
 	Cleared entry.Stamp
+	// Advised means that advices are in force for some accounts.
+	Advised bool
 }
 
 // Summary describes the advices that are written and in force.
@@ -189,7 +191,8 @@ func (ad *Adviser) Summary() Summary {
 	if !ad.sound() {
 		return Summary{}
 	}
-	return Summary{Behind: ad.Author.Behind(), Advices: ad.Author.Advices(), Cleared: ad.Accounts.Coverage().Through()}
+	coverage := *ad.Accounts.Coverage()
+	return Summary{Behind: ad.Author.Behind(), Advices: ad.Author.Advices(), Cleared: coverage.Through(), Advised: coverage != nil}
 }
 
 // ReliedOn gives the history as far as the outpost must keep it: what is final, and what a debit has relied on.

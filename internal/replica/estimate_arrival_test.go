@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+)
+
+func TestWhenACreditCanBeSpentOnArrival(t *testing.T) {
+	const unknown = -1
+	net := network.Reference()
+	net.Genesis = noon.Add(-30 * 24 * time.Hour).UTC()
+	luna, mars := net.LightTime(network.Earth1, network.Luna), net.LightTime(network.Earth1, network.Mars)
+	silent := func(o entry.Outpost) func([]OutpostStatus) {
+		return func(statuses []OutpostStatus) {
+			statuses[o].Clock = statuses[o].Clock.Add(-24 * time.Hour)
+			for s := range statuses {
+				statuses[o].Watermarks[s] -= entry.Stamp(24 * time.Hour)
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		change     func([]OutpostStatus)
+		at         entry.Outpost
+		lead, want time.Duration
+	}{
+		"a third outpost is silent":   {silent(network.Ceres), network.Luna, 0, luna},
+		"the same, for a far payee":   {silent(network.Ceres), network.Mars, 0, mars},
+		"the payee's home is silent":  {silent(network.Mars), network.Mars, 0, unknown},
+		"the payer's home has a lead": {func([]OutpostStatus) {}, network.Luna, time.Hour, time.Hour},
+		"a closing": {func(statuses []OutpostStatus) {
+			statuses[network.Luna].Alarms = []Alarm{{Kind: AlarmClosing}}
+		}, network.Luna, 0, unknown},
+	} {
+		o := outlook{Forecast: contacts.Forecast{Links: net.Links, Now: noon}, net: net, home: network.Earth1, statuses: steady(net)}
+		c.change(o.statuses)
+		row := ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon.Add(c.lead)), AcceptedAt: noon}}
+		want := noon.Add(c.want + handling)
+		if c.want == unknown {
+			want = 0
+		}
+		if got := o.onArrival(o.estimate(row, c.at), row, c.at).Spendable; got != want {
+			t.Errorf("%s: it is spendable at %v, want %v", name, got.UTC(), want.UTC())
+		}
+	}
+}
+
+func TestANewCreditIsExpectedInOneLightTimeWhileMarsCarriesAdvicesOn(t *testing.T) {
+	net := network.Reference()
+	net.Genesis = noon.Add(-30 * 24 * time.Hour).UTC()
+	light := net.LightTime(network.Luna, network.Mars)
+	for lag, want := range map[time.Duration]time.Duration{light: light, 47 * time.Minute: 47 * time.Minute} {
+		statuses := steady(net)
+		mars := &statuses[network.Mars]
+		mars.Watermarks[network.Earth1], mars.Cleared = entry.Stamp(noon.Add(-24*time.Hour)), entry.Stamp(mars.Clock.Add(-lag))
+		if got := estimateAt(net, statuses, 0, network.Mars).Spendable.Sub(noon); (got - want).Abs() > 10*time.Second {
+			t.Errorf("while credits clear after %v, a new one is expected after %v", lag, got)
+		}
+	}
+}
+
+func TestAStatusConfirmsWhatHasClearedOnArrival(t *testing.T) {
+	net := network.Reference()
+	o := outlook{Forecast: contacts.Forecast{Links: net.Links, Now: noon}, net: net, home: network.Earth1, statuses: steady(net)}
+	n, luna := len(o.statuses), &o.statuses[network.Luna]
+	through := luna.Watermarks[network.Earth1] - 7
+	luna.Held, luna.FinalThrough, luna.OnArrival = make([]entry.Number, n), 1, make([]entry.Stamp, n)
+	luna.OnArrival[network.Earth1] = through
+	heard, err := decodePeerStatus((&peerStatus{OutpostStatus: *luna, chains: make([]chainPrefix, n)}).encode(), n)
+	if *luna = heard.OutpostStatus; err != nil {
+		t.Fatal(err)
+	}
+	for stamp, want := range map[entry.Stamp]bool{through: true, through + 1: false} {
+		if got := o.onArrival(Estimate{}, ledger.Row{Entry: entry.Entry{Stamp: stamp}}, network.Luna); got.Cleared != want {
+			t.Errorf("%d ns after the announced stamp, the estimate is %+v", stamp-through, got)
+		}
+	}
+}
