@@ -242,7 +242,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 		return err
 	}
 	l.adviser.Install(&final.summed, final.reached)
-	l.work += final.summed.Entries / summedPerWork
+	l.work += (final.summed.Entries + final.summed.Listed) / summedPerWork
 	if final.reached >= l.recovery.Shown {
 		l.recovery.Shown = 0
 	}

@@ -29,7 +29,7 @@ type Accounts interface {
 const (
 	leastRound      = 10 * time.Second
 	roundPerAccount = 125 * time.Microsecond
-	roundPerListed  = 30 * time.Microsecond
+	roundPerListed  = 60 * time.Microsecond
 )
 
 // Draft is the small part of the advice that is being kept up for one outpost. Its fields are part of the stored format.

@@ -1,7 +1,9 @@
 package advising
 
 import (
+	"fmt"
 	"iter"
+	"math/rand/v2"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -35,5 +37,23 @@ func TestARoundLeavesToTheFinalizerWhatItIsAboutToSum(t *testing.T) {
 		if err != nil || a.Drafts[0].Through != want {
 			t.Errorf("with the receiver's watermark at %d the drafts are %+v, want one through %d: %v", receiver, a.Drafts, want, err)
 		}
+	}
+}
+
+// BenchmarkARound writes an advice when a million accounts have been paid, and the receiver has confirmed all but some.
+func BenchmarkARound(b *testing.B) {
+	const accounts = 1_000_000
+	a := new(Author)
+	a.totals[1] = new(totals)
+	for i, n := range rand.New(rand.NewPCG(1, 0)).Perm(accounts) {
+		a.totals[1].pay(a.totals[1].rows.Index(entry.NewAccount(1, uint32(n+1))), entry.Stamp(i+2)).total.Add(3000_00)
+	}
+	for _, changed := range []entry.Stamp{accounts, 1000} {
+		b.Run(fmt.Sprint(int(changed)), func(b *testing.B) {
+			d := Draft{Receiver: 1, Base: accounts + 1 - changed}
+			for a.write(&d, 0); b.Loop(); {
+				a.write(&d, 0)
+			}
+		})
 	}
 }

@@ -18,6 +18,8 @@ type Result struct {
 	// Entries is how many it read. More means that it stopped at its limit.
 	Entries int
 	More    bool
+	// Listed is how many accounts it wrote in advices that have a base.
+	Listed  int
 	drafts  []Draft
 	advices map[entry.Outpost][]advice.Chunk
 }
@@ -43,6 +45,7 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 				r.More = true
 			} else {
 				r.advices[d.Receiver] = a.write(d, lastClosing)
+				r.Listed += d.Listed
 			}
 		}
 		return r, nil
