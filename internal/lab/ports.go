@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 
 const (
 	loopback = "127.0.0.1"
+	// SecureLoopback is an API address that Place adds a port to. It resolves to loopback, but is not known as that without resolving it, and so gets TLS.
+	SecureLoopback = "LOCALHOST"
 	// From firstEphemeralPort on, the kernel may hand a port to another process at any moment, so it is asked for one.
 	firstEphemeralPort = 32768
 	// portWait allows for a socket that we have closed, but that a child still holds between its fork and its exec.
@@ -28,10 +31,14 @@ func Place(n *network.Network, base int) (err error) {
 		return fmt.Errorf("the base port is %d, and this network needs %d ports between 1 and 65535", base, len(endpoints))
 	}
 	for i, e := range endpoints {
+		secure := *e.Address == SecureLoopback
 		if base != 0 {
 			*e.Address = net.JoinHostPort(loopback, strconv.Itoa(base+i))
 		} else if err := pickPort(e); err != nil {
 			return fmt.Errorf("find a free port: %w", err)
+		}
+		if secure {
+			*e.Address = strings.Replace(*e.Address, loopback, SecureLoopback, 1)
 		}
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"os/exec"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -51,12 +50,12 @@ func start(t *testing.T, secure bool, memory int64) *target {
 	dir, plan := t.TempDir(), network.Scaled(1, 1)
 	plan.Speed = 1 // there is no emulator
 	plan.Outposts[0].Memory = memory
+	address := &plan.Outposts[0].Replicas[0].API
+	if secure {
+		*address = lab.SecureLoopback
+	}
 	if err := lab.Place(plan, 0); err != nil {
 		t.Fatal(err)
-	}
-	address := &plan.Outposts[0].Replicas[0].API
-	if secure { // this spelling resolves to loopback, but is not known as loopback without resolving it
-		*address = strings.Replace(*address, "127.0.0.1", "LOCALHOST", 1)
 	}
 	admin := rig.Must(folder.Create(dir, plan, network.Listed(labtest.Openings(1, 100))))(t)
 	node := exec.CommandContext(t.Context(), labtest.Binary(t), "node", "--dir", folder.ReplicaDir(admin.Root(), plan, 0, 0))
