@@ -59,8 +59,12 @@ func (m *Memory) extra() int64 {
 
 func (m *Memory) surplus() int64 { return max(m.Limit-network.LeastMemory, 0) }
 
-// ExtraRoom is what callers get of the surplus. The rest goes to the bounds that 512 MiB don't cover, and to garbage.
-func (m *Memory) ExtraRoom() int64 { return max(m.surplus()-m.forAccounts(), 0) / 8 * 3 }
+// ExtraRoom is what callers get of the surplus: three eighths, and up to five once the bounds that 512 MiB don't cover have theirs. The rest is for garbage.
+func (m *Memory) ExtraRoom() int64 {
+	const uncovered = 1680 << 20
+	spare := max(m.surplus()-m.forAccounts(), 0)
+	return min(max(spare/8*3, spare-uncovered), spare/8*5)
+}
 
 // Lacks is how much more than the setting the accounts need.
 func (m *Memory) Lacks() int64 { return max(m.forAccounts()-m.extra(), 0) }

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/watch"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/gate"
 )
 
@@ -33,6 +34,15 @@ func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
 			if !begins(id + 1000) {
 				t.Fatalf("only %d others have room %s", id, name)
 			}
+		}
+	}
+}
+
+func TestFourGiBHaveRoomForAHundredThousandHoldersWithTLS(t *testing.T) {
+	ss := sharesOf(newRoom((&replica.Memory{Limit: 4 << 30}).ExtraRoom(), nil, 524_288, 3)) // the files that the systemd unit allows
+	for id := range token.ID(100_000) {
+		if !waits(enterOn(ss, ss.connect(), id+1, token.Holder, classStream)) {
+			t.Fatalf("only %d have room", id)
 		}
 	}
 }

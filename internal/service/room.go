@@ -58,14 +58,14 @@ type room struct {
 func newRoom(extra int64, short memory.Short, files uint64, replicas int) *room {
 	const ledgerFiles = 4096
 	reserve := func(size int64) *gate.Lane { return gate.NewLane(size, 0, 0) }
-	bytes, others := 176<<20+extra/32*22, max(ledgerFiles, files/8)+uint64(replicas-1)*(maxForwards+urgentForwards)
+	bytes, others := 176<<20+extra/64*42, max(ledgerFiles, files/8)+uint64(replicas-1)*(maxForwards+urgentForwards)
 	sockets := int(min(files-min(others, files/2), uint64(bytes/front.LeastBytes)))
 	connections := gate.NewConnections(bytes, sockets)
 	return &room{
 		connections: connections,
-		lobby:       &lobby{places: 11_000 + int(extra/32*8/placeBytes), short: short, connections: connections, waiters: map[*waiter]struct{}{}, parties: map[token.ID]*party{}},
+		lobby:       &lobby{places: 11_000 + int(extra/64*19/placeBytes), short: short, connections: connections, waiters: map[*waiter]struct{}{}, parties: map[token.ID]*party{}},
 		general:     gate.NewLane(128<<20+extra/32, largestCall, 64),
-		pages:       gate.NewLane(72<<20+extra/32, largestPage, maxScans/2), // a page that waits keeps its scan's place
+		pages:       gate.NewLane(72<<20+extra/64, largestPage, maxScans/2), // a page that waits keeps its scan's place
 		payments:    reserve(12 << 20),                                      // a second of the peak, which waits out an election
 		reads:       reserve(8 << 20),
 		commands:    reserve(1 << 20),

@@ -175,8 +175,8 @@ func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 }
 
 func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
-	const gateways, each = 3, 6000
-	r := start(t, false, 1<<30)
+	const gateways, each = 50, 2000
+	r := start(t, false, 4<<30)
 	for range gateways {
 		feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))
 		feeds.open = true
@@ -186,5 +186,5 @@ func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
 		return r.waiting() == gateways*each
 	})
 	r.wantServed()
-	r.wantPeakWithin(1 << 10)
+	r.wantPeakWithin(2 << 10)
 }

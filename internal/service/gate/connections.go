@@ -65,11 +65,12 @@ func (cs *Connections) Used() int64 {
 func (cs *Connections) Crowded() bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	return !cs.allows(waiting/2, 0)
+	return !cs.allows(waiting, cs.busy)
 }
 
 func (cs *Connections) allows(use Use, more int64) bool {
-	return (cs.busy+more)*100 <= cs.size*int64(use)
+	const ample = 25_000 // a larger room needs no more to be kept free than one for so many connections
+	return (cs.size-cs.busy-more)*100 >= min(cs.size, cs.least*ample)*int64(100-use)
 }
 
 // Connection is a caller's socket. Its fields are guarded by the lock of its Connections.

@@ -153,6 +153,14 @@ func (p *Peer) doShared(ctx context.Context, call *Call, request []byte) (leader
 	}
 	watched, stop := call.watch(ctx)
 	defer stop()
+	select {
+	case own := <-p.freed:
+		p.keep(own)
+		p.shared.leave(c, false)
+		return "", nil, false
+	case <-c.dialed:
+	case <-watched.Done():
+	}
 	if err := c.reserve(watched); err != nil {
 		p.shared.leave(c, ctx.Err() == nil)
 		return "", p.notReached(err), !errors.Is(err, errNoSharing)
@@ -246,9 +254,34 @@ func (p *Peer) connect(ctx context.Context, call *Call) (*conn, error) {
 	case c := <-p.freed:
 		return c, nil
 	case p.dials <- struct{}{}:
-		defer func() { <-p.dials }()
-		return p.dial(ctx, call)
 	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	// A handshake can wait seconds behind a crowd's, so the call still takes a connection that is freed. The new one is then for later calls.
+	dialing, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	dialed, failed, limits := make(chan *conn), make(chan error, 1), *call
+	go func() {
+		defer giveUp()
+		c, err := p.dial(dialing, &limits)
+		if <-p.dials; err != nil {
+			failed <- err
+			return
+		}
+		select {
+		case dialed <- c:
+		case <-ctx.Done():
+			p.handOn(c)
+		}
+	}()
+	select {
+	case c := <-dialed:
+		return c, nil
+	case c := <-p.freed:
+		return c, nil
+	case err := <-failed:
+		return nil, err
+	case <-ctx.Done():
+		giveUp()
 		return nil, context.Cause(ctx)
 	}
 }
@@ -305,25 +338,34 @@ func (p *Peer) take() *conn {
 }
 
 func (p *Peer) release(c *conn, reusable bool) {
-	now := time.Now()
-	c.usedAt = now
 	if reusable {
-		select {
-		case p.freed <- c:
-			<-p.slots
-			return
-		default:
-		}
+		p.handOn(c)
+	} else {
+		c.close()
 	}
+	<-p.slots
+}
+
+// handOn gives a connection to a call that waits for one, or else keeps it.
+func (p *Peer) handOn(c *conn) {
+	c.usedAt = time.Now()
+	select {
+	case p.freed <- c:
+	default:
+		p.keep(c)
+	}
+}
+
+func (p *Peer) keep(c *conn) {
+	now := c.usedAt
 	p.mu.Lock()
-	if reusable && !p.closed {
+	if !p.closed {
 		p.idle, c = append(p.idle, c), nil
 		if oldest := p.idle[0]; now.Sub(oldest.usedAt) > maxIdle {
 			p.idle, c = p.idle[1:], oldest // left over from a burst
 		}
 	}
 	p.mu.Unlock()
-	<-p.slots
 	if c != nil {
 		c.close()
 	}

@@ -51,6 +51,37 @@ func TestABurstOfCallsSharesFewHandshakes(t *testing.T) {
 	}
 }
 
+func TestPaymentsUseAnOpenConnectionWhileHandshakesHang(t *testing.T) {
+	var handshakes atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(20 * time.Millisecond)
+		w.Header().Set("Content-Type", "application/proto")
+	}))
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		if handshakes.Add(1) > 1 {
+			<-t.Context().Done()
+		}
+		return nil, nil
+	}}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	p := NewPeer(Endpoint{Address: server.Listener.Addr().String(), TLS: true}, server.Client().Transport.(*http.Transport).TLSClientConfig)
+	defer p.Close()
+	p.dialFor = time.Hour
+	pay := func() {
+		call := &Call{Procedure: apiconnect.LedgerPayProcedure, Request: &api.Payment{}, Response: &api.Answer{}, Deadline: time.Now().Add(time.Minute)}
+		if _, problem := p.Do(t.Context(), call); problem != nil {
+			t.Error(problem)
+		}
+	}
+	pay()
+	var callers sync.WaitGroup
+	for range 2 * maxDials {
+		callers.Go(pay)
+	}
+	callers.Wait()
+}
+
 // Each of them asks now and then whether to give up, and the first does.
 func TestCallsGetConnectionsInTheOrderInWhichTheyCame(t *testing.T) {
 	for name, noSlots := range map[string]bool{"waiting to dial": false, "waiting for a slot": true} {
