@@ -175,16 +175,14 @@ func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 }
 
 func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
-	const gateways, each = 50, 2000
+	const gateways, each = 25, 4000
 	r := start(t, false, 4<<30)
-	for range gateways {
+	for i := range gateways {
 		feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))
 		feeds.open = true
 		r.keepUp(feeds, each)
+		labtest.Await(t, "a gateway's feeds to wait", func() bool { return r.waiting() == (i+1)*each })
 	}
-	labtest.Await(t, "all the feeds to wait", func() bool {
-		return r.waiting() == gateways*each
-	})
 	r.wantServed()
 	r.wantPeakWithin(2 << 10)
 }
