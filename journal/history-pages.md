@@ -14,3 +14,14 @@ and a merge reads up to 16 blocks ahead in every stream, as suits a catch-up. A 
 The page's buffer is now made at its full size too, and its first blocks are decoded in packed form. Those two were not timed by themselves.
 
 With 10 million entries on a busy host, a replica's CPU for each entry went from about 600 ns to 150. A third of what is left is copying the page into the answer and the socket.
+
+## A busy account's past balance: not built
+
+It goes forward from the last stored set of all balances. Those are 2 million entries apart, and 640 million with 20 million accounts, so a busy account decodes nearly every block between.
+
+| Option, by reasoning | Outcome |
+|---|---|
+| Sums for every span of every stream, as for a backlog | One more decoding pass on every replica, which a catch-up can't afford |
+| Sums in the runs' account tables | Changes files that every replica of every release must make alike |
+| Remember what a query has summed | The first query is as slow as before |
+| With each stored point, the balances of the accounts in the last sixty-fourth of its entries | The best so far. A query walks an account's entries backwards until a point has it, which takes about 64 of them however busy it is. About 0.2 bytes a payment |
