@@ -23,19 +23,25 @@ const (
 	// A round gets the share of the link that this needs, from 1/leastAdviceShare to 1/mostAdviceShare. The
 	// least keeps small advices and their parity under 1%.
 	leastAdviceShare, mostAdviceShare = 140, 4
+	// In the dark any round may be the first to get through, so rounds follow each other. On a lit link they only bring
+	// news, and together take at most 1/litAdviceShare. That halves what a million accounts cost (journal/advices-by-change.md).
+	litAdviceShare = 50
 	// adviceTicks has a busy link send a small advice in every second live stripe (journal/advices.md).
 	adviceTicks = 3 * busyTicks / 2
 )
 
 // adviceShares limits the rounds of so many chunks, which would take the whole link for airtime.
-func adviceShares(chunks int, airtime time.Duration) chunkShares {
+func adviceShares(chunks int, airtime time.Duration, lit bool) chunkShares {
 	const leastStripes = 4 // of the six that a busy link sends in a round
-	share := min(max(adviceRound/max(airtime, 1), mostAdviceShare), leastAdviceShare)
-	extra := max(min(chunks/leastStripes, maxLiveShards)-maxStripeChunks, 0)
-	if extra > 0 { // a fast link would repeat a large advice to no purpose
-		return chunkShares{share, share, leastStripes * busyTicks, extra}
+	share := min(max((adviceRound+airtime/2)/max(airtime, 1), mostAdviceShare), leastAdviceShare)
+	shares := chunkShares{round: share, repeat: share, ticks: adviceTicks, extra: max(min(chunks/leastStripes, maxLiveShards)-maxStripeChunks, 0)}
+	if lit {
+		shares.repeat = max(share, litAdviceShare)
 	}
-	return chunkShares{share, share, adviceTicks, 0}
+	if chunks > maxStripeChunks { // a fast link would repeat a large advice to no purpose
+		shares.ticks = (leastStripes + 1) * busyTicks
+	}
+	return shares
 }
 
 // advices is the chunks that this replica has heard, or that its outpost has written.
@@ -200,7 +206,7 @@ func (s *sender) appendAdviceChunks(payload []byte, now time.Duration) []byte {
 			r.next = len(chunks)
 		}
 	}
-	return s.rotate(&r.rotation, adviceShares(len(chunks), s.airtime(s.ShardsFor(based))), len(chunks), func(dst []byte, i int) []byte {
+	return s.rotate(&r.rotation, adviceShares(len(chunks), s.airtime(s.ShardsFor(based)), s.belief.lit), len(chunks), func(dst []byte, i int) []byte {
 		r.sent = lastAccount(chunks[i])
 		return wire.Bytes(append(dst, tagAdviceChunk), chunks[i].Encoded)
 	}, payload, now)

@@ -15,6 +15,10 @@ func TestFullAdvices(t *testing.T) {
 	t.Parallel()
 	plain := conjunction{shrink: 1, loss: 0.02}
 	without := sync.OnceValue(func() time.Duration { return plain.run(t).took })
+	t.Run("0", func(t *testing.T) {
+		t.Parallel()
+		t.Log(without())
+	})
 	for _, size := range []struct {
 		accounts, later int
 		limit           float64
