@@ -563,7 +563,7 @@ type GetPaymentResponse struct {
 	// behind a backlog. It is unset once the payee is known to be able to, and while the time is not known.
 	// It can be up to a light time ago, since word from the payee's home takes that long.
 	ExpectedSpendableAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=expected_spendable_at,json=expectedSpendableAt,proto3" json:"expected_spendable_at,omitempty"`
-	// Whether the payee's home, if that is another outpost, has announced that the payee can spend it ahead of its entry.
+	// Whether the payee's home, if that is another outpost, has announced that the payee can spend it before it is final there.
 	ClearedAtPayee bool `protobuf:"varint,22,opt,name=cleared_at_payee,json=clearedAtPayee,proto3" json:"cleared_at_payee,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

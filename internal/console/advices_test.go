@@ -61,15 +61,15 @@ func TestEveryoneSeesWhatHasClearedAhead(t *testing.T) {
 	labtest.Fault(t, l, "restore", "earth-1", "")
 
 	payee.await("#balance", "1,012.50available to spend now")
-	payee.await("#balance", "12.50 of it has cleared ahead")
+	payee.await("#balance", "12.50 of it is not final yet")
 	payee.await("#statement", "12.50 from other outposts has cleared ahead")
 	payer.await("#paid", "The payee can spend it.")
 	payee.submit("#pay", "to", "earth-1:2", "amount", "1010")
-	payee.await("#balance", "2.50 of it has cleared ahead")
+	payee.await("#balance", "2.50 of it is not final yet")
 
 	// What has cleared ahead, and has yet to arrive, is not taken off what is on its way.
 	shop := signIn(t, l, "earth-1:2")
-	shop.await("#balance", "7.00 of it has cleared ahead")
+	shop.await("#balance", "7.00 of it is not final yet")
 	labtest.Fault(t, l, "kill", "luna", "") // so that nothing more can clear
 	pay(t, l, &api.Payment{From: "earth-2:2", To: shop.account, AmountMinor: 20_00})
 	shop.await("#incoming", "20.00 from earth-2:2")
@@ -86,4 +86,20 @@ func TestEveryoneSeesWhatHasClearedAhead(t *testing.T) {
 			t.Errorf("the metrics lack %s", series)
 		}
 	}
+}
+
+func TestHoldersSeeACreditClearOnArrivalWhileAnOutpostIsDark(t *testing.T) {
+	t.Parallel()
+	l, _ := start(t, triangle())
+	rig.Must(l.SetCredit(t.Context(), "on-arrival", network.Earth1))(t)
+	labtest.Fault(t, l, "blackout", "luna", "")
+	c := rig.Must(l.Client(network.Earth2))(t)
+	defer c.Close()
+	payee, payer := signIn(t, l, "earth-1:1"), newPage(t)
+	issued := rig.Must(c.IssueToken(t.Context(), &api.IssueTokenRequest{Role: api.RoleHolder, Account: "earth-2:1"}))(t)
+	payer.open(l.Replica(network.Earth2, 0).API, issued.Secret)
+	payer.await("#pay", "Pay")
+	payer.submit("#pay", "to", "earth-1:1", "amount", "12.50")
+	payee.await("#balance", "12.50 of it is not final yet")
+	payer.await("#paid", "The payee can spend it.")
 }

@@ -51,7 +51,8 @@ function balanceCard(balance, { sum, atLeast }) {
     html("h2", {}, foreign(balance.name), " ", html("span", { class: "soft" }, balance.account)),
     html("p", { class: `available ${balance.available_minor.length > 8 ? "long" : ""}` }, money(balance.available_minor)),
     html("p", { class: "soft" }, balance.frozen ? "in the account" : "available to spend now", sum > 0n && [", with ", atLeast, money(String(sum)), " more on its way"]),
-    BigInt(balance.cleared_ahead_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.cleared_ahead_minor), " of it has cleared ahead of its details, which may not be in the statement yet."),
+    BigInt(balance.cleared_ahead_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.cleared_ahead_minor), " of it is not final yet.",
+      balance.cleared_through && " Its details may not be in the statement."),
     BigInt(balance.dated_in_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.dated_in_minor), " more has been paid for a later date. The statement says when each payment is due."),
     balance.frozen && note("bad", "This account is frozen.", "It can receive money, but can't pay until an operator unfreezes it."),
   ];

@@ -58,7 +58,7 @@ export class Lookup {
         facts([
           ["Available", balance.available_minor === undefined ? "known only at its home" : money(balance.available_minor)],
           ["Paid for a later date", Number(balance.dated_in_minor) > 0 && money(balance.dated_in_minor)],
-          ["Of it cleared ahead", BigInt(balance.cleared_ahead_minor ?? 0) > 0n && money(balance.cleared_ahead_minor)],
+          ["Of it not final yet", BigInt(balance.cleared_ahead_minor ?? 0) > 0n && money(balance.cleared_ahead_minor)],
           ["Spent ahead", balance.spent_ahead_minor && money(balance.spent_ahead_minor)],
           ["Final", money(balance.final_minor)],
           ["Pending in", money(balance.pending_in_minor)],

@@ -50,7 +50,7 @@ func TestANewCreditWaitsOneLightTimeBehindABacklog(t *testing.T) {
 }
 
 // The entries of the blackout's last minutes are in the backlog, and no advice can sum them up until they have reached its author.
-func TestKnownIssueANewCreditWaitsTwoLightTimesBehindABacklog(t *testing.T) {
+func TestKnownIssueACreditWaitsForTheLastEntriesOfABlackout(t *testing.T) {
 	t.Parallel()
 	excess := newCreditExcess(t, true, 0)
 	if excess > 25*time.Minute {
