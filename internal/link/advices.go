@@ -168,6 +168,8 @@ type adviceCursor struct {
 	rotation
 	// sent is the last account that the chunks so far speak for.
 	sent entry.Account
+	// whole means that the round began at the first chunk. Otherwise the next must follow it at once.
+	whole bool
 	// chunks is space for the list that is being sent.
 	chunks []advice.Chunk
 }
@@ -206,8 +208,9 @@ func (s *sender) appendAdviceChunks(payload []byte, now time.Duration) []byte {
 			r.next = len(chunks)
 		}
 	}
-	return s.rotate(&r.rotation, adviceShares(len(chunks), s.airtime(s.ShardsFor(based)), s.belief.lit), len(chunks), func(dst []byte, i int) []byte {
-		r.sent = lastAccount(chunks[i])
+	shares := adviceShares(len(chunks), s.airtime(s.ShardsFor(based)), s.belief.lit && r.whole)
+	return s.rotate(&r.rotation, shares, len(chunks), func(dst []byte, i int) []byte {
+		r.sent, r.whole = lastAccount(chunks[i]), r.whole || i == 0
 		return wire.Bytes(append(dst, tagAdviceChunk), chunks[i].Encoded)
 	}, payload, now)
 }
