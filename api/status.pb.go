@@ -78,7 +78,9 @@ type Location struct {
 	// The currency's decimals: with 2, an amount of 1250 minor units is 12.50.
 	Decimals uint32 `protobuf:"varint,8,opt,name=decimals,proto3" json:"decimals,omitempty"`
 	// When the network was founded. An entry with this date is in doubt, unless it is an opening balance.
-	Genesis       *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Genesis *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// So many tokens are waiting for news here that none should call Locate only to watch over its wait.
+	Crowded       bool `protobuf:"varint,10,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *Location) GetGenesis() *timestamppb.Timestamp {
 		return x.Genesis
 	}
 	return nil
+}
+
+func (x *Location) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -1635,7 +1644,7 @@ var File_meridian_v1_status_proto protoreflect.FileDescriptor
 const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cmeridian/v1/operations.proto\"\x0f\n" +
-	"\rLocateRequest\"\xde\x02\n" +
+	"\rLocateRequest\"\xf8\x02\n" +
 	"\bLocation\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
 	"\aoutpost\x18\x02 \x01(\tR\aoutpost\x12\x16\n" +
@@ -1645,7 +1654,9 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x05speed\x18\x06 \x01(\x01R\x05speed\x12\x1a\n" +
 	"\bemulated\x18\a \x01(\bR\bemulated\x12\x1a\n" +
 	"\bdecimals\x18\b \x01(\rR\bdecimals\x124\n" +
-	"\agenesis\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\agenesis\x1a6\n" +
+	"\agenesis\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\agenesis\x12\x18\n" +
+	"\acrowded\x18\n" +
+	" \x01(\bR\acrowded\x1a6\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +

@@ -110,7 +110,8 @@ func (c *call) Receive(into any) error {
 		if c.ctx.Err() != nil || c.gathered.deserted() {
 			break
 		}
-		moved := failsAlone(problem) && router.leave(to)
+		full := hold > 0 && problem.Reason == api.ReasonOverloaded // any replica can hold a read
+		moved := (full || failsAlone(problem)) && router.leave(to)
 		if last || n == c.client.config.MaxAttempts {
 			break
 		}
@@ -178,6 +179,8 @@ func (c *call) attempt(to *replica, response proto.Message, start, deadline time
 				return errClosed
 			case c.gathered.deserted():
 				return errDeserted
+			case hold > 0 && router.crowded(): // the surveys of thousands would cost far more than their waiting, so only silence ends it
+				return nil
 			case time.Since(start) >= stallAfter:
 				router.survey()
 			}

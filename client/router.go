@@ -39,6 +39,7 @@ type replica struct {
 	// silentFrom is when the first of the probes since its last answer was given up.
 	silentFrom time.Time
 	names      string // the leader that it named
+	crowded    bool
 }
 
 // usable is false from when the replica fails until it answers a probe.
@@ -131,6 +132,13 @@ func (r *router) allAmong(set []*replica) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return !slices.ContainsFunc(r.replicas, func(p *replica) bool { return !slices.Contains(set, p) })
+}
+
+// crowded reports whether any replica last said that it has many waiting callers.
+func (r *router) crowded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.replicas, func(p *replica) bool { return p.crowded })
 }
 
 func (r *router) size() int { return int(r.count.Load()) }
@@ -231,7 +239,7 @@ func (r *router) ask(p *replica, at time.Time) {
 	}
 	r.located.Store(true)
 	r.noteReached()
-	p.names, p.answeredAt, p.silentFrom = location.Leader, at, time.Time{}
+	p.names, p.crowded, p.answeredAt, p.silentFrom = location.Leader, location.Crowded, at, time.Time{}
 	for _, site := range location.Outposts {
 		if site.Name == location.Outpost {
 			r.forget(site.Replicas)

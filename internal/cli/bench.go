@@ -23,7 +23,7 @@ import (
 type benchCommand struct {
 	Steady      steadyCommand     `cmd:"" help:"Peak load, one payment a request: latency and time to finality."`
 	Failover    failoverCommand   `cmd:"" help:"The same, while leaders are killed and paused."`
-	Holders     holdersCommand  `cmd:"" help:"Payments and news while thousands of holders wait, and when their replica dies."`
+	Holders     holdersCommand    `cmd:"" help:"Payments and news while thousands of holders wait, and when their replica dies."`
 	Capacity    capacityCommand   `cmd:"" help:"As many payments as become final in a second."`
 	Conjunction catchUpCommand    `cmd:"" help:"Mars is dark for two weeks of payments, then one channel returns."`
 	Dated       datedBenchCommand `cmd:"" help:"Ten million dated payments wait on Mars, and a million fall due together in a blackout."`

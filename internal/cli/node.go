@@ -48,7 +48,7 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stderr *logqueue.Queue) error {
 	memory := &replica.Memory{Limit: local.Network.Outposts[local.Home].Memory}
 	go memory.Govern(ctx)
-	go rpc.ExpectConnections(4096)
+	go rpc.ExpectConnections(16 << 10)
 	node, err := replica.Open(local, version(), log)
 	if err != nil {
 		return err

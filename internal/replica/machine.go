@@ -24,9 +24,9 @@ type machine struct {
 	announcer    publisher
 	vault        vaultTracker
 	saveSnapshot func(raftgroup.Snapshot, func(error))
-	// onChange is called when the ledger has changed, and onUnpublished when the leader has entries for a step to publish.
-	onChange, onUnpublished func()
-	wakeStepper, onApplied  func()
+	// onUnpublished is called when the leader has entries for a step to publish.
+	onUnpublished          func()
+	wakeStepper, onApplied func()
 	// setSending starts or stops the leader's work in the links and the stepper.
 	setSending func(on bool)
 
@@ -92,7 +92,6 @@ func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 	m.publishing = nil
 	m.clock.reach(l.Summary().Reading)
 	m.announcer.publish(l.Summary()) // it was confirmed before it was saved
-	m.onChange()
 	m.state.watches.WakeAll()
 	return nil
 }
@@ -121,7 +120,6 @@ func (m *machine) Close() {
 		if err := l.Close(); err != nil {
 			m.log.Warn("closing the ledger", "err", err)
 		}
-		m.onChange()
 		m.state.watches.WakeAll()
 	}
 }
@@ -147,7 +145,6 @@ func (m *machine) Apply(entries []raftgroup.Committed) error {
 		m.publish(l)
 		m.recordDigest(l, len(entries)-i <= reportLast)
 	}
-	m.onChange()
 	if m.state.leading.Load() && l.Unpublished() {
 		m.onUnpublished()
 	}

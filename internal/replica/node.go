@@ -190,7 +190,6 @@ func (n *Node) Close() error {
 	if l := n.ledger.Swap(nil); l != nil {
 		err = l.Close()
 	}
-	n.changed.wake()
 	n.watches.WakeAll()
 	return errors.Join(err, n.release())
 }

@@ -22,7 +22,6 @@ type Replica struct {
 	place
 	state
 	onFatal func(error)
-	changed broadcast
 	// givingUp is on while calls that wait for this replica should be sent to another.
 	givingUp *latch
 	monitor  *health.Monitor
@@ -173,9 +172,6 @@ func (r *Replica) AdminLife() entry.Incarnation {
 	}
 	return 0
 }
-
-// Changed gives a channel that is closed when the ledger next changes.
-func (r *Replica) Changed() <-chan struct{} { return r.changed.next() }
 
 // Watches has the reads that wait for the ledger to change. All are woken if it is replaced, or can no longer be read.
 func (r *Replica) Watches() *watch.Index { return &r.watches }

@@ -76,23 +76,3 @@ func (g *groupRef) proposeUrgent(command []byte, tag any, failed func(error)) {
 func (g *groupRef) saveSnapshot(s raftgroup.Snapshot, done func(error)) {
 	g.Load().SaveSnapshot(s, done)
 }
-
-// broadcast wakes every goroutine that waits on it. The zero value is ready for use.
-type broadcast struct{ waiting atomic.Pointer[chan struct{}] }
-
-// next gives a channel that the next call of wake closes.
-func (b *broadcast) next() <-chan struct{} {
-	for {
-		if c := b.waiting.Load(); c != nil {
-			return *c
-		}
-		c := make(chan struct{})
-		b.waiting.CompareAndSwap(nil, &c)
-	}
-}
-
-func (b *broadcast) wake() {
-	if c := b.waiting.Swap(nil); c != nil {
-		close(*c)
-	}
-}

@@ -145,7 +145,6 @@ func (r *Replica) releaseCallers() {
 	giveUp := stuck != "" && (g.Role != raftgroup.RoleLeader || stuck == raftgroup.LoopName)
 	r.givingUp.set(giveUp)
 	if giveUp || g.CutOff || g.LogPaused {
-		r.changed.wake() // the ledger will not change
-		r.watches.WakeAll()
+		r.watches.WakeAll() // the ledger will not change
 	}
 }

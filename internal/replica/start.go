@@ -100,7 +100,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 			Founded: ledger.Format(c.Network.Format), Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
 		clock: r.time, digests: r.digests, announcer: r.announcer, vault: r.vault,
-		saveSnapshot: group.saveSnapshot, onApplied: r.monitor.Applied, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
+		saveSnapshot: group.saveSnapshot, onApplied: r.monitor.Applied, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
 		setSending: func(on bool) {
 			r.links.SetLeading(on)
 			chores.Post(backlogs.look) // a process that has just started has not looked since it heard any report

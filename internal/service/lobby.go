@@ -260,6 +260,14 @@ func (l *lobby) hasExpired(now time.Time) bool {
 	return true
 }
 
+// hasManyTokens reports whether the Go client's checks, of which each waiting token makes two a second, would be a load worth sparing.
+func (l *lobby) hasManyTokens() bool {
+	const many = 128
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.parties) > many
+}
+
 // use gives the number of reads, and the places that they have.
 func (l *lobby) use() (reads, places int) {
 	l.mu.Lock()

@@ -96,6 +96,9 @@ func resumable(next connect.ServerFunc) connect.ServerFunc {
 		if !who.class.reads() || spec.StreamType&connect.StreamTypeClient != 0 {
 			return next(ctx, spec, stream)
 		}
+		if who.resumed { // or else gRPC-Web would put an error among headers that have left already
+			_ = stream.SendHeaders() // the next write fails too
+		}
 		if why := who.ended.Load(); why != nil {
 			return why
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -30,6 +31,8 @@ const (
 	usualHolders, holdersPhase = 10_000, 10 * time.Second
 	// holdersSettle is how long the number of waiting holders must stand still before the replica counts as full.
 	holdersSettle = 2 * time.Second
+	// Holders that lose their connections come back within reconnectSpread. At one instant, they would hold up the payers in this same process.
+	reconnectSpread = 500 * time.Millisecond
 )
 
 // Holders times payments and news at one outpost, while so many holders wait for news, each with a token and a connection.
@@ -82,7 +85,8 @@ func (c *crowd) drive() (err error) {
 	}
 	follower := slices.DeleteFunc(c.lab.ReplicasAt(0), func(r lab.Replica) bool { return r.Name == leader.Name })[0]
 	lasting := func() { c.sleep(c.options.Duration) }
-	c.sleep(settleFor)
+	rpc.ExpectConnections(2 * c.size)
+	c.timeQuiet("alone", leader)
 	c.timeLoad("alone", lasting)
 
 	c.enter("connect", "connecting %s holders to %s", grouped(uint64(c.size)), follower.Name)
@@ -106,10 +110,7 @@ func (c *crowd) drive() (err error) {
 		f.add("held_at_leader", held)
 		f.add("reconnect_s", took.Seconds())
 	})
-	c.sleep(settleFor)
-	used := c.metric(leader, "process_cpu_seconds_total")
-	c.sleep(holdersSettle)
-	f.add("quiet_cores", (c.metric(leader, "process_cpu_seconds_total")-used)/holdersSettle.Seconds())
+	c.timeQuiet("at_leader", leader)
 	c.mu.Lock()
 	c.refusals = newDurations() // so far they have included the crowd's handshakes
 	c.mu.Unlock()
@@ -124,6 +125,15 @@ func (c *crowd) drive() (err error) {
 	}
 	f.add("max_rss_bytes", c.peakRSS())
 	return nil
+}
+
+// timeQuiet reports a replica's use of the processor with no load.
+func (c *crowd) timeQuiet(phase string, of lab.Replica) {
+	const used = "process_cpu_seconds_total"
+	c.sleep(settleFor)
+	before := c.metric(of, used)
+	c.sleep(holdersSettle)
+	c.report.Figures.add("quiet_cores_"+phase, (c.metric(of, used)-before)/holdersSettle.Seconds())
 }
 
 // timeLoad runs the load during meanwhile, and reports how long payments took to be acknowledged, and to be seen by payees who were never turned away.
@@ -182,8 +192,8 @@ func (c *crowd) follow(ctx context.Context, account entry.Account) error {
 		_, problem := peer.Do(ctx, &rpc.Call{Procedure: apiconnect.LedgerGetAccountFeedProcedure, Token: secret, Request: request, Response: page, Deadline: asked.Add(2 * api.MaxWait), DialFor: api.MaxWait})
 		if c.note(account, page, problem, asked); problem == nil {
 			request.Cursor, request.Wait = page.Cursor, durationpb.New(api.MaxWait)
-		} else if problem.Reason != api.ReasonUnknown { // a lost connection is tried again at once
-			rpc.Pause(ctx, max(problem.RetryAfter, awaitPoll))
+		} else {
+			rpc.Pause(ctx, problem.RetryAfter+rand.N(reconnectSpread))
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
@@ -236,7 +237,8 @@ func TestAReplicaWithNoMajorityRefusesReadsAtOnce(t *testing.T) {
 	_, alone, _ := w.Roles(Far)
 	alone.Isolate(true)
 	w.Sim.Run(2 * time.Second)
-	began, changed := w.Sim.Now(), alone.Replica.Changed()
+	began, changed := w.Sim.Now(), make(chan struct{})
+	alone.Replica.Watches().Add(&watch.Watch{Wake: func() { close(changed) }}, watch.Account(0))
 	w.Require(w.readOnce(alone) != nil && w.Sim.Now()-began < 20*ms, "a read was held for %v", w.Sim.Now()-began)
 	w.Sim.Run(200 * ms)
 	select {
