@@ -13,13 +13,23 @@ import (
 )
 
 func TestMarsSpendsItsWagesBehindABacklogAfterAnUpgrade(t *testing.T) {
+	spendWagesBehindABacklog(t, "mars", "earth", "ceres")
+}
+
+func TestThePreviousReleaseAdvisesThisOne(t *testing.T) { spendWagesBehindABacklog(t, "mars") }
+
+func TestThisReleaseAdvisesThePreviousOne(t *testing.T) {
+	spendWagesBehindABacklog(t, "earth", "ceres")
+}
+
+func spendWagesBehindABacklog(t *testing.T, upgraded ...string) {
 	u := &upgrade{operator: newOperator(t), old: labtest.PreviousRelease(t), new: labtest.Binary(t), entries: 3}
 	u.write("network.toml", strings.Replace(threeOutposts, "2 Mbit/s", "8 kbit/s", 1))
 	u.write("accounts.csv", "account,name,balance\nearth:1,Depot,900000000.00\nmars:1,Miner,0\nceres:1,Mine,0\n")
 	u.install(u.old)
 	u.upInstalled(".meridian")
 	u.pay("earth:1 mars:1 1.00 --wait final")
-	u.upgradeAll("mars", "earth", "ceres")
+	u.upgradeAll(upgraded...)
 
 	u.run("fault blackout mars", 0, "")
 	c, err := u.lab().Client(earth)
