@@ -135,3 +135,7 @@ With room for 6,000 holders, `TestEveryLaneFullAtOnceStaysWithinMemory/TLS` peak
 and by then 5,900 TLS connections had taken their memory. The promise of 512 MiB outranks the count, so the waiting lane is 3,200 again, and connections have 160 MiB in place of 320.
 That holds 3,200 holders over HTTP/1, 2,194 over HTTP/2 and 1,920 with TLS too. The flood then peaked at 445 and 449 MiB, in one run. The tests' counts of holders follow the new room, and their limit on memory is unchanged.
 The fourth release held about twice as many. Winning them back needs a feed that is cheaper, not a larger lane.
+
+## What replaced it
+
+[front.md](front.md) has the cheaper feed. It replaces this page's `front`, waiting lane and counts of connections. The other lanes, pacing and yielding stay.

@@ -1,0 +1,72 @@
+# Holders that wait for next to nothing
+
+A model wrote this, and made the measurements. A figure is one run on a busy 32-core host, unless it says that the machine was quiet.
+
+## The problem
+
+A replica held 3,200 waiting holders, or 1,900 with TLS and HTTP/2, and earth-1 has 21,000. Each took [38 to 72 KiB](gate.md#lanes), nearly all of it net/http's:
+two or three goroutines with grown stacks, and buffers that stay with a connection. Each feed also polled the ledger.
+
+## The server
+
+| Option | Why not, or why |
+|---|---|
+| Hijack a waiting connection from net/http | Not built. HTTP/2 can't be hijacked, and browsers and gRPC use it |
+| fasthttp, or an event loop such as gnet | Not built. They don't serve HTTP/2, so there would be two servers, and the dear one would stay |
+| Offer browsers only HTTP/1.1 | Not built. gRPC's holders would still take 70 KiB |
+| Our own connection loops, around `http.ReadRequest`, x/net's `Framer` and HPACK, and crypto/tls | Chosen. Connect still speaks the three protocols, through `http.Handler` |
+
+gate.md turned the last one down as too much to get wrong. But its own answer already followed every frame, rewrote headers, and counted net/http's deadlines to guess its state.
+Commit e4601c91 is the last with that design.
+
+- **A quiet connection** is a fresh goroutine that reads one byte. It has no buffer.
+- **A waiting call has no goroutine.** Its handler returns, and runs again from the top when it is woken. So it passes admission again, and needs no second path for tokens or protocols.
+- **HPACK's table has size 0,** so any connection can borrow any framer. It costs HTTP/2 about 400 bytes a request, as in HTTP/1.
+- **A wait for a caller that no slot pays for makes a laggard:** a handshake, half a header, an unread refusal. There are 768, and a new one displaces the oldest. That one rule replaces the strangers' sizes.
+- **Windows bound no memory.** A connection is not read while its bodies have no room, so a request gets 8 MiB of window once its handler reads on. We did not time that on a long line.
+
+| KiB of heap and stacks for each of 4,000 holders | HTTP/1 | With TLS | HTTP/2 | With TLS |
+|---|---|---|---|---|
+| net/http, from gate.md | 38 to 44 | 47 to 49 | 57 | 69 to 72 |
+| Now | 6.9 | 13.0 | 8.0 | 13.8 |
+| Counted as | 13 | 20 | 13 | 20 |
+| Held of 11,000, with 20,000 open files | 10,657 | 10,298 | 10,657 | 10,298 |
+| The replica's peak with those, MiB | 249 | 357 | 287 | 392 |
+
+With every other flood beside a full house, the peak was 446 MiB, and 440 with TLS. With 4 GiB, 100,000 feeds on 25 connections peaked at 520 MiB.
+Our machines allow a process 20,000 open files, so 100,000 connections were only counted, in a unit test.
+
+## The index
+
+`money.Accounts.change` tells `base/watch` of each account that a command touches. With no watch that is one atomic load, and most other changes pass a filter with no lock.
+The history, and a look-up that has found nothing yet, have no account to wait for. Any command wakes them, so they are rationed by token.
+Woken reads run 64 at a time, with tokens in turn.
+
+## Results
+
+`bench holders --duration 5s` on a quiet 32-core machine, three runs each, at ff6c89bd. There all 10,000 reconnected at one instant, from the payers' own process.
+
+| p99 in ms | Plain | TLS |
+|---|---|---|
+| Payments, with no holders | 4.2, 4.1, 3.7 | 4.1, 4.1, 4.2 |
+| Payments, with 10,000 at the leader | 5.0, 5.1, 4.7 | 6.0, 5.1, 7.8 |
+| News, from when the payment was due, at a follower | 10.5, 9.1, 8.8 | 8.7, 9.1, 9.5 |
+| Payments while all reconnect | 88, 80, 80 | **276, 134, 132** |
+
+Six gateways with 4,000 payments in progress each had none of 48,000 refused, where 2% to 22% had been.
+
+## What failed
+
+- **Dropping HPACK's table at the caller's acknowledgement.** Our own flood acknowledges settings that it hasn't read. Now the table stays until the caller empties it, and a large one is counted.
+- **Waking every stream at a window update.** With 4,000 answers behind a window of 64 KiB, the bursts took over 35 s. With each stream waking the next they took 2 to 7.
+- **A gateway's calls that wait in line for a slot.** On paper they deadlock: the calls that have the slots wait for a window update, which is behind the unread calls. After one has waited in vain, the token's others are refused at once.
+- **A gRPC-Web stream that ended after a wait had no trailers.** Connect thought that nothing had been sent, and put them among the headers. It was on main for 13 minutes.
+- **The Go client undid it all.** A held call asked every replica who leads twice a second, on three more connections, and all waited at the leader. It now stops asking in a crowd. The price is that it then leaves a paused replica after 25 s, not after one or two.
+- **A payment that had begun to dial** waited behind the crowd's handshakes, although its client had freed a connection. It now takes that one. On 4 starved cores the p99 only fell from 5.9 s to 4.4.
+
+## What was not reached
+
+**The bounds add up to 1,829 MiB, not 512.** Callers are 616 of that, and are now counted truly, but for crypto/tls's and HPACK's worst cases, which come from reading their source.
+The other parts are 1,213 with no caller at all, so no gate can mend the sum. It needs one budget that the links, Raft and the store take from before they allocate.
+
+**The code grew.** Admission has about 2,500 lines, with the lobby, and `front` 2,050. The aim was 950. Pacing and yielding stay, since [the plain design lost](shares.md#a-plain-design-which-lost).
