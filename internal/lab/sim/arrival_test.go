@@ -293,6 +293,7 @@ func (w *World) requireFirstServed(available entry.Amount) {
 func TestASpentCreditThatIsLostWithBothItsHoldersIsCovered(t *testing.T) {
 	w := arrivalWorld(t)
 	w.promiseTogether(Near, Far)
+	w.Settle(Near) // so that far can make all final that it had shown, without the cover
 	w.pass(2 * lightTime)
 	w.darkenLink(Near, Third, true)
 	w.darkenLink(Far, Third, true)

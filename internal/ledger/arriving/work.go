@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -33,36 +32,6 @@ type heldChoice struct {
 	entry  entry.Entry
 }
 
-// tally sums a step's credits by account, so that the apply loop makes one change for each.
-type tally struct {
-	home entry.Outpost
-	sums table.Table[entry.Total]
-	paid []entry.Account
-}
-
-// reset keeps the table for the next step, unless it has grown far beyond what a step needs.
-func (t *tally) reset() {
-	if t.sums.Len() > 4*len(t.paid)+1<<16 {
-		*t = tally{home: t.home}
-	}
-	for _, id := range t.paid {
-		*t.sums.At(id) = entry.Total{}
-	}
-	t.paid = t.paid[:0]
-}
-
-// add must be given only credits of the outpost's own accounts.
-func (t *tally) add(to entry.Account, amount entry.Amount) {
-	if amount == 0 || to.None() {
-		return
-	}
-	sum := t.sums.At(to)
-	if *sum == (entry.Total{}) {
-		t.paid = append(t.paid, to)
-	}
-	sum.Add(amount)
-}
-
 // cursor moves through another outpost's stream, up to the stamp goal. It has passed count entries, which are all up to through.
 type cursor struct {
 	*tally
@@ -71,27 +40,24 @@ type cursor struct {
 	through, goal entry.Stamp
 }
 
-// takeRun passes entries that the step has just decoded. Most take this way, at a nanosecond or two each.
-func (c *cursor) takeRun(entries entry.Packed) {
-	count, goal, home := c.count, c.goal, c.home
-	for ; len(entries) > 0; count++ {
-		h := entries.First()
-		if h.Stamp() > goal {
-			break
+// takeRuns passes the entries that the step has made contiguous. last is the stamp of the stream's last.
+func (c *cursor) takeRuns(runs []streamstore.Run, last entry.Stamp) {
+	for i, run := range runs {
+		switch {
+		case run.Stream != c.stream || run.First != c.count+1:
+		case last <= c.goal || i+1 < len(runs) && runs[i+1].Stream == c.stream && runs[i+1].Entries.First().Stamp() <= c.goal:
+			c.whole, c.count = append(c.whole, run), c.count+entry.Number(run.Count)
+		default:
+			c.count += c.walk(run.Entries, c.goal, c.add)
 		}
-		if h.To().Home() == home && !entries.FirstHasRelease() {
-			c.add(h.To(), h.Amount())
-		}
-		entries = entries[h.Size():]
 	}
-	c.count = count
 }
 
 func (c *cursor) take(entries []entry.Entry) {
 	for i := 0; i < len(entries) && entries[i].Stamp <= c.goal; i++ {
 		e := &entries[i]
-		if c.count, c.through = c.count+1, e.Stamp; e.To.Home() == c.home && !e.Dated() {
-			c.add(e.To, e.Amount)
+		if c.count, c.through = c.count+1, e.Stamp; c.counts(e.Kind, e.From, e.To) && !e.Dated() {
+			c.add(e.To, entry.Total{Lo: uint64(e.Amount)})
 		}
 	}
 }
@@ -144,11 +110,7 @@ func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
 			return err
 		}
 		s.Reread += int(c.count - p.counts[stream])
-		for _, run := range in.Held {
-			if run.Stream == stream && run.First == c.count+1 {
-				c.takeRun(run.Entries)
-			}
-		}
+		c.takeRuns(in.Held, view.LastStamp(stream))
 		if atGoal || last == p.held[stream] {
 			c.through = c.goal
 		} else {
@@ -156,6 +118,7 @@ func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
 		}
 		s.counts[stream], s.through[stream] = c.count, c.through
 	}
+	s.credits.addWhole(in)
 	return nil
 }
 
