@@ -17,22 +17,31 @@ func (s *Storm) creditFaults(m *Machine) []Fault {
 	return append(s.operatorActions(m)[:2], choose(entry.OnArrival), choose(entry.OnArrival), choose(entry.OnArrival), choose(entry.OnceFinal), s.backlogFaults(m)[0])
 }
 
+// eachHundredthSeed runs one seed for each hundred that -seeds asks for, since these runs are among the longest.
+func eachHundredthSeed(t *testing.T, run func(*testing.T, Variant)) {
+	eachPeerSeed(t, func(t *testing.T, v Variant) {
+		if uint64(uint32(v.Seed-*firstSeed)) < max(*seeds/100, 1) {
+			run(t, v)
+		}
+	})
+}
+
 func TestRandomFaultsWithCreditOnArrival(t *testing.T) {
 	t.Parallel()
-	eachPeerSeed(t, func(t *testing.T, v Variant) { RunStorm(t, v, (*Storm).creditFaults) })
+	eachHundredthSeed(t, func(t *testing.T, v Variant) { RunStorm(t, v, (*Storm).creditFaults) })
 }
 
 func TestRandomRestoresWithCreditOnArrival(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	eachPeerSeed(t, func(t *testing.T, v Variant) { t.Logf("%+v", runLosses(t, v, (*Storm).creditFaults)) })
+	eachHundredthSeed(t, func(t *testing.T, v Variant) { t.Logf("%+v", runLosses(t, v, (*Storm).creditFaults)) })
 }
 
 // Advices are spent beside arrived credits, and all who held their entries are lost.
 func TestRandomCoversWithCreditOnArrival(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	eachPeerSeed(t, func(t *testing.T, v Variant) {
+	eachHundredthSeed(t, func(t *testing.T, v Variant) {
 		loseEveryHolder(t, v, func(s *lossStorm) {
 			s.Sim.Run(time.Second)
 			for _, machines := range s.Outposts {
@@ -75,14 +84,15 @@ var arrivalConditions = []struct {
 
 // Third pays near, near pays far and far pays third, again and again, each more than its account began with. Any one outpost
 // or any two are lost, at each moment from before the first credit until its last spending has arrived everywhere.
+// All 288 cases run with -seeds 1500, and a share of them with fewer.
 func TestOutpostsAreLostAtEveryMomentAroundACreditOnArrival(t *testing.T) {
 	t.Parallel()
-	seed := *firstSeed << 32
+	seed, oneIn := *firstSeed<<32, min(max(1500 / *seeds, 1), 29)
 	for _, condition := range arrivalConditions {
 		for _, lost := range [][]entry.Outpost{{Near}, {Far}, {Third}, {Near, Far}, {Near, Third}, {Far, Third}} {
 			for moment := time.Duration(0); moment < 4*lightTime; moment += lightTime / 2 {
 				seed++
-				if seed := seed; longtest.Enabled || seed%29 == 0 {
+				if seed := seed; seed%oneIn == 0 {
 					t.Run(fmt.Sprintf("%s/%d/%v", condition.name, lost, moment), func(t *testing.T) {
 						t.Parallel()
 						loseAroundArrival(t, seed, condition.set, lost, moment)

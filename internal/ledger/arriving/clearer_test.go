@@ -94,3 +94,23 @@ func TestTheChoiceWaitsUntilEveryOutpostReadsIt(t *testing.T) {
 	Must(t, mars.Control(ledger.Control{Credit: entry.OnArrival}))
 	Want(t, "the entry", mars.Row(Mars, AccountsEach+1).Kind, entry.Choice)
 }
+
+// One step brings both, so the intake's sums have the entry behind the gap too.
+func TestOnlyTheEntriesBeforeAGapClear(t *testing.T) {
+	earth, mars := chosen(t)
+	for i := range 5 {
+		earth.Request(wage(1 << i))
+	}
+	earth.Tick(time.Second)
+	var step ledger.Step
+	for _, r := range []entry.Range{{First: 1, Last: 3}, {First: 5, Last: 5}} {
+		piece, err := earth.Summary().View.Piece(Earth, AccountsEach+r.First, AccountsEach+r.Last, true)
+		Must(t, err)
+		step.Pieces = append(step.Pieces, piece)
+	}
+	mars.Step(step)
+	Want(t, "what is pending", mars.BalanceOf(miner).PendingIn.Lo, 23)
+	wantArrived(t, mars, 7)
+	mars.Hear(earth)
+	wantArrived(t, mars, 31)
+}
