@@ -34,6 +34,7 @@ type Entry struct {
 	// Its index in the outpost's stream, from 1.
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// "payment", "open", "deposit", "withdrawal", "freeze", "unfreeze" or "cover", which a restore makes in place of a lost credit that was spent.
+	// A "choice" names no account, and its memo says when its outpost lets credits be spent.
 	// A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
 	Kind        string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	From        string `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
@@ -881,7 +882,7 @@ type Balance struct {
 	// With `as_of` a time of acceptance, whether final_minor may still change.
 	Coverage *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// The part of available_minor that other outposts have paid in entries which are not final here
-	// yet, and may not have arrived. It is known from a credit advice, while a backlog drains.
+	// yet, and may not have arrived. It has cleared on arrival, or by a credit advice while a backlog drains.
 	ClearedAheadMinor int64 `protobuf:"varint,11,opt,name=cleared_ahead_minor,json=clearedAheadMinor,proto3" json:"cleared_ahead_minor,omitempty"`
 	// That advice's time: every payment to the account that is stamped up to it can be spent.
 	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
