@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -41,6 +42,19 @@ func TestNewEntriesCarryAnAdviceOn(t *testing.T) {
 	Want(t, "the entries that a closing must keep", x.m.Summary().Answer.Final[Earth], AccountsEach+3)
 }
 
+func TestACreditThatALaterAdviceHasClearedIsNotAddedAgain(t *testing.T) {
+	x := newConjunction(t)
+	x.m.Step(x.wages(100))
+	h, credits := x.read(x.wages(20))
+	withoutBase := advice.CutSince(h, h.Through-1, 1, func(int) advice.Credit { return credits[0] })
+	x.m.Step(ledger.Step{Advices: [][]byte{withoutBase[0].Encoded}})
+	x.wages(3)
+	x.m.Step(x.e.Entries(AccountsEach + 2))
+	x.hearWatermarks(x.e, x.c)
+	x.wantMoney(OpeningBalance+123, 123, 0)
+	x.end(OpeningBalance + 123)
+}
+
 func TestAnAdviceIsNotCarriedOn(t *testing.T) {
 	for name, arrive := range map[string]func(*conjunction){
 		"over a gap": func(x *conjunction) { x.m.Step(x.e.Entries(AccountsEach + 3)) },
@@ -58,6 +72,9 @@ func TestAnAdviceIsNotCarriedOn(t *testing.T) {
 			arrive(x)
 			x.hearWatermarks(x.e, x.c)
 			x.wantMoney(0, 0, 100)
+			if through := x.m.BalanceOf(miner).Ahead.Through; through >= x.e.Row(Earth, AccountsEach+2).Stamp {
+				t.Errorf("all up to %d is said to have cleared", through)
+			}
 		})
 	}
 }

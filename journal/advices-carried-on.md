@@ -1,0 +1,45 @@
+# Carrying an advice on
+
+A model wrote this entry.
+
+## The problem
+
+Behind a backlog, with both links, a new credit took 46 minutes to clear on Mars, where light allows 22. Ceres's watermark has to reach Earth before Earth can advise past it.
+[The earlier entry](advices.md#with-both-links) left this open, since clearing from entries behind a gap had forked twice.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Advices that go further in some streams than in others | Worked out, not built. They are no prefix of the history, so closings and the checker would need a third kind of reliance. Ceres's credits would still take 46 minutes, and links would carry two advices |
+| The receiver adds the entries that follow an advice's counts without a break | Built. The sum is an exact prefix, so it is an advice, and closings needed no change |
+
+Both old forks are ruled out by what makes it an advice. Nothing clears once a ballot is promised. And nothing is spent whose funding nobody holds: the advice's entries have two
+holders, and each later one is held by its home and by the receiver.
+
+The receiver keeps no totals of its own for this. It adds each credit to what the account has cleared, unless a later chunk has already passed the credit's stamp.
+
+## What is left
+
+Entries from the blackout's last 24 minutes are in the backlog, and are past the first advices. So the first unbroken run starts 46 minutes after the return, and a credit
+that is paid at the return still waits until then. One that is paid 24 minutes later or more waits 22. The old known issue's test had no entries in those minutes,
+and so passed. Its replacement has one, and still fails.
+
+No advice can mend that, since Ceres's last entries have one holder until they reach Earth. A dark sender could repeat its newest 25 minutes of entries in plain form,
+which is over 2 MB a round at peak. That is not built.
+
+## The checks
+
+| Check | Outcome |
+|---|---|
+| Spin: an advice is carried on and spent, and any one outpost is lost | Holds, in 16.3 million states, and in 11.4 million with the gap in one stream. Without the rule against breaks, `ONE_HISTORY` fails |
+| The simulator loses each outpost and each pair, just after a credit was spent that only its home and the receiver held | The money is kept, or covered if both holders of the backlog are lost |
+| Random losses of every holder | Seed 10 failed. A cover stood in for a credit that the second lost outpost had never held, which the checker forbade |
+
+That cover was right. The receiver held the credit behind a gap that nobody could fill any more. The checker now allows it only if the payee's home was seen to hold
+that far ahead, and the second lost outpost held a lost entry of the gap.
+
+| Bug planted | Caught by |
+|---|---|
+| A watermark counts although its entries have a break | 5 of 6 random backlogs. The unit test missed it until it looked at the advised time |
+| A credit is added although a later chunk has it | Nothing at first, since the simulator's advices fit in one chunk. Now `TestACreditThatALaterAdviceHasClearedIsNotAddedAgain` |
