@@ -17,6 +17,7 @@ const (
 	BatchPart        = 256                             // the fewest rows of a batch that are settled in one step, if their memos are short
 	MaxBatchBytes    = 16 << 20                        // the body of a batch
 	MaxRequestBytes  = 64 << 10                        // the body of any other call
+	MaxTokenBatch    = 1000                            // accounts in one IssueTokens
 	MaxLookUps       = 500                             // keys in one LookUpKeys
 	MaxDescribedKeys = MaxRequestBytes / (4*140 + 200) // keys that are sure to fit there if each comes with its payment
 	MaxDigests       = 1 << 20                         // digests in one FindPayments

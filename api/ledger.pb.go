@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xb5\x15\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\x87\x16\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
@@ -50,7 +50,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x06Freeze\x12\x1a.meridian.v1.FreezeRequest\x1a\x13.meridian.v1.Answer\x12;\n" +
 	"\bUnfreeze\x12\x1a.meridian.v1.FreezeRequest\x1a\x13.meridian.v1.Answer\x12M\n" +
 	"\n" +
-	"IssueToken\x12\x1e.meridian.v1.IssueTokenRequest\x1a\x1f.meridian.v1.IssueTokenResponse\x12R\n" +
+	"IssueToken\x12\x1e.meridian.v1.IssueTokenRequest\x1a\x1f.meridian.v1.IssueTokenResponse\x12P\n" +
+	"\vIssueTokens\x12\x1f.meridian.v1.IssueTokensRequest\x1a .meridian.v1.IssueTokensResponse\x12R\n" +
 	"\n" +
 	"ListTokens\x12\x1e.meridian.v1.ListTokensRequest\x1a\x1f.meridian.v1.ListTokensResponse\"\x03\x90\x02\x02\x12A\n" +
 	"\vRevokeToken\x12\x1f.meridian.v1.RevokeTokenRequest\x1a\x11.meridian.v1.Done\x12A\n" +
@@ -87,46 +88,48 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*CashRequest)(nil),              // 13: meridian.v1.CashRequest
 	(*FreezeRequest)(nil),            // 14: meridian.v1.FreezeRequest
 	(*IssueTokenRequest)(nil),        // 15: meridian.v1.IssueTokenRequest
-	(*ListTokensRequest)(nil),        // 16: meridian.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 17: meridian.v1.RevokeTokenRequest
-	(*SignInRequest)(nil),            // 18: meridian.v1.SignInRequest
-	(*PlanConjunctionRequest)(nil),   // 19: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 20: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 21: meridian.v1.CancelConjunctionRequest
-	(*LoadContactsRequest)(nil),      // 22: meridian.v1.LoadContactsRequest
-	(*ClearContactsRequest)(nil),     // 23: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),       // 24: meridian.v1.GetContactsRequest
-	(*SetLeadRequest)(nil),           // 25: meridian.v1.SetLeadRequest
-	(*SetCreditRequest)(nil),         // 26: meridian.v1.SetCreditRequest
-	(*GetCreditRequest)(nil),         // 27: meridian.v1.GetCreditRequest
-	(*AcceptClockRequest)(nil),       // 28: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 29: meridian.v1.VouchRequest
-	(*GetStatusRequest)(nil),         // 30: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 31: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 32: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 33: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 34: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 35: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 36: meridian.v1.FoundPayments
-	(*Balance)(nil),                  // 37: meridian.v1.Balance
-	(*Statement)(nil),                // 38: meridian.v1.Statement
-	(*AccountFeedPage)(nil),          // 39: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 40: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 41: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 42: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 43: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 44: meridian.v1.IssueTokenResponse
-	(*ListTokensResponse)(nil),       // 45: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 46: meridian.v1.Done
-	(*SignInResponse)(nil),           // 47: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 48: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 49: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 50: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 51: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 52: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 53: meridian.v1.AcceptClockResponse
-	(*Status)(nil),                   // 54: meridian.v1.Status
-	(*Location)(nil),                 // 55: meridian.v1.Location
+	(*IssueTokensRequest)(nil),       // 16: meridian.v1.IssueTokensRequest
+	(*ListTokensRequest)(nil),        // 17: meridian.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 18: meridian.v1.RevokeTokenRequest
+	(*SignInRequest)(nil),            // 19: meridian.v1.SignInRequest
+	(*PlanConjunctionRequest)(nil),   // 20: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 21: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 22: meridian.v1.CancelConjunctionRequest
+	(*LoadContactsRequest)(nil),      // 23: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 24: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 25: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 26: meridian.v1.SetLeadRequest
+	(*SetCreditRequest)(nil),         // 27: meridian.v1.SetCreditRequest
+	(*GetCreditRequest)(nil),         // 28: meridian.v1.GetCreditRequest
+	(*AcceptClockRequest)(nil),       // 29: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 30: meridian.v1.VouchRequest
+	(*GetStatusRequest)(nil),         // 31: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 32: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 33: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 34: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 35: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 36: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 37: meridian.v1.FoundPayments
+	(*Balance)(nil),                  // 38: meridian.v1.Balance
+	(*Statement)(nil),                // 39: meridian.v1.Statement
+	(*AccountFeedPage)(nil),          // 40: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 41: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 42: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 43: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 44: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 45: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 46: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 47: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 48: meridian.v1.Done
+	(*SignInResponse)(nil),           // 49: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 50: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 51: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 52: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 53: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 54: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 55: meridian.v1.AcceptClockResponse
+	(*Status)(nil),                   // 56: meridian.v1.Status
+	(*Location)(nil),                 // 57: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -149,62 +152,64 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	14, // 17: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
 	14, // 18: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
 	15, // 19: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	16, // 20: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	17, // 21: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	18, // 22: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
-	19, // 23: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	20, // 24: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	21, // 25: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	22, // 26: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	22, // 27: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
-	23, // 28: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	24, // 29: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	25, // 30: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	26, // 31: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
-	27, // 32: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
-	28, // 33: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	29, // 34: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	30, // 35: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	31, // 36: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	32, // 37: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	33, // 38: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	34, // 39: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	35, // 40: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	36, // 41: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	37, // 42: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	38, // 43: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	39, // 44: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	39, // 45: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	40, // 46: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	40, // 47: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	41, // 48: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	42, // 49: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	32, // 50: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	43, // 51: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	32, // 52: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	32, // 53: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	32, // 54: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	32, // 55: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	44, // 56: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	45, // 57: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	46, // 58: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	47, // 59: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	48, // 60: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	49, // 61: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	46, // 62: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	50, // 63: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	50, // 64: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	46, // 65: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	51, // 66: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	46, // 67: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	52, // 68: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	52, // 69: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	53, // 70: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	46, // 71: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	54, // 72: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	55, // 73: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	37, // [37:74] is the sub-list for method output_type
-	0,  // [0:37] is the sub-list for method input_type
+	16, // 20: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
+	17, // 21: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	18, // 22: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	19, // 23: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
+	20, // 24: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	21, // 25: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	22, // 26: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	23, // 27: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	23, // 28: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	24, // 29: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	25, // 30: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	26, // 31: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	27, // 32: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
+	28, // 33: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
+	29, // 34: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	30, // 35: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	31, // 36: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	32, // 37: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	33, // 38: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	34, // 39: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	35, // 40: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	36, // 41: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	37, // 42: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	38, // 43: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	39, // 44: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	40, // 45: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	40, // 46: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	41, // 47: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	41, // 48: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	42, // 49: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	43, // 50: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	33, // 51: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	44, // 52: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	33, // 53: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	33, // 54: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	33, // 55: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	33, // 56: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	45, // 57: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	46, // 58: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	47, // 59: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	48, // 60: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	49, // 61: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	50, // 62: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	51, // 63: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	48, // 64: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	52, // 65: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	52, // 66: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	48, // 67: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	53, // 68: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	48, // 69: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	54, // 70: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	54, // 71: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	55, // 72: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	48, // 73: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	56, // 74: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	57, // 75: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	38, // [38:76] is the sub-list for method output_type
+	0,  // [0:38] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -720,17 +720,159 @@ func (x *IssueTokenResponse) GetToken() *Token {
 	return nil
 }
 
+// IssueTokensRequest asks for holders' tokens that differ only in their accounts. The other fields are as in IssueTokenRequest.
+type IssueTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []string               `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	ReadOnly      bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Label         string                 `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	Lifetime      *durationpb.Duration   `protobuf:"bytes,5,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	Key           string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Share         *Share                 `protobuf:"bytes,7,opt,name=share,proto3" json:"share,omitempty"`
+	Link          bool                   `protobuf:"varint,8,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssueTokensRequest) Reset() {
+	*x = IssueTokensRequest{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssueTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssueTokensRequest) ProtoMessage() {}
+
+func (x *IssueTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssueTokensRequest.ProtoReflect.Descriptor instead.
+func (*IssueTokensRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *IssueTokensRequest) GetAccounts() []string {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *IssueTokensRequest) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *IssueTokensRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *IssueTokensRequest) GetLifetime() *durationpb.Duration {
+	if x != nil {
+		return x.Lifetime
+	}
+	return nil
+}
+
+func (x *IssueTokensRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *IssueTokensRequest) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *IssueTokensRequest) GetLink() bool {
+	if x != nil {
+		return x.Link
+	}
+	return false
+}
+
+type IssueTokensResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each account, in order.
+	Tokens        []*IssueTokenResponse `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssueTokensResponse) Reset() {
+	*x = IssueTokensResponse{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssueTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssueTokensResponse) ProtoMessage() {}
+
+func (x *IssueTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssueTokensResponse.ProtoReflect.Descriptor instead.
+func (*IssueTokensResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *IssueTokensResponse) GetTokens() []*IssueTokenResponse {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 type ListTokensRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last page's next_page.
-	Page          string `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Page string `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// List only this account's tokens. A page may then be empty, and still have a next one.
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// List only the token with this id.
+	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +884,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,12 +897,26 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListTokensRequest) GetPage() string {
 	if x != nil {
 		return x.Page
+	}
+	return ""
+}
+
+func (x *ListTokensRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListTokensRequest) GetId() string {
+	if x != nil {
+		return x.Id
 	}
 	return ""
 }
@@ -780,7 +936,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +948,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +961,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -844,7 +1000,7 @@ type SignInRequest struct {
 
 func (x *SignInRequest) Reset() {
 	*x = SignInRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1012,7 @@ func (x *SignInRequest) String() string {
 func (*SignInRequest) ProtoMessage() {}
 
 func (x *SignInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1025,7 @@ func (x *SignInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInRequest.ProtoReflect.Descriptor instead.
 func (*SignInRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
 }
 
 type SignInResponse struct {
@@ -882,7 +1038,7 @@ type SignInResponse struct {
 
 func (x *SignInResponse) Reset() {
 	*x = SignInResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1050,7 @@ func (x *SignInResponse) String() string {
 func (*SignInResponse) ProtoMessage() {}
 
 func (x *SignInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1063,7 @@ func (x *SignInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignInResponse.ProtoReflect.Descriptor instead.
 func (*SignInResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SignInResponse) GetSecret() string {
@@ -926,7 +1082,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1094,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1107,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -979,7 +1135,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1147,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1160,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Plan) GetId() uint64 {
@@ -1065,7 +1221,7 @@ type PlanConjunctionRequest struct {
 
 func (x *PlanConjunctionRequest) Reset() {
 	*x = PlanConjunctionRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1233,7 @@ func (x *PlanConjunctionRequest) String() string {
 func (*PlanConjunctionRequest) ProtoMessage() {}
 
 func (x *PlanConjunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1246,7 @@ func (x *PlanConjunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanConjunctionRequest.ProtoReflect.Descriptor instead.
 func (*PlanConjunctionRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanConjunctionRequest) GetStart() *timestamppb.Timestamp {
@@ -1136,7 +1292,7 @@ type ListConjunctionsRequest struct {
 
 func (x *ListConjunctionsRequest) Reset() {
 	*x = ListConjunctionsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1304,7 @@ func (x *ListConjunctionsRequest) String() string {
 func (*ListConjunctionsRequest) ProtoMessage() {}
 
 func (x *ListConjunctionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1317,7 @@ func (x *ListConjunctionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConjunctionsRequest.ProtoReflect.Descriptor instead.
 func (*ListConjunctionsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{19}
 }
 
 type ListConjunctionsResponse struct {
@@ -1176,7 +1332,7 @@ type ListConjunctionsResponse struct {
 
 func (x *ListConjunctionsResponse) Reset() {
 	*x = ListConjunctionsResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1344,7 @@ func (x *ListConjunctionsResponse) String() string {
 func (*ListConjunctionsResponse) ProtoMessage() {}
 
 func (x *ListConjunctionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1357,7 @@ func (x *ListConjunctionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConjunctionsResponse.ProtoReflect.Descriptor instead.
 func (*ListConjunctionsResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListConjunctionsResponse) GetPlans() []*Plan {
@@ -1236,7 +1392,7 @@ type CancelConjunctionRequest struct {
 
 func (x *CancelConjunctionRequest) Reset() {
 	*x = CancelConjunctionRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1404,7 @@ func (x *CancelConjunctionRequest) String() string {
 func (*CancelConjunctionRequest) ProtoMessage() {}
 
 func (x *CancelConjunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1417,7 @@ func (x *CancelConjunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelConjunctionRequest.ProtoReflect.Descriptor instead.
 func (*CancelConjunctionRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CancelConjunctionRequest) GetId() uint64 {
@@ -1290,7 +1446,7 @@ type SetLeadRequest struct {
 
 func (x *SetLeadRequest) Reset() {
 	*x = SetLeadRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[20]
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1458,7 @@ func (x *SetLeadRequest) String() string {
 func (*SetLeadRequest) ProtoMessage() {}
 
 func (x *SetLeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[20]
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1471,7 @@ func (x *SetLeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeadRequest.ProtoReflect.Descriptor instead.
 func (*SetLeadRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetLeadRequest) GetLead() *durationpb.Duration {
@@ -1342,7 +1498,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[21]
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1510,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[21]
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1523,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcceptClockRequest) GetKey() string {
@@ -1387,7 +1543,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[22]
+	mi := &file_meridian_v1_operations_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1555,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[22]
+	mi := &file_meridian_v1_operations_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1568,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcceptClockResponse) GetClock() *timestamppb.Timestamp {
@@ -1430,7 +1586,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	mi := &file_meridian_v1_operations_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1598,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	mi := &file_meridian_v1_operations_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1611,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{25}
 }
 
 var File_meridian_v1_operations_proto protoreflect.FileDescriptor
@@ -1513,9 +1669,21 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x04link\x18\b \x01(\bR\x04link\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"'\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"\xea\x01\n" +
+	"\x12IssueTokensRequest\x12\x1a\n" +
+	"\baccounts\x18\x01 \x03(\tR\baccounts\x12\x1b\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x14\n" +
+	"\x05label\x18\x04 \x01(\tR\x05label\x125\n" +
+	"\blifetime\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12(\n" +
+	"\x05share\x18\a \x01(\v2\x12.meridian.v1.ShareR\x05share\x12\x12\n" +
+	"\x04link\x18\b \x01(\bR\x04link\"N\n" +
+	"\x13IssueTokensResponse\x127\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x1f.meridian.v1.IssueTokenResponseR\x06tokens\"Q\n" +
 	"\x11ListTokensRequest\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\tR\x04page\"\xa3\x01\n" +
+	"\x04page\x18\x01 \x01(\tR\x04page\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xa3\x01\n" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.meridian.v1.TokenR\x06tokens\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x1b\n" +
@@ -1570,7 +1738,7 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_operations_proto_rawDescData
 }
 
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_meridian_v1_operations_proto_goTypes = []any{
 	(*Done)(nil),                     // 0: meridian.v1.Done
 	(*OpenAccountRequest)(nil),       // 1: meridian.v1.OpenAccountRequest
@@ -1582,50 +1750,55 @@ var file_meridian_v1_operations_proto_goTypes = []any{
 	(*Share)(nil),                    // 7: meridian.v1.Share
 	(*IssueTokenRequest)(nil),        // 8: meridian.v1.IssueTokenRequest
 	(*IssueTokenResponse)(nil),       // 9: meridian.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),        // 10: meridian.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 11: meridian.v1.ListTokensResponse
-	(*SignInRequest)(nil),            // 12: meridian.v1.SignInRequest
-	(*SignInResponse)(nil),           // 13: meridian.v1.SignInResponse
-	(*RevokeTokenRequest)(nil),       // 14: meridian.v1.RevokeTokenRequest
-	(*Plan)(nil),                     // 15: meridian.v1.Plan
-	(*PlanConjunctionRequest)(nil),   // 16: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 17: meridian.v1.ListConjunctionsRequest
-	(*ListConjunctionsResponse)(nil), // 18: meridian.v1.ListConjunctionsResponse
-	(*CancelConjunctionRequest)(nil), // 19: meridian.v1.CancelConjunctionRequest
-	(*SetLeadRequest)(nil),           // 20: meridian.v1.SetLeadRequest
-	(*AcceptClockRequest)(nil),       // 21: meridian.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),      // 22: meridian.v1.AcceptClockResponse
-	(*VouchRequest)(nil),             // 23: meridian.v1.VouchRequest
-	(*Answer)(nil),                   // 24: meridian.v1.Answer
-	(*timestamppb.Timestamp)(nil),    // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 26: google.protobuf.Duration
+	(*IssueTokensRequest)(nil),       // 10: meridian.v1.IssueTokensRequest
+	(*IssueTokensResponse)(nil),      // 11: meridian.v1.IssueTokensResponse
+	(*ListTokensRequest)(nil),        // 12: meridian.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 13: meridian.v1.ListTokensResponse
+	(*SignInRequest)(nil),            // 14: meridian.v1.SignInRequest
+	(*SignInResponse)(nil),           // 15: meridian.v1.SignInResponse
+	(*RevokeTokenRequest)(nil),       // 16: meridian.v1.RevokeTokenRequest
+	(*Plan)(nil),                     // 17: meridian.v1.Plan
+	(*PlanConjunctionRequest)(nil),   // 18: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 19: meridian.v1.ListConjunctionsRequest
+	(*ListConjunctionsResponse)(nil), // 20: meridian.v1.ListConjunctionsResponse
+	(*CancelConjunctionRequest)(nil), // 21: meridian.v1.CancelConjunctionRequest
+	(*SetLeadRequest)(nil),           // 22: meridian.v1.SetLeadRequest
+	(*AcceptClockRequest)(nil),       // 23: meridian.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),      // 24: meridian.v1.AcceptClockResponse
+	(*VouchRequest)(nil),             // 25: meridian.v1.VouchRequest
+	(*Answer)(nil),                   // 26: meridian.v1.Answer
+	(*timestamppb.Timestamp)(nil),    // 27: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 28: google.protobuf.Duration
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
 	1,  // 0: meridian.v1.OpenAccountsRequest.accounts:type_name -> meridian.v1.OpenAccountRequest
-	24, // 1: meridian.v1.OpenAccountsResponse.answers:type_name -> meridian.v1.Answer
-	25, // 2: meridian.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	25, // 3: meridian.v1.Token.issued_at:type_name -> google.protobuf.Timestamp
+	26, // 1: meridian.v1.OpenAccountsResponse.answers:type_name -> meridian.v1.Answer
+	27, // 2: meridian.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	27, // 3: meridian.v1.Token.issued_at:type_name -> google.protobuf.Timestamp
 	7,  // 4: meridian.v1.Token.share:type_name -> meridian.v1.Share
-	26, // 5: meridian.v1.IssueTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	28, // 5: meridian.v1.IssueTokenRequest.lifetime:type_name -> google.protobuf.Duration
 	7,  // 6: meridian.v1.IssueTokenRequest.share:type_name -> meridian.v1.Share
 	6,  // 7: meridian.v1.IssueTokenResponse.token:type_name -> meridian.v1.Token
-	6,  // 8: meridian.v1.ListTokensResponse.tokens:type_name -> meridian.v1.Token
-	25, // 9: meridian.v1.Plan.start:type_name -> google.protobuf.Timestamp
-	25, // 10: meridian.v1.Plan.end:type_name -> google.protobuf.Timestamp
-	25, // 11: meridian.v1.Plan.promise_at:type_name -> google.protobuf.Timestamp
-	25, // 12: meridian.v1.Plan.until:type_name -> google.protobuf.Timestamp
-	25, // 13: meridian.v1.PlanConjunctionRequest.start:type_name -> google.protobuf.Timestamp
-	26, // 14: meridian.v1.PlanConjunctionRequest.duration:type_name -> google.protobuf.Duration
-	26, // 15: meridian.v1.PlanConjunctionRequest.notice:type_name -> google.protobuf.Duration
-	26, // 16: meridian.v1.PlanConjunctionRequest.drain:type_name -> google.protobuf.Duration
-	15, // 17: meridian.v1.ListConjunctionsResponse.plans:type_name -> meridian.v1.Plan
-	26, // 18: meridian.v1.SetLeadRequest.lead:type_name -> google.protobuf.Duration
-	25, // 19: meridian.v1.AcceptClockResponse.clock:type_name -> google.protobuf.Timestamp
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 8: meridian.v1.IssueTokensRequest.lifetime:type_name -> google.protobuf.Duration
+	7,  // 9: meridian.v1.IssueTokensRequest.share:type_name -> meridian.v1.Share
+	9,  // 10: meridian.v1.IssueTokensResponse.tokens:type_name -> meridian.v1.IssueTokenResponse
+	6,  // 11: meridian.v1.ListTokensResponse.tokens:type_name -> meridian.v1.Token
+	27, // 12: meridian.v1.Plan.start:type_name -> google.protobuf.Timestamp
+	27, // 13: meridian.v1.Plan.end:type_name -> google.protobuf.Timestamp
+	27, // 14: meridian.v1.Plan.promise_at:type_name -> google.protobuf.Timestamp
+	27, // 15: meridian.v1.Plan.until:type_name -> google.protobuf.Timestamp
+	27, // 16: meridian.v1.PlanConjunctionRequest.start:type_name -> google.protobuf.Timestamp
+	28, // 17: meridian.v1.PlanConjunctionRequest.duration:type_name -> google.protobuf.Duration
+	28, // 18: meridian.v1.PlanConjunctionRequest.notice:type_name -> google.protobuf.Duration
+	28, // 19: meridian.v1.PlanConjunctionRequest.drain:type_name -> google.protobuf.Duration
+	17, // 20: meridian.v1.ListConjunctionsResponse.plans:type_name -> meridian.v1.Plan
+	28, // 21: meridian.v1.SetLeadRequest.lead:type_name -> google.protobuf.Duration
+	27, // 22: meridian.v1.AcceptClockResponse.clock:type_name -> google.protobuf.Timestamp
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -1640,7 +1813,7 @@ func file_meridian_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

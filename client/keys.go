@@ -11,7 +11,7 @@ import (
 // effect once. A request that moves money needs a key which its caller has kept, and gets none here.
 func withKey(request proto.Message) proto.Message {
 	switch request.(type) {
-	case *api.IssueTokenRequest, *api.SetLeadRequest, *api.AcceptClockRequest, *api.PlanConjunctionRequest,
+	case *api.IssueTokenRequest, *api.IssueTokensRequest, *api.SetLeadRequest, *api.AcceptClockRequest, *api.PlanConjunctionRequest,
 		*api.CancelConjunctionRequest, *api.LoadContactsRequest, *api.ClearContactsRequest, *api.SetCreditRequest:
 	default:
 		return request

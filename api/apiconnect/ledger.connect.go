@@ -64,6 +64,8 @@ const (
 	LedgerUnfreezeProcedure = "/meridian.v1.Ledger/Unfreeze"
 	// LedgerIssueTokenProcedure is the procedure name of the Ledger's IssueToken RPC.
 	LedgerIssueTokenProcedure = "/meridian.v1.Ledger/IssueToken"
+	// LedgerIssueTokensProcedure is the procedure name of the Ledger's IssueTokens RPC.
+	LedgerIssueTokensProcedure = "/meridian.v1.Ledger/IssueTokens"
 	// LedgerListTokensProcedure is the procedure name of the Ledger's ListTokens RPC.
 	LedgerListTokensProcedure = "/meridian.v1.Ledger/ListTokens"
 	// LedgerRevokeTokenProcedure is the procedure name of the Ledger's RevokeToken RPC.
@@ -250,6 +252,13 @@ var (
 			Procedure:  LedgerIssueTokenProcedure,
 		}
 	})
+	ledgerIssueTokensSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("IssueTokens"),
+			Procedure:  LedgerIssueTokensProcedure,
+		}
+	})
 	ledgerListTokensSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -422,6 +431,8 @@ type LedgerClient interface {
 	Unfreeze(context.Context, *api.FreezeRequest) (*api.Answer, error)
 	// IssueToken makes a token that is good at this outpost.
 	IssueToken(context.Context, *api.IssueTokenRequest) (*api.IssueTokenResponse, error)
+	// IssueTokens makes a holder's token for each of up to 1,000 accounts, or for none if one is not open here.
+	IssueTokens(context.Context, *api.IssueTokensRequest) (*api.IssueTokensResponse, error)
 	// ListTokens lists the tokens that were issued or revoked here.
 	ListTokens(context.Context, *api.ListTokensRequest) (*api.ListTokensResponse, error)
 	// RevokeToken ends a token. It needs no other outpost.
@@ -551,6 +562,8 @@ type LedgerHandler interface {
 	Unfreeze(context.Context, *api.FreezeRequest) (*api.Answer, error)
 	// IssueToken makes a token that is good at this outpost.
 	IssueToken(context.Context, *api.IssueTokenRequest) (*api.IssueTokenResponse, error)
+	// IssueTokens makes a holder's token for each of up to 1,000 accounts, or for none if one is not open here.
+	IssueTokens(context.Context, *api.IssueTokensRequest) (*api.IssueTokensResponse, error)
 	// ListTokens lists the tokens that were issued or revoked here.
 	ListTokens(context.Context, *api.ListTokensRequest) (*api.ListTokensResponse, error)
 	// RevokeToken ends a token. It needs no other outpost.
@@ -613,6 +626,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerFreezeSpec(), Handler: adapter.freeze},
 		connect.Method{Spec: ledgerUnfreezeSpec(), Handler: adapter.unfreeze},
 		connect.Method{Spec: ledgerIssueTokenSpec(), Handler: adapter.issueToken},
+		connect.Method{Spec: ledgerIssueTokensSpec(), Handler: adapter.issueTokens},
 		connect.Method{Spec: ledgerListTokensSpec(), Handler: adapter.listTokens},
 		connect.Method{Spec: ledgerRevokeTokenSpec(), Handler: adapter.revokeToken},
 		connect.Method{Spec: ledgerSignInSpec(), Handler: adapter.signIn},
@@ -744,6 +758,10 @@ func (UnimplementedLedgerHandler) Unfreeze(context.Context, *api.FreezeRequest) 
 
 func (UnimplementedLedgerHandler) IssueToken(context.Context, *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.IssueToken is not implemented")
+}
+
+func (UnimplementedLedgerHandler) IssueTokens(context.Context, *api.IssueTokensRequest) (*api.IssueTokensResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.IssueTokens is not implemented")
 }
 
 func (UnimplementedLedgerHandler) ListTokens(context.Context, *api.ListTokensRequest) (*api.ListTokensResponse, error) {
@@ -973,6 +991,14 @@ func (c *ledgerClient) Unfreeze(ctx context.Context, req *api.FreezeRequest) (*a
 func (c *ledgerClient) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
 	var res api.IssueTokenResponse
 	if err := c.client.CallUnary(ctx, ledgerIssueTokenSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) IssueTokens(ctx context.Context, req *api.IssueTokensRequest) (*api.IssueTokensResponse, error) {
+	var res api.IssueTokensResponse
+	if err := c.client.CallUnary(ctx, ledgerIssueTokensSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1342,6 +1368,18 @@ func (h ledgerHandler) issueToken(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.IssueToken(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) issueTokens(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.IssueTokensRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.IssueTokens(ctx, &req)
 	if err != nil {
 		return err
 	}

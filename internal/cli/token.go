@@ -8,15 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
@@ -78,6 +74,8 @@ type issueCommand struct {
 	PerSecond *uint64 `aliases:"rate" placeholder:"100" help:"How many it may make a second once its burst is spent. A holder's default is 100."`
 	Link      bool    `help:"Give a link that signs in to the console once, in place of the token."`
 	Out       string  `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`
+	File      string  `placeholder:"SHEET" help:"Issue a holder's token for each row of an .xlsx or CSV file with the column account. --out gets them, as CSV."`
+	keyFlag
 }
 
 func (*issueCommand) Help() string {
@@ -88,22 +86,28 @@ Examples:
 	meridian token issue --account mars:42 --read-only --label "Till 2" --out till.token
 	meridian token issue --account mars:7 --burst 1000000 --per-second 5000 --out payroll.token
 	meridian token issue --role auditor --at luna --expires 30d > auditor.token
-	meridian token issue --account mars:42 --link`
+	meridian token issue --account mars:42 --link
+	meridian token issue --file branch.csv --out tokens.csv`
 }
 
 func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
+	key, err := c.givenKey()
+	if err = cmp.Or(err, checkText("--label", c.Label)); err != nil {
+		return err
+	}
 	switch holder := c.Role == api.RoleHolder; {
+	case c.Burst != nil && *c.Burst == 0, c.PerSecond != nil && *c.PerSecond == 0:
+		return usagef("--burst and --per-second are at least 1; for a token that can't pay, use --read-only")
+	case c.File != "":
+		return c.issueFile(ctx, env)
 	case holder && c.Account == "":
 		return usagef("give --account for a holder's token, or choose another --role")
 	case !holder && (c.Account != "" || c.ReadOnly):
 		return usagef("only a holder's token has --account or --read-only; for one that reads everything, use --role auditor")
-	case c.Burst != nil && *c.Burst == 0, c.PerSecond != nil && *c.PerSecond == 0:
-		return usagef("--burst and --per-second are at least 1; for a token that can't pay, use --read-only")
 	case holder:
-		_, _, err = env.account(ctx, c.Account)
-	}
-	if err = cmp.Or(err, checkText("--label", c.Label)); err != nil {
-		return err
+		if _, _, err = env.account(ctx, c.Account); err != nil {
+			return err
+		}
 	}
 	outpost, at, err := env.ask(ctx, c.At, homeName(c.Account))
 	if err != nil {
@@ -117,7 +121,7 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	issue := func() error {
 		issued, err := outpost.IssueToken(ctx, &api.IssueTokenRequest{
 			Role: c.Role, Account: c.Account, ReadOnly: c.ReadOnly, Label: c.Label, Lifetime: durationpb.New(time.Duration(c.Expires)),
-			Share: c.share(), Link: c.Link,
+			Share: c.share(), Link: c.Link, Key: key,
 		})
 		if err != nil {
 			return err
@@ -166,12 +170,18 @@ func (c *issueCommand) share() *api.Share {
 	return &api.Share{Burst: *cmp.Or(c.Burst, &none), PerSecond: *cmp.Or(c.PerSecond, &none)}
 }
 
+// createSecret makes a new file that only its owner can read.
+func createSecret(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("%s exists already; delete it, or give --out another name", path)
+	}
+	return file, err
+}
+
 // issueToFile makes the file first, so that no token is issued with nowhere to go.
 func (c *issueCommand) issueToFile(r *tokenReport, issue func() error) error {
-	file, err := os.OpenFile(c.Out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists already; delete it, or give --out another name", c.Out)
-	}
+	file, err := createSecret(c.Out)
 	if err != nil {
 		return err
 	}
@@ -186,133 +196,4 @@ func (c *issueCommand) issueToFile(r *tokenReport, issue func() error) error {
 	}
 	r.Secret, r.Link, r.File = "", "", c.Out
 	return nil
-}
-
-type listTokensCommand struct {
-	At string `placeholder:"OUTPOST" help:"Only this outpost's."`
-}
-
-func (*listTokensCommand) Help() string {
-	return `Example:
-
-	meridian token list --at mars`
-}
-
-// listTokens gives the tokens of the outposts that answered, with an error too. It waits for no more once one has the token wanted, if any.
-func listTokens(ctx context.Context, env *Env, at, wanted string) ([]tokenReport, error) {
-	lists, err := askEach(ctx, env, at, env.tokensAt, func(tokens []tokenReport) bool {
-		return slices.ContainsFunc(tokens, func(t tokenReport) bool { return t.ID == wanted })
-	})
-	if at == "" && client.Unsettled(err) {
-		err = fmt.Errorf("%w; to ask just one outpost, add --at", err)
-	}
-	return append([]tokenReport{}, slices.Concat(lists...)...), err
-}
-
-func (env *Env) tokensAt(ctx context.Context, name string, outpost *client.Client) (tokens []tokenReport, _ error) {
-	var life entry.Incarnation
-	for request, more := (&api.ListTokensRequest{}), true; more; more = request.Page != "" {
-		page, err := outpost.ListTokens(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		for _, t := range page.Tokens {
-			tokens = append(tokens, newTokenReport(name, t))
-		}
-		request.Page, life = page.NextPage, entry.Incarnation(page.AdminLife)
-	}
-	own, err := env.adminTokens(ctx, name, life)
-	for _, t := range own {
-		if i := slices.IndexFunc(tokens, func(r tokenReport) bool { return r.ID == t.ID }); i < 0 {
-			tokens = append(tokens, t)
-		} else if known := &tokens[i]; known.Role == "" || t.inFolder {
-			t.IssuedAt, t.Revoked = known.IssuedAt, t.Revoked || known.Revoked
-			*known = t
-		}
-	}
-	slices.SortStableFunc(tokens, func(a, b tokenReport) int { return a.IssuedAt.Compare(b.IssuedAt) })
-	return tokens, err
-}
-
-// adminTokens returns the admin folder's own token and the one in --token-file. The admin folder
-// signed them, so the outpost may have no record of them. life is the outpost's admin_life.
-func (env *Env) adminTokens(ctx context.Context, outpost string, life entry.Incarnation) (tokens []tokenReport, err error) {
-	n, err := env.Network(ctx)
-	if err != nil {
-		return nil, err
-	}
-	home, err := n.Outpost(outpost)
-	if err != nil {
-		return nil, err
-	}
-	admin := env.adminOf(n)
-	add := func(t folder.AdminToken, label string) {
-		tokens = append(tokens, tokenReport{
-			ID: t.ID.String(), Outpost: outpost, Role: api.RoleOperator, Label: label, ExpiresAt: t.Expires.UTC(),
-			Revoked: token.Outlived(t.Life, life), inFolder: admin != nil,
-		})
-	}
-	if admin == nil {
-		own, err := env.ownToken(n)
-		if own != nil {
-			add(folder.AdminToken{ID: own.ID, Expires: own.Expires, Life: own.Life}, token.AdminLabel)
-		}
-		return tokens, err
-	}
-	held, err := admin.Tokens(home)
-	for _, t := range held {
-		if t.Current {
-			add(t, "admin/"+filepath.Base(admin.TokenPath(home)))
-		} else {
-			add(t, "an earlier admin/"+filepath.Base(admin.TokenPath(home)))
-		}
-	}
-	return tokens, err
-}
-
-// adminOf gives the admin folder in --dir, or nil if that holds none of this network.
-func (env *Env) adminOf(n *network.Network) *folder.Admin {
-	return adminIn(env.Dir, n)
-}
-
-func adminIn(dir string, n *network.Network) *folder.Admin {
-	if admin, err := folder.LoadAdmin(dir); err == nil && admin.Network.ID == n.ID {
-		return admin
-	}
-	return nil
-}
-
-func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
-	tokens, incomplete := listTokens(ctx, env, c.At, "")
-	if incomplete != nil && len(tokens) == 0 {
-		return incomplete
-	}
-	report := struct {
-		Tokens []tokenReport `json:"tokens"`
-		Error  string        `json:"error,omitempty"`
-	}{Tokens: tokens}
-	if incomplete != nil {
-		report.Error = incomplete.Error()
-	}
-	err := env.Print(report, func(w io.Writer) {
-		rows := newTable(w)
-		defer rows.Flush()
-		fmt.Fprintln(rows, "ID\tOUTPOST\tROLE\tACCOUNT\tSTATE\tLABEL")
-		for _, t := range tokens {
-			role, state := cmp.Or(t.Role, nothing), "until "+words.Time(t.ExpiresAt)
-			if t.ReadOnly {
-				role += ", read-only"
-			}
-			if t.Share != (token.Share{}) && t.Share != token.HolderShare {
-				role += fmt.Sprintf(", %d then %d/s", t.Share.Burst, t.Share.PerSecond)
-			}
-			if t.Revoked {
-				state = "revoked"
-			} else if t.ExpiresAt.Before(time.Now()) {
-				state = "expired"
-			}
-			fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\t%s\n", t.ID, t.Outpost, role, cmp.Or(t.Account, nothing), state, words.Printable(t.Label))
-		}
-	})
-	return cmp.Or(err, incomplete)
 }

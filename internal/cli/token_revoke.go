@@ -103,7 +103,7 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 
 // findRestored adds the token that the last restore wrote for the file, since it may have been left on a replica's machine.
 func (r *revokeReport) findRestored(ctx context.Context, env *Env, id string) error {
-	tokens, err := listTokens(ctx, env, r.Outpost, "")
+	tokens, err := listTokens(ctx, env, r.Outpost, tokenFilter{id: id})
 	switch {
 	case err != nil || id == r.ID || slices.Contains(r.Earlier, id):
 	case slices.ContainsFunc(tokens, func(t tokenReport) bool { return t.ID == id && t.Role != "" }):
@@ -164,7 +164,7 @@ func (c *revokeCommand) find(ctx context.Context, env *Env, n *network.Network) 
 		}
 		return claims.ID, claims.Home, nil
 	}
-	tokens, err := listTokens(ctx, env, c.At, id.String())
+	tokens, err := listTokens(ctx, env, c.At, tokenFilter{id: id.String()})
 	if i := slices.IndexFunc(tokens, func(t tokenReport) bool { return t.ID == id.String() }); i >= 0 {
 		home, err := n.Outpost(tokens[i].Outpost)
 		return id, home, err

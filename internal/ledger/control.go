@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/revoking"
 	"meridian.example/meridian/internal/ledger/shipping"
+	"meridian.example/meridian/internal/ledger/tokens"
 )
 
 // ErrControl is the error of an operator's command that the ledger turned down.
@@ -47,6 +48,8 @@ type Control struct {
 	Move    *closing.Move `json:",omitempty"`
 	// V1Update is found only in logs of format 1.
 	V1Update *V1RestoreUpdate `json:"Era,omitempty"`
+	// IssueTokens needs Format5.
+	IssueTokens tokens.Batch `json:",omitempty"`
 	// Part is a command of one of the ledger's parts, from Format5 on.
 	Part *part.Command `json:",omitempty"`
 
@@ -109,12 +112,15 @@ func (l *Ledger) control(c *Control) error {
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.Recovering(): // peers are expected to hold more
 	case l.tokenEnded(c):
 		return ErrRevoked
-	case l.keeper.InDoubt() && (c.IssueToken != nil || l.keeper.Keeps(c.By)):
+	case l.keeper.InDoubt() && (c.IssueToken != nil || c.IssueTokens != nil || l.keeper.Keeps(c.By)):
 		refusal = revoking.ErrInDoubt
 	case c.Part != nil:
 		refusal = c.applyPart(l.partEnv(l.applying.Load()))
 	case c.IssueToken != nil:
 		refusal = l.keeper.Issue(c.IssueToken, l.order.Reading)
+	case c.IssueTokens != nil:
+		l.work += len(c.IssueTokens) / tokenBytesPerWork
+		refusal = l.keeper.IssueAll(c.IssueTokens, l.order.Reading)
 	case c.RevokeToken != 0:
 		l.keeper.Revoke(c.RevokeToken)
 	case c.Revocations != nil:
@@ -152,6 +158,10 @@ func (l *Ledger) tokenEnded(c *Control) bool {
 // logControl logs a command as it was committed, but a contact plan only by its version, since it can take megabytes.
 func (l *Ledger) logControl(c *command, refusal error) {
 	if c.control.Part != nil && c.control.By == 0 { // a replica's own, which may come every second
+		return
+	}
+	if c.control.IssueTokens != nil {
+		l.log.Info("operator command", "command", "IssueTokens", "by", c.control.By, "refusal", refusal)
 		return
 	}
 	if c.control.LoadContacts == nil && c.control.AdoptContacts == nil {

@@ -56,7 +56,7 @@ func (l *Ledger) appendState(dst []byte) ([]byte, error) {
 		dst = append(wire.Words(dst, uint64(count)), chain[:]...)
 	}
 	hash := l.streams.Tip.Hash()
-	dst = append(wire.Words(dst, uint64(l.streams.Tip.Position), uint64(l.tokens.Len())), hash[:]...)
+	dst = append(wire.Words(dst, uint64(l.streams.Tip.Position), l.tokens.Digest()), hash[:]...)
 	for _, gross := range l.streams.Tip.Gross {
 		dst = wire.Words(dst, gross.Hi, gross.Lo)
 	}

@@ -45,6 +45,7 @@ import (
 const (
 	streamsDir  = "streams"
 	keysDir     = "keys"
+	tokensDir   = "tokens"
 	historyDir  = "history"
 	backlogDir  = "backlog"
 	accountsDir = "accounts"
@@ -99,7 +100,9 @@ type Options struct {
 	Store       streamstore.Options
 	Keys        keys.Options
 	History     history.Options
-	Dated       dating.Options
+	// TokenBytes is how much of the tokens' records is gathered in memory before it is written.
+	TokenBytes int
+	Dated      dating.Options
 }
 
 // Ledger is one replica's copy of the state machine. It wires the packages together
@@ -168,6 +171,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	l.streams.Spare, l.streams.Doubts = l.spare, doubts.Part.In(l.parts)
 	l.streams.Spendable = spendable.Part.In(l.parts)
 	l.accounts.Watches = c.Watches
+	table.Format = format
 	stamps := &l.order.Stamps
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
 	l.releaser = &dating.Releaser{State: dating.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
@@ -240,6 +244,10 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if l.keys.Store, err = keys.Open(l.fs, l.fs.PathJoin(c.Dir, keysDir), keyOptions, saved.Keys); err != nil {
 		return err
 	}
+	tokenOptions := tokens.Options{FS: l.fs, Dir: l.fs.PathJoin(c.Dir, tokensDir), MemtableBytes: c.Options.TokenBytes, OnError: c.OnError}
+	if err := l.tokens.Open(tokenOptions, saved.TokenFiles); err != nil {
+		return err
+	}
 	if l.streams.Archive, err = history.OpenArchive(l.fs, l.fs.PathJoin(c.Dir, historyDir), c.Options.History, saved.Tip); err != nil {
 		return err
 	}
@@ -281,6 +289,7 @@ func (l *Ledger) closeStores() (err error) {
 	if l.streams.Archive != nil {
 		err = errors.Join(err, l.streams.Archive.Close())
 	}
+	err = errors.Join(err, l.tokens.Close())
 	return errors.Join(err, l.releaser.Close())
 }
 
@@ -290,7 +299,7 @@ func (l *Ledger) closeStores() (err error) {
 func (l *Ledger) Apply(index uint64, data []byte, tag any) error {
 	proposals, _ := tag.(Proposals)
 	answer, err := l.apply(index, data, proposals)
-	if err != nil {
+	if err = cmp.Or(err, l.tokens.Err()); err != nil {
 		return fmt.Errorf("apply command %d: %w", index, err)
 	}
 	for _, p := range proposals {

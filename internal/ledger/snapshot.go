@@ -22,9 +22,10 @@ import (
 
 // What things cost to replay, in units of one entry taken in or made final.
 const (
-	commandWork   = 200
-	bytesPerWork  = 16
-	summedPerWork = 4
+	commandWork       = 200
+	bytesPerWork      = 16
+	summedPerWork     = 4
+	tokenBytesPerWork = 4
 )
 
 // Snapshot is the state after the command at Index: a small part, and files
@@ -50,6 +51,9 @@ type savedState struct {
 	Contacts []byte `json:",omitempty"`
 	// Debts says when each token that is past some of its share will have it whole again.
 	Debts map[TokenID]entry.Time `json:",omitempty"`
+	// TokenFiles is the manifest of the tokens' files, from Format5 on, and tokens has the records that are in none.
+	TokenFiles []byte `json:",omitempty"`
+	tokens     []byte
 	// Step is the Step command whose work was about to begin. Streams and Keys are manifests.
 	Step, Streams, Keys []byte `json:"-"`
 	// parts has a section for each part that isn't empty, from Format5 on.
@@ -71,7 +75,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	l.work = 0
 	saved := savedState{Names: l.Names, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest, Step: step.Append(nil)}
 	saved.Contacts, saved.Debts = l.contacts.Encoded(), l.debts.Save()
-	format, table, archive := l.format.Get(), l.tokens.Clone(), l.streams.Archive
+	format, table, archive := l.format.Get(), l.tokens.Checkpoint(), l.streams.Archive
 	drafts := l.adviser.Author.Copy()
 	l.mu.Lock()
 	addAccounts, streams, keys := l.freezeAccounts(), l.streams.Store.Checkpoint(), l.keys.Checkpoint()
@@ -82,11 +86,11 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	release := func() error {
 		defer l.saving.Store(false)
 		keys.Release()
-		return errors.Join(streams.Release(), archive.Release(), l.accountFiles.Release(), dated.Release())
+		return errors.Join(table.Release(), streams.Release(), archive.Release(), l.accountFiles.Release(), dated.Release())
 	}
 	l.upkeep.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
-		var files [4][]disk.File
+		var files [5][]disk.File
 		if saved.Streams, files[0], err = streams.Save(); err != nil {
 			return err
 		}
@@ -99,14 +103,17 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if files[3], err = dated.Sync(); err != nil {
 			return err
 		}
-		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir} {
+		if saved.tokens, saved.TokenFiles, files[4], err = table.Save(); err != nil {
+			return err
+		}
+		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir} {
 			for _, f := range files[i] {
 				snapshot.Files = append(snapshot.Files, disk.File{Name: path.Join(dir, f.Name), Size: f.Size})
 			}
 		}
 		saved.parts = encodeParts()
 		snapshot.Verify = func() error { return l.verify(snapshot.Files) }
-		if snapshot.State, err = saved.encode(format, table, drafts); err != nil {
+		if snapshot.State, err = saved.encode(format, drafts); err != nil {
 			return err
 		}
 		if err := addAccounts(&snapshot); err != nil {
@@ -133,10 +140,7 @@ func (l *Ledger) verify(files []disk.File) error {
 	return nil
 }
 
-func (s *savedState) encode(format Format, table *tokens.Table, drafts advising.Copy) ([]byte, error) {
-	if err := table.Verify(); err != nil {
-		return nil, err
-	}
+func (s *savedState) encode(format Format, drafts advising.Copy) ([]byte, error) {
 	if s.Contacts != nil && xxh3.Hash(s.Contacts) != s.State.ContactsVersion.Sum {
 		return nil, disk.Corruptf("the contact plan has changed in memory")
 	}
@@ -144,14 +148,14 @@ func (s *savedState) encode(format Format, table *tokens.Table, drafts advising.
 	if err != nil {
 		return nil, err
 	}
-	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+len(s.parts)+table.Bytes()+64), byte(format))
+	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+len(s.parts)+len(s.tokens)+64), byte(format))
 	for _, part := range [][]byte{small, s.Step, s.Streams, s.Keys} {
 		buf = wire.Bytes(buf, part)
 	}
 	if format >= Format5 {
 		buf = wire.Bytes(buf, s.parts)
 	}
-	return drafts.Append(table.Append(buf)), nil
+	return drafts.Append(wire.Bytes(buf, s.tokens)), nil
 }
 
 // readSaved reads a snapshot's state up to its tokens.

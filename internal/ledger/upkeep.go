@@ -23,7 +23,7 @@ type upkeep struct {
 	stopped atomic.Bool
 	onError func(error)
 
-	streams, keys, backlog backgroundTask
+	streams, keys, tokens, backlog backgroundTask
 }
 
 // backgroundTask is recurring work. The apply loop helps with it when it falls behind.
@@ -98,6 +98,7 @@ func (l *Ledger) startUpkeep() {
 	}
 	start(&l.upkeep.streams, l.config.Loops.Streams, l.maintainStreams)
 	start(&l.upkeep.keys, l.config.Loops.Keys, l.keys.Maintain)
+	start(&l.upkeep.tokens, l.config.Loops.Keys, l.tokens.Maintain)
 	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.Backlog.Work(l.Summary().Backlog()), nil })
 }
 
@@ -116,6 +117,12 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 	if kind != formats.BatchesCommand || size >= worthWaking {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
+	}
+	if l.tokens.Due() {
+		l.upkeep.tokens.wake()
+		if err := l.upkeep.tokens.catchUp(l.tokens.Behind); err != nil {
+			return err
+		}
 	}
 	if err := l.upkeep.streams.catchUp(func() bool {
 		return l.streams.Store.UnsealedBytes() > l.config.Options.Store.MemoryShort.Cut(maxUnsealed)

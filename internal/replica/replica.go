@@ -138,7 +138,7 @@ func (r *Replica) AcceptClockAsync(by ledger.Control, done func(entry.Time, erro
 // call it after ReadAsync has answered. Writes are checked again as they are applied.
 func (r *Replica) Revoked(id ledger.TokenID) bool {
 	l := r.ledger.Load()
-	return l != nil && l.Revoked(id)
+	return l != nil && l.Revoked(id) && l.TokensErr() == nil
 }
 
 // EndedByRestore is Ledger.EndedByRestore, as far as this replica has applied its log.

@@ -84,6 +84,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerFreezeProcedure:            operator,
 	apiconnect.LedgerUnfreezeProcedure:          operator,
 	apiconnect.LedgerIssueTokenProcedure:        operator,
+	apiconnect.LedgerIssueTokensProcedure:       operatorPayment,
 	apiconnect.LedgerListTokensProcedure:        operator,
 	apiconnect.LedgerRevokeTokenProcedure:       operator,
 	apiconnect.LedgerSignInProcedure:            linkBearer,

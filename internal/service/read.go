@@ -43,7 +43,7 @@ func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) 
 	// Only l is sure to know of every acknowledged revocation. The replica may have
 	// replaced or dropped its ledger since the barrier, so it is not asked.
 	if _, problem := s.verify(who.secret, l); problem != nil {
-		return nil, problem
+		return nil, unlessUnread(l, problem)
 	}
 	return l, nil
 }
@@ -59,10 +59,10 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 	}
 	// f may have waited for its turn, and seen what came after the token was ended.
 	if l.Revoked(ledger.TokenID(callerOf(ctx).ID)) {
-		return none, errRevoked
+		return none, unlessUnread(l, errRevoked)
 	}
 	if endedByRestore(callerOf(ctx).Claims, l) {
-		return none, errEndedByRestore
+		return none, unlessUnread(l, errEndedByRestore)
 	}
 	return result, err
 }

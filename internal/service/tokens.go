@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -18,6 +19,8 @@ import (
 const (
 	defaultLifetime = 90 * 24 * time.Hour
 	maxLifetime     = 3653 * 24 * time.Hour
+	// maxTokensSearched keeps a page of one account's tokens to about a tenth of a second.
+	maxTokensSearched = 1 << 20
 )
 
 var errEndedByRestore = rpc.Problemf(api.ReasonTokenRevoked, "the token was ended by a restore of this outpost; ask an operator for a new one, "+
@@ -31,29 +34,17 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 	// The secret leaves only once its record is committed, so every token in use can be listed.
 	const procedure = apiconnect.LedgerIssueTokenProcedure
 	return write(ctx, s, procedure, in, func() (*api.IssueTokenResponse, error) {
-		if err := s.checkOpen(ctx, asked.Account); err != nil {
-			return nil, err
-		}
-		if err := s.recordCaller(ctx); err != nil {
-			return nil, err
-		}
-		// A replica that is starting has an earlier life and time until it has applied its log.
-		l, err := s.ledgerFrom(ctx, s.node.Inspect)
+		life, err := s.prepareToIssue(ctx, asked.Account)
 		if err != nil {
 			return nil, err
 		}
-		claims, record, err := s.newToken(ctx, in, l.TokenLife())
+		claims, record, err := s.newToken(ctx, in, life)
 		if err != nil {
 			return nil, err
 		}
-		if err := s.control(ctx, procedure, s.tokenMessage(record), ledger.Control{IssueToken: record}); err != nil {
+		l, err := s.commitTokens(ctx, procedure, record, ledger.Control{IssueToken: record})
+		if err != nil {
 			return nil, err
-		}
-		if l, err = s.readBack(ctx); err != nil {
-			return nil, err
-		}
-		if endedByRestore(callerOf(ctx).Claims, s.node) { // just ahead of the command; the record is of no use without the secret
-			return nil, errEndedByRestore
 		}
 		// After a repeat, the record and its expiry are those of the first attempt.
 		if first, found := l.Token(record.ID); found {
@@ -158,15 +149,23 @@ func (s *service) recordCaller(ctx context.Context) error {
 // checkOpen insists that a token's account, if it has one, is open. A token for
 // a mistyped number would be good for whoever is given that number later.
 // Accounts are never closed, so the answer holds until the token is committed.
-func (s *service) checkOpen(ctx context.Context, account entry.Account) error {
-	if account.None() {
+func (s *service) checkOpen(ctx context.Context, accounts []entry.Account) error {
+	if accounts[0].None() {
 		return nil
 	}
-	_, err := read(ctx, s, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(account) })
-	if errors.Is(err, ledger.ErrNotFound) {
-		return rpc.Problemf(api.ReasonNotFound, "there is no account %s; check the number, or open the account first", s.net.FormatAccount(account))
+	missing, err := read(ctx, s, func(l *ledger.Ledger) (entry.Account, error) { return l.FirstUnopened(accounts), nil })
+	if err == nil && !missing.None() {
+		return rpc.Problemf(api.ReasonNotFound, "there is no account %s; check the number, or open the account first", s.net.FormatAccount(missing))
 	}
 	return err
+}
+
+// unlessUnread gives a verdict on a token, unless the ledger could not read its records. Another replica may.
+func unlessUnread(l *ledger.Ledger, verdict error) error {
+	if l != nil && l.TokensErr() != nil {
+		return rpc.Problemf(api.ReasonHalted, "this replica can't read its records of tokens; try another")
+	}
+	return verdict
 }
 
 func (s *service) tokenMessage(t *ledger.Token) *api.Token {
@@ -186,19 +185,34 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	var account entry.Account
+	if in.Account != "" {
+		if account, err = s.readable(ctx, in.Account); err != nil {
+			return nil, err
+		}
+	}
+	last := token.ID(math.MaxUint64)
+	if in.Id != "" {
+		if last, err = token.ParseID(in.Id); err != nil {
+			return nil, malformed("%v", err)
+		}
+		after = last - 1
+	}
 	return inspect(ctx, s, gated(ctx, s, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
-		out := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}
+		out, seen := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}, 0
 		for t := range l.Tokens(ledger.TokenID(after)) {
-			if id := token.ID(t.ID); id == id.OfLink() && t.Role == "" {
-				continue // the mark of a used link
-			}
-			if len(out.Tokens) == api.MaxPage {
-				out.NextPage = s.pageAfterToken(out.Tokens[api.MaxPage-1].Id)
+			id := token.ID(t.ID)
+			if seen++; id > last {
+				break
+			} else if len(out.Tokens) == api.MaxPage || seen > maxTokensSearched {
+				out.NextPage = s.pageAfterToken((id - 1).String())
 				break
 			}
-			out.Tokens = append(out.Tokens, s.tokenMessage(&t))
+			if usedLink := id == id.OfLink() && t.Role == ""; !usedLink && (account.None() || t.Account == account) {
+				out.Tokens = append(out.Tokens, s.tokenMessage(&t))
+			}
 		}
-		return out, nil
+		return out, l.TokensErr()
 	}))
 }
 

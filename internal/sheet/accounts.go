@@ -2,13 +2,11 @@ package sheet
 
 import (
 	"cmp"
-	"fmt"
 	"io"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
-	accounts "meridian.example/meridian/internal/base/table"
 )
 
 var accountLayout = layout{
@@ -22,7 +20,7 @@ func Accounts(source io.Reader, n *network.Network, o Options) (openings []netwo
 	if err != nil {
 		return nil, nil, err
 	}
-	var rowOf accounts.Table[int32]
+	var seen accountRows
 	openings = slices.Grow(openings, t.expected)
 	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
 		id, badAccount := account(n, "account", cells[0])
@@ -30,11 +28,9 @@ func Accounts(source io.Reader, n *network.Network, o Options) (openings []netwo
 		if err := cmp.Or(badAccount, checkLength("name", cells[1]), badBalance); err != nil {
 			return 0, err
 		}
-		first := rowOf.At(id)
-		if *first != 0 {
-			return 0, fmt.Errorf("%s is also in row %d", n.FormatAccount(id), *first)
+		if err := seen.add(n, id, row); err != nil {
+			return 0, err
 		}
-		*first = int32(row)
 		openings = append(openings, network.Opening{Account: id, Name: cells[1], Balance: balance})
 		return balance, nil
 	})

@@ -74,7 +74,7 @@ func openTable(source io.Reader, l layout, o Options) (t *table, notes []string,
 		return nil, nil, err
 	}
 	if t.worksheet != "" {
-		notes = append(notes, fmt.Sprintf("Only the worksheet %q is read.", t.worksheet))
+		notes = append(notes, t.worksheetNote())
 	}
 	heading, err := t.findPayeeNames(t.name)
 	if err != nil {
@@ -92,6 +92,10 @@ func openTable(source io.Reader, l layout, o Options) (t *table, notes []string,
 	t.options = o
 	t.extras, err = watchExtraColumns(&t.header, o)
 	return t, notes, err
+}
+
+func (t *table) worksheetNote() string {
+	return fmt.Sprintf("Only the worksheet %q is read.", t.worksheet)
 }
 
 // confirm comes once the rows have no problems. It fails unless the sheet as a whole is plainly meant as it was read.

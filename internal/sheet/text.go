@@ -81,6 +81,9 @@ func (t *textTable) examine(r *record, line string) {
 	if !strings.HasSuffix(line, "\n") {
 		r.doubt, r.unclear = t.cutShort(r.cells, line)
 	}
+	if t.places[t.amount] < 0 {
+		return
+	}
 	r.doubt = cmp.Or(t.splitAmount(r.cells, line), t.shiftedAmount(r.cells, line), r.doubt)
 	if place := t.places[t.amount]; place < len(r.cells) {
 		r.unclear = cmp.Or(r.unclear, t.notePoints(r.cells[place]))

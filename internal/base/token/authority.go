@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -108,6 +109,19 @@ func (a *Authority) IDFor(by ID, request []byte) ID {
 	mac := hmac.New(sha256.New, a.key)
 	fmt.Fprintf(mac, "token id %s %s", by, request) // no JWT starts like this
 	return ID(binary.LittleEndian.Uint64(mac.Sum(nil)) | 1)
+}
+
+// IDsFor is IDFor for a request of up to 1,024 tokens. Their IDs rise, and begin with the same 20 bits,
+// so that their records lie together. The last 34 bits differ at random, so that a slip of the hand or a Tally's sum confuses no two.
+func (a *Authority) IDsFor(by ID, request []byte, count int) []ID {
+	mac := hmac.New(sha256.New, a.key)
+	fmt.Fprintf(mac, "token ids %s %s", by, request)
+	random := rand.NewChaCha8([sha256.Size]byte(mac.Sum(nil)))
+	ids, start := make([]ID, count), random.Uint64()<<44
+	for i := range ids {
+		ids[i] = ID(start | uint64(i)<<34 | random.Uint64()>>30 | 1)
+	}
+	return ids
 }
 
 // Verify checks a token's signature and expiry. The claims are shared and read-only.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
@@ -40,6 +41,8 @@ type Lives struct {
 	AdminLife entry.Incarnation `json:",omitempty"`
 	// TokenFloor is the expiry before which revocations have been forgotten. A restore leaves it as the backup has it.
 	TokenFloor entry.Time `json:",omitempty"`
+	// TokensSinceFloor counts those that have been issued since the floor was last raised, from Format5 on.
+	TokensSinceFloor int `json:",omitempty"`
 }
 
 // Tallies is the replicated state of those tallies.
@@ -130,11 +133,9 @@ func (k *Keeper) Keeps(id tokens.ID) bool {
 	return listed && token.ID(id) != token.OfRestore(k.TokenLife)
 }
 
-// backupTokens lists the tokens that the backup has as working, oldest first.
-func (k *Keeper) backupTokens() []tokens.ID {
-	return k.table.Oldest(func(t *tokens.Token) bool {
-		return token.ID(t.ID) != token.OfRestore(k.TokenLife) && (!t.Revoked || slices.Contains(k.Restored.Since, token.ID(t.ID)))
-	})
+// worksInBackup reports whether the backup has a token as working.
+func (k *Keeper) worksInBackup(t *tokens.Token) bool {
+	return token.ID(t.ID) != token.OfRestore(k.TokenLife) && (!t.Revoked || slices.Contains(k.Restored.Since, token.ID(t.ID)))
 }
 
 func tallyOfIDs(ids []tokens.ID) (t token.Tally) {
@@ -148,7 +149,12 @@ func tallyOfIDs(ids []tokens.ID) (t token.Tally) {
 func (k *Keeper) CountKept() {
 	if k.InDoubt() {
 		restored := *k.Restored
-		restored.Tokens = tallyOfIDs(k.backupTokens())
+		restored.Tokens = token.Tally{}
+		for t := range k.table.After(0) {
+			if k.worksInBackup(&t) {
+				restored.Tokens = restored.Tokens.With(token.ID(t.ID))
+			}
+		}
 		k.Restored = &restored
 	}
 }
@@ -159,7 +165,7 @@ func (k *Keeper) Follow(cut closing.Cut) {
 	if k.Restored == nil || cut.Vacant() {
 		return
 	}
-	ids := k.backupTokens()
+	ids := k.table.Oldest(k.worksInBackup)
 	if kept := cut.KeptTokens; kept != nil && kept.Count <= uint64(len(ids)) && tallyOfIDs(ids[:kept.Count]) == *kept {
 		k.table.Drop(ids[kept.Count:])
 		k.CountKept()
@@ -207,12 +213,29 @@ func (k *Keeper) Restore(life entry.Incarnation, keep bool, operator *tokens.Tok
 	}
 }
 
-// Issue records a token. From Format4 on, a full table first forgets all that has expired, by the
-// wall clocks and by the outpost's clock too, which no leap moves.
+// Issue records a token.
 func (k *Keeper) Issue(t *tokens.Token, now entry.Time) error {
+	if k.format.Get() >= formats.V5 {
+		return k.IssueAll(tokens.Batch{}.With(t), now)
+	}
 	if k.format.Get() >= formats.V4 && k.table.Full(true) {
-		k.TokenFloor = max(k.TokenFloor, min(entry.TimeOf(t.Issued), now))
-		k.table.ForgetBefore(k.TokenFloor)
+		k.forgetExpired(t.Issued, now)
 	}
 	return k.table.Issue(t, k.format.Get() >= formats.V2)
+}
+
+// IssueAll records a batch of tokens, from Format5 on. The table then has no limit, and forgets what has expired after every million.
+func (k *Keeper) IssueAll(b tokens.Batch, now entry.Time) error {
+	if k.TokensSinceFloor >= tokens.Max {
+		k.forgetExpired(b.Issued(), now)
+	}
+	issued, err := k.table.IssueAll(b)
+	k.TokensSinceFloor += issued
+	return err
+}
+
+// forgetExpired forgets all that has expired, by the wall clocks and by the outpost's clock too, which no leap moves.
+func (k *Keeper) forgetExpired(wall time.Time, now entry.Time) {
+	k.TokenFloor, k.TokensSinceFloor = max(k.TokenFloor, min(entry.TimeOf(wall), now)), 0
+	k.table.ForgetBefore(k.TokenFloor)
 }

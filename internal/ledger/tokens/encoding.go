@@ -27,13 +27,13 @@ func encodeToken(t *Token) record {
 	if t.ReadOnly {
 		flags |= tokenReadOnly
 	}
-	var fields []byte
+	fields := make([]byte, 0, 64)
 	for _, at := range [...]time.Time{t.Expires, t.Issued} {
 		fields = wire.Uint(wire.Int(fields, at.Unix()), at.Nanosecond())
 	}
 	fields = wire.Uint(wire.Uint(wire.Uint(fields, t.Account), t.Burst), t.PerSecond)
 	fields = wire.Bytes(wire.Bytes(fields, t.Role), t.Label)
-	return wire.Bytes(append(binary.LittleEndian.AppendUint64(nil, uint64(t.ID)), flags), fields)
+	return wire.Bytes(append(binary.LittleEndian.AppendUint64(make([]byte, 0, tokenHeader+2+len(fields)), uint64(t.ID)), flags), fields)
 }
 
 // cutToken takes the first record off data. It gives nil if there is no whole one.
@@ -73,16 +73,7 @@ func (r record) decode() Token {
 	}
 }
 
-// Append writes every record, in order of id, behind their total length.
-func (ts *Table) Append(dst []byte) []byte {
-	dst = wire.Uint(dst, ts.bytes)
-	for i := range ts.buckets {
-		dst = append(dst, ts.buckets[i].Load().data()...)
-	}
-	return dst
-}
-
-// Read reads what Append wrote, and keeps no reference to it.
+// Read reads the records of a Checkpoint behind their total length, and keeps no reference to them.
 func Read(in *wire.Reader) *Table {
 	ts := new(Table)
 	for data := in.Bytes(); len(data) > 0; {
@@ -92,10 +83,10 @@ func Read(in *wire.Reader) *Table {
 			break
 		}
 		size := 0
-		for r, rest := cutToken(data); r != nil && ts.bucket(r.id()) == ts.bucket(first.id()); r, rest = cutToken(rest) {
+		for r, rest := cutToken(data); r != nil && bucketOf(r.id()) == bucketOf(first.id()); r, rest = cutToken(rest) {
 			size += len(r)
 		}
-		ts.replace(ts.bucket(first.id()), slices.Clone(data[:size]))
+		ts.active().replace(bucketOf(first.id()), slices.Clone(data[:size]))
 		data = data[size:]
 	}
 	return ts

@@ -18,9 +18,12 @@ func (ts *Table) SetFloor(floor entry.Time) { ts.floor.Store(int64(floor)) }
 // A used link goes with its token's record. A token that is known only by its revocation stays.
 func (ts *Table) ForgetBefore(floor entry.Time) {
 	ts.SetFloor(floor)
-	expired := func(r record) bool { return !r.expires().IsZero() && r.expires().Before(floor.UTC()) }
-	for i := range ts.buckets {
-		b := ts.buckets[i].Load()
+	if ts.usesFiles() { // look-ups pass over those records, and merges leave them out
+		return
+	}
+	m := ts.active()
+	for i := range m.buckets {
+		b := m.buckets[i].Load()
 		if b == nil || b.earliest.IsZero() || !b.earliest.Before(floor.UTC()) {
 			continue
 		}
@@ -30,7 +33,7 @@ func (ts *Table) ForgetBefore(floor entry.Time) {
 			switch id := token.ID(r.id()); {
 			case id == id.OfLink() && r.expires().IsZero():
 				link = r
-			case expired(r):
+			case r.expiredBefore(floor):
 			case link != nil && token.ID(link.id()) == id.OfLink():
 				kept = append(append(kept, link...), r...)
 			default:
@@ -38,7 +41,18 @@ func (ts *Table) ForgetBefore(floor entry.Time) {
 			}
 		}
 		if len(kept) < len(b.data()) {
-			ts.replace(&ts.buckets[i], kept)
+			m.replace(i, kept)
 		}
 	}
+}
+
+func (r record) expiredBefore(floor entry.Time) bool {
+	expires := r.expires()
+	return !expires.IsZero() && expires.Before(floor.UTC())
+}
+
+// forgotten reports whether a record only waits for a merge to remove it.
+func (ts *Table) forgotten(r record) bool {
+	floor := ts.Floor()
+	return floor != 0 && ts.usesFiles() && r.expiredBefore(floor)
 }

@@ -34,11 +34,7 @@ func (ts *Table) EndedByRestore(id ID, issuedIn entry.Incarnation) bool {
 }
 
 // DropAll forgets every record but the revocations.
-func (ts *Table) DropAll() {
-	for i := range ts.buckets {
-		ts.drop(i, func(record) bool { return true })
-	}
-}
+func (ts *Table) DropAll() { ts.drop(func(record) bool { return true }) }
 
 // Oldest lists the tokens that pass a test, in order of issue.
 func (ts *Table) Oldest(passes func(*Token) bool) (ids []ID) {
@@ -62,12 +58,10 @@ func (ts *Table) Oldest(passes func(*Token) bool) (ids []ID) {
 // Drop forgets some records, unless they are revocations.
 func (ts *Table) Drop(ids []ID) {
 	ids = slices.Sorted(slices.Values(ids))
-	for i := range ts.buckets {
-		ts.drop(i, func(r record) bool {
-			_, found := slices.BinarySearch(ids, r.id())
-			return found
-		})
-	}
+	ts.drop(func(r record) bool {
+		_, found := slices.BinarySearch(ids, r.id())
+		return found
+	})
 }
 
 // EndAllAsFormat2 is what a restore did in place of DropAll. It is only for replaying the logs of
@@ -96,10 +90,8 @@ func (ts *Table) EndHoldersOf(accounts []entry.Account) {
 }
 
 func (ts *Table) dropHolders(of func(entry.Account) bool) {
-	for i := range ts.buckets {
-		ts.drop(i, func(r record) bool {
-			a := r.decode().Account
-			return !a.None() && of(a)
-		})
-	}
+	ts.drop(func(r record) bool {
+		a := r.decode().Account
+		return !a.None() && of(a)
+	})
 }

@@ -1,102 +1,185 @@
 package tokens
 
 import (
+	"errors"
+	"fmt"
 	"iter"
-	"slices"
+	"math"
+	"sync"
 	"sync/atomic"
-	"time"
 
-	"meridian.example/meridian/internal/base/disk"
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
-// bucket is the records whose ids start alike, in order. It never changes, and nil is empty.
-type bucket struct {
-	records []byte
-	count   int
-	// sum is the checksum of the records. It is wrong on purpose if they come from a damaged bucket.
-	sum uint32
-	// expires is the earliest expiry of a token that is not revoked. expiring says that there is such a token.
-	expires  time.Time
-	expiring bool
-	// earliest is the same with the revoked tokens, or zero if no record has an expiry.
-	earliest time.Time
-}
+const lastID = ID(math.MaxUint64)
 
-func newBucket(records []byte) *bucket {
-	b := &bucket{records: records, sum: disk.Sum(records)}
-	for r := range b.all {
-		if b.count++; !r.revoked() && (!b.expiring || r.expires().Before(b.expires)) {
-			b.expires, b.expiring = r.expires(), true
-		}
-		if e := r.expires(); !e.IsZero() && (b.earliest.IsZero() || e.Before(b.earliest)) {
-			b.earliest = e
-		}
-	}
-	return b
-}
-
-func (b *bucket) data() []byte {
-	if b == nil {
-		return nil
-	}
-	return b.records
-}
-
-func (b *bucket) damaged() bool { return b != nil && b.sum != disk.Sum(b.records) }
-
-func (b *bucket) all(yield func(record) bool) {
-	for r, rest := cutToken(b.data()); r != nil; r, rest = cutToken(rest) {
-		if !yield(r) {
-			return
-		}
-	}
-}
-
-// find gives a token's record or nil, and the offset at which it is or would be.
-func (b *bucket) find(id ID) (_ record, at int) {
-	for r := range b.all {
-		if r.id() == id {
-			return r, at
-		} else if r.id() > id {
-			break
-		}
-		at += len(r)
-	}
-	return nil, at
-}
-
-// bucketBits gives a million tokens about 120 to a bucket, which a look-up scans and a change copies.
-const bucketBits = 13
-
-// Table holds the tokens encoded, which takes a fifth of the memory of a map
-// and gives the collector nothing to trace. A change replaces one bucket, so
-// readers need no lock, and a snapshot copies only the pointers. Only one goroutine may change it.
+// Table has the records. Up to format 4 they are all in one memtable. From format 5 on, a memtable
+// that is full goes to a file. The zero value is an empty table of an early format.
 type Table struct {
-	buckets      [1 << bucketBits]atomic.Pointer[bucket]
-	count, bytes int
+	// Format is the outpost's.
+	Format *formats.Current
+
+	current atomic.Pointer[layers]
+	// mu is held for writing to change current, and for reading while a file is read. It guards the next three fields too.
+	mu          sync.RWMutex
+	closed      bool
+	checkpoints uint64
+	retired     []*file // replaced, but perhaps listed by a checkpoint
+
+	store  store
+	failed atomic.Pointer[error]
+	// changes is a running hash of the records that have been put or dropped in format 5.
+	changes uint64
 	// life is the incarnation that the latest restore began, and adminLife that of the latest
 	// which ended every token. Each is 0 if there was none.
 	life, adminLife atomic.Uint64
 	floor           atomic.Int64
 }
 
-func bucketOf(id ID) int { return int(id >> (64 - bucketBits)) }
+func (ts *Table) usesFiles() bool { return ts.Format != nil && ts.Format.Get() >= formats.V5 }
 
-func (ts *Table) bucket(id ID) *atomic.Pointer[bucket] {
-	return &ts.buckets[bucketOf(id)]
+var noLayers layers
+
+func (ts *Table) layers() *layers {
+	if ls := ts.current.Load(); ls != nil {
+		return ls
+	}
+	return &noLayers
+}
+
+// active gives the memtable that takes changes.
+func (ts *Table) active() *memtable {
+	if ls := ts.layers(); len(ls.memtables) > 0 {
+		return ls.memtables[0]
+	}
+	return ts.beginMemtable()
+}
+
+func (ts *Table) beginMemtable() *memtable {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	m, ls := new(memtable), ts.layers()
+	ts.current.Store(&layers{append([]*memtable{m}, ls.memtables...), ls.disk})
+	return m
+}
+
+// put adds or replaces some records, which are in order.
+func (ts *Table) put(records ...record) {
+	m := ts.active()
+	m.put(records)
+	for _, r := range records {
+		ts.note(r)
+	}
+	if ts.usesFiles() && ts.store.FS != nil && m.bytes >= ts.store.MemtableBytes {
+		ts.beginMemtable()
+	}
+}
+
+func (ts *Table) note(changed record) {
+	if ts.usesFiles() {
+		ts.changes = xxh3.HashSeed(changed, ts.changes)
+	}
+}
+
+// Digest is what replicas compare. It doesn't depend on which records are in files.
+func (ts *Table) Digest() uint64 {
+	if ts.usesFiles() {
+		return ts.changes
+	}
+	return uint64(ts.active().count)
+}
+
+// Err is set once a record could not be read. What the table has said since then must not be acted on.
+func (ts *Table) Err() error {
+	if err := ts.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (ts *Table) fail(err error) {
+	if err == nil {
+		return
+	}
+	if err = fmt.Errorf("tokens: %w", err); ts.failed.CompareAndSwap(nil, &err) && ts.store.OnError != nil && !errors.Is(err, errClosed) {
+		ts.store.OnError(err)
+	}
 }
 
 // find gives a token's record, or nil.
 func (ts *Table) find(id ID) record {
-	r, _ := ts.bucket(id).Load().find(id)
+	r, err := ts.newest(id)
+	if err != nil {
+		ts.fail(err)
+	}
+	if r == nil || ts.forgotten(r) {
+		return nil
+	}
 	return r
 }
 
-// Len is the number of records.
-func (ts *Table) Len() int { return ts.count }
+func (ts *Table) newest(id ID) (record, error) {
+	ls := ts.layers()
+	for _, m := range ls.memtables {
+		if r := m.buckets[bucketOf(id)].Load().find(id); r != nil {
+			return r, nil
+		}
+	}
+	if ls.disk == nil {
+		return nil, nil
+	}
+	if known := ls.disk.slot(id).Load(); known != nil && known.id == id {
+		return known.found, nil
+	}
+	ts.mu.RLock()
+	defer ts.mu.RUnlock()
+	if ts.closed {
+		return nil, errClosed
+	}
+	// The files may have been replaced meanwhile, by ones that are at least as new.
+	if files := ts.layers().disk; files != nil {
+		return files.read(id)
+	}
+	return nil, nil
+}
 
-// Bytes is the size of the encoded records.
-func (ts *Table) Bytes() int { return ts.bytes }
+// between gives the records with ids from first to last, in order. Each is valid until the next.
+func (ts *Table) between(first, last ID) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		var part []byte
+		for next, more := first, true; more; {
+			var err error
+			if part, more, err = ts.readPart(part[:0], next, last); err != nil {
+				ts.fail(err)
+				return
+			}
+			for r, rest := cutToken(part); r != nil; r, rest = cutToken(rest) {
+				if next = r.id() + 1; !ts.forgotten(r) && !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readPart appends the first of some records, so that the lock is never held for long.
+func (ts *Table) readPart(dst []byte, first, last ID) (_ []byte, more bool, _ error) {
+	const partBytes = 64 << 10
+	ts.mu.RLock()
+	defer ts.mu.RUnlock()
+	if ts.closed && ts.layers().disk != nil {
+		return nil, false, errClosed
+	}
+	for all := ts.layers().from(first, last); ; {
+		r, err := all.next()
+		if more = r != nil && r.id() <= last; !more || len(dst) >= partBytes {
+			return dst, more, err
+		}
+		dst = append(dst, r...)
+	}
+}
 
 // Get gives the record of a token, if there is one.
 func (ts *Table) Get(id ID) (Token, bool) {
@@ -107,75 +190,15 @@ func (ts *Table) Get(id ID) (Token, bool) {
 }
 
 // Put records a token, whatever the limits.
-func (ts *Table) Put(t *Token) {
-	place := ts.bucket(t.ID)
-	old, at := place.Load().find(t.ID)
-	records := place.Load().data()
-	ts.replace(place, slices.Concat(records[:at], encodeToken(t), records[at+len(old):]))
-}
-
-func (ts *Table) replace(place *atomic.Pointer[bucket], records []byte) {
-	b := newBucket(records)
-	if place.Load().damaged() {
-		b.sum++
-	}
-	ts.count, ts.bytes = ts.count+b.count, ts.bytes+len(records)
-	if old := place.Swap(b); old != nil {
-		ts.count, ts.bytes = ts.count-old.count, ts.bytes-len(old.records)
-	}
-}
-
-// dropExpired forgets the tokens that expired before now. A revoked one stays, in case a clock was wrong.
-func (ts *Table) dropExpired(now time.Time) {
-	for i := range ts.buckets {
-		if b := ts.buckets[i].Load(); b != nil && b.expiring && b.expires.Before(now) {
-			ts.drop(i, func(r record) bool { return r.expires().Before(now) })
-		}
-	}
-}
-
-// drop forgets the tokens of one bucket that match and aren't revoked.
-func (ts *Table) drop(i int, matches func(record) bool) {
-	b := ts.buckets[i].Load()
-	var kept []byte
-	for r := range b.all {
-		if r.revoked() || !matches(r) {
-			kept = append(kept, r...)
-		}
-	}
-	if len(kept) < len(b.data()) {
-		ts.replace(&ts.buckets[i], kept)
-	}
-}
+func (ts *Table) Put(t *Token) { ts.put(encodeToken(t)) }
 
 // After lists the tokens whose ids are above id, in order.
 func (ts *Table) After(id ID) iter.Seq[Token] {
 	return func(yield func(Token) bool) {
-		for i := bucketOf(id); i < len(ts.buckets); i++ {
-			for r := range ts.buckets[i].Load().all {
-				if r.id() > id && !yield(r.decode()) {
-					return
-				}
+		for r := range ts.between(id, lastID) {
+			if r.id() > id && !yield(r.decode()) {
+				return
 			}
 		}
 	}
-}
-
-// Verify finds a change that no command made, such as a flipped bit.
-func (ts *Table) Verify() error {
-	for i := range ts.buckets {
-		if ts.buckets[i].Load().damaged() {
-			return disk.Corruptf("a token's record has changed in memory")
-		}
-	}
-	return nil
-}
-
-// Clone copies the records for a snapshot.
-func (ts *Table) Clone() *Table {
-	clone := &Table{count: ts.count, bytes: ts.bytes}
-	for i := range ts.buckets {
-		clone.buckets[i].Store(ts.buckets[i].Load())
-	}
-	return clone
 }

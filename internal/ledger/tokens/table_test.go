@@ -22,7 +22,7 @@ func TestTokenTableAgreesWithAMap(t *testing.T) {
 		id, now := ID(random.Uint64N(200)<<56|1+random.Uint64N(40)), start.Add(time.Duration(i)*time.Second)
 		switch old, known := model[id]; {
 		case i%1000 == 999:
-			s.dropExpired(now)
+			s.active().dropExpired(now)
 			maps.DeleteFunc(model, func(_ ID, t Token) bool { return !t.Revoked && t.Expires.Before(now) })
 		case i%5 == 0:
 			s.Revoke(id)
@@ -45,17 +45,19 @@ func TestTokenTableAgreesWithAMap(t *testing.T) {
 		}
 	}
 
-	snapshot := s.Clone()
+	snapshot := s.Checkpoint()
 	s.Revoke(1 << 63)
 	fromJSON := new(Table)
 	text, err := json.Marshal(model)
 	if err = errors.Join(err, json.Unmarshal(text, fromJSON)); err != nil {
 		t.Fatal(err)
 	}
+	records, _, _, err := snapshot.Save()
+	check(t, err)
 	ids := slices.Sorted(maps.Keys(model))
-	for name, table := range map[string]*Table{"cloned": snapshot, "from JSON": fromJSON, "from bytes": Read(&wire.Reader{Rest: snapshot.Append(nil)})} {
-		if table.count != len(model) || table.bytes != snapshot.bytes {
-			t.Errorf("%s: %d tokens in %d bytes, want %d in %d", name, table.count, table.bytes, len(model), snapshot.bytes)
+	for name, table := range map[string]*Table{"from JSON": fromJSON, "from bytes": Read(&wire.Reader{Rest: wire.Bytes(nil, records)})} {
+		if table.active().count != len(model) || table.active().bytes != len(records) {
+			t.Errorf("%s: %d tokens in %d bytes, want %d in %d", name, table.active().count, table.active().bytes, len(model), len(records))
 		}
 		for _, skip := range []int{0, len(ids) / 2, len(ids) - 1} {
 			if !slices.EqualFunc(slices.Collect(table.After(ids[skip])), ids[skip+1:], func(t Token, id ID) bool { return t == model[id] }) {
@@ -72,12 +74,12 @@ func TestTokensAreBoundedByBytes(t *testing.T) {
 		return s.Issue(&Token{ID: ID(rand.Uint64()), Label: strings.Repeat("𠀀", entry.MaxMemoRunes), Issued: at, Expires: at.Add(time.Hour)}, limitBytes)
 	}
 	for issue(now) == nil {
-		if s.bytes > MaxBytes+1000 {
-			t.Fatalf("%d tokens take %d bytes", s.count, s.bytes)
+		if s.active().bytes > MaxBytes+1000 {
+			t.Fatalf("%d tokens take %d bytes", s.active().count, s.active().bytes)
 		}
 	}
-	if s.count < 100_000 {
-		t.Errorf("only %d tokens fit", s.count)
+	if s.active().count < 100_000 {
+		t.Errorf("only %d tokens fit", s.active().count)
 	}
 	if s.Revoke(7); !s.Revoked(7) {
 		t.Error("a full table took no revocation")
@@ -85,20 +87,20 @@ func TestTokensAreBoundedByBytes(t *testing.T) {
 	if limitBytes = false; issue(now) != nil {
 		t.Error("format 1 has no such bound, and its replicas must agree")
 	}
-	if limitBytes = true; issue(now.Add(2*time.Hour)) != nil || s.count != 2 {
-		t.Errorf("once they have expired, %d are left", s.count)
+	if limitBytes = true; issue(now.Add(2*time.Hour)) != nil || s.active().count != 2 {
+		t.Errorf("once they have expired, %d are left", s.active().count)
 	}
 }
 
 func TestDamageInMemoryOutlastsLaterChanges(t *testing.T) {
 	s := new(Table)
 	s.Revoke(1)
-	if err := s.Verify(); err != nil {
+	if _, _, _, err := s.Checkpoint().Save(); err != nil {
 		t.Fatal(err)
 	}
 	s.find(1)[8] ^= tokenRevoked
 	s.Revoke(2)
-	if s.Clone().Verify() == nil {
+	if _, _, _, err := s.Checkpoint().Save(); err == nil {
 		t.Error("a revocation vanished unnoticed")
 	}
 }
@@ -110,10 +112,10 @@ func TestForgettingNothingCopiesNothing(t *testing.T) {
 	for i := range uint64(1000) {
 		s.Put(&Token{ID: ID(i<<52 | 1), Expires: now.Add(time.Hour), Revoked: i%2 == 0})
 	}
-	if copies := testing.AllocsPerRun(1, func() { s.ForgetBefore(entry.TimeOf(now)) }); copies > 0 || s.Len() != 1000 {
-		t.Errorf("it made %v allocations, and kept %d tokens", copies, s.Len())
+	if copies := testing.AllocsPerRun(1, func() { s.ForgetBefore(entry.TimeOf(now)) }); copies > 0 || s.active().count != 1000 {
+		t.Errorf("it made %v allocations, and kept %d tokens", copies, s.active().count)
 	}
-	if s.ForgetBefore(entry.TimeOf(now.Add(2 * time.Hour))); s.Len() != 0 {
-		t.Errorf("%d expired tokens are kept", s.Len())
+	if s.ForgetBefore(entry.TimeOf(now.Add(2 * time.Hour))); s.active().count != 0 {
+		t.Errorf("%d expired tokens are kept", s.active().count)
 	}
 }

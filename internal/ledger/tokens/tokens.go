@@ -1,8 +1,9 @@
 // Package tokens is an outpost's replicated record of the tokens that it has issued
-// and revoked. It does no I/O. Signing and checking a token's text is in base/token.
+// and revoked. Recent records are in memory, and the rest in sorted files.
+// Signing and checking a token's text is in base/token.
 //
-// It guarantees that a revocation is kept until its token has expired before the Floor, and that reads need no lock.
-// The caller must make all changes from one goroutine.
+// It guarantees that a revocation is kept until its token has expired before the Floor, and that reads are safe beside changes.
+// The caller must make all changes from one goroutine, call Maintain when it is Due, and check Err before it acts on an answer.
 package tokens
 
 import (
@@ -10,9 +11,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 )
 
-// Limits on an outpost's records of tokens and of used links.
+// Limits on an outpost's records of tokens and of used links, up to format 4.
 const (
 	Max = 1_000_000
 	// MaxBytes holds from format 2 on. A token takes about 45 bytes and its label.
@@ -42,10 +44,10 @@ func (ts *Table) Issue(t *Token, limitBytes bool) error {
 		return nil
 	}
 	if ts.Full(limitBytes) && ts.Floor() == 0 { // from format 4 on, the caller makes room with ForgetBefore
-		ts.dropExpired(t.Issued)
+		ts.active().dropExpired(t.Issued)
 	}
 	if ts.Full(limitBytes) {
-		return fmt.Errorf("this outpost has %d tokens already, in %d MiB with their labels; wait for some to expire", ts.count, ts.bytes>>20)
+		return fmt.Errorf("this outpost has %d tokens already, in %d MiB with their labels; wait for some to expire", ts.active().count, ts.active().bytes>>20)
 	}
 	ts.Put(t)
 	return nil
@@ -53,18 +55,23 @@ func (ts *Table) Issue(t *Token, limitBytes bool) error {
 
 // Full reports whether the table has reached its limits.
 func (ts *Table) Full(limitBytes bool) bool {
-	return ts.count >= Max || limitBytes && ts.bytes >= MaxBytes
+	m := ts.active()
+	return !ts.usesFiles() && (m.count >= Max || limitBytes && m.bytes >= MaxBytes)
 }
 
 // Revoke revokes a token, even one that has no record.
 func (ts *Table) Revoke(id ID) {
 	t, _ := ts.Get(id)
+	if link := token.ID(id); link == link.OfLink() && ts.usesFiles() && t.Expires.IsZero() { // a used link is forgotten with its token
+		of, _ := ts.Get(id + 1)
+		t.Expires = of.Expires
+	}
 	t.ID, t.Revoked = id, true
 	ts.Put(&t)
 }
 
-// Revoked reports whether a token has been revoked.
+// Revoked reports whether a token has been revoked. After an error, every token counts as revoked.
 func (ts *Table) Revoked(id ID) bool {
 	r := ts.find(id)
-	return r != nil && r.revoked()
+	return r != nil && r.revoked() || ts.Err() != nil
 }

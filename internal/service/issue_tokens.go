@@ -1,0 +1,112 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/tokens"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (*api.IssueTokensResponse, error) {
+	if len(in.Accounts) == 0 {
+		return nil, malformed("a batch needs at least one account")
+	} else if len(in.Accounts) > api.MaxTokenBatch {
+		return nil, rpc.Problemf(api.ReasonTooLarge, "a call issues at most %d tokens; split it", api.MaxTokenBatch)
+	}
+	accounts := make([]entry.Account, len(in.Accounts))
+	for i, text := range in.Accounts {
+		var problem *rpc.Problem
+		if accounts[i], problem = s.account(text); problem != nil {
+			return nil, problem
+		} else if accounts[i].Home() != s.home {
+			return nil, rpc.Problemf(api.ReasonWrongOutpost, "only the home of %s can issue its holder's token", text)
+		}
+	}
+	like := &api.IssueTokenRequest{Role: api.RoleHolder, Account: in.Accounts[0], ReadOnly: in.ReadOnly, Label: in.Label, Lifetime: in.Lifetime, Share: in.Share, Link: in.Link}
+	if _, _, err := s.newToken(ctx, like, 0); err != nil {
+		return nil, err
+	}
+	return write(ctx, s, apiconnect.LedgerIssueTokensProcedure, in, func() (*api.IssueTokensResponse, error) {
+		life, err := s.prepareToIssue(ctx, accounts...)
+		if err != nil {
+			return nil, err
+		}
+		claims, record, err := s.newToken(ctx, like, life)
+		if err != nil {
+			return nil, err
+		}
+		// With the life in it, a repeat doesn't record again the tokens that a restore has ended.
+		request, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Appendf(nil, "%d %q", life, cmp.Or(in.Key, rand.Text())), in)
+		if err != nil {
+			return nil, err
+		}
+		ids := s.tokens.IDsFor(callerOf(ctx).ID, request, len(accounts))
+		var batch tokens.Batch
+		for i, id := range ids {
+			record.ID, record.Account = ledger.TokenID(id), accounts[i]
+			batch = batch.With(record)
+		}
+		// The log gets the last token, whose id has the others' beginning.
+		l, err := s.commitTokens(ctx, apiconnect.LedgerIssueTokensProcedure, record, ledger.Control{IssueTokens: batch})
+		if err != nil {
+			return nil, err
+		}
+		out := &api.IssueTokensResponse{}
+		for record := range l.Tokens(ledger.TokenID(ids[0] - 1)) { // after a repeat, the records are those of the first attempt
+			i := len(out.Tokens)
+			if i == len(ids) || record.ID > ledger.TokenID(ids[i]) {
+				break
+			} else if record.ID < ledger.TokenID(ids[i]) || record.Account != accounts[i] {
+				continue
+			}
+			claims.ID, claims.Account, claims.Expires = ids[i], accounts[i], record.Expires
+			secret, _, err := s.tokens.Issue(claims)
+			if err != nil {
+				return nil, err
+			}
+			out.Tokens = append(out.Tokens, &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(&record)})
+		}
+		if len(out.Tokens) < len(ids) {
+			return nil, cmp.Or(l.TokensErr(), errors.New("one of the tokens' ids was taken by chance; send the call again with another key"))
+		}
+		return out, nil
+	})
+}
+
+// prepareToIssue comes before tokens are made for some accounts. It gives the life that they must have.
+func (s *service) prepareToIssue(ctx context.Context, accounts ...entry.Account) (entry.Incarnation, error) {
+	if err := s.checkOpen(ctx, accounts); err != nil {
+		return 0, err
+	}
+	if err := s.recordCaller(ctx); err != nil {
+		return 0, err
+	}
+	// A replica that is starting has an earlier life and time until it has applied its log.
+	l, err := s.ledgerFrom(ctx, s.node.Inspect)
+	if err != nil {
+		return 0, err
+	}
+	return l.TokenLife(), nil
+}
+
+// commitTokens commits the records of new tokens, and gives a ledger that has them.
+func (s *service) commitTokens(ctx context.Context, procedure string, logged *ledger.Token, c ledger.Control) (*ledger.Ledger, error) {
+	if err := s.control(ctx, procedure, s.tokenMessage(logged), c); err != nil {
+		return nil, err
+	}
+	l, err := s.readBack(ctx)
+	if err == nil && endedByRestore(callerOf(ctx).Claims, s.node) { // just ahead of the command; a record is of no use without its secret
+		return nil, errEndedByRestore
+	}
+	return l, err
+}
