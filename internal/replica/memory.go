@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // How the promised 512 MiB are divided. journal/byte-bounds.md has the sum and the measurements.
@@ -65,6 +66,9 @@ func (m *Memory) ExtraRoom() int64 {
 	spare := max(m.surplus()-m.forAccounts(), 0)
 	return min(max(spare/8*3, spare-uncovered), spare/8*5)
 }
+
+// FilterBytes is what the filters of keys may take. They grow by 1.8 bytes for each random key, and a new key costs more once they don't fit.
+func (m *Memory) FilterBytes() int64 { return keys.DefaultFilterBytes + m.surplus()/12 }
 
 // Lacks is how much more than the setting the accounts need.
 func (m *Memory) Lacks() int64 { return max(m.forAccounts()-m.extra(), 0) }

@@ -22,6 +22,7 @@ func Start(c Config) (*Replica, error) { return start(c, newLatch()) }
 func start(c Config, givingUp *latch) (*Replica, error) {
 	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, DefaultLowDisk)
 	c.Options.Ledger.Keys.Reserve = reserveOf(c.Options.LowDisk)
+	c.Options.Ledger.Keys.FilterBytes = int((&Memory{Limit: c.Network.Outposts[c.Home].Memory}).FilterBytes())
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, home: c.Home, slot: c.Slot}
 	// The stepper is filled in last, but the parts that it uses must be able to wake it.

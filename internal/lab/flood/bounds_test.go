@@ -29,13 +29,13 @@ func declared(t *testing.T, file, name string) int64 {
 
 // sumOfBounds is all that a replica with a memory setting can take at once. It is one of three, with four links and 600,000 accounts.
 func sumOfBounds(t *testing.T, setting int64) (sum int64) {
-	const links, peers, inASnapshotToo = 4, 2, 2
+	const links, peers = 4, 2
 	for _, bytes := range []int64{
 		service.CallersBound((&replica.Memory{Limit: setting}).ExtraRoom()),
-		inASnapshotToo * tokens.MaxBytes,
+		tokens.MemoryBytes,
+		(&replica.Memory{Limit: setting}).FilterBytes(),
 		vault.MemoryBound,
 
-		declared(t, "storage/keys/store.go", "defaultFilterBytes"),
 		declared(t, "storage/streamstore/model.go", "storedModelBytes"),
 		declared(t, "storage/streamstore/model.go", "newModelBytes"),
 		declared(t, "ledger/upkeep.go", "maxUnsealed"),

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/tokens"
 )
 
 func TestNoLabelSparesATokenFromARestore(t *testing.T) {
@@ -50,6 +51,7 @@ func TestARestoreListsTheTokenThatItWrites(t *testing.T) {
 
 func TestUsedLinksAndRevocationsMakeRoomOnceTheyHaveExpired(t *testing.T) {
 	e := NewOutpost(t, Earth)
+	e.Writes = ledger.Format4 // whose table can be full
 	now, label := e.Clock.UTC(), strings.Repeat("x", 64<<10)
 	issue := func(id ledger.TokenID, at time.Time, lasts time.Duration) error {
 		return e.Control(ledger.Control{IssueToken: &ledger.Token{ID: id, Role: "holder", Label: label, Issued: at, Expires: at.Add(lasts)}})
@@ -68,6 +70,41 @@ func TestUsedLinksAndRevocationsMakeRoomOnceTheyHaveExpired(t *testing.T) {
 	e.UntilSnapshot()
 	e.Crash()
 	Want(t, "the floor", e.TokenFloor(), entry.TimeOf(now.Add(2*Day)))
+	var left []ledger.TokenID
+	for token := range e.Tokens(0) {
+		left = append(left, token.ID)
+	}
+	Want(t, "the records", fmt.Sprint(left), "[2 3 5 7]")
+}
+
+func TestFormat5TakesOverAMillionTokensAndForgetsThoseThatHaveExpired(t *testing.T) {
+	e := NewOutpost(t, Earth)
+	now := e.Clock.UTC()
+	issue := func(id ledger.TokenID, at time.Time, lasts time.Duration) {
+		Must(t, e.Control(ledger.Control{IssueToken: &ledger.Token{ID: id, Role: "holder", Issued: at, Expires: at.Add(lasts)}}))
+	}
+	e.Writes = ledger.Format4
+	issue(3, now, 100*Day)
+	issue(9, now, Day)
+	Must(t, e.Control(ledger.Control{RevokeToken: 3}))
+	e.Writes = ledger.Format5
+	for _, id := range []ledger.TokenID{2, 5, 8, 9} { // two used links, a token with no record, and one that will expire
+		Must(t, e.Control(ledger.Control{RevokeToken: id}))
+	}
+	var million tokens.Batch
+	for n := range ledger.TokenID(tokens.Max) {
+		million = million.With(&ledger.Token{ID: (n+1)<<40 | 1, Issued: now, Expires: now.Add(Day)})
+	}
+	Must(t, e.Control(ledger.Control{IssueTokens: million}))
+	e.UntilSnapshot()
+	e.Crash()
+	_, found := e.Token(tokens.Max<<40 | 1)
+	Want(t, "whether the last token and the revocations are kept", found && e.Revoked(3) && e.Revoked(8), true)
+
+	e.Tick(2 * Day)
+	issue(7, now.Add(200*Day), Day) // the wall clocks alone can't raise the floor
+	e.Crash()
+	Want(t, "whether the floor is two days on", e.TokenFloor().UTC().Sub(now).Round(Day), 2*Day)
 	var left []ledger.TokenID
 	for token := range e.Tokens(0) {
 		left = append(left, token.ID)

@@ -41,8 +41,9 @@ import (
 )
 
 const (
-	maxMemtableKeys    = 2 * maxSectionKeys
-	defaultFilterBytes = 32 << 20
+	maxMemtableKeys = 2 * maxSectionKeys
+	// DefaultFilterBytes has room for the whole filters of 18 million keys.
+	DefaultFilterBytes = 32 << 20
 
 	// maxFrozen memtables may wait for Maintain before the store is Behind.
 	maxFrozen = 3
@@ -114,7 +115,7 @@ type Store struct {
 // that is later. A nil manifest gives an empty store.
 func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 	o.MemtableKeys = min(max(cmp.Or(o.MemtableKeys, maxMemtableKeys), 2), maxMemtableKeys)
-	o.FilterBytes = cmp.Or(o.FilterBytes, defaultFilterBytes)
+	o.FilterBytes = cmp.Or(o.FilterBytes, DefaultFilterBytes)
 	state := state{seed: o.Seed, nextID: 1}
 	if len(manifest) > 0 {
 		if err := state.unmarshal(manifest); err != nil {
