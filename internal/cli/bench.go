@@ -24,6 +24,7 @@ type benchCommand struct {
 	Steady      steadyCommand     `cmd:"" help:"Peak load, one payment a request: latency and time to finality."`
 	Failover    failoverCommand   `cmd:"" help:"The same, while leaders are killed and paused."`
 	Holders     holdersCommand    `cmd:"" help:"Payments and news while thousands of holders wait, and when their replica dies."`
+	Peak        peakCommand       `cmd:"" help:"A leader is killed and paused in a burst, while old payments are sent again."`
 	Capacity    capacityCommand   `cmd:"" help:"As many payments as become final in a second."`
 	Conjunction catchUpCommand    `cmd:"" help:"Mars is dark for two weeks of payments, then one channel returns."`
 	Dated       datedBenchCommand `cmd:"" help:"Ten million dated payments wait on Mars, and a million fall due together in a blackout."`
@@ -189,6 +190,15 @@ type failoverCommand struct{ loadFlags }
 
 func (c *failoverCommand) Run(ctx context.Context, env *Env) error {
 	return c.measure(ctx, env, c.options, bench.Failover)
+}
+
+type peakCommand struct{ loadFlags }
+
+func (c *peakCommand) Run(ctx context.Context, env *Env) error {
+	if c.Payments != 0 {
+		return usagef("peak runs for a time; give --duration in place of --payments")
+	}
+	return c.measure(ctx, env, c.options, bench.Peak)
 }
 
 type capacityCommand struct {
