@@ -107,7 +107,7 @@ func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 	if err := l.spendOnArrival(c, spendable, after); err != nil {
 		return nil, Wait{}, err
 	}
-	tails, short, err := l.rehearseForTails(c, history.Rehearsal{Counts: c.counts(), Spendable: spendable, ByDate: c.ByDate}, after)
+	tails, short, err := l.rehearseForTails(c, history.Rehearsal{Counts: c.counts(), Spendable: spendable, ByDate: c.ByDate, OnArrival: c.OnArrival}, after)
 	if err != nil || short == nil && !relies && tails.count == 0 {
 		return nil, Wait{}, err
 	}
@@ -166,7 +166,7 @@ func (l *Leader) learn(c *Closing) (*Move, Wait, error) {
 		after[i] = cmp.Or(cut.OpensAfter, history.Endless)
 	}
 	tails := tailsOf(c, after, func(cut Cut) bool { return cut.InPlace })
-	r := history.Rehearsal{Counts: c.counts(), Home: l.Home, Spendable: c.Spendable, Split: tails.after, ByDate: c.ByDate}
+	r := history.Rehearsal{Counts: c.counts(), Home: l.Home, Spendable: c.Spendable, Split: tails.after, ByDate: c.ByDate, OnArrival: c.OnArrival}
 	if c.Cuts[own].InPlace {
 		return l.openInPlace(c, c.Cuts[own], r, tails.count == 1)
 	}

@@ -74,7 +74,7 @@ func (l *Leader) rehearseForTails(c *Closing, r history.Rehearsal, after []entry
 		{orRoomiest, l.withGrace(r.Spendable)},
 	} {
 		t := tailsOf(c, after, way.has)
-		short, err := l.Rehearse(history.Rehearsal{Counts: r.Counts, Spendable: way.spendable, Split: t.after, ByDate: r.ByDate})
+		short, err := l.Rehearse(history.Rehearsal{Counts: r.Counts, Spendable: way.spendable, Split: t.after, ByDate: r.ByDate, OnArrival: r.OnArrival})
 		early, late := splitAt(short, t.after)
 		advised := t.count > 1 && slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 && l.Peers[cut.Stream].Tail.Advised > t.after })
 		if err != nil {

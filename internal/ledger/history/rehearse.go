@@ -33,6 +33,8 @@ type Rehearsal struct {
 	Split entry.Stamp
 	// Unless ByDate is 0, a credit from elsewhere that is stamped after it counts only for debits that are dated no earlier.
 	ByDate entry.Stamp
+	// OnArrival has a bit for each outpost whose debits after ByDate count the earlier credits by their dates too.
+	OnArrival uint64
 	// Releaser is needed if any payment is dated.
 	Releaser Releaser
 }
@@ -43,6 +45,9 @@ func (r Rehearsal) Play(streams Streams, from Point, balances iter.Seq2[entry.Ac
 	for id, balance := range balances {
 		a := p.accounts.At(id)
 		a.money, a.began = balance, balance
+	}
+	if err := p.noteFinalDates(streams, from); err != nil {
+		return nil, err
 	}
 	merge, err := NewMerge(streams, from.Counts, func(func()) bool { return false })
 	if err != nil {
@@ -112,7 +117,7 @@ func (p *play) credit(e *entry.Entry, stream entry.Outpost) {
 	if e.Dated() || e.Kind == entry.Release {
 		p.creditDated(e, stream)
 	} else if home := e.To.Home(); home == stream || int(home) < len(p.Spendable) && e.Stamp <= p.Spendable[home] {
-		if p.accounts.At(e.To).money += e.Amount; home != stream && p.byDate(e) {
+		if p.accounts.At(e.To).money += e.Amount; home != stream && (p.byDate(e) || p.allByDate(home)) {
 			p.newest[home] = max(p.newest[home], e.AcceptedAt)
 		}
 	}

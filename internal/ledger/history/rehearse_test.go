@@ -61,3 +61,20 @@ func TestARehearsalByDateFindsJustWhatEachAccountLacks(t *testing.T) {
 		}
 	})
 }
+
+// The spender has a lead, and spent 9 of a lost credit on arrival. A credit of 4 is final before that, but is dated after it.
+func TestAFinalCreditThatIsDatedLaterHidesNoCreditThatWasSpentOnArrival(t *testing.T) {
+	payer, spender := entry.NewAccount(0, 1), entry.NewAccount(1, 1)
+	streams := plainStreams{
+		{{Stamp: 10, AcceptedAt: 10, From: payer, To: spender, Amount: 1}, {Stamp: 50, AcceptedAt: 50, From: payer, To: spender, Amount: 4}},
+		{{Stamp: 70, AcceptedAt: 20, From: spender, To: payer, Amount: 10}, {Stamp: 110, AcceptedAt: 60, From: spender, To: payer, Amount: 4}},
+	}
+	r := Rehearsal{Counts: []entry.Number{2, 2}, Spendable: []entry.Stamp{Endless, Endless}, ByDate: 60, OnArrival: 1 << 1}
+	for final, paid := range []entry.Amount{0, 1, 5} { // outposts begin at different points, and must agree
+		from := Point{Counts: []entry.Number{entry.Number(final), 0}}
+		short, err := r.Play(streams, from, maps.All(map[entry.Account]entry.Amount{payer: 5 - paid, spender: paid}))
+		if want := []Shortfall{{Account: spender, Amount: 9, By: 69, Spent: 20}}; err != nil || !slices.Equal(short, want) {
+			t.Errorf("after %d final entries, the shortfalls are %+v: %v", final, short, err)
+		}
+	}
+}
