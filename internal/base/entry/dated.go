@@ -3,14 +3,14 @@ package entry
 import "math"
 
 // Dated reports whether e is a payment that its payee can spend only once a Release reaches it (R23).
-func (e *Entry) Dated() bool { return !e.Extras.None() && e.ReleaseAt() != 0 }
+func (e *Entry) Dated() bool { return e.ReleaseAt() != 0 }
 
 // ReleaseAt is the time of a dated payment, or 0 for any other entry.
 func (e *Entry) ReleaseAt() Time {
 	if e.Kind != Payment {
 		return 0
 	}
-	return e.Extras.Fields().Release
+	return e.Extras.release
 }
 
 // FirstHasRelease reports whether the first entry has a release time, and so is a dated payment or a Release.

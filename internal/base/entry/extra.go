@@ -62,40 +62,49 @@ func (x Extra) Flags() (f ExtraFlags) {
 	return f
 }
 
-// Extras is an Extra as an Entry holds it: in one word, which == compares by value. The zero Extras has no fields.
-type Extras struct{ shared unique.Handle[Extra] }
+// Extras is an Extra as an Entry holds it: in two words, which == compares by value. The zero Extras has no fields.
+type Extras struct {
+	shared unique.Handle[Extra]
+	// release is kept apart, since millions of payments may each have their own, and interning one takes microseconds.
+	release Time
+}
 
 // marks spares the entries of a batch, and those in doubt, a look-up each.
 var marks = [...]Extras{
-	FlagMore:               {unique.Make(Extra{More: true})},
-	FlagInDoubt:            {unique.Make(Extra{InDoubt: true})},
-	FlagMore | FlagInDoubt: {unique.Make(Extra{More: true, InDoubt: true})},
+	FlagMore:               {shared: unique.Make(Extra{More: true})},
+	FlagInDoubt:            {shared: unique.Make(Extra{InDoubt: true})},
+	FlagMore | FlagInDoubt: {shared: unique.Make(Extra{More: true, InDoubt: true})},
 }
 
 // Pack gives x as an Entry holds it.
 func (x Extra) Pack() Extras {
+	release := x.Release
+	x.Release = 0
 	if f := x.Flags(); int(f) < len(marks) {
-		return marks[f]
+		return Extras{marks[f].shared, release}
 	}
-	return Extras{unique.Make(x)}
+	return Extras{unique.Make(x), release}
 }
 
 // None reports whether no field is set.
 func (x Extras) None() bool { return x == Extras{} }
 
 // Fields gives the fields.
-func (x Extras) Fields() Extra {
-	if x.None() {
-		return Extra{}
+func (x Extras) Fields() (fields Extra) {
+	if x.hasShared() {
+		fields = x.shared.Value()
 	}
-	return x.shared.Value()
+	fields.Release = x.release
+	return fields
 }
 
+func (x Extras) hasShared() bool { return x.shared != unique.Handle[Extra]{} }
+
 // More is the field of that name.
-func (x Extras) More() bool { return !x.None() && x.shared.Value().More }
+func (x Extras) More() bool { return x.hasShared() && x.shared.Value().More }
 
 // InDoubt is the field of that name. Readers want Entry.DateInDoubt, which also knows entries of earlier formats.
-func (x Extras) InDoubt() bool { return !x.None() && x.shared.Value().InDoubt }
+func (x Extras) InDoubt() bool { return x.hasShared() && x.shared.Value().InDoubt }
 
 // WithMore gives x with that value of More.
 func (x Extras) WithMore(more bool) Extras {
@@ -118,7 +127,7 @@ func (x Extras) Append(dst []byte) []byte {
 	if x.None() {
 		return dst
 	}
-	le, fields := binary.LittleEndian, x.shared.Value()
+	le, fields := binary.LittleEndian, x.Fields()
 	flags := fields.Flags()
 	if dst = append(dst, byte(flags)); flags&FlagRelease != 0 {
 		dst = le.AppendUint64(dst, uint64(fields.Release))
