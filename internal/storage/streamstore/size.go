@@ -4,17 +4,18 @@ import (
 	"unsafe"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // A memo can be ten times the size of the rest of its entry, so every limit on decoded entries
 // is in bytes (journal/byte-bounds.md).
 const (
 	entryBytes = int(unsafe.Sizeof(entry.Entry{}))
-	// blockBytes is the memory of a decoded block with ordinary memos.
-	blockBytes = 256 << 10
+	// blockBytes is the memory of a decoded block with no memos.
+	blockBytes = block.Size * entryBytes
 	// decodedAtOnce bounds the bytes that an Offer has decoded but not yet accepted, and also
 	// those that it has accepted but not yet sealed. The streams that it works on share it.
-	decodedAtOnce = 96 * blockBytes
+	decodedAtOnce = 24 << 20
 )
 
 // sizeOf is the memory that entries take, memos included.

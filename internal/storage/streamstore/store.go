@@ -57,7 +57,7 @@ type Options struct {
 	RunBlocks, SegmentRuns int
 	// ParkFileBytes is the size at which parked pieces move on to a new file.
 	ParkFileBytes int64
-	// CacheBlocks is how many decoded blocks are cached, at 256 KiB each. Fewer fit if their
+	// CacheBlocks is how many decoded blocks are cached, at 288 KiB each. Fewer fit if their
 	// memos are long. The default keeps the blocks that one ledger step ingests until the next
 	// step has merged them into the history. While no merge reads blocks, as in a blackout, only a
 	// quarter are kept (journal/byte-bounds.md).
@@ -159,7 +159,7 @@ func newStore(files *directory, o Options) *Store {
 		},
 		caps:         productionCaps,
 		files:        files,
-		decoded:      newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, 4, decoded.size),
+		decoded:      newCache(cmp.Or(o.CacheBlocks, 170)*blockBytes, 4, decoded.size),
 		storedModels: newCache(storedModelBytes, 1, (*model).size),
 	}
 	s.decoded.onEvict, s.decoded.short = s.recycler.evict, o.MemoryShort
