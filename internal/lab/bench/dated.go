@@ -27,6 +27,8 @@ type DatedOptions struct {
 
 const (
 	usualWaiting = 10_000_000
+	// largestDated is an amount that even the quietest payer can afford many times.
+	largestDated = 50_00
 	// leastWageRate is the payments a wall second that the wages' date allows for.
 	leastWageRate = 50_000
 	// Acknowledgements are timed for timedFor before the wages fall due, and for as long around that moment.
@@ -113,7 +115,7 @@ func (d *dated) payMany(n int, payee func(i int, rng *rand.Rand) (entry.Account,
 			rows, rng := make([]check.Receipt, min(capacityBatch, n-first)), rand.New(rand.NewPCG(d.options.Seed, uint64(first)))
 			for i := range rows {
 				p := payers.Next()
-				rows[i].From, rows[i].Amount = p.From, p.Amount
+				rows[i].From, rows[i].Amount = p.From, min(p.Amount, largestDated)
 				rows[i].To, rows[i].Release = payee(first+i, rng)
 			}
 			err := d.pay(rows)
