@@ -1,0 +1,63 @@
+# Dated payments
+
+A model wrote this.
+
+**The problem.** Wages that were due on Mars on a conjunction's second day could be spent on the fifteenth, since the payer could only send them on the day.
+The payee's home has to hold them instead: ten million on disk, and a million released at once without holding up an acknowledgement.
+
+## What a release entry says
+
+A restore is the hard part. A release can come back from a peer before its payments are final again, it can be dropped, and it can outlive a payment that it released.
+The closer must also know what had been released at every other outpost. These options were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| One entry for each payment, with its amount | It doubles the entries. If the payment is lost and its release is kept, the release frees money that doesn't exist, and a further kind of entry must take that back |
+| One entry for "all that is due", applied over the next steps | A rehearsal would count money that the account could not spend yet. That money then hides a lost credit, the cover is too small, and the outpost forks |
+| One entry that takes the earliest few thousand | A payment that becomes final late has an early time. What is released is then a staircase with any number of steps |
+| **One entry with two bounds that never fall: a time, and a stamp up to which all is final** | Chosen. The newest release alone says what is released, and the money comes from the payments that are kept. A step bounds its work by raising each bound only so far |
+
+Payments whose time passed before they were final are needed in order of stamp, so they are listed a second time.
+
+## The calendar
+
+Every outpost files every outpost's dated payments. My first plan filed only its own, but any restored outpost may be the closer, and it would have had to read five years of history.
+Nothing is deleted at release, since a restore can undo one. That costs about 12 bytes of disk for each dated payment, for good, and a tenth of a byte of memory.
+A restore cuts the calendar by noting a highest stamp for each file, and rewrites nothing. Filing and merging share the step's job, so there is no new loop and the simulator's old seeds run as before.
+
+A rehearsal first plays with no dated money. Only if an account then falls short does it play again, and it keeps only those accounts' payments in memory.
+
+## What went wrong
+
+**The previous release would have paid at once.** It ignores unknown fields in binary protobuf. The Go client now asks the outpost first, and a follower forwards nothing dated before the whole network is upgraded.
+
+**Interning release times.** Extra fields were one interned word, which suits a few marks. The benchmark gives each payment its own time, and `unique.Make` then took 35% of a replica's CPU and 117 MB of its heap.
+The time now sits beside that word, so an unpacked entry has 72 bytes in place of 64. The cache of blocks keeps its bytes, and holds a ninth fewer. What that costs undated traffic was not measured.
+
+| On three busy cores, with a million accounts on Mars | Dated payments a second | Resident memory |
+|---|---|---|
+| Interned, four replicas | 13,000 | 430 to 590 MiB, and rising |
+| Not interned, two replicas | 170,000, and less once the cores were shared with another run | 425 to 435 MiB, flat to 9.4 million |
+
+The two runs differ in their networks too, so the ratio overstates the gain. Neither ran to its end, so neither was verified.
+
+## Checks
+
+Three random tests date an eighth to a half of all payments, under faults, restores, covers and credit on arrival. Seventy seeds of each passed, with 36,817 payments lost, 47 made again and 48 covers.
+
+| Planted bug | Runs that failed, of ten |
+|---|---|
+| A release comes a second early | 10 |
+| A payment that becomes final late is never released | 9 |
+| Advices count dated payments | 7 |
+| The rehearsal counts dated money at once | 4 |
+| A dropped release stays in force | 0. `dating.TestMoneyFollowsTheStreamsThroughCrashesAndRewinds` finds it |
+
+On fifteen real replicas of a very busy machine, `bench dated --payments 10000 --wages 10000 --due-after 25h --speed 600 --rate 2` verified. Mars had been dark for 28 hours when the wages
+fell due. The last was released 89 mission seconds later, which is 0.15 s of wall time, and was spent in the dark.
+
+## Left to do
+
+- A snapshot rewrites every waiting sum, at a few bytes for each account that has one.
+- The checker holds 40 bytes for each waiting payment, for each history that it reads.
+- Holds can use the same calendar for their expiry. A closed account that forwards what is available needs nothing more, since a release makes money available.
