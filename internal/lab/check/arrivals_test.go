@@ -50,6 +50,8 @@ func TestCreditOnArrival(t *testing.T) {
 	}{
 		"a correct run":                        {func(*run) {}, ""},
 		"one whose answers tell no arrivals":   {untold(func(*run) {}), ""},
+		"a balance that tells no arrivals":     {untold(func(r *run) { r.SawAhead(bob, BalanceRead{Final: 3, Ahead: 50}) }), ""},
+		"one that shows more than was paid":    {untold(func(r *run) { r.SawAhead(bob, BalanceRead{Final: 3, Ahead: 51}) }), RuleConservation},
 		"it was never chosen":                  {neverChosen, RuleSpendable},
 		"never chosen, and no arrivals told":   {untold(neverChosen), RuleSpendable},
 		"a credit from after its end is spent": {paidAfterTheEnd, RuleSpendable},

@@ -64,7 +64,11 @@ func (r *replay) compareAhead() {
 			if account.Home() != r.history.Outpost {
 				break
 			}
-			if want := w.creditsAt(read.reach()) - w.creditsAt(Reach{Final: read.Final}); read.Ahead != want {
+			final, most := w.creditsAt(Reach{Final: read.Final}), read.reach()
+			if !r.AnswersTellArrivals {
+				most.Arrived = allArrived
+			}
+			if want := w.creditsAt(read.reach()) - final; read.Ahead < want || read.Ahead > w.creditsAt(most)-final {
 				r.fail(RuleConservation, "%s was paid %d after position %d and up to stamp %d, but %d had cleared ahead",
 					r.network.FormatAccount(account), want, read.Final, read.Cleared, read.Ahead)
 			}
