@@ -41,6 +41,18 @@ The time now sits beside that word, so an unpacked entry has 72 bytes in place o
 
 The two runs differ in their networks too, so the ratio overstates the gain. Neither ran to its end, so neither was verified.
 
+## The two sizes
+
+These figures are from three cores of a very busy machine. `bench dated --rate 20` with two outposts of one replica each verified, with ten million waiting and a million accounts on Mars.
+The largest replica reached 447 MiB. Its acknowledgements show nothing, since the slowest took 270 ms before the release and 337 ms during it. A quiet machine has yet to time them.
+
+`dating.BenchmarkAMillionFallDue` times only the part of a step for which acknowledgements wait, in three runs:
+
+| Payments in a step | Median, ms | Longest, ms |
+|---|---|---|
+| 8,192, which I had guessed would take one millisecond. The runs of real processes had this | 7.4, 8.9, 8.0 | 16, 17, 21 |
+| **4,096** | 4.1, 4.1, 4.1 | 10, 10, 12 |
+
 ## Checks
 
 Three random tests date an eighth to a half of all payments, under faults, restores, covers and credit on arrival. Seventy seeds of each passed, with 36,817 payments lost, 47 made again and 48 covers.

@@ -12,8 +12,8 @@ import (
 	"meridian.example/meridian/internal/storage/calendar"
 )
 
-// defaultPerStep takes about a millisecond, for which acknowledgements wait (journal/dated-payments.md).
-const defaultPerStep = 8192
+// defaultPerStep takes a few milliseconds among a million accounts, for which acknowledgements wait (journal/dated-payments.md).
+const defaultPerStep = 4096
 
 // Options sizes the releaser. Zero values are the defaults.
 type Options struct {
