@@ -57,6 +57,8 @@ The simulator loses each outpost and each pair at eight moments, under six condi
 A spender with a lead spent a credit that was then lost. Another credit was stamped earlier, dated later, and already final at a survivor. The rehearsal counted it, so the cover was one unit short
 by date. Final credits had been exempt from [the rule of dates](room-for-covers.md), since whoever spends by finality has seen them all. On arrival that is untrue. The rehearsal now takes such credits back, and counts them from their dates.
 
+Of 240 more runs with restores, one failed. The money was right, but a survivor's answer named only its advice's time, and the cover that stood in for that advice lay a minute later. Answers now name the later time.
+
 Each planted bug met the scripted tests, 36 of the 288 cases, and two storms.
 
 | Bug | A scripted test fails | The checker, or a fork alarm, in the others |

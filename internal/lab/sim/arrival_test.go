@@ -342,3 +342,16 @@ func TestATailThatSpentOnArrivalIsMadeAgainWithNoCover(t *testing.T) {
 	w.requireEarner(0, wage)
 	w.requireCovered(0)
 }
+
+// Far spends on an advice, and both payers are lost. With credit on arrival, their covers may be stamped after that advice.
+func TestAnAnswerReachesAsFarAsTheCoversOfAnAdviceThatWasSpent(t *testing.T) {
+	s := arrivalWorld(t).payWages()
+	s.spend(false)
+	s.lose(payers...)
+	s.bringBack(payers...)
+	l := s.inspect(s.Leader(Far))
+	s.Await(time.Minute, "far to learn the closing", func() bool { return len(l.Summary().Closings) > 0 })
+	receipt, err := s.offer(Far, s.Bulk(Far, 1))
+	s.Require(err == nil && receipt.Cleared == l.Summary().Closings[0].Spendable[Far], "the answer is %+v, %v", receipt, err)
+	s.requirePaidOnce()
+}

@@ -134,7 +134,7 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 		p.Receipt.Batch = request.BatchAnswer{Outcome: t.verdict.Outcome, Reason: t.verdict.Reason, Replayed: t.verdict.Replayed}
 	}
 	if relied := ba.Accounts.Relied; relied != nil {
-		p.Receipt.Cleared = relied.Through
+		p.Receipt.Cleared = max(relied.Through, ba.Recovery.CoveredBy) // a cover may lie after the advice that it makes up for
 	}
 	p.Receipt.Arrived = ba.Credit.Reached
 	p.Receipt.FinalPosition, p.Receipt.Closings = ba.Streams.Tip.Position, ba.Recovery.Closings
