@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -104,15 +105,29 @@ func NewPopulation(c Config) *Population {
 		placed += size
 		p.outposts[i] = c.newCommunity(entry.Outpost(i), cmp.Or(c.Sizes[entry.Outpost(i)], size), shares, rng)
 	}
-	for i := range p.outposts {
-		home := &p.outposts[i]
-		for rank, payer := range home.accounts {
+	p.drawRegulars(rng)
+	return p
+}
+
+// drawRegulars misses the cache at every draw once accounts are millions, so those beyond an outpost's first part are drawn side by side.
+func (p *Population) drawRegulars(rng *rand.Rand) {
+	const part = 1 << 18
+	draw := func(home *community, first int, rng *rand.Rand) {
+		for rank := first; rank < min(first+part, len(home.accounts)); rank++ {
 			for j := range regularPayees {
-				home.regulars[rank][j] = p.drawPayee(payer, rng)
+				home.regulars[rank][j] = p.drawPayee(home.accounts[rank], rng)
 			}
 		}
 	}
-	return p
+	var parts sync.WaitGroup
+	for i := range p.outposts {
+		home := &p.outposts[i]
+		for first := part; first < len(home.accounts); first += part {
+			parts.Go(func() { draw(home, first, rand.New(rand.NewPCG(p.config.Seed, uint64(first+i)))) })
+		}
+		draw(home, 0, rng)
+	}
+	parts.Wait()
 }
 
 func (c *Config) shares() []float64 {

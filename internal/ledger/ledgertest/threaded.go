@@ -23,14 +23,26 @@ import (
 // Threaded is an outpost whose background work runs on goroutines, as in production.
 type Threaded struct {
 	*Outpost
-	runtime *loop.Real
-	saved   atomic.Pointer[ledger.Snapshot]
+	openings []network.Opening
+	runtime  *loop.Real
+	saved    atomic.Pointer[ledger.Snapshot]
 }
 
 // NewThreaded starts such an outpost, which the end of the test stops.
 func NewThreaded(t *testing.T, home entry.Outpost) *Threaded {
+	var openings []network.Opening
+	for home := range entry.Outpost(3) {
+		for n := range uint32(AccountsEach) {
+			openings = append(openings, network.Opening{Account: Account(home, n+1), Balance: 1 << 40})
+		}
+	}
+	return NewThreadedWith(t, home, openings)
+}
+
+// NewThreadedWith is NewThreaded for a network that began with other accounts.
+func NewThreadedWith(t *testing.T, home entry.Outpost, openings []network.Opening) *Threaded {
 	// Its simulator has no loops to run.
-	o := &Threaded{Outpost: &Outpost{Writes: ledger.NewestFormat, T: t, Sim: loop.NewSim(0), FS: vfs.NewMem(), Self: home, Clock: GenesisTime.Add(time.Second)}}
+	o := &Threaded{openings: openings, Outpost: &Outpost{Writes: ledger.NewestFormat, T: t, Sim: loop.NewSim(0), FS: vfs.NewMem(), Self: home, Clock: GenesisTime.Add(time.Second)}}
 	o.Start()
 	t.Cleanup(o.Stop)
 	return o
@@ -38,16 +50,10 @@ func NewThreaded(t *testing.T, home entry.Outpost) *Threaded {
 
 // Start opens the last snapshot, and replays the log after it.
 func (o *Threaded) Start() {
-	var openings []network.Opening
-	for home := range entry.Outpost(3) {
-		for n := range uint32(AccountsEach) {
-			openings = append(openings, network.Opening{Account: Account(home, n+1), Balance: 1 << 40})
-		}
-	}
 	o.runtime = loop.NewReal()
 	snapshot := o.saved.Load()
 	l, err := ledger.Open(ledger.Config{
-		FS: o.FS, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.Self, Genesis: GenesisTime, Openings: network.Listed(openings),
+		FS: o.FS, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.Self, Genesis: GenesisTime, Openings: network.Listed(o.openings),
 		Loops: ledger.NewLoops(o.runtime), Runtime: o.runtime, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
 			SnapshotWork: 50_000,
