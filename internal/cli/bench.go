@@ -66,15 +66,17 @@ type networkFlags struct {
 // loadFlags scale the reference workload.
 type loadFlags struct {
 	networkFlags
-	Payments int64         `placeholder:"N" help:"How many to send; in a conjunction, how many in the dark."`
-	Duration time.Duration `placeholder:"60s" help:"Wall time to send for; a conjunction's dark phase has that long's worth of payments."`
-	Rate     float64       `placeholder:"400" help:"Payments a mission second, where the load is open loop."`
-	Accounts int           `placeholder:"60000" help:"Accounts over all outposts."`
-	Shares   []float64     `placeholder:"N" help:"The outposts' shares of accounts and payments (default 35,30,15,15,5)."`
-	Batch    int           `placeholder:"N" help:"Payments in a request (default: 1 in steady and failover, else 4000)."`
-	Clients  int           `placeholder:"N" help:"Requests in flight: for each outpost in an open loop, and in all in a closed one."`
-	Join     bool          `help:"Let single payments share requests, as the Go client does by default."`
-	Keys     string        `enum:"uuidv7,random" default:"uuidv7" help:"Keys that rise with time (uuidv7), or random ones."`
+	Payments  int64         `placeholder:"N" help:"How many to send; in a conjunction, how many in the dark."`
+	Duration  time.Duration `placeholder:"60s" help:"Wall time to send for; a conjunction's dark phase has that long's worth of payments."`
+	Rate      float64       `placeholder:"400" help:"Payments a mission second, where the load is open loop."`
+	Accounts  int           `placeholder:"60000" help:"Accounts over all outposts."`
+	Shares    []float64     `placeholder:"N" help:"The outposts' shares of accounts and payments (default 35,30,15,15,5)."`
+	Scattered bool          `help:"Spread each outpost's accounts over all its numbers."`
+	Dormant   float64       `placeholder:"SHARE" help:"The share of accounts, from 0 to 1, that neither pay nor are paid."`
+	Batch     int           `placeholder:"N" help:"Payments in a request (default: 1 in steady and failover, else 4000)."`
+	Clients   int           `placeholder:"N" help:"Requests in flight: for each outpost in an open loop, and in all in a closed one."`
+	Join      bool          `help:"Let single payments share requests, as the Go client does by default."`
+	Keys      string        `enum:"uuidv7,random" default:"uuidv7" help:"Keys that rise with time (uuidv7), or random ones."`
 	habitFlags
 	RandomMemos float64 `placeholder:"SHARE" help:"The share of payments, from 0 to 1, whose memo is 500 random bytes."`
 }
@@ -112,6 +114,7 @@ func (f *networkFlags) options() (o bench.Options, err error) {
 func (f *loadFlags) options() (bench.Options, error) {
 	o, err := f.networkFlags.options()
 	o.Payments, o.Duration, o.Rate, o.Accounts, o.Shares = f.Payments, f.Duration, f.Rate, f.Accounts, f.Shares
+	o.Scattered, o.Dormant = f.Scattered, f.Dormant
 	o.Batch, o.Clients, o.Join, o.Keys = f.Batch, f.Clients, f.Join, workload.KeyStyle(f.Keys)
 	o.Habits, o.RandomMemos = f.Habits, f.RandomMemos
 	switch {
@@ -119,6 +122,8 @@ func (f *loadFlags) options() (bench.Options, error) {
 		return o, usagef("--random-memos must be from 0 to 1")
 	case f.Payments < 0 || f.Duration < 0 || !(f.Rate >= 0) || f.Clients < 0 || slices.ContainsFunc(f.Shares, func(s float64) bool { return !(s > 0) }):
 		return o, usagef("--payments, --duration, --rate, --clients and each of --shares must be above 0")
+	case !(f.Dormant >= 0 && f.Dormant <= 1) || f.Dormant > 0 && f.Habits != nil:
+		return o, usagef("--dormant takes a share from 0 to 1, and doesn't go with --habits")
 	case f.Accounts < 0 || f.Accounts == 1 || f.Accounts > entry.MaxAccountNumber:
 		return o, usagef("--accounts must be from 2 to %d", entry.MaxAccountNumber)
 	case f.Batch < 0 || f.Batch > api.MaxBatch:

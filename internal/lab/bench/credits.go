@@ -49,7 +49,7 @@ func (p *payees) offer(due time.Time, r *check.Receipt) {
 	if r.To.Home() != p.at || r.From.Home() == p.at || r.Number%16 != 0 { // a sample spares the lock
 		return
 	}
-	part := r.To.Number() / uint32(len(p.rig.population.Accounts(p.at))/watchedPayees+1)
+	part := uint32(p.rig.population.Index(r.To)) / uint32(len(p.rig.population.Accounts(p.at))/watchedPayees+1)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if _, ok := p.first[part]; !ok {

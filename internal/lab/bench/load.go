@@ -222,17 +222,20 @@ func (l *load) reportAnswers(f *Figures) {
 }
 
 // accountNames spares the load generator from formatting an account for each payment.
-type accountNames [][]string
-
-func (r *rig) nameAccounts() accountNames {
-	names := make(accountNames, len(r.network.Outposts))
-	for home := range r.outposts() {
-		names[home] = make([]string, len(r.population.Accounts(home))+1)
-		for number := range names[home] {
-			names[home][number] = r.network.FormatAccount(entry.NewAccount(home, uint32(number)))
-		}
-	}
-	return names
+type accountNames struct {
+	population *workload.Population
+	byHome     [][]string
 }
 
-func (n accountNames) of(a entry.Account) string { return n[a.Home()][a.Number()] }
+func (r *rig) nameAccounts() accountNames {
+	names := make([][]string, len(r.network.Outposts))
+	for home := range r.outposts() {
+		names[home] = make([]string, len(r.population.Accounts(home)))
+		for _, account := range r.population.Accounts(home) {
+			names[home][r.population.Index(account)] = r.network.FormatAccount(account)
+		}
+	}
+	return accountNames{r.population, names}
+}
+
+func (n accountNames) of(a entry.Account) string { return n.byHome[a.Home()][n.population.Index(a)] }

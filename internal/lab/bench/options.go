@@ -45,14 +45,16 @@ type Options struct {
 	Dark string
 
 	// The load.
-	Seed     uint64
-	Accounts int
-	Shares   []float64
-	Payments int64
-	Duration time.Duration // wall time
-	Rate     float64       // payments a mission second
-	Batch    int
-	Clients  int
+	Seed      uint64
+	Accounts  int
+	Shares    []float64
+	Scattered bool
+	Dormant   float64
+	Payments  int64
+	Duration  time.Duration // wall time
+	Rate      float64       // payments a mission second
+	Batch     int
+	Clients   int
 	// Join lets single payments that are sent together share requests, as the Go client does by default.
 	// It is off because other clients can't, and figures should hold for them. journal/wake-ups.md has both.
 	Join        bool

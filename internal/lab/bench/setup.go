@@ -56,7 +56,7 @@ func (r *rig) open(s scenario) (err error) {
 	// Live traffic goes on for as long as a scenario takes, so funds go well beyond what it plans.
 	r.population = workload.NewPopulation(workload.Config{
 		Seed: o.Seed, Accounts: o.Accounts, Outposts: outposts, Shares: o.Shares, Habits: o.Habits, RandomMemos: o.RandomMemos,
-		Sizes: o.sizes, Payments: payments + workload.ConjunctionPayments,
+		Scattered: o.Scattered, Dormant: o.Dormant, Sizes: o.sizes, Payments: payments + workload.ConjunctionPayments,
 	})
 	r.names, r.accountsAt, r.checker = r.nameAccounts(), r.population.Accounts, check.New(r.network)
 	r.sites, r.growth = make([]site, outposts), make([]growth, outposts)
