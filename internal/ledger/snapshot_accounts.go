@@ -18,6 +18,15 @@ func (l *Ledger) snapshotWork() int {
 	return l.config.Options.SnapshotWork
 }
 
+// finalWork is what making some entries final counts for. With millions of accounts it counts for less, since a catch-up
+// would otherwise save most rows every second. A restart in a catch-up then takes a few seconds longer.
+func (l *Ledger) finalWork(entries int) int {
+	if l.format.Get() < Format5 {
+		return entries
+	}
+	return entries / min(1+l.accounts.Len()>>22, 4)
+}
+
 // freezeAccounts needs the lock. The result adds the accounts to a snapshot, and runs beside later commands.
 func (l *Ledger) freezeAccounts() func(*Snapshot) error {
 	if l.format.Get() < Format5 {

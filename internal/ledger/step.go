@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -141,21 +142,40 @@ func (l *Ledger) begin(index uint64, next *Step) {
 				f.dated, f.err = file(f.Dated)
 			}
 		}()
-		if f.summed, f.err = sum(); f.err != nil || summary.Fork != "" || summary.Answer.Frozen() {
-			f.Tip = tip
-			return f
+		var sumErr error
+		jobs := []func(){
+			func() { f.Step, f.reached, f.err = l.finalize(summary, next, tip) },
+			func() { f.summed, sumErr = sum() },
 		}
-		limit, further := next.FinalLimits(summary.Format)
-		if f.reached, f.err = l.finalUpTo(summary); f.err != nil {
-			return f
+		if summary.Behind == 0 { // no advice is being written, so another thread would only cost time
+			jobs[0]()
+			jobs[1]()
+		} else {
+			l.config.Runtime.Parallel(len(jobs), func(i int) { jobs[i]() })
 		}
-		if f.Step, f.err = l.streams.Finalizer.Advance(summary.View, f.reached, limit, further); f.More || f.Fault != "" {
-			f.reached = f.Tip.Stamp - 1
+		if f.err = cmp.Or(f.err, sumErr); f.err == nil {
+			l.adviser.Author.Preserve(f.Flows)
 		}
-		l.adviser.Author.Preserve(f.Flows)
 		return f
 	}, done)
 	l.step.Store(s)
+}
+
+// finalize extends the final history from tip. It also gives a stamp up to which all is then final.
+func (l *Ledger) finalize(s *Summary, next *Step, tip history.Tip) (history.Step, entry.Stamp, error) {
+	if s.Fork != "" || s.Answer.Frozen() {
+		return history.Step{Tip: tip}, 0, nil
+	}
+	reached, err := l.finalUpTo(s)
+	if err != nil {
+		return history.Step{}, 0, err
+	}
+	limit, further := next.FinalLimits(s.Format)
+	step, err := l.streams.Finalizer.Advance(s.View, reached, limit, further)
+	if step.More || step.Fault != "" {
+		reached = step.Tip.Stamp - 1
+	}
+	return step, reached, err
 }
 
 // finalUpTo is the frontier, unless that would make a credit spendable with no room for a cover between it and the next own entry.
@@ -276,7 +296,7 @@ func (l *Ledger) screen(next *Step) {
 
 func (l *Ledger) settle(final history.Step) {
 	l.accounts.Settle(final.Flows)
-	l.work += int(final.Tip.Position - l.streams.Tip.Position)
+	l.work += l.finalWork(int(final.Tip.Position - l.streams.Tip.Position))
 	l.streams.Tip = final.Tip
 	if final.Fault != "" {
 		l.recovery.RaiseFork(final.Fault)

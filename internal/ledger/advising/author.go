@@ -19,7 +19,7 @@ type Streams interface {
 // Accounts is the credits of the final history.
 type Accounts interface {
 	Len() int
-	FinalCredit(entry.Account) entry.Total
+	FinalCreditsOf([]entry.Account) []entry.Total
 	FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total]
 }
 

@@ -19,7 +19,9 @@ func (evenStreams) CountAt(_ entry.Outpost, stamp entry.Stamp) (entry.Number, er
 
 func (evenStreams) Len() int { return 0 }
 
-func (evenStreams) FinalCredit(entry.Account) entry.Total { return entry.Total{} }
+func (evenStreams) FinalCreditsOf(ids []entry.Account) []entry.Total {
+	return make([]entry.Total, len(ids))
+}
 
 func (evenStreams) FinalCredits(entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
 	return func(func(entry.Account, entry.Total) bool) {}

@@ -39,7 +39,12 @@ func (w *world) Scan(s entry.Outpost, r entry.Range, visit func([]entry.Entry)) 
 
 func (w *world) Len() int { return 100 }
 
-func (w *world) FinalCredit(id entry.Account) entry.Total { return w.finalCredits[id] }
+func (w *world) FinalCreditsOf(ids []entry.Account) (totals []entry.Total) {
+	for _, id := range ids {
+		totals = append(totals, w.finalCredits[id])
+	}
+	return totals
+}
 
 func (w *world) FinalCredits(entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
 	return maps.All(w.finalCredits)

@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/base/warm"
 )
 
 // totals is the credits of one outpost's accounts, as far as a draft has summed. If the draft has a base, they have rows
@@ -54,9 +55,9 @@ func (t *totals) addFinal(final func(read func(Accounts)), from int) {
 	const span = 4096 // payments wait while the accounts are read
 	for ids := t.rows.Accounts(); from < len(ids); {
 		final(func(accounts Accounts) {
-			for end := min(from+span, len(ids)); from < end; from++ {
+			for _, final := range accounts.FinalCreditsOf(ids[from:min(from+span, len(ids))]) {
 				r := t.rows.Values().Edit(from)
-				r.total = r.total.Plus(accounts.FinalCredit(ids[from]))
+				r.total, from = r.total.Plus(final), from+1
 			}
 		})
 	}
@@ -75,8 +76,8 @@ func (t *totals) listAll(final iter.Seq2[entry.Account, entry.Total], by entry.S
 
 // skipToFinal moves the totals to the end of the final history, which has that stamp.
 func (t *totals) skipToFinal(accounts Accounts, stamp entry.Stamp) {
-	for i, id := range t.rows.Accounts() {
-		if final := accounts.FinalCredit(id); final != t.rows.Values().At(i).total {
+	for i, final := range accounts.FinalCreditsOf(t.rows.Accounts()) {
+		if final != t.rows.Values().At(i).total {
 			t.pay(i, stamp).total = final
 		}
 	}
@@ -110,7 +111,9 @@ func (t *totals) paidAfter(base entry.Stamp) (count int, credit func(int) advice
 	}
 	t.fresh = nil
 	return len(t.listed), func(n int) advice.Credit {
-		i := t.listed[n]
+		i, soon := t.listed[n], t.listed[min(n+16, len(t.listed)-1)]
+		warm.At(&ids[soon])
+		warm.At(rows.At(int(soon)))
 		return advice.Credit{Account: ids[i], Total: rows.At(int(i)).total}
 	}
 }

@@ -41,6 +41,20 @@ func (as *Accounts) mayBeAhead(id entry.Account) bool {
 	return advised || as.Arrivals != nil
 }
 
+// FinalCreditsOf gives the final credits of many accounts, sooner than one by one. It changes nothing.
+func (as *Accounts) FinalCreditsOf(ids []entry.Account) []entry.Total {
+	totals := make([]entry.Total, len(ids))
+	as.Parallel(len(ids)/shareFlows+1, func(share int) {
+		for i := share * shareFlows; i < min((share+1)*shareFlows, len(ids)); i++ {
+			soon, later := Upcoming(ids, i)
+			as.table.WarmIndex(*later)
+			as.warmRow(*soon)
+			totals[i] = as.sumsOf(ids[i]).credits
+		}
+	})
+	return totals
+}
+
 // FinalCredits lists the final credits of one outpost's accounts, where they aren't zero.
 func (as *Accounts) FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
 	return func(yield func(entry.Account, entry.Total) bool) {

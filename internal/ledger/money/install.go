@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/warm"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger/history"
 )
@@ -61,6 +62,7 @@ func (as *Accounts) installUsual(flows []history.Flow, settle bool) (s share) {
 		some := flows[:min(len(flows), len(rows))]
 		for i := range some {
 			rows[i] = as.warmRow(some[i].Account)
+			warm.At(&as.unsaved[rows[i]/64])
 		}
 		for i := range some {
 			if f := &some[i]; rows[i] < 0 || !as.installOne(&s, rows[i], f, settle) {
