@@ -22,7 +22,7 @@ type rowIndex struct {
 
 const (
 	pageRows = 64
-	// mostRows take 8 MiB. With more, their misses of the cache cost as much as sorting does (journal/accounts.md).
+	// mostRows take 8 MiB. More would miss the cache at most entries, which sorting does not (journal/accounts.md).
 	mostRows = 1 << 18
 	// maxListed is as many pages as one outpost can have.
 	maxListed = (entry.MaxAccountNumber + 1) / pageRows

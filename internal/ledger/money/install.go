@@ -12,7 +12,7 @@ import (
 // Payments wait while a step's flows go into the accounts, and with millions of accounts each flow misses the cache.
 // So the usual flow, which changes nothing but its own row, is installed with its row fetched ahead, and on several threads.
 
-// shareFlows is how many flows a thread takes at a time. Fewer would not repay waking it (journal/accounts.md).
+// shareFlows is how many flows a thread takes at a time. That is about a millisecond of work, which repays waking it (journal/accounts.md).
 const shareFlows = 1 << 15
 
 // share is one thread's part of some flows, and what it came to.
