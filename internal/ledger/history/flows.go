@@ -115,7 +115,7 @@ func (fs *Flows) add(entries entry.Packed, place uint32) (overdraws bool) {
 		fromRow, toRow = fs.row(payer), fs.row(payee)
 	}
 	if fromRow == 0 {
-		fs.moves.list = append(fs.moves.list, move{payer, place<<kindBits | debit, amount})
+		fs.moves.list = append(fs.moves.list, move{payer, place<<kindBits + debit, amount})
 	} else {
 		overdraws = fs.debit(fromRow, amount) < 0 && !payer.None()
 	}

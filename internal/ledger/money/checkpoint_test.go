@@ -98,7 +98,7 @@ func (b *bank) check() {
 	b.Helper()
 	for id, want := range b.want {
 		a := b.Known(id)
-		if got := (plain{a.Available, a.Final, b.sumsOf(id), b.Accounts.Name(a)}); got != want || b.Verify(id, a) != nil {
+		if got := (plain{a.Available, a.Final, b.sumsOf(id), b.Name(a)}); got != want || b.Verify(id, a) != nil {
 			b.Fatalf("account %d is %+v, want %+v: %v", id, got, want, b.Verify(id, a))
 		}
 	}
