@@ -244,6 +244,7 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if l.keys.Store, err = keys.Open(l.fs, l.fs.PathJoin(c.Dir, keysDir), keyOptions, saved.Keys); err != nil {
 		return err
 	}
+	l.reader.keys = l.keys.Store
 	tokenOptions := tokens.Options{FS: l.fs, Dir: l.fs.PathJoin(c.Dir, tokensDir), MemtableBytes: c.Options.TokenBytes, OnError: c.OnError}
 	if err := l.tokens.Open(tokenOptions, saved.TokenFiles); err != nil {
 		return err

@@ -8,13 +8,15 @@ import (
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/streams"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // commandReader decodes commands for the apply loop. While that applies one large command,
-// another loop decodes the next, as soon as it is known.
+// another loop decodes the next, as soon as it is known, and looks its keys up.
 type commandReader struct {
 	streams.Membership
 	loop loop.Loop
+	keys *keys.Store
 
 	mu sync.Mutex
 	// expected has the large commands after current, which is the last one read.
@@ -60,7 +62,9 @@ func (r *commandReader) readAhead() {
 	if r.ahead == nil && len(r.expected) > 0 {
 		data, spare := r.expected[0].data, r.spare
 		r.ahead = loop.Start(r.loop, func() (d decoded) {
-			d.command, d.err = readCommand(r.Membership, data, spare)
+			if d.command, d.err = readCommand(r.Membership, data, spare); d.err == nil {
+				spare.SearchAhead(r.keys)
+			}
 			return d
 		}, nil)
 	}
@@ -74,6 +78,7 @@ func (r *commandReader) read(index uint64, data []byte) (command, error) {
 	r.mu.Unlock()
 	if due {
 		if d := ahead(); r.advance(index) {
+			r.keys.Adopt(&r.space.Searched)
 			return d.command, d.err
 		}
 	}

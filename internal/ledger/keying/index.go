@@ -52,14 +52,21 @@ func (ix *Index) GuardingAt(now entry.Time) bool {
 }
 
 // PrefetchBatch fetches a batch's keys together, which is faster than one by one.
+// It takes them in the order in which they will be asked for, with the rows' guards and references.
 func (ix *Index) PrefetchBatch(b *request.LoggedBatch) {
-	if !ix.Guarding() || b.Atomic {
+	guarding := ix.Guarding()
+	if !guarding && b.Stems == nil || b.Atomic {
 		ix.Prefetch(b.Keys)
 		return
 	}
 	ix.scratch = ix.scratch[:0]
 	for i := range b.Rows {
-		ix.scratch = append(ix.scratch, b.Keys[i], ix.Keyless.seriesOf(&b.Rows[i].Request).key(0))
+		if ix.scratch = append(ix.scratch, b.Keys[i]); guarding {
+			ix.scratch = append(ix.scratch, ix.Keyless.seriesOf(&b.Rows[i].Request).key(0))
+		}
+		if b.Stems != nil {
+			ix.scratch = append(ix.scratch, ReferenceOf(b.Stems[i], b.Rows[i].To))
+		}
 	}
 	ix.Prefetch(ix.scratch)
 }

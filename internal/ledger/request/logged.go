@@ -49,6 +49,15 @@ type BatchSpace struct {
 	batches []LoggedBatch
 	rows    []Logged
 	keys    []keys.Key
+	// Searched has what is known of the rows' keys before the command is applied, if anything.
+	Searched keys.Ahead
+}
+
+// SearchAhead looks the rows' keys up, unless their references will be looked up with them.
+func (s *BatchSpace) SearchAhead(store *keys.Store) {
+	if !slices.ContainsFunc(s.batches, func(b LoggedBatch) bool { return b.Stems != nil }) {
+		store.SearchAhead(&s.Searched, s.keys)
+	}
 }
 
 // Read gives the batches of a command, which are valid until the next call.

@@ -45,21 +45,48 @@ func (s *Store) Prefetch(keys []Key) {
 	if load := s.active.load(); load+len(keys) > s.options.MemtableKeys && load > len(keys) {
 		s.freeze(nil) // now, and not in the middle of the batch
 	}
-	b := &s.batch
+	if !s.batch.goesOnWith(keys) {
+		s.searchAll(&s.batch, keys)
+	}
+}
+
+// goesOnWith reports whether some keys seem to be the next of the batch. Get compares each one.
+func (b *batch) goesOnWith(keys []Key) bool {
+	rest, last := b.keys[b.next:], len(keys)-1
+	return last >= 0 && last < len(rest) && rest[0] == keys[0] && rest[last] == keys[last]
+}
+
+// Ahead is a Prefetch that was made on another goroutine. The zero value is ready for use.
+type Ahead struct {
+	batch
+	freezes uint64 // the store's count before the search
+}
+
+// SearchAhead looks keys up while earlier ones are still being put. It is safe beside every other call.
+func (s *Store) SearchAhead(a *Ahead, keys []Key) {
+	a.freezes = s.freezes.Load()
+	s.searchAll(&a.batch, keys[:min(len(keys), maxBatch)])
+}
+
+// Adopt spares the calls of Prefetch for a's keys their work, unless a memtable that the search didn't cover has been frozen since. It uses a up.
+func (s *Store) Adopt(a *Ahead) {
+	if a.next < len(a.keys) && a.freezes == s.freezes.Load() {
+		s.batch, a.batch = a.batch, s.batch
+	}
+	a.forget()
+}
+
+func (s *Store) searchAll(b *batch, keys []Key) {
 	*b = batch{
 		keys: append(b.keys[:0], keys...), hashes: resize(b.hashes, len(keys)),
 		verdicts: resize(b.verdicts, len(keys)), records: resize(b.records, len(keys)),
 	}
 	parts := min(len(keys)/minPart, maxParts)
 	if parts < 2 || s.options.Parallel == nil || s.cheap(keys) {
-		s.prefetchPart(&s.searcher, 0, len(keys))
+		s.prefetchPart(b, 0, len(keys))
 		return
 	}
-	s.options.Parallel(parts, func(part int) {
-		w := s.searchers.Get().(*searcher)
-		defer s.searchers.Put(w)
-		s.prefetchPart(w, len(b.keys)*part/parts, len(b.keys)*(part+1)/parts)
-	})
+	s.options.Parallel(parts, func(part int) { s.prefetchPart(b, len(b.keys)*part/parts, len(b.keys)*(part+1)/parts) })
 }
 
 // cheap reports whether a sample of keys falls in so few sections that waking
@@ -75,12 +102,14 @@ func (s *Store) cheap(keys []Key) bool {
 	return sections < samples*fewSections
 }
 
-func (s *Store) prefetchPart(w *searcher, from, to int) {
+func (s *Store) prefetchPart(b *batch, from, to int) {
+	w := s.searchers.Get().(*searcher)
+	defer s.searchers.Put(w)
 	s.mu.RLock()
 	defer s.endSearch(w)
 	for ; from < to; from += window {
 		end := min(from+window, to)
-		keys, hashes := s.batch.keys[from:end], s.batch.hashes[from:end]
+		keys, hashes := b.keys[from:end], b.hashes[from:end]
 		var bounds [window + 1]int
 		for i := range keys {
 			hashes[i] = s.hasher.hash(&keys[i])
@@ -93,11 +122,11 @@ func (s *Store) prefetchPart(w *searcher, from, to int) {
 		for i := range keys {
 			switch r, found, err := s.check(w, w.candidates[bounds[i]:bounds[i+1]], &keys[i], hashes[i]); {
 			case err != nil:
-				s.batch.verdicts[from+i] = unsearched
+				b.verdicts[from+i] = unsearched
 			case found:
-				s.batch.verdicts[from+i], s.batch.records[from+i] = present, r
+				b.verdicts[from+i], b.records[from+i] = present, r
 			default:
-				s.batch.verdicts[from+i] = absent
+				b.verdicts[from+i] = absent
 			}
 		}
 		w.dropCandidates()

@@ -14,7 +14,7 @@
 //
 // The caller's duties:
 //
-//   - Call Get, Put, Prefetch and Checkpoint one at a time, and never call Lookup
+//   - Call Get, Put, Prefetch, Adopt and Checkpoint one at a time, and never call Lookup
 //     during a Put. All other calls may overlap.
 //   - Put a key only if Get has not found it. Records never change.
 //   - Call Maintain in the background now and then, and again at once while it
@@ -93,7 +93,8 @@ type Store struct {
 	lineReads atomic.Int64 // filter lines that memory has lacked since the last planFilterMemory
 	puts      atomic.Int64 // counted in steps of putStep
 	bytes     atomic.Int64
-	placed    atomic.Bool // new tables are of placedVersion
+	freezes   atomic.Uint64 // it changes only while mu is held
+	placed    atomic.Bool   // new tables are of placedVersion
 
 	// work guards the rest, and is held for one flush or one step of a merge.
 	work         sync.Mutex
@@ -191,6 +192,7 @@ func (s *Store) freeze(c *Checkpoint) {
 	s.batch.forget()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.freezes.Add(1)
 	s.active.checkpoint = c
 	s.frozen = append(s.frozen, s.active)
 	if n := len(s.spare) - 1; n >= 0 {
