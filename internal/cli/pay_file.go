@@ -142,6 +142,9 @@ func connectRun(ctx context.Context, env *Env, run *payrun.Run, onAttempt func(c
 			return err
 		}
 	}
+	if claims == nil || claims.Account.None() {
+		run.ReserveAtOnce = 4
+	}
 	run.MayRead = func(a entry.Account) bool { return claims == nil || claims.Reads(a) }
 	run.MayPay = func(payer entry.Account) error {
 		switch {

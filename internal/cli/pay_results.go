@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"meridian.example/meridian/api"
@@ -181,17 +181,36 @@ func writeResults(file io.Writer, n *network.Network, rows []*payrun.Row, dryRun
 	if dryRun {
 		outcomes[payrun.New] = "not_sent"
 	}
-	w := bufio.NewWriterSize(file, 1<<16)
-	_, _ = w.WriteString(resultsHeader) // Flush reports any error
+	// Several parts are encoded side by side, and then written in order.
+	const partRows = 4096
+	var parts [8][]byte
+	_, err := io.WriteString(file, resultsHeader)
+	for err == nil && len(rows) > 0 {
+		var encoding sync.WaitGroup
+		for i := range parts {
+			some := rows[:min(partRows, len(rows))]
+			rows = rows[len(some):]
+			encoding.Go(func() { parts[i] = appendResults(parts[i][:0], n, some, outcomes[:]) })
+		}
+		encoding.Wait()
+		for i := 0; err == nil && i < len(parts); i++ {
+			_, err = file.Write(parts[i])
+		}
+	}
+	return err
+}
+
+// appendResults encodes rows. The outcomes are by status.
+func appendResults(b []byte, n *network.Network, rows []*payrun.Row, outcomes []string) []byte {
 	for _, row := range rows {
-		b := strconv.AppendInt(w.AvailableBuffer(), int64(row.Row), 10)
+		b = strconv.AppendInt(b, int64(row.Row), 10)
 		for _, cell := range []string{
 			row.Reference, row.Status.String(), outcomes[row.Status], row.ID, row.Key(),
 			n.FormatAccount(row.From), n.FormatAccount(row.To), strconv.FormatInt(int64(row.Amount), 10), row.Reason, row.Message,
 		} {
 			b = export.AppendCell(append(b, ','), cell)
 		}
-		_, _ = w.Write(append(b, '\n'))
+		b = append(b, '\n')
 	}
-	return w.Flush()
+	return b
 }

@@ -19,7 +19,11 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/sheet"
+	"meridian.example/meridian/internal/sheet/payrun"
 )
+
+// So many calls share the line, and a token takes as long on it as tokenRows payments.
+const callsAtOnce, tokenRows = 8, 3
 
 // tokenBatch is the accounts of one call, which are all at its outpost.
 type tokenBatch struct {
@@ -87,7 +91,6 @@ func tokenBatches(ctx context.Context, env *Env, n *network.Network, accounts []
 
 // issueAll makes several calls at a time, and writes their tokens in order.
 func (c *issueCommand) issueAll(ctx context.Context, env *Env, n *network.Network, batches []tokenBatch, key string, out io.Writer) error {
-	const callsAtOnce = 8
 	secret, bar := "token", env.progress()
 	defer bar.clear()
 	if c.Link {
@@ -114,7 +117,7 @@ func (c *issueCommand) issueBatch(ctx context.Context, n *network.Network, batch
 	for _, account := range batch.accounts {
 		request.Accounts = append(request.Accounts, n.FormatAccount(account))
 	}
-	response, err := batch.outpost.IssueTokens(ctx, request)
+	response, err := payrun.WithTimeFor(callsAtOnce*tokenRows*len(batch.accounts), batch.outpost.IssueTokens)(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/sheet/payrun"
 )
 
 // senders is how many batches are on their way to an outpost, which keeps its log busy while answers travel.
@@ -55,7 +56,7 @@ func (r *Run) Open(ctx context.Context, rows []network.Opening) error {
 					if failed.Err() != nil {
 						return context.Cause(failed)
 					}
-					return r.send(ctx, home, batch)
+					return r.send(ctx, home, batch, min(len(rows), senders*api.MaxBatch))
 				})
 			}
 			return batches.Wait()
@@ -64,7 +65,8 @@ func (r *Run) Open(ctx context.Context, rows []network.Opening) error {
 	return homes.Wait()
 }
 
-func (r *Run) send(ctx context.Context, home entry.Outpost, rows []*network.Opening) error {
+// send makes one call, with time for all the rows that may be on the line with it.
+func (r *Run) send(ctx context.Context, home entry.Outpost, rows []*network.Opening, onTheLine int) error {
 	prefix := "sheet:"
 	if r.Key != "" {
 		prefix = fmt.Sprintf("sheet %.8x:", sha256.Sum256([]byte(r.Key)))
@@ -78,7 +80,7 @@ func (r *Run) send(ctx context.Context, home entry.Outpost, rows []*network.Open
 			Name: row.Name, BalanceMinor: int64(row.Balance), AllowDuplicate: r.AllowDuplicate,
 		}
 	}
-	response, err := r.Outposts[home].OpenAccounts(ctx, request)
+	response, err := payrun.WithTimeFor(onTheLine, r.Outposts[home].OpenAccounts)(ctx, request)
 	if err == nil && len(response.Answers) != len(rows) {
 		err = errors.New("it did not answer every row")
 	}

@@ -11,8 +11,8 @@ import (
 // 256 kbit/s keeps up. More would only delay the news that an outpost is down.
 const rowTime = 5 * time.Millisecond
 
-// withTimeFor gives each use of a call time for so many rows, unless its context has a deadline.
-func withTimeFor[Request, Response any](rows int, call func(context.Context, Request) (Response, error)) func(context.Context, Request) (Response, error) {
+// WithTimeFor gives each use of a call time for so many rows, unless its context has a deadline.
+func WithTimeFor[Request, Response any](rows int, call func(context.Context, Request) (Response, error)) func(context.Context, Request) (Response, error) {
 	return func(ctx context.Context, request Request) (Response, error) {
 		if _, limited := ctx.Deadline(); limited {
 			return call(ctx, request)

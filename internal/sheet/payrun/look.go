@@ -168,7 +168,7 @@ func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(*Row,
 				slab[i].Payer, request.Keys[i] = r.Network.FormatAccount(row.From), &slab[i]
 				fill(row, &slab[i])
 			}
-			response, err := retryRateLimited(ctx, withTimeFor(min(len(rows), lookers*perCall), r.Outposts[home].LookUpKeys), request)
+			response, err := retryRateLimited(ctx, WithTimeFor(min(len(rows), lookers*perCall)+r.alongside, r.Outposts[home].LookUpKeys), request)
 			if err == nil && len(response.Results) != len(request.Keys) {
 				return errShort
 			}

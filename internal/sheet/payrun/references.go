@@ -82,7 +82,7 @@ func (r *Run) paidReferences(ctx context.Context, at entry.Outpost, rows []*Row)
 			for _, row := range rows[first:min(first+api.MaxLookUps, len(rows))] {
 				request.References = append(request.References, &api.LookUpKeysRequest_Reference{Key: row.Key(), To: r.Network.FormatAccount(row.To)})
 			}
-			response, err := retryRateLimited(ctx, withTimeFor(min(len(rows), lookers*api.MaxLookUps), r.Outposts[at].LookUpKeys), request)
+			response, err := retryRateLimited(ctx, WithTimeFor(min(len(rows), lookers*api.MaxLookUps), r.Outposts[at].LookUpKeys), request)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, p := range response.GetPaidReferences() {

@@ -8,9 +8,11 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
@@ -110,12 +112,28 @@ func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
 			all = append(all, hashed{xxh3.Hash128(text), row})
 		}
 	}
-	slices.SortFunc(all, func(a, b hashed) int { return cmp.Or(cmp.Compare(a.sum.Hi, b.sum.Hi), cmp.Compare(a.sum.Lo, b.sum.Lo)) })
-	for len(all) > 0 {
-		v := &reservation{sum: all[0].sum}
-		for ; len(all) > 0 && all[0].sum == v.sum; all = all[1:] {
-			v.rows = append(v.rows, all[0].row)
+	// The sums are uniform, so their first bytes part them evenly, and the parts are sorted side by side.
+	var parts [256][]hashed
+	for _, h := range all {
+		parts[h.sum.Hi>>56] = append(parts[h.sum.Hi>>56], h)
+	}
+	var sorting sync.WaitGroup
+	for _, part := range parts {
+		sorting.Go(func() {
+			slices.SortFunc(part, func(a, b hashed) int { return cmp.Or(cmp.Compare(a.sum.Hi, b.sum.Hi), cmp.Compare(a.sum.Lo, b.sum.Lo)) })
+		})
+	}
+	sorting.Wait()
+	all = all[:0]
+	for _, part := range parts {
+		all = append(all, part...)
+	}
+	for slab, alike := make([]reservation, len(all)), make([]*Row, 0, len(all)); len(all) > 0; slab = slab[1:] {
+		v := &slab[0]
+		for v.sum = all[0].sum; len(all) > 0 && all[0].sum == v.sum; all = all[1:] {
+			alike = append(alike, all[0].row)
 		}
+		v.rows, alike = slices.Clip(alike), alike[len(alike):]
 		if i := slices.IndexFunc(v.rows, (*Row).needsCheck); i >= 0 {
 			v.owner = v.rows[i]
 			homes[v.owner.From.Home()] = append(homes[v.owner.From.Home()], v)
@@ -132,19 +150,18 @@ func (r *Run) reserve(ctx context.Context, homes *[entry.MaxOutposts][]*reservat
 	first := true
 	for home, rest := range homes {
 		rest = slices.DeleteFunc(slices.Clone(rest), func(v *reservation) bool { return !slices.ContainsFunc(v.rows, (*Row).needsCheck) })
-		for size := api.BatchPart; len(rest) > 0; size, first = api.MaxBatch, false {
+		for size := api.BatchPart; len(rest) > 0; size, first = max(r.ReserveAtOnce, 1)*api.MaxBatch, false {
 			batch := rest[:min(size, len(rest))]
 			rest = rest[len(batch):]
-			var err error
-			if !take || first { // nor may it take this period's keys if another run has the last one's
-				err = r.read(ctx, r.pages(batch, current-1, current, current+1))
+			var calls errgroup.Group
+			if len(batch) > api.MaxBatch {
+				r.alongside = len(batch)
 			}
-			if take && err == nil && !slices.ContainsFunc(batch, (*reservation).lost) {
-				if err = r.sign(ctx, r.pages(batch, current)); err == nil {
-					err = r.read(ctx, r.pages(batch, current-1, current+1))
-				}
+			for part := range slices.Chunk(batch, api.MaxBatch) {
+				calls.Go(func() error { return r.reservePart(ctx, part, take, first) })
 			}
-			if err != nil {
+			err := calls.Wait()
+			if r.alongside = 0; err != nil {
 				return fmt.Errorf("%s: %w", r.Network.Name(entry.Outpost(home)), err)
 			}
 			if slices.ContainsFunc(batch, (*reservation).lost) {
@@ -158,6 +175,19 @@ func (r *Run) reserve(ctx context.Context, homes *[entry.MaxOutposts][]*reservat
 		}
 	}
 	return nil
+}
+
+// reservePart reads the books of as many reservations as one call takes, and with take signs them.
+func (r *Run) reservePart(ctx context.Context, part []*reservation, take, first bool) (err error) {
+	if !take || first { // nor may it take this period's keys if another run has the last one's
+		err = r.read(ctx, r.pages(part, current-1, current, current+1))
+	}
+	if take && err == nil && !slices.ContainsFunc(part, (*reservation).lost) {
+		if err = r.sign(ctx, r.pages(part, current)); err == nil {
+			err = r.read(ctx, r.pages(part, current-1, current+1))
+		}
+	}
+	return err
 }
 
 func (v *reservation) lost() bool {
@@ -232,7 +262,7 @@ func marks(fingerprint uint64, payer entry.Account, memo string) bool {
 func (r *Run) useUp(ctx context.Context, rows []*Row) (answers []*api.Answer, _ error) {
 	for size := len(rows); len(rows) > 0; {
 		some := rows[:min(size, len(rows))]
-		response, err := withTimeFor(len(some), r.Outposts[rows[0].From.Home()].PayBatch)(ctx, (&sender{Run: r}).request(some))
+		response, err := WithTimeFor(len(some)+r.alongside, r.Outposts[rows[0].From.Home()].PayBatch)(ctx, (&sender{Run: r}).request(some))
 		switch {
 		case client.RetryAfter(err) > longestShareWait && len(some) > api.BatchPart:
 			size = max(len(some)/2, api.BatchPart)

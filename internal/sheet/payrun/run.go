@@ -143,6 +143,8 @@ type Run struct {
 	// AllowedReferences says so of only some rows.
 	AllowDuplicate    bool
 	AllowedReferences []string
+	// ReserveAtOnce is how many batches of reservations may be on their way together. A holder's token has room for only one.
+	ReserveAtOnce int
 	// Progress, if set, is told how many rows a stage has dealt with, from several goroutines.
 	Progress func(stage Stage, done, total int64)
 
@@ -152,6 +154,7 @@ type Run struct {
 	keysLost [entry.MaxOutposts]bool // in a restore
 
 	terms      [entry.MaxOutposts]term
+	alongside  int      // the rows of other calls that share the line with each, while reservations are made together
 	unanswered sync.Map // the keys of attempts that were left in doubt
 }
 
@@ -174,27 +177,39 @@ func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 	}
 	var problems sheet.Problems
 	slab, rows := make([]Row, len(payments)), make([]*Row, len(payments))
-	prefix := fmt.Appendf(nil, "meridian run 1\x00%s\x00", sheet.Identity(r.Name))
-	text := prefix
+	var filling sync.WaitGroup
+	for first := 0; first < len(payments); first += api.MaxBatch {
+		filling.Go(func() { r.fill(slab[first:], payments[first:min(first+api.MaxBatch, len(payments))]) })
+	}
 	for i, p := range payments {
+		rows[i] = &slab[i]
 		if err := r.MayPay(p.From); err != nil {
 			problems.Add(p.Row, err)
 		} else if first := payments[0]; r.Atomic && p.From.Home() != first.From.Home() {
 			problems.Add(p.Row, fmt.Errorf("its payer is at another outpost than that of row %d, and --atomic works at one; split the sheet, or leave out --atomic", first.Row))
 		}
+	}
+	filling.Wait()
+	return rows, cmp.Or(problems.Err(), r.allowDuplicates(rows))
+}
+
+// fill makes the rows of some payments.
+func (r *Run) fill(slab []Row, payments []sheet.Payment) {
+	prefix := fmt.Appendf(nil, "meridian run 1\x00%s\x00", sheet.Identity(r.Name))
+	text := prefix
+	for i, p := range payments {
 		text = append(text[:len(prefix)], p.Identity...)
 		sum := sha256.Sum256(text)
 		if p.OriginalKey != "" { // its later attempts, too, must be the same under any run name
 			sum = sha256.Sum256(fmt.Appendf(nil, "meridian key 1\x00%d\x00%s", uint32(p.From), p.OriginalKey))
 		}
-		slab[i], rows[i] = Row{Payment: p, chain: chainID(sum[:])}, &slab[i]
+		slab[i] = Row{Payment: p, chain: chainID(sum[:])}
 		if i > 0 && p.Memo == slab[i-1].Memo { // as in most sheets
 			slab[i].memo = slab[i-1].memo
 		} else {
 			slab[i].memo = bareMemo(p.Memo)
 		}
 	}
-	return rows, cmp.Or(problems.Err(), r.allowDuplicates(rows))
 }
 
 // Preview settles what needs no sending, and marks the rows that Pay would send as New.

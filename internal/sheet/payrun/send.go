@@ -47,7 +47,7 @@ type sender struct {
 func (s *sender) send(ctx context.Context, rows []*Row) error {
 	for unsettled := len(rows); len(rows) > 0; unsettled = len(rows) {
 		settleAll(rows, Unsettled, "", "")
-		response, err := withTimeFor(len(rows), s.Outposts[rows[0].From.Home()].PayBatch)(ctx, s.request(rows))
+		response, err := WithTimeFor(len(rows), s.Outposts[rows[0].From.Home()].PayBatch)(ctx, s.request(rows))
 		switch wait := client.RetryAfter(err); {
 		case wait > longestShareWait && len(rows) > 1 && !s.atomic:
 			// A batch is admitted whole, and smaller ones keep the money moving.
