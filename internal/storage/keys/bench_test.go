@@ -241,3 +241,8 @@ func meanPerKey(times []time.Duration) float64 {
 	}
 	return float64(sum) / float64(len(times)*benchBatch)
 }
+
+// BenchmarkRandomKeysWith4GiB has the filters of an outpost with that memory setting.
+func BenchmarkRandomKeysWith4GiB(b *testing.B) {
+	benchmark(b, Options{Parallel: goParallel, FilterBytes: 330 << 20}, &traffic{randomPercent: 100})
+}
