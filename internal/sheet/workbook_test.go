@@ -250,6 +250,9 @@ func TestAccountsInAWorkbook(t *testing.T) {
 	if want := []network.Opening{{Account: entry.NewAccount(2, 4), Name: "Depot", Balance: 1250_10}, {Account: entry.NewAccount(3, 1)}}; !slices.Equal(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
+	if holders, _, err := Holders(b.saved(), network.Reference()); !slices.Equal(holders, []entry.Account{entry.NewAccount(2, 4), entry.NewAccount(3, 1)}) {
+		t.Errorf("the holders are %v, %v", holders, err)
+	}
 }
 
 func BenchmarkWorkbook(b *testing.B) {
