@@ -25,6 +25,9 @@ Entries from the blackout's last 24 minutes are in the backlog, and are past the
 that is paid at the return still waits until then. One that is paid 24 minutes later or more waits 22. The old known issue's test had no entries in those minutes,
 and so passed. Its replacement has one, and still fails.
 
+One verified run on real processes shows both sides, on three cores of a busy machine. With `bench conjunction --both-links --link-rate 0.05 --payments 8000000 --accounts 6000 --replicas 1 --rate 10`,
+`credits_excess_p50_s` was 28, where the old rule alone explained 1,440. But `credits_excess_p99_s` was 1,472.
+
 No advice can mend that, since Ceres's last entries have one holder until they reach Earth. A dark sender could repeat its newest 25 minutes of entries in plain form,
 which is over 2 MB a round at peak. That is not built.
 
