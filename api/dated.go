@@ -1,5 +1,7 @@
 package api
 
+import "slices"
+
 // Reasons for which a dated payment is refused.
 const (
 	ReasonReleaseInPast = "release_in_past"
@@ -8,3 +10,6 @@ const (
 
 // Dated reports whether the payee is to have the money only at a later time.
 func (p *Payment) Dated() bool { return p.GetReleaseAt() != nil || p.GetReleaseAfter() != nil }
+
+// Dated reports whether any of the payments is dated.
+func (r *PayBatchRequest) Dated() bool { return slices.ContainsFunc(r.GetPayments(), (*Payment).Dated) }

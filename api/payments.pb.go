@@ -40,7 +40,7 @@ type Payment struct {
 	AllowDuplicate bool `protobuf:"varint,7,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
 	// Either of these makes it a dated payment: the payer is debited now, and the payee can spend it only from that time, which
 	// is up to five years ahead. release_after counts from acceptance. A key must repeat whichever it was first sent with.
-	// In binary protobuf, send one only if GetStatus gives dated_payments. The Go client checks that for you.
+	// Only PayDated and PayDatedBatch take them.
 	ReleaseAt     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=release_at,json=releaseAt,proto3" json:"release_at,omitempty"`
 	ReleaseAfter  *durationpb.Duration   `protobuf:"bytes,9,opt,name=release_after,json=releaseAfter,proto3" json:"release_after,omitempty"`
 	unknownFields protoimpl.UnknownFields

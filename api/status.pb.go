@@ -223,10 +223,8 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 
 // Status is what one replica knows. It needs no majority, so it may be stale.
 type Status struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whether the outpost takes dated payments, which it does once it has heard that every outpost has been upgraded.
-	DatedPayments bool      `protobuf:"varint,60,opt,name=dated_payments,json=datedPayments,proto3" json:"dated_payments,omitempty"`
-	Location      *Location `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
 	// The replica that answers.
 	Replica *ReplicaStatus `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	// All replicas of its outpost, as each last described itself.
@@ -283,13 +281,6 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_status_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Status) GetDatedPayments() bool {
-	if x != nil {
-		return x.DatedPayments
-	}
-	return false
 }
 
 func (x *Status) GetLocation() *Location {
@@ -1660,9 +1651,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
-	"\x10GetStatusRequest\"\xf7\x05\n" +
-	"\x06Status\x12%\n" +
-	"\x0edated_payments\x18< \x01(\bR\rdatedPayments\x121\n" +
+	"\x10GetStatusRequest\"\xd0\x05\n" +
+	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1a.meridian.v1.ReplicaStatusR\breplicas\x12!\n" +

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -79,8 +78,6 @@ type Client struct {
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
 	senders  sync.WaitGroup
-	// takesDated is set once the outpost is known to take dated payments.
-	takesDated atomic.Bool
 }
 
 // New makes a client, which connects when first used.

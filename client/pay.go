@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 )
@@ -19,11 +17,11 @@ const (
 )
 
 // Pay makes one payment, and returns an answer that is "accepted" or "refused".
-// Any other outcome is an *Error. Concurrent calls share requests, unless NoBatching is set.
+// Any other outcome is an *Error. Concurrent calls share requests, unless they are dated or NoBatching is set.
 // Once it has returned, the payment is not sent again.
 func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
-	if err := c.checkDated(ctx, payment); err != nil {
-		return nil, err
+	if payment.Dated() { // an outpost that takes none yet would refuse all that shared its request
+		return c.PayDated(ctx, payment)
 	}
 	if c.config.NoBatching || payment == nil || payment.SizeVT() > maxRowBytes {
 		return c.LedgerClient.Pay(ctx, payment)
@@ -36,7 +34,6 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 	p := &pendingPayment{ctx: ctx, done: make(chan struct{}), payment: api.Payment{
 		Key: payment.Key, From: payment.From, To: payment.To,
 		AmountMinor: payment.AmountMinor, Memo: payment.Memo, PayeeName: payment.PayeeName, AllowDuplicate: payment.AllowDuplicate,
-		ReleaseAt: proto.CloneOf(payment.ReleaseAt), ReleaseAfter: proto.CloneOf(payment.ReleaseAfter),
 	}}
 	for queue := c.payments; ctx.Err() == nil && c.ctx.Err() == nil; {
 		select {

@@ -28,6 +28,10 @@ const (
 	LedgerPayProcedure = "/meridian.v1.Ledger/Pay"
 	// LedgerPayBatchProcedure is the procedure name of the Ledger's PayBatch RPC.
 	LedgerPayBatchProcedure = "/meridian.v1.Ledger/PayBatch"
+	// LedgerPayDatedProcedure is the procedure name of the Ledger's PayDated RPC.
+	LedgerPayDatedProcedure = "/meridian.v1.Ledger/PayDated"
+	// LedgerPayDatedBatchProcedure is the procedure name of the Ledger's PayDatedBatch RPC.
+	LedgerPayDatedBatchProcedure = "/meridian.v1.Ledger/PayDatedBatch"
 	// LedgerGetPaymentProcedure is the procedure name of the Ledger's GetPayment RPC.
 	LedgerGetPaymentProcedure = "/meridian.v1.Ledger/GetPayment"
 	// LedgerLookUpKeysProcedure is the procedure name of the Ledger's LookUpKeys RPC.
@@ -115,6 +119,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("PayBatch"),
 			Procedure:  LedgerPayBatchProcedure,
+		}
+	})
+	ledgerPayDatedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("PayDated"),
+			Procedure:  LedgerPayDatedProcedure,
+		}
+	})
+	ledgerPayDatedBatchSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("PayDatedBatch"),
+			Procedure:  LedgerPayDatedBatchProcedure,
 		}
 	})
 	ledgerGetPaymentSpec = sync.OnceValue(func() connect.Spec {
@@ -395,6 +413,11 @@ type LedgerClient interface {
 	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	// PayBatch makes up to 10,000 payments, with an answer for each.
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
+	// PayDated is Pay for a payment that may have a release time. It is a call of its own so
+	// that a replica which knows no release times refuses it, and doesn't pay at once.
+	PayDated(context.Context, *api.Payment) (*api.Answer, error)
+	// PayDatedBatch is PayBatch for payments of which any may have a release time.
+	PayDatedBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
 	// GetPayment gives a payment's state, and can wait for a later one.
 	GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error)
 	// LookUpKeys gives the recorded answers to up to 500 keys of payers at this outpost.
@@ -526,6 +549,11 @@ type LedgerHandler interface {
 	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	// PayBatch makes up to 10,000 payments, with an answer for each.
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
+	// PayDated is Pay for a payment that may have a release time. It is a call of its own so
+	// that a replica which knows no release times refuses it, and doesn't pay at once.
+	PayDated(context.Context, *api.Payment) (*api.Answer, error)
+	// PayDatedBatch is PayBatch for payments of which any may have a release time.
+	PayDatedBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
 	// GetPayment gives a payment's state, and can wait for a later one.
 	GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error)
 	// LookUpKeys gives the recorded answers to up to 500 keys of payers at this outpost.
@@ -608,6 +636,8 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 	server.Register(
 		connect.Method{Spec: ledgerPaySpec(), Handler: adapter.pay},
 		connect.Method{Spec: ledgerPayBatchSpec(), Handler: adapter.payBatch},
+		connect.Method{Spec: ledgerPayDatedSpec(), Handler: adapter.payDated},
+		connect.Method{Spec: ledgerPayDatedBatchSpec(), Handler: adapter.payDatedBatch},
 		connect.Method{Spec: ledgerGetPaymentSpec(), Handler: adapter.getPayment},
 		connect.Method{Spec: ledgerLookUpKeysSpec(), Handler: adapter.lookUpKeys},
 		connect.Method{Spec: ledgerFindPaymentsSpec(), Handler: adapter.findPayments},
@@ -686,6 +716,14 @@ func (UnimplementedLedgerHandler) Pay(context.Context, *api.Payment) (*api.Answe
 
 func (UnimplementedLedgerHandler) PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PayBatch is not implemented")
+}
+
+func (UnimplementedLedgerHandler) PayDated(context.Context, *api.Payment) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PayDated is not implemented")
+}
+
+func (UnimplementedLedgerHandler) PayDatedBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PayDatedBatch is not implemented")
 }
 
 func (UnimplementedLedgerHandler) GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error) {
@@ -847,6 +885,22 @@ func (c *ledgerClient) Pay(ctx context.Context, req *api.Payment) (*api.Answer, 
 func (c *ledgerClient) PayBatch(ctx context.Context, req *api.PayBatchRequest) (*api.PayBatchResponse, error) {
 	var res api.PayBatchResponse
 	if err := c.client.CallUnary(ctx, ledgerPayBatchSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) PayDated(ctx context.Context, req *api.Payment) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerPayDatedSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) PayDatedBatch(ctx context.Context, req *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	var res api.PayBatchResponse
+	if err := c.client.CallUnary(ctx, ledgerPayDatedBatchSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1160,6 +1214,30 @@ func (h ledgerHandler) payBatch(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.PayBatch(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) payDated(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.Payment
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PayDated(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) payDatedBatch(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.PayBatchRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PayDatedBatch(ctx, &req)
 	if err != nil {
 		return err
 	}

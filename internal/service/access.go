@@ -66,6 +66,8 @@ var (
 var accessByProcedure = map[string]access{
 	apiconnect.LedgerPayProcedure:               payer,
 	apiconnect.LedgerPayBatchProcedure:          payer,
+	apiconnect.LedgerPayDatedProcedure:          payer,
+	apiconnect.LedgerPayDatedBatchProcedure:     payer,
 	apiconnect.LedgerGetPaymentProcedure:        reader,
 	apiconnect.LedgerLookUpKeysProcedure:        reader,
 	apiconnect.LedgerFindPaymentsProcedure:      reader,

@@ -1,12 +1,12 @@
 package service
 
 import (
-	"slices"
+	"context"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -22,18 +22,15 @@ func releaseOf(p *api.Payment) (ledger.ReleaseTime, *rpc.Problem) {
 	return 0, malformed("the payment's release_at or release_after is out of range")
 }
 
-// checkDated comes before a call is forwarded, since a leader of the last release would ignore the times, and pay at once.
-func (s *service) checkDated(requests ...ledger.Request) error {
-	if s.net.Format >= int(ledger.Format5) || !slices.ContainsFunc(requests, func(r ledger.Request) bool { return r.Release != 0 }) {
-		return nil
-	}
-	switch status := s.node.Status(); {
-	case status.DatedPayments:
-		return nil
-	case !status.HasMajority:
-		return replica.ErrNoMajority
-	}
-	return ledger.ErrNoDatedPayments
+// Dated payments have procedures of their own, from the caller and on to the leader, since a replica of
+// the last release would ignore their times in Pay, and pay at once. It refuses a procedure that it lacks.
+
+func (s *service) PayDated(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
+	return s.pay(ctx, apiconnect.LedgerPayDatedProcedure, payment)
+}
+
+func (s *service) PayDatedBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	return s.payBatch(ctx, apiconnect.LedgerPayDatedBatchProcedure, in)
 }
 
 // hasReached reports whether a row has come as far as the state of that rank. A dated payment can be final before it is spendable.

@@ -15,14 +15,24 @@ import (
 )
 
 func (s *service) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
+	if payment.Dated() {
+		return nil, malformed("call PayDated for a payment that has a release time")
+	}
+	return s.pay(ctx, apiconnect.LedgerPayProcedure, payment)
+}
+
+// A field from a later release may be a condition on the payment, so binary protobuf is as strict here as JSON is everywhere.
+var errUnknownField = malformed("the request has a field that this replica's release doesn't know")
+
+func (s *service) pay(ctx context.Context, procedure string, payment *api.Payment) (*api.Answer, error) {
+	if payment.HasUnknownFields() {
+		return nil, errUnknownField
+	}
 	request, problem := s.paymentRequest(callerOf(ctx), payment)
 	if problem != nil {
 		return nil, problem
 	}
-	if err := s.checkDated(request); err != nil {
-		return nil, err
-	}
-	answer, err := s.submitOne(ctx, apiconnect.LedgerPayProcedure, payment, request)
+	answer, err := s.submitOne(ctx, procedure, payment, request)
 	if err == nil {
 		callerOf(ctx).waiveRecorded(answer)
 	}
@@ -30,7 +40,16 @@ func (s *service) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, e
 }
 
 func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	if in.Dated() {
+		return nil, malformed("call PayDatedBatch for a batch in which a payment has a release time")
+	}
+	return s.payBatch(ctx, apiconnect.LedgerPayBatchProcedure, in)
+}
+
+func (s *service) payBatch(ctx context.Context, procedure string, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
 	switch {
+	case in.HasUnknownFields():
+		return nil, errUnknownField
 	case len(in.Payments) == 0:
 		return nil, malformed("a batch needs at least one payment")
 	case !in.Atomic && in.Key != "":
@@ -60,10 +79,7 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 	if forbidden == len(in.Payments) {
 		return nil, flaws[0]
 	}
-	if err := s.checkDated(batch.Requests...); err != nil {
-		return nil, err
-	}
-	response, err := write(ctx, s, apiconnect.LedgerPayBatchProcedure, in, func() (*api.PayBatchResponse, error) {
+	response, err := write(ctx, s, procedure, in, func() (*api.PayBatchResponse, error) {
 		if in.NotAfter != nil && s.node.Now().UTC().After(in.NotAfter.AsTime()) {
 			return nil, rpc.Problemf(api.ReasonTooLate, "the outpost's clock has passed the batch's not_after, so this attempt had no effect")
 		}
@@ -72,7 +88,7 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 			in.Payments = nil
 		}
 		parts, err := s.submit(ctx, batch)
-		s.auditPayments(who, apiconnect.LedgerPayBatchProcedure, batch, parts, err)
+		s.auditPayments(who, procedure, batch, parts, err)
 		if err != nil {
 			if in.Payments == nil && mayTryAgain(err) {
 				in.Payments = each(batch.Requests, s.requestedPayment)

@@ -127,7 +127,7 @@ export async function send(session, attempt, sending, spent = 0) {
   let { key } = attempt, inDoubt = Boolean(key);
   const ask = async (ids) => question(session, { payment, others, key: inDoubt ? key : undefined },
     await Promise.all(ids.map(async (id) => (await patiently(session, "GetPayment", { id })).entry)));
-  const pay = (more) => patiently(session, "Pay", { ...payment, key, ...more }, (failure) => { inDoubt ||= failure.doubtful; });
+  const pay = (more) => patiently(session, payment.release_at ? "PayDated" : "Pay", { ...payment, key, ...more }, (failure) => { inDoubt ||= failure.doubtful; });
   // The key turns out to have an answer, which is not this payment's acceptance.
   const taken = async () => {
     const verdict = await review(session, { payment, others, key });

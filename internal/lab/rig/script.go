@@ -100,5 +100,5 @@ func (n *scripted) Submit(_ context.Context, batch *ledger.Batch) (ledger.Receip
 }
 
 func (n *scripted) Status() *api.Status {
-	return &api.Status{Replica: new(api.ReplicaStatus), DatedPayments: true}
+	return &api.Status{Replica: new(api.ReplicaStatus)}
 }

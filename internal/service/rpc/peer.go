@@ -194,7 +194,11 @@ func (p *Peer) outcome(call *Call, r *response, err error) (leader string, _ *Pr
 // paysOnly reports whether a call is of payments, whose answers are as small as they are. Call.Silence can't be judged
 // on the shared connection, so it carries no call that may have a long answer.
 func paysOnly(call *Call) bool {
-	return call.Procedure == apiconnect.LedgerPayProcedure || call.Procedure == apiconnect.LedgerPayBatchProcedure
+	switch call.Procedure {
+	case apiconnect.LedgerPayProcedure, apiconnect.LedgerPayBatchProcedure, apiconnect.LedgerPayDatedProcedure, apiconnect.LedgerPayDatedBatchProcedure:
+		return true
+	}
+	return false
 }
 
 // errCrowded tells a call that may share a connection to do so.

@@ -1,0 +1,57 @@
+package service_test
+
+import (
+	"bytes"
+	"net/http"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/lab/rig"
+)
+
+// The last release has Pay and PayBatch, and ignores the fields that it doesn't know. So no
+// dated request that works here may be one that it takes, and this release must not ignore the next one's fields.
+func TestNoRequestWorksThatAnotherReleaseWouldPayDifferently(t *testing.T) {
+	batchOf := func(p *api.Payment) *api.PayBatchRequest {
+		return &api.PayBatchRequest{Payments: []*api.Payment{payment("plain"), p}}
+	}
+	dated, later, laterBatch := payment("dated"), payment("later"), batchOf(payment("other"))
+	dated.ReleaseAfter = durationpb.New(time.Hour)
+	unknown := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
+	later.ProtoReflect().SetUnknown(unknown)
+	laterBatch.ProtoReflect().SetUnknown(unknown)
+
+	script := &rig.Script{}
+	n := rig.Start(t, rig.Options{Node: script.Node})
+	for _, c := range []struct {
+		procedure string
+		request   proto.Message
+		want      int
+	}{
+		{apiconnect.LedgerPayProcedure, dated, http.StatusBadRequest},
+		{apiconnect.LedgerPayBatchProcedure, batchOf(dated), http.StatusBadRequest},
+		{apiconnect.LedgerPayDatedProcedure, dated, http.StatusOK},
+		{apiconnect.LedgerPayDatedBatchProcedure, batchOf(dated), http.StatusOK},
+		{apiconnect.LedgerPayProcedure, later, http.StatusBadRequest},
+		{apiconnect.LedgerPayBatchProcedure, batchOf(later), http.StatusBadRequest},
+		{apiconnect.LedgerPayDatedBatchProcedure, laterBatch, http.StatusBadRequest},
+	} {
+		for slot := range 2 {
+			body, before := bytes.NewReader(rig.Must(proto.Marshal(c.request))(t)), script.Accepted()
+			r := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, "http://"+n.Address(0, slot)+c.procedure, body))(t)
+			r.Header.Set("Content-Type", "application/proto")
+			r.Header.Set("Authorization", "Bearer "+holderToken(n, 1))
+			response := rig.Must(http.DefaultClient.Do(r))(t)
+			_ = response.Body.Close()
+			if paid := script.Accepted() > before; response.StatusCode != c.want || paid != (c.want == http.StatusOK) {
+				t.Errorf("%s of %v at replica %d gave %s, and paid: %t", c.procedure, c.request, slot, response.Status, paid)
+			}
+		}
+	}
+}
