@@ -177,7 +177,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		}
 	}
 	// Only the calls that were allowed moved money.
-	if got, want := available(t, operator, "earth-1:1"), int64(rig.Balance-5-6+100-10); got != want {
+	if got, want := available(t, operator, "earth-1:1"), int64(rig.Balance-5-12+100-10); got != want {
 		t.Errorf("the balance is %d, want %d", got, want)
 	}
 

@@ -47,7 +47,10 @@ func TestNoRequestWorksThatAnotherReleaseWouldPayDifferently(t *testing.T) {
 			r := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, "http://"+n.Address(0, slot)+c.procedure, body))(t)
 			r.Header.Set("Content-Type", "application/proto")
 			r.Header.Set("Authorization", "Bearer "+holderToken(n, 1))
-			response := rig.Must(http.DefaultClient.Do(r))(t)
+			response, err := http.DefaultClient.Do(r)
+			if err != nil {
+				t.Fatal(err)
+			}
 			_ = response.Body.Close()
 			if paid := script.Accepted() > before; response.StatusCode != c.want || paid != (c.want == http.StatusOK) {
 				t.Errorf("%s of %v at replica %d gave %s, and paid: %t", c.procedure, c.request, slot, response.Status, paid)
