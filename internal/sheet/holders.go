@@ -26,7 +26,7 @@ func Holders(source io.Reader, n *network.Network) (holders []entry.Account, not
 	cells := make([]string, len(t.columns))
 	for r := range t.records {
 		err := cmp.Or(r.err, t.pick(cells, r.cells))
-		if err == nil && (len(r.cells) == 0 || slices.ContainsFunc(r.cells, saysOnlyTotal) && !slices.ContainsFunc(r.cells, mentionsAccount.MatchString)) {
+		if err == nil && namesNoHolder(r.cells, cells[0]) {
 			continue
 		}
 		id, badAccount := account(n, "account", cells[0])
@@ -46,6 +46,18 @@ func Holders(source io.Reader, n *network.Network) (holders []entry.Account, not
 		notes = append(notes, t.worksheetNote())
 	}
 	return holders, notes, nil
+}
+
+// namesNoHolder reports whether a row is empty, is labelled as a total, or has only a sum beside its empty account.
+func namesNoHolder(record []string, account string) bool {
+	if slices.ContainsFunc(record, saysOnlyTotal) {
+		return !slices.ContainsFunc(record, mentionsAccount.MatchString)
+	}
+	if account != "" {
+		return false
+	}
+	filled := slices.DeleteFunc(slices.Clone(record), isNothing)
+	return len(filled) == 0 || len(filled) == 1 && resemblesAmount(filled[0])
 }
 
 // accountRows finds an account that a sheet has twice.
