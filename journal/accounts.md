@@ -68,3 +68,15 @@ so the next steps are to derive the genesis once for each machine, and to check 
 
 A row's check first outlived a change to the row, so that damage stayed visible. Two damaged replicas then gave up their data where the outpost should have halted, which `sim.TestWithNoAgreeingMajorityTheOutpostHalts` showed.
 A change now moves any damage into the digest.
+
+## What it costs at the brief's size
+
+Two alternating runs beside the fourth release, busy. The newer code also has dated payments, credit on arrival and feeds' watches.
+
+| 60,000 accounts | Fourth release | 7088017e |
+|---|---|---|
+| `BenchmarkCatchUp/arriving`, CPU ns an entry | 409, 413 | 423, 424 |
+| `BenchmarkCatchUp/held` | 174, 164 | 188, 184 |
+| `BenchmarkPayments/1000`, ns a payment | 995, 1,119 | 1,207, 1,118 |
+
+With `--accounts 600000 --scattered --dormant 0.5` and 20 million dark payments, the largest replica took 446 MiB, although steps no longer shrink.
