@@ -23,7 +23,7 @@ Commit e4601c91 is the last with that design.
 - **A waiting call has no goroutine.** Its handler returns, and runs again from the top when it is woken. So it passes admission again, and needs no second path for tokens or protocols.
 - **HPACK's table has size 0,** so any connection can borrow any framer. It costs HTTP/2 about 400 bytes a request, as in HTTP/1.
 - **A wait for a caller that no slot pays for makes a laggard:** a handshake, half a header, an unread refusal. There are 768, and a new one displaces the oldest. That one rule replaces the strangers' sizes.
-- **Windows bound no memory.** A connection is not read while its bodies have no room, so a request gets 8 MiB of window once its handler reads on. We did not time that on a long line.
+- **Windows bound no memory.** A connection is not read while its bodies have no room, so a request gets 8 MiB of window once its handler reads on. Node's batch of 1.5 MB, through a proxy with a round trip of 600 ms, took 1.4 s. The floor is 1.2, and the fourth release took 7.3.
 
 | KiB of heap and stacks for each of 4,000 holders | HTTP/1 | With TLS | HTTP/2 | With TLS |
 |---|---|---|---|---|
@@ -53,7 +53,14 @@ Woken reads run 64 at a time, with tokens in turn.
 | News, from when the payment was due, at a follower | 10.5, 9.1, 8.8 | 8.7, 9.1, 9.5 |
 | Payments while all reconnect | 88, 80, 80 | **276, 134, 132** |
 
+With no payments, the leader with 10,000 holders used 0.14 to 0.16 of a core, which includes the benchmark's probes. Those runs had no figure without holders.
+The benchmark has since spread the reconnections over half a second, and the replica grows its table of files beforehand. Neither was timed.
+
 Six gateways with 4,000 payments in progress each had none of 48,000 refused, where 2% to 22% had been.
+
+curl, grpcurl, Node's http2 and the console in Chromium worked, without TLS. Node's 6,000 payments at once, at a follower, had 1,804 refused: a token's share is about 4,000.
+Fuzzing failed once in 21 s, at the lowest priority. Its message was not kept, its input passes, and 60 s more found nothing.
+h2spec passed 130 of 145 cases, and skipped one. The other 14 send illegal input. Mostly the server ignores it, as with a frame for a closed stream, or has answered first, where h2spec wants an error.
 
 ## What failed
 
@@ -68,5 +75,7 @@ Six gateways with 4,000 payments in progress each had none of 48,000 refused, wh
 
 **The bounds add up to 1,829 MiB, not 512.** Callers are 616 of that, and are now counted truly, but for crypto/tls's and HPACK's worst cases, which come from reading their source.
 The other parts are 1,213 with no caller at all, so no gate can mend the sum. It needs one budget that the links, Raft and the store take from before they allocate.
+
+**Single payments were not timed on a quiet machine.** In a profile of a saturated leader, system calls are 20%, `ReadRequest` 7%, Connect about 14% and admission 8%. The next step is to call `connect.Server` without its HTTP layer.
 
 **The code grew.** Admission has about 2,500 lines, with the lobby, and `front` 2,050. The aim was 950. Pacing and yielding stay, since [the plain design lost](shares.md#a-plain-design-which-lost).

@@ -77,7 +77,7 @@ func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem
 		return c.await(ctx, &c.slot, c.shares.room.general, bytes, min(2*bytes, max(c.own.bytes, c.largest)))
 	}
 	problem := c.takeShort(charged)
-	if problem == nil || sh.limits.public {
+	if problem == nil || sh.limits.public || problem == errStaffBusy && c.hasLongCalls() {
 		return problem
 	}
 	// A gateway's burst is over in moments, and an HTTP/2 connection is not read while a few of its calls wait here. If no
@@ -93,6 +93,13 @@ func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem
 		sh.impatientUntil.Store(int64(seconds(uptime()) + impatientFor))
 	}
 	return problem
+}
+
+// hasLongCalls reports whether the token has more in progress than short calls could explain. Its room will then not be free in a moment.
+func (c *caller) hasLongCalls() bool {
+	c.shares.mu.Lock()
+	defer c.shares.mu.Unlock()
+	return c.own.used.Load() > int64(len(c.share.calls))*gate.Medium
 }
 
 func (c *caller) takeShort(bytes int64) *rpc.Problem {
