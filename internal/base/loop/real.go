@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"runtime"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,7 @@ const threadsForLoops, leastHelpers = 4, 2
 
 // NewReal starts a runtime. The caller must Stop it.
 func NewReal() *Real {
-	helpers := max(runtime.GOMAXPROCS(0)-threadsForLoops, leastHelpers)
+	helpers := max(Cores()-threadsForLoops, leastHelpers)
 	return &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan struct{}, helpers)}
 }
 
@@ -61,7 +60,7 @@ func (r *Real) Parallel(n int, f func(i int)) {
 		select {
 		case r.helpers <- struct{}{}:
 			helpers.Go(func() {
-				work()
+				yielding(work)
 				<-r.helpers
 			})
 		default:
@@ -76,7 +75,7 @@ func (r *Real) Spare(f func()) bool {
 	select {
 	case r.helpers <- struct{}{}:
 		go func() {
-			f()
+			yielding(f)
 			<-r.helpers
 		}()
 		return true
@@ -101,6 +100,7 @@ type realLoop struct {
 	busy    bool
 	wake    chan struct{}
 	stopped <-chan struct{}
+	yields  atomic.Bool
 }
 
 func (l *realLoop) Post(task func()) {
@@ -164,6 +164,12 @@ func (l *realLoop) After(d time.Duration, task func()) {
 func (l *realLoop) run() {
 	defer l.awaitBorrower()
 	var tasks []func()
+	runTasks := func() {
+		for i := 0; i < len(tasks) && !l.stopping(); i++ {
+			tasks[i]()
+			tasks[i] = nil
+		}
+	}
 	for {
 		select {
 		case <-l.stopped:
@@ -177,9 +183,10 @@ func (l *realLoop) run() {
 		}
 		tasks, l.queue, l.busy = l.queue, tasks[:0], true
 		l.mu.Unlock()
-		for i := 0; i < len(tasks) && !l.stopping(); i++ {
-			tasks[i]()
-			tasks[i] = nil
+		if l.yields.Load() {
+			yielding(runTasks)
+		} else {
+			runTasks()
 		}
 		l.release()
 	}

@@ -1,0 +1,5 @@
+package loop
+
+func shortenSlices() {}
+
+func yielding(f func()) { f() }
