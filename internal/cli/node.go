@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/logqueue"
-	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab"
@@ -47,7 +46,6 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 }
 
 func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stderr *logqueue.Queue) error {
-	loop.PutRequestsFirst(os.Getenv("X_SCHED"))
 	memory := &replica.Memory{Limit: local.Network.Outposts[local.Home].Memory}
 	go memory.Govern(ctx)
 	go rpc.ExpectConnections(16 << 10)

@@ -88,7 +88,7 @@ type Loops struct{ Ingest, Final, Streams, Keys, Snapshots, Decode loop.Loop }
 
 // NewLoops starts the loops. They can serve one ledger after another.
 func NewLoops(rt loop.Runtime) Loops {
-	return Loops{loop.Yielding(rt.NewLoop("ingest")), loop.Yielding(rt.NewLoop("final")), loop.Yielding(rt.NewLoop("streams")), loop.Yielding(rt.NewLoop("keys")), loop.Yielding(rt.NewLoop("snapshots")), rt.NewLoop("decode")}
+	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots"), rt.NewLoop("decode")}
 }
 
 // Options sizes the ledger. Zero values are the defaults.

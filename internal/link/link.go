@@ -112,7 +112,7 @@ func Start(c Config) *Links {
 	n := len(c.Network.Outposts)
 	l := &Links{
 		Config: c, timing: newTiming(c.Network),
-		control: c.Runtime.NewLoop("link"), building: loop.Yielding(c.Runtime.NewLoop("link-build")), repairing: loop.Yielding(c.Runtime.NewLoop("link-repair")),
+		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"), repairing: c.Runtime.NewLoop("link-repair"),
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
 		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}

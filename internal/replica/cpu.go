@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
 
-	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/replica/health"
 )
 
@@ -32,7 +32,7 @@ func (m *cpuMeter) read() health.CPU {
 	was, now := m.was, countCPU()
 	// A thread that ends takes its counts with it.
 	if now.ran >= was.ran && now.waited >= was.waited && now.turns > was.turns {
-		offered := now.at.Sub(was.at).Seconds() * float64(loop.Cores())
+		offered := now.at.Sub(was.at).Seconds() * float64(runtime.GOMAXPROCS(0))
 		share := func(d time.Duration) uint8 { return uint8(min(100*d.Seconds()/offered, 100)) }
 		ran, waited := now.ran-was.ran, now.waited-was.waited
 		m.last = health.CPU{Wanted: share(ran + waited), Room: share(ran + max(now.idle-was.idle, 0)), Queued: waited / time.Duration(now.turns-was.turns)}

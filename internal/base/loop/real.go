@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"runtime"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,7 @@ const threadsForLoops, leastHelpers = 4, 2
 
 // NewReal starts a runtime. The caller must Stop it.
 func NewReal() *Real {
-	helpers := max(Cores()-threadsForLoops, leastHelpers)
+	helpers := max(runtime.GOMAXPROCS(0)-threadsForLoops, leastHelpers)
 	return &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan struct{}, helpers)}
 }
 
@@ -60,7 +61,7 @@ func (r *Real) Parallel(n int, f func(i int)) {
 		select {
 		case r.helpers <- struct{}{}:
 			helpers.Go(func() {
-				yielding(work)
+				work()
 				<-r.helpers
 			})
 		default:
@@ -75,7 +76,7 @@ func (r *Real) Spare(f func()) bool {
 	select {
 	case r.helpers <- struct{}{}:
 		go func() {
-			yielding(f)
+			f()
 			<-r.helpers
 		}()
 		return true
@@ -100,7 +101,6 @@ type realLoop struct {
 	busy    bool
 	wake    chan struct{}
 	stopped <-chan struct{}
-	yields  atomic.Bool
 }
 
 func (l *realLoop) Post(task func()) {
@@ -164,12 +164,6 @@ func (l *realLoop) After(d time.Duration, task func()) {
 func (l *realLoop) run() {
 	defer l.awaitBorrower()
 	var tasks []func()
-	runTasks := func() {
-		for i := 0; i < len(tasks) && !l.stopping(); i++ {
-			tasks[i]()
-			tasks[i] = nil
-		}
-	}
 	for {
 		select {
 		case <-l.stopped:
@@ -183,10 +177,9 @@ func (l *realLoop) run() {
 		}
 		tasks, l.queue, l.busy = l.queue, tasks[:0], true
 		l.mu.Unlock()
-		if l.yields.Load() {
-			yielding(runTasks)
-		} else {
-			runTasks()
+		for i := 0; i < len(tasks) && !l.stopping(); i++ {
+			tasks[i]()
+			tasks[i] = nil
 		}
 		l.release()
 	}

@@ -1,5 +1,0 @@
-package loop
-
-func shortenSlices() {}
-
-func yielding(f func()) { f() }
