@@ -24,4 +24,6 @@ The two other waits of that item, at the healing of a cut and of 1,130 ms for on
 
 **Test.** `rpc.TestCallsGetConnectionsInTheOrderInWhichTheyCame` fails without the fix. The wait of about a second that is left stays a known issue. `rpc.TestKnownIssueEachCallOfABurstCostsAHandshake` shows the connections that are part of it, and no test shows the time.
 
+Payments have [since been given a shared connection](../failures-at-peak.md#handshakes), which ended that known issue.
+
 **Cost.** A goroutine for each call that has waited over 40 ms for a connection.

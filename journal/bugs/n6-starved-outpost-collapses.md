@@ -1,6 +1,6 @@
 # With 15 replicas on 2 cores, an outpost can answer nothing for minutes
 
-Still open. Nothing is lost.
+Nothing is lost. It has [since been fixed](../failures-at-peak.md#a-starved-outpost), and what follows is from before that.
 
 **Found by** a model, while it measured [sick machines](../sick-machines.md), and put down to elections.
 

@@ -20,9 +20,10 @@ func (g *Group) forked() bool { return g.config.Forked != nil && g.config.Forked
 
 // mayOverwrite reports whether this leader may replace what another replica has. Until the machine has
 // replayed the disk's log, it can't say whether it is forked.
-func (r *replica) mayOverwrite() bool {
-	return r.g.applied.Load() >= r.openedCommit && !r.g.forked()
-}
+func (r *replica) mayOverwrite() bool { return r.replayed() && !r.g.forked() }
+
+// replayed reports whether the machine has applied all that the folder knew to be committed when it was opened.
+func (r *replica) replayed() bool { return r.g.applied.Load() >= r.openedCommit }
 
 // withholds reports whether m must not go to a replica that has yet to take an entry from this leader.
 // Those that have taken one go on following, so that they learn of the fork too.

@@ -275,7 +275,9 @@ func (r *replica) passesToRaft(m *pb.Message) bool {
 		}
 	case pb.MsgApp, pb.MsgSnap:
 		if m.GetTerm() >= r.state.Term && r.contradicts(m) {
-			r.g.fail(ErrForked)
+			if r.replayed() { // or else its own log may give a better reason to stop
+				r.g.fail(ErrForked)
+			}
 			return false
 		}
 		if m.GetType() == pb.MsgSnap {
