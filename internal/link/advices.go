@@ -159,7 +159,7 @@ func (l *Links) adviceNeeded(h *advice.Header) bool {
 
 // leadsTowards reports whether the far end is nearer to an outpost, by the lit links or by all. Any
 // short link counts, so that the advice is waiting at whichever long link returns first.
-func (s *sender) leadsTowards(o entry.Outpost) bool {
+func (s *liveLane) leadsTowards(o entry.Outpost) bool {
 	return !isLong(s.link) || s.routes.cost[s.link.To][o] < s.routes.cost[s.Home][o] || s.routes.light[s.link.To][o] < s.routes.light[s.Home][o]
 }
 
@@ -177,7 +177,7 @@ type adviceCursor struct {
 func lastAccount(c advice.Chunk) entry.Account { return entry.NewAccount(c.Receiver, c.UpTo) }
 
 // appendAdviceChunks adds the chunks that are due. Advices for several outposts share one rotation.
-func (s *sender) appendAdviceChunks(payload []byte, now time.Duration) []byte {
+func (s *liveLane) appendAdviceChunks(payload []byte, now time.Duration) []byte {
 	r := &s.adviceRotation
 	if now < r.due {
 		return payload

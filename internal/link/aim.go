@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
+	"meridian.example/meridian/internal/link/policy"
 )
 
 const (
@@ -46,7 +47,7 @@ type address struct {
 	leader   int
 }
 
-func (s *sender) startAiming() {
+func (s *channel) startAiming() {
 	for slot := range s.Network.Outposts[s.link.To].Replicas {
 		s.everyReplica = append(s.everyReplica, network.Destination(slot))
 	}
@@ -56,21 +57,21 @@ func (s *sender) startAiming() {
 }
 
 // farReceiver is the far end's receiver in the network file as it is now, or "".
-func (s *sender) farReceiver() string {
+func (s *channel) farReceiver() string {
 	if s.Addresses == nil {
 		return s.Network.Outposts[s.link.To].Receiver
 	}
 	return s.Addresses().Outposts[s.link.To].Receiver
 }
 
-func (s *sender) bestAddress() address {
+func (s *channel) bestAddress() address {
 	if receiver := s.farReceiver(); receiver != "" && !s.entrance.ReceiverDown {
 		return address{receiver: receiver}
 	}
 	return address{leader: s.entrance.Leader}
 }
 
-func (s *sender) everyAddress() []network.Destination {
+func (s *channel) everyAddress() []network.Destination {
 	if s.farReceiver() == "" {
 		return s.everyReplica
 	}
@@ -79,7 +80,7 @@ func (s *sender) everyAddress() []network.Destination {
 
 // takeAim points the link at wherever the far end's newest report says that it can be reached, unless
 // that has proved wrong.
-func (s *sender) takeAim(now time.Duration) {
+func (s *channel) takeAim(now time.Duration) {
 	far := s.far()
 	if far != s.entranceOf && far != nil && s.Entrance != nil {
 		// A full queue on the way can drop every beacon. But groups go only to the address in use, so their progress vouches for it.
@@ -117,7 +118,7 @@ func (s *sender) takeAim(now time.Duration) {
 
 // emulatedDestination asks for a replica only to go round a dead receiver. The emulator has one address for each
 // link, and finds the replicas itself. While our own receiver is dead, we may not hear that the far one is.
-func (s *sender) emulatedDestination(inTouch bool) network.Destination {
+func (s *channel) emulatedDestination(inTouch bool) network.Destination {
 	own := s.announcer.reports[s.Home]
 	if s.entrance.ReceiverDown || !inTouch && own != nil && s.Entrance != nil && s.Entrance(own.status).ReceiverDown {
 		return 0
@@ -129,14 +130,14 @@ func (s *sender) emulatedDestination(inTouch bool) network.Destination {
 func (h inboundState) missesBeacons() bool { return h.lit && h.seen == 0 }
 
 // misaimed reports whether the far end says so of this link. No beacons are sent while the time is unknown.
-func (s *sender) misaimed() bool {
+func (s *channel) misaimed() bool {
 	h, _ := s.far().inboundState(s.Home)
 	return h.missesBeacons() && s.far().measured && s.Clock() != 0
 }
 
 // judgeAddress moves on to the next address once a report shows that the one in use is dead while others work.
 // Followers do so too, since their calls go the same way.
-func (s *sender) judgeAddress(inTouch bool, now time.Duration) {
+func (s *channel) judgeAddress(inTouch bool, now time.Duration) {
 	if s.state == resting || inTouch && !s.misaimed() {
 		s.doubtedSince, s.searching = pending, s.searching && s.misaimed()
 		return
@@ -159,7 +160,7 @@ func (s *sender) judgeAddress(inTouch bool, now time.Duration) {
 // destinations is the first address that has not been given up, of the far end's receiver, its leader, and its
 // other replicas. Each copies to the rest. Out of touch, any replica may be the leader and any may be dead,
 // so each gets a copy, and they share the link's rate.
-func (s *sender) destinations(inTouch bool) []network.Destination {
+func (s *channel) destinations(inTouch bool) []network.Destination {
 	leader, replicas := s.entrance.Leader, len(s.everyReplica)
 	afterLeader := s.givenUp
 	if s.first.receiver != "" {
@@ -175,13 +176,13 @@ func (s *sender) destinations(inTouch bool) []network.Destination {
 	}
 }
 
-func (s *sender) knockPeriod() time.Duration {
+func (s *channel) knockPeriod() time.Duration {
 	bytes := callBytes * (len(s.everyAddress()) + 2) // a beacon is about twice as long
 	return max(s.timing.silenceOn(s.link)/probesPerSilence, s.timing.tick, pace.Transmission(knockShare*bytes, s.paced.Rate()))
 }
 
 // knock sends a few bytes to every address, which light the link if any works, and a beacon to the one in use.
-func (s *sender) knock(now time.Duration) {
+func (s *channel) knock(now time.Duration) {
 	if now >= s.nextKnock {
 		s.nextKnock, s.nextBeacon = now+s.knockPeriod()-s.timing.tick/2, 0
 		s.paced.SendAtOnce(frame.Knock(), s.everyAddress()...)
@@ -190,8 +191,8 @@ func (s *sender) knock(now time.Duration) {
 
 // widenAim sends a stripe to every address if the link has room, unless a receiver works. The far leader may
 // have died or moved since it was last heard of, and that would stop finality for a round trip or more.
-func (s *sender) widenAim(st *pace.Job) {
-	if s.link.Via != "" || st.To != nil || s.state == resting || s.busy() || (*s.paced.To.Load())[0] == network.ToReceiver && !s.misaimed() {
+func (s *channel) widenAim(st *pace.Job) {
+	if s.link.Via != "" || st.To != nil || s.state == resting || (*s.paced.To.Load())[0] == network.ToReceiver && !s.misaimed() {
 		return
 	}
 	room := s.timing.tick
@@ -205,7 +206,7 @@ func (s *sender) widenAim(st *pace.Job) {
 
 // reportDirectly sends every address the reports that say that an outpost can't be reached in the usual way.
 // They may have to go round a ring, or back to a sender, along links that have the same trouble.
-func (s *sender) reportDirectly(inTouch bool, now time.Duration) {
+func (s *channel) reportDirectly(inTouch bool, now time.Duration) {
 	own := s.announcer.reports[s.Home]
 	if now < s.nextDirect || own == nil || s.Entrance == nil || inTouch && !s.misaimed() && now-s.announcer.arrived[s.link.To] <= 2*s.timing.round {
 		return
@@ -218,6 +219,6 @@ func (s *sender) reportDirectly(inTouch bool, now time.Duration) {
 	}
 	to := s.everyAddress()
 	if s.nextDirect = now + s.timing.report + knockShare*s.airtime(max(s.ShardsFor(len(payload)), 1)*len(to)); len(payload) > 0 {
-		s.launch(&pace.Job{Stripe: s.Cut(frame.Live, payload, 0), To: to}, nil, func() {})
+		s.paced.Enqueue(&pace.Job{Stripe: s.Cut(frame.Live, payload, 0), To: to, Sent: func(policy.Span, int) {}})
 	}
 }

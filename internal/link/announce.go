@@ -27,14 +27,14 @@ type announcing struct {
 }
 
 // stretch is how many periods the link takes to afford some bytes of reports.
-func (s *sender) stretch(bytes int, period time.Duration) int {
+func (s *liveLane) stretch(bytes int, period time.Duration) int {
 	needs := pace.Transmission(bytes*reportShare, float64(max(s.current.rate, leastReportRate))/8)
 	return min(int(needs/period)+1, maxStretch)
 }
 
 // relayStretch is the stretch of other outposts' reports. It is 1 while one is being restored, which
 // takes several rounds of them.
-func (s *sender) relayStretch() int {
+func (s *liveLane) relayStretch() int {
 	bytes := 0
 	for _, r := range s.announcer.reports {
 		if r != nil && r.recovering {
@@ -49,7 +49,7 @@ func (s *sender) relayStretch() int {
 // appendAnnouncements adds watermarks and reports to a payload. They go often on the two quickest
 // paths to the far end, and occasionally on every link, so that they arrive even when beliefs
 // about the links are wrong.
-func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
+func (s *liveLane) appendAnnouncements(payload []byte, now time.Duration) []byte {
 	// These are the least roles for which watermarks and reports go.
 	watermarks, reports, stretch := standby, quickest+1, s.relayStretch()
 	if s.crowded(now) { // a watermark is of no use without its entries
@@ -93,7 +93,7 @@ func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
 }
 
 // ownReportPeriod is short on a short link, where the far end repairs a gap as soon as a report shows it.
-func (s *sender) ownReportPeriod(r *report) time.Duration {
+func (s *liveLane) ownReportPeriod(r *report) time.Duration {
 	if s.long() {
 		return s.timing.round
 	}
@@ -101,12 +101,12 @@ func (s *sender) ownReportPeriod(r *report) time.Duration {
 }
 
 // ownReportDue waits for a fresh report on a short link, unless that has taken a round.
-func (s *sender) ownReportDue(r *report, now time.Duration) bool {
+func (s *liveLane) ownReportDue(r *report, now time.Duration) bool {
 	return now >= s.nextOwn && (s.long() || r.made == now || now >= s.nextOwn+s.timing.round-s.timing.report)
 }
 
 // appendReport adds a report, and the records that complete it.
-func (s *sender) appendReport(payload []byte, r *report, now time.Duration) []byte {
+func (s *channel) appendReport(payload []byte, r *report, now time.Duration) []byte {
 	payload = r.append(append(payload, tagReport), now)
 	if payload = r.appendContactsVersion(payload); r.measured {
 		payload = r.appendMeasurements(payload)

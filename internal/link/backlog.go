@@ -1,113 +1,160 @@
 package link
 
 import (
+	"cmp"
+	"errors"
+	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/link/pace"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
 )
 
-// backlogLane is one link's state for sending what the far end lacks. Whole runs of blocks go as
-// groups (groups.go), and the rest as stripes (plan.go) until it is overdue (overdue.go).
-type backlogLane struct {
-	job        *int // identifies the work on the build loop, if there is any
-	planDue    bool
-	stripes    []*buildJob   // planned, and not yet built
-	fullStripe bool          // the last stripe had no room for all that was waiting
-	nextPlan   time.Duration // on a short link
-	nextSpare  time.Duration
-	restTill   time.Duration
-	// batch is the entries, by stream, that may go as stripes while the link is starved. batching is the next.
-	batch, batching []spans.Set
-	nextBatch       time.Duration
+// backlog is the groups that a link's far end lacks, in the order in which they should finish.
+type backlog struct {
+	groups    []*sentGroup
+	grid      group.Grid
+	shardSize int
+	labels    []byte // that end each group
+	// entries and bytes are running sums over the groups that were read last.
+	entries, bytes float64
+	// These sums of shards are as of the last count. bulk leaves out the fresh groups, and unsent what is expected to arrive.
+	lacking, bulk, unsent int
+	// swamped means that a group was sent all that it lacked, and got under half.
+	swamped bool
+	view    []*policy.Group
 }
 
-// busy reports whether a backlog is filling the link.
-func (s *sender) busy() bool {
-	return s.fullStripe || s.paced.Runs.Load() > 0
+type sentGroup struct {
+	policy.Group
+	cell   group.Cell
+	layout *group.Layout // nil until the group has been read. Lacks is then an estimate
+	next   int           // the position after the last shard that was made
+	lap    int           // policy.Restarts when it was last sent
+	order  order
+	head   bool // it was among the oldest while the link was silent
+	taken  bool // this link has sent some of it, and so will see it through
 }
 
-// prompt reports whether the link repairs gaps at once, and not at the next round. That pays where
-// a repair takes only seconds. A recovering outpost doesn't hurry, so that the report with its
-// ballot goes ahead of the entries from its backup.
-func (s *sender) prompt() bool { return s.belief.lit && !s.long() && !s.incarnations.Recovering }
-
-// feedBacklog starts building the next stripe or run of shards, if the pacer will soon need one.
-func (s *sender) feedBacklog(now time.Duration, round bool) {
-	s.planDue = s.planDue || round
-	if s.prompt() && now >= s.nextPlan {
-		s.planDue, s.restTill, s.nextPlan = true, 0, now+s.timing.replan-s.timing.tick/2
-	}
-	if s.state == resting || s.job != nil || now < s.restTill {
-		return
-	}
-	// The queue must last until the next tick, which may come late.
-	if s.planDue && len(s.stripes) == 0 && s.airtime(int(s.paced.Waiting.Load())) <= 3*s.timing.tick {
-		s.planDue, s.fullStripe = false, false
-		s.plan(now)
-	}
-	if len(s.stripes) > 0 {
-		s.buildStripe(s.stripes[0])
-		s.stripes = s.stripes[1:]
-		return
-	}
-	s.feedGroups(now)
+// begun reports whether the far end has any of the group, or is expected to.
+func (g *sentGroup) begun(dark policy.Outages) bool {
+	return g.partlyKept() || g.layout != nil && g.Counted(dark) > 0
 }
 
-// build runs work on the build loop, and then its result on the control loop, unless the lane has
-// been reset meanwhile.
-func (s *sender) build(work func() (then func())) {
-	job := new(int)
-	s.job = job
-	s.building.Post(func() {
-		then := work()
-		s.control.Post(func() {
-			if s.job == job {
-				s.job = nil
-				then()
-				s.feedBacklog(s.now(), false)
-			}
-		})
-	})
+// partlyKept reports whether a report has shown any of the group.
+func (g *sentGroup) partlyKept() bool { return g.layout != nil && g.Lacks < g.layout.Shards }
+
+func (b *backlog) bytesPerEntry() float64 {
+	const typical = 5
+	return cmp.Or(b.bytes/max(b.entries, 1), typical)
 }
 
-func (s *sender) buildStripe(job *buildJob) {
-	s.build(func() func() {
-		b := job.build()
-		return func() {
-			if b.err != nil {
-				s.damaged(b.err)
-			}
-			if b.stripe == nil {
-				return
-			}
-			if b.full { // what is left of it comes before any later job
-				s.fullStripe, s.planDue, s.stripes = true, true, nil
-			}
-			s.use.observe(b.count(), len(b.stripe.Data))
-			s.launch(b.stripe, &flight{kind: job.kind, entries: b.entries, expected: job.loss.Rate}, s.backlogLeft)
-			s.restIfDark(b.stripe)
+// loosen takes out the groups that need not stay, so that their entries can join into larger ones.
+func (b *backlog) loosen(stays func(*sentGroup) bool) map[group.Cell]*sentGroup {
+	loose := map[group.Cell]*sentGroup{}
+	b.drop(func(g *sentGroup) bool {
+		if stays(g) {
+			return false
 		}
+		loose[g.cell] = g
+		return true
 	})
+	return loose
 }
 
-// backlogLeft runs when a stripe or a run of shards has left.
-func (s *sender) backlogLeft() {
-	if s.leading && s.live.started {
-		s.feedBacklog(s.now(), false)
+// cut makes groups of up to some blocks for the wanted entries, by stream, that are among others and in no group yet.
+func (b *backlog) cut(wanted, among []spans.Set, blocks int, loose map[group.Cell]*sentGroup) {
+	grouped, grid := make([]spans.Set, len(wanted)), group.Grid{Most: blocks, Oversize: b.grid.Oversize}
+	for _, g := range b.groups {
+		grouped[g.cell.Stream] = spans.Gather(grouped[g.cell.Stream], g.cell.Entries())
+	}
+	for stream, entries := range wanted {
+		for _, cell := range grid.Cut(entry.Outpost(stream), entries.Within(among[stream]).Minus(spans.Of(grouped[stream]...))) {
+			g := loose[cell]
+			if g == nil {
+				g = &sentGroup{cell: cell}
+			}
+			if g.layout == nil {
+				g.Lacks = min(int(b.bytesPerEntry()*float64(cell.Size()))/b.shardSize+1, group.MaxShards)
+			}
+			b.groups = append(b.groups, g)
+		}
 	}
 }
 
-// restIfDark slows a dark short link to a full stripe in each flood. Its return is known within
-// seconds, so repeating the backlog often gains little.
-func (s *sender) restIfDark(sent *pace.Job) {
-	if !s.belief.lit && !s.long() {
-		s.restTill = s.now() + s.timing.flood*time.Duration(sent.Shards())/maxStripeShards
+func (b *backlog) drop(unwanted func(*sentGroup) bool) {
+	b.groups = slices.DeleteFunc(b.groups, unwanted)
+}
+
+// dropUnread forgets a group that could not be read, so that its entries are cut afresh. It returns the error unless that will mend it.
+func (b *backlog) dropUnread(g *sentGroup, err error) error {
+	switch b.drop(func(other *sentGroup) bool { return other == g }); {
+	case errors.Is(err, group.ErrOversize):
+		if b.grid.Oversize == nil {
+			b.grid.Oversize = map[group.Cell]bool{}
+		}
+		b.grid.Oversize[g.cell] = true
+	case !errors.Is(err, group.ErrChanged):
+		return err
+	}
+	return nil
+}
+
+// surveyed gives a group its name and size, and what the far end lacks of it.
+func (b *backlog) surveyed(g *sentGroup, layout *group.Layout, lacks int) {
+	if g.layout, g.Lacks = layout, lacks; !g.Fresh || b.bulk == 0 { // the many small copies would outweigh a backlog
+		const keep = 0.9
+		b.entries, b.bytes = keep*b.entries+float64(g.cell.Size()), keep*b.bytes+float64(layout.Bytes())
 	}
 }
 
-// backlogSent is the bytes that both carriers of the backlog have put on the wire.
-func backlogSent(o *pace.Link) uint64 {
-	return o.Sent[frame.Backlog].Load() + o.Sent[frame.Group].Load()
+// land gives the groups what a report says of the shards that left before some time. If it may also show later
+// ones, which would then count twice, it is not used for the groups that have any.
+func (b *backlog) land(far *report, landed time.Duration, exact bool, dark policy.Outages) {
+	lacks := far.kept.byHash()
+	for _, g := range b.groups {
+		underWay := slices.ContainsFunc(g.Flights, func(f *policy.Flight) bool { return f.End >= landed })
+		switch {
+		case g.layout == nil:
+		case far.held[g.cell.Stream].Covers(g.cell.Entries()) || lacks(g.layout.Name) == 0:
+			g.Report(0, landed)
+		case exact || !underWay:
+			b.swamped = b.swamped || !underWay && g.Counted(dark) >= float64(g.Lacks) && lacks(g.layout.Name) > g.Lacks/2
+			g.Report(lacks(g.layout.Name), landed)
+		}
+	}
+}
+
+// count renews the sums, given the share of shards that arrives while the link is lit.
+func (b *backlog) count(arrives float64, dark policy.Outages) {
+	b.lacking, b.bulk, b.unsent = 0, 0, 0
+	for _, g := range b.groups {
+		if b.lacking += g.Lacks; !g.Fresh {
+			b.bulk += g.Lacks
+		}
+		b.unsent += max(g.Lacks-int(arrives*g.Counted(dark)), 0)
+	}
+}
+
+// underWay estimates how many of some entries, by stream, have arrived in groups or will.
+func (b *backlog) underWay(of []spans.Set, arrives float64, dark policy.Outages) (entries uint64) {
+	for _, g := range b.groups {
+		if count := of[g.cell.Stream].CountIn(g.cell.Entries()); g.layout != nil && count > 0 {
+			short := max(float64(g.Lacks)-arrives*g.Counted(dark), 0)
+			entries += uint64((1 - short/float64(g.layout.Shards)) * float64(count))
+		}
+	}
+	return entries
+}
+
+// forPolicy is valid until the next call.
+func (b *backlog) forPolicy() []*policy.Group {
+	clear(b.view)
+	b.view = b.view[:0]
+	for _, g := range b.groups {
+		b.view = append(b.view, &g.Group)
+	}
+	return b.view
 }

@@ -80,7 +80,7 @@ func (r *report) readMeasurements(in *wire.Reader) {
 }
 
 // sendBeacon hands the pacer a beacon, once a round.
-func (s *sender) sendBeacon(now time.Duration) {
+func (s *channel) sendBeacon(now time.Duration) {
 	b := beacon{clock: s.Clock(), pace: s.pace}
 	if now < s.nextBeacon || b.clock == 0 {
 		return
@@ -97,7 +97,7 @@ func (s *sender) sendBeacon(now time.Duration) {
 // it made a report. The report says so by our own clock, so this depends neither on the link's delay
 // nor on the far end's clock. A far end that hears nothing can't know whether the delay has
 // changed, so then it is left to what we know of the delay.
-func (s *sender) arrivedBy(far *report, now time.Duration) time.Duration {
+func (s *channel) arrivedBy(far *report, now time.Duration) time.Duration {
 	h, _ := far.inboundState(s.Home)
 	if clock := s.Clock(); h.lit && h.seen > 0 && h.seen <= clock {
 		return now - clock.Sub(h.seen)

@@ -26,12 +26,12 @@ type rotation struct {
 }
 
 // appendChunks adds the chunks that are due to a live payload.
-func (s *sender) appendChunks(payload []byte, now time.Duration) []byte {
+func (s *liveLane) appendChunks(payload []byte, now time.Duration) []byte {
 	return s.appendAdviceChunks(s.appendContactsChunks(payload, now), now)
 }
 
 // rotate adds those of count chunks that are due. Chunks that join the list's end belong to the last round.
-func (s *sender) rotate(r *rotation, shares chunkShares, count int, appendChunk func(dst []byte, index int) []byte, payload []byte, now time.Duration) []byte {
+func (s *liveLane) rotate(r *rotation, shares chunkShares, count int, appendChunk func(dst []byte, index int) []byte, payload []byte, now time.Duration) []byte {
 	// The allowance builds up between stripes, but only for as long as they can be apart.
 	r.due = max(r.due, now-busyTicks*s.timing.tick)
 	for sent := 0; count > 0 && r.due <= now && sent < maxStripeChunks+shares.extra; sent++ {

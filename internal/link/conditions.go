@@ -57,4 +57,4 @@ func (l *Links) knownNetwork(now time.Duration) *network.Network {
 }
 
 // delay is the link's light time, as well as it is known.
-func (s *sender) delay() time.Duration { return s.current.delay }
+func (s *channel) delay() time.Duration { return s.current.delay }

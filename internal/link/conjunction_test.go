@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,9 @@ import (
 type conjunction struct {
 	// shrink divides the long links' light times and rates, and so the backlog
 	// by its square, to make a test quick.
-	shrink      float64
+	shrink float64
+	// thin divides only the rates, the load and the backlog, and leaves out the links that don't come back.
+	thin        float64
 	payments    float64 // at full size
 	outOfMars   bool    // the large backlog is Mars's own
 	loss, burst float64
@@ -48,8 +51,8 @@ type outcome struct {
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("%.1f min, %.3f times the floor of %.1f, %.0f%% in order, %.2f B an entry, %.3f times the coded bytes, live p99 %v on %.1f%% of the bytes",
-		o.took.Minutes(), o.overFloor(), o.trueFloor.Minutes(), 100*o.inOrder, o.wireBytes, o.overCoded, o.live, o.livePercent)
+	return fmt.Sprintf("%.1f min, %.3f times the floor of %.1f, %.0f%% in order, still for %.0f min, %.2f B an entry, %.3f times the coded bytes, live p99 %v on %.1f%% of the bytes",
+		o.took.Minutes(), o.overFloor(), o.trueFloor.Minutes(), 100*o.inOrder, o.standstill.Minutes(), o.wireBytes, o.overCoded, o.live, o.livePercent)
 }
 
 func (o outcome) overFloor() float64 { return float64(o.took) / float64(o.trueFloor) }
@@ -76,11 +79,15 @@ func shrunk(shrink, loss, burst float64) *network.Network {
 }
 
 func (c conjunction) run(t testing.TB) outcome {
-	net := shrunk(c.shrink, c.loss, c.burst)
+	net, thin := shrunk(c.shrink, c.loss, c.burst), cmp.Or(c.thin, 1)
 	for i := range net.Links {
 		if l := &net.Links[i]; isLong(*l) {
-			l.Rate = cmp.Or(c.rate, l.Rate)
+			l.Rate = int64(float64(cmp.Or(c.rate, l.Rate)) / thin)
 		}
+	}
+	if c.thin > 0 {
+		c.options = Options{GroupBlocks: int(256 / min(thin, 4)), Intake: Options{}.withDefaults().Intake / thin}
+		net.Links = slices.DeleteFunc(net.Links, func(l network.Link) bool { return l.From+l.To == mars+ceres && !slices.Contains(c.returning, ceres) })
 	}
 	if c.file != nil {
 		c.file(net)
@@ -89,7 +96,10 @@ func (c conjunction) run(t testing.TB) outcome {
 	if c.atStart != nil {
 		c.atStart(w)
 	}
-	w.rate = peakRate / c.shrink
+	w.rate = peakRate / c.shrink / thin
+	for _, o := range w.outposts {
+		o.holdings.Status = o.holdings.Status[:len(o.holdings.Status)/int(thin)]
+	}
 	light := net.LightTime(earth1, mars)
 	stage := scale(light, cmp.Or(c.lightTimes, 3))
 	w.run(stage)
@@ -99,7 +109,7 @@ func (c conjunction) run(t testing.TB) outcome {
 		c.inBlackout(w)
 	}
 
-	payments := cmp.Or(c.payments, fullConjunction) / c.shrink / c.shrink
+	payments := cmp.Or(c.payments, fullConjunction) / c.shrink / c.shrink / thin
 	busy, inner := network.LinkID{From: earth1, To: mars}, []entry.Outpost{earth1, earth2, luna, ceres}
 	if c.outOfMars {
 		busy = network.LinkID{From: mars, To: earth1}

@@ -57,7 +57,7 @@ type contactsCopy struct {
 }
 
 // appendContactsChunks adds the chunks that are due to a live payload, if the far end lacks our plan.
-func (s *sender) appendContactsChunks(payload []byte, now time.Duration) []byte {
+func (s *liveLane) appendContactsChunks(payload []byte, now time.Duration) []byte {
 	plan, c := s.committedContacts, &s.contactsCopy
 	if plan == nil || s.far() == nil || !plan.Version().After(s.far().contacts) {
 		return payload

@@ -2,11 +2,14 @@ package link
 
 import (
 	"bytes"
+	"slices"
+	"sort"
 	"time"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
 )
 
@@ -48,7 +51,7 @@ func (l *Links) Cursor() []byte {
 }
 
 func (l *Links) publishCursor() {
-	if !l.live.started {
+	if !l.source.started {
 		return
 	}
 	c := &cursor{live: l.aged[l.Home].Prefix()}
@@ -59,31 +62,22 @@ func (l *Links) publishCursor() {
 }
 
 func (s *sender) cursor() linkCursor {
-	c := linkCursor{to: s.link.To, memory: s.remember(), groups: s.rememberGroups()}
+	c := linkCursor{to: s.link.To, memory: s.remember(), groups: s.repair.remember()}
 	if far := s.far(); far != nil {
 		c.far = &report{from: far.from, rank: far.rank, seq: far.seq, made: far.made, recovering: far.recovering}
 		for _, held := range far.held {
 			c.far.held = append(c.far.held, held[:min(len(held), maxCursorRanges)])
 		}
 	}
-	for _, f := range s.flights {
-		if !s.long() || f.kind != backlogCopy || f.End == pending {
-			continue
+	left := slices.DeleteFunc(slices.Clone(s.live.flights), func(f *flight) bool { return !s.long() || f.End == pending })
+	for len(left) > 0 && len(c.flights) < 8*cursorSteps {
+		n := max(sort.Search(len(left), func(i int) bool { return left[i].End-left[0].End > s.delay()/cursorSteps }), 1)
+		step := left[:n]
+		merged := flight{Span: policy.Span{Start: step[0].Start, End: step[n-1].End}}
+		for stream := range entry.Outpost(len(s.in)) {
+			merged.entries = append(merged.entries, step.entries(stream).Coarsen(maxCursorRanges))
 		}
-		if n := len(c.flights); n == 0 || f.End-c.flights[n-1].Start > s.delay()/cursorSteps {
-			c.flights = append(c.flights, flight{Span: f.Span, entries: make([]spans.Set, len(s.in))})
-		}
-		merged := &c.flights[len(c.flights)-1]
-		merged.End = max(merged.End, f.End)
-		for stream, sent := range f.entries {
-			merged.entries[stream] = merged.entries[stream].With(sent...)
-		}
-	}
-	c.flights = c.flights[max(len(c.flights)-8*cursorSteps, 0):]
-	for _, f := range c.flights {
-		for stream, sent := range f.entries {
-			f.entries[stream] = sent.Coarsen(maxCursorRanges)
-		}
+		c.flights, left = append(c.flights, merged), left[n:]
 	}
 	return c
 }
@@ -118,7 +112,7 @@ func readCursor(data []byte, outposts int, written time.Duration) (*cursor, erro
 			link.far = readReport(r, outposts, written)
 		}
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-			f := flight{kind: backlogCopy}
+			var f flight
 			f.End = written - readAge(r)
 			f.Start, f.entries = f.End-readAge(r), readSets(r, outposts)
 			link.flights = append(link.flights, f)
@@ -152,7 +146,7 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 	}
 	count := h.Streams.Count(l.Home)
 	ownSent := max(c.live, l.openings[l.Home].Prefix())
-	l.live = liveSource{started: true, floodedUpTo: min(ownSent, count), count: count, flooded: make([]spans.Set, len(l.in))}
+	l.source = liveSource{started: true, floodedUpTo: min(ownSent, count), count: count, flooded: make([]spans.Set, len(l.in))}
 	for _, s := range l.out {
 		for _, link := range c.links {
 			if link.to != s.link.To {
@@ -162,11 +156,10 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 				l.inbox.addStatus(link.far.asPeerStatus())
 			}
 			s.recall(link.memory, now)
-			s.recallGroups(link.groups, h)
+			s.repair.backlog.groups, s.repair.backlog.labels = link.groups, h.Incarnations.appendLabels(nil, len(l.in))
 			for i := range link.flights {
-				s.flights = append(s.flights, &link.flights[i])
+				s.live.flights.add(&link.flights[i])
 			}
 		}
-		s.planDue = true
 	}
 }

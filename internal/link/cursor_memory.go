@@ -19,7 +19,7 @@ type linkMemory struct {
 	skewSeen bool
 }
 
-func (s *sender) remember() linkMemory {
+func (s *channel) remember() linkMemory {
 	m := linkMemory{learned: *s.learnedOf(s.link.ID())}
 	if in := s.in[s.link.To]; in != nil {
 		in.mu.Lock()
@@ -29,7 +29,7 @@ func (s *sender) remember() linkMemory {
 	return m
 }
 
-func (s *sender) recall(m linkMemory, now time.Duration) {
+func (s *channel) recall(m linkMemory, now time.Duration) {
 	s.learnFrom(s.link, m.asMeasurement(now), now)
 	if in := s.in[s.link.To]; in != nil {
 		in.mu.Lock()
@@ -54,19 +54,18 @@ func readLinkMemory(r *wire.Reader, written time.Duration) linkMemory {
 	return linkMemory{learned: k, skew: time.Duration(r.Int()), skewSeen: r.Bool()}
 }
 
-// rememberGroups copies what a cursor keeps of the groups that have been sent on a long link: their
-// names, their next positions and their flights. Any link's partial groups are kept, since another leader might cut others.
-func (s *sender) rememberGroups() (groups []*sentGroup) {
-	doubts := s.doubts()
-	for _, g := range s.groups {
-		if !s.long() && !g.cell.Partial() || g.next == 0 || len(groups) == kept.MaxGroups {
+// remember copies what a cursor keeps of the groups that have been sent on a long link: their names, their next positions
+// and their flights. Any link's partial groups are kept, since another leader might cut others, but not the many that only copy stripes.
+func (r *repairLane) remember() (groups []*sentGroup) {
+	for _, g := range r.backlog.groups {
+		if !r.long() && !g.cell.Partial() || g.Fresh && !g.partlyKept() || g.next == 0 || len(groups) == kept.MaxGroups {
 			continue
 		}
 		c := &sentGroup{layout: g.layout, next: g.next}
 		for _, f := range g.Flights {
 			switch n := len(c.Flights); {
-			case f.End == pending || f.Counted(doubts) == 0:
-			case n > 0 && f.End-c.Flights[n-1].Start <= s.delay()/cursorSteps:
+			case f.End == pending || r.outlook.Dark.Lit(f.Span) == 0:
+			case n > 0 && f.End-c.Flights[n-1].Start <= r.delay()/cursorSteps:
 				last := c.Flights[n-1]
 				last.Shards, last.End = last.Shards+f.Shards, max(last.End, f.End)
 			default:
@@ -76,17 +75,6 @@ func (s *sender) rememberGroups() (groups []*sentGroup) {
 		groups = append(groups, c)
 	}
 	return groups
-}
-
-// recallGroups takes over the last leader's groups. Any whose bytes differ here is found out when it
-// is first read.
-func (s *sender) recallGroups(groups []*sentGroup, h *Holdings) {
-	s.groupLabels = h.Incarnations.appendLabels(nil, len(s.in))
-	for _, old := range groups {
-		g := s.newGroup(old.layout.Cell)
-		g.layout, g.next, g.Lacks, g.Flights = old.layout, old.next, old.layout.Shards, old.Flights
-		s.groups = append(s.groups, g)
-	}
 }
 
 // appendGroups gives times in whole seconds, since a conjunction has hundreds of groups.
@@ -101,6 +89,7 @@ func appendGroups(dst []byte, groups []*sentGroup, now time.Duration) []byte {
 	return dst
 }
 
+// readGroups trusts the names. A group whose bytes differ here is found out when it is first read.
 func readGroups(r *wire.Reader, outposts int, written time.Duration) (groups []*sentGroup) {
 	seconds := func() time.Duration { return time.Duration(r.Below(uint64(maxAge/time.Second))) * time.Second }
 	for range r.Below(kept.MaxGroups + 1) {
@@ -110,7 +99,7 @@ func readGroups(r *wire.Reader, outposts int, written time.Duration) (groups []*
 			return nil
 		}
 		r.Rest = rest
-		g := &sentGroup{layout: &group.Layout{Name: name}, next: int(r.Below(erasure.Positions + 1))}
+		g := &sentGroup{Group: policy.Group{Lacks: name.Shards}, cell: name.Cell, layout: &group.Layout{Name: name}, next: int(r.Below(erasure.Positions + 1))}
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 			f := &policy.Flight{Shards: int(r.Below(math.MaxInt32))}
 			f.End = written - seconds()

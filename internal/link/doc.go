@@ -14,15 +14,13 @@
 // parity sized to the link's measured loss. The receiver rebuilds lost datagrams from the parity
 // (packages stripes and erasure).
 //
-// The bulk of a backlog goes in groups instead, of which every shard that arrives counts (R18). So does
-// anything that stripes have not delivered in a round trip (overdue.go).
-// Package group cuts and codes them, package policy chooses which to send (groups.go, order.go), and package
-// kept stores them at the far end (keeper.go). What is lost of a stripe shows as a gap in a report, and
-// is sent again (plan.go). state.go says how far a sender trusts its link.
+// A stripe is sent once, by the live lane (live.go), which floods new entries along the quickest paths (routes.go).
 //
-// Two lanes share each link. The live lane floods new entries once (live.go), along the quickest
-// paths (routes.go). The backlog lane sends whatever the far end has not reported and is not in
-// flight, and never gives up (backlog.go). Package pace shares the rate between them, package frame
+// Everything else goes in groups, of which every shard that arrives counts (R18): a backlog, what stripes have lost, and
+// copies in case they have. The repair lane (repair.go) sends them, and never gives up. Package group cuts and codes them, package
+// policy chooses which to send, and package kept stores them at the far end (keeper.go). state.go says how far a sender trusts its link.
+//
+// Package pace shares each link's rate between the two lanes, package frame
 // encrypts the datagrams, aim.go chooses the address at the far outpost that each goes to and moves on from a dead one, and package
 // udp carries and copies them.
 //

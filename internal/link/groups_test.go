@@ -88,7 +88,7 @@ func TestAnyLinkDeliversNearItsFloor(t *testing.T) {
 			took, floor := w.deliver(40 * time.Minute / time.Duration(min(slower, 4)))
 			t.Logf("seed %d, %vx, %v away, 1/%d of the rate, loss %v, outages %v, %d contacts: %v where the floor is %v", seed, speed, delay, slower, loss, outages, len(plan), took, floor)
 			limit := scale(floor, multiple) + 2*delay
-			withinLimit(t, took <= limit, "want at most %v", limit)
+			withinLimit(t, took, limit)
 		})
 	}
 }
@@ -178,11 +178,11 @@ func TestGroupsEndWhenARestoreTakesTheirEntriesAway(t *testing.T) {
 	w.grow(earth1, 2e6)
 	o := w.outposts[earth1]
 	s := o.leader.out[0]
-	w.until(5*time.Minute, func() bool { return s.lastReason == policy.Extra })
+	w.until(5*time.Minute, func() bool { return s.repair.lastReason == policy.Extra })
 	o.holdings.Streams = make(fakeStreams, 2)
 	w.run(time.Minute) // the world fails the test if what is no longer held is asked for
-	if len(s.groups) > 0 {
-		t.Errorf("%d groups go on", len(s.groups))
+	if len(s.repair.backlog.groups) > 0 {
+		t.Errorf("%d groups go on", len(s.repair.backlog.groups))
 	}
 }
 
@@ -323,8 +323,8 @@ func TestWhatWaitedThroughABlackoutIsSentOldestFirst(t *testing.T) {
 	w.run(delay + 30*time.Second)
 	s := w.outposts[earth1].leader.out[0]
 	w.until(delay, func() bool { return s.state != silent })
-	if newest := slices.MaxFunc(s.groups, func(a, b *sentGroup) int { return cmp.Compare(a.cell.Middle, b.cell.Middle) }); newest.Urgent {
-		t.Errorf("the newest of %d groups goes ahead of the oldest, though it has no live entries", len(s.groups))
+	if newest := slices.MaxFunc(s.repair.backlog.groups, func(a, b *sentGroup) int { return cmp.Compare(a.cell.Middle, b.cell.Middle) }); newest.Urgent {
+		t.Errorf("the newest of %d groups goes ahead of the oldest, though it has no live entries", len(s.repair.backlog.groups))
 	}
 }
 
@@ -339,7 +339,7 @@ func TestTheNewestEntriesStayInSmallGroupsWhileALinkSeemsDark(t *testing.T) {
 	s := w.outposts[earth1].leader.out[0]
 	for end := w.now() + 10*delay; w.now() < end; w.run(5 * time.Second) {
 		older := w.outposts[earth1].streams().Count(earth1) - entry.Number(w.rate*delay.Seconds())
-		for _, g := range s.groups {
+		for _, g := range s.repair.backlog.groups {
 			if g.cell.Entries().Last > older && g.cell.Blocks() > 8 {
 				t.Fatalf("at %v, entries of the last light time are in a group of %d blocks", w.now(), g.cell.Blocks())
 			}

@@ -23,7 +23,7 @@ func TestFullHealthy(t *testing.T) {
 						}.audit()
 						a := settle(c.run(t))
 						if t.Log(t.Name(), a); len(returning) == 1 && payments == fullConjunction {
-							withinLimit(t, a.taken <= scale(a.took, 1.01), "entries waited behind a gap until the link was done")
+							withinLimit(t, a.taken, scale(a.took, 1.01)) // or else entries waited behind a gap until the link was done
 						}
 					})
 				}

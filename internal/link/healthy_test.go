@@ -31,8 +31,8 @@ type account struct {
 }
 
 func (a account) String() string {
-	return fmt.Sprintf("%v; taken in after %.1f min; the link's minutes: groups %.2f, stripes %.2f, live %.2f, beacons and calls %.2f, idle %.2f",
-		a.outcome, a.taken.Minutes(), a.lanes[frame.Group].Minutes(), a.lanes[frame.Backlog].Minutes(), a.lanes[frame.Live].Minutes(),
+	return fmt.Sprintf("%v; taken in after %.1f min; the link's minutes: groups %.2f, live %.2f, beacons and calls %.2f, idle %.2f",
+		a.outcome, a.taken.Minutes(), a.lanes[frame.Group].Minutes(), a.lanes[frame.Live].Minutes(),
 		(a.lanes[frame.Beacon] + a.lanes[frame.Call]).Minutes(), a.idle.Minutes())
 }
 
@@ -100,7 +100,7 @@ func TestTwoLinksTakeAlternateGroupsOnceTheyKnowOfEachOther(t *testing.T) {
 	// first says whether a link to Mars puts any even and any odd group first, among earth-1's newer ones.
 	first := func(o *outpost) (parities [2]bool) {
 		s := o.leader.out[slices.IndexFunc(o.leader.out, func(s *sender) bool { return s.link.To == mars })]
-		for _, g := range s.groups {
+		for _, g := range s.repair.backlog.groups {
 			if n := int(block.Of(g.cell.Entries().First)) / c.options.GroupBlocks; g.cell.Stream == earth1 && n >= 40 && n < 70 && g.order.pass == 0 {
 				parities[n%2] = true
 			}

@@ -182,7 +182,7 @@ func (b *inbox) sampleDue(s entry.Outpost, now, period time.Duration) bool {
 	return true
 }
 
-// take gives all that waits, but only about maxBytes of pieces. A backlog stripe arrives all at once, so live pieces come first.
+// take gives all that waits, but only about maxBytes of pieces. A group arrives all at once, so live pieces come first.
 func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
 	return b.takeWith(maxBytes, now, frame.Live, frame.Backlog)
 }

@@ -94,20 +94,20 @@ func (l *Links) followIncarnations(h *Holdings) {
 	for _, s := range l.incarnations.follow(h, len(l.in)) {
 		clear(l.announcer.watermarks[2*s:][:2])
 		l.usable = nil
-		if l.live.started {
-			l.live.flooded[s] = nil
+		if l.source.started {
+			l.source.flooded[s] = nil
 		}
 		// The report that tells of the closing must leave ahead of the new incarnation's entries.
 		l.nextReport = 0
 		for _, out := range l.out {
-			out.announcing = announcing{}
-			out.queue = slices.DeleteFunc(out.queue, func(p block.Piece) bool {
+			out.live.announcing, out.repair.timeline = announcing{}, timeline{}
+			out.live.queue = slices.DeleteFunc(out.live.queue, func(p block.Piece) bool {
 				if p.Stream == s {
-					out.queuedBytes -= len(p.Data)
+					out.live.queuedBytes -= len(p.Data)
 				}
 				return p.Stream == s
 			})
-			for _, f := range out.flights {
+			for _, f := range out.live.flights {
 				f.entries[s] = nil
 			}
 		}
@@ -119,7 +119,8 @@ func (l *Links) followIncarnations(h *Holdings) {
 func (l *Links) forgetFlightsTo(o entry.Outpost) {
 	for _, out := range l.out {
 		if out.link.To == o {
-			out.flights, out.groups, out.stripes, out.job = nil, nil, nil, nil
+			out.live.flights = nil
+			out.repair.forget()
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (l *Links) learnedOf(id network.LinkID) *learned {
 // costs nothing, and delivers all that it can the moment that it recovers (journal/groups.md).
 func (s *sender) followConditions(now time.Duration) {
 	s.current = s.conditions(s.link, now)
-	if s.pace = s.drivenRate(now); s.link.Via != "" || s.Network.Speed > 1 {
+	if s.pace = s.drivenRate(s.repair.backlog.bulk, now); s.link.Via != "" || s.Network.Speed > 1 {
 		s.pace = max(min(s.pace, int64(8*emulatedRate/s.Network.Speed/pace.Headroom)), 1)
 	}
 	s.paced.Pace.Store(s.pace)
@@ -86,7 +86,7 @@ func (s *sender) followConditions(now time.Duration) {
 
 // awaitsBeacon reports whether the link has come back, but when it did is not known until a beacon
 // gives its delay. It waits only after a long darkness, and not for long.
-func (s *sender) awaitsBeacon(b belief, now time.Duration) bool {
+func (s *channel) awaitsBeacon(b belief, now time.Duration) bool {
 	in := s.in[s.link.To]
 	if !b.lit || s.belief.lit || in == nil || !s.long() {
 		return false

@@ -59,22 +59,22 @@ type Config struct {
 type Links struct {
 	Config
 	timing timing
-	// The control loop owns the fields below the blank line. Building stripes, repairing them and
-	// pacing datagrams each have a loop of their own, so that none delays the others.
-	control, building, repairing loop.Loop
-	pacer                        *pace.Pacer
-	in                           []*receiver // by the far outpost; nil where there is no link
-	inbox                        *inbox
-	keeper                       *keeper
-	groupBuffer                  []byte // the build loop owns it
-	stopped                      atomic.Bool
-	unpacking                    [frame.Backlog + 1]atomic.Int64 // by lane: the bytes of complete stripes, over all links
-	waitingForwards              atomic.Int32
-	absences                     absences
-	refused                      refusals
-	warnings                     warnings
-	status                       atomic.Pointer[Status]
-	hint                         atomic.Pointer[cursor]
+	// The control loop owns the fields below the blank line. Making shards and
+	// pacing datagrams each have a loop of their own, so that neither delays it.
+	control, building loop.Loop
+	pacer             *pace.Pacer
+	in                []*receiver // by the far outpost; nil where there is no link
+	inbox             *inbox
+	keeper            *keeper
+	groupBuffer       []byte // the build loop owns it
+	stopped           atomic.Bool
+	unpacking         atomic.Int64 // the bytes of complete stripes, over all links
+	waitingForwards   atomic.Int32
+	absences          absences
+	refused           refusals
+	warnings          warnings
+	status            atomic.Pointer[Status]
+	hint              atomic.Pointer[cursor]
 
 	out          []*sender
 	announcer    *announcer
@@ -82,7 +82,7 @@ type Links struct {
 	schedule     schedule // as of the last tick
 	verdicts     verdicts
 	learned      map[network.LinkID]*learned
-	live         liveSource
+	source       liveSource
 	streams      Streams // as of the last call of refreshHeld
 	labels       []byte  // the records that name its incarnations
 	labelled     bool
@@ -112,7 +112,7 @@ func Start(c Config) *Links {
 	n := len(c.Network.Outposts)
 	l := &Links{
 		Config: c, timing: newTiming(c.Network),
-		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"), repairing: c.Runtime.NewLoop("link-repair"),
+		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"),
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
 		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
@@ -160,7 +160,7 @@ func (l *Links) SetLeading(leading bool) {
 		for _, s := range l.out {
 			s.reset()
 		}
-		l.live, l.nextReport = liveSource{}, 0
+		l.source, l.nextReport = liveSource{}, 0
 		l.wake()
 	})
 }

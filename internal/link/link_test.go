@@ -145,7 +145,7 @@ func TestSlowLinkLeavesABacklogToTheQuickerPath(t *testing.T) {
 func TestEachLaneGetsAThird(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, pair(2*time.Minute, 250_000), 1, 1, Options{})
-	w.rate = 30_000 // 50 kB/s from earth-1, on a link of 31
+	w.rate = 5000 // 14 kB/s from earth-1, on a link of 31
 	w.grow(earth1, 5e6)
 	w.run(5 * time.Minute)
 	before := w.outbound(earth1, earth2)
@@ -159,6 +159,29 @@ func TestEachLaneGetsAThird(t *testing.T) {
 	}
 	w.rate = 0
 	w.until(time.Hour, w.caughtUp())
+}
+
+func TestTrafficThatOutrunsALinkArrivesInOrder(t *testing.T) {
+	t.Parallel()
+	const rate, span = 250_000, 10 * time.Minute
+	for _, delay := range []time.Duration{time.Second, 2 * time.Minute} {
+		w := newWorld(t, pair(delay, rate), 1, 1, Options{GroupBlocks: 32})
+		w.rate = 30_000 // 44 kB/s from earth-1, on a link of 31
+		w.run(8 * time.Minute)
+		far := w.outposts[earth2]
+		before := far.streams().Count(earth1)
+		w.run(span)
+		if share := float64(far.streams().Count(earth1)-before) * blockBytes * 8 / rate / span.Seconds(); share < 0.8 {
+			t.Errorf("%v away, what came in order took only %.2f of the link", delay, share)
+		}
+		atMost(t, "the watermark's age", w.now()-time.Duration(far.watermarks[2*int(earth1)].Clock), delay+time.Minute)
+		w.rate = peakRate
+		w.until(time.Hour, w.caughtUp())
+		w.run(2*delay + time.Minute)
+		w.watch()
+		w.run(5 * time.Minute)
+		atMost(t, "p99 once the load has fallen", w.finalityLateness(), 15*time.Second)
+	}
 }
 
 func TestConvergesWheneverPathsExist(t *testing.T) {

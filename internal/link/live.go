@@ -8,14 +8,14 @@ import (
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
+	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
 
 const (
-	// liveRisk is the accepted chance of losing a live stripe. It can exceed backlogRisk because a
-	// link with room sends everything again by the backlog lane two rounds later
-	// (journal/lanes.md).
+	// liveRisk is the accepted chance of losing a live stripe. A link with room sends its entries
+	// again two rounds later (journal/lanes.md).
 	liveRisk = 1e-4
 	// announcementRisk applies to a stripe with only watermarks and reports. It is high because
 	// later stripes repeat them.
@@ -25,7 +25,7 @@ const (
 	// over smoothTicks.
 	smoothTicks = 4
 	// If more than maxBlocksPerTick are new, the live lane skips them and leaves them to the
-	// backlog lane.
+	// repair lane.
 	maxBlocksPerTick = 64
 	// maxLiveShards bounds a live stripe. maxLiveWait and maxLiveBytes bound the queue of pieces
 	// that wait for one.
@@ -35,6 +35,9 @@ const (
 	// While a backlog drains, live stripes are sent busyTicks apart. That delays live entries, but
 	// larger stripes need less parity, which shortens the catch-up (journal/lanes.md).
 	busyTicks = 20
+	// Beside a backlog, live entries that would take over mostLoad of what the link delivers get no stripes, since they
+	// and their parity would not fit the lane's share. Nor do they beyond starvingLoss, where a stripe takes twice the bytes of a group.
+	mostLoad, starvingLoss = 0.55, 0.75
 )
 
 // liveSource tracks which entries the live lanes have been given.
@@ -49,7 +52,7 @@ type liveSource struct {
 
 // floodOwnEntries floods the outpost's new entries.
 func (l *Links) floodOwnEntries(h *Holdings, now time.Duration) {
-	v, count := &l.live, h.Streams.Count(l.Home)
+	v, count := &l.source, h.Streams.Count(l.Home)
 	before := min(v.count, count)
 	v.rate += (float64(count-before) - v.rate) / smoothTicks
 	v.count = count
@@ -76,18 +79,34 @@ func (l *Links) floodOwnEntries(h *Holdings, now time.Duration) {
 // doesn't wait to commit the piece: its home already has, and a gap here must not delay it.
 func (l *Links) flood(p block.Piece) {
 	const maxRanges = 64
-	if !l.live.started || l.routes == nil || l.live.flooded[p.Stream].Covers(p.Range()) {
+	if !l.source.started || l.routes == nil || l.source.flooded[p.Stream].Covers(p.Range()) {
 		return
 	}
-	seen := l.live.flooded[p.Stream].With(p.Range())
-	l.live.flooded[p.Stream] = seen[max(len(seen)-maxRanges, 0):]
+	seen := l.source.flooded[p.Stream].With(p.Range())
+	l.source.flooded[p.Stream] = seen[max(len(seen)-maxRanges, 0):]
 	for _, s := range l.out {
-		s.offerLive(p)
+		s.live.offerLive(p)
 	}
 }
 
-// liveLane is one link's state for sending new entries and announcements.
+// liveLane sends new entries and announcements on one link, each once, in stripes. It belongs to the control loop, and lasts for one leadership.
 type liveLane struct {
+	*channel
+	busy    func() bool // whether a backlog is filling the link
+	retired bool
+	flights flights
+	// load is the share of what the link delivers that live entries need, and share is what stripes take of its rate.
+	load, share float64
+	// offered and cut are the bytes of both since weighedAt.
+	offered, cut int
+	weighedAt    time.Duration
+	// While either is set, entries are left to the repair lane. An overloaded link sends them in order, and a starved one ahead of its backlog.
+	overloaded, starved bool
+	passState
+}
+
+// passState is the part of a live lane that starts afresh with each pass.
+type passState struct {
 	queue       []block.Piece
 	queuedBytes int
 	sending     *pace.Job
@@ -97,8 +116,86 @@ type liveLane struct {
 	adviceRotation adviceCursor
 }
 
-func (s *sender) offerLive(p block.Piece) {
-	if s.state == resting || s.starved() {
+func (s *liveLane) breakOff() {
+	// A receiver gives up on a stripe long before the next pass, so one that is cut short is useless.
+	s.flights.end(func(f *flight) bool { return f.End == pending })
+	s.passState = passState{}
+}
+
+// makeWayFor weighs the load, over about a flood, and decides whether live entries must make way for a backlog.
+func (s *liveLane) makeWayFor(b *backlog) {
+	now, arrives := s.now(), 1-s.loss().Clamp().Rate
+	if span := min(now-s.weighedAt, s.timing.flood); span >= s.timing.round/2 {
+		follow := func(mean *float64, bytes int, rate float64) {
+			*mean += (float64(bytes)/rate - *mean*span.Seconds()) / s.timing.flood.Seconds()
+		}
+		follow(&s.load, s.offered, s.paced.Rate()*arrives)
+		follow(&s.share, s.cut, s.paced.Rate())
+		s.offered, s.cut, s.weighedAt = 0, 0, now
+	}
+	takes := func(shards int) time.Duration { return s.airtime(int(float64(shards) / arrives)) }
+	s.overloaded = s.load > mostLoad && takes(b.unsent) > maxLiveWait
+	s.starved = s.long() && 1-arrives > starvingLoss && takes(b.lacking) > s.delay()/starvedBatches
+}
+
+// inFlight is a stream's entries in the stripes that are counted on, or in the queue for one.
+func (s *liveLane) inFlight(stream entry.Outpost) spans.Set {
+	entries := s.flights.entries(stream)
+	for _, p := range s.queue {
+		if p.Stream == stream {
+			entries = append(entries, p.Range())
+		}
+	}
+	return spans.Of(entries...)
+}
+
+// land ends the flights that the far end's report must show by now, those that came near an outage, and those with too
+// little parity for the loss that has come to light. The repair lane then sends what the far end lacks of them.
+func (s *liveLane) land(now time.Duration) {
+	far, shown, arrives, edge := s.far(), -pending, 1-s.loss().Rate, s.timing.edge-s.timing.report
+	if far != nil {
+		shown = s.arrivedBy(far, now) - far.lag - 2*s.link.Jitter - s.timing.slackOn(s.link)
+	}
+	var dark policy.Outages
+	if len(s.flights) > 0 {
+		dark = s.outlook.Dark.Since(s.flights[0].Start - edge)
+	}
+	s.flights.end(func(f *flight) bool {
+		if f.End >= shown {
+			return f.End != pending && (f.needs > arrives || len(dark) > 0 && dark.Lit(policy.Span{Start: f.Start - edge, End: f.End + edge}) < 1)
+		}
+		for stream, sent := range f.entries {
+			if missing := sent.Minus(far.held[stream]).Size(); missing > 0 && s.long() {
+				s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To), "entries", missing)
+			}
+		}
+		return true
+	})
+}
+
+// launch hands a stripe to the pacer. done runs once it has left or been dropped.
+func (s *liveLane) launch(st *pace.Job, f *flight, done func()) {
+	if f != nil {
+		f.Start, f.End, f.needs = pending, pending, float64(len(st.Data)/st.Size)/float64(st.Shards())
+		s.flights.add(f)
+	}
+	s.sending, st.Sent = st, func(left policy.Span, _ int) {
+		if f != nil {
+			f.Span = left
+		}
+		if s.sending == st && !s.retired {
+			s.sending = nil
+			done()
+		}
+	}
+	if s.cut += st.Shards() * st.Size; !s.busy() {
+		s.widenAim(st)
+	}
+	s.paced.Enqueue(st)
+}
+
+func (s *liveLane) offerLive(p block.Piece) {
+	if s.state == resting {
 		return
 	}
 	switch s.routes.role(s.index, p.Stream) {
@@ -113,6 +210,9 @@ func (s *sender) offerLive(p block.Piece) {
 		}
 	case quickest:
 	}
+	if s.offered += len(p.Data); s.overloaded || s.starved {
+		return
+	}
 	// An overflow drops the whole queue. That leaves a few long gaps, which are cheaper to report
 	// than many short ones.
 	if s.queuedBytes > maxLiveBytes || s.airtime(s.ShardsFor(s.queuedBytes)) > maxLiveWait {
@@ -122,7 +222,7 @@ func (s *sender) offerLive(p block.Piece) {
 }
 
 // flushLive sends the next live stripe, if one is due.
-func (s *sender) flushLive(now time.Duration) {
+func (s *liveLane) flushLive(now time.Duration) {
 	queued := s.ShardsFor(s.queuedBytes)
 	overfull := queued >= maxLiveShards || s.airtime(queued) > maxLiveWait/2
 	if s.sending != nil || now < s.nextFlush && !overfull {
@@ -165,27 +265,23 @@ func (s *sender) flushLive(now time.Duration) {
 	if overfull {
 		st.Gap = 0
 	}
-	if s.starved() { // parity makes even announcements dear, and the backlog must get the rest
+	if s.starved { // parity makes even announcements dear, and the backlog must get the rest
 		const share, mostFloods = 50, 2
 		s.nextFlush = max(s.nextFlush, now+min(share*s.airtime(k+parity), mostFloods*s.timing.flood))
 	} else if !s.long() && s.busy() { // fewer and larger stripes need less of it
 		const share = 8
 		s.nextFlush = max(s.nextFlush, now+min(share*pace.Transmission(parity*(st.Size+frame.Overhead+network.HeaderBytes), s.paced.Rate()), busyTicks*s.timing.tick))
 	}
-	s.sending = st
 	s.launch(st, f, func() {
-		if s.sending == st {
-			s.sending = nil
-			if s.queuedBytes > 0 && s.now() > s.nextFlush+s.timing.tick/2 || overfull {
-				s.flushLive(s.now())
-			}
+		if s.queuedBytes > 0 && s.now() > s.nextFlush+s.timing.tick/2 || overfull {
+			s.flushLive(s.now())
 		}
 	})
 }
 
 // liveParity is how many parity shards k live data shards get. A busy link spreads the stripe over
 // the time spread.
-func (s *sender) liveParity(k int, entries bool, spread time.Duration) int {
+func (s *liveLane) liveParity(k int, entries bool, spread time.Duration) int {
 	loss, risk, limit := s.loss(), liveRisk, 4*k+12
 	switch {
 	case s.busy(): // backlog shards come between live ones, and take most of any burst
@@ -206,11 +302,11 @@ func affordableParity(k int, loss erasure.Loss) int {
 }
 
 // takeLive starts a payload with the queued pieces. The flight is nil if there are none.
-func (s *sender) takeLive() (payload []byte, f *flight) {
+func (s *liveLane) takeLive() (payload []byte, f *flight) {
 	if len(s.queue) == 0 {
 		return nil, nil
 	}
-	f = &flight{kind: liveCopy, entries: make([]spans.Set, len(s.in))}
+	f = &flight{entries: make([]spans.Set, len(s.in))}
 	for len(s.queue) > 0 && s.ShardsFor(len(payload)) < maxLiveShards {
 		p := s.queue[0]
 		s.queue[0] = block.Piece{}

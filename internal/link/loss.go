@@ -9,9 +9,6 @@ import (
 const (
 	// The far end measures afresh after each outage, and has got near the truth after settledShards.
 	settledShards = 1024
-	// A slow link loses nothing until its queue is full, and then gives the far end little to measure. So its reports
-	// understate the loss for up to slowSettling: 3 minutes at a twentieth of 250 kbit/s.
-	slowSettling = 5 * time.Minute
 	// A long link that comes back within lossMemory is expected to lose as much as it did before.
 	lossMemory = 2 * time.Hour
 )
@@ -23,7 +20,7 @@ type pastLoss struct {
 }
 
 // loss is the loss to expect on the link.
-func (s *sender) loss() erasure.Loss {
+func (s *channel) loss() erasure.Loss {
 	loss := s.measuredLoss
 	loss.Rate = max(loss.Rate, s.trialLoss())
 	return loss
@@ -32,10 +29,9 @@ func (s *sender) loss() erasure.Loss {
 // followLoss adopts the link's loss as the far end measures it. After an outage that measure takes a round
 // trip to arrive. Until then the link's past or the network file's figure is used, unless the opposite
 // link is clearly losing more.
-func (s *sender) followLoss(now time.Duration) {
+func (s *channel) followLoss(now time.Duration) {
 	h, at, _ := s.reportedState(s.link)
 	measured := h.lit && s.belief.lit
-	s.unsettled = measured && s.long() && h.lasted < slowSettling
 	if h.lit && s.long() && h.lasted > s.airtime(settledShards) {
 		s.past = pastLoss{h.loss, at + lossMemory}
 	}

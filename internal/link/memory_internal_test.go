@@ -41,7 +41,7 @@ func TestEveryQueueBeforeTheInboxShrinksWhileMemoryIsShort(t *testing.T) {
 			for stripe := range 40 {
 				l.unpack(r, complete(r, stripe, 0))
 			}
-			return int(l.unpacking[frame.Live].Load() >> 20)
+			return int(l.unpacking.Load() >> 20)
 		},
 		"shards that wait for the disk": func(l *Links, _ *receiver) int {
 			k := &keeper{Links: l, wake: func() {}}

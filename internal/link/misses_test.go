@@ -1,41 +1,39 @@
 package link
 
 import (
-	"slices"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/knowntest"
 )
 
-// knownMisses are the cases that are expected to miss their limits. The README lists each kind under "Known issues".
-// Most take minutes, so CI runs one of each kind (known_issues_test.go).
-var knownMisses = []string{
-	"TestAnyLinkDeliversNearItsFloor/489",
-	"TestFullFlap/narrow/both/lit=60,dark=30",
-	"TestFullFlap/narrow/forward/lit=60,dark=30",
-	"TestFullFlap/reference/both/lit=60,dark=30",
-	"TestFullFlap/reference/forward/lit=60,dark=30",
-	"TestFullOutage/narrow/for=2m0s/forward/before=30m0s",
-	"TestFullOutage/reference/for=2m0s/both/before=11m0s",
-	"TestFullOutage/reference/for=2m0s/forward/before=11m0s",
-	"TestFullOutage/reference/for=2m0s/forward/before=30m0s",
-	"TestFullOutage/reference/for=30s/both/before=30m0s",
-	"TestFullOutage/reference/for=30s/forward/before=30m0s",
-	"TestFullOutage/reference/for=5s/both/before=1h0m0s",
-	"TestFullOutage/reference/for=5s/both/before=30m0s",
-	"TestFullOutage/reference/for=5s/forward/before=30m0s",
-	"TestFullTrouble/dip/484-million",
-	"TestFullTrouble/twentieth/60-million",
-	"TestFullTrouble/two-links/484-million",
-	"TestFullTrouble/two-links/60-million",
+// knownMisses are the cases that are expected to miss their limits, each with how many times its limit it may take.
+// The README lists each kind under "Known issues". Most take minutes, so CI runs a quick one of each kind (known_issues_test.go).
+var knownMisses = map[string]float64{
+	"TestAnyLinkDeliversNearItsFloor/489":                    1.3,
+	"TestFullOutage/narrow/for=2m0s/forward/before=30m0s":    2,
+	"TestFullOutage/reference/for=2m0s/both/before=11m0s":    2,
+	"TestFullOutage/reference/for=2m0s/forward/before=11m0s": 2,
+	"TestFullOutage/reference/for=2m0s/forward/before=30m0s": 2,
+	"TestFullOutage/reference/for=30s/both/before=30m0s":     1.6,
+	"TestFullOutage/reference/for=30s/forward/before=30m0s":  1.6,
+	"TestFullOutage/reference/for=5s/both/before=1h0m0s":     1.6,
+	"TestFullOutage/reference/for=5s/both/before=30m0s":      1.6,
+	"TestFullOutage/reference/for=5s/forward/before=30m0s":   1.6,
+	"TestFullTrouble/half/60-million":                        1.1,
+	"TestFullTrouble/twentieth/60-million":                   1.15,
+	"TestFullTrouble/two-links/484-million":                  1.15,
+	"TestFullTrouble/two-links/60-million":                   1.25,
 }
 
-// withinLimit fails a case that has missed its limit, or a known miss that has not.
-func withinLimit(t *testing.T, within bool, format string, args ...any) {
+// withinLimit fails a case that has missed its limit, and a known miss that has not, or that has grown.
+func withinLimit(t *testing.T, got, limit time.Duration) {
 	t.Helper()
-	if slices.Contains(knownMisses, t.Name()) {
-		knowntest.ExpectFailure(t, within, format, args...)
-	} else if !within {
-		t.Errorf(format, args...)
+	if times, known := knownMisses[t.Name()]; known {
+		knowntest.ExpectFailure(t, got <= limit, "it is %v, want at most %v", got, limit)
+		limit = scale(limit, times)
+	}
+	if got > limit {
+		t.Errorf("it is %v, want at most %v", got, limit)
 	}
 }

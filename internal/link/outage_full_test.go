@@ -30,12 +30,12 @@ func TestFullFlap(t *testing.T) {
 					t.Parallel()
 					r := rhythm{lit: minutes[0] * time.Minute, dark: minutes[1] * time.Minute, way: way}
 					took, floor := c.run(t, r.start), r.floor(marsLight, fullSending, c.loss)
-					t.Logf("%.1f min, %.2f times the floor of %.1f", took.Minutes(), float64(took)/float64(floor), floor.Minutes())
+					t.Logf("%s takes %.1f min, %.3f times the floor of %.1f", t.Name(), took.Minutes(), float64(took)/float64(floor), floor.Minutes())
 					limit := scale(floor, 1.3)
 					if way == backwardOnly { // the first outage can't be told from one of both links
 						limit = max(limit, scale(floor, 1.15)+r.dark)
 					}
-					withinLimit(t, took <= limit, "took %v, want at most %v", took, limit)
+					withinLimit(t, took, limit)
 				})
 			}
 		}
@@ -63,8 +63,8 @@ func TestFullOutage(t *testing.T) {
 						t.Run(fmt.Sprintf("for=%v/%v/before=%v", test.lasting, way, before), func(t *testing.T) {
 							t.Parallel()
 							cost := c.run(t, outageAt(plain-marsLight-before, test.lasting, way)) - plain
-							t.Logf("costs %.1f min", cost.Minutes())
-							withinLimit(t, cost <= test.limit, "costs %v, want at most %v", cost, test.limit)
+							t.Logf("%s costs %.1f min", t.Name(), cost.Minutes())
+							withinLimit(t, cost, test.limit)
 						})
 					}
 				}

@@ -85,5 +85,16 @@ func TestAnOutageAtTheEndOfABacklogCostsNoRoundTrip(t *testing.T) {
 func TestAFlappingLinkStaysNearItsFloor(t *testing.T) {
 	t.Parallel()
 	r := rhythm{lit: 4 * time.Minute, dark: 2 * time.Minute, way: bothWays}
-	atMost(t, "catch-up", narrowCatchUp(t, fullSending, r.start), scale(r.floor(marsLight, fullSending, narrowLoss), 1.3))
+	atMost(t, "catch-up", narrowCatchUp(t, fullSending, r.start), scale(r.floor(marsLight, fullSending, narrowLoss), 1.15))
+}
+
+// A round trip is four of these cycles, so a top-up that waits for a report falls into the dark again. The rhythm
+// shows after a round trip and nearly two cycles. An hour is what the alarm "stalled" allows.
+func TestALinkThatFlapsOneWayKeepsFinalityMoving(t *testing.T) {
+	t.Parallel()
+	r := rhythm{lit: 7 * time.Minute, dark: 4 * time.Minute, way: forwardOnly}
+	o := conjunction{shrink: 1, thin: 8, loss: 0.02, lightTimes: 1.3, farOnly: true, during: r.start}.run(t)
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.15))
+	atMost(t, "the longest standstill", o.standstill, time.Hour)
+	atMost(t, "the live p99", o.live, r.dark+10*time.Minute)
 }

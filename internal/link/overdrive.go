@@ -31,10 +31,10 @@ type overdrive struct {
 	driveAt time.Duration
 }
 
-// drivenRate is the bit/s to send at. It is the stated rate, unless that is in doubt.
-func (s *sender) drivenRate(now time.Duration) int64 {
+// drivenRate is the bit/s to send at. It is the stated rate, unless that is in doubt and a backlog of some shards waits.
+func (s *channel) drivenRate(backlog int, now time.Duration) int64 {
 	planned := s.current.rate
-	if next := s.nextDrive(planned, now); next != s.drive {
+	if next := s.nextDrive(planned, backlog, now); next != s.drive {
 		if s.drive, s.driveAt = next, now; next == overruling {
 			s.Log.Warn("a link carries more than its contact plan says, so it is sent the network file's rate", "to", s.Network.Name(s.link.To))
 		}
@@ -49,7 +49,7 @@ func (s *sender) drivenRate(now time.Duration) int64 {
 	}
 }
 
-func (s *sender) nextDrive(planned int64, now time.Duration) drive {
+func (s *channel) nextDrive(planned int64, backlog int, now time.Duration) drive {
 	if s.schedule.contacts == nil {
 		return obeying
 	}
@@ -67,14 +67,14 @@ func (s *sender) nextDrive(planned int64, now time.Duration) drive {
 	} else if s.drive == overruling {
 		return overruling
 	}
-	if atPlanned(s.lacking()) > s.roundTrip() {
+	if atPlanned(backlog) > s.roundTrip() {
 		return trying
 	}
 	return obeying
 }
 
 // trialLoss is what a trial loses if the plan is right.
-func (s *sender) trialLoss() float64 {
+func (s *channel) trialLoss() float64 {
 	if s.drive != trying {
 		return 0
 	}

@@ -34,7 +34,7 @@ func (l *Links) evidence(id network.LinkID, now time.Duration) (belief, bool) {
 
 // missedPass is the end of the opposite link's last pass, if that was dark. A gap is no outage, so
 // all else that left before it waits for a report, however long the gap.
-func (s *sender) missedPass(now time.Duration) (missed policy.Span, ok bool) {
+func (s *channel) missedPass(now time.Duration) (missed policy.Span, ok bool) {
 	back := network.LinkID{From: s.link.To, To: s.Home}
 	dark, ok := s.lastObserved(back, now)
 	over := s.schedule.gap(back, dark.asOf)
@@ -49,31 +49,18 @@ func (s *sender) missedPass(now time.Duration) (missed policy.Span, ok bool) {
 }
 
 // passLeft is how long the link can go on sending before a planned gap.
-func (s *sender) passLeft(now time.Duration) time.Duration {
+func (s *channel) passLeft(now time.Duration) time.Duration {
 	return s.schedule.passEnd(s.link, now) - now
-}
-
-// shardsLeft is the largest backlog stripe that will have left before the pass ends, even if the
-// live lane takes its whole share.
-func (s *sender) shardsLeft(now time.Duration) int {
-	copies := len(*s.paced.To.Load())
-	return int(s.passLeft(now) / (1 + pace.LiveShare) / max(s.airtime(copies), 1))
 }
 
 // sendGapProbe is all that the live lane does in a planned gap. It sends a few bytes, so that the far
 // end can tell if the link is lit after all, and now and then every announcement.
-func (s *sender) sendGapProbe(now time.Duration) {
+func (s *liveLane) sendGapProbe(now time.Duration) {
 	s.nextFlush = now + s.timing.silenceOn(s.link)/probesPerSilence - s.timing.tick/2
 	payload := []byte{tagEnd}
 	if now >= s.nextFlood {
 		payload = append(s.incarnations.appendLabels(s.appendAnnouncements(nil, now), len(s.in)), tagEnd)
 		s.nextFlood = now + gapFloods*s.timing.flood
 	}
-	st := &pace.Job{Stripe: s.Cut(frame.Live, payload, 0)}
-	s.sending = st
-	s.launch(st, nil, func() {
-		if s.sending == st {
-			s.sending = nil
-		}
-	})
+	s.launch(&pace.Job{Stripe: s.Cut(frame.Live, payload, 0)}, nil, func() {})
 }

@@ -163,7 +163,7 @@ func TestWhatLeftBeforeAGapIsNotTakenForLost(t *testing.T) {
 		if s.farHolds(earth1).Prefix() >= sent {
 			t.Fatal("a report already shows the end of the pass")
 		}
-		if known := s.farHolds(earth1).With(s.inFlight(earth1, -pending).all()...); known.Prefix() < sent {
+		if known := s.farHolds(earth1).With(s.live.inFlight(earth1)...); known.Prefix() < sent {
 			t.Errorf("only %v counts as sent, want up to %d", known, sent)
 		}
 	}

@@ -1,141 +1,202 @@
 package link
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/kept"
+	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
 )
 
 const (
-	// A link that may be dark repeats its stripes copiesPerDelay times in a light time. More repeats
-	// deliver them sooner when the link returns, and cost bytes (journal/repair.md).
-	copiesPerDelay = 8
-	// A steady link that is less than thirdCopyUse full sends live entries a third time, thirdCopyAfter
-	// the second. The first two leave within 20 s, so one short outage could take both.
-	thirdCopyUse   = 0.25
-	thirdCopyAfter = 40 * time.Second
-	// On a starved link, the entries that have filled no group since the time before go batchesPerDelay times in a
-	// light time. They are overdue at once.
-	batchesPerDelay = 3
+	// Live entries are copied while their stripes take under copiedShare of a link, or beside a backlog, while their load is under
+	// cheapLoad. The brief's load is 1%, and its copies then add a minute to a catch-up (journal/one-carrier.md).
+	copiedShare, cheapLoad = 0.45, 0.03
+	// Each stream's part of a batch adds about marginShards to that load.
+	marginShards = 4
+	// A steady link whose load is under thirdCopyLoad sends them a third time, thirdCopyAfter the
+	// second. The first two leave within 20 s, so one short outage could take both.
+	thirdCopyLoad, thirdCopyAfter = 0.08, 40 * time.Second
+	// Otherwise they are copied in batches, which take fewer bytes. An entry waits for 1/batchesPerDelay of a light time at most.
+	batchesPerDelay = 6
+	// On a starved link the batches are starvedBatches times as long, since small groups need most of their margin there.
+	starvedBatches = 3
+	// A group of up to 1/urgentSizes of a link's largest is urgent. It is cheap, and most likely has lost live entries.
+	urgentSizes = 8
+	// Live entries go in groups of up to freshBlocks. The link may be far slower than is known, and a larger one would hold them up.
+	freshBlocks = 8
 )
 
-// plan cuts what the far end may lack into groups, and makes jobs for the next stripes of the
-// entries that are left over. Stripes go ahead of groups, so lost live entries never wait for a
-// backlog.
-//
-// First come entries that are not on their way at all. If there is room, those follow that only the live
-// lane has carried, so that a lost live stripe costs seconds instead of a round trip. Last come spare
-// copies.
-func (s *sender) plan(now time.Duration) {
-	if far := s.far(); far != nil && far.recovering && !s.labelled {
-		s.groups = nil
+// plan cuts into groups all that the far end may lack, but for the entries whose stripes are counted on.
+func (r *repairLane) plan(now time.Duration) {
+	b, dark := &r.backlog, r.outlook.Dark
+	if !bytes.Equal(r.labels, b.labels) {
+		b.groups, b.labels, b.grid.Oversize = nil, r.labels, nil
+	}
+	// Joining groups gives up what has arrived of them. So it waits until all is about to be sent again anyway, on
+	// a link that seems dark. One that is only unheard is probably lit, and joins them only to keep their number down.
+	joining := r.cutAt != r.policy.Restarts && (r.belief.outage() || len(b.groups) > kept.MaxGroups/2)
+	r.cutAt = r.policy.Restarts
+	if far := r.far(); far != nil && far.recovering && !r.labelled {
+		b.groups = nil
 		return // the far end would refuse unlabelled payloads, which would cost a round trip
 	}
-	var lacking, unsent []selection
-	flights, unsure := make([]*flown, len(s.in)), make([]spans.Set, len(s.in))
-	for i := range s.aged {
-		stream := entry.Outpost(i)
-		if !s.maySend(stream) {
-			continue
+	freshSince := r.freshSince(now)
+	r.timeline.note(r.held, now, freshSince)
+	wanted, fresh := make([]spans.Set, len(r.in)), make([]spans.Set, len(r.in))
+	for stream := range entry.Outpost(len(r.in)) {
+		if r.maySend(stream) {
+			wanted[stream] = r.wantedOf(stream, now)
 		}
-		if entries := s.due(stream).Minus(s.farHolds(stream)); len(entries) > 0 {
-			sel := selection{stream: stream, entries: entries, portion: s.portionOf(stream)}
-			lacking, flights[stream] = append(lacking, sel), s.inFlight(stream, -pending)
-			trusted := flights[stream]
-			if s.state == silent { // no flight is likely to land, so groups take over from all but the latest live ones
-				trusted = &flown{liveCopy: s.inFlight(stream, now-s.spacing())[liveCopy]}
-			}
-			// Spare copies follow each other for as long as a link is in doubt, so what is overdue doesn't wait for them.
-			unsure[stream] = entries.Minus(trusted[liveCopy]).Minus(trusted[backlogCopy])
-			sel.entries = unsure[stream].Minus(trusted[spareCopy])
-			unsent = append(unsent, sel)
+		if !r.live.overloaded {
+			fresh[stream] = r.source.flooded[stream].After(r.timeline.newestAt(stream, freshSince))
 		}
 	}
-	grouped := s.regroup(unsent, unsure)
-	starved := s.starved()
-	if !starved || s.batching == nil {
-		s.batch, s.batching = s.aged, s.aged
-	} else if now >= s.nextBatch {
-		s.batch, s.batching, s.nextBatch = s.batching, s.aged, now+s.delay()/batchesPerDelay
+	// Fresh groups that are repeated without end lose nothing by joining, and each round has made some.
+	joiningFresh := now >= r.nextJoin && r.long() && r.repeats().For == pending
+	if joiningFresh {
+		r.nextJoin = now + r.delay()/2
 	}
-	room := s.hasRoom() && !s.busy() && !starved
-	var first, again, spare []selection
-	for _, sel := range lacking {
-		rest, flown := sel.entries.Minus(grouped[sel.stream]), flights[sel.stream]
-		if starved {
-			rest = rest.Within(s.batch[sel.stream])
-		}
-		once := rest.Minus(flown[backlogCopy]).Minus(flown[spareCopy])
-		never := once.Minus(flown[liveCopy])
-		if first = sel.appendTo(first, never); room {
-			again = sel.appendTo(again, once.Minus(never))
-		}
-		if now >= s.nextSpare && !starved {
-			spare = sel.appendTo(spare, s.needsSpare(sel.stream, rest, flown[spareCopy], room, now))
-		}
+	b.drop(func(g *sentGroup) bool { return !r.sendable(g) })
+	loose := b.loosen(func(g *sentGroup) bool {
+		// The oldest entries keep their cell, which would otherwise change with every entry that their stream gains.
+		oldest := g.cell.Partial() && g.layout != nil && g.cell.Entries().First <= r.farHolds(g.cell.Stream).Prefix()+1
+		begun := g.begun(dark) || r.outlook.Silent && g.begun(nil) // a silent link may be lit
+		return oldest || g.partlyKept() || begun && (g.Fresh && !joiningFresh || !g.Fresh && !joining)
+	})
+	if r.long() && !r.live.starved {
+		b.cut(wanted, fresh, min(freshBlocks, b.grid.Most), loose)
 	}
-	if len(first) == 0 {
-		s.wary = 0
+	b.cut(wanted, wanted, b.grid.Most, loose)
+	r.forgetLaps(now)
+	for _, g := range b.groups {
+		live := fresh[g.cell.Stream].CountIn(g.cell.Entries())
+		g.Fresh = 2*live > g.cell.Size() || g.Fresh && live > 0
+		g.Urgent = g.Fresh || !r.live.overloaded && (g.cell.Blocks() <= b.grid.Most/urgentSizes || g.Lacks <= minRun)
 	}
-	if len(first)+len(again) > 0 {
-		s.stripes = append(s.stripes, s.newBuildJob(backlogCopy, now, first, again))
+	if len(b.groups) == 0 {
+		b.grid.Oversize, b.swamped = nil, false
 	}
-	if len(spare) > 0 {
-		s.stripes = append(s.stripes, s.newBuildJob(spareCopy, now, spare))
-		if !room { // larger stripes need less parity
-			s.nextSpare = now + (s.timing.flood-s.timing.round)/2
-		}
-	}
+	b.count(1-r.loss().Rate, dark)
+	r.sortGroups()
+	r.policy.Look()
+	r.live.makeWayFor(b)
 }
 
-// needsSpare is the part of some entries in flight that is due for a spare copy.
-func (s *sender) needsSpare(stream entry.Outpost, entries, spared spans.Set, room bool, now time.Duration) spans.Set {
-	switch {
-	case s.state == silent || s.promiseAtRisk() || s.long() && s.state == shaken && room:
-		return entries.Minus(s.inFlight(stream, now-s.spacing()).all())
-	case s.long() && (s.state == shaken || s.hasRoom() && !room):
-		return entries.Minus(spared).Minus(s.inFlight(stream, now-s.spacing()).all())
-	case room && s.use.fraction < thirdCopyUse && s.delay() > 3*thirdCopyAfter:
-		return entries.Minus(spared).Minus(s.inFlight(stream, now-thirdCopyAfter).all())
-	default:
+// freshSince is when the oldest entries that count as live were made. What has waited through a blackout is backlog.
+func (r *repairLane) freshSince(now time.Duration) time.Duration {
+	since := now - 2*r.roundTrip()
+	for _, dark := range r.outlook.Dark.Since(since) {
+		if dark.Length() > r.roundTrip() {
+			since = min(dark.End-r.timing.round, now-r.delay()-r.delay()/batchesPerDelay)
+		}
+	}
+	return min(since, now-r.timing.flood)
+}
+
+// wantedOf is the entries of a stream that should be in groups.
+func (r *repairLane) wantedOf(stream entry.Outpost, now time.Duration) spans.Set {
+	lacking := r.due(stream).Minus(r.farHolds(stream))
+	if len(lacking) == 0 {
 		return nil
 	}
+	unsent := lacking.Minus(r.live.inFlight(stream))
+	batched := func(longest, shortest time.Duration) spans.Set {
+		end := r.timeline.batch(stream, now-longest, now-shortest)
+		return unsent.Minus(r.source.flooded[stream].After(end))
+	}
+	switch wait := r.delay() / batchesPerDelay; {
+	case r.live.overloaded:
+		return batched(r.timing.round, 0)
+	case r.live.starved:
+		return batched(starvedBatches*wait, 0)
+	case !r.affordsCopies() && r.long() && r.state == silent:
+		return batched(wait, 0)
+	case !r.affordsCopies():
+		return unsent
+	case r.long() && (r.state != steady || r.busy() && r.lastReason != policy.Needed):
+		return batched(wait, wait/2).With(lacking.UpTo(r.timeline.ripe[stream])...)
+	case r.busy():
+		return unsent
+	default: // a lost stripe then costs seconds instead of a round trip
+		return unsent.With(lacking.After(r.timeline.newestAt(stream, now-max(wait, r.timing.flood)))...)
+	}
 }
 
-func (s *sender) maySend(stream entry.Outpost) bool {
-	return s.wanted(stream) && (s.withheld == nil || !s.withheld[stream])
+func (r *repairLane) affordsCopies() bool {
+	margins := r.airtime(marginShards*(len(r.in)-1)*batchesPerDelay).Seconds() / max(r.delay(), longDelay).Seconds() / (1 - r.loss().Rate)
+	return r.live.load+margins < cheapLoad || r.live.share < copiedShare && !r.busy()
 }
+
+// repeats spreads copies of live entries over a round trip while the link is in doubt.
+func (r *repairLane) repeats() policy.Repeats {
+	switch doubt := r.state != steady || r.promiseAtRisk(); {
+	case !r.affordsCopies() || r.outlook.Rhythmic:
+	case doubt && r.busy() && r.airtime(r.backlog.unsent) < r.delay(): // the catch-up would have to wait for any that is lost
+		return policy.Repeats{First: r.delay() / 8, Most: r.delay() / 5, For: pending}
+	case r.flapping() && r.busy():
+		return policy.Repeats{First: r.delay() / 4, Most: r.delay(), For: r.delay() / 2}
+	case doubt && r.busy():
+		return policy.Repeats{First: r.delay() / 4, Most: r.delay(), For: r.delay() / 4}
+	case doubt:
+		return policy.Repeats{First: thirdCopyAfter, Most: max(r.delay()/batchesPerDelay, r.timing.flood), For: pending}
+	case !r.busy() && r.live.load < thirdCopyLoad && r.delay() > 3*thirdCopyAfter:
+		return policy.Repeats{First: thirdCopyAfter, Most: thirdCopyAfter, For: thirdCopyAfter}
+	}
+	return policy.Repeats{}
+}
+
+// forgetLaps drops the flights of a long silence that no report could still show as on their way.
+func (r *repairLane) forgetLaps(now time.Duration) {
+	if tooOld := now - 2*max(r.delay(), farthest) - r.timing.slack; r.state == silent && r.entered < tooOld {
+		for _, g := range r.backlog.groups {
+			g.Flights = slices.DeleteFunc(g.Flights, func(f *policy.Flight) bool { return f.Start >= r.entered && f.End < tooOld })
+		}
+	}
+}
+
+func (r *repairLane) sendable(g *sentGroup) bool {
+	stream := g.cell.Stream
+	return bytes.Equal(r.labels, r.backlog.labels) && r.maySend(stream) &&
+		r.held[stream].Covers(g.cell.Entries()) && !r.farHolds(stream).Covers(g.cell.Entries())
+}
+
+// prompt reports whether the link repairs gaps at once, and not at the next round. That pays where a repair takes only
+// seconds. A recovering outpost doesn't hurry, so that the report with its ballot goes ahead of the entries from its backup.
+func (r *repairLane) prompt() bool { return r.belief.lit && !r.long() && !r.incarnations.Recovering }
 
 // promiseAtRisk reports whether the far end may lack entries that this outpost's promise counts.
 // The promise is useless without them, and the link will be dark before a report could ask for
 // them again.
-func (s *sender) promiseAtRisk() bool {
-	promise := s.announcer.watermarks[StreamWatermark{Stream: s.Home, Promise: true}.slot()]
-	return promise != nil && s.farHolds(s.Home).Prefix() < promise.Watermark.Count
+func (r *repairLane) promiseAtRisk() bool {
+	promise := r.announcer.watermarks[StreamWatermark{Stream: r.Home, Promise: true}.slot()]
+	return promise != nil && r.farHolds(r.Home).Prefix() < promise.Watermark.Count
 }
 
 // due is the part of a stream that this link is responsible for delivering. It leaves out entries
 // that have only just been committed, except on a short link. It also leaves out those that a quicker path should deliver,
 // until a report shows that they did not arrive.
-func (s *sender) due(stream entry.Outpost) spans.Set {
-	held, far := s.aged[stream].Within(s.held[stream]), s.far()
-	if far != nil && s.prompt() && s.routes.role(s.index, stream) == quickest {
-		return held.With(s.missedByLive(stream)...)
+func (r *repairLane) due(stream entry.Outpost) spans.Set {
+	held, far := r.aged[stream].Within(r.held[stream]), r.far()
+	if far != nil && r.prompt() && r.routes.role(r.index, stream) == quickest {
+		return held.With(r.missedByLive(stream)...)
 	}
-	if far == nil || !s.belief.lit || stream == s.link.To || s.routes.role(s.index, stream) == quickest {
+	if far == nil || !r.belief.lit || stream == r.link.To || r.routes.role(r.index, stream) == quickest {
 		return held
 	}
 	// A recovering outpost's stream flows towards it, so the quickest paths away from it don't
 	// apply.
-	if home := s.announcer.reports[stream]; home != nil && home.recovering {
+	if home := r.announcer.reports[stream]; home != nil && home.recovering {
 		return held // it flows towards its home now, so the quickest paths from there say nothing
 	}
-	shown := far.made - far.lag - s.routes.cost[stream][s.link.To]%darkCost - s.timing.slack
-	if s.routes.timed != nil {
-		shown = s.routes.timed[s.index].reported[stream]
+	shown := far.made - far.lag - r.routes.cost[stream][r.link.To]%darkCost - r.timing.slack
+	if r.routes.timed != nil {
+		shown = r.routes.timed[r.index].reported[stream]
 	}
-	length, known := s.announcer.lengthAt(stream, shown)
+	length, known := r.announcer.lengthAt(stream, shown)
 	if !known {
 		return held
 	}
@@ -143,14 +204,11 @@ func (s *sender) due(stream entry.Outpost) spans.Set {
 }
 
 // missedByLive is the part of a stream that the live lane is not carrying and will not carry: what
-// it lost, and what reached this outpost by a backlog lane.
-func (s *sender) missedByLive(stream entry.Outpost) spans.Set {
-	if len(s.queue) > 0 {
-		return nil
+// it lost, and what reached this outpost in groups.
+func (r *repairLane) missedByLive(stream entry.Outpost) spans.Set {
+	held := r.held[stream]
+	if stream == r.Home {
+		held = held.UpTo(r.source.floodedUpTo)
 	}
-	held := s.held[stream]
-	if stream == s.Home {
-		held = held.UpTo(s.live.floodedUpTo)
-	}
-	return held.Minus(s.inFlight(stream, -pending)[liveCopy])
+	return held.Minus(r.live.inFlight(stream))
 }

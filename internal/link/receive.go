@@ -160,29 +160,21 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 	return r.assembler.Add(shard, now), nil
 }
 
-// unpack rebuilds a stripe's lost datagrams from its parity, and decodes the payload. Backlog
-// stripes are large, so they go to the repair loop, where they can't delay live ones.
+// unpack rebuilds a stripe's lost datagrams from its parity, and decodes the payload.
 func (l *Links) unpack(r *receiver, a *stripes.Assembly) {
-	bytes, waiting := int64(a.Bytes()), &l.unpacking[a.Lane()]
+	bytes, waiting := int64(a.Bytes()), &l.unpacking
 	if all := waiting.Add(bytes); all > bytes && all > int64(l.Options.MemoryShort.Cut(stripes.MaxBytes)) {
 		waiting.Add(-bytes)
 		l.refused.overflow.Add(1)
 		l.warn("dropping a stripe, since repair has fallen behind", "from", l.Network.Name(r.link.From))
 		return
 	}
-	worker := l.control
-	if a.Lane() == frame.Backlog {
-		worker = l.repairing
-	}
-	worker.Post(func() {
-		p, err := readPayload(a.Payload(), len(l.in), r.sentAt(a.Began))
-		l.control.Post(func() {
-			waiting.Add(-bytes)
-			if err != nil {
-				l.refuse(err)
-				return
-			}
+	l.control.Post(func() {
+		defer waiting.Add(-bytes)
+		if p, err := readPayload(a.Payload(), len(l.in), r.sentAt(a.Began)); err != nil {
+			l.refuse(err)
+		} else {
 			l.accept(p, a.Lane())
-		})
+		}
 	})
 }

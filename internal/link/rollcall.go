@@ -51,7 +51,7 @@ type caller struct {
 const absenceCalls = 4
 
 // callShard begins with what this outpost misses of the far end's calls, which only the previous release reads.
-func (s *sender) callShard(now time.Duration) frame.Shard {
+func (s *channel) callShard(now time.Duration) frame.Shard {
 	own, _ := s.announcer.reports[s.Home].inboundState(s.link.To)
 	call, absences := []byte{byte(s.Slot), byte(own.missed)}, s.absences.append(nil, now-absenceCalls*s.callPeriod(), now)
 	if own.missed != 0 || len(absences) > 0 {
@@ -86,7 +86,7 @@ func (r *receiver) hearCall(call []byte, now time.Duration) error {
 	return nil
 }
 
-func (s *sender) callPeriod() time.Duration {
+func (s *channel) callPeriod() time.Duration {
 	period := s.timing.tick
 	if s.long() {
 		period = s.timing.round
@@ -96,7 +96,7 @@ func (s *sender) callPeriod() time.Duration {
 }
 
 // call sends this replica's call if one is due, and notes whether the far end hears them.
-func (s *sender) call(now time.Duration) {
+func (s *channel) call(now time.Duration) {
 	period := s.callPeriod()
 	if s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
 		if now > s.nextCall+period || s.callingSince == 0 {

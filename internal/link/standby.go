@@ -18,7 +18,7 @@ type standbyLoad struct {
 	crowdedTill  time.Duration
 }
 
-func (s *sender) weighStandby(p block.Piece, now time.Duration) {
+func (s *liveLane) weighStandby(p block.Piece, now time.Duration) {
 	if now >= s.roundEnds {
 		s.standbyBytes, s.roundEnds = 0, now+s.timing.round
 	}
@@ -29,6 +29,6 @@ func (s *sender) weighStandby(p block.Piece, now time.Duration) {
 }
 
 // crowded reports whether the link has stopped standing by, since that took too much of it.
-func (s *sender) crowded(now time.Duration) bool {
+func (s *liveLane) crowded(now time.Duration) bool {
 	return now < s.crowdedTill && s.belief.lit && !s.long()
 }

@@ -13,7 +13,7 @@ type state int
 const (
 	// steady: reports come, and they speak for a link with no recent outage.
 	steady state = iota
-	// shaken: the link was dark within a light time of what reports now show, so it may be again. Live entries get a spare copy.
+	// shaken: the link was dark within a light time of what reports now show, so it may be again. Live entries are repeated.
 	shaken
 	// silent: the link seems dark, or no reports come. It may be lit, so the sender goes round its backlog.
 	silent
@@ -21,28 +21,24 @@ const (
 	resting
 )
 
-// maxSilences bounds a sender's memory of a link that flaps very often.
-const maxSilences = 128
-
 // trust is what a sender has seen of its link going dark. Followers keep it too.
 type trust struct {
 	belief  belief
 	state   state
 	entered time.Duration
 	// silences are the recent sending times at which the link seems to have been dark.
-	silences []policy.Span
+	silences policy.Outages
 	// apart means that a report has shown the link lit through one of them. So it is the opposite link
 	// that goes dark, and the silences cast no doubt on this one.
-	apart bool
-	// unseen is how late the last silence was known: by a light time, or two if only a report showed it.
-	unseen time.Duration
+	apart   bool
+	outlook policy.Outlook
 }
 
-func (s *sender) roundTrip() time.Duration { return 2*s.delay() + s.timing.slackOn(s.link) }
+func (s *channel) roundTrip() time.Duration { return 2*s.delay() + s.timing.slackOn(s.link) }
 
 // tooEarlyToTell reports whether the far end has never been heard, and could not have been if it started with this process.
 // That silence casts no doubt on the link, and going round the backlog in it would hold up a new network's live entries.
-func (s *sender) tooEarlyToTell(now time.Duration) bool {
+func (s *channel) tooEarlyToTell(now time.Duration) bool {
 	return s.far() == nil && s.long() && now < s.started+s.delay()+s.timing.slack
 }
 
@@ -54,36 +50,38 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 		s.belief = b
 	}
 	s.followLoss(now)
-	s.noteHeld(now)
 	s.weighSilences(now)
 	switch missed, ok := s.missedPass(now); {
 	case s.tooEarlyToTell(now):
 	case s.belief.outage():
-		s.unseen = now - s.belief.asOf
 		s.doubt(policy.Span{Start: s.belief.since, End: s.belief.asOf})
-		if s.belief.asOf-s.belief.since > s.roundTrip() { // a blackout, in which all but the newest entries are backlog
-			s.rested = s.ages.held[0]
+	case was.outage() && s.belief.lit && len(s.silences) > 0: // with none, it was too early to tell
+		end := s.belief.since
+		if own, _ := s.lastObserved(s.link.ID(), now); own.lit {
+			end = max(end, own.since)
 		}
-	case was.outage() && s.belief.lit && s.belief.since > was.since && len(s.silences) > 0: // with none, it was too early to tell
-		s.doubt(policy.Span{Start: was.since, End: s.belief.since})
+		if end > was.since {
+			s.doubt(policy.Span{Start: was.since, End: end})
+		}
 	case ok:
 		s.doubt(missed)
 	}
 	if was.outage() != s.belief.outage() && s.leading {
 		s.Log.Info("link changed", "to", s.Network.Name(s.link.To), "dark", s.belief.outage())
 	}
-	s.landStripes(now)
-	s.landGroups(now)
 	if next := s.nextState(now); next != s.state {
 		if next == resting || s.state == resting {
 			s.breakOff()
 		}
 		s.state, s.entered = next, now
 	}
+	s.lookAhead(now)
+	s.live.land(now)
+	s.repair.land(now)
 	return was.outage() != s.belief.outage() || was.gap != s.belief.gap
 }
 
-func (s *sender) nextState(now time.Duration) state {
+func (s *channel) nextState(now time.Duration) state {
 	doubts := s.doubts()
 	switch unheard := now - s.announcer.arrived[s.link.To]; {
 	case s.belief.gap:
@@ -100,62 +98,45 @@ func (s *sender) nextState(now time.Duration) state {
 }
 
 // doubts is the sending times at which nothing can be counted on to have arrived.
-func (s *sender) doubts() []policy.Span {
+func (s *channel) doubts() policy.Outages {
 	if s.apart {
 		return nil
 	}
 	return s.silences
 }
 
-// doubt records a silence, or what is now known of the last one. The stripes that came near it are
-// sent again. A group has only its share of the silence to make up.
-func (s *sender) doubt(dark policy.Span) {
-	blur := s.link.Jitter + s.timing.report
-	s.silences = slices.DeleteFunc(s.silences, func(old policy.Span) bool { return old.End >= dark.Start+blur })
-	start := dark.Start - blur
-	if n := len(s.silences); n > 0 && s.silences[n-1].End >= start {
-		start, s.silences = min(start, s.silences[n-1].Start), s.silences[:n-1]
-	}
-	s.silences = append(s.silences[len(s.silences)/maxSilences:], policy.Span{Start: start, End: dark.End + blur})
-	if edge := s.timing.edge + s.link.Jitter; !s.apart {
-		s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.End > dark.Start-edge && f.Start < dark.End+edge })
-	}
+// flapping reports whether the link is in doubt for an outage that was too short for a blackout, so that another is likely.
+func (s *channel) flapping() bool {
+	doubts := s.doubts()
+	return s.state != steady && len(doubts) > 0 && doubts[len(doubts)-1].Length() < s.roundTrip()
 }
 
-// weighSilences compares the silences with the far end's own word on the link, and forgets those that
-// reports have long since covered.
-func (s *sender) weighSilences(now time.Duration) {
-	own, known := s.lastObserved(s.link.ID(), now)
+// doubt records a silence, or what is now known of the last one.
+func (s *channel) doubt(dark policy.Span) {
+	s.silences = s.silences.With(dark, s.link.Jitter+s.timing.report)
+}
+
+// weighSilences compares the recent silences with the far end's own word on the link.
+func (s *channel) weighSilences(now time.Duration) {
+	own, _ := s.lastObserved(s.link.ID(), now)
 	slack := s.timing.slackOn(s.link)
-	s.silences = slices.DeleteFunc(s.silences, func(dark policy.Span) bool { return known && dark.End < own.asOf-2*s.roundTrip() })
 	s.apart = own.lit && now-s.announcer.arrived[s.link.To] < s.roundTrip() &&
-		slices.ContainsFunc(s.silences, func(dark policy.Span) bool {
+		slices.ContainsFunc(s.silences.Since(own.asOf-2*s.roundTrip()), func(dark policy.Span) bool {
 			return own.since < dark.Start-slack && own.asOf > dark.Start+slack
 		})
 }
 
-// lastOutage is how long the last recent outage took, or zero. It leaves out any that is quicker to
-// learn of than to outlast.
-func (s *sender) lastOutage() time.Duration {
-	for _, dark := range slices.Backward(s.doubts()) {
-		if lasted := dark.End - dark.Start; dark.End < s.belief.asOf && lasted < s.delay()*3/4 {
-			return lasted + s.timing.edge
+// lookAhead looks for a rhythm only on a long link. A short one knows of each outage at once.
+func (s *channel) lookAhead(now time.Duration) {
+	doubts := s.doubts()
+	if s.long() && (s.state != silent || s.belief.outage()) {
+		seen := s.belief
+		if own, ok := s.lastObserved(s.link.ID(), now); ok && !seen.outage() && len(doubts) > 0 { // the opposite link may not share the next outage
+			seen.asOf = max(own.asOf, doubts[len(doubts)-1].End+1)
 		}
+		s.outlook = doubts.Outlook(seen.asOf, s.timing.slack, now)
+		s.outlook.Silent = s.state == silent && !s.outlook.Rhythmic
+	} else {
+		s.outlook = policy.Outlook{Known: doubts, Dark: doubts, Silent: s.state == silent}
 	}
-	return 0
-}
-
-// spacing is how far apart two copies of an entry must leave for one outage not to take both.
-func (s *sender) spacing() time.Duration {
-	return max(s.delay()/copiesPerDelay, s.timing.flood, s.lastOutage())
-}
-
-// breakOff drops all that is queued, at either end of a planned gap.
-func (s *sender) breakOff() {
-	// A receiver gives up on a stripe long before the next pass, so one that is cut short is useless.
-	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.End == pending })
-	s.paced.Clear()
-	s.policy.Interrupt()
-	s.rested = s.held
-	s.liveLane, s.backlogLane = liveLane{}, backlogLane{}
 }

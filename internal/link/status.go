@@ -1,13 +1,13 @@
 package link
 
 import (
-	"cmp"
 	"time"
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/spans"
 )
 
 // Status is a replica's view of its links. It is refreshed about every ten mission seconds. Only
@@ -74,23 +74,11 @@ func (l *Links) Status() Status {
 	return s
 }
 
-// usage keeps the running figures from which Status estimates a link's load and its bytes an
-// entry.
+// usage is the fraction of a link's rate that it used until some time, by when it had sent so many bytes.
 type usage struct {
-	entries, bytes float64 // of recent backlog stripes
-	sent           uint64
-	at             time.Duration
-	fraction       float64
-}
-
-func (u *usage) observe(entries entry.Number, bytes int) {
-	const keep = 0.9
-	u.entries, u.bytes = keep*u.entries+float64(entries), keep*u.bytes+float64(bytes)
-}
-
-func (u *usage) bytesPerEntry() float64 {
-	const typical = 5
-	return cmp.Or(u.bytes/max(u.entries, 1), typical)
+	fraction float64
+	at       time.Duration
+	sent     uint64
 }
 
 func (l *Links) publishStatus(now time.Duration) {
@@ -119,22 +107,22 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	d := OutboundStatus{
 		ID: s.link.ID(), Dark: !s.belief.lit, Loss: s.loss().Rate,
 		Delay: s.delay(), Rate: s.deliveredRate(s.link, now), FileDelay: s.link.Delay, FileRate: s.link.Rate,
-		SentLive: o.Sent[frame.Live].Load(), SentBacklog: backlogSent(o), SentParity: o.Parity.Load(), SentBeacons: o.Sent[frame.Beacon].Load() + o.Sent[frame.Call].Load(),
+		SentLive: o.Sent[frame.Live].Load(), SentBacklog: o.Sent[frame.Group].Load(), SentParity: o.Parity.Load(), SentBeacons: o.Sent[frame.Beacon].Load() + o.Sent[frame.Call].Load(),
 	}
 	if sent := d.SentLive + d.SentBacklog + d.SentBeacons; now-u.at >= s.timing.round {
 		u.fraction = min(1, 8*float64(sent-u.sent)/(now-u.at).Seconds()/float64(s.current.rate))
 		u.sent, u.at = sent, now
 	}
 	d.Use = u.fraction
-	for i := range s.aged {
+	unsent := make([]spans.Set, len(s.in))
+	for i := range unsent {
 		if stream := entry.Outpost(i); s.wanted(stream) {
 			d.ConfirmedEntries += uint64(s.farHolds(stream).Size())
 			d.UnconfirmedEntries += uint64(s.held[stream].Minus(s.farHolds(stream)).Size())
-			lacking := s.due(stream).Minus(s.farHolds(stream))
-			if !d.Dark {
-				lacking = lacking.Minus(s.inFlight(stream, -pending).all())
+			if unsent[i] = s.repair.due(stream).Minus(s.farHolds(stream)); !d.Dark {
+				unsent[i] = unsent[i].Minus(s.live.inFlight(stream))
 			}
-			d.BacklogEntries += uint64(lacking.Size())
+			d.BacklogEntries += uint64(unsent[i].Size())
 		}
 	}
 	if far := s.far(); far != nil {
@@ -142,9 +130,9 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 		d.ConfirmedEntries, d.UnconfirmedEntries = d.ConfirmedEntries-unlisted+far.tally.begun, d.UnconfirmedEntries+unlisted
 	}
 	if !d.Dark {
-		d.BacklogEntries -= min(s.groupsUnderWay(), d.BacklogEntries)
+		d.BacklogEntries -= min(s.repair.backlog.underWay(unsent, 1-d.Loss, s.outlook.Dark), d.BacklogEntries)
 	}
-	d.BytesPerEntry = u.bytesPerEntry()
+	d.BytesPerEntry = s.repair.backlog.bytesPerEntry()
 	d.BacklogBytes = uint64(float64(d.BacklogEntries) * d.BytesPerEntry)
 	perEntry := s.airtime(1).Seconds() * d.BytesPerEntry / float64(s.Size) / (1 - s.loss().Clamp().Rate)
 	d.StatedRate, d.BitsPerEntry = s.current.rate, perEntry*float64(s.current.rate)

@@ -64,7 +64,7 @@ func (l *Links) tick() {
 	l.followAdvices(h)
 	l.forgetVerdicts(h.Contacts)
 	l.schedule = newSchedule(h.Contacts, l.verdicts.misplanned, l.Clock(), now)
-	takingOver := l.leading && !l.live.started
+	takingOver := l.leading && !l.source.started
 	if takingOver {
 		l.resume(h, now)
 	}
@@ -105,8 +105,9 @@ func (l *Links) tick() {
 	l.floodOwnEntries(h, now)
 	for _, s := range l.out {
 		s.sendBeacon(now)
-		s.flushLive(now)
-		s.feedBacklog(now, round || changed)
+		s.live.flushLive(now)
+		s.repair.planDue = s.repair.planDue || round || changed
+		s.repair.feed(now)
 	}
 	if round {
 		l.publishCursor()

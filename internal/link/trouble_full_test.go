@@ -50,7 +50,7 @@ func TestFullTrouble(t *testing.T) {
 				c.shrink, c.loss, c.payments, c.lightTimes, c.farOnly = 1, 0.02, payments, 1.3, true
 				o := c.run(t)
 				t.Log(t.Name(), o)
-				withinLimit(t, o.overFloor() <= test.limit, "want at most %.2f times the floor", test.limit)
+				withinLimit(t, o.took, scale(o.trueFloor, test.limit))
 				atMost(t, "the live p99", o.live, test.live)
 			})
 		}

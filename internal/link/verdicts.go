@@ -96,7 +96,7 @@ func (l *Links) ignoreGaps(link network.Link, lit entry.Time, now time.Duration)
 			l.Log.Warn("a link is lit in a planned gap, so its gaps are ignored until the plan is right again", "from", l.Network.Name(link.From))
 		}
 		for _, s := range l.out { // the link's sender may hear of this only by way of other links that rest
-			s.nextFlood = now + l.timing.report
+			s.live.nextFlood = now + l.timing.report
 		}
 	}
 	for _, id := range []network.LinkID{link.ID(), {From: link.To, To: link.From}} {

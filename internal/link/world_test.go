@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -95,6 +96,7 @@ type birth struct {
 // progress is how late each of a stream's births was, beyond light time.
 type progress struct {
 	waiting []birth
+	held    spans.Set
 	next    int
 	late    []time.Duration
 }
@@ -282,16 +284,26 @@ func (o *outpost) commit(in Inbound) {
 }
 
 func (p *progress) advance(births []birth, held spans.Set, due time.Duration) {
+	known := len(p.waiting)
 	for ; p.next < len(births) && births[p.next].at <= due; p.next++ {
 		p.waiting = append(p.waiting, births[p.next])
 	}
-	p.waiting = slices.DeleteFunc(p.waiting, func(b birth) bool {
+	if len(p.waiting) == 0 {
+		return
+	}
+	// Thousands may wait for hours, and most seconds bring only the newest.
+	gained := held.Minus(p.held)
+	if p.held = held; len(gained) > 0 {
+		known = min(known, sort.Search(known, func(i int) bool { return p.waiting[i].entries.Last >= gained[0].First }))
+	}
+	rest := slices.DeleteFunc(p.waiting[known:], func(b birth) bool {
 		if !held.Covers(b.entries) {
 			return false
 		}
 		p.late = append(p.late, due-b.at)
 		return true
 	})
+	p.waiting = p.waiting[:known+len(rest)]
 }
 
 // watch starts measuring lateness afresh, against the links that are lit now and their true delays.
@@ -333,7 +345,9 @@ func (w *world) finalityLateness() (worst time.Duration) {
 
 func (w *world) setDark(dark bool, a entry.Outpost, others ...entry.Outpost) {
 	for _, b := range others {
-		w.model(a, b).Weather.Dark, w.model(b, a).Weather.Dark = dark, dark
+		if w.model(a, b) != nil {
+			w.model(a, b).Weather.Dark, w.model(b, a).Weather.Dark = dark, dark
+		}
 	}
 }
 

@@ -1,6 +1,6 @@
 # A link that flaps in some rhythms holds up finality for hours
 
-**Open.** Found by a model, in the log of `TestFullFlap`, which limits only the time of the whole catch-up. In four of its 24 cases on the reference link, the slowest stream had at most 5% of its backlog in order
+**Mended for steady rhythms** by [predicting them](../one-carrier.md). Found by a model, in the log of `TestFullFlap`, which limits only the time of the whole catch-up. In four of its 24 cases on the reference link, the slowest stream had at most 5% of its backlog in order
 after three quarters of the time. Shards arrive throughout, and those catch-ups end within their limits. It was seen in the link simulation, and not tried on real processes.
 
 | One way, lit and dark, in minutes | Longest standstill | Live p99 | Whole catch-up | The same three on 3c9c54b |
@@ -20,4 +20,4 @@ and the catch-ups took 5 to 14% longer. Live p99 was no better with either. Neit
 
 **A fix to try.** Spread the oldest groups' top-ups over a whole period of the link, or time them by its known rhythm. Either changes every troubled catch-up, so all the full-size tests would have to be run again.
 
-**Test.** `TestKnownIssueALinkThatFlapsOneWayHoldsUpFinalityForHours`.
+**Test.** `TestALinkThatFlapsOneWayKeepsFinalityMoving`.

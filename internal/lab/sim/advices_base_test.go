@@ -30,6 +30,7 @@ func (w *World) missAWage(earner entry.Account) {
 		b.Requests[i].To = w.RichAccount(Third)
 	}
 	b.Requests = append(b.Requests, w.Payment(w.RichAccount(Near), earner, wage))
+	b.Requests[len(b.Requests)-1].Memo = "missed" // after a restore, the same fields would pass for a retry of an earlier wage
 	w.Wait(w.Submit(b))
 	w.pass(5 * time.Minute)
 	w.Blackout(Far, false)

@@ -133,7 +133,7 @@ func TestARecordedAnswerThatDivergesIsNeverServed(t *testing.T) {
 		batch := &ledger.Batch{Requests: []ledger.Request{{From: payer, To: w.RichAccount(Near), Amount: poor + 1, Key: "planted-key"}}}
 		leader.Replica.SubmitAsync(batch, func(_ ledger.Receipt, err error) { answered = err })
 		w.keepReading(odd, id, func() {
-			if recorded {
+			if recorded && odd != leader { // a late follower that got the true command would give an odd leader a majority
 				w.tamper = nil
 			}
 			serve(odd, func(l *ledger.Ledger) (ledger.Found, error) {

@@ -215,7 +215,7 @@ func TestMissedPassesAndTheirCatchUpAreNoOverload(t *testing.T) {
 	w.payFor(8*time.Hour, 0.17, w.noOverload)
 }
 
-// Over ten such cycles, 41,760 entries are made in each and about 21,600 arrive, since short passes carry less than a steady link.
+// In each cycle 41,760 entries are made and about 28,000 arrive, which is narrowEntries for each lit minute.
 func TestALinkWithTooFewPassesIsOverloaded(t *testing.T) {
 	w := narrowWorld(t, 1)
 	w.bookPasses(12, 20*time.Minute, 40*time.Minute)
@@ -224,7 +224,7 @@ func TestALinkWithTooFewPassesIsOverloaded(t *testing.T) {
 		_, l := w.linkAtNear(uplink)
 		w.Require(l.CatchUp == nil, "before the alarm, the link shows as {%v}", l)
 	})
-	w.payFor(70*time.Minute, 0.5, w.overloaded(1.9))
+	w.payFor(70*time.Minute, 0.5, w.overloaded(1.5))
 }
 
 // Each batch is more than the link carries until the next, so the backlog never ends. The first can't be told from a single payroll.

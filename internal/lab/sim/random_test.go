@@ -45,7 +45,7 @@ func TestSameSeedSameRun(t *testing.T) {
 }
 
 func (s *Storm) roughFaults(m *Machine) []Fault {
-	kind := pick(s.Sim, "raft", "raft-files", "raft-spare", "apply", "ingest", "final", "streams", "keys", "snapshots", "propose", "chores", "link", "link-build", "link-repair")
+	kind := pick(s.Sim, "raft", "raft-files", "raft-spare", "apply", "ingest", "final", "streams", "keys", "snapshots", "propose", "chores", "link", "link-build", "link-keep")
 	if m.process != nil && m.votes() && !slices.Contains(m.loops, kind) {
 		s.t.Fatalf("a replica has no %s loop to slow down", kind)
 	}

@@ -73,6 +73,7 @@ type Lane uint8
 // The lanes. The values are part of the format.
 const (
 	Live Lane = iota
+	// Backlog is the lane of the pieces that groups bring. Only the previous release sends stripes in it.
 	Backlog
 	// Beacon has the datagrams that measure the link. They make no stripes.
 	Beacon

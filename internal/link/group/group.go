@@ -9,7 +9,6 @@ package group
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -53,40 +52,16 @@ func (c Cell) Entries() entry.Range {
 
 // Grid says which cells may be groups.
 type Grid struct {
-	Least, Most int // blocks, each a power of two
+	Most int // blocks, a power of two
 	// Oversize has the cells that were found to have more than MaxShards. Their halves are used.
 	Oversize map[Cell]bool
 }
 
-// Cut lists the largest cells that lie within some entries of a stream, in order.
+// Cut lists the fewest cells that have just some entries of a stream, in order.
 func (g Grid) Cut(stream entry.Outpost, entries spans.Set) (cells []Cell) {
 	for _, r := range entries {
-		at, end := block.Of(r.First+block.Size-1), min(block.Of(r.Last+1), 1<<31)
-		for at < end {
-			size := min(uint64(1)<<bits.TrailingZeros64(at|uint64(g.Most)), 1<<(bits.Len64(end-at)-1))
-			for size > 1 && g.Oversize[cellAt(stream, at, size)] {
-				size /= 2
-			}
-			least := uint64(g.Least)
-			if c := cellAt(stream, at, size); !g.Oversize[c] && (size >= least || g.Oversize[cellAt(stream, at-at%least, least)]) {
-				cells = append(cells, c)
-			}
-			at += size
-		}
-	}
-	return cells
-}
-
-// CutRest lists cells for entries that are too few for Cut: one for each run of them within a block.
-func (g Grid) CutRest(stream entry.Outpost, entries spans.Set) (cells []Cell) {
-	for _, r := range entries {
 		for r.First <= r.Last && block.Of(r.First) < 1<<31 {
-			c := cellAt(stream, block.Of(r.First), 1)
-			whole := c.Entries()
-			c.Head, c.Tail = uint16(r.First-whole.First), uint16(whole.Last-min(r.Last, whole.Last))
-			for g.Oversize[c] && c.Head+c.Tail < block.Size-1 {
-				c.Tail += (block.Size - c.Head - c.Tail) / 2
-			}
+			c := g.largestCell(stream, r)
 			if !g.Oversize[c] {
 				cells = append(cells, c)
 			}
@@ -96,17 +71,21 @@ func (g Grid) CutRest(stream entry.Outpost, entries spans.Set) (cells []Cell) {
 	return cells
 }
 
-// Widen moves the start of each long range back onto the grid. A few blocks are then sent needlessly, but
-// the oldest entries of a backlog, which all others wait for, are not left out of every group.
-func (g Grid) Widen(entries spans.Set) spans.Set {
-	least := entry.Number(g.Least) * block.Size
-	wide := slices.Clone(entries)
-	for i, r := range wide {
-		if r.Last-r.First >= 2*least {
-			wide[i].First -= (r.First - 1) % least
+// largestCell starts where a range does, and lies within it.
+func (g Grid) largestCell(stream entry.Outpost, r entry.Range) Cell {
+	at := block.Of(r.First)
+	for size := uint64(1) << bits.TrailingZeros64(at|uint64(g.Most)); size > 1; size /= 2 {
+		if c := cellAt(stream, at, size); c.Entries().First == r.First && c.Entries().Last <= r.Last && !g.Oversize[c] {
+			return c
 		}
 	}
-	return spans.Of(wide...)
+	c := cellAt(stream, at, 1)
+	whole := c.Entries()
+	c.Head, c.Tail = uint16(r.First-whole.First), uint16(whole.Last-min(r.Last, whole.Last))
+	for g.Oversize[c] && c.Head+c.Tail < block.Size-1 {
+		c.Tail += (block.Size - c.Head - c.Tail) / 2
+	}
+	return c
 }
 
 // Name tells a group's shards from all others.

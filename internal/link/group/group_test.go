@@ -17,16 +17,13 @@ import (
 
 func TestCutTakesTheLargestAlignedCells(t *testing.T) {
 	entries := spans.Set{{First: 3*block.Size - 7, Last: 41*block.Size + 9}}
-	grid := Grid{Least: 2, Most: 16, Oversize: map[Cell]bool{{Stream: 1, Middle: 2*32 + 8}: true}}
+	grid := Grid{Most: 16, Oversize: map[Cell]bool{{Stream: 1, Middle: 2*32 + 8}: true}}
 	var got [][2]int
 	for _, c := range grid.Cut(1, entries) {
 		got = append(got, [2]int{int(block.Of(c.Entries().First)), c.Blocks()})
 	}
-	if want := [][2]int{{4, 4}, {8, 8}, {16, 16}, {32, 4}, {36, 4}}; !slices.Equal(got, want) {
+	if want := [][2]int{{2, 1}, {3, 1}, {4, 4}, {8, 8}, {16, 16}, {32, 4}, {36, 4}, {40, 1}, {41, 1}}; !slices.Equal(got, want) {
 		t.Errorf("cut %v, want %v", got, want)
-	}
-	if wide := grid.Widen(entries); wide[0].First != 2*block.Size+1 {
-		t.Errorf("widened to %v", wide)
 	}
 }
 
@@ -87,9 +84,9 @@ func TestAGroupThatChangesOrIsTooLargeIsRefused(t *testing.T) {
 
 func TestEveryEntryHasACellHoweverLargeItsBlock(t *testing.T) {
 	const size = block.Size
-	grid := Grid{Least: 4, Most: 4, Oversize: map[Cell]bool{{Middle: 4}: true, {Middle: 2}: true, {Middle: 9}: true}}
+	grid := Grid{Most: 4, Oversize: map[Cell]bool{{Middle: 4}: true, {Middle: 2}: true, {Middle: 9}: true}}
 	var got []entry.Range
-	for _, c := range slices.Concat(grid.Cut(0, spans.Set{{First: 1, Last: 4 * size}}), grid.CutRest(0, spans.Set{{First: 4 * size, Last: 5*size + 7}})) {
+	for _, c := range slices.Concat(grid.Cut(0, spans.Set{{First: 1, Last: 4 * size}}), grid.Cut(0, spans.Set{{First: 4 * size, Last: 5*size + 7}})) {
 		name := Name{Cell: c, Shards: MaxShards, Hash: 9}
 		if read, rest, ok := ReadName(name.Append(nil)); read != name || len(rest) > 0 || !ok {
 			t.Errorf("%+v is read as %+v", name, read)

@@ -121,7 +121,7 @@ func (n Name) NextRun(position, count, part int) Run {
 		return Run{position, min(count, n.Shards-position)}
 	}
 	if position == n.Shards {
-		position = part % Parts * erasure.Positions / Parts
+		position = part % Parts * min(erasure.Positions/Parts, 256*erasure.ParityFrom(n.Shards)) // rebuilding takes time by the highest position
 	}
 	if position = erasure.Align(position, count); position+count > erasure.Positions {
 		position = 0

@@ -28,9 +28,6 @@ const (
 	// LiveShare is the live lane's bytes for each of the backlog's, when both
 	// have more than they can send.
 	LiveShare = 2
-	// Backlog stripes go ahead of groups for stripesFirst at most, and then take turns with them. Most are small
-	// repairs of live entries, but the groups may hold the oldest entries, for which finality waits.
-	stripesFirst = 20 * time.Second
 )
 
 // Config is what a Pacer needs.
@@ -77,18 +74,17 @@ type Job struct {
 
 // Link is one link's token bucket, and its queue for each lane. What it exports is safe for concurrent use.
 type Link struct {
-	Pace    atomic.Int64                  // bits a second
-	Sent    [frame.Call + 1]atomic.Uint64 // bytes on the wire, by lane
-	Parity  atomic.Uint64                 // how many of those were parity
-	Waiting atomic.Int64                  // shards queued in backlog stripes
-	Runs    atomic.Int64                  // queued in the Group lane
-	RunGap  atomic.Int64                  // the least mission time between the shards of groups
-	To      atomic.Pointer[[]network.Destination]
+	Pace   atomic.Int64                  // bits a second
+	Sent   [frame.Call + 1]atomic.Uint64 // bytes on the wire, by lane
+	Parity atomic.Uint64                 // how many of those were parity
+	Runs   atomic.Int64                  // queued in the Group lane
+	RunGap atomic.Int64                  // the least mission time between the shards of groups
+	To     atomic.Pointer[[]network.Destination]
 
 	pacer              *Pacer
 	id                 network.LinkID
 	sealer, callSealer *frame.Sealer
-	lanes              [frame.Group + 1][]*Job
+	live, runs         []*Job
 	// Runs take turns, a shard each. A fixed order could fall in step with a full queue that drops every nth
 	// datagram, so they are shuffled for each round.
 	turn          int
@@ -97,7 +93,6 @@ type Link struct {
 	stripes       uint16
 	clock         time.Duration // what has been sent keeps the link busy until this time
 	liveAllowance int           // bytes that live may send before the backlog's turn
-	stripesAhead  time.Duration // the airtime that backlog stripes have had while groups waited, less that of groups
 }
 
 // NewLink adds a link. The caller sets its Pace and To.
@@ -120,29 +115,29 @@ func Transmission(bytes int, rate float64) time.Duration {
 
 // wakeUp keeps an idle link from making up for the time in which it had nothing to send.
 func (p *Pacer) wakeUp(o *Link) {
-	if len(o.lanes[frame.Live])+len(o.lanes[frame.Backlog])+len(o.lanes[frame.Group]) == 0 {
+	if len(o.live)+len(o.runs) == 0 {
 		o.clock = max(o.clock, p.now()-p.config.Network.Mission(paceStep))
 	}
 }
 
-// countQueued adds what is left of a stripe to its link's figures, or with a sign of -1 takes it away.
-func (o *Link) countQueued(st *Job, sign int64) {
-	if st.Lane == frame.Backlog {
-		o.Waiting.Add(sign * int64(st.Shards()-st.next))
-	}
+// queueOf is the lane's queue.
+func (o *Link) queueOf(st *Job) *[]*Job {
 	if st.Lane == frame.Group {
-		o.Runs.Add(sign)
+		return &o.runs
 	}
+	return &o.live
 }
 
 // Enqueue puts a stripe at the end of its lane.
 func (o *Link) Enqueue(st *Job) {
 	p := o.pacer
-	o.countQueued(st, 1)
+	if st.Lane == frame.Group {
+		o.Runs.Add(1)
+	}
 	p.loop.Post(func() {
 		p.wakeUp(o)
 		st.id, o.stripes = o.stripes, o.stripes+1
-		o.lanes[st.Lane] = append(o.lanes[st.Lane], st)
+		*o.queueOf(st) = append(*o.queueOf(st), st)
 		p.run()
 	})
 }
@@ -162,7 +157,7 @@ func (o *Link) SendAtOnce(shard frame.Shard, to ...network.Destination) {
 func (o *Link) Clear() {
 	p := o.pacer
 	p.loop.Post(func() {
-		for _, st := range slices.Concat(o.lanes[:]...) {
+		for _, st := range slices.Concat(o.live, o.runs) {
 			p.finish(o, st, p.now())
 		}
 	})
@@ -170,8 +165,10 @@ func (o *Link) Clear() {
 
 // finish takes a stripe off its queue, and tells its sender how much of it has left.
 func (p *Pacer) finish(o *Link, st *Job, now time.Duration) {
-	o.countQueued(st, -1)
-	o.lanes[st.Lane] = slices.DeleteFunc(o.lanes[st.Lane], func(other *Job) bool { return other == st })
+	if st.Lane == frame.Group {
+		o.Runs.Add(-1)
+	}
+	*o.queueOf(st) = slices.DeleteFunc(*o.queueOf(st), func(other *Job) bool { return other == st })
 	sent, left, shards := st.Sent, policy.Span{Start: st.start, End: now}, st.next
 	p.config.Control.Post(func() { sent(left, shards) })
 }
@@ -191,12 +188,10 @@ func (p *Pacer) run() {
 			}
 			p.send(o, st, now)
 		}
-		for _, lane := range o.lanes[:frame.Backlog+1] {
-			if len(lane) > 0 {
-				next = min(next, max(o.clock, lane[0].due))
-			}
+		if len(o.live) > 0 {
+			next = min(next, max(o.clock, o.live[0].due))
 		}
-		if len(o.lanes[frame.Group]) > 0 {
+		if len(o.runs) > 0 {
 			next = min(next, max(o.clock, o.runsDue))
 		}
 	}
@@ -215,18 +210,16 @@ func (p *Pacer) run() {
 	}
 }
 
-// choose puts the live lane first, up to its share, and then backlog stripes, up to theirs.
+// choose puts the live lane first, up to its share.
 func (o *Link) choose(now time.Duration) *Job {
-	live, backlog, runs := o.lanes[frame.Live], o.lanes[frame.Backlog], o.lanes[frame.Group]
+	live, runs := o.live, o.runs
 	if o.runsDue > now {
 		runs = nil
 	}
 	switch {
 	// A live shard keeps its place within a burst. At the head of each it would always get through a full queue.
-	case len(live) > 0 && (live[0].due <= o.clock && o.liveAllowance >= 0 || live[0].due <= now && len(backlog)+len(runs) == 0):
+	case len(live) > 0 && (live[0].due <= o.clock && o.liveAllowance >= 0 || live[0].due <= now && len(runs) == 0):
 		return live[0]
-	case len(backlog) > 0 && (len(runs) == 0 || o.stripesAhead < stripesFirst):
-		return backlog[0]
 	case len(runs) > 0:
 		if o.turn >= len(runs) {
 			o.turn = 0
@@ -237,11 +230,6 @@ func (o *Link) choose(now time.Duration) *Job {
 	default:
 		return nil
 	}
-}
-
-// midStripe reports whether either lane of stripes has sent only part of one.
-func (o *Link) midStripe() bool {
-	return slices.ContainsFunc(o.lanes[:frame.Backlog+1], func(queue []*Job) bool { return len(queue) > 0 && queue[0].next > 0 })
 }
 
 // transmit sends a shard to each destination, and gives the bytes that all the copies cost.
@@ -265,7 +253,7 @@ func (p *Pacer) transmit(o *Link, to []network.Destination, shard frame.Shard) (
 func (p *Pacer) send(o *Link, st *Job, now time.Duration) {
 	if st.next == 0 {
 		st.start, st.due = now, now
-		if !o.midStripe() {
+		if len(o.live) == 0 || o.live[0].next == 0 {
 			o.sealer.Renew()
 		}
 	}
@@ -282,18 +270,8 @@ func (p *Pacer) send(o *Link, st *Job, now time.Duration) {
 		o.liveAllowance = max(o.liveAllowance-bytes, -FullDatagram)
 	} else {
 		o.liveAllowance = min(o.liveAllowance+LiveShare*bytes, LiveShare*FullDatagram)
-	}
-	if st.Lane == frame.Backlog {
-		o.Waiting.Add(-1)
-	}
-	switch airtime := Transmission(bytes, o.Rate()); {
-	case st.Lane == frame.Group:
-		o.stripesAhead = max(o.stripesAhead-airtime, 0)
 		o.runsDue = max(o.runsDue, now-p.config.Network.Mission(maxCatch)) + time.Duration(o.RunGap.Load())
-	case st.Lane == frame.Backlog && len(o.lanes[frame.Group]) > 0:
-		o.stripesAhead += airtime
 	}
-
 	if st.next++; st.next >= st.SpreadFrom {
 		st.due += st.Gap
 	}

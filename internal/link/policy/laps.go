@@ -1,69 +1,72 @@
 package policy
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// A lap that weaves a whole backlog gives each group 1/lapSteps of its need at a time.
-const lapSteps = 8
+const (
+	// A link goes round at most lapsPerDelay times in a light time, which spreads a small backlog's copies over time.
+	lapsPerDelay = 8
+	// A lap that weaves a whole backlog gives each group 1/lapSteps of its need at a time. Whenever the link is lit,
+	// and whatever it delivers, all groups then get the same share.
+	lapSteps = 8
+)
 
-// goRound sends each group its need in turn, since the link may be lit and no report can say what has
-// arrived. The first lap only finishes what was under way. No other begins until the silence has
-// lasted a light time, as the ordinary rule does better in a short one.
-func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, decided bool) {
-	if !p.lapping {
+// Laps goes round the backlog while the link seems dark, since it may be lit and no report can say what has arrived. The first
+// lap only finishes what was under way. No other begins for a light time, since the ordinary rule does better in a short silence.
+type Laps struct {
+	// Restarts counts the laps that started the backlog over. That is the time to cut it afresh.
+	Restarts int
+
+	lap      int // counts up for ever
+	firstLap int // of this silence, or 0 if there is none
+	nextLap  time.Duration
+}
+
+// Interrupt ends the silence as far as laps go.
+func (p *Laps) Interrupt() { p.firstLap = 0 }
+
+// Repeating reports whether the backlog has been started over in this silence.
+func (p *Laps) Repeating() bool { return p.firstLap != 0 && p.lap > p.firstLap }
+
+// owing gives each group its part of this lap, and returns a function for how much of that it may have now.
+func (p *Laps) owing(groups []*Group, l *Link, now time.Duration) func(*Group) float64 {
+	if p.firstLap == 0 {
 		p.lap++
-		p.lapping, p.firstLap, p.nextLap = true, p.lap, now+l.Delay
+		p.firstLap, p.nextLap = p.lap, now+l.Delay
 	}
-	// Later laps keep one order, so that no group waits longer than a lap. An urgent one goes once
-	// besides, when it is new.
-	unsent := func(g *Group) int {
-		if !g.Urgent || p.lap == p.firstLap {
-			return 0
+	var backlog, mostOwed float64
+	for _, g := range groups {
+		if g.Fresh {
+			continue
 		}
-		return l.whole(g) - g.sent
-	}
-	if c = weave(groups, l, Short, true, unsent); c.Reason != Nothing {
-		return c, true
-	}
-	owed := func(g *Group) int { return g.owed }
-	for {
-		backlog := 0
-		for _, g := range groups {
-			need := l.whole(g)
-			if g.lap != p.lap {
-				if g.lap, g.owed = p.lap, need; p.lap == p.firstLap {
-					g.owed = l.shortfall(g)
-				}
+		whole := l.Whole(g)
+		if g.lap != p.lap {
+			if g.lap, g.owed = p.lap, whole; !p.Repeating() {
+				g.owed = l.shortfall(g, l.Known)
 			}
-			g.owed, backlog = min(g.owed, need), backlog+need
 		}
-		switch {
-		case p.lap == p.firstLap:
-			c = weave(groups, l, Short, true, owed)
-		case backlog < l.WholeWeave:
-			c = weaveAll(groups, l)
-		default:
-			c = weave(groups, l, Lap, false, owed)
+		g.owed = min(g.owed, whole)
+		backlog, mostOwed = backlog+whole, max(mostOwed, g.owed/max(whole, 1))
+	}
+	later := (math.Ceil(mostOwed*lapSteps) - 1) / lapSteps
+	if backlog >= float64(l.WholeWeave) || later <= 0 {
+		return func(g *Group) float64 { return g.owed }
+	}
+	return func(g *Group) float64 {
+		if step := math.Ceil(g.owed - later*l.Whole(g)); step > 0 {
+			return min(max(step, few), g.owed)
 		}
-		if c.Reason != Nothing || now < p.nextLap {
-			return c, c.Reason != Nothing || p.lap > p.firstLap || l.doubts(now)
-		}
-		p.lap, p.Repeats, p.nextLap = p.lap+1, p.Repeats+1, now+l.Delay/lapsPerDelay+1
+		return 0
 	}
 }
 
-// doubts reports whether a shard that left now would count for nothing. The ordinary rule would then send it again and again.
-func (l Link) doubts(now time.Duration) bool {
-	return len(l.Silences) > 0 && l.Silences[len(l.Silences)-1].End >= now
-}
-
-// weaveAll gives every group a step of its lap in turn. It is for a backlog that will have left before any
-// report can speak of it. Whenever the link is lit, and whatever it delivers, all then get the same share.
-func weaveAll(groups []*Group, l Link) (c Choice) {
-	most := 0.0
-	for i, g := range groups {
-		if need := l.whole(g); g.owed > 0 && float64(g.owed)/float64(need) > most {
-			c, most = Choice{Reason: Lap, Group: i, Shards: min(g.owed, max(need/lapSteps+1, few), l.Run)}, float64(g.owed)/float64(need)
-		}
+// goOn begins the next lap, and reports false if it is too early for that.
+func (p *Laps) goOn(l *Link, now time.Duration) bool {
+	if now < p.nextLap {
+		return false
 	}
-	return c
+	p.lap, p.Restarts, p.nextLap = p.lap+1, p.Restarts+1, now+l.Delay/lapsPerDelay+1
+	return true
 }

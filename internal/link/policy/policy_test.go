@@ -18,25 +18,24 @@ func flown(lacks, shards int, left Span) *Group {
 
 func TestNext(t *testing.T) {
 	early, late, queued := Span{0, 10}, Span{100, 110}, Span{Queued, Queued}
-	oldUrgent := func() *Group { return &Group{Lacks: 1000, Urgent: true, Flights: flown(1000, 512, queued).Flights} }
 	slowly := Span{0, 59 * time.Minute}
 	for name, test := range map[string]struct {
 		groups   []*Group
 		silences []Span
 		want     Choice
 	}{
-		"the oldest that is short":                   {[]*Group{flown(1000, 1040, early), {Lacks: 100}, {Lacks: 100}}, nil, Choice{Short, 1, 111, false}},
-		"one that is not being sent":                 {[]*Group{flown(1000, 512, queued), {Lacks: 1000}}, nil, Choice{Short, 1, 512, false}},
-		"the same again, if it is alone":             {[]*Group{flown(1000, 800, queued)}, nil, Choice{Short, 0, 240, false}},
-		"an urgent one first":                        {[]*Group{{Lacks: 1000}, {Lacks: 1000, Urgent: true}}, nil, Choice{Short, 1, 512, true}},
-		"it too, while urgent ones go for their age": {[]*Group{oldUrgent(), oldUrgent(), {Lacks: 1000}, {Lacks: 10, Urgent: true}}, nil, Choice{Short, 3, 16, true}},
-		"the oldest of the tiny urgent ones":         {[]*Group{{Lacks: 100, Urgent: true}, {Lacks: 10, Urgent: true}, {Lacks: 1, Urgent: true}}, nil, Choice{Short, 1, 16, true}},
-		"what a silence may have taken":              {[]*Group{flown(400, 430, early), flown(400, 430, late)}, []Span{{50, 200}}, Choice{Short, 1, 422, false}},
-		"extras for the least to spare":              {[]*Group{flown(1000, 1300, slowly), flown(1000, 1200, slowly)}, nil, Choice{Extra, 1, 100, false}},
-		"extras for what one outage could take":      {[]*Group{flown(400, 430, Span{0, 330 * time.Second})}, nil, Choice{Extra, 0, 34, false}},
-		"nothing for a group that is done":           {[]*Group{{}}, nil, Choice{}},
+		"the oldest that is short":              {[]*Group{flown(1000, 1040, early), {Lacks: 100}, {Lacks: 100}}, nil, Choice{Needed, 1, 110, false}},
+		"one that is not being sent":            {[]*Group{flown(1000, 512, queued), {Lacks: 1000}}, nil, Choice{Needed, 1, 512, false}},
+		"the same again, if it is alone":        {[]*Group{flown(1000, 800, queued)}, nil, Choice{Needed, 0, 239, false}},
+		"an urgent one first":                   {[]*Group{{Lacks: 1000}, {Lacks: 1000, Urgent: true}}, nil, Choice{Needed, 1, 512, true}},
+		"the oldest of the urgent ones":         {[]*Group{{Lacks: 100}, {Lacks: 10, Urgent: true}, {Lacks: 1, Urgent: true}}, nil, Choice{Needed, 1, 14, true}},
+		"a fresh one before those":              {[]*Group{{Lacks: 10, Urgent: true}, {Lacks: 10, Urgent: true, Fresh: true}}, nil, Choice{Needed, 1, 14, true}},
+		"what a silence may have taken":         {[]*Group{flown(400, 430, early), flown(400, 430, late)}, []Span{{50, 200}}, Choice{Needed, 1, 421, false}},
+		"extras for the least to spare":         {[]*Group{flown(1000, 1300, slowly), flown(1000, 1200, slowly)}, nil, Choice{Extra, 1, 98, false}},
+		"extras for what one outage could take": {[]*Group{flown(400, 430, Span{0, 330 * time.Second})}, nil, Choice{Extra, 0, 16, false}},
+		"nothing for a group that is done":      {[]*Group{{}}, nil, Choice{}},
 	} {
-		link := Link{Loss: stated, Delay: time.Minute, Silences: test.silences, Extras: true, Weave: 4, Run: 512}
+		link := &Link{Loss: stated, Delay: time.Minute, Outlook: Outlook{Dark: test.silences}, Extras: true, Weave: 4, Run: 512}
 		if got := new(Policy).Next(test.groups, link, time.Hour); got != test.want {
 			t.Errorf("%s: chose %+v, want %+v", name, got, test.want)
 		}
@@ -45,21 +44,20 @@ func TestNext(t *testing.T) {
 
 func TestExtrasFirstMakeUpForReportedLoss(t *testing.T) {
 	groups := []*Group{flown(1000, 1200, Span{0, time.Minute}), flown(1000, 1800, Span{time.Minute, 2 * time.Minute})}
-	groups[1].neededAt = 2 * time.Minute // so a guard against outages would go to it
-	link := Link{Loss: stated, Reported: erasure.Loss{Rate: 0.5}, Delay: time.Minute, Extras: true, Weave: 4, Run: 512}
-	if got, want := new(Policy).Next(groups, link, time.Hour), (Choice{Extra, 0, 100, false}); got != want {
+	link := &Link{Loss: stated, Reported: erasure.Loss{Rate: 0.5}, Delay: time.Minute, Extras: true, Weave: 4, Run: 512}
+	if got, want := new(Policy).Next(groups, link, time.Hour), (Choice{Extra, 0, 425, false}); got != want {
 		t.Errorf("chose %+v, want %+v", got, want)
 	}
 }
 
 func TestUrgentGroupsSeldomFallShortAtHeavyLoss(t *testing.T) {
 	const arrives, trials = 0.05, 2000
-	link, random := Link{Loss: stated, Reported: erasure.Loss{Rate: 1 - arrives}}, rand.New(rand.NewPCG(1, 2))
+	link, random := &Link{Loss: stated, Reported: erasure.Loss{Rate: 1 - arrives}}, rand.New(rand.NewPCG(1, 2))
 	for _, lacks := range []int{13, 51, 203} {
 		short := 0
 		for range trials {
 			got := 0
-			for range link.whole(&Group{Lacks: lacks, Urgent: true}) {
+			for range int(link.Whole(&Group{Lacks: lacks, Urgent: true, Fresh: true})) {
 				if random.Float64() < arrives {
 					got++
 				}
@@ -98,7 +96,7 @@ func trial(groupCount int, arrives float64, lit, dark int, heard bool) (took, fl
 	var p Policy
 	var forecast Forecast
 	var history [][]int // lacks, by the second in which the last shard left
-	link, needed := Link{Delay: delay * time.Second, Extras: true, Weave: 1, Run: perSecond, Silent: !heard}, groupCount*shards
+	link, needed := &Link{Delay: delay * time.Second, Extras: true, Weave: 1, Run: perSecond, Outlook: Outlook{Silent: !heard}}, groupCount*shards
 	for t, capacity := 0, 0.0; needed > 0; t++ {
 		now, loss, share := time.Duration(t)*time.Second, stated, arrives
 		if old := t - 2*delay; old >= 0 && heard {
@@ -153,21 +151,11 @@ func TestABacklogCrossesWithNoReportAtAll(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUrgentGroupCountsOnTheWorstLoss(t *testing.T) {
-	link := Link{Loss: stated, Reported: erasure.Loss{Rate: 0.4}, Weave: 4, Run: 512}
+func TestOnlyAFreshGroupCountsOnTheWorstLoss(t *testing.T) {
+	link := &Link{Loss: stated, Reported: erasure.Loss{Rate: 0.4}, Weave: 4, Run: 512}
 	groups := []*Group{flown(100, 115, Span{0, 10}), flown(100, 115, Span{0, 10})}
-	groups[1].Urgent = true
-	if c := new(Policy).Next(groups, link, time.Hour); c.Reason != Short || c.Group != 1 || c.Shards < 167-115 {
-		t.Errorf("chose %+v", c)
-	}
-}
-
-func TestShardsThatLeftForABadLinkAreNotTakenForPlenty(t *testing.T) {
-	link := Link{Loss: erasure.Loss{Rate: 0.9}, Delay: time.Minute, Extras: true, Weave: 4, Run: 512}
-	groups := []*Group{flown(100, 300, Span{0, time.Hour}), {Lacks: 100}}
-	groups[1].Sent(Choice{Reason: Short}, link, 1200, 0).Span = Span{0, time.Hour}
-	link.Loss = stated
-	if c := new(Policy).Next(groups, link, 2*time.Hour); c.Reason != Extra || c.Group != 1 {
+	groups[1].Fresh = true
+	if c := new(Policy).Next(groups, link, time.Hour); c.Reason != Needed || c.Group != 1 || c.Shards < 167-115 {
 		t.Errorf("chose %+v", c)
 	}
 }
@@ -175,12 +163,14 @@ func TestShardsThatLeftForABadLinkAreNotTakenForPlenty(t *testing.T) {
 // Each top-up leaves a light time after the end of the outage that took the last, which is in the next one.
 func TestATopUpDoesNotFallIntoTheDarkForEver(t *testing.T) {
 	const delay, lit, period = 22 * time.Minute, 4 * time.Minute, 6 * time.Minute
-	link, g := Link{Loss: stated, Delay: delay, Outage: period - lit, Weave: 4, Run: 512}, &Group{Lacks: 100}
+	link, g := &Link{Loss: stated, Delay: delay, Weave: 4, Run: 512}, &Group{Lacks: 100}
 	var p Policy
+	var known Outages
 	for now := lit; now < 3*delay; now += time.Second {
 		if seen := now - delay; seen > 0 && seen%period == 0 {
-			link.Silences = append(link.Silences, Span{seen - link.Outage, seen})
+			known = append(known, Span{seen - (period - lit), seen})
 		}
+		link.Outlook = known.Outlook(now-delay, period-lit, now)
 		if c := p.Next([]*Group{g}, link, now); c.Reason != Nothing {
 			if g.Sent(c, link, c.Shards, now).Span = (Span{now, now}); now%period < lit {
 				return
@@ -191,7 +181,7 @@ func TestATopUpDoesNotFallIntoTheDarkForEver(t *testing.T) {
 }
 
 func TestASilentLinkSharesAnyStretchOfTimeEvenlyOverASmallBacklog(t *testing.T) {
-	link := Link{Loss: stated, Delay: 10 * time.Minute, WholeWeave: 100_000, Silent: true, Weave: 4, Run: 512}
+	link := &Link{Loss: stated, Delay: 10 * time.Minute, WholeWeave: 100_000, Outlook: Outlook{Silent: true}, Weave: 4, Run: 512}
 	groups := make([]*Group, 30)
 	for i := range groups {
 		groups[i] = &Group{Lacks: 4000 >> (i % 3)}
@@ -213,10 +203,10 @@ func TestASilentLinkSharesAnyStretchOfTimeEvenlyOverASmallBacklog(t *testing.T) 
 
 // A short opposite link that is dark puts the very present in doubt, so nothing that leaves counts.
 func TestASilenceThatReachesThePresentDoesNotSendAGroupWithoutEnd(t *testing.T) {
-	link, g := Link{Loss: stated, Delay: 70 * time.Second, Silent: true, Extras: true, Weave: 4, Run: 512}, &Group{Lacks: 10}
+	link, g := &Link{Loss: stated, Delay: 70 * time.Second, Outlook: Outlook{Silent: true}, Extras: true, Weave: 4, Run: 512}, &Group{Lacks: 10}
 	var p Policy
 	for now := time.Duration(0); now < 3*link.Delay; now += 100 * time.Millisecond {
-		link.Silences = []Span{{-time.Second, now + time.Second}}
+		link.Dark = []Span{{-time.Second, now + time.Second}}
 		if c := p.Next([]*Group{g}, link, now); c.Reason != Nothing {
 			g.Sent(c, link, c.Shards, now).Span = Span{now, now}
 		}

@@ -31,6 +31,15 @@ func Of(ranges ...entry.Range) Set {
 	return set
 }
 
+// Gather appends r to a list for Of. It lengthens the last range if r carries on from that, which saves sorting thousands.
+func Gather(list []entry.Range, r entry.Range) []entry.Range {
+	if n := len(list); n > 0 && list[n-1].Last+1 == r.First {
+		list[n-1].Last = r.Last
+		return list
+	}
+	return append(list, r)
+}
+
 // With is the union of s and any ranges.
 func (s Set) With(ranges ...entry.Range) Set { return Of(slices.Concat(s, ranges)...) }
 
@@ -62,6 +71,9 @@ func (s Set) Within(t Set) Set { return s.Minus(s.Minus(t)) }
 
 // UpTo is s without the numbers above last.
 func (s Set) UpTo(last entry.Number) Set { return s.Minus(Set{{First: last + 1, Last: math.MaxInt64}}) }
+
+// After is s without the numbers up to last.
+func (s Set) After(last entry.Number) Set { return s.Minus(Set{{Last: last}}) }
 
 // Covers reports whether s has all of r.
 func (s Set) Covers(r entry.Range) bool {

@@ -75,3 +75,13 @@ func TestAShortLinkThatCarriesAFiftiethOfItsRateShowsIt(t *testing.T) {
 		t.Errorf("it is taken to carry %d bit/s, want about %d", rate, stated/50)
 	}
 }
+
+func TestABacklogCrossesAShortLinkWhoseOppositeIsDark(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(time.Second, 500_000), 1, 1, Options{})
+	w.run(time.Minute)
+	w.setChannelDark(backwardOnly, true)
+	w.run(time.Minute)
+	w.grow(earth1, 200*block.Size)
+	t.Log(w.until(10*time.Minute, w.outposts[earth2].caughtUpWith(w.outposts[earth1])))
+}

@@ -1,0 +1,160 @@
+package policy
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/link/erasure"
+)
+
+// The counting model carries a full conjunction's backlog over the Mars link. It counts shards and moves no bytes.
+const (
+	light, perSecond       = 22 * time.Minute, 175
+	groupCount, groupSize  = 392, 3240
+	lossRate               = 0.02
+	notice, blur, reported = 30 * time.Second, 3 * time.Second, 20 * time.Second
+)
+
+// weather is when a link is dark. News of a link that goes dark alone takes two light times.
+type weather struct {
+	dark   Outages
+	oneWay bool
+}
+
+// flapping draws each lit and each dark stretch within some share of its mean length.
+func flapping(lit, dark time.Duration, irregular float64, r *rand.Rand) (o Outages) {
+	draw := func(mean time.Duration) time.Duration {
+		return time.Duration(float64(mean) * (1 + irregular*(2*r.Float64()-1)))
+	}
+	for t := time.Duration(0); t < 24*time.Hour; t = o[len(o)-1].End {
+		start := t + draw(lit)
+		o = append(o, Span{start, start + draw(dark)})
+	}
+	return o
+}
+
+type outcome struct {
+	took, floor time.Duration
+	// standstill is the longest that no more came in order. It counts from when the link was first found rhythmic, if it was.
+	standstill time.Duration
+	rhythmic   bool
+}
+
+// catchUp begins as the link comes back from a blackout, which the sender knows at once.
+func (w weather) catchUp(r *rand.Rand) (o outcome) {
+	type run struct {
+		*Flight
+		group, left int
+		start       time.Duration
+	}
+	var (
+		p       Policy
+		groups  []*Group
+		queue   []*run
+		reports [][]int // what each group lacked
+		inOrder int
+		sparing bool
+		moved   time.Duration
+	)
+	for range groupCount {
+		groups = append(groups, &Group{Lacks: groupSize})
+	}
+	lacks, uncarried := slices.Repeat([]int{groupSize}, groupCount), float64(groupCount*groupSize)
+	known, loss := Outages{{-14 * 24 * time.Hour, -2 * light}}, erasure.Loss{Rate: lossRate}
+	for now := time.Duration(0); inOrder < groupCount && now < 24*time.Hour; now += time.Second {
+		asOf := now - light
+		if w.oneWay {
+			asOf -= light
+		}
+		if asOf == time.Second {
+			known[0].End = 0
+		}
+		if dark := w.dark.Since(asOf)[0]; dark.Start+notice < asOf {
+			known = known.With(Span{dark.Start, asOf}, blur)
+		}
+		if now%reported == 0 {
+			reports = append(reports, slices.Clone(lacks))
+			if landed := now - 2*light; landed >= 0 && (w.oneWay || w.dark.Lit(Span{asOf, asOf}) > 0) {
+				for i, g := range groups {
+					g.Report(reports[landed/reported][i], landed)
+				}
+			}
+		}
+		l := &Link{Outlook: known.Outlook(asOf, notice, now), Loss: loss, Reported: loss, Delay: light, Extras: true, Weave: 24, Run: 512, WholeWeave: perSecond * 1320}
+		if l.Rhythmic && !o.rhythmic {
+			o.rhythmic, o.standstill, moved = true, 0, now
+		}
+		for len(queue) < l.Weave && (!sparing || len(queue) <= 1) {
+			c := p.Next(groups, l, now)
+			if sparing = c.Reason == Extra; c.Reason == Nothing || sparing && len(queue) > 1 {
+				break
+			}
+			queue = append(queue, &run{groups[c.Group].Sent(c, l, c.Shards, now), c.Group, c.Shards, now})
+		}
+		arrives := (1 - lossRate) * w.dark.Lit(Span{now, now + time.Second})
+		for sent := 0; sent < perSecond && len(queue) > 0; sent++ {
+			next := queue[0]
+			if r.Float64() < arrives {
+				lacks[next.group] = max(lacks[next.group]-1, 0)
+			}
+			if queue, next.left = queue[1:], next.left-1; next.left > 0 {
+				queue = append(queue, next)
+			} else {
+				next.Span = Span{next.start, now + time.Second}
+			}
+		}
+		if uncarried -= arrives * perSecond; uncarried <= 0 {
+			o.floor = cmp.Or(o.floor, now+light)
+		}
+		for ; inOrder < groupCount && lacks[inOrder] == 0; inOrder++ {
+			o.standstill, moved = max(o.standstill, now-moved), now
+		}
+		o.took = now + light
+	}
+	return o
+}
+
+var flapSeeds = flag.Uint64("flap-seeds", 12, "how many seeds TestAnyFlappingLinkStaysNearItsFloor runs")
+
+// Every third seed has no rhythm. Any sender may have to sit out one more outage than the floor does.
+func TestAnyFlappingLinkStaysNearItsFloor(t *testing.T) {
+	longtest.Only(t)
+	for seed := range *flapSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(seed, 0))
+			lit := time.Duration(float64(2*time.Minute) * math.Pow(40, r.Float64())).Round(time.Second)
+			dark := (time.Minute + time.Duration(r.Float64()*float64(lit)/2)).Round(time.Second)
+			irregular, limit := 0.0, 1.1
+			if seed%3 == 2 {
+				irregular, limit = 0.7, 1.35
+			}
+			w := weather{flapping(lit, dark, irregular, r), seed%2 == 1}
+			o := w.catchUp(r)
+			t.Logf("lit for %v, dark for %v, one way %t, irregular by %v: %.3f times the floor, and still for %v", lit, dark, w.oneWay, irregular, float64(o.took)/float64(o.floor), o.standstill)
+			if float64(o.took-dark) > limit*float64(o.floor) {
+				t.Errorf("want at most %v times the floor", limit)
+			}
+			if irregular == 0 && o.standstill > lit+dark+10*time.Minute {
+				t.Error("want a standstill of at most a cycle and 10 minutes")
+			}
+		})
+	}
+}
+
+// No sender can know of a rhythm before it has seen one, nor foresee outages that have none.
+func TestKnownIssueUnforeseenOutagesHoldUpFinality(t *testing.T) {
+	longtest.Only(t)
+	const lit, dark = 30 * time.Minute, 14 * time.Minute
+	r := rand.New(rand.NewPCG(0, 0))
+	o := weather{flapping(lit, dark, 0.7, r), true}.catchUp(r)
+	knowntest.ExpectFailure(t, o.standstill <= lit+dark+10*time.Minute, "finality stood still for %v", o.standstill)
+}

@@ -1,0 +1,201 @@
+package link
+
+import (
+	"math/bits"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/pace"
+	"meridian.example/meridian/internal/link/policy"
+	"meridian.example/meridian/internal/link/stripes"
+)
+
+const (
+	// A run is the shards that are made at once. It is as many as leave in runTicks, within bounds that
+	// trade memory against reading the group again for each run of parity.
+	runTicks, minRun, maxRun = 3, 16, 512
+	// A short link that is dark is sent darkShards in each flood. Its return is known within seconds, so more would gain little.
+	darkShards = 1024
+)
+
+// repairLane sends whatever a link's far end lacks, as groups. plan.go chooses the entries, backlog.go keeps their groups,
+// order.go sorts those, and package policy picks the next. It belongs to the control loop, and lasts for one leadership.
+type repairLane struct {
+	*channel
+	live     *liveLane
+	backlog  backlog
+	timeline timeline
+	policy   policy.Policy
+	forecast policy.Forecast
+
+	job        *int // identifies the work on the build loop, if there is any
+	planDue    bool
+	urgentDue  bool          // a group may want to go ahead, and need not wait for room in the weave
+	nextPlan   time.Duration // on a short link
+	nextJoin   time.Duration
+	restTill   time.Duration
+	lastReason policy.Reason
+	ahead      int // the queued runs that were chosen for being urgent
+	cutAt      int // policy.Restarts at the last plan
+	landedBy   *report
+}
+
+// busy reports whether a backlog is filling the link. Copies of live entries do so only for moments.
+func (r *repairLane) busy() bool {
+	return r.paced.Runs.Load() > 0 && (r.backlog.bulk > r.runShards() || r.airtime(r.backlog.unsent) > r.timing.round)
+}
+
+// forget drops every group, as when the far end has been restored.
+func (r *repairLane) forget() { r.backlog.groups, r.job = nil, nil }
+
+func (r *repairLane) runShards() int {
+	shards := min(max(int(runTicks*r.timing.tick/max(r.airtime(1), 1)), minRun), maxRun)
+	return 1 << (bits.Len(uint(shards)) - 1)
+}
+
+// land gives the groups what a new report says of them.
+func (r *repairLane) land(now time.Duration) {
+	far := r.far()
+	if far == r.landedBy || far == nil || far.kept.age >= maxAge || len(r.backlog.groups) == 0 {
+		return
+	}
+	landed := r.arrivedBy(far, now) - far.kept.age - 2*r.link.Jitter - r.timing.tick
+	if h, _ := far.inboundState(r.Home); !h.lit {
+		landed -= h.lasted // the delay may have grown since, and what left later may yet arrive
+	}
+	r.landedBy = far
+	r.backlog.land(far, landed, r.long(), r.outlook.Dark)
+}
+
+// feed plans if that is due, and has the next run of shards made if the weave has room for it.
+func (r *repairLane) feed(now time.Duration) {
+	if r.prompt() && now >= r.nextPlan {
+		r.planDue, r.restTill, r.nextPlan = true, 0, now+r.timing.replan-r.timing.tick/2
+	}
+	if r.state == resting || r.job != nil || now < r.restTill || r.live.retired {
+		return
+	}
+	if r.planDue {
+		r.planDue, r.urgentDue = false, true
+		r.plan(now)
+	}
+	runs, weave := int(r.paced.Runs.Load()), r.weave()
+	if runs >= weave && !r.urgentDue {
+		return
+	}
+	link := r.policyLink(weave, now)
+	choice := r.policy.Next(r.backlog.forPolicy(), link, now)
+	if r.lastReason, r.urgentDue = choice.Reason, choice.Ahead; choice.Reason == policy.Nothing || runs >= weave && !choice.Ahead {
+		return
+	}
+	r.paced.RunGap.Store(int64(r.runGap(link)))
+	switch g := r.backlog.groups[choice.Group]; {
+	case r.cutAt != r.policy.Restarts || !r.sendable(g):
+		r.planDue = true
+		r.feed(now)
+	case choice.Reason == policy.Extra && runs > 1: // it would slow the last runs that are needed
+	case g.layout == nil:
+		r.survey(g)
+	default:
+		r.sendRun(g, choice, link)
+	}
+}
+
+// policyLink is what the policy may know of the link.
+func (r *repairLane) policyLink(weave int, now time.Duration) *policy.Link {
+	forecast := r.forecast.Follow(r.loss(), r.roundTrip(), now)
+	forecast.Rate = max(forecast.Rate, r.trialLoss())
+	return &policy.Link{
+		Outlook: r.outlook, Loss: forecast, Reported: r.loss(), Delay: max(r.delay(), longDelay), Repeats: r.repeats(),
+		Extras: r.long(), Weave: weave, Ahead: r.ahead, Run: r.runShards(), WholeWeave: r.wholeWeave(),
+	}
+}
+
+// runGap spreads a small backlog over a round trip, on a short link that has dropped most of it. A link that is
+// far slower than stated takes only a queue's worth from each burst. On a long one, extras fill that time.
+func (r *repairLane) runGap(link *policy.Link) time.Duration {
+	if !r.backlog.swamped || r.long() {
+		return 0
+	}
+	shards := float64(minRun)
+	for _, g := range r.backlog.groups {
+		shards += link.Whole(&g.Group)
+	}
+	return r.roundTrip() / time.Duration(shards)
+}
+
+// read runs work on the build loop, and then its result on the control loop, unless the lane has dropped its groups meanwhile.
+func (r *repairLane) read(g *sentGroup, work func(group.Source) (then func(), _ error)) {
+	streams, job := r.streams, new(int)
+	record := func(dst []byte, stream entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error) {
+		return streams.AppendPiece(append(dst, tagPiece), stream, first, last)
+	}
+	source := group.Source{Record: record, Trailer: r.labels, ShardSize: r.backlog.shardSize, Buffer: &r.groupBuffer}
+	r.job = job
+	r.building.Post(func() {
+		then, err := work(source)
+		r.control.Post(func() {
+			if r.job != job {
+				return
+			}
+			if r.job = nil; err == nil {
+				then()
+			} else if err = r.backlog.dropUnread(g, err); err != nil {
+				r.damaged(err)
+			} else {
+				r.planDue = true
+			}
+			r.feed(r.now())
+		})
+	})
+}
+
+// survey reads a group for its name and size.
+func (r *repairLane) survey(g *sentGroup) {
+	r.read(g, func(source group.Source) (func(), error) {
+		layout, err := source.Survey(g.cell)
+		return func() {
+			lacks := layout.Shards
+			if far := r.far(); far != nil {
+				lacks = far.kept.byHash()(layout.Name)
+			}
+			if r.backlog.surveyed(g, layout, lacks); g.partlyKept() { // someone has sent the data, and perhaps parity from the usual places
+				g.next = layout.Shards + 1 + int(r.Runtime.Uint64()%(1<<15))
+			}
+		}, err
+	})
+}
+
+func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Link) {
+	if midLap := link.Silent && g.lap == r.policy.Restarts; !midLap && !g.begun(link.Known) {
+		g.next = 0 // nothing is thought to have arrived, and data costs a tenth as much to make as parity
+	}
+	g.lap = r.policy.Restarts
+	layout := g.layout
+	run := layout.NextRun(g.next, choice.Shards, r.part)
+	r.read(g, func(source group.Source) (func(), error) {
+		shards, err := source.Shards(layout, run)
+		return func() {
+			f := g.Sent(choice, link, run.Count, r.now())
+			g.next = run.First + run.Count
+			st := &pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}
+			st.Sent = func(left policy.Span, shards int) {
+				if f.Span, f.Shards = left, shards; choice.Ahead {
+					r.ahead--
+				}
+				r.feed(r.now())
+			}
+			if choice.Ahead {
+				r.ahead++
+			}
+			if !r.busy() && r.doubtedSince == pending { // or else the group's progress would vouch for the address in doubt
+				r.widenAim(st)
+			}
+			if r.paced.Enqueue(st); !r.belief.lit && !r.long() {
+				r.restTill = r.now() + r.timing.flood*time.Duration(run.Count)/darkShards
+			}
+		}, err
+	})
+}
