@@ -78,4 +78,7 @@ The other parts are 1,213 with no caller at all, so no gate can mend the sum. It
 
 **Single payments were not timed on a quiet machine.** In a profile of a saturated leader, system calls are 20%, `ReadRequest` 7%, Connect about 14% and admission 8%. The next step is to call `connect.Server` without its HTTP layer.
 
+**Three times the p99 beside a careless token is not shown.** `BenchmarkCarelessToken` ran once, on 4 busy cores that the careless client shared, where the p99 alone ranged from 7 to 176 ms.
+No call failed, but four habits of the eight that we read missed. Beside idle feeds the p99 went from 7.9 to 82 ms for a holder's, and from 7.1 to 62 for a gateway's. Beside a gateway's balances it went from 8 to 375. It needs a quiet machine.
+
 **The code grew.** Admission has about 2,500 lines, with the lobby, and `front` 2,050. The aim was 950. Pacing and yielding stay, since [the plain design lost](shares.md#a-plain-design-which-lost).
