@@ -147,3 +147,14 @@ func TestPartOfABatchCompletesNoPeriod(t *testing.T) {
 		Want(t, "whether Earth is awaited", slices.Contains(c.Awaited, Earth), held == first)
 	}
 }
+
+// An operator's command doesn't say whether its reading is in doubt, so its entry must take that from the state.
+func TestADoubtMarksTheFirstEntryAfterASnapshotIsOpened(t *testing.T) {
+	o := NewFoundedOutposts(t)[Earth]
+	for last := o.LastSnapshot; o.LastSnapshot == last; {
+		o.Commit(ledger.WithDoubt((&ledger.Step{Limit: 700}).Command(o.Writes, o.Clock), true), nil)
+	}
+	o.Crash()
+	Must(t, o.Control(ledger.Control{Credit: entry.OnArrival}))
+	Want(t, "whether the entry is marked", o.Row(Earth, o.Count(Earth)).Extras.InDoubt(), true)
+}

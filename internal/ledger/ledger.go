@@ -335,6 +335,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	if err := l.keepUp(c.kind, len(data)); err != nil {
 		return nil, err
 	}
+	l.own.InDoubt = l.streams.Doubts.Lasts(l.Home) // no snapshot has the last command's value
 	switch c.kind {
 	case formats.BatchesCommand:
 		l.followOwnDoubt(&c)
