@@ -132,18 +132,24 @@ func (l *Life) Released(id entry.ID, after int64) {
 	l.releases = append(l.releases, suspect{by: l, id: id, batch: entry.Range{First: id.Number, Last: id.Number}, from: after, until: never})
 }
 
-// lostReleases lists the release entries that a restore has lost, or made again under other ids.
-func (lr *lossReview) lostReleases() (lost []suspect) {
+// findLostReleases lists the release entries that a restore has lost, or made again under other ids.
+// Each excuses the reads that may have shown it, so it needs the same excuse as a lost payment does.
+func (lr *lossReview) findLostReleases() {
+	seen := map[entry.ID]bool{} // a later life may report what it has inherited
 	for _, l := range slices.Concat(lr.lives...) {
 		for _, s := range l.releases {
-			if lr.entry(s.id) != nil {
+			if seen[s.id] || lr.entry(s.id) != nil {
 				continue
 			}
-			if last := lr.lastChance(&s); last != nil {
+			switch last := lr.lastChance(&s); {
+			case last != nil:
 				s.until = lr.recovered(last)
+			case l.ended == never:
+				lr.checker.Fail(RuleLoss, "the release %s is lost, though its outpost never was", lr.format(s.id))
+			case !lr.cameFromATail(&s):
+				lr.checker.Fail(RuleLoss, "the release %s is lost, though its outpost's first %d entries were safe", lr.format(s.id), lr.safe(l))
 			}
-			lost = append(lost, s)
+			seen[s.id], lr.lostReleases = true, append(lr.lostReleases, s)
 		}
 	}
-	return lost
 }

@@ -33,6 +33,8 @@ type lossReview struct {
 	name     func(entry.Outpost, entry.Number) entry.ID
 	streams  [][]Fields
 	suspects []suspect
+	// lostReleases have no requests.
+	lostReleases []suspect
 	// history has no memos, and earliestFrom is its earliestDates.
 	history      []record
 	earliestFrom []entry.Time
@@ -67,6 +69,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 		lr.checkRetries(q)
 	}
 	lr.checkLosses()
+	lr.findLostReleases()
 	lr.checkPayees()
 	for _, lives := range r.lives {
 		for _, l := range lives {
@@ -259,6 +262,11 @@ func (lr *lossReview) remade(s *suspect) bool {
 	if kept.ID.Number > s.id.Number+entry.Number(covers) {
 		return false
 	}
+	return lr.cameFromATail(s)
+}
+
+// cameFromATail reports whether a restore can have found an entry only on a salvaged disk.
+func (lr *lossReview) cameFromATail(s *suspect) bool {
 	return slices.ContainsFunc(lr.later(s.by), func(next *Life) bool {
 		l := lr.lives[next.home][next.index-1]
 		return next.backup.Salvaged && (l.overruled || lr.atSurvivors(l) < s.batch.Last)

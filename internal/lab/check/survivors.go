@@ -12,7 +12,7 @@ import (
 // doubts gives, in order, the times from which a life may have seen an entry
 // that is now lost. A life that outlasted an entry's loss never had it final.
 func (lr *lossReview) doubts(l *Life) (from []int64) {
-	for _, s := range slices.Concat(lr.suspects, lr.lostReleases()) {
+	for _, s := range slices.Concat(lr.suspects, lr.lostReleases) {
 		if l.ended != never && s.until > l.ended {
 			from = append(from, s.from)
 		}
