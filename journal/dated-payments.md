@@ -29,7 +29,7 @@ A rehearsal first plays with no dated money. Only if an account then falls short
 
 ## What went wrong
 
-**The previous release would have paid at once.** It ignores unknown fields in binary protobuf. The Go client now asks the outpost first, and a follower forwards nothing dated before the whole network is upgraded.
+**The previous release would have paid at once.** It ignores unknown fields in binary protobuf. At first the Go client asked the outpost's status, and a follower forwarded nothing dated before the whole network was upgraded. The second look, below, replaced both.
 
 **Interning release times.** Extra fields were one interned word, which suits a few marks. The benchmark gives each payment its own time, and `unique.Make` then took 35% of a replica's CPU and 117 MB of its heap.
 The time now sits beside that word, so an unpacked entry has 72 bytes in place of 64. The cache of blocks keeps its bytes, and holds a ninth fewer. What that costs undated traffic was not measured.
@@ -67,6 +67,25 @@ Three random tests date an eighth to a half of all payments, under faults, resto
 
 On fifteen real replicas of a very busy machine, `bench dated --payments 10000 --wages 10000 --due-after 25h --speed 600 --rate 2` verified. Mars had been dark for 28 hours when the wages
 fell due. The last was released 89 mission seconds later, which is 0.15 s of wall time, and was spent in the dark.
+
+## A second look
+
+Another model tested the feature on real processes.
+
+| Found | Fix |
+|---|---|
+| A dated `Pay` from grpcurl to the previous release was paid at once | `PayDated` and `PayDatedBatch`, which that release refuses, directly and as a leader. `Pay` refuses the fields, so no program that works can send them there. Unknown fields in a payment are now refused too |
+| A replica diverged in a storm. It opened a snapshot while its clock was in doubt, and the next command was an operator's choice of credit. Only batches and steps set the flag that marks entries, and no snapshot held it | Every command takes the flag from the state |
+| After a restore, a sender retried `+3d`. The sheet from `backup compare` had the first time, so it stopped as a whole, and advised a new reference | A row with an original key is paid if that key is, whatever its release time |
+| `--wait incoming` for a dated payment within one outpost waited for finality, and so for a whole blackout | Its state is `incoming` |
+| The checker let any lost release excuse reads, even one that a peer held. A later life could report it again, with a time of 0 | A lost release needs the same excuse as a lost payment, and counts once |
+| The shop's guide said that a final payment can be spent | It warns of `release_at` |
+
+A caller that puts a release time into `Pay` against the schema's words, and meets a replica of the previous release, is still paid at once. Only message types of their own would prevent that.
+
+What held: six restores of Mars that began between the first and the last release of 150,000 wages, after one was spent. They were from the vault, two backups, a last disk, the peers alone, and with the payer's outpost lost too.
+Two had leads and credit on arrival. Each then had a replica wiped, and verified. So did frozen payees, a conjunction's promise, and a clock in doubt, which delays a release until `clock accept`.
+Nineteen kinds of date cell that LibreOffice saved were read rightly or refused. Excel itself was not tried.
 
 ## Left to do
 

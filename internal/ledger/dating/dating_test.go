@@ -57,7 +57,7 @@ func TestACreditFromElsewhereWaitsUntilItIsFinalAndALocalOneDoesNot(t *testing.T
 	payIn(earth, employer, worker, 300, time.Hour)
 	local := payIn(mars, shop, worker, 20, 2*time.Hour)
 	wantMoney(mars, worker, 1000, 20)
-	Want(t, "the local one's state", mars.Row(Mars, local.Number).State, ledger.StateAccepted)
+	Want(t, "the local one's state", mars.Row(Mars, local.Number).State, ledger.StateIncoming)
 	earth.Tick(Day)
 	mars.Tick(Day)
 	mars.Hear(earth)

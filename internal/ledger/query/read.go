@@ -32,9 +32,8 @@ func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
 	switch {
 	case n <= m.tip.Counts[s]:
 		row.State = StateFinal
-	case row.Unreleased && s != m.home:
-		row.State = StateIncoming
 	case row.Unreleased:
+		row.State = StateIncoming
 	case s != m.home && m.cleared.covers(&row):
 		row.State = StateSpendable
 	case s != m.home:

@@ -57,7 +57,7 @@ type State uint8
 // The states of an entry.
 const (
 	StateAccepted  State = iota + 1 // acknowledged here; no account here can spend it
-	StateIncoming                   // from another outpost, and not final yet
+	StateIncoming                   // from another outpost or waiting for its release, and not final yet
 	StateSpendable                  // its payee here can spend it: it was acknowledged here, or an advice has cleared it
 	StateFinal
 )

@@ -13,6 +13,8 @@ import (
 // otherRelease says how the release time of the entry that paid a row is not the row's, or gives "".
 func otherRelease(row *Row, e *api.Entry) string {
 	switch at := e.GetReleaseAt().AsTime(); {
+	case row.OriginalKey != "": // the sender's retry may have had a wait, or a time that the sheet left out as past
+		return ""
 	case e.GetReleaseAt() == nil && row.Release == 0:
 		return ""
 	case e.GetReleaseAt() == nil:
