@@ -44,6 +44,8 @@ At an eighth of the rate, load and backlog, where margins cost more than at full
 
 At full size the steady catch-up took 150.5 minutes before and 150.4 after, or 1.055 times its floor. On paper, framing takes 2.6% of the link, margins 1%, and live entries beyond their coded bytes 0.8%. That is 1.04 before any copy.
 
+On real processes, one run of the small benchmark at 7 and 4 verified, on three cores of a busy host. It took 1.43 times its floor, where the third release took 1.90 to 2.09, and live p99 was 18 minutes.
+
 ## What went wrong on the way
 
 | Attempt | Result |
