@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/part"
 )
 
@@ -57,6 +58,17 @@ func (s *State) Last(o entry.Outpost) Choice {
 
 // OnArrival reports whether that choice is for credit on arrival.
 func (s *State) OnArrival(o entry.Outpost) bool { return s.Last(o).OnArrival }
+
+// ThroughAll is the stamp up to which every stream but the home's has cleared. It is endless while nothing clears.
+func (s *State) ThroughAll(home entry.Outpost) entry.Stamp {
+	all := history.Endless
+	for stream, through := range s.Through {
+		if entry.Outpost(stream) != home {
+			all = min(all, through)
+		}
+	}
+	return all
+}
 
 // EverChosen has a bit for each outpost that has chosen credit on arrival at some time.
 func (s *State) EverChosen() (outposts uint64) {

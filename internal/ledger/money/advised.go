@@ -83,7 +83,7 @@ func (as *Accounts) HasCleared(credit advice.Credit) bool {
 
 // Credited is the greater of an own account's final and its advised credits.
 func (as *Accounts) Credited(id entry.Account) entry.Total {
-	return as.FinalCredit(id).Plus(as.advisedAhead(id))
+	return as.FinalCredit(id).Plus(as.AdvisedAhead(id))
 }
 
 // Clear makes a chunk's credits spendable. It passes over an account that has been told of a later time or a higher total.
@@ -203,6 +203,15 @@ type Ahead struct {
 // Total is all of it.
 func (a Ahead) Total() entry.Total { return a.Spent.Plus(entry.Total{Lo: uint64(a.Unspent)}) }
 
+// UpTo is so much of it, of which the spent part comes first.
+func (a Ahead) UpTo(total entry.Total) Ahead {
+	if total.Less(a.Spent) {
+		return Ahead{Spent: total, Through: a.Through}
+	}
+	a.Unspent = unspent(a.Unspent, total.Minus(a.Spent))
+	return a
+}
+
 // Ahead describes the credits that an account can spend, or has spent, before they are final.
 func (as *Accounts) Ahead(id entry.Account) (a Ahead) {
 	switch c := as.cleared.table.Find(id); {
@@ -212,7 +221,7 @@ func (as *Accounts) Ahead(id entry.Account) (a Ahead) {
 	case !c.withdrawn:
 		a.Through = max(c.advice.Through, as.cleared.coverage.Of(id))
 	}
-	if ahead := as.advisedAhead(id).Max(as.arrived(id)); ahead != (entry.Total{}) {
+	if ahead := as.AdvisedAhead(id).Max(as.arrived(id)); ahead != (entry.Total{}) {
 		a.Unspent = unspent(as.table.Find(id).Available, ahead)
 		a.Spent = ahead.Minus(entry.Total{Lo: uint64(a.Unspent)})
 	}

@@ -21,8 +21,8 @@ func (as *Accounts) arrived(id entry.Account) entry.Total {
 	return as.Arrivals.Ahead(id)
 }
 
-// advisedAhead is by how much an account's advised credits exceed its final ones.
-func (as *Accounts) advisedAhead(id entry.Account) entry.Total {
+// AdvisedAhead is by how much an account's advised credits exceed its final ones.
+func (as *Accounts) AdvisedAhead(id entry.Account) entry.Total {
 	if c := as.cleared.table.Find(id); c != nil && c.advice != nil {
 		return as.ahead(id, c)
 	}
@@ -37,7 +37,7 @@ func (as *Accounts) added(id entry.Account, c *advised) entry.Total {
 
 // Arrive changes what an account can spend, now that the excess of its arrived credits has changed.
 func (as *Accounts) Arrive(id entry.Account, before, after entry.Total) {
-	advised := as.advisedAhead(id)
+	advised := as.AdvisedAhead(id)
 	as.change(id).Available += entry.Amount(after.Max(advised).Lo - before.Max(advised).Lo)
 }
 

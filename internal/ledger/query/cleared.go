@@ -8,19 +8,24 @@ import (
 // clearedFor is what an account can spend before it is final: by an advice (R15), or on arrival (R21).
 type clearedFor struct {
 	account entry.Account
+	// Ahead is the advised part.
 	money.Ahead
-	// arrived is by stream: the entries that have cleared on arrival. It is nil while an advice gives the account more than they do.
+	// arrived is by stream: the entries that have cleared on arrival. It is nil while an advice may give the account credits that they lack.
 	arrived []entry.Number
 }
 
 // clearedFor needs the lock.
 func (qs *Queries) clearedFor(id entry.Account) clearedFor {
-	c := clearedFor{account: id, Ahead: qs.accounts.Ahead(id)}
+	ahead, advised := qs.accounts.Ahead(id), qs.accounts.AdvisedAhead(id)
+	c := clearedFor{account: id, Ahead: ahead.UpTo(advised)}
 	var arrived entry.Total
 	if sums := qs.accounts.Arrivals; sums != nil {
 		arrived = sums.Ahead(id)
 	}
-	if id.Home() == qs.Home && arrived == c.Total() {
+	// An account can spend the greater of the two sums, so both kinds of credit are spendable only if one sum includes the other.
+	// Otherwise we name the advised ones, whose payers are told that they have cleared.
+	includes := advised == entry.Total{} || c.Through <= qs.credit.ThroughAll(qs.Home)
+	if id.Home() == qs.Home && includes && arrived == ahead.Total() {
 		c.arrived = qs.credit.Counts
 	}
 	return c
