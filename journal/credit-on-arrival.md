@@ -20,7 +20,7 @@ a later debit sorts after the credit, whatever the other outposts do. The danger
 A reopened outpost can't wait for finality to reach its covers, which may be days away under a promise. It waits until each cut stream has passed its floor.
 
 **What is left.** An account can spend the greater of its advised and its arrived credits, and not their union. Behind a backlog, a credit from a third outpost may therefore wait for the next advice.
-In the opposite case, an advised credit shows as spendable while greater arrived ones keep it from adding anything. A union needs each account's arrived credits by stamp.
+A union needs each account's arrived credits by stamp.
 
 ## The wait
 
@@ -79,3 +79,21 @@ Each planted bug met the scripted tests, 36 of the 288 cases, and two storms.
 | Finality overtakes a cursor | Yes | |
 | Advised and arrived credits are added | No | A fork |
 | A restore keeps its backup's sums | No | Nothing. The next step withdraws them anyway |
+
+## Storms on real processes
+
+Another model ran these with a recorder of every call, whose checker was written from the manual. They had leads, plans, backlogs, switches under load, and restores of one outpost
+and of several just after credits were spent. No money was lost or counted twice, and no history forked. Four answers were untrue:
+
+| What a user was told | Found by | Now |
+|---|---|---|
+| After a switch to `final`, a statement's `advised_minor` was the money spent on arrival, with no advice | A storm | It is only the advised part |
+| One statement called an advised 100 and an arrived 300 spendable, and a payment of 400 was refused | Reading, and then a test | While an advice is ahead of some stream's arrivals, only the advised credits are called spendable |
+| `spendable_by` was a credit's arrival, although an advice had hidden it ten minutes later | The same | Arrivals are not recorded meanwhile |
+| `expected_spendable_at` was the arrival too | Reading | It is the advice's estimate |
+
+Naming the arrived credits when they are the greater would be exact. But a payer's `cleared_at_payee` goes by the advice, so that would have moved the untruth to the payer.
+The chosen rule can call a credit `incoming` that is already available.
+
+**Still open.** The cause is the missing union. In a storm with one stream far behind, an account had been told of 1,895 in spendable credits, at different moments, and had 1,620.
+A sum of the arrived credits above the highest advised stamp could be added to the advised ones. That changes what a debit relies on, so it needs the model first.
