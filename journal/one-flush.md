@@ -38,3 +38,20 @@ Killing only the machine would show nothing, since the host keeps what the guest
 | btrfs, which gets two syncs | 0 of 30 | 0 of 3 | 0 of 6 |
 
 The machine is emulated and slow, so each ext4 or XFS disk took only 1,100 to 2,300 writes. No physical disk, RAID or thin volume was tried.
+
+## What it did not win back
+
+One flush left `steady` half as slow again as the first release. These are three runs in turns of `steady --outposts 3 --rate 320 --duration 4s`, on a quiet host with 32 cores.
+
+| | Median, ms | p99, ms |
+|---|---|---|
+| 858b617 | 2.13, 2.00, 1.93 | 5.0, 3.6, 3.7 |
+| One flush | 3.06, 2.97, 2.92 | 5.9, 5.6, 5.6 |
+| That, with a third of the batching delay. Chosen | 2.36, 2.21, 2.40 | 5.2, 4.6, 4.9 |
+| With no batching delay | 2.43, 2.28, 2.35 | 5.1, 4.8, 4.7 |
+| With none, and two small commands at a time | 2.65, 2.40, 2.43 | 5.5, 5.0, 4.8 |
+
+With slow commits the shorter delay gathered too little, as `sim.TestSlowCommitsAreGathered` showed. So commits of 3 ms or more keep the old delay, which these runs did not have.
+The shorter delay makes more commands. Its cost in CPU was not measured here, and [earlier runs](wake-ups.md#at-peak) suggest a tenth or so.
+We are still at 1.18 times the first release's median, and the target is 1. Gathering less has no more to give. The first release wrote no second block and waited for no follower's digest.
+Those are the likely causes, but they were not timed apart.

@@ -21,13 +21,12 @@ const (
 // A command costs every replica an fsync and a dozen wake-ups, whatever it holds,
 // so batches that arrive close together share one. A command is sent after a
 // batching delay, or as soon as it has enough batches or bytes. The delay is
-// gatherFactor times the amount by which commit latency exceeds quickCommit, up to
+// the amount by which commit latency exceeds quickCommit. From slowCommit on it is
 // maxGather, so a busy machine does fewer, larger fsyncs. A lone client never waits.
 // While commits take under slowCommit, a command also waits for the one before it, which needs no timer.
-// The values trade median latency against CPU, and were measured in journal/bottlenecks.md and journal/wake-ups.md.
+// The values trade median latency against CPU, and were measured in journal/wake-ups.md and journal/one-flush.md.
 const (
 	quickCommit           = 500 * time.Microsecond
-	gatherFactor          = 3
 	maxGather             = 6 * time.Millisecond
 	slowCommit            = maxGather / 2
 	enoughBatches         = 64
@@ -144,12 +143,19 @@ func (p *proposer) take() ledger.Proposals {
 		p.hold(p.holdUntil - now)
 		return nil
 	}
-	p.holdUntil, p.crowded = now+min(gatherFactor*(p.commitTime-quickCommit), maxGather), n > 1
+	p.holdUntil, p.crowded = now+p.batchingDelay(), n > 1
 	taken := p.queue[:n:n]
 	p.queue = append(ledger.Proposals(nil), p.queue[n:]...)
 	p.prompt = p.prompt && len(p.queue) > 0
 	p.inFlight++
 	return taken
+}
+
+func (p *proposer) batchingDelay() time.Duration {
+	if p.commitTime < slowCommit {
+		return p.commitTime - quickCommit
+	}
+	return maxGather
 }
 
 // hold looks at the queue again after a while. The caller has the lock.
