@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/copies"
@@ -15,69 +16,88 @@ import (
 
 // Two replicas come back on old disks, and go on without the third, which alone has a payment.
 func TestAFullerReplicaThatReturnsToOldDisksKeepsItsData(t *testing.T) {
-	for _, c := range []struct{ overtaken, halted, restarted bool }{
+	for _, c := range []fullerCase{
 		{halted: true}, {halted: true, restarted: true},
 		{halted: true, overtaken: true}, {halted: true, overtaken: true, restarted: true},
 		{}, {overtaken: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			w := vaultedWorld(t)
-			w.planted = true
-			w.Blackout(Far, true)
-			fuller, second, last := w.Roles(Far)
-			old := map[*Machine]*vfs.MemFS{second: second.copyDisk(), last: last.copyDisk()}
-			w.Sim.Run(time.Second)
-			w.SpoilVault(Far, VaultUnreachable)
-			b := w.fromFar(31)
-			first := w.payUnchecked(Far, b)
-			w.Sim.Run(100 * ms)
-			fuller.CutPower()
-			restart := func(images map[*Machine]*vfs.MemFS) {
-				for _, m := range []*Machine{second, last} {
-					if m.CutPower(); images != nil {
-						m.disk = images[m]
-					}
-				}
-				second.Start()
-				last.Start()
-			}
-			w.Options.Group.RetainBytes = 4 << 20
-			if c.overtaken {
-				w.Options.Group.RetainBytes = 8 << 10
-			}
-			restart(old)
-			w.Sim.Run(time.Second)
-			w.Must(errors.Join(w.vouchFor(second), w.vouchFor(last)))
-			if w.Sim.Run(time.Second); c.overtaken {
-				w.Sim.Run(15 * time.Second)
-			}
-			if c.halted {
-				w.SpoilVault(Far, VaultWell)
-				w.Sim.Run(2 * time.Second)
-				w.requireFarCaught()
-			}
-			if c.restarted {
-				restart(nil)
-			}
-			fuller.Start()
-			w.Sim.Run(10 * time.Second)
-			w.SpoilVault(Far, VaultWell)
-			w.Sim.Run(2 * time.Second)
-			fuller.Receive(0, func(r *replica.Replica) {
-				r.ReadAsync(func(_ *ledger.Ledger, err error) { w.Require(err != nil, "it answered a read") })
-			})
-			w.Sim.Run(time.Second)
-
-			kept := w.salvageLastDisk(fuller)
-			w.destroy(Far)
-			w.restoreFromVault(Far, kept)
-			w.Blackout(Far, false)
-			w.awaitServing(Far)
-			again := w.payUnchecked(Far, b)
+			w, first, again := c.run(t)
 			w.Require(again.Replayed && again.ID(Far) == first.ID(Far), "it was answered with %+v, and then with %+v", first, again)
 			w.requireOneLedger()
 		})
 	}
+}
+
+func TestKnownIssueOldDisksOverwriteAFullerReplicaThatTheVaultCannotTellApart(t *testing.T) {
+	_, first, again := fullerCase{overtaken: true, unmarked: true}.run(t)
+	knowntest.ExpectFailure(t, again.Replayed, "it was answered with %+v, and then with %+v", first, again)
+}
+
+// fullerCase says what happens to the old disks. unmarked means that the vault was out of reach before they were copied.
+type fullerCase struct{ overtaken, halted, restarted, unmarked bool }
+
+// run gives the payment's answers, at first and after a restore from the third replica's disk.
+func (c fullerCase) run(t *testing.T) (_ *World, _, _ ledger.Answer) {
+	w := vaultedWorld(t)
+	w.planted = true
+	w.Blackout(Far, true)
+	fuller, second, last := w.Roles(Far)
+	if c.unmarked {
+		w.SpoilVault(Far, VaultUnreachable)
+		w.Sim.Run(time.Second)
+	}
+	old := map[*Machine]*vfs.MemFS{second: second.copyDisk(), last: last.copyDisk()}
+	if !c.unmarked {
+		w.Sim.Run(time.Second)
+	}
+	w.SpoilVault(Far, VaultUnreachable)
+	b := w.fromFar(31)
+	first := w.payUnchecked(Far, b)
+	w.Sim.Run(100 * ms)
+	fuller.CutPower()
+	restart := func(images map[*Machine]*vfs.MemFS) {
+		for _, m := range []*Machine{second, last} {
+			if m.CutPower(); images != nil {
+				m.disk = images[m]
+			}
+		}
+		second.Start()
+		last.Start()
+	}
+	w.Options.Group.RetainBytes = 4 << 20
+	if c.overtaken {
+		w.Options.Group.RetainBytes = 8 << 10
+	}
+	restart(old)
+	w.Sim.Run(time.Second)
+	w.Must(errors.Join(w.vouchFor(second), w.vouchFor(last)))
+	if w.Sim.Run(time.Second); c.overtaken {
+		w.Sim.Run(15 * time.Second)
+	}
+	if c.halted {
+		w.SpoilVault(Far, VaultWell)
+		w.Sim.Run(2 * time.Second)
+		w.requireFarCaught()
+	}
+	if c.restarted {
+		restart(nil)
+	}
+	fuller.Start()
+	w.Sim.Run(10 * time.Second)
+	w.SpoilVault(Far, VaultWell)
+	w.Sim.Run(2 * time.Second)
+	fuller.Receive(0, func(r *replica.Replica) {
+		r.ReadAsync(func(_ *ledger.Ledger, err error) { w.Require(err != nil || c.unmarked, "it answered a read") })
+	})
+	w.Sim.Run(time.Second)
+
+	kept := w.salvageLastDisk(fuller)
+	w.destroy(Far)
+	w.restoreFromVault(Far, kept)
+	w.Blackout(Far, false)
+	w.awaitServing(Far)
+	return w, first, w.payUnchecked(Far, b)
 }
 
 // A restore moves a disk's tail up by one entry. If the vault has that tail as committed, the two lineages differ from there on.
