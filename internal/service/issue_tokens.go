@@ -21,7 +21,7 @@ func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (
 	if len(in.Accounts) == 0 {
 		return nil, malformed("a batch needs at least one account")
 	} else if len(in.Accounts) > api.MaxTokenBatch {
-		return nil, rpc.Problemf(api.ReasonTooLarge, "a call issues at most %d tokens; split it", api.MaxTokenBatch)
+		return nil, rpc.ErrTooManyTokens
 	}
 	accounts := make([]entry.Account, len(in.Accounts))
 	for i, text := range in.Accounts {

@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/api"
 )
 
-// list is a request's repeated field of messages, or its map.
+// list is a request's repeated field, or its map.
 type list struct {
 	// number is the field's. If the request has two lists, they count as one, and second is the other's.
 	number, second protowire.Number
@@ -22,6 +22,9 @@ type list struct {
 
 var errTooManyNodes = Problemf(api.ReasonTooLarge, "a contact plan's map names at most about %d nodes", api.MaxBatch)
 
+// ErrTooManyTokens refuses a call that would issue more than api.MaxTokenBatch.
+var ErrTooManyTokens = Problemf(api.ReasonTooLarge, "a call issues at most %d tokens; split it", api.MaxTokenBatch)
+
 // listOf knows every request that has a list.
 func listOf(msg any) (_ list, has bool) {
 	switch msg.(type) {
@@ -29,6 +32,8 @@ func listOf(msg any) (_ list, has bool) {
 		return list{number: 1, mark: '{', most: api.MaxBatch}, true
 	case *api.OpenAccountsRequest:
 		return list{number: 1, most: api.MaxBatch, tooMany: errTooManyRows}, true
+	case *api.IssueTokensRequest:
+		return list{number: 1, mark: ',', most: api.MaxBatch, tooMany: ErrTooManyTokens}, true
 	case *api.LookUpKeysRequest: // its body is small
 		return list{number: 1, second: 2, mark: '{', most: math.MaxInt}, true
 	case *api.LoadContactsRequest:
