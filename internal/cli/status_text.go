@@ -57,7 +57,7 @@ func (r *statusReport) writeOutposts(w io.Writer) {
 func (r *statusReport) writeReplicas(w io.Writer) {
 	rows := newTable(w)
 	defer rows.Flush()
-	fmt.Fprintln(rows, "\nREPLICA\tROLE\tAPI\tPID\tMEMORY\tDATA\tVERSION")
+	fmt.Fprintln(rows, "\nREPLICA\tROLE\tAPI\tPID\tMEMORY\tHISTORY+KEYS\tVERSION")
 	for _, o := range r.Outposts {
 		for _, p := range o.Replicas {
 			pid, details := nothing, nothing+"\t"+nothing+"\t"+nothing

@@ -3,6 +3,8 @@ package sheet
 import (
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // A file that is cut anywhere is refused, or pays some of its rows as they were meant.
@@ -58,4 +60,11 @@ func TestNoCutOfASheetThatCanBePaidChangesAnAmount(t *testing.T) {
 	if got, err := read("reference,from,to,amount\na,mars:1,mars:2,12.50\nb,mars:1,mars:3,310.00"); err != nil || sum(got) != 322_50 {
 		t.Errorf("a whole sheet with no last line end gives %v, %v", got, err)
 	}
+}
+
+// What is left is a well-formed sheet that pays 12.50 and 1.35.
+func TestKnownIssueACutCanMendASheetThatWouldBeRefused(t *testing.T) {
+	const text = "reference,from,to,amount\na,mars:1,mars:2,12.50\nb,mars:1,mars:3,1.350.000\n"
+	got, _ := read(strings.TrimSuffix(text, "0.000\n"))
+	knowntest.ExpectFailure(t, len(got) == 0, "the cut file pays %v minor units", sum(got))
 }
