@@ -3,7 +3,6 @@
 package bench
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -16,16 +15,18 @@ import (
 func reference(t *testing.T) Options { return Options{Dir: t.TempDir(), Binary: labtest.Binary(t)} }
 
 func TestDemo(t *testing.T) {
-	for _, planned := range []bool{false, true} {
-		t.Run(fmt.Sprint("planned=", planned), func(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		planned bool
+		credit  string
+	}{{"plain", false, ""}, {"planned", true, ""}, {"on arrival", false, entry.OnArrival}} {
+		t.Run(c.name, func(t *testing.T) {
 			o := reference(t)
-			if !planned {
-				o.Credit = entry.OnArrival
-			}
-			report, err := Demo(t.Context(), o, planned)
+			o.Credit = c.credit
+			report, err := Demo(t.Context(), o, c.planned)
 			got := fields(t, report, err, "catchup_s", "kill_gap_ms", "earth_final_p99_s", "spent_ahead_s")
 			// If credits waited for finality, the first would outlast the blackout.
-			if trades, _ := got["trades"].(float64); !planned && trades < 3 {
+			if trades, _ := got["trades"].(float64); c.credit == entry.OnArrival && trades < 3 {
 				t.Errorf("Earth and the Moon traded %v times", trades)
 			}
 		})
