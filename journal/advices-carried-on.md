@@ -1,6 +1,6 @@
 # Carrying an advice on
 
-A model wrote this entry.
+A model wrote this entry. The rule was unsafe, and has been [taken out](#why-it-was-taken-out). Its code is in 792ac39a.
 
 ## The problem
 
@@ -46,3 +46,18 @@ that far ahead, and the second lost outpost held a lost entry of the gap.
 |---|---|
 | A watermark counts although its entries have a break | 5 of 6 random backlogs. The unit test missed it until it looked at the advised time |
 | A credit is added although a later chunk has it | Nothing at first, since the simulator's advices fit in one chunk. Now `TestACreditThatALaterAdviceHasClearedIsNotAddedAgain` |
+
+## Why it was taken out
+
+A second model attacked the rule. An advice gives counts and no chains, so "follows without a break" compared only numbers. An entry from another branch of a stream has the right number too.
+
+In `sim.TestAnEntryFromOldDisksIsNotAddedToAnAdvice` an outpost pays a wage of 7,000, and an advice clears it. Its old disks are put back, with no vault or peer to tell them so, and
+accept the wage's retry under the next number. The receiver added that to the advice, and 14,000 could be spent, which neither branch had paid. The Spin scenarios above had only lost outposts.
+Without the rule it is 7,000, with or without credit on arrival.
+
+The rule also let the loss of two outposts cost more in covers, which is what seed 10 had shown. So the checker was right, and is as strict again as it was.
+
+To be safe, an advice would have to carry each stream's chain and the hash's state within its block, and the receiver would check every piece against those. That is not built.
+
+One thing was seen with and without the rule, and not followed up. If the backlog then arrives, the receiver can extend the stream with the parked branch. Restoring only the
+outpost that forked then stops with an alarm, since two survivors hold different entries.

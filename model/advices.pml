@@ -40,16 +40,6 @@ inline clear(p) {
 	at[p].watermark = (RULE(OWN_WATERMARK) && at[p].watermark < advice.through -> advice.through : at[p].watermark)
 }
 
-#define BREAKS(e, x) (LACKS(e, x) && !HAS(advice.credits, x))
-#define CAN_EXTEND(p, e) (at[p].advised && SERVING(p) && !at[p].promised && HAS(at[p].held & ~ofStream[RECEIVER], e) && entry[e].stamp > advice.through && \
-	OUTPOSTS(&&, HEARS, e) && !(RULE(UNBROKEN_EXTENSION) && ANY_ENTRY(BREAKS, e)))
-
-/* extend carries the advice on with the entries that the receiver holds, which may lie behind a gap. */
-inline extend(p, e) {
-	advise(p, e);
-	clear(p)
-}
-
 /* What has cleared is all the credits up to the advice's stamp, so they clear in the history's order. */
 #define OMITTED(p, x) (x < entries && entry[x].stream != RECEIVER && entry[x].stamp <= advice.through && !entry[x].covers && HAS(LINEAGE(p).valid & ~advice.credits & ~unowed, x))
 #define IN_ORDER(p) (!at[p].advised && !at[p].relied || !ANY_ENTRY(OMITTED, p))

@@ -245,4 +245,3 @@ hidden byte i, j, n, set, stamp, other, missing, host;
 #define COUNT_FOR_LOST 38
 #define COUNT_FOR_SURVIVORS 39
 #define AWAIT_COVERS 40
-#define UNBROKEN_EXTENSION 41

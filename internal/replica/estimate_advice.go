@@ -25,10 +25,6 @@ func (o *outlook) cleared(row ledger.Row, at entry.Outpost) (soonest entry.Time)
 			}
 		}
 	}
-	// An outpost that carries advices on by itself is quicker, and its status shows by how much.
-	if there := &o.statuses[at]; there.Cleared != 0 {
-		soonest = min(soonest, there.Clock+entry.Time(row.Stamp-there.Cleared))
-	}
 	if soonest <= o.statuses[at].Clock {
 		return 0
 	}

@@ -53,20 +53,6 @@ func TestWhenACreditCanBeSpentOnArrival(t *testing.T) {
 	}
 }
 
-func TestANewCreditIsExpectedInOneLightTimeWhileMarsCarriesAdvicesOn(t *testing.T) {
-	net := network.Reference()
-	net.Genesis = noon.Add(-30 * 24 * time.Hour).UTC()
-	light := net.LightTime(network.Luna, network.Mars)
-	for lag, want := range map[time.Duration]time.Duration{light: light, 47 * time.Minute: 47 * time.Minute} {
-		statuses := steady(net)
-		mars := &statuses[network.Mars]
-		mars.Watermarks[network.Earth1], mars.Cleared = entry.Stamp(noon.Add(-24*time.Hour)), entry.Stamp(mars.Clock.Add(-lag))
-		if got := estimateAt(net, statuses, 0, network.Mars).Spendable.Sub(noon); (got - want).Abs() > 10*time.Second {
-			t.Errorf("while credits clear after %v, a new one is expected after %v", lag, got)
-		}
-	}
-}
-
 func TestAStatusConfirmsWhatHasClearedOnArrival(t *testing.T) {
 	net := network.Reference()
 	o := outlook{Forecast: contacts.Forecast{Links: net.Links, Now: noon}, net: net, home: network.Earth1, statuses: steady(net)}

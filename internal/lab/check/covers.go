@@ -9,26 +9,13 @@ import (
 )
 
 // findLostCredits lists the lost credits that their payee's home can have had final or advised. A second
-// outpost held each of those, and was lost while it existed. If the payee's home held the credit behind a gap, that
-// second outpost need only have held a lost entry in the gap.
+// outpost held each of those, and was lost while it existed.
 func (lr *lossReview) findLostCredits() {
 	lr.lostCredits, lr.checker.mayHaveSpent = map[entry.Account][]suspect{}, map[entry.ID]entry.Amount{}
 	lives := slices.Concat(lr.lives...)
-	firstLost := map[*Life]entry.Number{}
 	for _, s := range lr.suspects {
-		if first, ok := firstLost[s.by]; s.id.Number != 0 && (!ok || s.id.Number < first) {
-			firstLost[s.by] = s.id.Number
-		}
-	}
-	for _, s := range lr.suspects {
-		needed := lr.leastNumber(&s)
-		if first, ok := firstLost[s.by]; ok && slices.ContainsFunc(lives, func(l *Life) bool {
-			return l.home == s.To.Home() && s.from < l.ended && l.ahead[s.by.home] >= needed
-		}) {
-			needed = min(needed, first)
-		}
 		if s.Kind == entry.Payment && s.From.Home() != s.To.Home() && slices.ContainsFunc(lives, func(l *Life) bool {
-			return l.home != s.by.home && l.ended != never && s.from < l.ended && l.ended < s.until && l.held[s.by.home] >= needed
+			return l.home != s.by.home && l.ended != never && s.from < l.ended && l.ended < s.until && l.held[s.by.home] >= lr.leastNumber(&s)
 		}) {
 			lr.lostCredits[s.To] = append(lr.lostCredits[s.To], s)
 		}

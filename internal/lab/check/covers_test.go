@@ -13,7 +13,7 @@ import (
 // coverRun is a correct run, which each test spoils in one way. Ann pays Cy, who spends that on an
 // advice. Ann's outpost is lost together with the third, which held the payment, and covers it.
 type coverRun struct {
-	held, ahead      entry.Number
+	held             entry.Number
 	remade           bool
 	cover            entry.Entry
 	spent, spentLate entry.Amount
@@ -87,7 +87,6 @@ func (c coverRun) judge(t *testing.T) []Finding {
 		call(r)
 	}
 	r.Life(2).Holds(0, c.held)
-	r.Life(1).HoldsAhead(0, c.ahead)
 	r.Lose(0, r.tick(), nil)
 	r.Lose(2, r.tick(), nil)
 	r.Life(0).RestoredFrom(Backup{Salvaged: c.remade})
@@ -151,7 +150,6 @@ func TestACoverMayStandInForALostCreditAndNoMore(t *testing.T) {
 		"a correct run":                      {spoil: func(*coverRun) {}},
 		"it brings more than was lost":       {func(c *coverRun) { c.cover.Amount++ }, RuleConservation, "1 more than it has lost"},
 		"the credit is made again too":       {func(c *coverRun) { c.remade = true }, RuleConservation, "10 more than it has lost"},
-		"nor any entry in a gap before it":   {func(c *coverRun) { c.held, c.ahead = 1, 2 }, RuleConservation, "10 more than it has lost"},
 		"no second outpost held the credit":  {func(c *coverRun) { c.held = 1 }, RuleConservation, "10 more than it has lost"},
 		"it is dated after its spending":     {func(c *coverRun) { c.cover.Stamp, c.cover.AcceptedAt = 35, 31 }, RuleDates, "spends a cover"},
 		"it is dated in a final period":      {func(c *coverRun) { c.finalBefore = 21 }, RuleDates, "as final"},

@@ -41,7 +41,7 @@ type Life struct {
 	backup            Backup
 	copies            []Copy // of its stream, as it ended
 	parts             []part // likewise
-	held, ahead       [entry.MaxOutposts]entry.Number
+	held              [entry.MaxOutposts]entry.Number
 	views             []View
 	releases          []suspect
 	replies           []*reply
@@ -70,11 +70,6 @@ func (l *Life) HeldBy(holder *Life, ranges ...entry.Range) {
 // Holds records that the life has had so many entries of a stream.
 func (l *Life) Holds(stream entry.Outpost, count entry.Number) {
 	l.held[stream] = max(l.held[stream], count)
-}
-
-// HoldsAhead records that the life has had a stream's entry last behind a gap.
-func (l *Life) HoldsAhead(stream entry.Outpost, last entry.Number) {
-	l.ahead[stream] = max(l.ahead[stream], last)
 }
 
 // Backup describes what a life was restored from. The zero Backup promises nothing.

@@ -10,9 +10,9 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
-// A credit of a blackout's last moment waits for the quickest way through an advice's author, and for little else. That can be far
+// A new credit waits for the quickest way through an advice's author, and for little else. That can be far
 // longer than the watermarks need to reach the payee (journal/advices.md).
-func TestACreditInTheBacklogWaitsOnlyForItsAuthor(t *testing.T) {
+func TestANewCreditWaitsOnlyForItsAuthor(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	const slack = 90 * time.Second
@@ -20,12 +20,11 @@ func TestACreditInTheBacklogWaitsOnlyForItsAuthor(t *testing.T) {
 		name      string
 		lit       []entry.Outpost // Mars's neighbours
 		ceresPays bool
-		dark      time.Duration // for so much longer, so that no live copy of the credit gets through
 		minutes   time.Duration
 	}{
-		{"both links", []entry.Outpost{network.Earth1, network.Ceres}, true, time.Minute, 24 + 22},              // Ceres's watermark, then Earth's advice
-		{"both links, Ceres idle", []entry.Outpost{network.Earth1, network.Ceres}, false, time.Minute, 24 + 20}, // Earth's watermark, then Ceres's advice
-		{"by way of Ceres", []entry.Outpost{network.Ceres}, true, 25 * time.Minute, 2*24 + 20},                  // Ceres learns that Earth holds its entries
+		{"both links", []entry.Outpost{network.Earth1, network.Ceres}, true, 24 + 22},              // Ceres's watermark, then Earth's advice
+		{"both links, Ceres idle", []entry.Outpost{network.Earth1, network.Ceres}, false, 24 + 20}, // Earth's watermark, then Ceres's advice
+		{"by way of Ceres", []entry.Outpost{network.Ceres}, true, 2*24 + 20},                       // Ceres learns that Earth holds its entries
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -39,17 +38,16 @@ func TestACreditInTheBacklogWaitsOnlyForItsAuthor(t *testing.T) {
 			w.Wait(w.Submit(w.Bulk(network.Earth1, 200)))
 			w.Wait(w.Submit(w.Bulk(network.Ceres, 200)))
 			w.pass(50 * time.Minute)
+			for _, o := range c.lit {
+				w.links[network.LinkID{From: o, To: network.Mars}].Weather.Dark = false
+				w.links[network.LinkID{From: network.Mars, To: o}].Weather.Dark = false
+			}
 			if c.ceresPays {
 				w.Wait(w.Pay(w.RichAccount(network.Ceres), w.RichAccount(network.Luna), 1))
 			}
 			earner := entry.NewAccount(network.Mars, 1)
 			w.Wait(w.Pay(w.RichAccount(network.Earth1), earner, wage))
 			paid := w.missionTime()
-			w.pass(c.dark)
-			for _, o := range c.lit {
-				w.links[network.LinkID{From: o, To: network.Mars}].Weather.Dark = false
-				w.links[network.LinkID{From: network.Mars, To: o}].Weather.Dark = false
-			}
 			w.Await(w.Net.Wall(2*time.Hour), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
 			over := w.missionTime().Sub(paid) - c.minutes*time.Minute
 			w.Require(over > -slack/10 && over < slack, "the wage cleared after %d minutes and %v", c.minutes, over)

@@ -220,9 +220,6 @@ func (s *lossStorm) observe() {
 		}
 		for stream := range entry.Outpost(len(s.sites)) {
 			s.users.lives[m].Holds(stream, now.View.Count(stream))
-			for _, parked := range now.View.Ahead(stream) {
-				s.users.lives[m].HoldsAhead(stream, parked.Last)
-			}
 		}
 		s.noteReleases(m, now)
 		s.users.lives[m].Knew(branchOf(now.Closings)...)

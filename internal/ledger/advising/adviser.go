@@ -27,19 +27,16 @@ type Adviser struct {
 	Recovery *recovery.State
 
 	Author Author
-	Bridge Bridge
 	// Recount is set until the final credits include those from before Format3.
 	Recount *Recount
 
-	// These pass from Install to the next Follow. All up to the stamp final is final.
-	extension extension
-	final     entry.Stamp
+	// final passes from Install to the next Follow. All up to that stamp is final.
+	final entry.Stamp
 }
 
 // Summed is the result of the adviser's share of a step's background work.
 type Summed struct {
 	Result
-	extension extension
 	// recounted is set if the step recounted, and recount is then what is left.
 	recounted []history.Flow
 	recount   *Recount
@@ -57,7 +54,6 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 		ad.Withdraw()
 		return ad.draft(&intake.Step{})
 	}
-	ad.clearExtension()
 	for _, chunk := range next.Advices {
 		c, credits, err := advice.Read(chunk, ad.Outposts)
 		// A debit must sort after the credits that it spends, so the own watermark must have passed them.
@@ -86,25 +82,13 @@ func (ad *Adviser) clear(c advice.Chunk, credits []advice.Credit) {
 	ad.Order.Observe(entry.Time(c.Through).Reading())
 	if ad.Accounts.Clear(c.Header, slices.DeleteFunc(credits, ad.Accounts.HasCleared)) {
 		*coverage = coverage.With(c, ad.final)
-		ad.Bridge.hear(c.Header, coverage.Through())
-	}
-}
-
-// clearExtension clears what the last step found beyond the advices, unless the final history has come into it.
-func (ad *Adviser) clearExtension() {
-	x := ad.extension
-	if ad.extension = (extension{}); x.to == nil || x.from != ad.Bridge.From {
-		return
-	}
-	if totals, known := x.totals(ad.Accounts); known {
-		ad.clear(advice.Chunk{Header: x.to, UpTo: entry.MaxAccountNumber}, totals)
 	}
 }
 
 // Withdraw takes back the advised money that is unspent.
 func (ad *Adviser) Withdraw() {
 	ad.Accounts.Withdraw()
-	*ad.Accounts.Coverage(), ad.Bridge, ad.extension = nil, Bridge{}, extension{}
+	*ad.Accounts.Coverage() = nil
 }
 
 func (ad *Adviser) draft(next *intake.Step) error {
@@ -137,12 +121,9 @@ func (ad *Adviser) draft(next *intake.Step) error {
 func (ad *Adviser) Begin(limit int) func() (Summed, error) {
 	view, recount := ad.Streams.View, ad.Recount
 	work := ad.Author.Begin(view, ad.Recovery.Closings.ID(), limit)
-	from, heard, latest := ad.Bridge.From, ad.Order.Heard, min(entry.Stamp(ad.Order.Reading), ad.Order.Watermark)
 	return func() (s Summed, err error) {
 		if recount == nil {
-			if s.Result, err = work(); err == nil && from != nil {
-				s.extension, err = extend(from, view, heard, latest, limit)
-			}
+			s.Result, err = work()
 			return s, err
 		}
 		s.recounted, s.recount, err = recount.Next(view, limit)
@@ -159,8 +140,7 @@ func (ad *Adviser) Install(s *Summed, reached entry.Stamp) {
 	if coverage := ad.Accounts.Coverage(); !coverage.Passes(reached) {
 		*coverage = nil
 	}
-	ad.extension, ad.final = s.extension, max(reached, ad.Streams.Tip.Stamp-1)
-	ad.Bridge.overtake(ad.final)
+	ad.final = max(reached, ad.Streams.Tip.Stamp-1)
 	if reached < ad.Recovery.CoveredBy {
 		return
 	}
