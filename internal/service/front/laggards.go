@@ -11,6 +11,8 @@ const (
 	lagAfter = 5 * time.Millisecond
 	// maxLaggards in safeLag is the rate at which new connections are taken during a flood.
 	maxLaggards, safeLag = 768, time.Second
+	// New connections are held back once only sparePlaces are free.
+	sparePlaces = maxLaggards / 8
 	// uncoveredBytes is the most that a laggard keeps, or a call that is not covered.
 	uncoveredBytes = 64 << 10
 )
@@ -44,8 +46,9 @@ func (ls *laggards) remove(place *list.Element) {
 }
 
 // awaitPlace holds new connections in the kernel's queue while they might displace a laggard that has not had safeLag.
+// Laggards that keep starting afresh are always young, so it holds each only as long as makes sparePlaces last for safeLag.
 func (ls *laggards) awaitPlace() {
-	for ls.crowded() {
+	for end := time.Now().Add(safeLag / sparePlaces); ls.crowded() && time.Now().Before(end); {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -53,5 +56,5 @@ func (ls *laggards) awaitPlace() {
 func (ls *laggards) crowded() bool {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	return ls.list.Len() >= maxLaggards*7/8 && time.Since(ls.list.Front().Value.(laggard).since) < safeLag
+	return ls.list.Len() >= maxLaggards-sparePlaces && time.Since(ls.list.Front().Value.(laggard).since) < safeLag
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"cmp"
+	"container/list"
 	"errors"
 	"io"
 	"net/http"
@@ -24,6 +25,8 @@ type stream struct {
 	id uint32
 	// invites says that the caller waits to be told to send its body.
 	invites bool
+	// lag is its place among the laggards, from when it reads its body without being covered.
+	lag *list.Element
 
 	// The rest is guarded by the connection's lock. unread has the parts of the body that wait for the handler.
 	unread            [][]byte
@@ -136,6 +139,9 @@ func (s *stream) consumed(n int) {
 
 func (s *stream) read(p []byte, deadline time.Time) (n int, err error) {
 	h := s.h
+	if !s.covered && s.lag == nil { // the socket can't tell, since it is between two frames
+		s.lag = h.conn.server.laggards.add(h.conn.cut)
+	}
 	if s.invites {
 		s.invites = false
 		_ = h.out.write(func(f *frames) error { // a failure ends the stream
@@ -262,6 +268,10 @@ func (s *stream) frame(f *frames, body []byte, length string, first, last bool) 
 
 func (s *stream) cover() {
 	h := s.h
+	if s.lag != nil {
+		h.conn.server.laggards.remove(s.lag)
+		s.lag = nil
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !s.counted {
