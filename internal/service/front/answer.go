@@ -28,7 +28,10 @@ func (c *Call) WriteHeader(status int) {
 }
 
 func (c *Call) Write(p []byte) (int, error) {
-	if c.WriteHeader(http.StatusOK); c.parked || !c.hasBody() {
+	if c.WriteHeader(http.StatusOK); c.parked {
+		return len(p), nil
+	} else if !c.hasBody() {
+		c.omit(p)
 		return len(p), nil
 	}
 	if c.unsent == nil {
@@ -47,6 +50,17 @@ func (c *Call) Write(p []byte) (int, error) {
 		return 0, c.failure
 	}
 	return len(p), nil
+}
+
+// omit leaves out part of a body, which the answer to HEAD still describes.
+func (c *Call) omit(p []byte) {
+	if c.request.Method != http.MethodHead || len(p) == 0 {
+		return
+	}
+	if _, stated := c.Header()["Content-Type"]; !stated {
+		c.header.Set("Content-Type", http.DetectContentType(p))
+	}
+	c.omitted += len(p)
 }
 
 // Flush implements http.Flusher.
@@ -86,8 +100,8 @@ func (c *Call) measure(body []byte, last bool) string {
 	for range c.fields(true) {
 		return ""
 	}
-	if last && c.hasBody() {
-		return strconv.Itoa(len(body))
+	if last && (c.hasBody() || c.omitted > 0) {
+		return strconv.Itoa(len(body) + c.omitted)
 	}
 	return c.header.Get("Content-Length")
 }

@@ -44,6 +44,8 @@ type Call struct {
 	header http.Header
 	status int
 	unsent *bytes.Buffer
+	// omitted counts the bytes that were written in answer to HEAD.
+	omitted int
 
 	covered, started, parked, whole bool
 	kept                            any
@@ -199,6 +201,9 @@ func (c *Call) handle() {
 			}
 		}
 	}()
+	if c.request.Method == http.MethodOptions && c.request.RequestURI == "*" { // load balancers ask this of the server itself
+		return
+	}
 	if c.status == 0 || c.started { // or else the request has been refused already
 		c.conn.server.Handler.ServeHTTP(c, c.request)
 	}

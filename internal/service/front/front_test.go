@@ -361,3 +361,25 @@ func TestAnInterruptedCallStopsWaitingForItsCaller(t *testing.T) {
 		}
 	})
 }
+
+func TestProbesThatWantNoBody(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	inEveryProtocol(t, func(c *Call, r *http.Request) { mux.ServeHTTP(c, r) }, func(t *testing.T, client *http.Client, url string) {
+		for _, c := range []struct{ method, target, want string }{
+			{http.MethodHead, "/", "200 3 text/plain; charset=utf-8"},
+			{http.MethodOptions, "*", "200 0 "},
+		} {
+			r, _ := http.NewRequestWithContext(t.Context(), c.method, url, nil)
+			r.URL.Path = c.target
+			answer, err := client.Do(r)
+			if err != nil {
+				t.Fatal(err)
+			}
+			answer.Body.Close()
+			if got := fmt.Sprintf("%d %d %s", answer.StatusCode, answer.ContentLength, answer.Header.Get("Content-Type")); got != c.want {
+				t.Errorf("%s got %q, want %q", c.method, got, c.want)
+			}
+		}
+	})
+}
