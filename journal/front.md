@@ -82,3 +82,28 @@ The other parts are 1,213 with no caller at all, so no gate can mend the sum. It
 No call failed, but four habits of the eight that we read missed. Beside idle feeds the p99 went from 7.9 to 82 ms for a holder's, and from 7.1 to 62 for a gateway's. Beside a gateway's balances it went from 8 to 375. It needs a quiet machine.
 
 **The code grew.** Admission has about 2,500 lines, with the lobby, and `front` 2,050. The aim was 950. Pacing and yielding stay, since [the plain design lost](shares.md#a-plain-design-which-lost).
+
+## A second model's tests
+
+**Three faults were found and fixed.**
+
+- An HTTP/2 call with no slot could wait for its body without being a laggard, since its socket was between two frames. Health checks need no token, so every connection could keep a call that nothing counted.
+- About 700 connections that each finished a slow header within a second kept the oldest laggard young, so no new connection was accepted. Each is now held for at most 11 ms. Such a flood still slows new connections to 90 a second.
+- `OPTIONS *` got 400, and `HEAD` had no length or type.
+
+**What held,** with and without TLS: curl in each version of HTTP, with chunks, `Expect` and gzip; pipelining; grpcurl; Chromium; and grpcio, with 1,000 calls at once on a new connection.
+Over plain HTTP/2, curl 7.88 once reported a stream error in place of a 401 for a large upload. With TLS none of 60 failed, against 17 at the fourth release.
+
+From Node, 40 feeds heard each of 1,693 payments as final exactly once. A fifth were dated, and leaders were killed, wiped, cut off, paused and stopped.
+Waits for each state ended on time, with dated releases and credit on arrival too. Restores and advices were not tried.
+
+**The careless token.** These are others' payment p99 in ms, alone and then beside it. The versions took turns on 4 cores of a busy host, which the careless client shared.
+The data was in memory, since on the shared disk the p99 alone reached 2.9 s. In one run on that disk, beside other tests and a gateway's balances, 63 calls failed and the p99 was 10 s.
+
+| Habit | 6cd1a65 | 610c8efa |
+|---|---|---|
+| A gateway's balances | 4.9/21, 3.1/12 | 5.0/46, 4.5/8.5 |
+| A holder's idle feeds | 3.4/36 | 3.9/10 |
+| A gateway's idle feeds | 5.1/566, 4.0/95 | 4.7/**1,248**, 3.1/**385** |
+
+Other tests ran on those cores during the first of each two. Only a gateway's idle feeds were worse both times, and there both versions miss the target. That is not fixed.
