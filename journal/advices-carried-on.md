@@ -61,3 +61,6 @@ To be safe, an advice would have to carry each stream's chain and the hash's sta
 
 One thing was seen with and without the rule, and not followed up. If the backlog then arrives, the receiver can extend the stream with the parked branch. Restoring only the
 outpost that forked then stops with an alarm, since two survivors hold different entries.
+
+Seed 7023 of `TestRandomRestoresBehindBacklogs` failed `linearizable` at 75b6a1ae, and the checker is at fault. It leaves out a cover for an account of the cover's own outpost.
+The seed passes once `submitCovers` records such a cover as a call on that account, within the period of `restoreBy`. That change is not made, since it has no test of its own yet.
