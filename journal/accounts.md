@@ -80,3 +80,19 @@ Two alternating runs beside the fourth release, busy. The newer code also has da
 | `BenchmarkPayments/1000`, ns a payment | 995, 1,119 | 1,207, 1,118 |
 
 With `--accounts 600000 --scattered --dormant 0.5` and 20 million dark payments, the largest replica took 446 MiB, although steps no longer shrink.
+
+## Trials by another model
+
+These ran on real processes, with two outposts, 300,000 to 390,000 accounts and at least 120,000 tokens. No revoked token came back, and each network verified.
+
+| Trial | Result |
+|---|---|
+| Scattered numbers: a wipe, a restore from the vault, and one from a backup that lacked 30,000 openings | `backup compare` listed those openings, and their numbers opened again under other names |
+| Dense numbers: restores from the vault and from an incremental backup, both with a checkpoint of rows | Nothing was lost |
+| A rolling upgrade from the fourth release, with a replica of each release wiped on the way | Payments with payees' names went on |
+| Kills as a file of rows appeared | The replica started again each time |
+| Damage to the leader's names, twice | A snapshot found the first, and a payment the second. The replica rebuilt itself, and no payment was refused |
+| A follower's disk full for a few seconds | It was current once there was room |
+
+One answer was wrong. `account open --file` said that 10,000 accounts were opened "earlier", when its own retry had been replayed. It now says that it can't tell.
+A restore that takes openings back from a peer was not tried, nor was `--called-lost`.

@@ -27,6 +27,8 @@ type openedSheet struct {
 	// TotalMinor sums the balances of the new and the replayed rows.
 	TotalMinor string           `json:"total_minor"`
 	Refusals   []refusedOpening `json:"refusals"`
+	// Resent is set if an attempt got no answer, so that this command may have opened some of the replayed rows.
+	Resent bool `json:"resent,omitempty"`
 
 	mu    sync.Mutex
 	total entry.Total
@@ -70,7 +72,7 @@ func (c *openCommand) openFile(ctx context.Context, env *Env) error {
 	}
 	err = run.Open(ctx, rows)
 	bar.clear()
-	report.TotalMinor = report.total.String()
+	report.TotalMinor, report.Resent = report.total.String(), report.Replayed > 0 && env.inDoubt.Load()
 	slices.SortFunc(report.Refusals, func(a, b refusedOpening) int { return cmp.Compare(a.id, b.id) })
 	if err != nil {
 		err = fmt.Errorf("%w\nRun the same command again to open the rest", err)
@@ -123,7 +125,11 @@ func (s *openedSheet) write(w io.Writer) {
 	if more := len(s.Refusals) - mostListed; more > 0 {
 		fmt.Fprintf(w, "%d more rows were refused, which --json lists.\n", more)
 	}
-	fmt.Fprintf(w, "Of %d accounts, %d were opened now and %d earlier. Their opening balances add up to %s.\n", s.Rows, s.New, s.Replayed, words.Sum(s.TotalMinor))
+	when := "earlier"
+	if s.Resent {
+		when = "either now or earlier"
+	}
+	fmt.Fprintf(w, "Of %d accounts, %d were opened now and %d %s. Their opening balances add up to %s.\n", s.Rows, s.New, s.Replayed, when, words.Sum(s.TotalMinor))
 	if s.Unsettled > 0 {
 		fmt.Fprintf(w, "%d rows have no answer.\n", s.Unsettled)
 	}

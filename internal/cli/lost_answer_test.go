@@ -26,7 +26,8 @@ func TestACommandDoesNotCallItsOwnPaymentAnEarlierOne(t *testing.T) {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: l.Replica(1, 0).API})
 	var lose atomic.Bool
 	proxy.ModifyResponse = func(r *http.Response) error {
-		writes := strings.Contains(r.Request.URL.Path, "/Pay") || strings.HasSuffix(r.Request.URL.Path, "/Deposit")
+		writes := strings.Contains(r.Request.URL.Path, "/Pay") || strings.HasSuffix(r.Request.URL.Path, "/Deposit") ||
+			strings.HasSuffix(r.Request.URL.Path, "/OpenAccounts")
 		body, err := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		if writes && bytes.Contains(body, []byte(api.OutcomeAccepted)) && lose.Swap(false) {
@@ -63,4 +64,9 @@ func TestACommandDoesNotCallItsOwnPaymentAnEarlierOne(t *testing.T) {
 	o.write("wages.csv", header+first+"bo,mars:1,earth:1,32.00\n")
 	runLosing(sheet, `"new":1,"replayed":1,`)
 	o.run("balance mars:1 --json", 0, `"available_minor":"4500"`)
+
+	o.write("branch.csv", "account,name,balance\nmars:7,Bakery,1.00\n")
+	runLosing("account open --file branch.csv", "0 were opened now and 1 either now or earlier.")
+	runLosing("account open --file branch.csv --json", `"resent":true`)
+	o.run("account open --file branch.csv", 0, "0 were opened now and 1 earlier.")
 }
