@@ -144,7 +144,7 @@ func (q *search) decodeMore(first *streamSearch) {
 	q.width = max(q.width, len(jobs))
 	decode := func(i int) {
 		j := &jobs[i]
-		j.mentions, j.failure = j.state.mentions(j.k, q.account)
+		j.mentions, j.failure = j.state.mentions(j.k, q.account, j.within.First)
 	}
 	if c := q.view.caller; c != nil {
 		c.Parallel(first.store.parallel, len(jobs), decode)

@@ -61,3 +61,30 @@ func TestAMergeOfStreamsDecodesTheirBlocksSideBySide(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchOfTheLatestEntriesCopiesNoEarlierOnes(t *testing.T) {
+	const count = 1000
+	busy, quiet := entry.NewAccount(0, 99998), entry.NewAccount(0, 99999)
+	entries := people.Stream(0, count, testStart, workload.PeakRate)
+	for i := range entries {
+		entries[i].From = busy
+	}
+	entries[count-1].To = quiet
+	s := open(t, vfs.NewMem(), small, nil)
+	s.Append(0, entries)
+	allocations := func(a entry.Account) float64 {
+		return testing.AllocsPerRun(100, func() {
+			var got []entry.Number
+			for p, err := range s.View().Postings(0, a, entry.Range{First: count, Last: everything.Last}, false) {
+				check(t, err)
+				got = append(got, p.Number)
+			}
+			if !slices.Equal(got, []entry.Number{count}) {
+				t.Fatalf("found %v", got)
+			}
+		})
+	}
+	if many, few := allocations(busy), allocations(quiet); many > few+2 {
+		t.Errorf("a busy account took %v allocations, and a quiet one %v", many, few)
+	}
+}

@@ -73,14 +73,23 @@ func (v *state) readPacked(k uint64, space entry.Packed) (entry.Packed, error) {
 }
 
 // mentions gives the entries of block k, or of the tail, that mention an account.
-func (v *state) mentions(k uint64, a entry.Account) ([]block.Mention, error) {
+// It may leave out those numbered below from: a feed wants only the last few, and a busy account may have thousands before them.
+func (v *state) mentions(k uint64, a entry.Account, from entry.Number) ([]block.Mention, error) {
+	among := func(entries []entry.Entry) []block.Mention {
+		skipped := min(int(max(from, firstOf(k))-firstOf(k)), len(entries))
+		found := block.MentionsAmong(entries[skipped:], a)
+		for i := range found {
+			found[i].Index += skipped
+		}
+		return found
+	}
 	s := getScratch()
 	defer s.release()
 	switch entries, packed := v.inMemory(k, func(p entry.Packed) { s.entries = p.Unpack(s.entries[:0]) }); {
 	case entries != nil:
-		return block.MentionsAmong(entries, a), nil
+		return among(entries), nil
 	case packed:
-		return block.MentionsAmong(s.entries, a), nil
+		return among(s.entries), nil
 	}
 	p, err := v.coded(k, &s.bytes)
 	if err != nil {
