@@ -106,4 +106,8 @@ The data was in memory, since on the shared disk the p99 alone reached 2.9 s. In
 | A holder's idle feeds | 3.4/36 | 3.9/10 |
 | A gateway's idle feeds | 5.1/566, 4.0/95 | 4.7/**1,248**, 3.1/**385** |
 
-Other tests ran on those cores during the first of each two. Only a gateway's idle feeds were worse both times, and there both versions miss the target. That is not fixed.
+Other tests ran on those cores during the first of each two. Only a gateway's idle feeds were worse both times, and there both versions miss the target.
+
+A profile put 29% of the leader's time in `MentionsAmong`: each new feed copied all of its account's entries in the stream's tail, and then dropped them.
+Our first guess, that empty ranges were searched, was wrong. The search now starts at the range's first entry. In three more turns, the p99 was then 4.2/6.5, 4.3/5.5 and 4.2/10.8,
+against 4.5/98, 4.0/76 and 4.8/52 at 6cd1a65. A gateway's balances still need a quiet machine.
