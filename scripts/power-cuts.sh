@@ -13,7 +13,10 @@ version=$(find "$kernel/lib/modules" -mindepth 1 -maxdepth 1 -printf '%f\n' | so
 disks=(ext4 ext4-journalled ext4-fast-commit xfs xfs-copied btrfs)
 work=$(mktemp -d)
 running=()
-cut() { kill -9 "${running[@]}" 2>/dev/null && wait "${running[@]}" 2>/dev/null || true; running=(); }
+cut() {
+  if kill -9 "${running[@]}" 2>/dev/null; then wait "${running[@]}" 2>/dev/null || true; fi
+  running=()
+}
 trap 'cut; rm -rf "$work"' EXIT
 
 mkdir -p "$work"/root/{bin,dev,proc,modules}
