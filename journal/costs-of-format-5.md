@@ -69,3 +69,18 @@ On 262aaa5 the command took 4.1, 3.8 and 8.4 s. All three replicas voted after 4
 | `statement_p99_ms` | 11, 33, 9 | 11, 16, 9 |
 | `restart_s` | 1.3, 1.9, 1.1 | 1.4, 1.4, 1.2 |
 | Largest replica, MiB | 443, 442, 442 | 444, 446, 445 |
+
+## With the single flush, the new server loop and the new accounts
+
+A model ran these, in turns in this order: 6cd1a65, then 736669f1. The last column is how long the machine's cores waited for its host, so only the last three runs were quiet. All verified.
+
+| Commit | `steady` median; p99, ms | Single payments a second | Batches, million a second | `history`; `verify`, s | Peak memory, MiB | Waited, s |
+|---|---|---|---|---|---|---|
+| Old | 5.9; 12.7 | 63,800 | 1.36 | 5.6; 3.7 | 430 | 43 |
+| New | 5.3; 97.3 | 58,200 | 1.40 | 3.4; 2.6 | 445 | 163 |
+| Old | 8.7; 25.4 | 81,600 | 1.55 | 4.4; 2.8 | 428 | 62 |
+| New | 2.9; 6.9 | 89,400 | 1.45 | 2.7; 2.1 | 445 | 1 |
+| Old | 4.7; 8.0 | 83,500 | 1.51 | 4.9; 2.8 | 430 | 2 |
+| New | 2.9; 6.1 | 89,700 | 1.49 | 2.7; 2.1 | 445 | 2 |
+
+`history`, `verify` and the memory are of the network that `bench capacity --replicas 1 --payments 15000000` makes, kept running afterwards.

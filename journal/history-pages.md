@@ -25,3 +25,5 @@ It goes forward from the last stored set of all balances. Those are 2 million en
 | Sums in the runs' account tables | Changes files that every replica of every release must make alike |
 | Remember what a query has summed | The first query is as slow as before |
 | With each stored point, the balances of the accounts in the last sixty-fourth of its entries | The best so far. A query walks an account's entries backwards until a point has it, which takes about 64 of them however busy it is. About 0.2 bytes a payment |
+
+On a quiet machine of 32 cores the gain in wall time is smaller, since spare cores had hidden the waste: [1.8 times for `history`, and 1.3 for `verify`](costs-of-format-5.md). The aim was twice.
