@@ -104,3 +104,8 @@ its digest was outvoted, or by appending their entries. A payment that the vault
 Before the halt, as while the vault is out of reach, only the logs can show the fork. A follower now exits if its leader's append differs from an entry that it has committed, in term or in command.
 Old disks can go on for so long that the two logs no longer overlap. So it also exits if it is offered a snapshot that lacks one of its own shipping marks, which is the rule that a restore uses.
 Such a fork is not seen at an outpost that has no vault, or whose vault got no mark between the old disks and the fuller one.
+
+## A snapshot that has overtaken the log
+
+Seed 14 of `TestRandomRestoresFromVaults` lost an outpost three times in half a second. The second restore began from a snapshot one entry past the last mark. The new lineage recorded that mark as its parting,
+so the third restore would not build on the snapshot, and refused a healthy vault. The last mark was only ever a lower bound. The ledger now notes the exact parting, which is just before the first command that the restore adds.

@@ -34,6 +34,7 @@ import (
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/restoring"
 	"meridian.example/meridian/internal/ledger/revoking"
+	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/ledger/spendable"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
@@ -354,6 +355,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	case formats.TailCommand:
 		l.mu.Lock()
 		l.recovery.Mark(c.body)
+		shipping.Part.In(l.parts).Diverge(index)
 		l.mu.Unlock()
 	}
 	if err := cmp.Or(err, l.accounts.Err()); err != nil {

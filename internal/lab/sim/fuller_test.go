@@ -128,3 +128,24 @@ func TestAMarkInADisksTailDoesNotMoveTheParting(t *testing.T) {
 	parent := w.farShipping().Lineage.Parent
 	w.Require(parent != nil && parent.Index <= commit, "the logs are the same up to %d, and the parting is %+v", commit, parent)
 }
+
+// A copy can end after its last mark, as a vault does whose snapshot has overtaken its log.
+func TestThePartingIsAtTheEndOfTheRestoredCopy(t *testing.T) {
+	w := vaultedWorld(t)
+	w.Blackout(Far, true)
+	w.payUnchecked(Far, w.fromFar(31))
+	leader := w.Leader(Far)
+	leader.CutPower()
+	c, err := copies.Read(leader.copyDisk(), dataDir, "", Far)
+	w.Must(err)
+	w.Require(len(c.Shipped) > 0 && c.Shipped[len(c.Shipped)-1] < c.Commit, "the copy ends at %d, with the marks %v", c.Commit, c.Shipped)
+	last := w.salvageLastDisk(leader)
+	w.destroy(Far)
+	_, err = w.Outposts[Far][0].restoreFrom(seen{backups: []*vfs.MemFS{last}}, ledger.Restore{})
+	w.Must(err)
+	w.Revive(Far)
+	w.Blackout(Far, false)
+	w.awaitServing(Far)
+	parent := w.farShipping().Lineage.Parent
+	w.Require(parent != nil && parent.Index == c.Commit, "the logs are the same up to %d, and the parting is %+v", c.Commit, parent)
+}

@@ -28,6 +28,8 @@ type State struct {
 	Changed uint64 `json:",omitempty"`
 	// Lineage is the last that began to ship. After a restore it is the parent, until the new one begins.
 	Lineage *Lineage `json:",omitempty"`
+	// Shared is set from a restore until the new lineage begins. The log is the same as Lineage's up to that index.
+	Shared uint64 `json:",omitempty"`
 	// Halt says why the outpost serves nothing until it is restored, if it doesn't.
 	Halt string `json:",omitempty"`
 
@@ -152,11 +154,14 @@ func (s *State) Apply(env part.Env, c *Command) error {
 	case s.Halt != "":
 		return ErrStale
 	case c.Begin != nil && !s.Ships(c.Begin.ID):
-		*s = State{Lineage: c.Begin, Upload: Upload{1, c.Slot}}
+		if !env.InTail { // or else the lineage that begins is the restore's parent
+			s.Shared = 0
+		}
+		*s = State{Lineage: c.Begin, Shared: s.Shared, Upload: Upload{1, c.Slot}}
 		if c.Begin.Parent != nil { // the vault has what came before
 			s.WholeAt = env.Reading
 		}
-	case c.Mark != nil && s.Lineage != nil && !env.InTail: // the last mark becomes the parting, which lies before the tail
+	case c.Mark != nil && s.Lineage != nil && !env.InTail: // in a tail it has another index than the vault knows
 		s.mark(env, c.Mark)
 	case c.Reassign != nil && c.Reassign.Number == s.Upload.Number:
 		s.Upload = Upload{s.Upload.Number + 1, c.Reassign.Slot}
@@ -193,4 +198,14 @@ func (s *State) adopt(snapshot Snapshot) {
 }
 
 // Restore implements part.State. The rest stays, to tell the new lineage where it comes from.
-func (s *State) Restore(env part.Env) { s.Changed, s.Halt = env.Index, "" }
+func (s *State) Restore(env part.Env) {
+	s.Diverge(env.Index)
+	s.Changed, s.Halt = env.Index, ""
+}
+
+// Diverge notes that a restore has put a command of its own at an index.
+func (s *State) Diverge(index uint64) {
+	if s.Lineage != nil && s.Shared == 0 {
+		s.Shared = index - 1
+	}
+}

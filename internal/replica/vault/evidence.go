@@ -105,10 +105,7 @@ func (e *evidence) newLineage(v *View) *Lineage {
 	s := &v.State
 	l := &Lineage{ID: e.lineage, Earlier: ancestors(s.Lineage), Restores: v.Restores, RestoredAt: v.RestoredAt}
 	if s.Lineage != nil {
-		l.Parent = &Parting{Lineage: s.Lineage.ID}
-		if n := len(s.Marks); n > 0 {
-			l.Parent.Index = s.Marks[n-1].Index
-		}
+		l.Parent = &Parting{Lineage: s.Lineage.ID, Index: s.Shared}
 	}
 	for _, other := range e.lineages {
 		if other.ID != l.ID && !slices.Contains(l.Earlier, other.ID) {
