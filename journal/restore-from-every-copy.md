@@ -109,3 +109,5 @@ Such a fork is not seen at an outpost that has no vault, or whose vault got no m
 
 Seed 14 of `TestRandomRestoresFromVaults` lost an outpost three times in half a second. The second restore began from a snapshot one entry past the last mark. The new lineage recorded that mark as its parting,
 so the third restore would not build on the snapshot, and refused a healthy vault. The last mark was only ever a lower bound. The ledger now notes the exact parting, which is just before the first command that the restore adds.
+
+A second model read that change, and found the parting too late if an outpost's very first `Begin` lay in the tail. That is fixed. It would also be too late, as before, if a tail held both a restore and its `Begin`. We know of no way to make such a tail.

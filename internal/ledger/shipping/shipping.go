@@ -154,10 +154,11 @@ func (s *State) Apply(env part.Env, c *Command) error {
 	case s.Halt != "":
 		return ErrStale
 	case c.Begin != nil && !s.Ships(c.Begin.ID):
-		if !env.InTail { // or else the lineage that begins is the restore's parent
-			s.Shared = 0
+		var shared uint64
+		if env.InTail { // this is the restore's parent, and if nothing had shipped before it then only the first entry is known to be shared
+			shared = max(s.Shared, 1)
 		}
-		*s = State{Lineage: c.Begin, Shared: s.Shared, Upload: Upload{1, c.Slot}}
+		*s = State{Lineage: c.Begin, Shared: shared, Upload: Upload{1, c.Slot}}
 		if c.Begin.Parent != nil { // the vault has what came before
 			s.WholeAt = env.Reading
 		}
