@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -39,12 +38,13 @@ func TestARestoreKeepsAnAtomicBatchWholeOrNotAtAll(t *testing.T) {
 				net.Links[i].Rate = 100_000
 			}
 			w := NewWorld(t, loop.NewSim(1), net)
+			w.Options.Link.GroupBlocks = 1 // a group arrives whole or not at all
 			w.Heal()
 			w.payEverywhere()
 			w.Converge()
 			before, b := w.count[Far], w.Bulk(Far, rows)
 			b.Atomic, b.Key = true, w.newKey()
-			for i := range b.Requests { // so that they need several stripes
+			for i := range b.Requests { // so that they need many datagrams
 				b.Requests[i].Memo = fmt.Sprintf("%x", w.rand.Uint64())
 			}
 			backup := w.backUp(Far)
@@ -52,15 +52,15 @@ func TestARestoreKeepsAnAtomicBatchWholeOrNotAtAll(t *testing.T) {
 			last, _ := w.lastDiskWithTail(b)
 			w.pass(time.Minute)
 
-			// Far hears that near lacks the batch, and sends it again, a piece at a time. None of that arrives yet.
+			// Far hears that near lacks the batch, and sends it again in two groups, slowly, since the link is dark. None of that arrives yet.
 			w.links[network.LinkID{From: Near, To: Far}].Weather.Dark = false
 			sent := w.tapFar(Near)
-			w.pass(5 * lightTime)
+			w.pass(30 * lightTime)
 			if lastDisk {
 				backup = w.salvageLastDisk(last)
 			}
 			w.destroy(Far)
-			for _, datagram := range slices.Backward(sent()) { // the first piece was sent last
+			for _, datagram := range sent() {
 				if w.heldAt(Near, Far) == before {
 					w.inject(Near, 0, datagram)
 					w.Sim.Run(30 * ms)
