@@ -148,3 +148,12 @@ These trials had three outposts and 24,000 payments a wall second.
 
 We expected raw calls to save half of the monitor's time. They saved nothing, probably because every sync wakes it anyway, and it polls for as long as a sync lasts.
 Even a patched runtime saves only 7%. More gathering is the one lever left, and it costs the median. [The manual](../docs/performance.md#beside-the-second-release) has the current figures.
+
+## An idle replica
+
+The target is 1% of a core, and it is missed. In a profile at speed 1, Go's scheduler and its monitor were 47% of an idle follower, reading from peers 13%, and no chore more than 8%.
+So the regular timers now share a beat of 50 ms, and the health monitor no longer wakes a loop that is idle. The two were not timed apart.
+On a busy host the median of 15 replicas went from 3.3% and 1,870 switches a second to 2.8% and 1,250.
+
+Most of the remaining wake-ups come from peers: Raft's heartbeat 20 times a second, each peer's own 10 times, keep-alives, and five commands a second for steps and the vault's marks.
+Fewer heartbeats would lengthen a failover. Sending the two kinds together, and marking the log only after a request, are left to try.

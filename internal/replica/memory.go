@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/storage/keys"
@@ -119,7 +120,7 @@ func (m *Memory) Govern(ctx context.Context) {
 	if steer && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(growthPercent)
 	}
-	for tick := time.Tick(governEvery); ; {
+	for {
 		live, stacks, all := measureHeap()
 		limit := max(memoryLimit(live, memoryCeiling+m.extra()), memoryGoal+m.surplus()/2)
 		if steer {
@@ -133,7 +134,7 @@ func (m *Memory) Govern(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case <-time.After(loop.OnBeat(governEvery)):
 		}
 	}
 }

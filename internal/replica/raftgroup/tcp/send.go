@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -105,7 +106,7 @@ func (s *sender) run() {
 		}
 		select {
 		case <-s.wake:
-		case <-time.After(keepAliveEvery):
+		case <-time.After(loop.OnBeat(keepAliveEvery)):
 		case <-t.ctx.Done():
 			return
 		}
