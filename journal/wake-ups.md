@@ -157,3 +157,5 @@ On a busy host the median of 15 replicas went from 3.3% and 1,870 switches a sec
 
 Most of the remaining wake-ups come from peers: Raft's heartbeat 20 times a second, each peer's own 10 times, keep-alives, and five commands a second for steps and the vault's marks.
 Fewer heartbeats would lengthen a failover. Sending the two kinds together, and marking the log only after a request, are left to try.
+
+The shared beat is commit 11fffabc, and was taken out again. It moves every timer, had not been through the long simulations, and gains too little to reach the target alone.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/storage/keys"
@@ -120,7 +119,7 @@ func (m *Memory) Govern(ctx context.Context) {
 	if steer && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(growthPercent)
 	}
-	for {
+	for tick := time.Tick(governEvery); ; {
 		live, stacks, all := measureHeap()
 		limit := max(memoryLimit(live, memoryCeiling+m.extra()), memoryGoal+m.surplus()/2)
 		if steer {
@@ -134,7 +133,7 @@ func (m *Memory) Govern(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(loop.OnBeat(governEvery)):
+		case <-tick:
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/watch"
@@ -45,7 +44,7 @@ func (s *service) sweep(ctx context.Context, over memory.Short) {
 	var controlled atomic.Bool
 	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
 	controls.Wake()
-	for rpc.Pause(ctx, loop.OnBeat(sweepEvery)) {
+	for rpc.Pause(ctx, sweepEvery) {
 		if ss.tendLanes(); over.Now() {
 			lobby.shed()
 		}

@@ -135,7 +135,7 @@ func (g *Group) do(task func()) {
 }
 
 func (g *Group) onTick() {
-	loop.AfterAbout(g.raftLoop, tick, func() { g.do(g.onTick) })
+	g.after(tick, g.onTick)
 	g.ticks++
 	if g.ticks%heartbeatTicks == 1 {
 		g.beat()

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -106,7 +105,7 @@ func (s *sender) run() {
 		}
 		select {
 		case <-s.wake:
-		case <-time.After(loop.OnBeat(keepAliveEvery)):
+		case <-time.After(keepAliveEvery):
 		case <-t.ctx.Done():
 			return
 		}
