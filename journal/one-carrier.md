@@ -71,3 +71,5 @@ and a gap in the far end's report, which lists 128. Advices already carry those 
 - **Two links.** Each goes round the whole backlog while it is dark, and learns what the other sent 42 to 64 minutes after their return. Laps over a link's own half would end that waste, but would stall a link whose return path stays dark.
 - **An outage near the end** costs its length for each weave in flight. Parity across groups would cost it once.
 - **A small backlog on a bad link** is slower than before: 1.25 times the floor at half the rate, against 1.16, and 1.24 at 4 and 2, against 1.14. Two links took 1.35 against 1.29, and 1.27 at full size against 1.22. Repeats of live entries are the likely cause, and the phase of the laps.
+- **Darkness passes for a slow link.** A short link that has lost a whole group spreads its backlog over a round trip and its slack, and small backlogs are now groups too. With a delay of 20 s, 53 shards are spread over 160 s.
+  `sim.TestARestoreKeepsAnAtomicBatchWholeOrNotAtAll` counted on them leaving within 100 s, so its set-up now waits longer. A loss in known darkness should not count.
