@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/sheet"
 	"meridian.example/meridian/internal/sheet/payrun"
@@ -150,7 +151,7 @@ func connectRun(ctx context.Context, env *Env, run *payrun.Run, onAttempt func(c
 		switch {
 		case run.Outposts[payer.Home()] == nil:
 			return fmt.Errorf("%s: %s is not at %s, where this token is good; pay it from a sheet of its own, with a token from its home", api.ReasonWrongOutpost, n.FormatAccount(payer), names[0])
-		case claims != nil && !claims.PaysFrom(payer):
+		case claims != nil && !claims.May(token.Pay, payer):
 			return fmt.Errorf("%s: this token may pay from %s, but not from %s", api.ReasonForbidden, n.FormatAccount(claims.Account), n.FormatAccount(payer))
 		}
 		return nil

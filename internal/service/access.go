@@ -51,16 +51,17 @@ func (c class) kind() kind {
 func anyone(*token.Claims) bool { return true }
 
 var (
-	linkBearer      = access{anyone, "", classPayment}
-	payer           = access{(*token.Claims).Pays, "a token that may pay", classPayment}
-	reader          = access{anyone, "", classRead}
-	readerStream    = access{anyone, "", classStream}
-	anyoneUrgent    = access{anyone, "", classUrgent}
-	auditor         = access{(*token.Claims).Audits, "an auditor's or operator's token", classRead}
-	auditorStream   = access{auditor.allows, auditor.needs, classStream}
-	operator        = access{(*token.Claims).Operates, "an operator's token", classUrgent}
-	operatorRead    = access{operator.allows, operator.needs, classRead}
-	operatorPayment = access{operator.allows, operator.needs, classPayment}
+	linkBearer     = access{anyone, "", classPayment}
+	payer          = access{(*token.Claims).Pays, "a token that may pay", classPayment}
+	reader         = access{anyone, "", classRead}
+	readerStream   = access{anyone, "", classStream}
+	anyoneUrgent   = access{anyone, "", classUrgent}
+	auditor        = access{(*token.Claims).Audits, "an auditor's or operator's token", classRead}
+	auditorStream  = access{auditor.allows, auditor.needs, classStream}
+	operator       = access{(*token.Claims).Operates, "an operator's token", classUrgent}
+	operatorRead   = access{operator.allows, operator.needs, classRead}
+	manager        = access{(*token.Claims).Manages, "an operator's or bank's token", classUrgent}
+	managerPayment = access{manager.allows, manager.needs, classPayment}
 )
 
 var accessByProcedure = map[string]access{
@@ -79,16 +80,16 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerFollowHistoryProcedure:     auditorStream,
 	apiconnect.LedgerGetHashProcedure:           auditor,
 	apiconnect.LedgerGetSettlementProcedure:     auditor,
-	apiconnect.LedgerOpenAccountProcedure:       operatorPayment,
-	apiconnect.LedgerOpenAccountsProcedure:      operatorPayment,
-	apiconnect.LedgerDepositProcedure:           operatorPayment,
-	apiconnect.LedgerWithdrawProcedure:          operatorPayment,
-	apiconnect.LedgerFreezeProcedure:            operator,
-	apiconnect.LedgerUnfreezeProcedure:          operator,
-	apiconnect.LedgerIssueTokenProcedure:        operator,
-	apiconnect.LedgerIssueTokensProcedure:       operatorPayment,
-	apiconnect.LedgerListTokensProcedure:        operator,
-	apiconnect.LedgerRevokeTokenProcedure:       operator,
+	apiconnect.LedgerOpenAccountProcedure:       managerPayment,
+	apiconnect.LedgerOpenAccountsProcedure:      managerPayment,
+	apiconnect.LedgerDepositProcedure:           managerPayment,
+	apiconnect.LedgerWithdrawProcedure:          managerPayment,
+	apiconnect.LedgerFreezeProcedure:            manager,
+	apiconnect.LedgerUnfreezeProcedure:          manager,
+	apiconnect.LedgerIssueTokenProcedure:        manager,
+	apiconnect.LedgerIssueTokensProcedure:       managerPayment,
+	apiconnect.LedgerListTokensProcedure:        manager,
+	apiconnect.LedgerRevokeTokenProcedure:       manager,
 	apiconnect.LedgerSignInProcedure:            linkBearer,
 	apiconnect.LedgerPlanConjunctionProcedure:   operator,
 	apiconnect.LedgerListConjunctionsProcedure:  reader,
@@ -246,12 +247,17 @@ func (s *service) confirmingToken(next http.HandlerFunc) http.Handler {
 
 // readable parses an account that the caller must be allowed to see.
 func (s *service) readable(ctx context.Context, text string) (entry.Account, error) {
+	return s.permitted(ctx, token.Read, text)
+}
+
+// permitted parses an account on which the caller must be allowed an act.
+func (s *service) permitted(ctx context.Context, act token.Act, text string) (entry.Account, error) {
 	account, problem := s.account(text)
 	if problem != nil {
 		return 0, problem
 	}
-	if !callerOf(ctx).Reads(account) {
-		return 0, rpc.Problemf(api.ReasonForbidden, "this token may not read %s", text)
+	if !callerOf(ctx).May(act, account) {
+		return 0, rpc.Problemf(api.ReasonForbidden, "this token may not %s %s", act, text)
 	}
 	return account, nil
 }

@@ -133,7 +133,7 @@ func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *
 	if problem != nil {
 		return request, problem
 	}
-	if !who.PaysFrom(from) {
+	if !who.May(token.Pay, from) {
 		return request, errNotYours
 	}
 	to, problem := s.account(p.To)

@@ -134,25 +134,42 @@ func (c *Claims) check() error {
 // Pays reports whether the token may pay from any account at all.
 func (c *Claims) Pays() bool { return c.Role != Auditor && !c.ReadOnly }
 
-// PaysFrom reports whether the token may pay from an account of its outpost.
-func (c *Claims) PaysFrom(a entry.Account) bool {
-	return c.Pays() && (c.Role != Holder || a == c.Account)
-}
-
 // Audits reports whether the token may read the whole history.
 func (c *Claims) Audits() bool { return c.Role == Auditor || c.Role == Operator }
 
 // Operates reports whether the token may change accounts, tokens and the outpost itself.
 func (c *Claims) Operates() bool { return c.Role == Operator }
 
-// Reads reports whether the token may see an account's balance and entries.
-func (c *Claims) Reads(a entry.Account) bool {
+// Manages reports whether the token may open, fund or change any account at all.
+func (c *Claims) Manages() bool { return c.Role == Operator }
+
+// Act is something that a token may do with an account.
+type Act uint8
+
+// The acts.
+const (
+	Read   Act = iota // see its balance and entries
+	Pay               // move its money to another account
+	Manage            // open, fund, freeze or change it, and issue its holder's tokens
+)
+
+func (a Act) String() string { return [...]string{"read", "pay from", "manage"}[a] }
+
+// May is the one rule for what a token may do with an account. A write to an account
+// of another outpost may pass here, since the ledger answers it by naming the right home.
+func (c *Claims) May(act Act, a entry.Account) bool {
+	if act == Pay && !c.Pays() || act == Manage && !c.Manages() {
+		return false
+	}
 	switch c.Role {
 	case Holder:
 		return a == c.Account
 	case Gateway:
-		return !a.None() && a.Home() == c.Home
+		return act == Pay || !a.None() && a.Home() == c.Home
 	default:
 		return c.Audits()
 	}
 }
+
+// Reads is May for Read.
+func (c *Claims) Reads(a entry.Account) bool { return c.May(Read, a) }
