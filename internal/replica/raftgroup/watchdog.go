@@ -43,6 +43,8 @@ type watchdog struct {
 	usual int
 	// stalled lasts until all that the leader has appended is committed.
 	stalled bool
+	// withheld says that the leader itself kept the oldest entry from its followers for a part of the wait.
+	withheld bool
 }
 
 // watchCommits runs at each of a leader's ticks. In a stall the leader acts as if it had been deposed: what it had
@@ -51,11 +53,13 @@ func (r *replica) watchCommits() {
 	w := &r.watchdog
 	if r.state.Commit != w.commit {
 		w.commit, w.usual, w.waited, w.idle = r.state.Commit, min(max(w.waited, w.usual*3/4), maxStallTicks/slowFactor), 0, 0
+		w.withheld = false
 	}
 	if r.lastIndex == w.commit {
 		return
 	}
 	w.waited++
+	w.withheld = w.withheld || !r.mayOverwrite()
 	if w.idle++; r.followersAdvance() {
 		w.idle = 0
 	}
@@ -68,7 +72,11 @@ func (r *replica) watchCommits() {
 		r.setLeaderTerm(0)
 		r.abandon(len(r.pending), ErrUnknown)
 	}
-	if r.followersStarve() {
+	switch {
+	case !r.followersStarve():
+	case w.withheld: // as while it replays a long log, so the network is not to blame
+		r.sitOut()
+	default:
 		r.stepDown()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -19,6 +20,27 @@ func TestLeaderWhoseLongMessagesAreLostStepsDown(t *testing.T) {
 		c.converge()
 		c.require(c.leader().group.Status().Health[sick.slot].Sick(), "it is not named")
 	})
+}
+
+// A leader sends no entries until it has replayed its own log.
+func TestLeaderThatIsSlowToReplayIsNotCalledSick(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	c.commit(10)
+	c.converge()
+	c.kill(c.nodes...)
+	for _, n := range c.nodes {
+		n.applyDelay = 3 * time.Second
+	}
+	c.start(c.nodes...)
+	c.sim.Run(2900 * ms)
+	for _, n := range c.nodes {
+		n.applyDelay = 0
+	}
+	c.sim.Run(10 * time.Second)
+	c.converge()
+	for slot, verdict := range c.leader().group.Status().Health {
+		c.require(!verdict.Has(health.Undelivered), "slot %d is said to have lost its entries", slot)
+	}
 }
 
 // It has the longest log, so once one of the others has gone, nobody else can be elected.
