@@ -273,6 +273,13 @@ func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {
 	u.run("fault blackout mars", 0, "")
 	stop := u.keepPaying()
 
+	sheet := []string{"account,name,balance"}
+	for number := range 5000 {
+		sheet = append(sheet, fmt.Sprintf("mars:%d,Settler,0.00", 1000+number))
+	}
+	u.write("settlers.csv", strings.Join(sheet, "\n")+"\n")
+	u.run("account open --file settlers.csv", 2, "release lacks this call")
+
 	// Until the last replica is upgraded, the old program reads all that the new one writes.
 	u.restartOn(u.new, "mars/1")
 	u.restartOn(u.new, "mars/2")

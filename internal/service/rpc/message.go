@@ -181,7 +181,7 @@ func (r *response) decode(msg proto.Message) *Problem {
 		}
 	}
 	if wire.Code == connect.CodeUnimplemented {
-		return Problemf(api.ReasonMalformed, "the replica's release lacks this call: %s", wire.Message)
+		return lacksCall(wire.Message)
 	}
 	return &Problem{Reason: api.ReasonUnknown, Message: fmt.Sprint(wire.Code, ": ", wire.Message)}
 }

@@ -188,7 +188,7 @@ func (p *Peer) outcome(call *Call, r *response, err error) (leader string, _ *Pr
 	if err != nil {
 		return "", Problemf(api.ReasonUnknown, "no answer from %s: %v", p.Address, err)
 	}
-	return r.leader, r.decode(call.Response)
+	return r.leader, correctUnknownCall(call.Procedure, r.decode(call.Response))
 }
 
 // paysOnly reports whether a call is of payments, whose answers are as small as they are. Call.Silence can't be judged
