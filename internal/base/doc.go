@@ -7,7 +7,7 @@
 //	loop     threads, monotonic time and randomness, either real or simulated
 //	disk     checksums, the errors for damage and unknown versions, and atomic small files
 //	wire     varints and byte strings, with a reader that is safe on any input
-//	memory   whether the process is over its budget, and what that leaves of a bound
+//	memory   the one budget of memory, and each part's share of it
 //	table    a fast map from accounts to values
 //	warm     a hint that has the processor fetch memory ahead of its use
 //	watch    the index by which a change to an account wakes the reads that wait for it

@@ -1,5 +1,3 @@
-// Package memory lets the parts of a replica share one budget. Each queue has a bound that suits it when it is the
-// only busy one. While the process is over its budget, all of them make do with a quarter.
 package memory
 
 // Short reports whether the process is over its budget. A nil one never does.
