@@ -11,10 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -183,73 +181,6 @@ func counted(openings iter.Seq2[network.Opening, error], counts []entry.Number) 
 			}
 		}
 	}
-}
-
-// join prepares a running network. Its accounts were funded for another seed,
-// or have been spent from, so each gets a deposit.
-func (r *rig) join(payments int64) error {
-	if err := r.connect(); err != nil {
-		return err
-	}
-	var shared int64
-	for home := range r.outposts() {
-		for _, replica := range r.replicas[home] {
-			status, err := replica.client.GetStatus(r.ctx, &api.GetStatusRequest{})
-			if err != nil {
-				return fmt.Errorf("%s doesn't answer; start the whole network first: %w", replica.Name, err)
-			}
-			need := r.diskNeed(home, payments)
-			if r.local() {
-				shared += need
-				need = shared
-			}
-			if err := checkRoom(replica.Name, need, status.Replica.GetDiskFreeBytes()); err != nil {
-				return err
-			}
-		}
-	}
-	r.say("depositing funds for %d accounts", r.options.Accounts)
-	if err := r.depositAll(); err != nil {
-		return err
-	}
-	for home, last := range r.highestAcknowledged() {
-		r.checker.SoleClient(entry.Outpost(home), last+1)
-		// The same seed must not give the keys of an earlier run again.
-		r.sites[home].requests.Store(uint64(last) << 8)
-	}
-	return nil
-}
-
-// depositAll makes no more calls at once to an outpost than a load does, since their connections stay open.
-func (r *rig) depositAll() error {
-	openings := r.population.Openings()
-	return r.eachOutpost(func(home entry.Outpost) error {
-		deposits, failed := errgroup.WithContext(r.ctx)
-		deposits.SetLimit(r.singleClientsEach())
-		for _, opening := range openings {
-			if opening.Account.Home() == home && failed.Err() == nil {
-				deposits.Go(func() error { return r.deposit(opening) })
-			}
-		}
-		return cmp.Or(deposits.Wait(), r.err())
-	})
-}
-
-func (r *rig) deposit(funds network.Opening) error {
-	home := funds.Account.Home()
-	request := &api.CashRequest{Key: client.NewKey(), Account: r.names.of(funds.Account), AmountMinor: int64(funds.Balance)}
-	return r.persist(func() error {
-		message, err := r.clients[home].Deposit(r.ctx, request)
-		if err != nil {
-			return fmt.Errorf("deposit to %s: %w", request.Account, err)
-		}
-		answer, err := r.readAnswer(home, message)
-		if err == nil && !answer.Accepted() {
-			return fmt.Errorf("the deposit to %s was %v; the network needs the workload's accounts, as `meridian up` opens by default", request.Account, answer)
-		}
-		r.sites[home].raise(answer.Number)
-		return err
-	})
 }
 
 // local reports whether the replicas are processes that the rig can kill and restart.
