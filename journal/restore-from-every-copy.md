@@ -103,7 +103,7 @@ its digest was outvoted, or by appending their entries. A payment that the vault
 
 Before the halt, as while the vault is out of reach, only the logs can show the fork. A follower now exits if its leader's append differs from an entry that it has committed, in term or in command.
 Old disks can go on for so long that the two logs no longer overlap. So it also exits if it is offered a snapshot that lacks one of its own shipping marks, which is the rule that a restore uses.
-Such a fork is not seen at an outpost that has no vault, or whose vault got no mark between the old disks and the fuller one.
+That missed a fork at an outpost with no vault, or with no mark between the two disks, and [outlines of terms](outlines.md) have replaced it.
 
 ## A snapshot that has overtaken the log
 

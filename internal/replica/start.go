@@ -113,8 +113,9 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: here.replicas(),
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica,
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
-		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, Forked: r.vault.halted, Continues: r.vault.continues, OnFatal: c.OnFatal,
-		Log: c.Log, Options: c.Options.Group,
+		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, Forked: r.vault.halted, OnFatal: c.OnFatal,
+		Upgraded: func() bool { return max(ledger.Format(c.Network.Format), state.format()) >= ledger.Format5 },
+		Log:      c.Log, Options: c.Options.Group,
 	})
 	if err != nil {
 		r.links.Stop()

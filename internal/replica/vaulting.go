@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -102,21 +101,6 @@ func (v *vaulting) check() error {
 // halted is raftgroup.Config's Forked.
 func (v *vaulting) halted() bool {
 	return v.shipped.Load().Halt != "" || v.keeper != nil && v.keeper.Difference() != ""
-}
-
-// continues is raftgroup.Config's Continues. Old disks that go on while their vault is away never learn of its last marks.
-func (v *vaulting) continues(offered *raftgroup.Snapshot) error {
-	own, theirs := v.shipped.Load(), ledger.Survey{Home: v.home}
-	if len(own.Marks) == 0 || theirs.Snapshot((*ledger.Snapshot)(offered)) != nil || !theirs.Shipping.Ships(own.Lineage.ID) {
-		return nil //nolint:nilerr // Opening a snapshot that can't be read says why.
-	}
-	for _, m := range own.Marks {
-		if theirs.Shipping.Confirmed < m.Index && m.Index <= offered.Index &&
-			!slices.ContainsFunc(theirs.Shipping.Marks, func(known shipping.Mark) bool { return known.Index == m.Index }) {
-			return raftgroup.ErrForked
-		}
-	}
-	return nil
 }
 
 // uncheckedError is an ErrNoMajority, since callers should wait it out as they would an election.

@@ -116,20 +116,29 @@ func writeSealed(f vfs.File, parts [][]byte) error {
 
 // ReadFile reads what WriteFile wrote. A missing file gives os.ErrNotExist.
 func ReadFile(fs vfs.FS, path string, version byte) ([]byte, error) {
-	f, err := fs.Open(path)
+	got, content, err := ReadAnyVersion(fs, path)
 	if err != nil {
 		return nil, err
+	}
+	return content, CheckVersion(path, got, version)
+}
+
+// ReadAnyVersion is ReadFile for a caller that checks the version itself.
+func ReadAnyVersion(fs vfs.FS, path string) (version byte, _ []byte, _ error) {
+	f, err := fs.Open(path)
+	if err != nil {
+		return 0, nil, err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	content, err := ReadSealed(f, path, make([]byte, info.Size()), 0)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	return content[1:], CheckVersion(path, content[0], version)
+	return content[0], content[1:], nil
 }
 
 // CheckFile is ReadFile for an open file that may be too large for memory. It gives a reader of the content.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/copies"
@@ -19,7 +18,8 @@ func TestAFullerReplicaThatReturnsToOldDisksKeepsItsData(t *testing.T) {
 	for _, c := range []fullerCase{
 		{halted: true}, {halted: true, restarted: true},
 		{halted: true, overtaken: true}, {halted: true, overtaken: true, restarted: true},
-		{}, {overtaken: true},
+		{}, {overtaken: true}, {unmarked: true}, {overtaken: true, unmarked: true},
+		{replaced: true}, {replaced: true, overtaken: true, unmarked: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			w, first, again := c.run(t)
@@ -29,13 +29,9 @@ func TestAFullerReplicaThatReturnsToOldDisksKeepsItsData(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOldDisksOverwriteAFullerReplicaThatTheVaultCannotTellApart(t *testing.T) {
-	_, first, again := fullerCase{overtaken: true, unmarked: true}.run(t)
-	knowntest.ExpectFailure(t, again.Replayed, "it was answered with %+v, and then with %+v", first, again)
-}
-
 // fullerCase says what happens to the old disks. unmarked means that the vault was out of reach before they were copied.
-type fullerCase struct{ overtaken, halted, restarted, unmarked bool }
+// replaced means that an empty disk has taken the place of the fuller one meanwhile.
+type fullerCase struct{ overtaken, halted, restarted, unmarked, replaced bool }
 
 // run gives the payment's answers, at first and after a restore from the third replica's disk.
 func (c fullerCase) run(t *testing.T) (_ *World, _, _ ledger.Answer) {
@@ -83,18 +79,34 @@ func (c fullerCase) run(t *testing.T) (_ *World, _, _ ledger.Answer) {
 	if c.restarted {
 		restart(nil)
 	}
+	if c.replaced {
+		full := fuller.copyDisk()
+		fuller.Wipe()
+		fuller.Start()
+		w.Sim.Run(5 * time.Second)
+		fuller.CutPower()
+		fuller.disk = full
+	}
 	fuller.Start()
 	w.Sim.Run(10 * time.Second)
 	w.SpoilVault(Far, VaultWell)
 	w.Sim.Run(2 * time.Second)
 	fuller.Receive(0, func(r *replica.Replica) {
-		r.ReadAsync(func(_ *ledger.Ledger, err error) { w.Require(err != nil || c.unmarked, "it answered a read") })
+		r.ReadAsync(func(_ *ledger.Ledger, err error) { w.Require(err != nil, "it answered a read") })
 	})
 	w.Sim.Run(time.Second)
 
 	kept := w.salvageLastDisk(fuller)
 	w.destroy(Far)
-	w.restoreFromVault(Far, kept)
+	both := seen{backups: []*vfs.MemFS{kept}, vault: true}
+	if c.unmarked && c.overtaken { // the vault has taken a snapshot from the old disks, so the operator must choose
+		_, err := w.Outposts[Far][0].restoreFrom(both, ledger.Restore{})
+		w.Require(errors.As(err, new(*copies.Conflict)), "the restore gives %v", err)
+		both.discard = []string{"vault"}
+	}
+	_, err := w.Outposts[Far][0].restoreFrom(both, ledger.Restore{})
+	w.Must(err)
+	w.Revive(Far)
 	w.Blackout(Far, false)
 	w.awaitServing(Far)
 	return w, first, w.payUnchecked(Far, b)

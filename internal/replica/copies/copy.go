@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
@@ -18,6 +19,8 @@ type Copy struct {
 	Log  []Mark
 	// Commit is the last index that the copy knows to be committed. Its tail is the entries after that.
 	Commit uint64
+	// Terms outlines the log up to Commit.
+	Terms raftgroup.Terms
 	// Shipped lists the entries after Base that marked the log for the vault. Of earlier marks, the snapshot knows
 	// Confirmed, up to which the vault had the log, and every later one, in Unconfirmed.
 	Shipped, Unconfirmed []uint64
@@ -62,6 +65,14 @@ func (c *Copy) requestedFrom(index uint64) bool {
 
 // parting gives the first index at which the logs of two copies of one life are seen to differ.
 func parting(a, b *Copy) (index uint64, differ bool) {
+	index, differ = partingOfEntries(a, b)
+	if at, outlined := a.Terms.Parting(b.Terms); outlined && (!differ || at < index) {
+		return at, true
+	}
+	return index, differ
+}
+
+func partingOfEntries(a, b *Copy) (index uint64, differ bool) {
 	if a.Base > b.Base {
 		a, b = b, a
 	}

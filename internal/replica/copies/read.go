@@ -36,6 +36,9 @@ func Read(fs vfs.FS, dir, name string, home entry.Outpost) (_ *Copy, err error) 
 		}
 		return err
 	})
+	if err == nil {
+		c.Terms, err = raftgroup.CommittedTerms(fs, dir)
+	}
 	c.Descent = survey.Descent()
 	return c, err
 }

@@ -90,8 +90,7 @@ func (h *HeldSnapshot) describe() (*stored, error) {
 			return nil, err
 		}
 		in := wire.Reader{Rest: start}
-		in.Byte() // the version, which the replica has checked
-		if s, err := decodeSnapshot(&in); err == nil {
+		if s, err := decodeSnapshot(in.Byte(), &in); err == nil { // the replica has checked the version
 			h.Point = s.point
 			return s, nil
 		}
@@ -186,12 +185,12 @@ func (l *Layer) Append(entries []*pb.Entry, committed bool) error {
 func (l *Layer) Finish(description []byte) error {
 	content, err := disk.Unseal("the snapshot", description)
 	if err == nil {
-		err = disk.CheckVersion("the snapshot", content[0], folderVersion)
+		err = checkVersion("the snapshot", content[0], termsVersion)
 	}
 	if err != nil {
 		return errors.Join(err, l.Abandon())
 	}
-	s, err := decodeSnapshot(&wire.Reader{Rest: content[1:]})
+	s, err := decodeSnapshot(content[0], &wire.Reader{Rest: content[1:]})
 	if err != nil || s.point != l.log.Base() {
 		return errors.Join(disk.Corruptf("the snapshot is malformed"), l.Abandon())
 	}

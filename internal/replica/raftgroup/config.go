@@ -127,8 +127,8 @@ type Config struct {
 	// Forked, if set, reports whether the machine knows its log to be one side of a fork. The replica then neither
 	// overwrites another's data nor gives up its own. It must not block.
 	Forked func() bool
-	// Continues, if set, fails if a peer's snapshot can't follow from the machine's state. The replica then halts. It runs on any loop.
-	Continues func(*Snapshot) error
+	// Upgraded reports whether the previous release, which reads no Terms, can no longer run in the group. Nil means yes. It must not block.
+	Upgraded func() bool
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)

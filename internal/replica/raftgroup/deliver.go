@@ -55,11 +55,15 @@ func (g *Group) receive(from int, e envelope) error {
 		}
 	case e.kind == kindHello:
 		return g.onHello(from, e)
+	case e.kind == kindTerms:
+		return g.onTerms(e)
 	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
 		return nil
 	case e.kind == kindUnplacedRaft:
 	case e.kind == kindRaft:
 		return r.onPlacedMessage(from, e.body)
+	case e.kind == kindAskTerms:
+		r.tellTerms(from)
 	case e.kind == kindSynced:
 		return r.onSynced(e.body)
 	case e.kind == kindChunk && r.logPaused(g.config.Slot):

@@ -18,6 +18,8 @@ import (
 
 const (
 	folderVersion = 1
+	// termsVersion is that of a snapshot that has Terms.
+	termsVersion = 2
 
 	identityName   = "identity"
 	snapshotName   = "snapshot"
@@ -86,11 +88,24 @@ func (f folder) writeIdentity(id identity) error {
 }
 
 func (f folder) read(path string) (wire.Reader, error) {
-	data, err := disk.ReadFile(f.fs, path, folderVersion)
+	_, in, err := f.readUpTo(path, folderVersion)
+	return in, err
+}
+
+// readUpTo reads a file of any version up to the newest.
+func (f folder) readUpTo(path string, newest byte) (version byte, _ wire.Reader, _ error) {
+	version, data, err := disk.ReadAnyVersion(f.fs, path)
+	if err == nil {
+		err = checkVersion(path, version, newest)
+	}
 	if errors.Is(err, os.ErrNotExist) {
 		err = disk.Corruptf("%s is missing", path)
 	}
-	return wire.Reader{Rest: data}, err
+	return version, wire.Reader{Rest: data}, err
+}
+
+func checkVersion(what string, version, newest byte) error {
+	return disk.CheckVersion(what, version, min(max(version, folderVersion), newest))
 }
 
 func (f folder) readIdentity(slot, replicas int) (identity, error) {
@@ -118,6 +133,15 @@ type stored struct {
 	// switches to a fetched snapshot and all its files at once.
 	generation uint64
 	members    members
+	// terms is nil in a snapshot that the previous release may have to read.
+	terms Terms
+}
+
+func (s *stored) outline() Terms {
+	if s.terms == nil {
+		return termsAt(s.point)
+	}
+	return s.terms
 }
 
 // forMachine is nil at genesis.
@@ -138,22 +162,26 @@ func (f folder) writeSnapshot(s *stored) error {
 	for _, file := range s.files {
 		data = wire.Uint(wire.Int(wire.Bytes(data, file.Name), file.Size), file.Sum)
 	}
-	return disk.WriteFile(f.fs, f.path(snapshotName), folderVersion, data, s.state)
+	version := byte(folderVersion)
+	if s.terms != nil {
+		version, data = termsVersion, s.terms.append(data)
+	}
+	return disk.WriteFile(f.fs, f.path(snapshotName), version, data, s.state)
 }
 
 func (f folder) readSnapshot(path string) (*stored, error) {
-	in, err := f.read(path)
+	version, in, err := f.readUpTo(path, termsVersion)
 	if err != nil {
 		return nil, err
 	}
-	s, err := decodeSnapshot(&in)
+	s, err := decodeSnapshot(version, &in)
 	if err != nil {
 		return nil, disk.Corruptf("%s is malformed", path)
 	}
 	return s, nil
 }
 
-func decodeSnapshot(in *wire.Reader) (*stored, error) {
+func decodeSnapshot(version byte, in *wire.Reader) (*stored, error) {
 	s := &stored{generation: in.Uint()}
 	s.point.Index, s.point.Term, s.members = in.Uint(), in.Uint(), readMembers(in)
 	for range in.Count() {
@@ -162,6 +190,9 @@ func decodeSnapshot(in *wire.Reader) (*stored, error) {
 			return nil, wire.ErrMalformed
 		}
 		s.files = append(s.files, file)
+	}
+	if version == termsVersion {
+		s.terms = readTerms(in)
 	}
 	s.state = in.Rest
 	return s, in.Err()

@@ -11,8 +11,8 @@ import (
 // returns may then be the only one with some payments. So the two sides of such a fork never overwrite each other, and
 // each disk stays as it is for a restore to read. journal/restore-from-every-copy.md has the cases.
 
-// ErrForked halts a replica whose leader contradicts what it has committed.
-var ErrForked = errors.New("this replica has committed other entries than its leader, so one of them is on a disk from the past; " +
+// ErrForked halts a replica whose group contradicts what it has committed.
+var ErrForked = errors.New("this replica has committed other entries than its peers, so one side is on disks from the past; " +
 	"delete neither's data, stop the outpost, and give every replica's data to `meridian backup restore`")
 
 // forked reports whether the machine knows its log to be one side of a fork.

@@ -50,10 +50,10 @@ func splitPlacement(e envelope) (placement uint64, body []byte) {
 
 func FuzzSnapshot(f *testing.F) {
 	for _, name := range []string{"store/1", "../outside"} {
-		f.Add(append(wire.Bytes(append(founders(3).append([]byte{0, 9, 1}), 1), name), 2, 3, 4))
+		f.Add(byte(termsVersion), append(wire.Bytes(append(founders(3).append([]byte{0, 9, 1}), 1), name), 2, 3, 1, 1, 9, 7, 4))
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		s, err := decodeSnapshot(&wire.Reader{Rest: data})
+	f.Fuzz(func(t *testing.T, version byte, data []byte) {
+		s, err := decodeSnapshot(version, &wire.Reader{Rest: data})
 		if err != nil {
 			return
 		}

@@ -50,6 +50,7 @@ type Group struct {
 	rejoin       *rejoin
 	unreadable   error    // while the folder is closed for it
 	remains      *remains // of the folder that is closed for it, once they have been read
+	stake        stake
 	trust        trust
 	placement    placement
 	peers        []peer
@@ -95,6 +96,9 @@ func Start(c Config) (*Group, error) {
 	r, snap, err := g.load()
 	if err != nil && (!errors.Is(err, disk.ErrCorrupt) && UnreadableFile(err) == "" || c.Replicas == 1) {
 		return nil, g.explain(err)
+	}
+	if err != nil {
+		g.stake = g.readStake()
 	}
 	g.post(func() {
 		if err != nil {

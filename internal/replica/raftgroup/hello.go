@@ -201,7 +201,7 @@ func (g *Group) onHello(from int, e envelope) error {
 		if isNew {
 			g.sendHeartbeat(from, nil)
 		}
-		g.seekAdmission(e.lineage, h.members)
+		g.seekAdmission(from, e.lineage, h.members)
 	case r == nil:
 	case h.members != nil && h.members[g.config.Slot].id > r.identity.id:
 		g.startRejoin(errors.New("its id has been removed from the group"))

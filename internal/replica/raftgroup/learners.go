@@ -108,9 +108,13 @@ func (r *replica) learnCommit(h *hello) {
 		known.Index = min(known.Index, last.Index)
 	}
 	if known.Index > r.state.Commit && r.log.Has(known) {
-		// Raft takes a commit index only from a message, so make up a heartbeat. The reply is
-		// addressed to nobody, and onReady drops it.
-		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(nobody), Term: new(h.term), Commit: new(known.Index)})
-		_ = r.node.ForgetLeader() // never fails
+		r.hearNobody(h.term, known.Index)
 	}
+}
+
+// hearNobody makes up a heartbeat, since Raft takes a term or a commit index only from a message. The reply is
+// addressed to nobody, and onReady drops it.
+func (r *replica) hearNobody(term, commit uint64) {
+	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(nobody), Term: &term, Commit: &commit})
+	_ = r.node.ForgetLeader() // never fails
 }

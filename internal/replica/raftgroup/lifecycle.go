@@ -85,7 +85,7 @@ func (g *Group) begin(r *replica, snap *Snapshot) {
 // the function then on the files loop.
 func (g *Group) closeReplica(then func()) {
 	if r := g.replica; r != nil {
-		g.replica = nil
+		g.replica, g.stake = nil, r.stake()
 		r.stop()
 	}
 	g.publish()

@@ -24,6 +24,8 @@ const (
 	kindSynced
 	kindRaft
 	kindProbe
+	kindAskTerms
+	kindTerms
 	kinds
 )
 

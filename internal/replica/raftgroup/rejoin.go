@@ -23,12 +23,13 @@ func (g *Group) startRejoin(cause error) {
 }
 
 // seekAdmission empties the folder and takes the new id, once a peer's committed members carry
-// this replica's ticket.
-func (g *Group) seekAdmission(lineage uint64, ms members) {
-	if ms == nil || g.rejoin.admitted || g.forked() || ms[g.config.Slot].ticket != g.rejoin.ticket || !g.inheritPlacements(lineage, ms) {
+// this replica's ticket, and the group is known to have all that the folder has committed.
+func (g *Group) seekAdmission(from int, lineage uint64, ms members) {
+	if ms == nil || g.rejoin.admitted || g.forked() || !g.stakeIsSafe(from, lineage) ||
+		ms[g.config.Slot].ticket != g.rejoin.ticket || !g.inheritPlacements(lineage, ms) {
 		return
 	}
-	g.rejoin.admitted, g.unreadable = true, nil
+	g.rejoin.admitted, g.unreadable, g.stake = true, nil, stake{}
 	id := identity{lineage: lineage, id: ms[g.config.Slot].id, replicas: len(ms)}
 	g.log.Info("admitted as a learner", "id", id.id)
 	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.placement.known}

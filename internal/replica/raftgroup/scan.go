@@ -60,6 +60,15 @@ func LastCommitted(fs vfs.FS, dir string) (index uint64, err error) {
 	return index, err
 }
 
+// CommittedTerms outlines what dir knows to be committed.
+func CommittedTerms(fs vfs.FS, dir string) (terms Terms, err error) {
+	err = folder{fs, dir}.inspect(func(s *stored, log *raftlog.Log, commit, _ uint64) error {
+		terms = s.outline().through(log, commit)
+		return nil
+	})
+	return terms, err
+}
+
 // LastHeld is the last entry that Salvage would copy of dir. Of two logs of one group, the one that ends later has all that the other has committed.
 func LastHeld(fs vfs.FS, dir string) (last raftlog.Point, err error) {
 	err = folder{fs, dir}.inspect(func(s *stored, log *raftlog.Log, _, end uint64) error {

@@ -15,6 +15,9 @@ type snapshots struct {
 	generation    uint64
 	fetching      bool
 	transferTasks int
+	// terms outlines the log up to snapshot. termsStored says that the snapshot on disk has its outline.
+	terms       Terms
+	termsStored bool
 	// leaderBase is where the leader's log began at its last offer, and fetched is the last snapshot that was too old for that.
 	leaderBase, fetched uint64
 	// failures counts the fetches that came to nothing.
@@ -27,6 +30,8 @@ type snapshots struct {
 	source    *transfer.Source
 	fetcher   *transfer.Fetcher
 	scrubbers scrubbers
+	// replaced outlines what the snapshot that is being fetched must contain.
+	replaced Terms
 }
 
 // SaveSnapshot stores a snapshot whose files are synced already, and truncates
@@ -52,10 +57,23 @@ func (g *Group) SaveSnapshot(snap Snapshot, done func(error)) {
 		r.configurations = r.configurations[r.configurationAt(snap.Index):]
 		s := &stored{point: raftlog.Point{Index: snap.Index}, state: snap.State, generation: r.generation, members: r.configurations[0].members}
 		s.point.Term, _ = r.log.Term(snap.Index)
-		r.snapshot = s.point
+		r.snapshot, r.terms = s.point, r.terms.through(r.log, snap.Index).from(g.leastCommit(snap.Index))
+		if r.termsStored = r.termsStored || g.sharesTerms(); r.termsStored {
+			s.terms = r.terms
+		}
 		fetching := r.fetching
 		g.filesLoop.Post(func() { done(r.save(s, &snap, fetching)) })
 	})
+}
+
+// leastCommit is the lowest of an index and those that the peers have last shown to be committed.
+func (g *Group) leastCommit(index uint64) uint64 {
+	for slot := range g.peers {
+		if g.isPeer(slot) {
+			index = min(index, g.peers[slot].hello.commit.Index)
+		}
+	}
+	return index
 }
 
 // save runs on the files loop. The Raft loop supplies fetching, because a fetch that has ended on

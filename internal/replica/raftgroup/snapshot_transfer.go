@@ -40,7 +40,11 @@ func (r *replica) onOffer(m *pb.Message) {
 	r.fetching = true
 	from := r.pickSource(slotOf(m.GetFrom()))
 	r.g.log.Info("fetching a snapshot", "from", from)
-	r.onFiles(func() { r.fetcher.Start(from) })
+	committed := r.committedTerms()
+	r.onFiles(func() {
+		r.replaced = committed
+		r.fetcher.Start(from)
+	})
 }
 
 // pickSource starts with the leader, and moves on after each failure, since
@@ -114,6 +118,7 @@ func (r *replica) startTransfers(s *stored) {
 	r.source = transfer.NewSource(c.FS, r.g.filesLoop)
 	r.startScrubbers(s.generation)
 	r.publishSnapshot(s)
+	r.terms, r.termsStored = s.outline(), s.terms != nil
 	var offered raftlog.Point
 	r.fetcher = transfer.NewFetcher(transfer.Config{
 		FS: c.FS, Loop: r.g.filesLoop, Runtime: c.Runtime,
@@ -125,11 +130,11 @@ func (r *replica) startTransfers(s *stored) {
 		Arriving: func(from int) uint64 { return r.g.arriving(from, LaneBulk) },
 		List: func() ([]transfer.File, error) {
 			s, err := f.readSnapshot(f.path(offeredName))
-			if err == nil && c.Continues != nil && s.point.Index > 0 {
-				err = c.Continues(s.forMachine())
-			}
 			if err != nil {
 				return nil, err
+			}
+			if _, differ := r.replaced.Parting(s.outline()); differ {
+				return nil, ErrForked
 			}
 			offered = s.point
 			return s.files, nil
