@@ -1,7 +1,5 @@
 package api
 
-import "slices"
-
 // Reasons for which a dated payment is refused.
 const (
 	ReasonReleaseInPast = "release_in_past"
@@ -9,7 +7,14 @@ const (
 )
 
 // Dated reports whether the payee is to have the money only at a later time.
-func (p *Payment) Dated() bool { return p.GetReleaseAt() != nil || p.GetReleaseAfter() != nil }
+func (p *DatedPayment) Dated() bool { return p.GetReleaseAt() != nil || p.GetReleaseAfter() != nil }
 
-// Dated reports whether any of the payments is dated.
-func (r *PayBatchRequest) Dated() bool { return slices.ContainsFunc(r.GetPayments(), (*Payment).Dated) }
+// WithDates gives the same batch, in which date has set each row's release time.
+func (r *PayBatchRequest) WithDates(date func(row int, p *DatedPayment)) *PayDatedBatchRequest {
+	dated := &PayDatedBatchRequest{Atomic: r.Atomic, Key: r.Key, NotAfter: r.NotAfter, Incarnation: r.Incarnation, RunKeys: r.RunKeys}
+	for i, payment := range r.Payments {
+		dated.Payments = append(dated.Payments, &DatedPayment{Payment: payment})
+		date(i, dated.Payments[i])
+	}
+	return dated
+}

@@ -24,12 +24,12 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\x8c\x17\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\x96\x17\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
-	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x125\n" +
-	"\bPayDated\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12L\n" +
-	"\rPayDatedBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
+	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
+	"\bPayDated\x12\x19.meridian.v1.DatedPayment\x1a\x13.meridian.v1.Answer\x12Q\n" +
+	"\rPayDatedBatch\x12!.meridian.v1.PayDatedBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
 	"\n" +
 	"GetPayment\x12\x1e.meridian.v1.GetPaymentRequest\x1a\x1f.meridian.v1.GetPaymentResponse\"\x03\x90\x02\x02\x12R\n" +
 	"\n" +
@@ -76,144 +76,146 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*Payment)(nil),                  // 0: meridian.v1.Payment
 	(*PayBatchRequest)(nil),          // 1: meridian.v1.PayBatchRequest
-	(*GetPaymentRequest)(nil),        // 2: meridian.v1.GetPaymentRequest
-	(*LookUpKeysRequest)(nil),        // 3: meridian.v1.LookUpKeysRequest
-	(*FindPaymentsRequest)(nil),      // 4: meridian.v1.FindPaymentsRequest
-	(*GetBalanceRequest)(nil),        // 5: meridian.v1.GetBalanceRequest
-	(*GetStatementRequest)(nil),      // 6: meridian.v1.GetStatementRequest
-	(*AccountFeedRequest)(nil),       // 7: meridian.v1.AccountFeedRequest
-	(*HistoryRequest)(nil),           // 8: meridian.v1.HistoryRequest
-	(*GetHashRequest)(nil),           // 9: meridian.v1.GetHashRequest
-	(*GetSettlementRequest)(nil),     // 10: meridian.v1.GetSettlementRequest
-	(*OpenAccountRequest)(nil),       // 11: meridian.v1.OpenAccountRequest
-	(*OpenAccountsRequest)(nil),      // 12: meridian.v1.OpenAccountsRequest
-	(*CashRequest)(nil),              // 13: meridian.v1.CashRequest
-	(*FreezeRequest)(nil),            // 14: meridian.v1.FreezeRequest
-	(*IssueTokenRequest)(nil),        // 15: meridian.v1.IssueTokenRequest
-	(*IssueTokensRequest)(nil),       // 16: meridian.v1.IssueTokensRequest
-	(*ListTokensRequest)(nil),        // 17: meridian.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 18: meridian.v1.RevokeTokenRequest
-	(*SignInRequest)(nil),            // 19: meridian.v1.SignInRequest
-	(*PlanConjunctionRequest)(nil),   // 20: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 21: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 22: meridian.v1.CancelConjunctionRequest
-	(*LoadContactsRequest)(nil),      // 23: meridian.v1.LoadContactsRequest
-	(*ClearContactsRequest)(nil),     // 24: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),       // 25: meridian.v1.GetContactsRequest
-	(*SetLeadRequest)(nil),           // 26: meridian.v1.SetLeadRequest
-	(*SetCreditRequest)(nil),         // 27: meridian.v1.SetCreditRequest
-	(*GetCreditRequest)(nil),         // 28: meridian.v1.GetCreditRequest
-	(*AcceptClockRequest)(nil),       // 29: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 30: meridian.v1.VouchRequest
-	(*GetStatusRequest)(nil),         // 31: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 32: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 33: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 34: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 35: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 36: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 37: meridian.v1.FoundPayments
-	(*Balance)(nil),                  // 38: meridian.v1.Balance
-	(*Statement)(nil),                // 39: meridian.v1.Statement
-	(*AccountFeedPage)(nil),          // 40: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 41: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 42: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 43: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 44: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 45: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 46: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 47: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 48: meridian.v1.Done
-	(*SignInResponse)(nil),           // 49: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 50: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 51: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 52: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 53: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 54: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 55: meridian.v1.AcceptClockResponse
-	(*Status)(nil),                   // 56: meridian.v1.Status
-	(*Location)(nil),                 // 57: meridian.v1.Location
+	(*DatedPayment)(nil),             // 2: meridian.v1.DatedPayment
+	(*PayDatedBatchRequest)(nil),     // 3: meridian.v1.PayDatedBatchRequest
+	(*GetPaymentRequest)(nil),        // 4: meridian.v1.GetPaymentRequest
+	(*LookUpKeysRequest)(nil),        // 5: meridian.v1.LookUpKeysRequest
+	(*FindPaymentsRequest)(nil),      // 6: meridian.v1.FindPaymentsRequest
+	(*GetBalanceRequest)(nil),        // 7: meridian.v1.GetBalanceRequest
+	(*GetStatementRequest)(nil),      // 8: meridian.v1.GetStatementRequest
+	(*AccountFeedRequest)(nil),       // 9: meridian.v1.AccountFeedRequest
+	(*HistoryRequest)(nil),           // 10: meridian.v1.HistoryRequest
+	(*GetHashRequest)(nil),           // 11: meridian.v1.GetHashRequest
+	(*GetSettlementRequest)(nil),     // 12: meridian.v1.GetSettlementRequest
+	(*OpenAccountRequest)(nil),       // 13: meridian.v1.OpenAccountRequest
+	(*OpenAccountsRequest)(nil),      // 14: meridian.v1.OpenAccountsRequest
+	(*CashRequest)(nil),              // 15: meridian.v1.CashRequest
+	(*FreezeRequest)(nil),            // 16: meridian.v1.FreezeRequest
+	(*IssueTokenRequest)(nil),        // 17: meridian.v1.IssueTokenRequest
+	(*IssueTokensRequest)(nil),       // 18: meridian.v1.IssueTokensRequest
+	(*ListTokensRequest)(nil),        // 19: meridian.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 20: meridian.v1.RevokeTokenRequest
+	(*SignInRequest)(nil),            // 21: meridian.v1.SignInRequest
+	(*PlanConjunctionRequest)(nil),   // 22: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 23: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 24: meridian.v1.CancelConjunctionRequest
+	(*LoadContactsRequest)(nil),      // 25: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 26: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 27: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 28: meridian.v1.SetLeadRequest
+	(*SetCreditRequest)(nil),         // 29: meridian.v1.SetCreditRequest
+	(*GetCreditRequest)(nil),         // 30: meridian.v1.GetCreditRequest
+	(*AcceptClockRequest)(nil),       // 31: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 32: meridian.v1.VouchRequest
+	(*GetStatusRequest)(nil),         // 33: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 34: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 35: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 36: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 37: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 38: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 39: meridian.v1.FoundPayments
+	(*Balance)(nil),                  // 40: meridian.v1.Balance
+	(*Statement)(nil),                // 41: meridian.v1.Statement
+	(*AccountFeedPage)(nil),          // 42: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 43: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 44: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 45: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 46: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 47: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 48: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 49: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 50: meridian.v1.Done
+	(*SignInResponse)(nil),           // 51: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 52: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 53: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 54: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 55: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 56: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 57: meridian.v1.AcceptClockResponse
+	(*Status)(nil),                   // 58: meridian.v1.Status
+	(*Location)(nil),                 // 59: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
 	1,  // 1: meridian.v1.Ledger.PayBatch:input_type -> meridian.v1.PayBatchRequest
-	0,  // 2: meridian.v1.Ledger.PayDated:input_type -> meridian.v1.Payment
-	1,  // 3: meridian.v1.Ledger.PayDatedBatch:input_type -> meridian.v1.PayBatchRequest
-	2,  // 4: meridian.v1.Ledger.GetPayment:input_type -> meridian.v1.GetPaymentRequest
-	3,  // 5: meridian.v1.Ledger.LookUpKeys:input_type -> meridian.v1.LookUpKeysRequest
-	4,  // 6: meridian.v1.Ledger.FindPayments:input_type -> meridian.v1.FindPaymentsRequest
-	5,  // 7: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
-	6,  // 8: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
-	7,  // 9: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
-	7,  // 10: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
-	8,  // 11: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
-	8,  // 12: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
-	9,  // 13: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
-	10, // 14: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
-	11, // 15: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
-	12, // 16: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
-	13, // 17: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
-	13, // 18: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
-	14, // 19: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
-	14, // 20: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
-	15, // 21: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	16, // 22: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
-	17, // 23: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	18, // 24: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	19, // 25: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
-	20, // 26: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	21, // 27: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	22, // 28: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	23, // 29: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	23, // 30: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
-	24, // 31: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	25, // 32: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	26, // 33: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	27, // 34: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
-	28, // 35: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
-	29, // 36: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	30, // 37: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	31, // 38: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	32, // 39: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	33, // 40: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	34, // 41: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	33, // 42: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	34, // 43: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	35, // 44: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	36, // 45: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	37, // 46: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	38, // 47: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	39, // 48: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	40, // 49: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	40, // 50: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	41, // 51: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	41, // 52: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	42, // 53: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	43, // 54: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	33, // 55: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	44, // 56: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	33, // 57: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	33, // 58: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	33, // 59: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	33, // 60: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	45, // 61: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	46, // 62: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	47, // 63: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	48, // 64: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	49, // 65: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	50, // 66: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	51, // 67: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	48, // 68: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	52, // 69: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	52, // 70: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	48, // 71: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	53, // 72: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	48, // 73: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	54, // 74: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	54, // 75: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	55, // 76: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	48, // 77: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	56, // 78: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	57, // 79: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	2,  // 2: meridian.v1.Ledger.PayDated:input_type -> meridian.v1.DatedPayment
+	3,  // 3: meridian.v1.Ledger.PayDatedBatch:input_type -> meridian.v1.PayDatedBatchRequest
+	4,  // 4: meridian.v1.Ledger.GetPayment:input_type -> meridian.v1.GetPaymentRequest
+	5,  // 5: meridian.v1.Ledger.LookUpKeys:input_type -> meridian.v1.LookUpKeysRequest
+	6,  // 6: meridian.v1.Ledger.FindPayments:input_type -> meridian.v1.FindPaymentsRequest
+	7,  // 7: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
+	8,  // 8: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
+	9,  // 9: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
+	9,  // 10: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
+	10, // 11: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
+	10, // 12: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
+	11, // 13: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
+	12, // 14: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
+	13, // 15: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
+	14, // 16: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
+	15, // 17: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
+	15, // 18: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
+	16, // 19: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
+	16, // 20: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
+	17, // 21: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	18, // 22: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
+	19, // 23: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	20, // 24: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	21, // 25: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
+	22, // 26: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	23, // 27: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	24, // 28: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	25, // 29: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	25, // 30: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	26, // 31: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	27, // 32: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	28, // 33: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	29, // 34: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
+	30, // 35: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
+	31, // 36: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	32, // 37: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	33, // 38: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	34, // 39: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	35, // 40: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	36, // 41: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	35, // 42: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	36, // 43: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	37, // 44: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	38, // 45: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	39, // 46: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	40, // 47: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	41, // 48: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	42, // 49: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	42, // 50: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	43, // 51: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	43, // 52: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	44, // 53: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	45, // 54: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	35, // 55: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	46, // 56: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	35, // 57: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	35, // 58: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	35, // 59: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	35, // 60: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	47, // 61: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	48, // 62: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	49, // 63: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	50, // 64: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	51, // 65: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	52, // 66: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	53, // 67: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	50, // 68: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	54, // 69: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	54, // 70: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	50, // 71: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	55, // 72: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	50, // 73: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	56, // 74: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	56, // 75: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	57, // 76: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	50, // 77: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	58, // 78: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	59, // 79: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
 	40, // [40:80] is the sub-list for method output_type
 	0,  // [0:40] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name

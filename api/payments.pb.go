@@ -38,13 +38,8 @@ type Payment struct {
 	// Says that the payment is new, though it may match one whose key was lost in a restore.
 	// It is not one of the fields that a key must repeat.
 	AllowDuplicate bool `protobuf:"varint,7,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
-	// Either of these makes it a dated payment: the payer is debited now, and the payee can spend it only from that time, which
-	// is up to five years ahead. release_after counts from acceptance. A key must repeat whichever it was first sent with.
-	// Only PayDated and PayDatedBatch take them.
-	ReleaseAt     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=release_at,json=releaseAt,proto3" json:"release_at,omitempty"`
-	ReleaseAfter  *durationpb.Duration   `protobuf:"bytes,9,opt,name=release_after,json=releaseAfter,proto3" json:"release_after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
@@ -126,18 +121,153 @@ func (x *Payment) GetAllowDuplicate() bool {
 	return false
 }
 
-func (x *Payment) GetReleaseAt() *timestamppb.Timestamp {
+// DatedPayment debits the payer now, and lets the payee spend the money from a time up to five years ahead.
+// The time is no field of Payment, because a replica of the previous release would ignore it there and pay at once.
+type DatedPayment struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Payment *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	// Give one of these. release_after counts from acceptance. A key must repeat whichever it was first sent with.
+	// Only a row of a batch may have neither, and it is then an ordinary payment.
+	ReleaseAt     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=release_at,json=releaseAt,proto3" json:"release_at,omitempty"`
+	ReleaseAfter  *durationpb.Duration   `protobuf:"bytes,3,opt,name=release_after,json=releaseAfter,proto3" json:"release_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DatedPayment) Reset() {
+	*x = DatedPayment{}
+	mi := &file_meridian_v1_payments_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatedPayment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatedPayment) ProtoMessage() {}
+
+func (x *DatedPayment) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_payments_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatedPayment.ProtoReflect.Descriptor instead.
+func (*DatedPayment) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DatedPayment) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+func (x *DatedPayment) GetReleaseAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.ReleaseAt
 	}
 	return nil
 }
 
-func (x *Payment) GetReleaseAfter() *durationpb.Duration {
+func (x *DatedPayment) GetReleaseAfter() *durationpb.Duration {
 	if x != nil {
 		return x.ReleaseAfter
 	}
 	return nil
+}
+
+// PayDatedBatchRequest has the fields of a PayBatchRequest, with dated rows.
+type PayDatedBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payments      []*DatedPayment        `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	Atomic        bool                   `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
+	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	NotAfter      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	Incarnation   string                 `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RunKeys       bool                   `protobuf:"varint,6,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayDatedBatchRequest) Reset() {
+	*x = PayDatedBatchRequest{}
+	mi := &file_meridian_v1_payments_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayDatedBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayDatedBatchRequest) ProtoMessage() {}
+
+func (x *PayDatedBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_payments_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayDatedBatchRequest.ProtoReflect.Descriptor instead.
+func (*PayDatedBatchRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PayDatedBatchRequest) GetPayments() []*DatedPayment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *PayDatedBatchRequest) GetAtomic() bool {
+	if x != nil {
+		return x.Atomic
+	}
+	return false
+}
+
+func (x *PayDatedBatchRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PayDatedBatchRequest) GetNotAfter() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NotAfter
+	}
+	return nil
+}
+
+func (x *PayDatedBatchRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *PayDatedBatchRequest) GetRunKeys() bool {
+	if x != nil {
+		return x.RunKeys
+	}
+	return false
 }
 
 // Answer is what became of one request.
@@ -177,7 +307,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[1]
+	mi := &file_meridian_v1_payments_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +319,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[1]
+	mi := &file_meridian_v1_payments_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +332,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Answer) GetOutcome() string {
@@ -303,7 +433,7 @@ type Matches struct {
 
 func (x *Matches) Reset() {
 	*x = Matches{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[2]
+	mi := &file_meridian_v1_payments_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +445,7 @@ func (x *Matches) String() string {
 func (*Matches) ProtoMessage() {}
 
 func (x *Matches) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[2]
+	mi := &file_meridian_v1_payments_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +458,7 @@ func (x *Matches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Matches.ProtoReflect.Descriptor instead.
 func (*Matches) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Matches) GetCount() uint32 {
@@ -360,7 +490,7 @@ type FirstAnswer struct {
 
 func (x *FirstAnswer) Reset() {
 	*x = FirstAnswer{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[3]
+	mi := &file_meridian_v1_payments_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +502,7 @@ func (x *FirstAnswer) String() string {
 func (*FirstAnswer) ProtoMessage() {}
 
 func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[3]
+	mi := &file_meridian_v1_payments_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +515,7 @@ func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstAnswer.ProtoReflect.Descriptor instead.
 func (*FirstAnswer) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FirstAnswer) GetOutcome() string {
@@ -431,7 +561,7 @@ type PayBatchRequest struct {
 
 func (x *PayBatchRequest) Reset() {
 	*x = PayBatchRequest{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[4]
+	mi := &file_meridian_v1_payments_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +573,7 @@ func (x *PayBatchRequest) String() string {
 func (*PayBatchRequest) ProtoMessage() {}
 
 func (x *PayBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[4]
+	mi := &file_meridian_v1_payments_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +586,7 @@ func (x *PayBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayBatchRequest.ProtoReflect.Descriptor instead.
 func (*PayBatchRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PayBatchRequest) GetPayments() []*Payment {
@@ -520,7 +650,7 @@ type PayBatchResponse struct {
 
 func (x *PayBatchResponse) Reset() {
 	*x = PayBatchResponse{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[5]
+	mi := &file_meridian_v1_payments_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +662,7 @@ func (x *PayBatchResponse) String() string {
 func (*PayBatchResponse) ProtoMessage() {}
 
 func (x *PayBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[5]
+	mi := &file_meridian_v1_payments_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +675,7 @@ func (x *PayBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayBatchResponse.ProtoReflect.Descriptor instead.
 func (*PayBatchResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PayBatchResponse) GetAnswers() []*Answer {
@@ -605,7 +735,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[6]
+	mi := &file_meridian_v1_payments_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +747,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[6]
+	mi := &file_meridian_v1_payments_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +760,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Problem) GetReason() string {
@@ -685,7 +815,7 @@ type Matches_Match struct {
 
 func (x *Matches_Match) Reset() {
 	*x = Matches_Match{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[7]
+	mi := &file_meridian_v1_payments_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +827,7 @@ func (x *Matches_Match) String() string {
 func (*Matches_Match) ProtoMessage() {}
 
 func (x *Matches_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[7]
+	mi := &file_meridian_v1_payments_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +840,7 @@ func (x *Matches_Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Matches_Match.ProtoReflect.Descriptor instead.
 func (*Matches_Match) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{2, 0}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Matches_Match) GetId() string {
@@ -731,7 +861,7 @@ var File_meridian_v1_payments_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb9\x02\n" +
+	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x01\n" +
 	"\aPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -740,10 +870,19 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
 	"payee_name\x18\x06 \x01(\tR\tpayeeName\x12'\n" +
-	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\x129\n" +
+	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\xb9\x01\n" +
+	"\fDatedPayment\x12.\n" +
+	"\apayment\x18\x01 \x01(\v2\x14.meridian.v1.PaymentR\apayment\x129\n" +
 	"\n" +
-	"release_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\treleaseAt\x12>\n" +
-	"\rrelease_after\x18\t \x01(\v2\x19.google.protobuf.DurationR\freleaseAfter\"\xac\x03\n" +
+	"release_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\treleaseAt\x12>\n" +
+	"\rrelease_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\freleaseAfter\"\xed\x01\n" +
+	"\x14PayDatedBatchRequest\x125\n" +
+	"\bpayments\x18\x01 \x03(\v2\x19.meridian.v1.DatedPaymentR\bpayments\x12\x16\n" +
+	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x127\n" +
+	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\tR\vincarnation\x12\x19\n" +
+	"\brun_keys\x18\x06 \x01(\bR\arunKeys\"\xac\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -803,38 +942,43 @@ func file_meridian_v1_payments_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_payments_proto_rawDescData
 }
 
-var file_meridian_v1_payments_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_meridian_v1_payments_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_meridian_v1_payments_proto_goTypes = []any{
 	(*Payment)(nil),               // 0: meridian.v1.Payment
-	(*Answer)(nil),                // 1: meridian.v1.Answer
-	(*Matches)(nil),               // 2: meridian.v1.Matches
-	(*FirstAnswer)(nil),           // 3: meridian.v1.FirstAnswer
-	(*PayBatchRequest)(nil),       // 4: meridian.v1.PayBatchRequest
-	(*PayBatchResponse)(nil),      // 5: meridian.v1.PayBatchResponse
-	(*Problem)(nil),               // 6: meridian.v1.Problem
-	(*Matches_Match)(nil),         // 7: meridian.v1.Matches.Match
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
+	(*DatedPayment)(nil),          // 1: meridian.v1.DatedPayment
+	(*PayDatedBatchRequest)(nil),  // 2: meridian.v1.PayDatedBatchRequest
+	(*Answer)(nil),                // 3: meridian.v1.Answer
+	(*Matches)(nil),               // 4: meridian.v1.Matches
+	(*FirstAnswer)(nil),           // 5: meridian.v1.FirstAnswer
+	(*PayBatchRequest)(nil),       // 6: meridian.v1.PayBatchRequest
+	(*PayBatchResponse)(nil),      // 7: meridian.v1.PayBatchResponse
+	(*Problem)(nil),               // 8: meridian.v1.Problem
+	(*Matches_Match)(nil),         // 9: meridian.v1.Matches.Match
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
 }
 var file_meridian_v1_payments_proto_depIdxs = []int32{
-	8,  // 0: meridian.v1.Payment.release_at:type_name -> google.protobuf.Timestamp
-	9,  // 1: meridian.v1.Payment.release_after:type_name -> google.protobuf.Duration
-	2,  // 2: meridian.v1.Answer.matches:type_name -> meridian.v1.Matches
-	3,  // 3: meridian.v1.Answer.first_answer:type_name -> meridian.v1.FirstAnswer
-	8,  // 4: meridian.v1.Answer.cleared_through:type_name -> google.protobuf.Timestamp
-	7,  // 5: meridian.v1.Matches.newest:type_name -> meridian.v1.Matches.Match
-	0,  // 6: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
-	8,  // 7: meridian.v1.PayBatchRequest.not_after:type_name -> google.protobuf.Timestamp
-	1,  // 8: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
-	9,  // 9: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
-	2,  // 10: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
-	3,  // 11: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
-	8,  // 12: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 0: meridian.v1.DatedPayment.payment:type_name -> meridian.v1.Payment
+	10, // 1: meridian.v1.DatedPayment.release_at:type_name -> google.protobuf.Timestamp
+	11, // 2: meridian.v1.DatedPayment.release_after:type_name -> google.protobuf.Duration
+	1,  // 3: meridian.v1.PayDatedBatchRequest.payments:type_name -> meridian.v1.DatedPayment
+	10, // 4: meridian.v1.PayDatedBatchRequest.not_after:type_name -> google.protobuf.Timestamp
+	4,  // 5: meridian.v1.Answer.matches:type_name -> meridian.v1.Matches
+	5,  // 6: meridian.v1.Answer.first_answer:type_name -> meridian.v1.FirstAnswer
+	10, // 7: meridian.v1.Answer.cleared_through:type_name -> google.protobuf.Timestamp
+	9,  // 8: meridian.v1.Matches.newest:type_name -> meridian.v1.Matches.Match
+	0,  // 9: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
+	10, // 10: meridian.v1.PayBatchRequest.not_after:type_name -> google.protobuf.Timestamp
+	3,  // 11: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
+	11, // 12: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
+	4,  // 13: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
+	5,  // 14: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
+	10, // 15: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_payments_proto_init() }
@@ -848,7 +992,7 @@ func file_meridian_v1_payments_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_payments_proto_rawDesc), len(file_meridian_v1_payments_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -471,7 +471,9 @@ type GetPaymentRequest struct {
 	// Hold the call until the payment has reached this state, or `wait` has passed.
 	WaitFor string `protobuf:"bytes,4,opt,name=wait_for,json=waitFor,proto3" json:"wait_for,omitempty"`
 	// At most 30 wall seconds, which is also the default.
-	Wait          *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Find a dated payment by its id before its release too. Without this, only its payer's own token does.
+	Unreleased    bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,13 @@ func (x *GetPaymentRequest) GetWait() *durationpb.Duration {
 		return x.Wait
 	}
 	return nil
+}
+
+func (x *GetPaymentRequest) GetUnreleased() bool {
+	if x != nil {
+		return x.Unreleased
+	}
+	return false
 }
 
 type GetPaymentResponse struct {
@@ -1037,7 +1046,9 @@ type GetStatementRequest struct {
 	// become final, up to the limit. Only its home lists them. It takes no period, and there is no next page.
 	Incoming bool `protobuf:"varint,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// List only the latest payments to the account from other outposts that can be spent, newest first by stamp. The rest is as for `incoming`.
-	Arrivals      bool `protobuf:"varint,7,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	Arrivals bool `protobuf:"varint,7,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// Also list the dated payments to the account that wait for their release. The entries add up to the balance only with them.
+	Unreleased    bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1132,13 @@ func (x *GetStatementRequest) GetArrivals() bool {
 	return false
 }
 
+func (x *GetStatementRequest) GetUnreleased() bool {
+	if x != nil {
+		return x.Unreleased
+	}
+	return false
+}
+
 type Statement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Pending and final entries, newest first: by acceptance time if either bound is one, and else by stamp.
@@ -1136,8 +1154,10 @@ type Statement struct {
 	// whether they are listed as "spendable" or have yet to arrive. Both are set only at the account's home.
 	AdvisedMinor   string                 `protobuf:"bytes,5,opt,name=advised_minor,json=advisedMinor,proto3" json:"advised_minor,omitempty"`
 	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How many entries this page has left out, since the request didn't ask for `unreleased`.
+	UnreleasedLeftOut uint32 `protobuf:"varint,20,opt,name=unreleased_left_out,json=unreleasedLeftOut,proto3" json:"unreleased_left_out,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Statement) Reset() {
@@ -1212,6 +1232,13 @@ func (x *Statement) GetClearedThrough() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Statement) GetUnreleasedLeftOut() uint32 {
+	if x != nil {
+		return x.UnreleasedLeftOut
+	}
+	return 0
+}
+
 type AccountFeedRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1223,7 +1250,9 @@ type AccountFeedRequest struct {
 	// 1,000 by default, and at most 10,000.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// With nothing to report, hold the call this long. At most 30 wall seconds.
-	Wait          *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Also give the dated payments to the account while they wait for their release. They are marked, and come again once released.
+	Unreleased    bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,9 +1322,16 @@ func (x *AccountFeedRequest) GetWait() *durationpb.Duration {
 	return nil
 }
 
+func (x *AccountFeedRequest) GetUnreleased() bool {
+	if x != nil {
+		return x.Unreleased
+	}
+	return false
+}
+
 type AccountFeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each entry comes once as "final", in order, and at most once before that while pending.
+	// Each entry comes once as "final", in order, and at most once before that while pending. A dated payment to the account comes only once it is released.
 	Entries       []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	Cursor        string   `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	FinalPosition uint64   `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
@@ -2281,13 +2317,16 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\tDoubtSpan\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
-	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x95\x01\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xb5\x01\n" +
 	"\x11GetPaymentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
 	"\bwait_for\x18\x04 \x01(\tR\awaitFor\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xb2\x04\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1e\n" +
+	"\n" +
+	"unreleased\x18\x14 \x01(\bR\n" +
+	"unreleased\"\xb2\x04\n" +
 	"\x12GetPaymentResponse\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2352,7 +2391,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x11spent_ahead_minor\x18\r \x01(\tR\x0fspentAheadMinor\x12$\n" +
 	"\x0edated_in_minor\x18\x13 \x01(\x03R\fdatedInMinorB\x12\n" +
 	"\x10_available_minorB\x11\n" +
-	"\x0f_as_of_position\"\xe5\x01\n" +
+	"\x0f_as_of_position\"\x85\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12(\n" +
 	"\x05since\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
@@ -2360,20 +2399,27 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\tR\x04page\x12\x1a\n" +
 	"\bincoming\x18\x06 \x01(\bR\bincoming\x12\x1a\n" +
-	"\barrivals\x18\a \x01(\bR\barrivals\"\x9a\x02\n" +
+	"\barrivals\x18\a \x01(\bR\barrivals\x12\x1e\n" +
+	"\n" +
+	"unreleased\x18\x14 \x01(\bR\n" +
+	"unreleased\"\xca\x02\n" +
 	"\tStatement\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
 	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x121\n" +
 	"\bcoverage\x18\x04 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x12#\n" +
 	"\radvised_minor\x18\x05 \x01(\tR\fadvisedMinor\x12C\n" +
-	"\x0fcleared_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\"\xb5\x01\n" +
+	"\x0fcleared_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12.\n" +
+	"\x13unreleased_left_out\x18\x14 \x01(\rR\x11unreleasedLeftOut\"\xd5\x01\n" +
 	"\x12AccountFeedRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12(\n" +
 	"\x05since\x18\x03 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xd8\x01\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1e\n" +
+	"\n" +
+	"unreleased\x18\x14 \x01(\bR\n" +
+	"unreleased\"\xd8\x01\n" +
 	"\x0fAccountFeedPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +

@@ -149,7 +149,8 @@ func (c *call) Receive(into any) error {
 // enterWindow waits for the call's turn, if it is a large batch. It gives nil if the call or the client ended first.
 func (c *call) enterWindow(deadline time.Time) (leave func(answered bool, took time.Duration)) {
 	batch, _ := c.request.(*api.PayBatchRequest)
-	rows, w := len(batch.GetPayments()), c.client.window
+	dated, _ := c.request.(*api.PayDatedBatchRequest)
+	rows, w := len(batch.GetPayments())+len(dated.GetPayments()), c.client.window
 	if rows < leastWindowedRows || c.gathered != nil { // the senders are a limit already
 		return func(bool, time.Duration) {}
 	}

@@ -17,12 +17,9 @@ const (
 )
 
 // Pay makes one payment, and returns an answer that is "accepted" or "refused".
-// Any other outcome is an *Error. Concurrent calls share requests, unless they are dated or NoBatching is set.
+// Any other outcome is an *Error. Concurrent calls share requests, unless NoBatching is set.
 // Once it has returned, the payment is not sent again.
 func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
-	if payment.Dated() { // an outpost that takes none yet would refuse all that shared its request
-		return c.PayDated(ctx, payment)
-	}
 	if c.config.NoBatching || payment == nil || payment.SizeVT() > maxRowBytes {
 		return c.LedgerClient.Pay(ctx, payment)
 	}

@@ -81,11 +81,25 @@ Another model tested the feature on real processes.
 | The checker let any lost release excuse reads, even one that a peer held. A later life could report it again, with a time of 0 | A lost release needs the same excuse as a lost payment, and counts once |
 | The shop's guide said that a final payment can be spent | It warns of `release_at` |
 
-A caller that puts a release time into `Pay` against the schema's words, and meets a replica of the previous release, is still paid at once. Only message types of their own would prevent that.
+A caller that puts a release time into `Pay` against the schema's words, and meets a replica of the previous release, was still paid at once. `DatedPayment` is now a message of its own, and a test holds `Payment` to the fields that the previous release knows.
 
 What held: six restores of Mars that began between the first and the last release of 150,000 wages, after one was spent. They were from the vault, two backups, a last disk, the peers alone, and with the payer's outpost lost too.
 Two had leads and credit on arrival. Each then had a replica wiped, and verified. So did frozen payees, a conjunction's promise, and a clock in doubt, which delays a release until `clock accept`.
 Nineteen kinds of date cell that LibreOffice saved were read rightly or refused. Excel itself was not tried.
+
+## A till that knows of no dates
+
+The previous release's guide has a till count every id with `change_minor` above 0, in any state. Such a till would have handed over goods for money that is five years away. These were weighed on paper:
+
+| Option | Why not |
+|---|---|
+| The payee consents to dated payments | A remote payer learns that a light time late, and every worker would have to consent before a conjunction |
+| A state of its own | The guide's till never looks at the state |
+| A row with an amount of 0 until the release | A till that notes each id once would never count the real row |
+| **Leave it out unless the request asks, and give it in the feed at its release** | Chosen. The cost is that a statement adds up to `final_minor` only with `unreleased`, so it says how many rows it left out |
+
+The feed's cursor carries the release that it has dealt with. The calendar is in order of time, so 10,000 feeds would each have read a million wages to find their own.
+It now lists each payment a second time, by payee, which about doubles its bytes. The figures above were measured without that list.
 
 ## Left to do
 

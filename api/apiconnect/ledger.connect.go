@@ -413,11 +413,10 @@ type LedgerClient interface {
 	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	// PayBatch makes up to 10,000 payments, with an answer for each.
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
-	// PayDated is Pay for a payment that may have a release time. It is a call of its own so
-	// that a replica which knows no release times refuses it, and doesn't pay at once.
-	PayDated(context.Context, *api.Payment) (*api.Answer, error)
+	// PayDated is Pay for a payment that has a release time.
+	PayDated(context.Context, *api.DatedPayment) (*api.Answer, error)
 	// PayDatedBatch is PayBatch for payments of which any may have a release time.
-	PayDatedBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
+	PayDatedBatch(context.Context, *api.PayDatedBatchRequest) (*api.PayBatchResponse, error)
 	// GetPayment gives a payment's state, and can wait for a later one.
 	GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error)
 	// LookUpKeys gives the recorded answers to up to 500 keys of payers at this outpost.
@@ -549,11 +548,10 @@ type LedgerHandler interface {
 	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	// PayBatch makes up to 10,000 payments, with an answer for each.
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
-	// PayDated is Pay for a payment that may have a release time. It is a call of its own so
-	// that a replica which knows no release times refuses it, and doesn't pay at once.
-	PayDated(context.Context, *api.Payment) (*api.Answer, error)
+	// PayDated is Pay for a payment that has a release time.
+	PayDated(context.Context, *api.DatedPayment) (*api.Answer, error)
 	// PayDatedBatch is PayBatch for payments of which any may have a release time.
-	PayDatedBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
+	PayDatedBatch(context.Context, *api.PayDatedBatchRequest) (*api.PayBatchResponse, error)
 	// GetPayment gives a payment's state, and can wait for a later one.
 	GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error)
 	// LookUpKeys gives the recorded answers to up to 500 keys of payers at this outpost.
@@ -718,11 +716,11 @@ func (UnimplementedLedgerHandler) PayBatch(context.Context, *api.PayBatchRequest
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PayBatch is not implemented")
 }
 
-func (UnimplementedLedgerHandler) PayDated(context.Context, *api.Payment) (*api.Answer, error) {
+func (UnimplementedLedgerHandler) PayDated(context.Context, *api.DatedPayment) (*api.Answer, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PayDated is not implemented")
 }
 
-func (UnimplementedLedgerHandler) PayDatedBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+func (UnimplementedLedgerHandler) PayDatedBatch(context.Context, *api.PayDatedBatchRequest) (*api.PayBatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PayDatedBatch is not implemented")
 }
 
@@ -890,7 +888,7 @@ func (c *ledgerClient) PayBatch(ctx context.Context, req *api.PayBatchRequest) (
 	return &res, nil
 }
 
-func (c *ledgerClient) PayDated(ctx context.Context, req *api.Payment) (*api.Answer, error) {
+func (c *ledgerClient) PayDated(ctx context.Context, req *api.DatedPayment) (*api.Answer, error) {
 	var res api.Answer
 	if err := c.client.CallUnary(ctx, ledgerPayDatedSpec(), req, &res); err != nil {
 		return nil, err
@@ -898,7 +896,7 @@ func (c *ledgerClient) PayDated(ctx context.Context, req *api.Payment) (*api.Ans
 	return &res, nil
 }
 
-func (c *ledgerClient) PayDatedBatch(ctx context.Context, req *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+func (c *ledgerClient) PayDatedBatch(ctx context.Context, req *api.PayDatedBatchRequest) (*api.PayBatchResponse, error) {
 	var res api.PayBatchResponse
 	if err := c.client.CallUnary(ctx, ledgerPayDatedBatchSpec(), req, &res); err != nil {
 		return nil, err
@@ -1221,7 +1219,7 @@ func (h ledgerHandler) payBatch(ctx context.Context, _ connect.Spec, stream conn
 }
 
 func (h ledgerHandler) payDated(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req api.Payment
+	var req api.DatedPayment
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
@@ -1233,7 +1231,7 @@ func (h ledgerHandler) payDated(ctx context.Context, _ connect.Spec, stream conn
 }
 
 func (h ledgerHandler) payDatedBatch(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req api.PayBatchRequest
+	var req api.PayDatedBatchRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}

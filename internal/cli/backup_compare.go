@@ -145,7 +145,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 
 // runningEntry gets the entry that the running outpost has under an id.
 func runningEntry(ctx context.Context, n *network.Network, outpost *client.Client, id entry.ID) (entry.Entry, error) {
-	answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: n.FormatID(id)})
+	answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: n.FormatID(id), Unreleased: true})
 	if err != nil {
 		return entry.Entry{}, err
 	}

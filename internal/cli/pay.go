@@ -76,7 +76,7 @@ func (c *payCommand) payOne(ctx context.Context, env *Env, release ledger.Releas
 	var waitErr error
 	if r.Outcome == api.OutcomeAccepted && c.Wait != "" {
 		var seen *paymentReport
-		if seen, waitErr = c.await(ctx, env, "", &api.GetPaymentRequest{Id: r.ID}); seen != nil {
+		if seen, waitErr = c.await(ctx, env, "", &api.GetPaymentRequest{Id: r.ID, Unreleased: true}); seen != nil {
 			r.State, r.FinalPosition = seen.State, seen.FinalPosition
 		}
 		if _, explained := errors.AsType[*exitError](waitErr); waitErr != nil && !explained {
@@ -95,12 +95,15 @@ func (c *payCommand) send(ctx context.Context, env *Env, r *receipt, release led
 		return nil, err
 	}
 	payment := &api.Payment{Key: r.Key, From: c.From, To: c.To, AmountMinor: r.Amount, Memo: c.Memo, PayeeName: c.PayeeName, AllowDuplicate: c.AllowDuplicate}
-	payment.ReleaseAt, payment.ReleaseAfter = release.Fields()
-	answer, err := home.Pay(ctx, payment)
-	if r.ReleaseAt = optionalTime(payment.ReleaseAt); answer.GetId() != "" && payment.ReleaseAfter != nil {
+	if release == 0 {
+		return home.Pay(ctx, payment)
+	}
+	at, after := release.Fields()
+	answer, err := home.PayDated(ctx, &api.DatedPayment{Payment: payment, ReleaseAt: at, ReleaseAfter: after})
+	if r.ReleaseAt = optionalTime(at); answer.GetId() != "" && after != nil {
 		asking, cancel := context.WithTimeout(ctx, payeePatience)
 		defer cancel()
-		found, _ := home.GetPayment(asking, &api.GetPaymentRequest{Id: answer.Id}) // the receipt is good without the time
+		found, _ := home.GetPayment(asking, &api.GetPaymentRequest{Id: answer.Id, Unreleased: true}) // the receipt is good without the time
 		r.ReleaseAt = optionalTime(found.GetEntry().GetReleaseAt())
 	}
 	return answer, err

@@ -14,10 +14,11 @@ import (
 )
 
 type paymentCommand struct {
-	ID    string `arg:"" optional:"" help:"The payment's id, such as earth-1-21001."`
-	Payer string `placeholder:"ACCOUNT" help:"With --key, in place of an id."`
-	Key   string `type:"text" placeholder:"K" help:"The key that it was sent with."`
-	At    string `placeholder:"OUTPOST" help:"Ask only this outpost."`
+	ID         string `arg:"" optional:"" help:"The payment's id, such as earth-1-21001."`
+	Payer      string `placeholder:"ACCOUNT" help:"With --key, in place of an id."`
+	Key        string `type:"text" placeholder:"K" help:"The key that it was sent with."`
+	At         string `placeholder:"OUTPOST" help:"Ask only this outpost."`
+	Unreleased bool   `help:"Show a dated payment before its release too. Its payer and the network's folder always see it."`
 	waitFlags
 }
 
@@ -106,7 +107,8 @@ func (c *paymentCommand) Run(ctx context.Context, env *Env) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	r, err := c.await(ctx, env, c.At, &api.GetPaymentRequest{Id: c.ID, Payer: c.Payer, Key: c.Key})
+	operator := !env.Remote() && env.TokenFile == "" // a till always has a token of its own
+	r, err := c.await(ctx, env, c.At, &api.GetPaymentRequest{Id: c.ID, Payer: c.Payer, Key: c.Key, Unreleased: c.Unreleased || operator})
 	if r == nil {
 		return err
 	}

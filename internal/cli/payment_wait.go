@@ -123,7 +123,7 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, payeePatience)
 	defer cancel()
-	there, _ := w.payee.GetPayment(ctx, &api.GetPaymentRequest{Id: r.ID}) // with no answer, it is not known to have arrived
+	there, _ := w.payee.GetPayment(ctx, &api.GetPaymentRequest{Id: r.ID, Unreleased: true}) // with no answer, it is not known to have arrived
 	r.PayeeSees, r.SpendableBy = there.GetState(), optionalTime(there.GetEntry().GetSpendableBy())
 	r.Unreleased = there.GetEntry().GetUnreleased()
 	switch {

@@ -32,6 +32,7 @@ type statementCommand struct {
 	All        bool    `help:"Print every page."`
 	Page       string  `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
 	At         string  `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
+	Unreleased bool    `help:"In JSON and CSV, also list dated payments to the account that wait for their release. The table always has them."`
 	timeoutFlag
 }
 
@@ -60,6 +61,8 @@ type statementSummary struct {
 	ClearedThrough time.Time `json:"cleared_through,omitzero"`
 	// Unlisted is the part that is still to come. It is set if one page has the whole statement.
 	Unlisted string `json:"advised_unlisted_minor,omitempty"`
+	// UnreleasedLeftOut counts the dated credits that only --unreleased lists.
+	UnreleasedLeftOut uint32 `json:"unreleased_left_out,omitempty"`
 }
 
 func (c *statementCommand) Run(ctx context.Context, env *Env) error {
@@ -99,6 +102,9 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	if err == nil && out.encoder.Format != export.JSONList {
 		fmt.Fprint(env.Stderr, summary.ahead())
 	}
+	if err == nil && summary.UnreleasedLeftOut > 0 {
+		fmt.Fprintf(env.Stderr, "Dated payments that wait for their release are left out: %d. Add --unreleased to list them.\n", summary.UnreleasedLeftOut)
+	}
 	if err == nil && (out.text || c.Until.bound != nil) {
 		fmt.Fprint(env.Stderr, summary.caveat(at))
 	}
@@ -119,7 +125,7 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 	}
 	bar := env.exportProgress()
 	defer bar.clear()
-	request := &api.GetStatementRequest{Account: c.Account, Since: c.bound(c.Since), Until: c.bound(c.Until), Page: c.Page}
+	request := &api.GetStatementRequest{Account: c.Account, Since: c.bound(c.Since), Until: c.bound(c.Until), Page: c.Page, Unreleased: c.Unreleased || out.text}
 	for {
 		request.Limit = uint32(min(limit-out.rows, api.MaxPage))
 		page, err := outpost.GetStatement(ctx, request)
@@ -133,6 +139,7 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 		if err := out.write(page.Entries); err != nil {
 			return err
 		}
+		summary.UnreleasedLeftOut += page.UnreleasedLeftOut
 		request.Page, summary.NextPage, summary.FinalPosition = page.NextPage, page.NextPage, page.FinalPosition
 		if page.NextPage == "" || out.rows >= limit {
 			return nil
@@ -184,7 +191,7 @@ func (c *statementCommand) noteCoverage(env *Env, summary *statementSummary, cov
 }
 
 func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter) error {
-	request := &api.AccountFeedRequest{Account: c.Account, Since: c.bound(c.Since), Limit: api.MaxPage}
+	request := &api.AccountFeedRequest{Account: c.Account, Since: c.bound(c.Since), Limit: api.MaxPage, Unreleased: c.Unreleased || out.text}
 	if c.CursorFile != nil {
 		var err error
 		if request.Cursor, err = c.readCursor(); err != nil {
@@ -292,6 +299,10 @@ func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row) []
 	} else if row.Dated() {
 		spendable = "due " + row.ReleaseAt().UTC().Format("2006-01-02T15:04")
 	}
-	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, e.State, amount, what, spendable, words.Printable(e.Memo))
+	state := e.State
+	if e.Unreleased && change > 0 {
+		state = "dated"
+	}
+	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, state, amount, what, spendable, words.Printable(e.Memo))
 	return append(append(b, strings.TrimRight(line, " ")...), '\n')
 }

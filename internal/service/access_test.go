@@ -116,8 +116,8 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 	calls := map[protoreflect.Name]struct{ allowed, body string }{
 		"Pay":               {payers, pay},
 		"PayBatch":          {payers, `{"payments":[` + pay + `]}`},
-		"PayDated":          {payers, pay},
-		"PayDatedBatch":     {payers, `{"payments":[` + pay + `]}`},
+		"PayDated":          {payers, `{"release_after":"60s","payment":` + pay + `}`},
+		"PayDatedBatch":     {payers, `{"payments":[{"payment":` + pay + `}]}`},
 		"GetPayment":        {readers, `{"payer":"earth-1:1","key":"first"}`},
 		"LookUpKeys":        {readers, `{"keys":[{"payer":"earth-1:1","key":"first"}]}`},
 		"FindPayments":      {everyone, `{"outpost":"earth-1","within":"60s"}`},

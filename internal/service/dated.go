@@ -6,11 +6,13 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func releaseOf(p *api.Payment) (ledger.ReleaseTime, *rpc.Problem) {
+func releaseOf(p *api.DatedPayment) (ledger.ReleaseTime, *rpc.Problem) {
 	switch {
 	case p.ReleaseAt != nil && p.ReleaseAfter != nil:
 		return 0, malformed("a payment has release_at or release_after, and not both")
@@ -22,15 +24,53 @@ func releaseOf(p *api.Payment) (ledger.ReleaseTime, *rpc.Problem) {
 	return 0, malformed("the payment's release_at or release_after is out of range")
 }
 
-// Dated payments have procedures of their own, from the caller and on to the leader, since a replica of
-// the last release would ignore their times in Pay, and pay at once. It refuses a procedure that it lacks.
-
-func (s *service) PayDated(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
-	return s.pay(ctx, apiconnect.LedgerPayDatedProcedure, payment)
+// datedRequest is paymentRequest for a payment that may have a release time.
+func (s *service) datedRequest(who *caller, p *api.DatedPayment) (ledger.Request, *rpc.Problem) {
+	if p.Payment == nil {
+		return ledger.Request{}, malformed(`a dated payment has its key, accounts and amount in the field "payment"`)
+	}
+	request, problem := s.paymentRequest(who, p.Payment)
+	if problem == nil && p.Dated() {
+		if request.Release, problem = releaseOf(p); problem != nil {
+			request.From, request.To = 0, 0
+		}
+	}
+	return request, problem
 }
 
-func (s *service) PayDatedBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
-	return s.payBatch(ctx, apiconnect.LedgerPayDatedBatchProcedure, in)
+// requestedDated undoes datedRequest.
+func (s *service) requestedDated(r *ledger.Request) *api.DatedPayment {
+	at, after := r.Release.Fields()
+	return &api.DatedPayment{Payment: s.requestedPayment(r), ReleaseAt: at, ReleaseAfter: after}
+}
+
+func (s *service) PayDated(ctx context.Context, in *api.DatedPayment) (*api.Answer, error) {
+	if !in.Dated() {
+		return nil, malformed("give release_at or release_after, or call Pay to pay at once")
+	}
+	request, problem := s.datedRequest(callerOf(ctx), in)
+	return s.pay(ctx, apiconnect.LedgerPayDatedProcedure, in, request, problem)
+}
+
+func (s *service) PayDatedBatch(ctx context.Context, in *api.PayDatedBatchRequest) (*api.PayBatchResponse, error) {
+	return payBatch(ctx, s, apiconnect.LedgerPayDatedBatchProcedure, in, batchRows[*api.DatedPayment]{&in.Payments, s.datedRequest, s.requestedDated})
+}
+
+// unreleased reports whether a row is a dated payment that waits. Away from the payee's home, that goes by the clock.
+// A program that knows of no dates takes every credit that it sees for paid, so reads show these only to a caller that asks.
+func (s *service) unreleased(row *ledger.Row) bool {
+	return row.Unreleased || row.Dated() && row.To.Home() != s.home && row.ReleaseAt() > s.node.Now()
+}
+
+// hides reports whether GetPayment must keep a row from its caller for now.
+func (s *service) hides(who *caller, in *api.GetPaymentRequest, row *ledger.Row) bool {
+	payer := in.Key != "" || who.Role == token.Holder && who.Reads(row.From)
+	return !in.Unreleased && !payer && s.unreleased(row)
+}
+
+func (s *service) notReleased(row *ledger.Row) error {
+	return rpc.Problemf(api.ReasonNotFound, "%s has not paid its payee yet: it is dated %s, and waits for its release. Ask for unreleased payments to see it",
+		s.net.FormatID(row.ID()), words.Time(row.ReleaseAt().UTC()))
 }
 
 // hasReached reports whether a row has come as far as the state of that rank. A dated payment can be final before it is spendable.

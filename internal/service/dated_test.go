@@ -21,8 +21,12 @@ func TestNoRequestWorksThatAnotherReleaseWouldPayDifferently(t *testing.T) {
 	batchOf := func(p *api.Payment) *api.PayBatchRequest {
 		return &api.PayBatchRequest{Payments: []*api.Payment{payment("plain"), p}}
 	}
-	dated, later, laterBatch := payment("dated"), payment("later"), batchOf(payment("other"))
-	dated.ReleaseAfter = durationpb.New(time.Hour)
+	datedBatchOf := func(p *api.DatedPayment) *api.PayDatedBatchRequest {
+		return &api.PayDatedBatchRequest{Payments: []*api.DatedPayment{{Payment: payment("plain")}, p}}
+	}
+	hour, later := durationpb.New(time.Hour), payment("later")
+	dated := &api.DatedPayment{Payment: payment("dated"), ReleaseAfter: hour}
+	laterBatch := datedBatchOf(dated)
 	unknown := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
 	later.ProtoReflect().SetUnknown(unknown)
 	laterBatch.ProtoReflect().SetUnknown(unknown)
@@ -35,9 +39,11 @@ func TestNoRequestWorksThatAnotherReleaseWouldPayDifferently(t *testing.T) {
 		want      int
 	}{
 		{apiconnect.LedgerPayProcedure, dated, http.StatusBadRequest},
-		{apiconnect.LedgerPayBatchProcedure, batchOf(dated), http.StatusBadRequest},
+		{apiconnect.LedgerPayDatedProcedure, &api.DatedPayment{Payment: payment("undated")}, http.StatusBadRequest},
+		{apiconnect.LedgerPayDatedProcedure, &api.DatedPayment{ReleaseAfter: hour}, http.StatusBadRequest},
+		{apiconnect.LedgerPayDatedProcedure, &api.DatedPayment{Payment: later, ReleaseAfter: hour}, http.StatusBadRequest},
 		{apiconnect.LedgerPayDatedProcedure, dated, http.StatusOK},
-		{apiconnect.LedgerPayDatedBatchProcedure, batchOf(dated), http.StatusOK},
+		{apiconnect.LedgerPayDatedBatchProcedure, datedBatchOf(dated), http.StatusOK},
 		{apiconnect.LedgerPayProcedure, later, http.StatusBadRequest},
 		{apiconnect.LedgerPayBatchProcedure, batchOf(later), http.StatusBadRequest},
 		{apiconnect.LedgerPayDatedBatchProcedure, laterBatch, http.StatusBadRequest},
@@ -56,5 +62,12 @@ func TestNoRequestWorksThatAnotherReleaseWouldPayDifferently(t *testing.T) {
 				t.Errorf("%s of %v at replica %d gave %s, and paid: %t", c.procedure, c.request, slot, response.Status, paid)
 			}
 		}
+	}
+}
+
+// The last release would ignore any other field of a payment, and pay without that condition.
+func TestAPaymentHasOnlyTheFieldsThatTheLastReleaseKnows(t *testing.T) {
+	if fields := new(api.Payment).ProtoReflect().Descriptor().Fields(); fields.Len() != 7 {
+		t.Errorf("a Payment has the field %s: give it a message and a call of its own", fields.Get(fields.Len()-1).Name())
 	}
 }

@@ -41,7 +41,11 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				}
 				*start = at.encode()
 			}
-			page, err := l.Feed(account, at.place, limit)
+			feed := l.Feed
+			if in.Unreleased {
+				feed = l.FeedWithUnreleased
+			}
+			page, err := feed(account, at.place, limit)
 			in.Cursor = cursor{label: at.label, place: page.Next}.encode()
 			return page, err
 		})

@@ -74,15 +74,13 @@ func TestWriteWaitsForANewLeaderToBeReady(t *testing.T) {
 }
 
 func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
-	full := &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5, Memo: "rent", PayeeName: "Ada", AllowDuplicate: true, ReleaseAt: timestamppb.Now()}
-	waiting := payment("l") // no payment can have both times
-	waiting.ReleaseAfter = durationpb.New(time.Hour)
+	full := &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5, Memo: "rent", PayeeName: "Ada", AllowDuplicate: true}
 	for m, i := full.ProtoReflect(), 0; i < m.Descriptor().Fields().Len(); i++ {
-		if field := m.Descriptor().Fields().Get(i); !m.Has(field) && !waiting.ProtoReflect().Has(field) {
+		if field := m.Descriptor().Fields().Get(i); !m.Has(field) {
 			t.Fatalf("set %s here, since it must be passed on too", field.Name())
 		}
 	}
-	for name, rows := range map[string][]*api.Payment{"sound": {full, waiting}, "flawed": {full, {Key: "l", From: "earth-1:1", To: "nowhere"}}} {
+	for name, rows := range map[string][]*api.Payment{"sound": {full, payment("l")}, "dated": {full, payment("l")}, "flawed": {full, {Key: "l", From: "earth-1:1", To: "nowhere"}}} {
 		t.Run(name, func(t *testing.T) {
 			arrived := make(chan []ledger.Request, 3)
 			script := &rig.Script{}
@@ -93,7 +91,14 @@ func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
 				}
 				return nil
 			}
-			rig.Must(rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, once).PayBatch(rig.Context(t), &api.PayBatchRequest{Payments: rows}))(t)
+			c, batch := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, once), &api.PayBatchRequest{Payments: rows}
+			if name == "dated" {
+				rig.Must(c.PayDatedBatch(rig.Context(t), &api.PayDatedBatchRequest{Payments: []*api.DatedPayment{
+					{Payment: rows[0], ReleaseAt: timestamppb.Now()}, {Payment: rows[1], ReleaseAfter: durationpb.New(time.Hour)},
+				}}))(t)
+			} else {
+				rig.Must(c.PayBatch(rig.Context(t), batch))(t)
+			}
 			if first, second := <-arrived, <-arrived; len(first) != len(rows) || !slices.Equal(first, second) {
 				t.Errorf("the first leader got %+v, and the second %+v", first, second)
 			}

@@ -44,7 +44,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 		if !found.Row.To.None() {
 			topic = watch.Account(found.Row.To)
 		}
-		return found.Refusal != 0 || hasReached(&found.Row, wanted), err
+		return found.Refusal != 0 || hasReached(&found.Row, wanted) && !s.hides(callerOf(ctx), in, &found.Row), err
 	})
 	switch {
 	case err != nil:
@@ -53,6 +53,8 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 		return nil, s.keyNotFound(ctx)
 	case !visible:
 		return nil, rpc.Problemf(api.ReasonNotFound, "%s knows of no such payment that this token may see; one from another outpost takes light time to arrive", s.net.Name(s.home))
+	case s.hides(callerOf(ctx), in, &found.Row):
+		return nil, s.notReleased(&found.Row)
 	case found.Refusal != 0:
 		return &api.GetPaymentResponse{Outcome: api.OutcomeRefused, Reason: found.Refusal.String(), Clock: stamp(s.node.Now()), FinalPosition: uint64(found.FinalPosition)}, nil
 	}

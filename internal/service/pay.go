@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
@@ -15,20 +16,23 @@ import (
 )
 
 func (s *service) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
-	if payment.Dated() {
-		return nil, malformed("call PayDated for a payment that has a release time")
-	}
-	return s.pay(ctx, apiconnect.LedgerPayProcedure, payment)
+	request, problem := s.paymentRequest(callerOf(ctx), payment)
+	return s.pay(ctx, apiconnect.LedgerPayProcedure, payment, request, problem)
+}
+
+// strictMessage is a request that is refused if it has a field from a later release.
+type strictMessage interface {
+	proto.Message
+	HasUnknownFields() bool
 }
 
 // A field from a later release may be a condition on the payment, so binary protobuf is as strict here as JSON is everywhere.
 var errUnknownField = malformed("the request has a field that this replica's release doesn't know")
 
-func (s *service) pay(ctx context.Context, procedure string, payment *api.Payment) (*api.Answer, error) {
+func (s *service) pay(ctx context.Context, procedure string, payment strictMessage, request ledger.Request, problem *rpc.Problem) (*api.Answer, error) {
 	if payment.HasUnknownFields() {
 		return nil, errUnknownField
 	}
-	request, problem := s.paymentRequest(callerOf(ctx), payment)
 	if problem != nil {
 		return nil, problem
 	}
@@ -40,58 +44,72 @@ func (s *service) pay(ctx context.Context, procedure string, payment *api.Paymen
 }
 
 func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
-	if in.Dated() {
-		return nil, malformed("call PayDatedBatch for a batch in which a payment has a release time")
-	}
-	return s.payBatch(ctx, apiconnect.LedgerPayBatchProcedure, in)
+	return payBatch(ctx, s, apiconnect.LedgerPayBatchProcedure, in, batchRows[*api.Payment]{&in.Payments, s.paymentRequest, s.requestedPayment})
 }
 
-func (s *service) payBatch(ctx context.Context, procedure string, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+// batchTerms is what a batch says besides its rows, whether those are dated or not.
+type batchTerms interface {
+	strictMessage
+	GetAtomic() bool
+	GetKey() string
+	GetNotAfter() *timestamppb.Timestamp
+	GetIncarnation() string
+	GetRunKeys() bool
+}
+
+// batchRows is a batch's field of rows, with their conversions to the ledger's requests and back.
+type batchRows[Row any] struct {
+	all     *[]Row
+	request func(*caller, Row) (ledger.Request, *rpc.Problem)
+	row     func(*ledger.Request) Row
+}
+
+func payBatch[Row any](ctx context.Context, s *service, procedure string, in batchTerms, rows batchRows[Row]) (*api.PayBatchResponse, error) {
 	switch {
 	case in.HasUnknownFields():
 		return nil, errUnknownField
-	case len(in.Payments) == 0:
+	case len(*rows.all) == 0:
 		return nil, malformed("a batch needs at least one payment")
-	case !in.Atomic && in.Key != "":
+	case !in.GetAtomic() && in.GetKey() != "":
 		return nil, malformed(`only an atomic batch has a key of its own; set "atomic", or give each payment a key`)
 	}
 	who := callerOf(ctx)
-	who.chargeRows(len(in.Payments))
-	batch := &ledger.Batch{Token: who.tokenID(), AnyPayer: who.Role != token.Holder, RunKeys: in.RunKeys && who.sharesReferences(), Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
-	if in.Incarnation != "" {
-		life, err := strconv.ParseUint(in.Incarnation, 16, 64)
+	who.chargeRows(len(*rows.all))
+	batch := &ledger.Batch{Token: who.tokenID(), AnyPayer: who.Role != token.Holder, RunKeys: in.GetRunKeys() && who.sharesReferences(), Atomic: in.GetAtomic(), Key: in.GetKey(), Requests: make([]ledger.Request, len(*rows.all))}
+	if in.GetIncarnation() != "" {
+		life, err := strconv.ParseUint(in.GetIncarnation(), 16, 64)
 		if err != nil {
 			return nil, malformed(`"incarnation" must be as GetStatus gives it`)
 		}
 		batch.Incarnation = new(entry.Incarnation(life))
 	}
 	flaws, forbidden := map[int]*rpc.Problem{}, 0
-	for i, payment := range in.Payments {
+	for i, payment := range *rows.all {
 		// A flawed row goes to the ledger without its accounts. The ledger answers it
 		// as invalid, and applies its own rule to the rest of an atomic batch.
 		var problem *rpc.Problem
-		if batch.Requests[i], problem = s.paymentRequest(who, payment); problem != nil {
+		if batch.Requests[i], problem = rows.request(who, payment); problem != nil {
 			if flaws[i] = problem; problem.Reason == api.ReasonForbidden {
 				forbidden++
 			}
 		}
 	}
-	if forbidden == len(in.Payments) {
+	if forbidden == len(*rows.all) {
 		return nil, flaws[0]
 	}
 	response, err := write(ctx, s, procedure, in, func() (*api.PayBatchResponse, error) {
-		if in.NotAfter != nil && s.node.Now().UTC().After(in.NotAfter.AsTime()) {
+		if in.GetNotAfter() != nil && s.node.Now().UTC().After(in.GetNotAfter().AsTime()) {
 			return nil, rpc.Problemf(api.ReasonTooLate, "the outpost's clock has passed the batch's not_after, so this attempt had no effect")
 		}
 		// The decoded rows are a third of a waiting batch's memory. Unless one has a flaw, the batch says all that they do.
 		if len(flaws) == 0 {
-			in.Payments = nil
+			*rows.all = nil
 		}
 		parts, err := s.submit(ctx, batch)
 		s.auditPayments(who, procedure, batch, parts, err)
 		if err != nil {
-			if in.Payments == nil && mayTryAgain(err) {
-				in.Payments = each(batch.Requests, s.requestedPayment)
+			if *rows.all == nil && mayTryAgain(err) {
+				*rows.all = each(batch.Requests, rows.row)
 			}
 			return nil, err
 		}
@@ -137,9 +155,6 @@ func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *
 		return request, errNotYours
 	}
 	to, problem := s.account(p.To)
-	if problem == nil && p.Dated() {
-		request.Release, problem = releaseOf(p)
-	}
 	if problem == nil {
 		request.From, request.To = from, to
 	}
@@ -148,9 +163,7 @@ func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *
 
 // requestedPayment undoes paymentRequest.
 func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
-	at, after := r.Release.Fields()
 	return &api.Payment{
-		ReleaseAt: at, ReleaseAfter: after,
 		From: s.net.FormatAccount(r.From), To: s.net.FormatAccount(r.To), AmountMinor: int64(r.Amount),
 		Key: r.Key, Memo: r.Memo, PayeeName: r.PayeeName, AllowDuplicate: r.AllowDuplicate,
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -118,8 +119,13 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
+	listed := len(page.Rows)
+	if !in.Unreleased {
+		page.Rows = slices.DeleteFunc(page.Rows, func(row ledger.Row) bool { return row.From != account && s.unreleased(&row) })
+	}
 	return &api.Statement{
-		Entries: each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage,
+		UnreleasedLeftOut: uint32(listed - len(page.Rows)),
+		Entries:           each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage,
 		AdvisedMinor: sumOrEmpty(page.Ahead.Total()), ClearedThrough: stamp(page.Ahead.Through),
 	}, nil
 }

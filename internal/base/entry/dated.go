@@ -49,3 +49,12 @@ func (r Reach) Passed(release Time, stamp Stamp) bool {
 func (r Reach) Releases(release Time, stamp Stamp, local bool) bool {
 	return r.Passed(release, stamp) && (local || stamp <= r.Final)
 }
+
+// Join gives the least Reach that takes in both.
+func (r Reach) Join(other Reach) Reach {
+	if !r.Passed(other.Time, other.Last) {
+		r.Time, r.Last = other.Time, other.Last
+	}
+	r.Final = max(r.Final, other.Final)
+	return r
+}

@@ -79,7 +79,7 @@ export class Account {
     this.#restores = restores;
     const view = this.#view;
     if (view !== this.#read.view || outdated(this.#read, balance)) this.#read = { view, shown: await this.#list(view), ...readAt(balance) };
-    const id = this.#open, opened = id && await this.#session.call("GetPayment", { id }).then(
+    const id = this.#open, opened = id && await this.#session.call("GetPayment", { id, unreleased: true }).then(
       (found) => details(found, this.#session.lastStatus, this.#style.named, balance.frozen && this.#name), (failure) => note("bad", "No details.", explain(failure)));
     const { shown } = this.#read, entries = shown.entries.map((e) => asItStands(e, balance, this.#session.lastStatus));
     const unlisted = id && !entries.some((e) => e.id === id) && html("div", { class: "details unlisted" },
@@ -113,7 +113,7 @@ export class Account {
     let last, coverage;
     do {
       const limit = Math.min(rows - entries.length, LARGEST_PAGE);
-      last = await this.#session.call("GetStatement", { account: this.#name, limit, page: next, ...(period ?? ALL_TIME) });
+      last = await this.#session.call("GetStatement", { account: this.#name, limit, page: next, unreleased: true, ...(period ?? ALL_TIME) });
       entries.push(...last.entries);
       coverage ??= period && last.coverage;
       next = last.next_page;

@@ -126,8 +126,11 @@ export async function send(session, attempt, sending, spent = 0) {
   const { payment, others } = attempt;
   let { key } = attempt, inDoubt = Boolean(key);
   const ask = async (ids) => question(session, { payment, others, key: inDoubt ? key : undefined },
-    await Promise.all(ids.map(async (id) => (await patiently(session, "GetPayment", { id })).entry)));
-  const pay = (more) => patiently(session, payment.release_at ? "PayDated" : "Pay", { ...payment, key, ...more }, (failure) => { inDoubt ||= failure.doubtful; });
+    await Promise.all(ids.map(async (id) => (await patiently(session, "GetPayment", { id, unreleased: true })).entry)));
+  const pay = (more) => {
+    const { release_at, ...plain } = { ...payment, key, ...more }, doubt = (failure) => { inDoubt ||= failure.doubtful; };
+    return release_at ? patiently(session, "PayDated", { payment: plain, release_at }, doubt) : patiently(session, "Pay", plain, doubt);
+  };
   // The key turns out to have an answer, which is not this payment's acceptance.
   const taken = async () => {
     const verdict = await review(session, { payment, others, key });

@@ -25,9 +25,9 @@ async function readIncoming(session, b) {
   // Money that has cleared ahead is available before it is pending, so the balance then doesn't give the sum.
   const ahead = Boolean(b.cleared_through || b.spent_ahead_minor);
   if (!ahead && least <= 0n) return { payments: [], sum: 0n, atLeast: false };
-  const { entries } = await session.call("GetStatement", { account: b.account, incoming: true, limit: ahead ? SUMMED_INCOMING : SHOWN_INCOMING });
+  const { entries } = await session.call("GetStatement", { account: b.account, incoming: true, unreleased: true, limit: ahead ? SUMMED_INCOMING : SHOWN_INCOMING });
   const listed = entries.reduce((sum, e) => sum + BigInt(e.amount_minor), 0n);
-  const payments = await Promise.all(entries.slice(0, SHOWN_INCOMING).map(({ id }) => session.call("GetPayment", { id })));
+  const payments = await Promise.all(entries.slice(0, SHOWN_INCOMING).map(({ id }) => session.call("GetPayment", { id, unreleased: true })));
   return { payments, sum: listed > least ? listed : least, atLeast: entries.length === SUMMED_INCOMING && "at least " };
 }
 

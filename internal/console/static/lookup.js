@@ -72,7 +72,7 @@ export class Lookup {
     return async () => {
       // A key may begin or end with a space, but most such spaces come from pasting.
       const trimmed = request.key?.trim();
-      const found = await this.#session.call("GetPayment", request).catch((failure) => {
+      const found = await this.#session.call("GetPayment", { ...request, unreleased: true }).catch((failure) => {
         if (failure.transient || !trimmed || trimmed === request.key) throw failure;
         return this.#session.call("GetPayment", { ...request, key: trimmed });
       });

@@ -150,7 +150,7 @@ export class PayForm {
         update = this.#update;
         if (!update || (!update.matches && (await answerTo(this.#session, state.payment.from, update.key)).outcome)) update = await check(this.#session, state);
       } else if (state.stage === "paid") {
-        update = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
+        update = outlook(await this.#session.call("GetPayment", { id: state.id, unreleased: true }), this.#session.lastStatus);
       }
     } catch (failure) {
       if (["lost", "remade", "not_found"].includes(failure.reason) && state.stage === "paid") verdict = { payment: state.payment, stage: "lost" };

@@ -249,7 +249,7 @@ func (a *Audit) lookUp(ctx context.Context, r copies, usable []atomic.Bool) (p p
 	if !usable[at].Load() {
 		return p
 	}
-	response, err := a.Clients[at].GetPayment(ctx, &api.GetPaymentRequest{Id: id})
+	response, err := a.Clients[at].GetPayment(ctx, &api.GetPaymentRequest{Id: id, Unreleased: true})
 	switch reason := client.Reason(err); {
 	case err == nil:
 		p.compared = true

@@ -80,11 +80,12 @@ func (d *dated) pay(rows []check.Receipt) error {
 	home, request := rows[0].From.Home(), new(api.PayBatchRequest)
 	for _, r := range rows {
 		request.Payments = append(request.Payments, &api.Payment{
-			Key: client.NewKey(), From: d.names.of(r.From), To: d.names.of(r.To), AmountMinor: int64(r.Amount), ReleaseAt: entry.Timestamp(r.Release),
+			Key: client.NewKey(), From: d.names.of(r.From), To: d.names.of(r.To), AmountMinor: int64(r.Amount),
 		})
 	}
+	dated := request.WithDates(func(i int, p *api.DatedPayment) { p.ReleaseAt = entry.Timestamp(rows[i].Release) })
 	var response *api.PayBatchResponse
-	if err := d.persist(func() (err error) { response, err = d.clients[home].PayBatch(d.ctx, request); return err }); err != nil {
+	if err := d.persist(func() (err error) { response, err = d.clients[home].PayDatedBatch(d.ctx, dated); return err }); err != nil {
 		return err
 	}
 	reach := check.Reach{Final: entry.Position(response.FinalPosition)}
@@ -195,7 +196,7 @@ func (d *dated) spend() error {
 	for home, wage := range d.lastWages {
 		var found *api.GetPaymentResponse
 		err := d.await("the wages to be released", func() (_ bool, err error) {
-			found, err = d.clients[d.mars].GetPayment(d.ctx, &api.GetPaymentRequest{Id: d.id(home, wage.Number)})
+			found, err = d.clients[d.mars].GetPayment(d.ctx, &api.GetPaymentRequest{Id: d.id(home, wage.Number), Unreleased: true})
 			return found.GetEntry().GetSpendableBy() != nil, err
 		})
 		if err != nil {

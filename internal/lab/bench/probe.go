@@ -35,7 +35,7 @@ func (r *rig) probeReads(home entry.Outpost) {
 			continue
 		}
 		replica, floor := r.replicas[home][slot].client, r.checker.Floor(home)
-		response, err := replica.GetPayment(r.ctx, &api.GetPaymentRequest{Id: r.id(home, receipt.Number)})
+		response, err := replica.GetPayment(r.ctx, &api.GetPaymentRequest{Id: r.id(home, receipt.Number), Unreleased: true})
 		switch {
 		case client.Reason(err) == api.ReasonNotFound:
 			r.checker.Read(home, *receipt, nil)

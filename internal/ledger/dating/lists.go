@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
-// The calendar has two lists for each outpost, and two more for this outpost.
+// The calendar has two lists for each outpost, one by payee, and two more for this outpost.
 
 // paymentsTo lists the dated payments to an outpost's accounts, by release time.
 func paymentsTo(home entry.Outpost) calendar.List { return calendar.List(home) }

@@ -62,6 +62,9 @@ func (r *Releaser) Book(e *entry.Entry) {
 	record := recordOf(d)
 	r.filedSum += hashOf(d)
 	r.calendar.Add(record)
+	if e.Dated() {
+		r.calendar.Add(underPayee(record))
+	}
 	if record.List == paymentsTo(r.Home) && !releases(r.reach, &record) {
 		r.free(e.To, -e.Amount)
 	}
@@ -92,6 +95,9 @@ func (r *Releaser) Begin() func(final []history.Dated) (*Filed, error) {
 			if d := &final[i]; d.Stream != r.Home {
 				record := recordOf(d)
 				f.sum, records = f.sum+hashOf(d), append(records, record)
+				if !d.To.None() {
+					records = append(records, underPayee(record))
+				}
 				if record.List == paymentsTo(r.Home) && isOverdue(reach, &record) {
 					records = append(records, asOverdue(record))
 				}

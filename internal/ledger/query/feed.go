@@ -48,7 +48,18 @@ func (qs *Queries) rewindToDoubts(view *streamstore.View, counts []entry.Number,
 // in final order. Before that it comes once as pending, unless it is final by
 // then or a later entry of its stream was seen first. A cursor is good on
 // every replica of the outpost, and after any restore. The page then says what that took back.
+// A dated credit comes only once it is released, and so may come out of order.
 func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {
+	return qs.feed(id, cursor, limit, false)
+}
+
+// FeedWithUnreleased is Feed for a reader that also wants to see dated credits while they wait.
+func (qs *Queries) FeedWithUnreleased(id entry.Account, cursor []byte, limit int) (Page, error) {
+	return qs.feed(id, cursor, limit, true)
+}
+
+func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased bool) (Page, error) {
+	releases, cursor := cutReleasePlace(cursor)
 	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position}
 	if err != nil {
@@ -71,6 +82,9 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 	}
 	clampToCuts(final, cuts)
 	clampToCuts(seen, cuts)
+	if err := at.giveReleases(id, &releases, final, seen, &page, limit); err != nil {
+		return page, err
+	}
 	// Entries from before a feed's starting time can arrive after it has started.
 	since := int64(numbers[2*qs.Outposts])
 	// drain reports the entries after done, up to top, and moves done past them.
@@ -84,7 +98,9 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 			if err != nil || len(page.Rows) == limit {
 				return err
 			}
-			if done[row.Outpost] = row.Number; timeOf(&row) >= since || tag == acceptedFeedCursor && row.DateInDoubt(qs.Genesis) {
+			done[row.Outpost], row.Unreleased = row.Number, row.Unreleased && row.To != id || releases.waits(id, &row)
+			inPeriod := timeOf(&row) >= since || tag == acceptedFeedCursor && row.DateInDoubt(qs.Genesis) || row.Dated() && row.To == id
+			if inPeriod && (unreleased || !releases.waits(id, &row)) {
 				page.Rows = append(page.Rows, row)
 			}
 		}
@@ -102,6 +118,6 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) { return unbounded, at.view.Count(s) })
 	}
 	qs.markCleared(at, page.Rows)
-	page.Next = at.encodeCursor(tag, numbers)
+	page.Next = releases.before(at.encodeCursor(tag, numbers))
 	return page, err
 }

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
+	"meridian.example/meridian/internal/storage/calendar"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -72,6 +73,10 @@ type moment struct {
 	closings closing.Closings
 	// released says which dated payments to this outpost can be spent.
 	released entry.Reach
+	// calendar has the dated payments, if there are any, and reading is the outpost's clock.
+	calendar calendar.View
+	anyDated bool
+	reading  entry.Time
 	// cleared is set in a read about one account.
 	cleared clearedFor
 }
@@ -86,7 +91,7 @@ func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 func (qs *Queries) moment() moment {
 	ss := qs.streams
 	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
-	m.released = qs.dated.Reach()
+	m.released, m.calendar, m.anyDated, m.reading = qs.dated.Reach(), qs.dated.Calendar(), qs.dated.Used(), qs.order.Reading
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}

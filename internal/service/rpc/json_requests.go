@@ -9,7 +9,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
@@ -67,10 +66,6 @@ func (r jsonReader) payment(p *api.Payment) error {
 			return 6, r.text(&p.PayeeName)
 		case "allow_duplicate", "allowDuplicate":
 			return 7, r.flag(&p.AllowDuplicate)
-		case "release_at", "releaseAt":
-			return 8, r.time(&p.ReleaseAt)
-		case "release_after", "releaseAfter":
-			return 9, r.duration(&p.ReleaseAfter)
 		}
 		return 0, nil
 	})
@@ -165,17 +160,6 @@ func (r jsonReader) time(into **timestamppb.Timestamp) error {
 	}
 	if *into = new(timestamppb.Timestamp); protojson.Unmarshal(value, *into) != nil {
 		return r.flaw("must be a time in RFC 3339")
-	}
-	return nil
-}
-
-func (r jsonReader) duration(into **durationpb.Duration) error {
-	value, err := r.ReadValue()
-	if err != nil || value[0] == 'n' {
-		return err
-	}
-	if *into = new(durationpb.Duration); protojson.Unmarshal(value, *into) != nil {
-		return r.flaw(`must be a length of time in seconds, such as "86400s"`)
 	}
 	return nil
 }

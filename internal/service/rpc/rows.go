@@ -30,6 +30,8 @@ func listOf(msg any) (_ list, has bool) {
 	switch msg.(type) {
 	case *api.PayBatchRequest:
 		return list{number: 1, mark: '{', most: api.MaxBatch}, true
+	case *api.PayDatedBatchRequest:
+		return list{number: 1, most: api.MaxBatch, tooMany: errTooManyRows}, true
 	case *api.OpenAccountsRequest:
 		return list{number: 1, most: api.MaxBatch, tooMany: errTooManyRows}, true
 	case *api.IssueTokensRequest:
@@ -47,17 +49,21 @@ func countJSON(data []byte, l list) int {
 		return bytes.Count(data, []byte{l.mark})
 	}
 	objects := 0
-	for i, quoted := 0, false; i < len(data); i++ {
+	for i, depth, quoted := 0, 0, false; i < len(data); i++ {
 		switch {
 		case data[i] == '\\':
 			i++
 		case data[i] == '"':
 			quoted = !quoted
 		case data[i] == '{' && !quoted:
-			objects++
+			if depth++; depth == 2 { // the request is at depth 1, and a row may have objects within it
+				objects++
+			}
+		case data[i] == '}' && !quoted:
+			depth--
 		}
 	}
-	return max(objects-1, 0) // the first is the request
+	return objects
 }
 
 // countBinary stops at what is malformed, where decoding fails too.

@@ -3,12 +3,24 @@ package payrun
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 )
+
+// payRows sends rows of one outpost as a batch, which is a dated one if any of them has a release time.
+func (s *sender) payRows(ctx context.Context, rows []*Row) (*api.PayBatchResponse, error) {
+	home, request := s.Outposts[rows[0].From.Home()], s.request(rows)
+	if !slices.ContainsFunc(rows, func(row *Row) bool { return row.Release != 0 }) {
+		return WithTimeFor(len(rows), home.PayBatch)(ctx, request)
+	}
+	return WithTimeFor(len(rows), home.PayDatedBatch)(ctx, request.WithDates(func(i int, p *api.DatedPayment) {
+		p.ReleaseAt, p.ReleaseAfter = rows[i].Release.Fields()
+	}))
+}
 
 // otherRelease says how the release time of the entry that paid a row is not the row's, or gives "".
 func otherRelease(row *Row, e *api.Entry) string {

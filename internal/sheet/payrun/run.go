@@ -41,6 +41,7 @@ import (
 // Outpost is the part of a client that a run needs.
 type Outpost interface {
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
+	PayDatedBatch(context.Context, *api.PayDatedBatchRequest) (*api.PayBatchResponse, error)
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)

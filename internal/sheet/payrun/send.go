@@ -47,7 +47,7 @@ type sender struct {
 func (s *sender) send(ctx context.Context, rows []*Row) error {
 	for unsettled := len(rows); len(rows) > 0; unsettled = len(rows) {
 		settleAll(rows, Unsettled, "", "")
-		response, err := WithTimeFor(len(rows), s.Outposts[rows[0].From.Home()].PayBatch)(ctx, s.request(rows))
+		response, err := s.payRows(ctx, rows)
 		switch wait := client.RetryAfter(err); {
 		case wait > longestShareWait && len(rows) > 1 && !s.atomic:
 			// A batch is admitted whole, and smaller ones keep the money moving.
@@ -93,7 +93,6 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 		p.Key, p.From, p.To = row.Key(), s.Network.FormatAccount(row.From), s.Network.FormatAccount(row.To)
 		p.AmountMinor, p.Memo, p.PayeeName = int64(row.Amount), row.Memo, row.PayeeName
 		p.AllowDuplicate = row.allowed
-		p.ReleaseAt, p.ReleaseAfter = row.Release.Fields()
 		request.Payments[i] = p
 	}
 	if s.atomic {
