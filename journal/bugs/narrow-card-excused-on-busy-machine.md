@@ -12,4 +12,5 @@
 
 **Cost.** A few bytes in each heartbeat of format 4.
 
-**Still open,** with `health.TestKnownIssueANarrowCardIsNotNamedBesideLongerWaits`. A card is not named while the other machines' own waits are longer, since no hand-over would help: on those cores a follower's card of 5 Mbit/s was not.
+**A second case.** A card was still not named while the other machines' own waits were longer, on the ground that no hand-over would help. That compared unlike things: a stall delays a payment once, while a card's wait grows with the load.
+A card is now compared only with the other cards. `health.TestANarrowCardIsNamedBesideLongerWaits` fails without that. The script was not run again.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -216,12 +215,14 @@ func TestANarrowCardIsNamedOnABusyMachine(t *testing.T) {
 }
 
 // The others' machines stall for longer than its card takes over a probe, and its own happens not to.
-func TestKnownIssueANarrowCardIsNotNamedBesideLongerWaits(t *testing.T) {
+func TestANarrowCardIsNamedBesideLongerWaits(t *testing.T) {
 	const probe = 26 * time.Millisecond // at 5 Mbit/s
 	judge, slow, busy := NewJudge(3), false, CPU{Queued: time.Millisecond}
 	stalling := &Figures{CPU: busy, Waits: Waits{Unscheduled: 2 * probe}}
 	for range usualRounds {
 		slow = judge.Look([]*Figures{{CPU: busy, Waits: Waits{RoundTrip: probe}, Carrying: probe}, stalling, stalling})[0].Slow
 	}
-	knowntest.ExpectFailure(t, slow, "a replica whose card takes %v over a probe is not named", probe)
+	if !slow {
+		t.Errorf("a replica whose card takes %v over a probe is not named", probe)
+	}
 }

@@ -242,15 +242,18 @@ func (r *record) slowerThan(other *record) bool {
 		return false
 	}
 	own := r.Figures
+	// A card is compared with cards alone. It limits how much the outpost can take, however long anything else waits.
+	if own.Carrying-slowFactor*other.Figures.Carrying > slowMargin {
+		return true
+	}
 	// A replica that is short of CPU is excused, unless the other's machine has far more to give.
-	overloaded := own.CPU.short() && int(other.Figures.CPU.Room) < int(own.CPU.Room)+roomMargin
+	if own.CPU.short() && int(other.Figures.CPU.Room) < int(own.CPU.Room)+roomMargin {
+		return false
+	}
 	// The other's noise in one cause must not hide a fault in another.
 	var excess time.Duration
 	for c, wait := range own.Waits {
 		excess += max(wait-slowFactor*other.Figures.Waits[c], 0)
-	}
-	if overloaded { // its network card is no wider for that
-		excess = own.Carrying - slowFactor*other.Figures.Carrying
 	}
 	return excess > slowMargin && own.Waits.Total() > other.usual
 }
