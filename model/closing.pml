@@ -20,6 +20,8 @@
 	STEP(CAN_PAY(me) && spends -> pay(me, false, credit)) \
 	STEP(CAN_PAY(me) && spends && ANY_ENTRY(FASTER, me) -> pay(me, true, credit))
 #define SPEND(e) PAY(HAS(CREDITS(me), e), BIT(e))
+/* Advised and arrived credits add up, so one debit may need both kinds. */
+#define SPEND_BOTH STEP(CAN_PAY(me) && at[me].advised && advice.credits & ~CLEARS(me) && CLEARS(me) & ~advice.credits -> set = CREDITS(me); pay(me, false, set))
 #define TAKE(e) STEP(CAN_TAKE(me, e) -> take(me, e))
 #define FINALIZE(e) STEP(CAN_FINALIZE(me, e) -> finalize(me, e))
 #define ADVISE(e) STEP(CAN_ADVISE(me, e) -> advise(me, e))
@@ -132,7 +134,7 @@ active [PROCESSES] proctype outpost() {
 end:	do
 	STEP(me == 0 && !lives[0] -> begin())
 	PAY(true, 0)
-	EACH_ENTRY(SPEND)
+	EACH_ENTRY(SPEND) SPEND_BOTH
 	EACH_ENTRY(TAKE)
 	EACH_ENTRY(FINALIZE)
 	EACH_ENTRY(ADVISE)

@@ -156,7 +156,7 @@ func (s *statementSummary) noteAhead(page *api.Statement, whole bool) {
 		return
 	}
 	for _, e := range page.Entries {
-		if e.State == api.StateSpendable && e.Outpost != s.At {
+		if e.State == api.StateSpendable && e.Outpost != s.At && !e.Stamp.AsTime().After(s.ClearedThrough) { // a later one has cleared on arrival
 			unlisted.Sub(unlisted, big.NewInt(e.AmountMinor))
 		}
 	}

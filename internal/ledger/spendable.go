@@ -11,11 +11,7 @@ func (l *Ledger) recordSpendable() {
 	// An outpost that is unfit lets nobody spend anything.
 	if !l.recovery.Unfit() {
 		p.Through = max(l.reached, p.Final-1, l.accounts.Coverage().Through())
-		if all := l.clearer.State.ThroughAll(l.Home); l.accounts.Coverage().Passes(all) { // later arrivals may add nothing to an advised account
-			p.Through = max(p.Through, all)
-		} else {
-			p.ByStream = l.clearer.State.Through
-		}
+		p.ByStream = l.clearer.State.Through
 	}
 	p.InDoubt = l.streams.Doubts.Lasts(l.Home)
 	l.streams.Spendable.Follow(p)

@@ -31,6 +31,7 @@ type arrival struct {
 	intake.Result
 	// cleared is the work on credit on arrival, which shares the job.
 	cleared arriving.Summed
+	added   advising.Added
 }
 
 // finality is the result of merging and hashing up to the frontier.
@@ -59,7 +60,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 		return false, false
 	}
 	in, final := s.ingest(), s.final()
-	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+len(final.Flows) > 0 || in.cleared.Credits()
+	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+len(final.Flows) > 0 || in.cleared.Credits() || in.added.News()
 }
 
 func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
@@ -129,9 +130,13 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	}
 	known, tip, sum := l.order.Heard, l.streams.Tip, l.adviser.Begin(next.Limit)
 	clearArrived := l.clearer.Begin(next.FinalLimits(summary.Format))
+	addLater := l.adviser.Adder.Begin(next.Advices, l.recovery.Closings.ID())
 	s.ingest = loop.Start(l.config.Loops.Ingest, func() (a arrival) {
 		if a.Result = l.ingester.Ingest(next, known); a.Err == nil {
 			a.cleared, a.Err = clearArrived(l.streams.Store.View(), &a.Result)
+		}
+		if a.Err == nil {
+			a.added, a.Err = addLater(l.streams.Store.View(), a.cleared.Counts())
 		}
 		return a
 	}, done)
@@ -262,6 +267,10 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 		return err
 	}
 	l.adviser.Install(&final.summed, final.reached)
+	if last := l.order.Reading; in.added.News() {
+		l.adviser.InstallAdded(&in.added)
+		l.recordRise(last)
+	}
 	l.work += (final.summed.Entries + final.summed.Listed) / summedPerWork
 	if final.reached >= l.recovery.Shown {
 		l.recovery.Shown = 0

@@ -18,7 +18,13 @@ func (w *world) advise(author, to entry.Outpost, count entry.Number, accounts in
 // adviseSince gives it a base, and accounts that are a stride apart.
 func (w *world) adviseSince(base entry.Stamp, author, to entry.Outpost, count entry.Number, accounts, stride int) []advice.Chunk {
 	h := &advice.Header{Author: author, Receiver: to, Through: entry.Stamp(w.now()), Counts: make([]entry.Number, len(w.outposts))}
-	h.Counts[author] = count
+	if base != 0 { // real ones then have a chain for every stream but the receiver's
+		h.Chains = make([]advice.Chain, len(h.Counts))
+		for s := range h.Counts {
+			h.Counts[s] = 1
+		}
+	}
+	h.Counts[author], h.Counts[to] = count, 0
 	chunks := advice.CutSince(h, base, accounts, func(i int) advice.Credit {
 		return advice.Credit{Account: entry.NewAccount(to, uint32(i*stride+1)), Total: entry.Total{Lo: 1 << 27}}
 	})

@@ -19,9 +19,6 @@ func (o *outlook) onArrival(e Estimate, row ledger.Row, at entry.Outpost) Estima
 		e.Cleared, e.Spendable = true, 0
 		return e
 	}
-	if there.Cleared != 0 { // it may add nothing to what advices have given its payee
-		return e
-	}
 	when := o.passes(at, row)
 	if o.watermark(from, at) >= row.Stamp { // it had arrived by the last status
 		when = max(when, min(there.Clock, o.Now))

@@ -35,7 +35,7 @@ func TestWhenACreditCanBeSpentOnArrival(t *testing.T) {
 		"advices are in force, and wait for a third outpost": {func(statuses []OutpostStatus) {
 			silent(network.Ceres)(statuses)
 			statuses[network.Luna].Cleared = entry.Stamp(noon.Add(-24 * time.Hour))
-		}, network.Luna, 0, unknown},
+		}, network.Luna, 0, luna},
 		"a closing": {func(statuses []OutpostStatus) {
 			statuses[network.Luna].Alarms = []Alarm{{Kind: AlarmClosing}}
 		}, network.Luna, 0, unknown},

@@ -64,9 +64,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		o.FinalPosition, o.FinalHash, o.Frontier, o.HeldBackBy = s.Final.Position, s.Final.Hash(), s.Frontier, s.HeldBackBy
 		o.Watermarks, o.Lead, o.Plans = s.Usable, s.Lead, s.Plans
 		o.FinalThrough, o.Cleared, o.Advices = s.FinalThrough, s.Cleared, s.Advices
-		if !s.Advised { // an account can spend the greater of the two sums, which need not have every arrived credit
-			o.OnArrival = s.Credit.Through
-		}
+		o.OnArrival = s.Credit.Through
 		for stream := range s.Usable {
 			o.Held = append(o.Held, s.View.Count(entry.Outpost(stream)))
 		}

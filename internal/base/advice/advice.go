@@ -24,6 +24,12 @@ const maxChunks = entry.MaxAccountNumber/ChunkAccounts + 1
 // baseMark begins a chunk that has a base. Other chunks begin with their author, whose number is lower.
 const baseMark = entry.MaxOutposts
 
+// chainsMark likewise begins a header that has chains.
+const chainsMark = baseMark + 1
+
+// Chain is the start of a stream's chained hash. It only has to tell apart branches that arose by accident, and every chunk repeats it.
+type Chain [4]byte
+
 // Header says which prefix of which history an advice sums up. It is never changed.
 type Header struct {
 	Author, Receiver entry.Outpost
@@ -33,25 +39,43 @@ type Header struct {
 	Through entry.Stamp
 	// Counts is by stream: its entries up to Through. It is 0 for the receiver's own.
 	Counts []entry.Number
+	// Chains is by stream too: its chain after those entries. It must be nil until every outpost reads format 5.
+	Chains []Chain `json:",omitempty"`
 }
 
 // Append encodes the header.
 func (h *Header) Append(dst []byte) []byte {
+	if h.Chains != nil {
+		dst = append(dst, chainsMark)
+	}
 	dst = wire.Int(wire.Uint(wire.Uint(wire.Uint(dst, h.Author), h.Receiver), h.LastClosing), h.Through)
-	for _, count := range h.Counts {
-		dst = wire.Uint(dst, count)
+	for s, count := range h.Counts {
+		if dst = wire.Uint(dst, count); h.Chains != nil && count != 0 {
+			dst = append(dst, h.Chains[s][:]...)
+		}
 	}
 	return dst
 }
 
 // ReadHeader decodes a header. The caller checks r for errors.
 func ReadHeader(r *wire.Reader, outposts int) *Header {
-	h := &Header{Author: entry.Outpost(r.Below(uint64(outposts))), Receiver: entry.Outpost(r.Below(uint64(outposts)))}
+	h := new(Header)
+	if skipMark(r, chainsMark) {
+		h.Chains = make([]Chain, outposts)
+	}
+	h.Author, h.Receiver = entry.Outpost(r.Below(uint64(outposts))), entry.Outpost(r.Below(uint64(outposts)))
 	h.LastClosing, h.Through = r.Uint(), entry.Stamp(r.Int())
-	for range outposts {
-		h.Counts = append(h.Counts, entry.Number(r.Below(math.MaxInt64)))
+	for s := range outposts {
+		if h.Counts = append(h.Counts, entry.Number(r.Below(math.MaxInt64))); h.Chains != nil && h.Counts[s] != 0 {
+			h.Chains[s] = Chain{r.Byte(), r.Byte(), r.Byte(), r.Byte()}
+		}
 	}
 	return h
+}
+
+// skipMark reports whether a mark comes next, and reads past it.
+func skipMark(r *wire.Reader, mark byte) bool {
+	return len(r.Rest) > 0 && r.Rest[0] == mark && r.Byte() == mark
 }
 
 // Credit is all that other outposts have paid to one account.
@@ -126,15 +150,24 @@ func appendCredits(dst []byte, last uint32, credits []Credit) []byte {
 	return dst
 }
 
+// HeaderOf decodes only the header of a chunk.
+func HeaderOf(data []byte, outposts int) (*Header, error) {
+	r := wire.Reader{Rest: data}
+	_, h := readStart(&r, outposts)
+	return h, r.Err()
+}
+
+func readStart(r *wire.Reader, outposts int) (base entry.Stamp, _ *Header) {
+	if skipMark(r, baseMark) {
+		base = entry.Stamp(r.Int())
+	}
+	return base, ReadHeader(r, outposts)
+}
+
 // Read decodes a chunk, which keeps data. It is safe on any input.
 func Read(data []byte, outposts int) (Chunk, []Credit, error) {
 	r := wire.Reader{Rest: data}
-	var base entry.Stamp
-	if len(data) > 0 && data[0] == baseMark {
-		r.Byte()
-		base = entry.Stamp(r.Int())
-	}
-	h := ReadHeader(&r, outposts)
+	base, h := readStart(&r, outposts)
 	c := Chunk{Header: h, Base: base, Index: int(r.Below(maxChunks)), After: uint32(r.Below(entry.MaxAccountNumber)), Encoded: data}
 	c.UpTo = c.After + uint32(r.Below(uint64(entry.MaxAccountNumber-c.After)+1))
 	credits := make([]Credit, 0, ChunkAccounts)

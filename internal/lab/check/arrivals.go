@@ -51,7 +51,7 @@ type arrival struct {
 }
 
 func (a *arrival) within(reach Reach, stream entry.Outpost) bool {
-	return a.position <= reach.Final || a.number <= reach.Arrived.count(stream)
+	return reach.covers(a.position, a.stamp) || a.number <= reach.Arrived.count(stream)
 }
 
 func (w *watchedAccount) arrive(stream entry.Outpost, a arrival) {
@@ -64,7 +64,7 @@ func (w *watchedAccount) arrive(stream entry.Outpost, a arrival) {
 	w.arrivals[stream] = append(w.arrivals[stream], a)
 }
 
-// arrivedAt sums the credits that were final or had arrived.
+// arrivedAt sums the credits that were final, advised or had arrived.
 func (w *watchedAccount) arrivedAt(reach Reach) (sum entry.Amount) {
 	if reach.Arrived == "" || !w.chosen {
 		return 0
@@ -119,10 +119,10 @@ func (r *replay) noteArrival(e *record, watched bool) {
 	}
 }
 
-// unarrivedOf is how much an account was paid that was not final within a reach, and had not cleared on arrival.
+// unarrivedOf is how much an account was paid that was not final or advised within a reach, and had not cleared on arrival.
 func (as *arrivals) unarrivedOf(account entry.Account, reach Reach) entry.Amount {
 	for s, list := range as.waiting {
-		for ; len(list) > 0 && list[0].within(reach, entry.Outpost(s)) && (list[0].position <= reach.Final || list[0].stamp <= as.through); list = list[1:] {
+		for ; len(list) > 0 && list[0].within(reach, entry.Outpost(s)) && (reach.covers(list[0].position, list[0].stamp) || list[0].stamp <= as.through); list = list[1:] {
 			as.unarrived[list[0].to] -= list[0].amount
 		}
 		as.waiting[s] = list

@@ -76,3 +76,33 @@ func TestCreditOnArrival(t *testing.T) {
 		})
 	}
 }
+
+func TestACreditThatWasCalledSpendableStaysSo(t *testing.T) {
+	read := func(spendable bool, called int64, by entry.Time) CreditRead {
+		return CreditRead{ID: entry.ID{Stream: 1, Number: 2}, Payee: bob, Amount: 50, Spendable: spendable, By: by, Clock: entry.Time(called), Called: called, Returned: called + 1}
+	}
+	for name, c := range map[string]struct {
+		reads []CreditRead
+		want  string
+	}{
+		"incoming, and then spendable":         {[]CreditRead{read(false, 15, 0), read(true, 18, 17)}, ""},
+		"the end of the choice takes it back":  {[]CreditRead{read(true, 18, 17), read(false, 50, 0)}, ""},
+		"two reads that overlap":               {[]CreditRead{read(true, 17, 17), read(false, 17, 0)}, ""},
+		"it is incoming again":                 {[]CreditRead{read(true, 18, 17), read(false, 25, 0)}, "and then incoming"},
+		"its time is before the truth":         {[]CreditRead{read(false, 15, 0), read(true, 18, 14)}, "but was incoming at"},
+		"a balance has less than was promised": {[]CreditRead{read(true, 47, 17)}, "a later balance has 40"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := arrivalRun()
+			for _, read := range c.reads {
+				r.SawCredit(read)
+			}
+			r.judge(t)
+			if r.Credits(); c.want != "" {
+				wantFinding(t, r.Checker, RuleStays, c.want)
+			} else if found := r.Findings(); len(found) > 0 {
+				t.Error(found)
+			}
+		})
+	}
+}

@@ -21,23 +21,24 @@ type Rule string
 
 // The rules that a Checker tests.
 const (
-	RuleFormat       Rule = "format"       // a history holds whole, valid entries, as many as its outpost said
-	RuleOrder        Rule = "order"        // entries rise by (stamp, outpost)
-	RuleAuthority    Rule = "authority"    // only open accounts take part, and only its home debits one that isn't frozen
-	RuleOverdraft    Rule = "overdraft"    // no balance goes negative
-	RuleConservation Rule = "conservation" // balances are what the history adds up to
-	RulePrefix       Rule = "prefix"       // every hash that was ever shown is of a prefix of every history
-	RuleExactlyOnce  Rule = "exactly-once" // histories hold what was acknowledged, under its id, and nothing else
-	RuleRetry        Rule = "retry"        // a key always gets the same answer
-	RuleGrowth       Rule = "growth"       // an outpost's final position never shrinks
-	RuleRead         Rule = "read"         // a read shows what was acknowledged before it began
-	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final, advised, or has arrived where that is chosen, and no advice passes a dark outpost
-	RuleRelease      Rule = "release"      // a dated payment is spent only after its release, which comes neither before its time nor before it is final
-	RuleLoss         Rule = "loss"         // a restore loses only entries that no surviving outpost held and that its backup lacks
-	RuleAtomic       Rule = "atomic"       // a restore keeps an atomic batch whole or not at all
-	RuleUniqueID     Rule = "unique-id"    // an id never names two payments
-	RuleDates        Rule = "dates"        // a restore dates nothing in a period that was final, no cover after its spending, and leaves no balance by date negative
-	RuleLinearizable Rule = "linearizable" // calls at an outpost take effect in one order that agrees with time
+	RuleFormat       Rule = "format"          // a history holds whole, valid entries, as many as its outpost said
+	RuleOrder        Rule = "order"           // entries rise by (stamp, outpost)
+	RuleAuthority    Rule = "authority"       // only open accounts take part, and only its home debits one that isn't frozen
+	RuleOverdraft    Rule = "overdraft"       // no balance goes negative
+	RuleConservation Rule = "conservation"    // balances are what the history adds up to
+	RulePrefix       Rule = "prefix"          // every hash that was ever shown is of a prefix of every history
+	RuleExactlyOnce  Rule = "exactly-once"    // histories hold what was acknowledged, under its id, and nothing else
+	RuleRetry        Rule = "retry"           // a key always gets the same answer
+	RuleGrowth       Rule = "growth"          // an outpost's final position never shrinks
+	RuleRead         Rule = "read"            // a read shows what was acknowledged before it began
+	RuleSpendable    Rule = "spendable"       // a credit from another outpost is spent only once it is final, advised, or has arrived where that is chosen, and no advice passes a dark outpost
+	RuleStays        Rule = "stays-spendable" // a credit that was called spendable can be spent, and was not incoming after its spendable_by
+	RuleRelease      Rule = "release"         // a dated payment is spent only after its release, which comes neither before its time nor before it is final
+	RuleLoss         Rule = "loss"            // a restore loses only entries that no surviving outpost held and that its backup lacks
+	RuleAtomic       Rule = "atomic"          // a restore keeps an atomic batch whole or not at all
+	RuleUniqueID     Rule = "unique-id"       // an id never names two payments
+	RuleDates        Rule = "dates"           // a restore dates nothing in a period that was final, no cover after its spending, and leaves no balance by date negative
+	RuleLinearizable Rule = "linearizable"    // calls at an outpost take effect in one order that agrees with time
 )
 
 // Finding is one broken promise.
@@ -62,9 +63,10 @@ type Checker struct {
 	network  *network.Network
 	outposts []outpost
 
-	mu        sync.Mutex
-	sightings []sighting
-	watched   map[entry.Account]*watchedAccount
+	mu          sync.Mutex
+	sightings   []sighting
+	watched     map[entry.Account]*watchedAccount
+	creditReads []CreditRead
 	// restores has the time from each loss of an outpost until it served again.
 	restores []period
 	// mayHaveSpent is by debit, with no incarnation: the lost credits that an advice may have counted when it was made.

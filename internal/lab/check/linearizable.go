@@ -141,7 +141,7 @@ func (c *Checker) Linearizable(steps int) (calls int) {
 	for _, account := range slices.Sorted(maps.Keys(c.watched)) {
 		w := c.watched[account]
 		calls += len(w.calls)
-		result, withdrawals := porcupine.Ok, slices.Concat(c.restores, c.outposts[account.Home()].choseFinal)
+		result, withdrawals := porcupine.Ok, c.withdrawals(account.Home())
 		for searched := range inLayers(withoutImpliedReads(w.calls)) {
 			if result = search(w.model(account, withdrawals), searched, steps); result != porcupine.Ok {
 				break

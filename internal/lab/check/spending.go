@@ -13,7 +13,7 @@ import (
 
 // Reach is how much of the history an answer says that its outpost could spend from: the entries
 // up to the position Final, and those stamped up to Cleared, which an advice had summed up. An
-// account can spend those, or else the final ones and those that had Arrived.
+// account can spend those, and those that had Arrived.
 type Reach struct {
 	Final   entry.Position
 	Cleared entry.Stamp

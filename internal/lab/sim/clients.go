@@ -233,6 +233,11 @@ func (w *World) read(m *Machine, done func(error)) {
 		w.noteCleared(m.Home, b.Ahead.Through, &w.readAhead)
 		w.Checker.ReadBalance(own, balanceRead(l, &b, called, w.tick()))
 		w.Checker.SawBalance(m.Home, b.FinalPosition, own, b.Final)
+		if b.Ahead.Through != 0 || b.Ahead.Total() != (entry.Total{}) {
+			if err := w.readCredits(l, own, called); err != nil {
+				return err
+			}
+		}
 		if w.reads++; w.reads%8 == 0 {
 			past, err := l.BalanceAt(other, ledger.Bound{Position: 1 + entry.Position(w.rand.Uint64N(uint64(b.FinalPosition)))})
 			if err != nil {

@@ -141,6 +141,7 @@ func (w *World) Finish() entry.Hash {
 	summaries, err := w.Checker.Histories(context.Background(), histories)
 	w.Must(err)
 	w.Checker.Linearizable(check.SearchSteps)
+	w.Checker.Credits()
 	w.requireNoFindings()
 	if w.readAhead > 0 {
 		w.t.Logf("%d reads showed an advice, and %d answers followed spending on one", w.readAhead, w.spentAhead)

@@ -27,6 +27,7 @@ type Adviser struct {
 	Recovery *recovery.State
 
 	Author Author
+	Adder  Adder
 	// Recount is set until the final credits include those from before Format3.
 	Recount *Recount
 
@@ -56,8 +57,7 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 	}
 	for _, chunk := range next.Advices {
 		c, credits, err := advice.Read(chunk, ad.Outposts)
-		// A debit must sort after the credits that it spends, so the own watermark must have passed them.
-		if err == nil && c.Receiver == ad.Home && c.LastClosing == ad.Recovery.Closings.ID() && c.Through <= ad.Order.Watermark && c.Through >= ad.Streams.Tip.Stamp {
+		if err == nil && ad.accepts(c.Header) && !ad.Adder.hasOvertaken(c.Header) {
 			ad.clear(c, credits)
 		}
 	}
@@ -65,6 +65,11 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 		return nil
 	}
 	return ad.draft(next)
+}
+
+// accepts reports whether the outpost may spend by an advice. A debit must sort after the credits that it spends, so the own watermark must have passed them.
+func (ad *Adviser) accepts(h *advice.Header) bool {
+	return h.Receiver == ad.Home && h.LastClosing == ad.Recovery.Closings.ID() && h.Through <= ad.Order.Watermark && h.Through >= ad.Streams.Tip.Stamp
 }
 
 // clear makes a chunk's credits spendable.
@@ -162,8 +167,6 @@ type Summary struct {
 	Advices [][]advice.Chunk
 	// Cleared is a stamp up to which advices have made every own account's credits spendable, or 0.
 	Cleared entry.Stamp
-	// Advised means that advices are in force for some accounts.
-	Advised bool
 }
 
 // Summary describes the advices that are written and in force.
@@ -171,8 +174,7 @@ func (ad *Adviser) Summary() Summary {
 	if !ad.sound() {
 		return Summary{}
 	}
-	coverage := *ad.Accounts.Coverage()
-	return Summary{Behind: ad.Author.Behind(), Advices: ad.Author.Advices(), Cleared: coverage.Through(), Advised: coverage != nil}
+	return Summary{Behind: ad.Author.Behind(), Advices: ad.Author.Advices(), Cleared: ad.Accounts.Coverage().Through()}
 }
 
 // ReliedOn gives the history as far as the outpost must keep it: what is final, and what a debit has relied on.
@@ -194,7 +196,7 @@ func (ad *Adviser) FollowCovers(c *closing.Closing) {
 		return
 	}
 	h := *ad.Accounts.Relied
-	h.Counts = slices.Clone(h.Counts)
+	h.Counts, h.Chains = slices.Clone(h.Counts), nil
 	for _, cut := range c.Cuts {
 		h.Counts[cut.Stream] = cut.Count + cut.Covers
 	}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
@@ -64,18 +64,70 @@ func TestNoMoreIsCalledSpendableThanCanBeSpent(t *testing.T) {
 	}
 }
 
-func TestACreditThatAnAdviceHidIsNotCalledSpendableSinceItsArrival(t *testing.T) {
+func TestAnArrivedCreditStaysSpendableWhenAnAdviceComes(t *testing.T) {
 	x := wageAndFee(t, 30)
-	Want(t, "the fee", x.m.Row(Ceres, AccountsEach+1).State, ledger.StateIncoming)
-	hidden := x.m.Clock
-	x.end(OpeningBalance + 130)
+	x.wantMoney(OpeningBalance+130, 130, 0)
 	fee := []ledger.Row{x.m.Row(Ceres, AccountsEach+1)}
-	if x.m.DateCredits(fee); fee[0].SpendableBy < hidden {
-		t.Errorf("it was spendable by %v, but not at %v", fee[0].SpendableBy.UTC(), hidden.UTC())
+	Want(t, "the fee", fee[0].State, ledger.StateSpendable)
+	if x.m.DateCredits(fee); fee[0].SpendableBy == 0 || fee[0].SpendableBy > x.m.Clock.Add(-9*time.Minute) {
+		t.Errorf("it arrived ten minutes before %v, and is called spendable by %v", x.m.Clock.UTC(), fee[0].SpendableBy.UTC())
+	}
+	x.end(OpeningBalance + 130)
+}
+
+func TestACreditThatArrivesIsAddedOnlyToAnAdviceThatLacksIt(t *testing.T) {
+	x := newConjunctionOnArrival(t)
+	x.c.Pay(Account(Ceres, 1), miner, 7)
+	x.m.Step(x.wages(100))
+	x.pass()
+	x.c.Pay(Account(Ceres, 1), miner, 30)
+	x.pass()
+	x.m.Hear(x.c)
+	x.wantMoney(OpeningBalance+137, 137, 0)
+	x.m.UntilSnapshot()
+	x.m.Crash()
+	x.wantMoney(OpeningBalance+137, 137, 0)
+	x.m.Step(x.wages(200))
+	x.wantMoney(OpeningBalance+337, 337, 0)
+	x.end(OpeningBalance + 337)
+}
+
+func TestAWithdrawalLeavesWhatWasSpentOfBothKinds(t *testing.T) {
+	chooseFinal := func(x *conjunction) { Must(x.t, x.m.Control(ledger.Control{Credit: entry.OnceFinal})) }
+	for _, withdraw := range []func(*conjunction){chooseFinal, (*conjunction).promise} {
+		x := wageAndFee(t, 30)
+		Want(t, "spending more than either", x.m.Pay(miner, Account(Mars, 2), OpeningBalance+120).Outcome, ledger.Accepted)
+		withdraw(x)
+		x.wantMoney(0, 0, 120)
 	}
 }
 
-func TestKnownIssueAdvisedAndArrivedCreditsDoNotAddUp(t *testing.T) {
-	ahead := wageAndFee(t, 30).m.BalanceOf(miner).Ahead.Unspent
-	knowntest.ExpectFailure(t, ahead == 130, "credits of 30 and 100 have each been called spendable, and %d can be spent", ahead)
+// Otherwise the spent sum would be measured against the first advice, and the final history would seem to contradict that.
+func TestALaterAdviceTakesOverWhatWasSpentOfBothKinds(t *testing.T) {
+	x := wageAndFee(t, 30)
+	x.m.Pay(miner, Account(Mars, 2), OpeningBalance+130)
+	second := x.wages(50)
+	x.m.Step(second)
+	x.promise()
+	x.wantMoney(0, 0, 130)
+	h, _ := x.read(second)
+	Want(t, "the stamp that a closing must keep", x.m.Summary().Answer.FinalStamp, h.Through)
+}
+
+func TestNothingIsAddedToAnAdviceFromAnotherBranch(t *testing.T) {
+	for name, fork := range map[string]func(*advice.Header){
+		"other entries": func(h *advice.Header) { h.Chains[Ceres][0]++ },
+		"fewer entries": func(h *advice.Header) { h.Counts[Ceres]--; h.Chains = nil },
+	} {
+		x := newConjunctionOnArrival(t)
+		h, credits := x.read(x.wages(100))
+		x.pass()
+		x.c.Pay(Account(Ceres, 1), miner, 30)
+		x.pass()
+		x.m.Hear(x.c)
+		fork(h)
+		x.m.Step(ledger.Step{Advices: [][]byte{advice.Cut(h, credits)[0].Encoded}})
+		x.wantMoney(OpeningBalance, 0, 0)
+		Want(t, "whether an advice of "+name+" is a fork", x.m.Summary().Fork != "", true)
+	}
 }

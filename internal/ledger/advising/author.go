@@ -14,6 +14,7 @@ import (
 type Streams interface {
 	CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
 	Scan(s entry.Outpost, r entry.Range, visit func([]entry.Entry)) error
+	Chain(s entry.Outpost, count entry.Number) ([16]byte, error)
 }
 
 // Accounts is the credits of the final history.

@@ -53,8 +53,13 @@ func BenchmarkARound(b *testing.B) {
 	for _, changed := range []entry.Stamp{accounts, 1000} {
 		b.Run(fmt.Sprint(int(changed)), func(b *testing.B) {
 			d := Draft{Receiver: 1, Base: accounts + 1 - changed}
-			for a.write(&d, 0); b.Loop(); {
-				a.write(&d, 0)
+			write := func() {
+				if _, err := a.write(&d, evenStreams{}, 0); err != nil {
+					b.Fatal(err)
+				}
+			}
+			for write(); b.Loop(); {
+				write()
 			}
 		})
 	}

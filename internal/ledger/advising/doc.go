@@ -5,7 +5,8 @@
 // state, so a wrong sum shows in a digest before it can leave the outpost.
 //
 // A Draft starts from the final credits and then follows the streams, so an advice costs only the
-// entries since the last one and the accounts that it lists. A Bridge carries an advice on at its receiver.
+// entries since the last one and the accounts that it lists. At the receiver, an Adder adds to an
+// advice the credits beyond it that have cleared on arrival.
 // Recount finds the final credits of a history that is older than format 3.
 //
 // The ledger uses an Adviser, which also says when an advice may be spent by. The caller of an Author must:

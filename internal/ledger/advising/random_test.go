@@ -37,6 +37,8 @@ func (w *world) Scan(s entry.Outpost, r entry.Range, visit func([]entry.Entry)) 
 	return nil
 }
 
+func (*world) Chain(entry.Outpost, entry.Number) (chain [16]byte, _ error) { return chain, nil }
+
 func (w *world) Len() int { return 100 }
 
 func (w *world) FinalCreditsOf(ids []entry.Account) (totals []entry.Total) {

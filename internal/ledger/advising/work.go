@@ -44,7 +44,9 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 			if d.Earlier != nil || !slices.Equal(d.Summed, d.Goal) {
 				r.More = true
 			} else {
-				r.advices[d.Receiver] = a.write(d, lastClosing)
+				if r.advices[d.Receiver], err = a.write(d, streams, lastClosing); err != nil {
+					return r, err
+				}
 				r.Listed += d.Listed
 			}
 		}
@@ -71,8 +73,14 @@ func (a *Author) sum(d *Draft, streams Streams, limit int) (read int, err error)
 }
 
 // write ends a round.
-func (a *Author) write(d *Draft, lastClosing uint64) []advice.Chunk {
+func (a *Author) write(d *Draft, streams Streams, lastClosing uint64) ([]advice.Chunk, error) {
 	h := &advice.Header{Author: a.Home, Receiver: d.Receiver, LastClosing: lastClosing, Through: d.Through, Counts: d.Goal}
+	for s := 0; d.Base != 0 && s < len(h.Counts); s++ {
+		chain, err := chainAt(streams, entry.Outpost(s), h.Counts[s])
+		if h.Chains = append(h.Chains, chain); err != nil {
+			return nil, err
+		}
+	}
 	count, credit := a.totals[d.Receiver].paidAfter(d.Base)
 	chunks := advice.CutSince(h, d.Base, count, credit)
 	if d.Goal, d.Hash = nil, 0; d.Base != 0 {
@@ -81,7 +89,12 @@ func (a *Author) write(d *Draft, lastClosing uint64) []advice.Chunk {
 	for _, c := range chunks {
 		d.Hash = xxh3.HashSeed(c.Encoded, d.Hash)
 	}
-	return chunks
+	return chunks, nil
+}
+
+func chainAt(streams Streams, s entry.Outpost, count entry.Number) (advice.Chain, error) {
+	chain, err := streams.Chain(s, count)
+	return advice.Chain(chain[:]), err
 }
 
 // Preserve must be shown each step's final flows before they are settled, after that step's Work and on its terms. An

@@ -26,6 +26,9 @@ type Summed struct {
 // Credits reports whether it lets any account spend more.
 func (s *Summed) Credits() bool { return s.credits != nil && len(s.credits.paid) > 0 }
 
+// Counts is what State.Counts will be, or nil if nothing clears.
+func (s *Summed) Counts() []entry.Number { return s.counts }
+
 type heldChoice struct {
 	stream entry.Outpost
 	number entry.Number

@@ -21,6 +21,8 @@ type cleared struct {
 type advised struct {
 	total  entry.Total
 	advice *advice.Header
+	// later is the credits beyond the advice that have cleared on arrival (R21).
+	later entry.Total
 	// withdrawn means that total has been lowered to what was spent.
 	withdrawn bool
 }
@@ -33,7 +35,7 @@ func (c *advised) hash(id entry.Account) uint64 {
 	if c.withdrawn {
 		through |= 1
 	}
-	return mix(hashTotal(id, c.total)^0x3c6ef372fe94f82b, (through^uint64(id)<<32)^0xa54ff53a5f1d36f1)
+	return mix(hashTotal(id, c.total)^3*hashTotal(id, c.later)^0x3c6ef372fe94f82b, (through^uint64(id)<<32)^0xa54ff53a5f1d36f1)
 }
 
 func (cl *cleared) set(id entry.Account, to advised) {
@@ -59,6 +61,11 @@ func (as *Accounts) ahead(id entry.Account, c *advised) entry.Total {
 	return c.total.Max(final).Minus(final)
 }
 
+// aheadWithLater is by how much c and the arrived credits beyond it exceed the account's final credits.
+func (as *Accounts) aheadWithLater(id entry.Account, c *advised) entry.Total {
+	return as.ahead(id, &advised{total: c.total.Plus(c.later)})
+}
+
 // advise replaces an account's advised credits, and changes what it can spend to match.
 func (as *Accounts) advise(id entry.Account, to advised) {
 	as.change(id).Available += entry.Amount(as.added(id, &to).Lo - as.added(id, as.cleared.table.At(id)).Lo)
@@ -81,17 +88,16 @@ func (as *Accounts) HasCleared(credit advice.Credit) bool {
 	return as.FinalCredit(credit.Account) == credit.Total
 }
 
-// Credited is the greater of an own account's final and its advised credits.
-func (as *Accounts) Credited(id entry.Account) entry.Total {
-	return as.FinalCredit(id).Plus(as.AdvisedAhead(id))
-}
-
 // Clear makes a chunk's credits spendable. It passes over an account that has been told of a later time or a higher total.
 // It reports whether every account can now spend its total, which one whose advice was withdrawn may not.
 func (as *Accounts) Clear(h *advice.Header, credits []advice.Credit) (all bool) {
 	all = true
 	for _, credit := range credits {
 		if old := as.cleared.table.At(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
+			// What was spent of the old advice and its later credits together may be more than either the old advice or the arrivals have alone.
+			if old.later != (entry.Total{}) && as.needs(credit.Account, old, 0) && (as.Relied == nil || as.Relied.Through < h.Through) {
+				as.Relied = h
+			}
 			as.advise(credit.Account, advised{total: credit.Total, advice: h})
 		} else if old.total.Less(credit.Total) {
 			all = false
@@ -114,9 +120,15 @@ func (as *Accounts) noteReliance(id entry.Account, amount entry.Amount) {
 	if c == nil || c.advice == nil || amount == 0 || as.Relied != nil && as.Relied.Through >= c.advice.Through {
 		return
 	}
-	if available := as.table.Find(id).Available; amount > available-unspent(available, as.added(id, c)) {
+	if as.needs(id, c, amount) {
 		as.Relied = c.advice
 	}
+}
+
+// needs reports whether a debit would leave the account with less than nothing, but for c.
+func (as *Accounts) needs(id entry.Account, c *advised, debit entry.Amount) bool {
+	left := as.table.Find(id).Available - debit
+	return left < 0 || entry.Total{Lo: uint64(left)}.Less(as.added(id, c))
 }
 
 // Withdraw takes back the advised money that is unspent. No debit relies on a later advice than Relied after it.
@@ -135,7 +147,7 @@ func (as *Accounts) Withdraw() {
 func (as *Accounts) withdraw(id entry.Account, c *advised) {
 	added, left := as.added(id, c), advised{}
 	if back := (entry.Total{Lo: uint64(unspent(as.table.Find(id).Available, added))}); back != added {
-		left = advised{total: c.total.Minus(back), advice: c.advice, withdrawn: true}
+		left = advised{total: c.total.Minus(back), advice: c.advice, later: c.later, withdrawn: true}
 		if as.Relied != nil && as.Relied.Through < c.advice.Through {
 			left.advice = as.Relied
 		}
@@ -148,7 +160,7 @@ func (as *Accounts) withdraw(id entry.Account, c *advised) {
 func (as *Accounts) RelyOn(h *advice.Header) {
 	for id, c := range as.cleared.table.All() {
 		if c.advice != nil {
-			as.cleared.set(id, advised{total: c.total, advice: h, withdrawn: c.withdrawn})
+			as.cleared.set(id, advised{total: c.total, advice: h, later: c.later, withdrawn: c.withdrawn})
 		}
 	}
 	as.Relied = h
@@ -173,7 +185,7 @@ func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advic
 		for _, id := range cl.takeEnded(reached) {
 			switch c := cl.table.Find(id); {
 			case c.advice == nil || c.advice.Through > reached:
-			case as.ahead(id, c) == entry.Total{}:
+			case as.ahead(id, c).Max(as.added(id, c)) == entry.Total{}:
 				cl.set(id, advised{})
 			default:
 				if cl.file(id, c.advice.Through); by == nil || id < short {
@@ -221,7 +233,7 @@ func (as *Accounts) Ahead(id entry.Account) (a Ahead) {
 	case !c.withdrawn:
 		a.Through = max(c.advice.Through, as.cleared.coverage.Of(id))
 	}
-	if ahead := as.AdvisedAhead(id).Max(as.arrived(id)); ahead != (entry.Total{}) {
+	if ahead := as.advisedWithLater(id).Max(as.arrived(id)); ahead != (entry.Total{}) {
 		a.Unspent = unspent(as.table.Find(id).Available, ahead)
 		a.Spent = ahead.Minus(entry.Total{Lo: uint64(a.Unspent)})
 	}

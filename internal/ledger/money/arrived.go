@@ -1,9 +1,13 @@
 package money
 
-import "meridian.example/meridian/internal/base/entry"
+import (
+	"meridian.example/meridian/internal/base/advice"
+	"meridian.example/meridian/internal/base/entry"
+)
 
-// An account can spend the greatest of its final, its advised and its arrived credits from other outposts (R21).
-// Each is a sum of credits that sort before its next debit, so the greatest is safe.
+// An account can spend each credit from another outpost that is final, advised or has arrived (R21). There are two
+// sums of those: the final credits with the arrived ones, and the advised credits with the arrived ones beyond them.
+// While an advice is in force the second sum includes the first, so the account has the greater of the two.
 
 // Arrivals knows by how much the arrived credits of the outpost's own accounts exceed their final ones.
 type Arrivals interface {
@@ -29,15 +33,49 @@ func (as *Accounts) AdvisedAhead(id entry.Account) entry.Total {
 	return entry.Total{}
 }
 
+// advisedWithLater is AdvisedAhead with the arrived credits beyond the advice.
+func (as *Accounts) advisedWithLater(id entry.Account) entry.Total {
+	if c := as.cleared.table.Find(id); c != nil && c.advice != nil {
+		return as.aheadWithLater(id, c)
+	}
+	return entry.Total{}
+}
+
 // added is what an account can spend only because of c: its excess over the final and the arrived credits.
 func (as *Accounts) added(id entry.Account, c *advised) entry.Total {
 	arrived := as.arrived(id)
-	return as.ahead(id, c).Max(arrived).Minus(arrived)
+	return as.aheadWithLater(id, c).Max(arrived).Minus(arrived)
+}
+
+// OldestAdvice is a stamp before which no account's advice ends, or 0 if none has one.
+func (as *Accounts) OldestAdvice() entry.Stamp { return as.cleared.oldest }
+
+// StandingAdvice gives an account's advice, or nil if it has none or that was withdrawn.
+func (as *Accounts) StandingAdvice(id entry.Account) *advice.Header {
+	if c := as.cleared.table.Find(id); c != nil && !c.withdrawn {
+		return c.advice
+	}
+	return nil
+}
+
+// RestsOnWithdrawn reports whether an account has spent more of a withdrawn advice than its final and arrived credits have made up for.
+func (as *Accounts) RestsOnWithdrawn(id entry.Account) bool {
+	c := as.cleared.table.Find(id)
+	return c != nil && c.withdrawn && as.added(id, c) != entry.Total{}
+}
+
+// AddLater adds arrived credits that lie beyond the advice h, if that is still the account's.
+func (as *Accounts) AddLater(id entry.Account, h *advice.Header, credits entry.Total) {
+	if as.StandingAdvice(id) == h {
+		c := *as.cleared.table.Find(id)
+		c.later = c.later.Plus(credits)
+		as.advise(id, c)
+	}
 }
 
 // Arrive changes what an account can spend, now that the excess of its arrived credits has changed.
 func (as *Accounts) Arrive(id entry.Account, before, after entry.Total) {
-	advised := as.AdvisedAhead(id)
+	advised := as.advisedWithLater(id)
 	as.change(id).Available += entry.Amount(after.Max(advised).Lo - before.Max(advised).Lo)
 }
 
@@ -48,7 +86,10 @@ func (as *Accounts) WithdrawArrived(id entry.Account) entry.Total {
 		as.withdraw(id, c)
 	}
 	before, left := as.arrived(id), as.Ahead(id).Spent
-	if before.Less(left) {
+	if c := as.cleared.table.Find(id); c != nil && c.later != (entry.Total{}) {
+		as.advise(id, advised{total: c.total, advice: c.advice, withdrawn: c.withdrawn})
+	}
+	if before.Less(left) && !as.AdvisedAhead(id).Less(left) { // the advice alone has all that was spent
 		return before
 	}
 	as.Arrive(id, before, left)

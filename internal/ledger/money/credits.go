@@ -17,7 +17,7 @@ func hashTotal(id entry.Account, t entry.Total) uint64 {
 	return mix(t.Lo^0x6a09e667f3bcc908, (t.Hi<<32^t.Hi>>32^uint64(id))*0xbb67ae8584caa73b+1)
 }
 
-// credit changes an account's final credits. At home it can spend the greatest of those, its arrived and its advised ones.
+// credit changes an account's final credits. At home they add to what it can spend, unless they had arrived or been advised.
 func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total) {
 	s := as.high.sums(id, a)
 	before, after := s.credits, s.credits.Plus(more).Minus(less)
@@ -30,7 +30,7 @@ func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total)
 		before, after = before.Plus(was), after.Plus(is)
 	}
 	if c := as.cleared.table.Find(id); c != nil && c.advice != nil {
-		before, after = before.Max(c.total), after.Max(c.total)
+		before, after = before.Max(c.total.Plus(c.later)), after.Max(c.total.Plus(c.later))
 	}
 	a.Available += entry.Amount(after.Lo - before.Lo)
 }

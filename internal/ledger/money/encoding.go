@@ -73,6 +73,9 @@ func (as *Accounts) Read(r *wire.Reader, credits []byte, outposts int) {
 	}
 }
 
+// laterMark comes before an advised account that has later credits. No account has that number.
+const laterMark = 0
+
 // appendAdvised encodes the advised credits. It fails if one is damaged.
 func (c Copy) appendAdvised(part []byte) ([]byte, error) {
 	var sum uint64
@@ -80,6 +83,9 @@ func (c Copy) appendAdvised(part []byte) ([]byte, error) {
 	for id, a := range c.advised {
 		if sum += a.hash(id); a.advice == nil {
 			continue
+		}
+		if a.later != (entry.Total{}) {
+			part = appendTotal(append(part, laterMark), a.later)
 		}
 		part = wire.Bool(wire.Uint(wire.Uint(wire.Uint(part, id), a.total.Hi), a.total.Lo), a.withdrawn)
 		if part = wire.Bool(part, a.advice != last); a.advice != last {
@@ -96,7 +102,12 @@ func (as *Accounts) readAdvised(data []byte, outposts int) error {
 	r := wire.Reader{Rest: data}
 	var last *advice.Header
 	for len(r.Rest) > 0 {
-		id, a := entry.Account(r.Uint()), advised{total: entry.Total{Hi: r.Uint(), Lo: r.Uint()}, withdrawn: r.Bool()}
+		var later entry.Total
+		if r.Rest[0] == laterMark {
+			r.Byte()
+			later = readTotal(&r)
+		}
+		id, a := entry.Account(r.Uint()), advised{total: readTotal(&r), later: later, withdrawn: r.Bool()}
 		if r.Bool() {
 			last = advice.ReadHeader(&r, outposts)
 		}

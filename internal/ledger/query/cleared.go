@@ -10,23 +10,18 @@ type clearedFor struct {
 	account entry.Account
 	// Ahead is the advised part.
 	money.Ahead
-	// arrived is by stream: the entries that have cleared on arrival. It is nil while an advice may give the account credits that they lack.
+	// arrived is by stream: the entries that have cleared on arrival. It is nil while those only make up for what was spent of a withdrawn advice.
 	arrived []entry.Number
+	// listed means that every advised credit is among those.
+	listed bool
 }
 
 // clearedFor needs the lock.
 func (qs *Queries) clearedFor(id entry.Account) clearedFor {
-	ahead, advised := qs.accounts.Ahead(id), qs.accounts.AdvisedAhead(id)
-	c := clearedFor{account: id, Ahead: ahead.UpTo(advised)}
-	var arrived entry.Total
-	if sums := qs.accounts.Arrivals; sums != nil {
-		arrived = sums.Ahead(id)
-	}
-	// An account can spend the greater of the two sums, so both kinds of credit are spendable only if one sum includes the other.
-	// Otherwise we name the advised ones, whose payers are told that they have cleared.
-	includes := advised == entry.Total{} || c.Through <= qs.credit.ThroughAll(qs.Home)
-	if id.Home() == qs.Home && includes && arrived == ahead.Total() {
-		c.arrived = qs.credit.Counts
+	advised := qs.accounts.AdvisedAhead(id)
+	c := clearedFor{account: id, Ahead: qs.accounts.Ahead(id).UpTo(advised)}
+	if id.Home() == qs.Home && qs.credit.Counts != nil && !qs.accounts.RestsOnWithdrawn(id) {
+		c.arrived, c.listed = qs.credit.Counts, advised == entry.Total{} || c.Through <= qs.credit.ThroughAll(qs.Home)
 	}
 	return c
 }
@@ -43,9 +38,9 @@ func (c clearedFor) covers(row *Row) bool {
 	return row.To == c.account && (row.Stamp <= c.Through || row.Number <= c.arrivedIn(row.Outpost))
 }
 
-// advised is what a statement says has cleared ahead of its entries. Those of arrived credits are listed.
+// advised is what a statement says has cleared ahead of its entries.
 func (c clearedFor) advised() money.Ahead {
-	if c.arrived != nil {
+	if c.listed {
 		return money.Ahead{}
 	}
 	return c.Ahead

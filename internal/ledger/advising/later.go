@@ -1,0 +1,249 @@
+package advising
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"meridian.example/meridian/internal/base/advice"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/arriving"
+	"meridian.example/meridian/internal/ledger/money"
+)
+
+// With credit on arrival (R21), an account can spend its advised credits and its later ones: those that have cleared on
+// arrival and lie beyond its advice. Either kind may come first. A credit that arrives after the advice is added to it. An advice
+// that arrivals have overtaken takes effect a step late, together with the sum of the credits beyond it. model/sums.pml checks the rule.
+
+// Adder finds the later credits, in a step's background work.
+type Adder struct {
+	Home     entry.Outpost
+	Credit   *arriving.State
+	Accounts *money.Accounts
+	// Lock lets that work read the accounts.
+	Lock sync.Locker
+
+	// agreed belongs to that work, and only saves it reading blocks again.
+	agreed map[streamPoint]bool
+}
+
+// streamPoint is where an advice ends in one stream.
+type streamPoint struct {
+	lastClosing uint64
+	stream      entry.Outpost
+	through     entry.Stamp
+	count       entry.Number
+	chain       advice.Chain
+}
+
+// maxAgreed is enough for the advices of a day, at a few megabytes.
+const maxAgreed = 1 << 16
+
+// Added is what the Adder's work came to.
+type Added struct {
+	overtaken []readChunk
+	later     []laterCredits
+	// otherBranch is an advice that sums up other entries of a stream than are held here.
+	otherBranch *advice.Header
+	stream      entry.Outpost
+}
+
+// News reports whether it has anything to install.
+func (a *Added) News() bool { return len(a.overtaken)+len(a.later) > 0 }
+
+type readChunk struct {
+	advice.Chunk
+	credits []advice.Credit
+}
+
+// advisedAccount is an account with one of its advices.
+type advisedAccount struct {
+	id     entry.Account
+	advice *advice.Header
+}
+
+type laterCredits struct {
+	advisedAccount
+	sum entry.Total
+}
+
+// hasOvertaken reports whether entries beyond an advice have cleared on arrival.
+func (a *Adder) hasOvertaken(h *advice.Header) bool {
+	for s, count := range a.Credit.Counts {
+		if count > h.Counts[s] {
+			return true
+		}
+	}
+	return false
+}
+
+// Begin gives a step's work, which runs without the lock. That must be told how many
+// entries of each stream will have cleared on arrival after the step, or nil if none clear.
+func (a *Adder) Begin(chunks [][]byte, lastClosing uint64) func(streams Streams, cleared []entry.Number) (Added, error) {
+	before, oldest := a.Credit.Counts, a.Accounts.OldestAdvice()
+	var overtaken [][]byte
+	for i := 0; before != nil && i < len(chunks); i++ {
+		if h, err := advice.HeaderOf(chunks[i], len(before)); err == nil && h.Receiver == a.Home && h.LastClosing == lastClosing && a.hasOvertaken(h) {
+			overtaken = append(overtaken, chunks[i])
+		}
+	}
+	return func(streams Streams, cleared []entry.Number) (Added, error) {
+		if cleared == nil || oldest == 0 && overtaken == nil {
+			a.agreed = nil
+			return Added{}, nil
+		}
+		if a.agreed == nil || len(a.agreed) > maxAgreed {
+			a.agreed = map[streamPoint]bool{}
+		}
+		w := &addition{Adder: a, streams: streams, cleared: cleared, places: map[advisedAccount]int{}}
+		err := w.addToStanding(before, oldest)
+		if err == nil {
+			err = w.addToOvertaken(overtaken)
+		}
+		return w.Added, err
+	}
+}
+
+// addition is one step's work.
+type addition struct {
+	*Adder
+	Added
+	streams Streams
+	cleared []entry.Number
+	// places indexes Added.later.
+	places map[advisedAccount]int
+}
+
+// addToStanding adds the credits that clear in this step to the advices that are in force. None of those ends before oldest.
+func (w *addition) addToStanding(before []entry.Number, oldest entry.Stamp) error {
+	for s := range entry.Outpost(len(before)) {
+		if oldest == 0 || before[s] == w.cleared[s] {
+			continue
+		}
+		advised, err := w.streams.CountAt(s, oldest)
+		if err != nil {
+			return err
+		}
+		err = w.sum(s, max(before[s], advised), func(id entry.Account, add func(*advice.Header)) {
+			w.Lock.Lock()
+			h := w.Accounts.StandingAdvice(id)
+			w.Lock.Unlock()
+			if h != nil {
+				add(h)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addToOvertaken sums all that has cleared beyond some chunks, for the accounts to which they are news.
+func (w *addition) addToOvertaken(chunks [][]byte) error {
+	news, after := map[entry.Account][]*advice.Header{}, slices.Clone(w.cleared)
+	for _, chunk := range chunks {
+		c, listed, err := advice.Read(chunk, len(w.cleared))
+		if err != nil {
+			continue
+		}
+		w.overtaken = append(w.overtaken, readChunk{c, listed})
+		w.Lock.Lock()
+		fresh := slices.DeleteFunc(slices.Clone(listed), w.Accounts.HasCleared)
+		w.Lock.Unlock()
+		for _, credit := range fresh {
+			news[credit.Account] = append(news[credit.Account], c.Header)
+		}
+		for s := 0; s < len(after) && len(fresh) > 0; s++ {
+			after[s] = min(after[s], c.Counts[s])
+		}
+	}
+	for s := range entry.Outpost(len(after)) {
+		err := w.sum(s, after[s], func(id entry.Account, add func(*advice.Header)) {
+			for _, h := range news[id] {
+				add(h)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sum reads a stream's cleared entries above the count after. It adds each credit to those advices of its payee that end before it.
+func (w *addition) sum(s entry.Outpost, after entry.Number, advicesOf func(entry.Account, func(*advice.Header))) error {
+	var extended []*advice.Header
+	seen := map[*advice.Header]bool{}
+	err := w.streams.Scan(s, entry.Range{First: after + 1, Last: w.cleared[s]}, func(entries []entry.Entry) {
+		var e *entry.Entry
+		add := func(h *advice.Header) {
+			if e.Stamp <= h.Through {
+				return
+			}
+			if w.add(advisedAccount{e.To, h}, e.Amount); !seen[h] {
+				seen[h], extended = true, append(extended, h)
+			}
+		}
+		for i := range entries {
+			if e = &entries[i]; credits(e, w.Home) {
+				advicesOf(e.To, add)
+			}
+		}
+	})
+	for i := 0; i < len(extended) && err == nil; i++ {
+		err = w.compare(extended[i], s)
+	}
+	return err
+}
+
+func (w *addition) add(to advisedAccount, amount entry.Amount) {
+	i, found := w.places[to]
+	if !found {
+		i = len(w.later)
+		w.places[to], w.later = i, append(w.later, laterCredits{advisedAccount: to})
+	}
+	w.later[i].sum = w.later[i].sum.Plus(entry.Total{Lo: uint64(amount)})
+}
+
+// compare notes an advice that was not summed from the entries of a stream that are held here. Old disks can
+// make a payment again under another number, and adding that one to the advice would count it twice.
+func (w *addition) compare(h *advice.Header, s entry.Outpost) error {
+	theirs := streamPoint{lastClosing: h.LastClosing, stream: s, through: h.Through, count: h.Counts[s]}
+	if h.Chains != nil { // an author that has yet to hear of everyone's upgrade gives only counts
+		theirs.chain = h.Chains[s]
+	}
+	if w.agreed[theirs] {
+		return nil
+	}
+	ours := theirs
+	count, err := w.streams.CountAt(s, h.Through)
+	if ours.count = count; err == nil && h.Chains != nil {
+		ours.chain, err = chainAt(w.streams, s, count)
+	}
+	if w.agreed[theirs] = err == nil && ours == theirs; ours != theirs {
+		w.otherBranch, w.stream = h, s
+	}
+	return err
+}
+
+// InstallAdded gives effect to the Adder's work. It must follow Install.
+func (ad *Adviser) InstallAdded(a *Added) {
+	if ad.Adder.Credit.Counts == nil { // the arrived credits have been withdrawn since the work began
+		a.later, a.otherBranch = nil, nil
+	}
+	if h := a.otherBranch; h != nil {
+		ad.Recovery.RaiseFork(fmt.Sprintf("%s advised credits from other entries of %s than are held here", ad.Names[h.Author], ad.Names[a.stream]))
+	}
+	if !ad.sound() {
+		return
+	}
+	for _, c := range a.overtaken {
+		if ad.accepts(c.Header) {
+			ad.clear(c.Chunk, c.credits)
+		}
+	}
+	for _, l := range a.later {
+		ad.Accounts.AddLater(l.id, l.advice, l.sum)
+	}
+}
