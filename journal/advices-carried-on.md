@@ -59,8 +59,13 @@ The rule also let the loss of two outposts cost more in covers, which is what se
 
 To be safe, an advice would have to carry each stream's chain and the hash's state within its block, and the receiver would check every piece against those. That is not built.
 
-One thing was seen with and without the rule, and not followed up. If the backlog then arrives, the receiver can extend the stream with the parked branch. Restoring only the
-outpost that forked then stops with an alarm, since two survivors hold different entries.
+## Two things that were left without a test
 
-Seed 7023 of `TestRandomRestoresBehindBacklogs` failed `linearizable` at 75b6a1ae, and the checker is at fault. It leaves out a cover for an account of the cover's own outpost.
-The seed passes once `submitCovers` records such a cover as a call on that account, within the period of `restoreBy`. That change is not made, since it has no test of its own yet.
+Another model followed both up.
+
+**A restore that stops after such a fork.** If the backlog then arrives, the receiver extends the stream with the parked branch. In the reproduction it made that branch final, while a third outpost had made the other final:
+their hashes differed at position 443. No cut can keep both, so the restore is right to stop. Neither advices nor parked entries are needed for that, only old disks that reach one outpost before the true branch does.
+It is the fork that a vault prevents. `sim.TestAForkThatSplitsTheSurvivorsEndsWhenOneOfThemIsRestoredToo` shows the alarm and the way out, in which the second outpost keeps its own payments. The runbook lacked that case.
+
+**Seed 7023** of `TestRandomRestoresBehindBacklogs` failed `linearizable` at 75b6a1ae, and the checker was at fault. It left out a cover for an account of the cover's own outpost. It now records one as a call
+within the period of the restore. At that commit the seed fails without the change and passes with it. `check.TestACoverInItsPayeesOwnStreamCountsFromTheRestore` also requires that a read which lacks the cover, or counts it twice, is found.

@@ -155,8 +155,17 @@ func (lr *lossReview) submitCovers() {
 				continue
 			}
 			lr.checker.Acknowledged(entry.Outpost(home), Reach{Final: math.MaxInt64}, Receipt{entry.Number(i + 1), f})
+			lr.recordOwnCover(entry.Outpost(home), entry.Number(i+1), f)
 			lr.outcome.Covers, lr.outcome.Covered = lr.outcome.Covers+1, lr.outcome.Covered+f.Amount
 		}
+	}
+}
+
+// recordOwnCover records a cover in its payee's own stream as a call that the restore made. It is no credit from elsewhere.
+func (lr *lossReview) recordOwnCover(home entry.Outpost, n entry.Number, cover Fields) {
+	_, by := lr.opening(home, n)
+	if made := lr.restoreBy(home, by); cover.To.Home() == home && made != (period{}) {
+		lr.checker.recordCall(cover.To, &Attempt{Fields: cover, Answer: Answer{Number: n}, Called: made.from, Returned: made.until}, made.from, made.until)
 	}
 }
 

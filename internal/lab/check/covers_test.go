@@ -187,3 +187,35 @@ func TestACoverMayStandInForALostCreditAndNoMore(t *testing.T) {
 		})
 	}
 }
+
+// Cy's outpost is lost with Ann's, and covers the wage itself. Cy then reads a balance.
+func TestACoverInItsPayeesOwnStreamCountsFromTheRestore(t *testing.T) {
+	for available, right := range map[entry.Amount]bool{10: true, 0: false, 20: false} {
+		checker := New(network.Scaled(3, 3))
+		checker.Closings = closing.Closings{{ID: 7, Cuts: []closing.Cut{{Count: 1, Opens: reborn}, {Stream: 1, Count: 1, Opens: reborn}}}}
+		r := &lossRun{Checker: checker, Restores: checker.NewRestores(), rows: []row{
+			{0, entry.Entry{Stamp: 1, Kind: entry.Open, To: ann, Amount: 100}}, {1, entry.Entry{Stamp: 1, Kind: entry.Open, To: cy}},
+			{1, entry.Entry{Kind: entry.Cover, Stamp: 20, AcceptedAt: 20, To: cy, Amount: 10}},
+		}}
+		r.ask("wage", Reply{ID: firstID(2), Final: 2})
+		r.Life(1).Holds(0, 2)
+		r.Lose(0, r.tick(), nil)
+		r.Lose(1, r.tick(), nil)
+		for home := range entry.Outpost(2) {
+			r.Life(home).Opened(nil, 7)
+			r.Life(home).Serves(r.tick())
+		}
+		v := r.view(2, 0)
+		v.Account, v.Balance, v.Available = cy, 0, available
+		r.Life(1).Showed(v)
+		r.Watch(cy, 0)
+		r.SoleClient(1, 2)
+		if _, err := r.Settle(pack(r.rows), checker.Closings.Name); err != nil {
+			t.Fatal(err)
+		}
+		r.Linearizable(SearchSteps)
+		if findings := r.Findings(); right != (len(findings) == 0) || !right && findings[0].Rule != RuleLinearizable {
+			t.Errorf("a read of %d gives %v", available, findings)
+		}
+	}
+}
