@@ -114,3 +114,19 @@ The simulator keeps only 8 KiB of log for the vault, so a busy run's vault often
 
 A model added `cli.TestRestoreStormAtPeakLoad`, which is the restore storm at about 31,000 requests a wall second, against the brief's 24,000. It passed eight rounds that destroyed one, two and all three outposts,
 half of them in blackouts: every answer from more than a second before a loss was replayed.
+
+## Earlier lineages, and a quiet outpost's bytes
+
+A model added both rules.
+
+A lineage now prunes its ancestors, but only those that it is shown to contain. As it begins, it compares its parent's marks in the vault with its own state, as for old disks, and records where the parent ended.
+
+| Option | Verdict |
+|---|---|
+| Prune a parent that ends before the parting | By reasoning: the side of a fork that was given up can be the shorter one, and the vault may be its only record |
+| Prune as soon as the child has two snapshots | By reasoning: a closing can drop entries that the child's log has, and `backup compare` then needs the parent |
+| **Compare marks, and wait 30 days** | Chosen. A lineage that has anything more stays for good, and so do those before it |
+
+A log object counted as at least 4 KiB towards the next snapshot, so a quiet outpost could send 1 KiB of manifest for each, however small. It now counts at most double, which bounds manifests at half of the log.
+In `sim.TestAQuietOutpostsManifestsDoNotOutweighItsLog` they fell from 70% of the log to 49%. That is at 60x, where an idle object has about 1.4 kB. At speed 1 objects are smaller, so the gain is larger, and so is
+the cost: more small objects between two snapshots, which a restore must read. We did not measure either at speed 1.

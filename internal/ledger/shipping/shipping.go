@@ -28,6 +28,8 @@ type State struct {
 	Changed uint64 `json:",omitempty"`
 	// Lineage is the last that began to ship. After a restore it is the parent, until the new one begins.
 	Lineage *Lineage `json:",omitempty"`
+	// BeganAt is the reading at which it began.
+	BeganAt entry.Time `json:",omitempty"`
 	// Shared is set from a restore until the new lineage begins. The log is the same as Lineage's up to that index.
 	Shared uint64 `json:",omitempty"`
 	// Halt says why the outpost serves nothing until it is restored, if it doesn't.
@@ -67,6 +69,8 @@ type Lineage struct {
 type Parting struct {
 	Lineage uint64 `json:"lineage,string"`
 	Index   uint64 `json:"index"`
+	// Absorbed is where the lineage ended in the vault as the child began, if the child's log has all of that.
+	Absorbed uint64 `json:"absorbed,omitempty"`
 }
 
 // Mark is the index of a command that marks the log, and the ledger's digest and clock when it was applied.
@@ -158,7 +162,7 @@ func (s *State) Apply(env part.Env, c *Command) error {
 		if env.InTail { // this is the restore's parent, and if nothing had shipped before it then only the first entry is known to be shared
 			shared = max(s.Shared, 1)
 		}
-		*s = State{Lineage: c.Begin, Shared: shared, Upload: Upload{1, c.Slot}}
+		*s = State{Lineage: c.Begin, BeganAt: env.Reading, Shared: shared, Upload: Upload{1, c.Slot}}
 		if c.Begin.Parent != nil { // the vault has what came before
 			s.WholeAt = env.Reading
 		}

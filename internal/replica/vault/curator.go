@@ -195,7 +195,10 @@ func (c *curator) plan(e *evidence, v *View) error {
 		damage, err = c.readBack.plan(e, kept[0], max(kept[0].Index, s.From), c.settled, s.Confirmed, c.Runtime.Uint64())
 	}
 	if err == nil && damage == nil && s.Damage == nil && c.pruned != s.Upload.Number {
-		c.garbage, err = e.vault.garbage(v.Lineage, kept, s.Upload.Number, s.Confirmed)
+		var absorbed []uint64
+		if absorbed, err = e.absorbed(s, c.Options.KeepAncestors); err == nil {
+			c.garbage, err = e.vault.garbage(v.Lineage, kept, s.Upload.Number, s.Confirmed, absorbed...)
+		}
 		if len(c.garbage) == 0 {
 			c.unpruned = nil
 		}

@@ -54,6 +54,11 @@ func (e *evidence) difference(v *View) string {
 	if !s.Ships(e.lineage) {
 		s = &shipping.State{}
 	}
+	return e.unexplained(s, v.Applied)
+}
+
+// unexplained says what the vault has of the lineage that a log lacks, given that log's state and last index.
+func (e *evidence) unexplained(s *shipping.State, last uint64) string {
 	for _, object := range e.log {
 		known := func(m shipping.Mark) bool { return object.mark == mark{m.Index, m.Digest} }
 		if object.mark.Index >= s.Confirmed && !slices.ContainsFunc(s.Marks, known) {
@@ -61,7 +66,7 @@ func (e *evidence) difference(v *View) string {
 		}
 	}
 	for _, snapshot := range e.snapshots {
-		if snapshot.Lineage == e.lineage && (snapshot.Upload > s.Upload.Number || snapshot.Index > v.Applied) {
+		if snapshot.Lineage == e.lineage && (snapshot.Upload > s.Upload.Number || snapshot.Index > last) {
 			return fmt.Sprintf("its vault has a snapshot that its replicas know nothing of, at log entry %d", snapshot.Index)
 		}
 	}

@@ -1,11 +1,14 @@
 package vault
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // garbage lists a lineage's objects that the kept snapshots make needless, in the order in which to delete them.
 // It spares what was written by the given upload or a later one, the log from an index on, and what other lineages' snapshots use.
-// The first of kept must be intact.
-func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload, keepLog uint64) (names []string, err error) {
+// The first of kept must be intact. Of the absorbed lineages it spares only the records, and the extents that are still used.
+func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload, keepLog uint64, absorbed ...uint64) (names []string, err error) {
 	snapshots, err := list(v, snapshotShelf, "", "", parseSnapshotName)
 	if err != nil {
 		return nil, err
@@ -14,6 +17,8 @@ func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload, keepLog uin
 	for _, s := range snapshots {
 		switch {
 		case slices.Contains(kept, s):
+		case slices.Contains(absorbed, s.Lineage):
+			names = append(names, s.String())
 		case s.Lineage != lineage:
 			needed = append(needed, s)
 		case s.Upload < upload:
@@ -35,6 +40,16 @@ func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload, keepLog uin
 			oldest = min(oldest, s.Index)
 		}
 	}
+	for _, ancestor := range absorbed {
+		if names, err = v.appendUnused(names, ancestor, used, math.MaxUint64, math.MaxUint64); err != nil {
+			return nil, err
+		}
+	}
+	return v.appendUnused(names, lineage, used, upload, oldest)
+}
+
+// appendUnused appends a lineage's unused extents from before an upload, and its log from before the index oldest.
+func (v *Vault) appendUnused(names []string, lineage uint64, used map[string]bool, upload, oldest uint64) ([]string, error) {
 	extents, err := list(v, extentShelf, join(lineage), "", parseExtentName)
 	if err != nil {
 		return nil, err

@@ -72,6 +72,8 @@ type Options struct {
 	LogBytes, ExtentBytes int64
 	// Round is the least time between two snapshots that are sent, and between two listings of the whole vault.
 	Round time.Duration
+	// KeepAncestors is the mission time from a restore until the lineages that it has absorbed are deleted.
+	KeepAncestors time.Duration
 }
 
 const (
@@ -121,6 +123,7 @@ type site struct {
 func NewKeeper(c Config) *Keeper {
 	o := &c.Options
 	o.LogBytes, o.ExtentBytes, o.Round = cmp.Or(o.LogBytes, logObjectBytes), cmp.Or(o.ExtentBytes, extentBytes), cmp.Or(o.Round, 10*time.Second)
+	o.KeepAncestors = cmp.Or(o.KeepAncestors, keepAncestors)
 	s := &site{Config: c, calls: &watchedStore{Store: c.Store, now: c.Runtime.Now}}
 	s.Store = s.calls
 	k := &Keeper{site: s, guard: &guard{site: s}}

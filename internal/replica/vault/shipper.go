@@ -123,7 +123,11 @@ func (s *shipper) begin(v *View) {
 			s.rest(shipEvery)
 			return
 		case !v.State.Ships(v.Lineage):
-			s.commit(shipping.Command{Begin: e.newLineage(&v), Slot: s.Slot})
+			if lineage, err := e.beginning(&v); err != nil {
+				s.abort(err)
+			} else {
+				s.commit(shipping.Command{Begin: lineage, Slot: s.Slot})
+			}
 			return
 		case !e.recorded[v.Lineage]:
 			if err := e.vault.putLineage(*v.State.Lineage, v.Applied); err != nil {
@@ -238,8 +242,9 @@ func (s *shipper) put(under shipping.Mark, read func() ([]*pb.Entry, error)) {
 		return
 	}
 	s.mended()
-	// An object takes a block of a disk however small it is. Counting that bounds how many a quiet outpost has between snapshots.
-	r.has, r.bytes = name.last, r.bytes+int64(max(size, 4<<10))
+	// A small object counts double, since it takes a whole block of a disk. A quiet outpost then gathers fewer between
+	// snapshots, and its manifests still cost no more than half of its log.
+	r.has, r.bytes = name.last, r.bytes+int64(max(size, min(2*size, 4<<10)))
 	s.rest(0)
 }
 
