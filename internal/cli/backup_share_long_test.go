@@ -5,6 +5,7 @@ package cli_test
 import (
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,6 +34,16 @@ func TestABackupToAShare(t *testing.T) {
 		}
 		o.run("backup verify "+refusal, 0, "is whole")
 	}
+
+	// A share that is not mounted is a plain folder, so --on refuses it, and names the file system that it is really on.
+	o.check(os.Mkdir(o.path("share"), 0o700))
+	refusal, err := o.command("backup create share/mars --on share --replica mars/1").CombinedOutput()
+	mount := regexp.MustCompile(`is mounted at (\S+), not at`).FindSubmatch(refusal)
+	if left, _ := os.ReadDir(o.path("share")); err == nil || mount == nil || len(left) > 0 {
+		t.Fatalf("it leaves %v beneath the share, with %v: %s", left, err, refusal)
+	}
+	o.run("backup create share/mars --replica mars/1 --on "+string(mount[1]), 0, "Backed mars up")
+	o.run("backup verify share/mars", 0, "is whole")
 
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 		to, out := "slow-"+signal.String(), new(strings.Builder)

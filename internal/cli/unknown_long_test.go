@@ -146,14 +146,22 @@ func TestUnknownDataOnALinkWaitsForAnUpgrade(t *testing.T) {
 
 // commitToLog adds a committed command to a stopped replica's log.
 func (o *operator) commitToLog(r lab.Replica, command []byte) {
+	o.appendRecord(r, func(record *raftlog.Record) {
+		record.State.Commit = record.Prev.Index + 1
+		record.Entries = []*pb.Entry{{Term: &record.Prev.Term, Index: &record.State.Commit, Data: command}}
+	})
+}
+
+// appendRecord adds a record to a stopped replica's log. It changes only what fill does.
+func (o *operator) appendRecord(r lab.Replica, fill func(*raftlog.Record)) {
 	log, err := raftlog.Open(raftlog.Config{
 		FS: vfs.Default, Dir: filepath.Join(r.DataDir(), "log"), Rand: rand.NewPCG(1, 1), Now: func() time.Duration { return 0 },
 		Background: loop.NewSim(1).NewProcess().NewLoop("log"), Failed: o.check, SegmentBytes: raftlog.DefaultSegmentBytes,
 	})
 	o.check(err)
-	last, state := log.Last(), log.State()
-	state.Commit = last.Index + 1
-	o.check(log.Append(&raftlog.Record{State: state, Prev: last, Entries: []*pb.Entry{{Term: &last.Term, Index: &state.Commit, Data: command}}}))
+	record := &raftlog.Record{State: log.State(), Prev: log.Last()}
+	fill(record)
+	o.check(log.Append(record))
 	o.check(log.Close())
 }
 
