@@ -64,3 +64,24 @@ That is one rule for the whole kind, so it also serves debits that a slow clock 
 
 A simpler whole fix than the one above: a credit that is truly lost lies beyond its own stream's tail, so that stream can host the cover after its tail. A first closing would make every tail in place
 and open no stream for payments, and a second would place all covers as if there were no tails. It is not built. The present ways must stay for as long as the previous release may take part in a closing.
+
+## Hosts by stamp and by date
+
+A model wrote this section, and built the fix. The wrong assumption was that stamps alone say which stream can host a cover.
+A stream can if it has a free stamp before the spending **and** its clock had not passed the spending. Only such a stream can have had the credit, so one always exists.
+
+- A shortfall that no tail's stream can host is in no tail. The closer covers it at once. That is the known issue's case, which now takes one closing.
+- Any other goes to the stream with the most stamps among those that can host it. Along one account's debits that choice only moves one way, so a rehearsal splits the account's shortfall where the host changes.
+- A stream with fewer stamps and no earlier clock than another is never chosen, and opens at once. The hosts then open one at a time, and the one with the most stamps is last.
+- A cover goes before the first entry of the tail that is dated later, so no entry of a tail is dated back.
+
+| Option | Verdict |
+|---|---|
+| Tails first, covers after | We found no flaw, and did not build it. An outpost would have to append to its stream and then begin another life without a restore, which touches keys, tokens and the choice among copies. It always takes two closings |
+| **Hosts by stamp and by date** | Chosen. Ballots, floors and vacant cuts are as they were. With the dates left out it is the previous release's rule, so one piece of code serves both. It takes a closing for each host, and so more than two only if three tails have three different leads, or stamps are short |
+
+The Spin model has neither dates nor tails, and the ballots that it checks are unchanged, so we did not extend it. `closing.TestCoversAreInTimeWhateverTheLeadsAndTails` runs the real closer and rehearsal
+on 1,000 random losses of four outposts. It requires that no balance is negative by stamp or by date, that no more is covered than was lost, and that tails keep their dates.
+`sim.TestTailsUnderDifferentLeadsOpenInTurn` has three closings in a row. The checker no longer excuses a negative balance by date after a tail was made in place.
+
+If no layout has room by dates, the closer still goes without them. That takes debits from before format 5, or over a million covers, and `late_credit` stays for those.

@@ -5,16 +5,12 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // checkBalancesByDate requires that no balance is negative after all the entries up to any date. That is promised for a network
-// that has always had format 5, unless a restore has made a last disk's tail in place, which may have to date a cover late.
+// that has always had format 5.
 func (lr *lossReview) checkBalancesByDate() {
-	inPlace := func(c closing.Closing) bool {
-		return slices.ContainsFunc(c.Cuts, func(cut closing.Cut) bool { return cut.InPlace })
-	}
-	if lr.checker.network.Format < 5 || slices.ContainsFunc(lr.checker.Closings, inPlace) {
+	if lr.checker.network.Format < 5 {
 		return
 	}
 	byDate := slices.SortedFunc(slices.Values(lr.history), func(a, b record) int { return cmp.Compare(a.accepted, b.accepted) })

@@ -141,6 +141,23 @@ func TestASpentCreditInATailIsMadeAgainAndNotCovered(t *testing.T) {
 	}
 }
 
+// The longer an outpost's lead, the earlier its stream ends. So each is a host, and they open one at a time.
+func TestTailsUnderDifferentLeadsOpenInTurn(t *testing.T) {
+	longtest.Only(t)
+	w, all := CalmWorld(t), []entry.Outpost{Near, Far, Third}
+	w.Must(w.command(Far, ledger.Control{Lead: new(2 * time.Minute)}))
+	w.Must(w.command(Near, ledger.Control{Lead: new(time.Minute)}))
+	w.payUnchecked(Far, w.fromFar(1))
+	w.pass(10 * time.Second)
+	s := w.payWages(all...)
+	s.spend(true)
+	s.lose(all...)
+	s.bringBack(all...)
+	s.requirePaidOnce()
+	closings := s.ledgerOf(s.Leader(Far)).Summary().Closings
+	s.Require(len(closings) == 3, "the closings are %+v", closings)
+}
+
 // Near's tail opens an account, which third pays, and then has the wage. Of all that, far holds only third's payment.
 func TestASpentCreditBehindTheOpeningOfAPaidAccountIsNotCovered(t *testing.T) {
 	w := CalmWorld(t)

@@ -107,19 +107,30 @@ func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 	if err := l.spendOnArrival(c, spendable, after); err != nil {
 		return nil, Wait{}, err
 	}
-	tails, short, err := l.rehearseForTails(c, history.Rehearsal{Counts: c.counts(), Spendable: spendable, ByDate: c.ByDate, OnArrival: c.OnArrival}, after)
-	if err != nil || short == nil && !relies && tails.count == 0 {
+	way, err := l.layOut(c, spendable, after)
+	if err == nil && way == nil {
+		if c.ByDate != 0 { // a late date is better than a credit that is both covered and made again
+			return nil, Wait{Reason: Unfunded}, nil
+		}
+		way, err = l.rehearse(c, tails{}, spendable)
+	}
+	if err != nil || way.short == nil && !relies && way.cuts == nil {
 		return nil, Wait{}, err
 	}
-	c.Spendable = spendable
+	return l.follow(c, way, after)
+}
+
+// follow writes a layout into a closing.
+func (l *Leader) follow(c *Closing, way *layout, after []entry.Stamp) (*Move, Wait, error) {
+	short := way.short
+	c.Spendable = way.spendable
 	if slices.ContainsFunc(short, func(s history.Shortfall) bool {
 		cut, lost := c.Cut(s.Account.Home())
 		return lost && (l.HeldAtPromise == nil || l.HeldAtPromise[cut.Stream] < cut.Count)
 	}) {
 		return &Move{Promise: l.outbid(l.self().Promised)}, Wait{}, nil
 	}
-	early, _ := splitAt(short, tails.after)
-	covers, ok := place(early, c.Cuts, after)
+	covers, ok := way.placeEarly(short, c.Cuts, after)
 	if !ok {
 		return nil, l.await(Unfunded, func(o entry.Outpost, _ *Peer) bool {
 			return slices.ContainsFunc(short, func(s history.Shortfall) bool { return s.Account.Home() == o })
@@ -128,31 +139,19 @@ func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 	for i, list := range covers {
 		if cut := &c.Cuts[i]; list != nil {
 			cut.Covers, cut.OpensAfter, cut.Floor = entry.Number(len(list)), list[0].Stamp-1, max(cut.Floor, list[len(list)-1].Stamp)
-		} else if tails.count > 0 && (cut.Remade != 0 || i == tails.first) {
+		} else if slices.Contains(way.cuts, i) {
 			cut.InPlace, cut.OpensAfter = true, after[i]
-			for o, stamp := range spendable { // only the grace for covers, and credit on arrival, can reach above the floor
+			for o, stamp := range c.Spendable { // only the grace for covers, and credit on arrival, can reach above the floor
 				if l.Peers[o].spentAhead() || c.OnArrival&(1<<o) != 0 {
 					cut.Floor = max(cut.Floor, stamp)
 				}
 			}
 		}
 	}
-	if tails.count > 1 { // it has to see the others first, so it is left waiting for the next closing
-		c.Cuts[tails.first].Opens = NewLife(l.Random()) | vacant
+	for _, i := range way.waiting() {
+		c.Cuts[i].Opens = NewLife(l.Random()) | vacant
 	}
 	return nil, Wait{}, nil
-}
-
-// splitAt parts the shortfalls that need money by a stamp from the others.
-func splitAt(short []history.Shortfall, stamp entry.Stamp) (early, late []history.Shortfall) {
-	for _, s := range short {
-		if s.By <= stamp {
-			early = append(early, s)
-		} else {
-			late = append(late, s)
-		}
-	}
-	return early, late
 }
 
 // learn gives the move that learns a decided closing, with the entries that it asks of this outpost.
@@ -165,17 +164,16 @@ func (l *Leader) learn(c *Closing) (*Move, Wait, error) {
 	for i, cut := range c.Cuts {
 		after[i] = cmp.Or(cut.OpensAfter, history.Endless)
 	}
-	tails := tailsOf(c, after, func(cut Cut) bool { return cut.InPlace })
-	r := history.Rehearsal{Counts: c.counts(), Home: l.Home, Spendable: c.Spendable, Split: tails.after, ByDate: c.ByDate, OnArrival: c.OnArrival}
+	tails := tailsOf(c, after, 0, func(cut Cut) bool { return cut.InPlace })
+	r := history.Rehearsal{Counts: c.counts(), Home: l.Home, Spendable: c.Spendable, Hosts: tails.hosts, ByDate: c.ByDate, OnArrival: c.OnArrival}
 	if c.Cuts[own].InPlace {
-		return l.openInPlace(c, c.Cuts[own], r, tails.count == 1)
+		return l.openInPlace(c, c.Cuts[own], r, slices.Index(tails.hosting, own))
 	}
 	short, err := l.Rehearse(r)
 	if err != nil {
 		return nil, Wait{}, err
 	}
-	early, _ := splitAt(short, tails.after)
-	covers, ok := place(early, c.Cuts, after)
+	covers, ok := tails.placeEarly(short, c.Cuts, after)
 	if !ok || entry.Number(len(covers[own])) != c.Cuts[own].Covers {
 		return l.disputed()
 	}

@@ -3,6 +3,7 @@ package closing
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
@@ -13,95 +14,130 @@ import (
 // and making it again would pay it twice. So wherever a spent credit may be missing, each tail is made again
 // in place: as its incarnation opens, and under the stamps that it had, as far as those are still free.
 //
-// The closer then counts only the covers that are needed before any tail begins. The rest are left to the
-// outpost whose tail can begin first, which has room for them all. It rehearses with its tail, and covers what
-// is still missing. If there are other tails it must see those first, so the closing opens a life that nobody
-// has in its place. That holds finality before its tail, and it is opened by the next closing.
+// A lost stream can host a cover just when it could have had the credit: it must have a free stamp before the spending, and
+// a clock that had not passed it. The closer counts only the covers that no stream with a tail can host. Each of the rest is
+// left to the stream with the most stamps among those that can. That host rehearses with its tail, and covers what is still missing.
 //
-// If the first tail's stream has too few stamps for those covers, or would date them after their spending, the lost stream with
-// the most stamps takes its part: it waits, tail or not. If none has enough, covers may lie order.RoomForCovers after the advices that
-// they stand for. From format 5 on no spending is that close to its credit, so the stream of the first lost credit then has room for all.
+// A host must first see every tail that could have one of its credits. Until then a closing opens a vacant life in its
+// place, which holds finality before its tail, and a later closing opens it.
+//
+// If a host has too few stamps, lost streams with no tail wait as hosts too. If none has enough, covers may lie order.RoomForCovers after
+// the advices that they stand for. From format 5 on no spending is that close to its credit, so the stream that lost a credit has room for it.
 
-// tails sums up the cuts that open with a tail.
+// tails is the cuts that open in place, by index.
 type tails struct {
-	count int
-	// first is the cut whose tail can begin first, above the stamp after. That is Endless if there is none.
-	first int
-	after entry.Stamp
+	cuts []int
+	// hosting lists those of them that are hosts, in the same order. Each has fewer stamps than the last, and an earlier clock.
+	hosting []int
+	hosts   history.Hosts
 }
 
-// tailsOf is given, by cut, the stamp that its first entries must lie above.
-func tailsOf(c *Closing, after []entry.Stamp, has func(Cut) bool) tails {
-	t := tails{after: history.Endless}
-	for i, cut := range c.Cuts {
-		if !has(cut) {
+// byRoom lists a closing's cuts, the one that can begin first at the start. after is by cut: the stamp that its first entries must lie above.
+func byRoom(c *Closing, after []entry.Stamp) (cuts []int) {
+	for i := range c.Cuts {
+		cuts = append(cuts, i)
+	}
+	slices.SortStableFunc(cuts, func(i, j int) int {
+		return cmp.Or(cmp.Compare(after[i], after[j]), cmp.Compare(c.Cuts[i].Dated, c.Cuts[j].Dated))
+	})
+	return cuts
+}
+
+// tailsOf takes the cuts that a test picks, and the roomiest so many. A closing that doesn't go by dates has one host at most.
+func tailsOf(c *Closing, after []entry.Stamp, roomiest int, picks func(Cut) bool) (t tails) {
+	for rank, i := range byRoom(c, after) {
+		if rank >= roomiest && !picks(c.Cuts[i]) {
 			continue
 		}
-		if t.count++; t.count == 1 || roomier(c, after, i, t.first) {
-			t.first, t.after = i, after[i]
+		host := history.Host{After: after[i]}
+		if t.cuts = append(t.cuts, i); c.ByDate != 0 {
+			host.Dated = c.Cuts[i].Dated
+		}
+		if t.hosts == nil || host.Dated < t.hosts[len(t.hosts)-1].Dated {
+			t.hosting, t.hosts = append(t.hosting, i), append(t.hosts, host)
 		}
 	}
 	return t
 }
 
-// roomier reports whether cut i can begin before cut j: by stamp, or else by date.
-func roomier(c *Closing, after []entry.Stamp, i, j int) bool {
-	return cmp.Or(cmp.Compare(after[i], after[j]), cmp.Compare(c.Cuts[i].Dated, c.Cuts[j].Dated)) < 0
+// waiting lists the hosts that have yet to see another tail. No other host's tail can have a credit of the last host.
+func (t tails) waiting() []int {
+	if len(t.cuts) > len(t.hosting) {
+		return t.hosting
+	}
+	return t.hosting[:max(len(t.hosting)-1, 0)]
+}
+
+// share gives the shortfalls of a host, or for -1 those that the closer counts.
+func (t tails) share(host int, short []history.Shortfall) []history.Shortfall {
+	return slices.DeleteFunc(slices.Clone(short), func(s history.Shortfall) bool { return t.hosts.Of(&s) != host })
+}
+
+// placeEarly places the covers that the closer counts, in the streams that don't open in place.
+func (t tails) placeEarly(short []history.Shortfall, cuts []Cut, after []entry.Stamp) ([][]entry.Entry, bool) {
+	after = slices.Clone(after)
+	for _, i := range t.cuts {
+		after[i] = history.Endless
+	}
+	return place(t.share(-1, short), cuts, after)
+}
+
+// fit reports whether every cover has room, even if the tails bring nothing, and whether each can be dated in time.
+func (t tails) fit(short []history.Shortfall, cuts []Cut, after []entry.Stamp) (room, inTime bool) {
+	for i, host := range t.hosts {
+		if _, ok := place(t.share(i, short), []Cut{{}}, []entry.Stamp{host.After}); !ok {
+			return false, false
+		}
+	}
+	spent := map[entry.Account]entry.Time{}
+	for _, s := range t.share(-1, short) {
+		spent[s.Account] = s.Spent
+	}
+	covers, room := t.placeEarly(short, cuts, after)
+	for i, list := range covers {
+		if slices.ContainsFunc(list, func(e entry.Entry) bool { return spent[e.To] < cuts[i].Dated }) {
+			return true, false
+		}
+	}
+	return room, room
 }
 
 // layout is a way to make a closing's tails, and the shortfalls without them.
 type layout struct {
-	tails     tails
+	tails
 	short     []history.Shortfall
 	spendable []entry.Stamp
 }
 
-// rehearseForTails gives the tails that are to be made in place, and the shortfalls without them. They are needed if one may have a credit
-// that was spent: by a kept entry, or by another tail on an advice. A credit that another tail spent as final is on that tail's disk, and so is kept.
-// It raises r.Spendable if it grants the grace.
-func (l *Leader) rehearseForTails(c *Closing, r history.Rehearsal, after []entry.Stamp) (tails, []history.Shortfall, error) {
-	none, roomiest := tails{after: history.Endless}, c.Cuts[tailsOf(c, after, func(Cut) bool { return true }).first].Stream
-	remakes := func(cut Cut) bool { return cut.Remade != 0 }
-	orRoomiest := func(cut Cut) bool { return remakes(cut) || cut.Stream == roomiest }
-	var chosen *layout
-	for _, way := range []struct {
-		has       func(Cut) bool
-		spendable []entry.Stamp
-	}{
-		{remakes, r.Spendable},
-		{orRoomiest, r.Spendable},
-		{remakes, l.withGrace(r.Spendable)},
-		{orRoomiest, l.withGrace(r.Spendable)},
-	} {
-		t := tailsOf(c, after, way.has)
-		short, err := l.Rehearse(history.Rehearsal{Counts: r.Counts, Spendable: way.spendable, Split: t.after, ByDate: r.ByDate, OnArrival: r.OnArrival})
-		early, late := splitAt(short, t.after)
-		advised := t.count > 1 && slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 && l.Peers[cut.Stream].Tail.Advised > t.after })
-		if err != nil {
-			return none, nil, err
-		} else if late == nil && !advised {
-			t = none
-		}
-		_, earlyFit := place(early, c.Cuts, after)
-		_, lateFit := place(late, []Cut{{}}, []entry.Stamp{t.after}) // even if the tails bring nothing
-		if !earlyFit || !lateFit {
-			continue
-		}
-		inTime := !slices.ContainsFunc(late, func(s history.Shortfall) bool { return s.Spent < c.Cuts[t.first].Dated })
-		if chosen == nil || inTime {
-			chosen = &layout{t, short, way.spendable}
-		}
-		if inTime {
-			break
+// layOut gives the plainest layout that dates every cover in time, or else the plainest with room for all, or else nil.
+func (l *Leader) layOut(c *Closing, spendable, after []entry.Stamp) (chosen *layout, _ error) {
+	for _, spendable := range [][]entry.Stamp{spendable, l.withGrace(spendable)} {
+		for roomiest := range len(c.Cuts) + 1 {
+			way, err := l.rehearse(c, tailsOf(c, after, roomiest, func(cut Cut) bool { return cut.Remade != 0 }), spendable)
+			if err != nil {
+				return nil, err
+			}
+			if room, inTime := way.fit(way.short, c.Cuts, after); inTime {
+				return way, nil
+			} else if room && chosen == nil {
+				chosen = way
+			}
 		}
 	}
-	if chosen != nil {
-		copy(r.Spendable, chosen.spendable)
-		return chosen.tails, chosen.short, nil
+	return chosen, nil
+}
+
+// rehearse keeps the tails only if one may have a credit that was spent: by a kept entry, or by another tail on an advice.
+// A credit that another tail spent as final is on that tail's disk, and so is kept.
+func (l *Leader) rehearse(c *Closing, t tails, spendable []entry.Stamp) (*layout, error) {
+	short, err := l.Rehearse(history.Rehearsal{Counts: c.counts(), Spendable: spendable, Hosts: t.hosts, ByDate: c.ByDate, OnArrival: c.OnArrival})
+	advised := len(t.cuts) > 1 && slices.ContainsFunc(c.Cuts, func(cut Cut) bool {
+		return cut.Remade != 0 && l.Peers[cut.Stream].Tail.Advised > t.hosts[0].After
+	})
+	if len(t.share(-1, short)) == len(short) && !advised {
+		t = tails{}
 	}
-	r.Split = none.after
-	short, err := l.Rehearse(r)
-	return none, short, err
+	return &layout{t, short, spendable}, err
 }
 
 // spentAhead reports whether p is a survivor that has spent on an advice which its frontier has not passed.
@@ -124,8 +160,8 @@ func (l *Leader) withGrace(spendable []entry.Stamp) []entry.Stamp {
 // only when a cover has taken the stamp of one of the tail's entries.
 const maxLayouts = 8
 
-// openInPlace gives the move that opens this outpost's incarnation with its tail. last says that no other tail is to come.
-func (l *Leader) openInPlace(c *Closing, cut Cut, r history.Rehearsal, last bool) (*Move, Wait, error) {
+// openInPlace gives the move that opens this outpost's incarnation with its tail. host is its place in r.Hosts, or -1.
+func (l *Leader) openInPlace(c *Closing, cut Cut, r history.Rehearsal, host int) (*Move, Wait, error) {
 	tail, err := l.TailAfter(c)
 	if err != nil {
 		return nil, Wait{}, err
@@ -140,9 +176,9 @@ func (l *Leader) openInPlace(c *Closing, cut Cut, r history.Rehearsal, last bool
 		if err != nil {
 			return nil, Wait{}, err
 		}
-		// The closer has counted those that come before any tail, and the next closing sees those that a later tail may fund.
+		// The closer has counted those that no host can take, unless the tail itself needs them.
 		short = slices.DeleteFunc(short, func(s history.Shortfall) bool {
-			return s.By <= r.Split && s.InTail == 0 || s.By > r.Split && !last
+			return r.Hosts.Of(&s) != host || host < 0 && s.InTail == 0
 		})
 		var ok bool
 		if covers, ok = cut.coverAround(tail, short); !ok {
@@ -161,9 +197,13 @@ func (cut Cut) coverAround(tail []entry.Entry, short []history.Shortfall) ([]ent
 	for _, s := range short {
 		if s.InTail != 0 {
 			needs[s.InTail-1] = &s
-		} else {
-			others = append(others, s)
+			continue
 		}
+		// Dates never fall within a stream, so a cover that came after a later entry would date that one back.
+		if later := sort.Search(len(tail), func(i int) bool { return tail[i].AcceptedAt > s.Spent }); later < len(tail) {
+			s.By = min(s.By, max(tail[later].Stamp-1, cut.OpensAfter+entry.Stamp(len(short))))
+		}
+		others = append(others, s)
 	}
 	placed, ok := place(others, []Cut{cut}, []entry.Stamp{cut.OpensAfter})
 	if !ok {

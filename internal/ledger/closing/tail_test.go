@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
 )
@@ -86,32 +85,21 @@ func TestEveryCoverFindsRoomBesideATail(t *testing.T) {
 	}
 }
 
-// lateTail has Mars and Ceres lost. Earth spent a credit at the time 40, and its lead stamped that at 1000. Mars has a tail, and
-// its clock was heard after the spending. Ceres's was not, and its stream ends at that count.
-func lateTail(t *testing.T, ceresLast entry.Number) (host Cut) {
-	l := promised(mars)
-	l.Peers[ceres].Recovering, l.Streams = true, counts{5, 5, ceresLast}
-	l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), By: 999, Spent: 40})
-	c := &Closing{Cuts: []Cut{{Stream: mars, Count: 5, Remade: 1, Dated: 45}, {Stream: ceres, Count: ceresLast, Dated: 30}}}
-	if move, wait, err := l.cover(c); move != nil || wait.Reason != 0 || err != nil {
-		t.Fatal(move, wait, err)
-	}
-	if c.Cuts[1].Opens&vacant != 0 {
-		return c.Cuts[1]
-	}
-	return c.Cuts[0]
-}
-
+// Mars and Ceres are lost. Earth spent a credit at the time 40, and its lead stamped that at 1000. Mars has a tail, and its
+// clock was heard after the spending. Ceres's was not. If it had a lead too, it has fewer stamps before the spending than Mars.
 func TestATailLeavesTheCoversToAStreamThatCanDateThemInTime(t *testing.T) {
-	if host := lateTail(t, 5); host.Stream != ceres {
-		t.Errorf("the covers are left to %+v", host)
+	for _, ceresLast := range []entry.Number{5, 9} {
+		l := promised(mars)
+		for _, p := range l.Peers {
+			p.Reads5 = true
+		}
+		l.Peers[ceres].Recovering, l.Streams = true, counts{5, 5, ceresLast}
+		l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), By: 999, Spent: 40})
+		c := &Closing{Cuts: []Cut{{Stream: mars, Count: 5, Remade: 1, Dated: 45}, {Stream: ceres, Count: ceresLast, Dated: 30}}}
+		if move, wait, err := l.cover(c); move != nil || wait.Reason != 0 || err != nil || c.Cuts[0].InPlace || c.Cuts[1].Covers != 1 {
+			t.Errorf("the cuts are %+v: %v, %v, %v", c.Cuts, move, wait, err)
+		}
 	}
-}
-
-// Ceres had a lead too, so its stream has fewer stamps before the spending than Mars's.
-func TestKnownIssueATailDatesACoverAfterItsSpendingIfLeadsDiffer(t *testing.T) {
-	host := lateTail(t, 9)
-	knowntest.ExpectFailure(t, host.Dated <= 40, "the covers are left to %+v", host)
 }
 
 func TestACoverInsideAnAtomicBatchBecomesPartOfIt(t *testing.T) {

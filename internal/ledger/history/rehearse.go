@@ -29,8 +29,8 @@ type Rehearsal struct {
 	// Spendable is by outpost: the highest stamp of a credit from elsewhere that its entries can have spent.
 	// A later credit makes up for nothing, since its home would count that money twice.
 	Spendable []entry.Stamp
-	// What an account needs by the stamp Split, what it needs later, and what the Tail needs are separate shortfalls.
-	Split entry.Stamp
+	// What an account needs of each host, what it needs of none, and what the Tail needs are separate shortfalls.
+	Hosts Hosts
 	// Unless ByDate is 0, a credit from elsewhere that is stamped after it counts only for debits that are dated no earlier.
 	ByDate entry.Stamp
 	// OnArrival has a bit for each outpost whose debits after ByDate count the earlier credits by their dates too.
@@ -102,7 +102,7 @@ func (p *play) apply(e *entry.Entry, stream entry.Outpost, inTail int) {
 	payer := p.accounts.At(e.From)
 	if payer.money -= e.Amount; payer.money < 0 && !e.From.None() {
 		s := Shortfall{Account: e.From, By: min(e.Stamp-1, p.Spendable[stream]), Spent: e.AcceptedAt, InTail: inTail}
-		if i := payer.short - 1; i < 0 || p.short[i].By <= p.Split && p.Split < s.By || p.short[i].InTail == 0 && inTail != 0 {
+		if i := payer.short - 1; i < 0 || p.Hosts.Of(&p.short[i]) != p.Hosts.Of(&s) || p.short[i].InTail == 0 && inTail != 0 {
 			p.short = append(p.short, s)
 			payer.short = len(p.short)
 		}

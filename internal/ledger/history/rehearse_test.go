@@ -43,7 +43,7 @@ func TestARehearsalByDateFindsJustWhatEachAccountLacks(t *testing.T) {
 			}
 		}
 
-		r := Rehearsal{Home: 1, Spendable: slices.Repeat([]entry.Stamp{Endless}, 3), Split: entry.Stamp(rapid.IntRange(0, 300).Draw(t, "split")), ByDate: 1}
+		r := Rehearsal{Home: 1, Spendable: slices.Repeat([]entry.Stamp{Endless}, 3), Hosts: Hosts{{After: entry.Stamp(rapid.IntRange(0, 300).Draw(t, "split"))}}, ByDate: 1}
 		held := rapid.IntRange(0, len(streams[r.Home])).Draw(t, "held")
 		streams[r.Home], r.Tail = streams[r.Home][:held], streams[r.Home][held:]
 		for _, stream := range streams {
