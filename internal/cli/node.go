@@ -46,15 +46,15 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 }
 
 func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stderr *logqueue.Queue) error {
-	memory := &replica.Memory{Limit: local.Network.Outposts[local.Home].Memory}
-	go memory.Govern(ctx)
+	governor := &replica.Governor{Limit: local.Network.Outposts[local.Home].Memory}
+	go governor.Govern(ctx)
 	go rpc.ExpectConnections(16 << 10)
 	node, err := replica.Open(local, version(), log)
 	if err != nil {
 		return err
 	}
-	if memory.Follow(node); memory.Lacks() > 0 {
-		log.Warn("the accounts need more memory than the network file allows; raise the outpost's memory", "lacking_mib", memory.Lacks()>>20+1)
+	if governor.Follow(node); governor.Lacks() > 0 {
+		log.Warn("the accounts need more memory than the network file allows; raise the outpost's memory", "lacking_mib", governor.Lacks()>>20+1)
 	}
 	node.Watch("stderr", stderr)
 	// Listening starts only once the replica is open, so that an early client is refused and tries another replica.
@@ -70,7 +70,7 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 	go func() {
 		served <- service.Serve(serving, service.Config{
 			Replica: local, Node: node, Log: log, Version: version(), Listener: listener, Moves: moves,
-			ExtraRoom: memory.ExtraRoom(), MemoryShort: memory.Short, MemoryOver: memory.Over,
+			Memory:  node.Memory(),
 			Console: console.New(local, switchboard(local), log),
 		})
 	}()

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger/advising"
@@ -104,6 +105,8 @@ type Options struct {
 	// TokenBytes is how much of the tokens' records is gathered in memory before it is written.
 	TokenBytes int
 	Dated      dating.Options
+	// Memory is the replica's budget, from which the ledger and its stores take their shares.
+	Memory *memory.Budget
 }
 
 // Ledger is one replica's copy of the state machine. It wires the packages together
@@ -147,6 +150,7 @@ type Ledger struct {
 	// delivered and standing belong to the apply loop.
 	delivered intake.Deliveries
 	standing  standing
+	shares    shares
 	// reached is the last step's stamp up to which all is final, or 0. It is only announced, and belongs to the apply loop.
 	reached  entry.Stamp
 	applying atomic.Uint64
@@ -167,6 +171,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		streams:  &streams.Held{Membership: m},
 		ingester: &intake.Ingester{Membership: m, Format: format},
 		upkeep:   upkeep{onError: c.OnError},
+		shares:   sharesOf(c.Options.Memory),
 		debts:    paying.Debts{Speed: cmp.Or(c.Speed, 1)},
 	}
 	l.streams.Spare, l.streams.Doubts = l.spare, doubts.Part.In(l.parts)
@@ -234,6 +239,7 @@ func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 func (l *Ledger) openStores(saved *savedState) (err error) {
 	c := &l.config
 	storeOptions, keyOptions := c.Options.Store, c.Options.Keys
+	storeOptions.Memory, keyOptions.Memory = c.Options.Memory, c.Options.Memory
 	storeOptions.Streams, storeOptions.Home, storeOptions.Parallel = l.Outposts, l.Home, c.Runtime.Parallel
 	keyOptions.Parallel, keyOptions.Seed = c.Runtime.Parallel, c.Runtime.Uint64()
 	l.accounts.Parallel = c.Runtime.Parallel
@@ -349,6 +355,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		err = l.applyStep(index, c.step, len(c.body))
 	case formats.DeliveryCommand:
 		l.delivered.Add(c.step, len(c.body))
+		l.shares.deliveries.Add(int64(len(c.body)))
 		l.work += len(c.body) / bytesPerWork
 	case formats.ControlCommand:
 		answer, err = l.applyControl(index, c.control)

@@ -93,6 +93,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	}
 	l.work += size / bytesPerWork
 	l.delivered.HandTo(next)
+	l.countStep(next)
 	l.debts.ForgetPaid(l.order.Reading)
 	l.foldTranscript()
 	l.snapshotIfDue(index, next)

@@ -8,9 +8,6 @@ import (
 	"meridian.example/meridian/internal/ledger/formats"
 )
 
-// maxUnsealed bounds the bytes of full blocks that wait in memory to be written.
-const maxUnsealed = 16 << 20
-
 // worthWaking is the size in bytes from which a command of batches wakes the background
 // tasks. Waking costs time, and smaller commands seldom fill a block.
 const worthWaking = 32 << 10
@@ -125,7 +122,8 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 		}
 	}
 	if err := l.upkeep.streams.catchUp(func() bool {
-		return l.streams.Store.UnsealedBytes() > l.config.Options.Store.MemoryShort.Cut(maxUnsealed)
+		l.shares.unsealed.Hold(int64(l.streams.Store.UnsealedBytes()))
+		return l.shares.unsealed.Over()
 	}); err != nil {
 		return err
 	}

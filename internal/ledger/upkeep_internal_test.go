@@ -11,19 +11,19 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/storage/block"
-	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 func TestFewerBlocksWaitToBeSealedWhileMemoryIsShort(t *testing.T) {
 	process, now := loop.NewSim(1).NewProcess(), entry.TimeOf(time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)) // no background task ever runs
-	short := false
+	budget, least := memory.New(0), int(memory.Unsealed.Least)
 	l, err := Open(Config{
 		FS: vfs.NewMem(), Dir: "/", Names: []string{"earth", "mars"}, Genesis: now,
 		Openings: network.Listed([]network.Opening{{Account: payer, Name: "A", Balance: 1 << 30}, {Account: payee, Name: "B"}}),
 		Loops:    NewLoops(process), Runtime: process, Log: slog.New(slog.DiscardHandler), OnReady: func() {},
-		Options: Options{Store: streamstore.Options{MemoryShort: func() bool { return short }}},
+		Options: Options{Memory: budget},
 	}, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -44,13 +44,13 @@ func TestFewerBlocksWaitToBeSealedWhileMemoryIsShort(t *testing.T) {
 		}
 		return l.streams.Store.UnsealedBytes()
 	}
-	for unsealed := 0; unsealed <= maxUnsealed/4; {
+	for unsealed := 0; unsealed <= least; {
 		if unsealed = pay(block.Size); index > 20 {
 			t.Fatalf("with memory to spare, only %d bytes wait", unsealed)
 		}
 	}
-	short = true
-	if unsealed := pay(1); unsealed > maxUnsealed/4 {
+	budget.Resize(0)
+	if unsealed := pay(1); unsealed > least {
 		t.Errorf("%d bytes wait while memory is short", unsealed)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAPieceIsForwardedEverLessOften(t *testing.T) {
-	b := newInbox(1, 1<<20)
+	b := newInbox(1, 1<<20, nil)
 	b.addPiece(heardPiece{Piece: fakePiece(0, 1, 10), lane: frame.Backlog}, nil, false)
 	forwards := 0
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
@@ -49,7 +49,7 @@ func TestAForwardedPieceIsTakenOnlyUnderTheLeadersIncarnations(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, network.Scaled(2, 1), 1, 1, Options{})
 			w.rate = 0
-			o, follower := w.outposts[earth1], newInbox(2, 1<<20)
+			o, follower := w.outposts[earth1], newInbox(2, 1<<20, nil)
 			o.holdings.Incarnations = test.leader
 			w.run(time.Minute)
 			follower.followIncarnations(&Holdings{Incarnations: test.follower})

@@ -30,7 +30,7 @@ const (
 type inbox struct {
 	mu           sync.Mutex
 	limit        int
-	short        memory.Short
+	share        *memory.Share
 	bytes        int
 	pieces       []heardPiece // in the order heard
 	watermarks   []offer[StreamWatermark]
@@ -56,11 +56,11 @@ type offer[T any] struct {
 	taken bool
 }
 
-func newInbox(outposts, limit int) *inbox {
+func newInbox(outposts, limit int, budget *memory.Budget) *inbox {
 	return &inbox{
 		limit: limit, watermarks: make([]offer[StreamWatermark], 2*outposts), statuses: make([]offer[PeerStatus], outposts),
 		relayed: make([]offer[StreamWatermark], outposts), outranked: make([]offer[PeerStatus], outposts),
-		sampled: make([]time.Duration, outposts),
+		sampled: make([]time.Duration, outposts), share: budget.Share(memory.Inbox),
 	}
 }
 
@@ -76,10 +76,7 @@ func (b *inbox) addPiece(p heardPiece, by labels, leading bool) (dropped int) {
 		return 0
 	}
 	b.pieces = append(b.pieces, p)
-	limit := b.limit
-	if b.short.Now() {
-		limit /= 2 // which still holds what hasRoom lets in, the largest group and a Take
-	}
+	limit := int(b.share.Fit(int64(min(b.bytes+p.weight(), b.limit))))
 	for b.bytes += p.weight(); b.bytes > limit && len(b.pieces) > 1; {
 		i := 0 // on a follower that lags, the oldest are those that the leader has committed
 		if leading {
@@ -281,6 +278,7 @@ func (b *inbox) sweep(held []spans.Set, overdue time.Duration) {
 		}
 		return false
 	})
+	b.share.Hold(int64(b.bytes))
 	for i := range b.pieces {
 		p := &b.pieces[i]
 		p.taken = p.taken && p.takenAt >= overdue

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
@@ -18,8 +19,8 @@ import (
 
 const (
 	// Shards wait in memory until the next tick or until there are flushBytes of them, unless their group is small. Beyond
-	// maxArrivalBytes the disk has fallen behind, and they are dropped.
-	flushBytes, maxArrivalBytes = 1 << 20, 24 << 20
+	// their share of memory the disk has fallen behind, and they are dropped.
+	flushBytes = 1 << 20
 	// firstChunkBytes holds the largest datagram.
 	firstChunkBytes = 64 << 10
 	// Kept shards take at most maxKeptBytes of the disk, which holds a whole conjunction twice over. On
@@ -35,6 +36,7 @@ type keeper struct {
 	working atomic.Bool // it has groups, or has not yet looked for any
 	handing atomic.Bool // a group is on its way to the inbox
 	view    atomic.Pointer[keeperView]
+	waiting *memory.Share // the shards that have yet to reach the store
 
 	mu       sync.Mutex
 	arrivals arrivals
@@ -78,7 +80,7 @@ func (a *arrivals) emptied() arrivals {
 }
 
 func (l *Links) newKeeper() *keeper {
-	k := &keeper{Links: l, uncounted: -maxAge}
+	k := &keeper{Links: l, uncounted: -maxAge, waiting: l.Options.Memory.Share(memory.Shards)}
 	k.wake = loop.Trigger(l.Runtime.NewLoop("link-keep"), k.work)
 	k.working.Store(true)
 	return k
@@ -89,7 +91,7 @@ func (k *keeper) add(shard frame.Shard, now time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	a := &k.arrivals
-	if a.bytes > k.Options.MemoryShort.Cut(maxArrivalBytes) {
+	if !k.waiting.Take(int64(len(shard.Bytes))) {
 		k.refused.overflow.Add(1)
 		k.warn("dropping shards, since the disk has fallen behind")
 		return
@@ -116,7 +118,7 @@ func (k *keeper) work() {
 		return
 	}
 	if k.store == nil {
-		k.store = kept.Open(k.FS, k.Dir, now)
+		k.store = kept.Open(k.FS, k.Dir, k.Options.Memory, now)
 	}
 	useless := func(c group.Cell) bool {
 		return int(c.Stream) >= len(view.held) || view.held[c.Stream].Covers(c.Entries())
@@ -146,6 +148,7 @@ func (k *keeper) work() {
 	}
 	k.spare = a.emptied()
 	k.flush(now)
+	k.waiting.Add(-int64(a.bytes))
 	if !k.handing.Load() && k.inbox.hasRoom() {
 		k.handOn(view, now)
 	}

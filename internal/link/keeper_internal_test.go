@@ -16,6 +16,7 @@ func TestShardsThatWaitForTheDiskTakeLittleMoreThanTheirSize(t *testing.T) {
 		runtime.ReadMemStats(&m)
 		return int(m.HeapAlloc)
 	}
+	const maxArrivalBytes = 24 << 20
 	before := live()
 	var a arrivals
 	for a.bytes < maxArrivalBytes {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
@@ -68,7 +69,8 @@ type Links struct {
 	keeper            *keeper
 	groupBuffer       []byte // the build loop owns it
 	stopped           atomic.Bool
-	unpacking         atomic.Int64 // the bytes of complete stripes, over all links
+	unpacking         *memory.Share // the bytes of complete stripes, over all links
+	surveying         *memory.Share // those of groupBuffer
 	waitingForwards   atomic.Int32
 	absences          absences
 	refused           refusals
@@ -113,10 +115,11 @@ func Start(c Config) *Links {
 	l := &Links{
 		Config: c, timing: newTiming(c.Network),
 		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"),
-		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
+		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes, c.Options.Memory),
+		unpacking: c.Options.Memory.Share(memory.Repairs), surveying: c.Options.Memory.Share(memory.Surveying),
 		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
-	l.inbox.short, l.absences.outposts = c.Options.MemoryShort, n
+	l.absences.outposts = n
 	l.started, l.keeper = l.now(), l.newKeeper()
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
 	for _, link := range c.Network.Links {

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/stripes"
@@ -263,7 +264,7 @@ func TestAFullInboxLosesNothingForGood(t *testing.T) {
 // Commits slow down while an outpost works off what it has parked.
 func TestSlowCommitsKeepUpWithTheLink(t *testing.T) {
 	const linkBytesPerCommit = 3 << 20 // 200 ms at 60x
-	b := newInbox(1, Options{}.withDefaults().InboxBytes)
+	b := newInbox(1, Options{}.withDefaults().InboxBytes, nil)
 	next := entry.Number(1)
 	for range 100 {
 		for heard := 0; heard < linkBytesPerCommit; next += 4096 {
@@ -277,9 +278,8 @@ func TestSlowCommitsKeepUpWithTheLink(t *testing.T) {
 }
 
 func TestTheInboxGivesMemoryBackWhileItIsShort(t *testing.T) {
-	const limit = 1 << 20
-	b, short, next := newInbox(1, limit), false, entry.Number(1)
-	b.short = func() bool { return short }
+	budget, limit := memory.New(0), int(memory.Inbox.Most)
+	b, next := newInbox(1, limit, budget), entry.Number(1)
 	add := func() (dropped int) {
 		next += 4096
 		return b.addPiece(heardPiece{Piece: fakePiece(0, next, next+4095), lane: frame.Backlog}, labels(nil), true)
@@ -287,13 +287,13 @@ func TestTheInboxGivesMemoryBackWhileItIsShort(t *testing.T) {
 	for full := false; !full; {
 		full = add() > 0
 	}
-	if short = true; b.bytes <= limit/2 || add() == 0 || b.bytes > limit/2 {
+	if budget.Resize(0); b.bytes <= limit/2 || add() == 0 || b.bytes > limit/2 {
 		t.Errorf("it holds %d bytes of %d", b.bytes, limit)
 	}
 }
 
 func TestLivePiecesAreTakenBeforeTheBacklog(t *testing.T) {
-	b := newInbox(2, 1<<20)
+	b := newInbox(2, 1<<20, nil)
 	old, live := fakePiece(0, 1, 4096), fakePiece(0, 9000, 9001)
 	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, labels(nil), true)
 	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, labels(nil), true)
@@ -424,7 +424,7 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 }
 
 func TestTheBacklogCanBeTakenApartFromTheRest(t *testing.T) {
-	b := newInbox(2, 1<<20)
+	b := newInbox(2, 1<<20, nil)
 	old, live := fakePiece(0, 1, 4096), fakePiece(0, 9000, 9001)
 	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, labels(nil), true)
 	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, labels(nil), true)

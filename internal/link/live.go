@@ -27,11 +27,10 @@ const (
 	// If more than maxBlocksPerTick are new, the live lane skips them and leaves them to the
 	// repair lane.
 	maxBlocksPerTick = 64
-	// maxLiveShards bounds a live stripe. maxLiveWait and maxLiveBytes bound the queue of pieces
+	// maxLiveShards bounds a live stripe. maxLiveWait and memory.Live bound the queue of pieces
 	// that wait for one.
 	maxLiveShards = 1024
 	maxLiveWait   = 20 * time.Second
-	maxLiveBytes  = 8 << 20
 	// While a backlog drains, live stripes are sent busyTicks apart. That delays live entries, but
 	// larger stripes need less parity, which shortens the catch-up (journal/lanes.md).
 	busyTicks = 20
@@ -215,7 +214,7 @@ func (s *liveLane) offerLive(p block.Piece) {
 	}
 	// An overflow drops the whole queue. That leaves a few long gaps, which are cheaper to report
 	// than many short ones.
-	if s.queuedBytes > maxLiveBytes || s.airtime(s.ShardsFor(s.queuedBytes)) > maxLiveWait {
+	if s.liveShare.Hold(int64(s.queuedBytes)); s.liveShare.Over() || s.airtime(s.ShardsFor(s.queuedBytes)) > maxLiveWait {
 		s.queue, s.queuedBytes = nil, 0
 	}
 	s.queue, s.queuedBytes = append(s.queue, p), s.queuedBytes+len(p.Data)
@@ -223,6 +222,7 @@ func (s *liveLane) offerLive(p block.Piece) {
 
 // flushLive sends the next live stripe, if one is due.
 func (s *liveLane) flushLive(now time.Duration) {
+	s.liveShare.Hold(int64(s.queuedBytes))
 	queued := s.ShardsFor(s.queuedBytes)
 	overfull := queued >= maxLiveShards || s.airtime(queued) > maxLiveWait/2
 	if s.sending != nil || now < s.nextFlush && !overfull {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/stripes"
@@ -27,8 +28,8 @@ func TestEveryQueueBeforeTheInboxShrinksWhileMemoryIsShort(t *testing.T) {
 		return a
 	}
 	// Each gives the MiB that it kept of 40.
-	for name, kept := range map[string]func(*Links, *receiver) int{
-		"stripes that lack shards": func(_ *Links, r *receiver) (n int) {
+	for part, kept := range map[*memory.Part]func(*Links, *receiver) int{
+		memory.Stripes: func(_ *Links, r *receiver) (n int) {
 			for stripe := range 40 {
 				r.assembler.Add(shard(stripe, 0), 0)
 			}
@@ -37,29 +38,31 @@ func TestEveryQueueBeforeTheInboxShrinksWhileMemoryIsShort(t *testing.T) {
 			}
 			return n
 		},
-		"stripes that wait for repair": func(l *Links, r *receiver) int {
+		memory.Repairs: func(l *Links, r *receiver) int {
 			for stripe := range 40 {
 				l.unpack(r, complete(r, stripe, 0))
 			}
-			return int(l.unpacking.Load() >> 20)
+			return int(l.unpacking.Held() >> 20)
 		},
-		"shards that wait for the disk": func(l *Links, _ *receiver) int {
-			k := &keeper{Links: l, wake: func() {}}
+		memory.Shards: func(l *Links, _ *receiver) int {
+			k := &keeper{Links: l, wake: func() {}, waiting: l.Options.Memory.Share(memory.Shards)}
 			for range 40 * stripeShards {
 				k.add(shard(0, 0), 0)
 			}
 			return k.arrivals.bytes >> 20
 		},
 	} {
-		with := func(short bool) int {
-			l := &Links{control: stuckLoop{}, Config: Config{
+		with := func(size int64) int {
+			budget := memory.New(0)
+			budget.Resize(size)
+			l := &Links{control: stuckLoop{}, unpacking: budget.Share(memory.Repairs), Config: Config{
 				Runtime: loop.NewReal(), Network: network.Scaled(2, 1), Log: slog.New(slog.DiscardHandler),
-				Options: Options{MemoryShort: func() bool { return short }},
+				Options: Options{Memory: budget},
 			}}
 			return kept(l, l.newReceiver(l.Network.Links[0], frame.Key{}))
 		}
-		if usual, short := with(false), with(true); usual < 24 || short != usual/4 {
-			t.Errorf("%s take %d MiB, and %d while memory is short", name, usual, short)
+		if usual, short := with(memory.ForParts), with(0); usual < 24 || short > usual/4 || short != int(part.Least>>20) {
+			t.Errorf("%s take %d MiB, and %d while memory is short", part.Name, usual, short)
 		}
 	}
 }

@@ -16,8 +16,8 @@ type Options struct {
 	GroupBlocks int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int
-	// MemoryShort, if set, reports whether the process is over its budget. The inbox then holds half as much, and the queues before it a quarter.
-	MemoryShort memory.Short
+	// Memory is the budget that the inbox and every queue take their shares from.
+	Memory *memory.Budget
 	// Intake is the bytes of a backlog that the far end is taken to add to its streams in a wall second.
 	// The default is for six cores (journal/catch-up.md).
 	Intake float64
@@ -25,7 +25,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	o.GroupBlocks = cmp.Or(o.GroupBlocks, 256)
-	o.InboxBytes = cmp.Or(o.InboxBytes, 32<<20)
+	o.InboxBytes = cmp.Or(o.InboxBytes, int(memory.Inbox.Most))
 	o.Intake = cmp.Or(o.Intake, 30e6)
 	return o
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
@@ -48,7 +49,7 @@ func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 		link: link, clock: l.Clock, keeper: l.keeper, absences: &l.absences, timing: l.timing, callers: len(l.Network.Outposts[link.From].Replicas), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
-	r.assembler.Short = l.Options.MemoryShort
+	r.assembler.Share = l.Options.Memory.Share(memory.Stripes)
 	r.followPace(link.Rate)
 	r.lightTime.Store(int64(link.Delay))
 	if opposite, ok := l.Network.Link(network.LinkID{From: link.To, To: link.From}); ok {
@@ -162,8 +163,8 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 
 // unpack rebuilds a stripe's lost datagrams from its parity, and decodes the payload.
 func (l *Links) unpack(r *receiver, a *stripes.Assembly) {
-	bytes, waiting := int64(a.Bytes()), &l.unpacking
-	if all := waiting.Add(bytes); all > bytes && all > int64(l.Options.MemoryShort.Cut(stripes.MaxBytes)) {
+	bytes, waiting := int64(a.Bytes()), l.unpacking
+	if all := waiting.Add(bytes); all > bytes && waiting.Over() {
 		waiting.Add(-bytes)
 		l.refused.overflow.Add(1)
 		l.warn("dropping a stripe, since repair has fallen behind", "from", l.Network.Name(r.link.From))

@@ -71,6 +71,8 @@ func (r *repairLane) land(now time.Duration) {
 
 // feed plans if that is due, and has the next run of shards made if the weave has room for it.
 func (r *repairLane) feed(now time.Duration) {
+	runBytes := int64(r.runShards() * r.backlog.shardSize)
+	r.weaveShare.Hold(r.paced.Runs.Load() * runBytes)
 	if r.prompt() && now >= r.nextPlan {
 		r.planDue, r.restTill, r.nextPlan = true, 0, now+r.timing.replan-r.timing.tick/2
 	}
@@ -81,7 +83,7 @@ func (r *repairLane) feed(now time.Duration) {
 		r.planDue, r.urgentDue = false, true
 		r.plan(now)
 	}
-	runs, weave := int(r.paced.Runs.Load()), r.weave()
+	runs, weave := int(r.paced.Runs.Load()), min(r.weave(), int(r.weaveShare.Limit()/runBytes))
 	if runs >= weave && !r.urgentDue {
 		return
 	}
@@ -136,6 +138,7 @@ func (r *repairLane) read(g *sentGroup, work func(group.Source) (then func(), _ 
 	r.job = job
 	r.building.Post(func() {
 		then, err := work(source)
+		r.surveying.Hold(int64(cap(r.groupBuffer)))
 		r.control.Post(func() {
 			if r.job != job {
 				return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
@@ -42,6 +43,8 @@ type channel struct {
 	contactsCopy contactsCopy
 	missedAt     atomic.Int64 // see Unanswered
 	nextBeacon   time.Duration
+	// These are the memory of the live lane's queue, and of the runs that the repair lane has made.
+	liveShare, weaveShare *memory.Share
 }
 
 func (l *Links) newSender(link network.Link, key frame.Key) *sender {
@@ -51,6 +54,7 @@ func (l *Links) newSender(link network.Link, key frame.Key) *sender {
 			s.part++
 		}
 	}
+	s.liveShare, s.weaveShare = l.Options.Memory.Share(memory.Live), l.Options.Memory.Share(memory.Weave)
 	s.belief.lit, s.paced = true, l.pacer.NewLink(key)
 	s.openLanes()
 	s.startAiming()
@@ -60,6 +64,8 @@ func (l *Links) newSender(link network.Link, key frame.Key) *sender {
 }
 
 func (s *sender) openLanes() {
+	s.liveShare.Hold(0)
+	s.weaveShare.Hold(0)
 	s.live = &liveLane{channel: s.channel}
 	s.repair = &repairLane{channel: s.channel, live: s.live, planDue: true}
 	s.repair.backlog = backlog{grid: group.Grid{Most: s.groupBlocksTo(s.link.To)}, shardSize: (s.link.DatagramBytes() - frame.GroupOverhead) &^ 1}

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
@@ -74,4 +75,6 @@ type Options struct {
 	Group     raftgroup.Options
 	Link      link.Options
 	Vault     vault.Options
+	// Memory is the budget that every part takes its share from.
+	Memory *memory.Budget
 }

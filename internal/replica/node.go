@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link/udp"
@@ -31,6 +32,7 @@ type Node struct {
 	host      *host
 	runtime   *loop.Real
 	transport *tcp.Transport
+	memory    *memory.Budget
 	// resources are closed in reverse order.
 	resources []io.Closer
 
@@ -44,6 +46,7 @@ type Node struct {
 // Open starts the replica that f describes.
 func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err error) {
 	n := &Node{runtime: loop.NewReal(), failure: make(chan error, 1), givingUp: newLatch()}
+	n.memory = memory.New(surplusOf(f.Network.Outposts[f.Home].Memory))
 	stopping := make(chan struct{})
 	n.stopVault = sync.OnceFunc(func() { close(stopping) })
 	defer func() {
@@ -70,7 +73,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if err != nil {
 		return nil, fmt.Errorf("listen for the outpost's other replicas: %w", err)
 	}
-	n.transport = tcp.New(tcp.Config{Slot: f.Slot, Listener: listener, Addresses: raftAddresses(f.Peers()), Credentials: f.TLS, Log: log})
+	n.transport = tcp.New(tcp.Config{Slot: f.Slot, Listener: listener, Addresses: raftAddresses(f.Peers()), Credentials: f.TLS, Memory: n.memory, Log: log})
 	n.resources = append(n.resources, n.transport)
 	n.SetFaults(*n.host.faults.Load())
 	socket, err := udp.Listen(f.Network, f.Home, f.Slot, log)
@@ -82,7 +85,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, LinkKeys: f.LinkKeys, AllUpgraded: f.AllUpgraded,
 		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, Addresses: socket.Addresses,
-		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt,
+		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, Options: Options{Memory: n.memory},
 	}, n.givingUp)
 	if err != nil {
 		return nil, err

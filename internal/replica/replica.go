@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/disk"
@@ -25,8 +24,6 @@ type Replica struct {
 	// givingUp is on while calls that wait for this replica should be sent to another.
 	givingUp *latch
 	monitor  *health.Monitor
-	// memoryShort is on while the process is over its budget of memory.
-	memoryShort atomic.Bool
 
 	group      groupRef
 	links      *link.Links

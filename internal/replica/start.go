@@ -22,7 +22,7 @@ func Start(c Config) (*Replica, error) { return start(c, newLatch()) }
 func start(c Config, givingUp *latch) (*Replica, error) {
 	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, DefaultLowDisk)
 	c.Options.Ledger.Keys.Reserve = reserveOf(c.Options.LowDisk)
-	c.Options.Ledger.Keys.FilterBytes = int((&Memory{Limit: c.Network.Outposts[c.Home].Memory}).FilterBytes())
+	c.shareMemory()
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, home: c.Home, slot: c.Slot}
 	// The stepper is filled in last, but the parts that it uses must be able to wake it.
@@ -81,7 +81,6 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		announced: r.announcer.summary, busy: r.proposer.busy, audit: auditor.audit, advise: backlogs.fill,
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
-	c.Options.Link.MemoryShort, c.Options.Ledger.Store.MemoryShort = r.memoryShort.Load, r.memoryShort.Load
 	r.links = link.Start(link.Config{
 		Runtime: r.monitor.Watching(health.Background), Network: c.Network, Home: c.Home, Slot: c.Slot, Keys: c.LinkKeys, Ledger: r.announcer, Clock: r.time.now,
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },

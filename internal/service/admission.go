@@ -142,18 +142,13 @@ func headerBytes(r *http.Request) int64 {
 	return int64(bytes)
 }
 
-var errTooManyWatches = rpc.Problemf(api.ReasonOverloaded, "too many are watching; call Check")
-
-// withoutToken gives a handler that needs no token a slot in a lane. A short answer is sent even with none, so no caller can take another's room.
+// withoutToken gives a handler that needs no token a slot. A short answer is sent even with none, so no caller can take another's room.
 // The connection counts as idle meanwhile, and so is closed if a new one needs its place.
-func (s *service) withoutToken(lane *gate.Lane, next http.Handler) http.Handler {
+func (s *service) withoutToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		call, slot := w.(exchange), new(gate.Slot)
-		if call.Then(slot.Release); slot.Take(lane, callBytes+headerBytes(r)) {
+		if call.Then(slot.Release); slot.Take(s.shares.room.tokenless, callBytes+headerBytes(r)) {
 			call.Cover()
-		} else if lane == s.shares.room.watches {
-			s.refuse(w, r, errTooManyWatches)
-			return
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -59,9 +59,8 @@ type caller struct {
 	bodyBytes int
 	// inLineFor is how long it has waited for room.
 	inLineFor time.Duration
-	// The sweep reads these: the slot that it is waiting for, and the sizes of slot and page if they can be made to give way.
-	awaited atomic.Pointer[wish]
-	long    [2]atomic.Int64
+	// long is how much of slot and page can be made to give way. The sweep reads it.
+	long atomic.Int64
 	// cost is work that has yet to be charged to a holder. Staff (gateways, auditors and
 	// operators) are charged only for waste.
 	cost  float64

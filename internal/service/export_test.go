@@ -18,7 +18,7 @@ func Charged(ctx context.Context) func() int64 { return callerOf(ctx).shares.roo
 
 func (r *room) used() (bytes int64) {
 	for _, lane := range r.lanes() {
-		bytes += lane.Used()
+		bytes += lane.Held()
 	}
 	return bytes
 }

@@ -9,7 +9,9 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -50,6 +52,28 @@ type healthService struct{ s *service }
 
 func (s *service) healthHandler() (path string, _ http.Handler) {
 	return grpchealth.NewHandler(&healthService{s}, connect.WithReadMaxBytes(maxHealthRequest), connect.WithCompression("gzip", nil, nil))
+}
+
+var errTooManyWatches = rpc.Problemf(api.ReasonOverloaded, "too many are watching; call Check")
+
+// watching is withoutToken for a watch, which keeps its slot for long. So it leaves a third of the lane, and ends if the budget wants its loan back.
+func (s *service) watching(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		call, slot, room := w.(exchange), new(gate.Slot), s.shares.room
+		if call.Then(slot.Release); !room.tokenless.Below(2.0/3) || !slot.Take(room.tokenless, callBytes+headerBytes(r)) {
+			s.refuse(w, r, errTooManyWatches)
+			return
+		}
+		call.Cover()
+		go func() {
+			for rpc.Pause(r.Context(), healthWatchEvery) {
+				if room.tokenless.Over() && room.budget.Spare() < 0 {
+					call.Cancel()
+				}
+			}
+		}()
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (h *healthService) Check(_ context.Context, in *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {

@@ -41,7 +41,7 @@ func (l *limits) owner(id token.ID) gate.Owner {
 }
 
 const (
-	// maxScans bounds the reads that may go to disk at length, which bounds their memory and leaves cores for payments.
+	// maxScans reads that may go to disk at length fit in their lane, which leaves cores for payments.
 	maxScans = 8
 	// scanBytes is the longest page as the ledger gives it, before it has a slot.
 	scanBytes = 7 << 20
@@ -61,7 +61,7 @@ var (
 func (r *room) staffLimits() *limits {
 	return &limits{
 		inProgress: [kinds]int64{
-			kindWrites: r.general.Size() * 3 / 4, kindReads: r.general.Size() / 2, kindPages: r.pages.Size() / 4, kindUrgent: 512 * gate.Small,
+			kindWrites: r.general.Most() * 3 / 4, kindReads: r.general.Most() / 2, kindPages: r.pages.Most() / 4, kindUrgent: 512 * gate.Small,
 		},
 		light: 16 * gate.Small, scans: maxScans - 2, inLine: 32, idleConnections: 2048, waiting: r.lobby.places * 2 / 3, resumed: 16, partRows: api.MaxBatch, partText: 512 << 10,
 	}

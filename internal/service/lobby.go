@@ -38,7 +38,7 @@ var errNoWaiting = &rpc.Problem{Reason: api.ReasonOverloaded, Message: "as many 
 // lobby has the reads that wait for news. It runs those that are woken, taking tokens in turn.
 type lobby struct {
 	places      int
-	short       memory.Short
+	share       *memory.Share
 	connections *gate.Connections
 
 	mu                           sync.Mutex
@@ -50,6 +50,10 @@ type lobby struct {
 	expires time.Time
 	// closed is why no read may wait any more.
 	closed *rpc.Problem
+}
+
+func newLobby(share *memory.Share, connections *gate.Connections) *lobby {
+	return &lobby{places: int(share.Most() / placeBytes), share: share, connections: connections, waiters: map[*waiter]struct{}{}, parties: map[token.ID]*party{}}
 }
 
 // party is one token's part of the lobby.
@@ -80,6 +84,7 @@ type waiter struct {
 	// The rest is guarded by the lobby's lock.
 	party        *party
 	places       int
+	bytes        int64
 	asleep, news bool
 	notBefore    time.Time
 	timer        *time.Timer
@@ -96,7 +101,8 @@ func (w *waiter) takePlaces(request int64) *rpc.Problem {
 	l := w.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	more := int(request-placeRequest+2*placeBytes-1)/placeBytes - w.places
+	bytes := placeBytes - placeRequest + request
+	more := int(bytes+placeBytes-1)/placeBytes - w.places
 	if more <= 0 || l.closed != nil {
 		return l.closed
 	}
@@ -105,15 +111,21 @@ func (w *waiter) takePlaces(request int64) *rpc.Problem {
 		p = &party{limits: w.limits}
 	}
 	if !w.connection.Waited() { // a newcomer must not take the place of one that is between two calls
-		room = l.short.Cut(l.places - l.places/32)
+		room = l.places - l.places/32
 	}
-	crowded := func() bool { return 2*l.taken >= l.short.Cut(l.places) || l.connections.Crowded() }
+	crowded := func() bool {
+		return 2*l.taken >= l.places || l.share.Limit() < l.share.Most() || l.connections.Crowded()
+	}
 	switch {
 	case p.places+more > w.limits.waiting:
 		return w.limits.overShare()
-	case l.taken+more > room, w.limits.public && p.places+more > fewPlaces && crowded(), w.party == nil && !w.connection.Wait():
+	case l.taken+more > room, w.limits.public && p.places+more > fewPlaces && crowded(), !l.share.Take(bytes - w.bytes):
+		return errNoWaiting
+	case w.party == nil && !w.connection.Wait():
+		l.share.Add(-bytes)
 		return errNoWaiting
 	}
+	w.bytes = bytes
 	l.parties[w.claims.ID], l.waiters[w], w.party = p, struct{}{}, p
 	l.expires = earlier(w.claims.Expires, l.expires)
 	l.taken, p.places, w.places = l.taken+more, p.places+more, w.places+more
@@ -227,6 +239,7 @@ func (w *waiter) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.waiters, w)
+	l.share.Add(-w.bytes)
 	if l.taken, w.party.places = l.taken-w.places, w.party.places-w.places; w.party.places == 0 {
 		delete(l.parties, w.claims.ID)
 	}
@@ -285,12 +298,15 @@ func (l *lobby) close(why *rpc.Problem) {
 	}
 }
 
-// shed ends a fiftieth of the reads, until the lobby is only an eighth full. They are let in while the
-// heap has room, and would otherwise keep it for ever. Tokens that have many lose theirs first.
+// shed ends a fiftieth of the reads if the lobby must give back a loan, which they would otherwise keep for ever.
+// Tokens that have many lose theirs first.
 func (l *lobby) shed() {
+	if !l.share.Over() {
+		return
+	}
 	var first, rest []*waiter
 	l.mu.Lock()
-	left := min(l.taken/50, l.taken-l.places/8)
+	left := l.taken / 50
 	for w := range l.waiters {
 		if w.party.places > fewPlaces {
 			first = append(first, w)

@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/watch"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/gate"
 )
 
@@ -39,7 +40,7 @@ func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
 }
 
 func TestFourGiBHaveRoomForAHundredThousandHoldersWithTLS(t *testing.T) {
-	ss := sharesOf(newRoom((&replica.Memory{Limit: 4 << 30}).ExtraRoom(), nil, 524_288, 3)) // the files that the systemd unit allows
+	ss := sharesOf(newRoom(memory.New(4<<30-network.LeastMemory), 524_288, 3)) // the files that the systemd unit allows
 	for id := range token.ID(100_000) {
 		if !waits(enterOn(ss, ss.connect(), id+1, token.Holder, classStream)) {
 			t.Fatalf("only %d have room", id)
@@ -73,6 +74,7 @@ func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 			t.Fatal("a read has no room")
 		}
 	}
+	ss.room.budget.Resize(0)
 	shed := func(sweeps int) {
 		ended := func(who *caller) bool {
 			if who.waiter.ended.Load() != nil {
@@ -88,7 +90,7 @@ func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 	if shed(1); len(gateways) != 2880 || len(holders) != 3000 {
 		t.Errorf("one sweep left %d of the gateway's, and %d of the holders'", len(gateways), len(holders))
 	}
-	if shed(300); len(gateways) > fewPlaces || len(gateways)+len(holders) != ss.room.lobby.places/8 {
+	if shed(300); len(gateways) > fewPlaces || len(holders) == 0 || ss.room.lobby.share.Held() > memory.Waiting.Least {
 		t.Errorf("in the end %d of the gateway's are left, and %d of the holders'", len(gateways), len(holders))
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -119,7 +120,13 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(held))
 	g.set("lane_use_ratio", laneHelp, float64(places)/float64(s.shares.room.lobby.places), "lane", "waiting")
 	for name, lane := range s.shares.room.lanes() {
-		g.set("lane_use_ratio", laneHelp, float64(lane.Used())/float64(lane.Size()), "lane", name)
+		g.set("lane_use_ratio", laneHelp, float64(lane.Held())/float64(lane.Limit()), "lane", name)
+	}
+	if budget := s.shares.room.budget; budget != nil {
+		g.set("memory_spare_bytes", "What no part holds of the replica's budget of memory.", float64(budget.Spare()))
+		for _, part := range memory.Parts {
+			g.set("memory_held_bytes", "What a part holds of the replica's budget of memory.", float64(budget.HeldBy(part)), "part", part.Name)
+		}
 	}
 	for _, kind := range replica.AlarmKinds {
 		raised := slices.ContainsFunc(here.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(kind) })

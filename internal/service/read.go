@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -91,10 +92,11 @@ func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, e
 				return none, err
 			}
 		}
-		if !acquire(ctx, s.scans) {
+		var slot gate.Slot
+		if !slot.Await(ctx, s.shares.room.scans, scanBytes) {
 			return none, ctx.Err()
 		}
-		defer func() { <-s.scans }()
+		defer slot.Release()
 		if problem := who.takePage(ctx, 0); problem != nil {
 			return none, problem
 		}

@@ -95,7 +95,7 @@ func (c *caller) roomToRefuse() bool {
 	room, bytes := c.shares.room, callBytes+c.headerBytes
 	if c.shrink(); c.slot.Bytes() == 0 {
 		c.own.used = &c.share.inProgress[kindRefusals]
-		inGeneral := room.general.Used() < room.general.Size()/2 && c.own.raise(gate.SlotFor(bytes), maxRefusals)
+		inGeneral := room.general.Below(0.5) && c.own.raise(gate.SlotFor(bytes), maxRefusals)
 		if (!inGeneral || !c.slot.Take(room.general, bytes)) && !c.slot.Take(room.tokenless, bytes) {
 			return false
 		}

@@ -1,11 +1,12 @@
 package service
 
 import (
+	"math"
+
 	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/memory"
-	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/gate"
 )
@@ -34,65 +35,39 @@ const (
 	urgentForwards = 24
 )
 
-// room is all that callers may take. Each lane is fixed, so no kind of call can crowd out another.
+// room is all that callers may take. Each lane has a share of its own, so no kind of call can crowd out another.
 type room struct {
+	budget      *memory.Budget
 	connections *gate.Connections
 	lobby       *lobby
-	// general takes any call, and pages any page.
-	general, pages *gate.Lane
-	// The other lanes are kept for the short calls of tokens that have little in progress, and for operators. stops is for Freeze and RevokeToken.
-	payments, reads, commands, stops *gate.Lane
-	// tokenless is for calls that need no token or are refused, and watches for those that watch the replica's health.
-	tokenless, watches *gate.Lane
-	// manyWaiting is what waiting reads and their connections may take while the heap still has room for the other lanes.
-	manyWaiting int64
+	// general takes any call, scans the reading of any page, and pages its sending.
+	general, scans, pages *gate.Lane
+	// These are kept for the short calls of tokens that have little in progress, and tokenless for calls that need no token or are refused.
+	payments, reads, commands, tokenless *gate.Lane
 	// sockets is how many connections there may be, and forwards how many calls may be on their way to the leader.
 	sockets, forwards int
 }
 
-// newRoom adds extra bytes to the least room. Most of those go to holders that wait, with their connections.
-// The default memory can't hold the large parts all full at once, so they give way while the heap is short: see tendLanes.
-//
-// It also divides a limit on open files. Callers get at least half, and connections to the other
-// replicas, each of which may have led lately, up to a quarter. The rest is the log's and the ledger's.
-func newRoom(extra int64, short memory.Short, files uint64, replicas int) *room {
+// newRoom takes the callers' shares of a budget, and divides a limit on open files. Callers get at least half of the files, and
+// connections to the other replicas, each of which may have led lately, up to a quarter. The rest is the log's and the ledger's.
+func newRoom(budget *memory.Budget, files uint64, replicas int) *room {
 	const ledgerFiles = 4096
-	reserve := func(size int64) *gate.Lane { return gate.NewLane(size, 0, 0) }
-	bytes, others := 176<<20+extra/64*42, max(ledgerFiles, files/8)+uint64(replicas-1)*(maxForwards+urgentForwards)
-	sockets := int(min(files-min(others, files/2), uint64(bytes/front.LeastBytes)))
-	connections := gate.NewConnections(bytes, sockets)
+	lane := func(p *memory.Part, places int64) *gate.Lane { return gate.NewLane(budget.Share(p), places) }
+	others := max(ledgerFiles, files/8) + uint64(replicas-1)*(maxForwards+urgentForwards)
+	sockets := int(min(files-min(others, files/2), uint64(budget.Share(memory.Connections).Most()/front.LeastBytes)))
+	connections := gate.NewConnections(budget, sockets)
 	return &room{
-		connections: connections,
-		lobby:       &lobby{places: 11_000 + int(extra/64*19/placeBytes), short: short, connections: connections, waiters: map[*waiter]struct{}{}, parties: map[token.ID]*party{}},
-		general:     gate.NewLane(128<<20+extra/32, largestCall, 64),
-		pages:       gate.NewLane(72<<20+extra/64, largestPage, maxScans/2), // a page that waits keeps its scan's place
-		payments:    reserve(12 << 20),                                      // a second of the peak, which waits out an election
-		reads:       reserve(8 << 20),
-		commands:    reserve(1 << 20),
-		stops:       reserve(1 << 20),
-		tokenless:   reserve(128 * gate.Small),
-		watches:     reserve(256 * gate.Small),
-		manyWaiting: 128<<20 + 2*extra,
-		sockets:     sockets,
-		forwards:    int(max(min(files/4/uint64(max(replicas-1, 1)), maxForwards), 1)),
+		budget: budget, connections: connections, lobby: newLobby(budget.Share(memory.Waiting), connections),
+		general: lane(memory.General, 64), scans: lane(memory.Scans, math.MaxInt64), pages: lane(memory.Pages, maxScans/2), // a page that waits keeps its scan's slot
+		payments: lane(memory.Payments, 0), reads: lane(memory.Reads, 0), commands: lane(memory.Commands, 0), tokenless: lane(memory.Tokenless, 0),
+		sockets: sockets, forwards: int(max(min(files/4/uint64(max(replicas-1, 1)), maxForwards), 1)),
 	}
 }
 
 func (r *room) lanes() map[string]*gate.Lane {
 	return map[string]*gate.Lane{
-		"general": r.general, "pages": r.pages, "payments": r.payments, "reads": r.reads,
-		"commands": r.commands, "stops": r.stops, "tokenless": r.tokenless, "watches": r.watches,
+		"general": r.general, "scans": r.scans, "pages": r.pages, "payments": r.payments, "reads": r.reads, "commands": r.commands, "tokenless": r.tokenless,
 	}
-}
-
-// CallersBound is the most memory that callers take, with so much as Config.ExtraRoom.
-func CallersBound(extra int64) int64 {
-	r := newRoom(extra, nil, 1<<30, 1)
-	bytes := r.connections.Size() + int64(r.lobby.places)*placeBytes
-	for _, lane := range r.lanes() {
-		bytes += lane.Size()
-	}
-	return bytes + front.Bound + maxScans*scanBytes + metricsCopies
 }
 
 // openFileLimit is that of this process, which Go has raised as far as it may. Tests replace it.

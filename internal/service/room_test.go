@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -65,8 +66,8 @@ func TestFeedsLeaveConnectionsForWrites(t *testing.T) {
 func TestAFullHeapEndsFeedsAndTakesPayments(t *testing.T) {
 	t.Parallel()
 	const feeds, spared = 1500, 1400
-	var full atomic.Bool
-	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real, Configure: func(c *service.Config) { c.MemoryShort, c.MemoryOver = full.Load, full.Load }})
+	budget := memory.New(0)
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real, Configure: func(c *service.Config) { c.Memory = budget }})
 	c, gateway := n.Client(0, 0, client.Config{}), n.Mint(token.Claims{Role: token.Gateway})
 	rig.Must(c.Pay(rig.Context(t), payment("first")))(t)
 	reasons := make(chan string, feeds)
@@ -84,7 +85,7 @@ func TestAFullHeapEndsFeedsAndTakesPayments(t *testing.T) {
 		}()
 	}
 	awaitHeld(t, n, feeds)
-	full.Store(true)
+	budget.Resize(0)
 	for range feeds - spared {
 		if text := <-reasons; !strings.Contains(text, api.ReasonOverloaded) {
 			t.Errorf("a feed ended with %q", text)

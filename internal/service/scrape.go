@@ -4,46 +4,56 @@ import (
 	"bytes"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 
-	"meridian.example/meridian/internal/service/front"
+	"meridian.example/meridian/internal/base/memory"
 )
 
-// renderEvery bounds the work that scrapes can cause, and the copies of the page that unread answers can keep.
+// renderEvery bounds the work that scrapes can cause.
 const renderEvery = 100 * time.Millisecond
 
-// metricsCopies is the memory of those copies. A page takes about 25 KiB with five outposts.
-const metricsCopies = int64(front.DownloadStall/renderEvery) * 32 << 10
-
-// metricsPage is the metrics as text. Scrapes that wait together share one.
+// metricsPage is the metrics as text. Scrapes that wait together share one copy, and so do all while unread copies fill their share.
 type metricsPage struct {
-	mu    sync.Mutex
-	text  []byte
-	begun time.Time
+	share  *memory.Share
+	mu     sync.Mutex
+	latest *metricsCopy
+	begun  time.Time
+}
+
+type metricsCopy struct {
+	text    []byte
+	readers atomic.Int64
 }
 
 // ServeHTTP gives metrics that were gathered after the request came. A slow reader holds up no other.
 func (m *metrics) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	text, err := m.gatheredAfter(time.Now())
+	page, err := m.gatheredAfter(time.Now())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
-	_, _ = w.Write(text) // a caller that has gone needs no answer
+	if page.readers.Add(1) == 1 {
+		m.page.share.Add(int64(len(page.text)))
+	}
+	_, _ = w.Write(page.text) // a caller that has gone needs no answer
+	if page.readers.Add(-1) == 0 {
+		m.page.share.Add(-int64(len(page.text)))
+	}
 }
 
-func (m *metrics) gatheredAfter(asked time.Time) ([]byte, error) {
+func (m *metrics) gatheredAfter(asked time.Time) (*metricsCopy, error) {
 	p := &m.page
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.text != nil && p.begun.After(asked) {
-		return p.text, nil
+	if p.latest != nil && (p.begun.After(asked) || p.share.Over()) {
+		return p.latest, nil
 	}
 	time.Sleep(renderEvery - time.Since(p.begun))
-	p.text, p.begun = nil, time.Now()
+	p.latest, p.begun = nil, time.Now()
 	families, err := m.registry.Gather()
 	if err != nil {
 		return nil, err
@@ -54,6 +64,6 @@ func (m *metrics) gatheredAfter(asked time.Time) ([]byte, error) {
 			return nil, err
 		}
 	}
-	p.text = bytes.Clone(text.Bytes())
-	return p.text, nil
+	p.latest = &metricsCopy{text: bytes.Clone(text.Bytes())}
+	return p.latest, nil
 }

@@ -86,10 +86,8 @@ type Config struct {
 	Console http.Handler
 	// Listener, if set, is used in place of listening at the replica's API address.
 	Listener net.Listener
-	// ExtraRoom is the memory that callers may take beyond CallersBound(0).
-	ExtraRoom int64
-	// MemoryShort, if set, narrows the large lanes while the process is over its budget. MemoryOver ends waiting reads while it is far over.
-	MemoryShort, MemoryOver memory.Short
+	// Memory is the replica's budget, from which callers take their shares.
+	Memory *memory.Budget
 	// Moves, if set, brings the network again whenever its addresses have changed.
 	Moves <-chan *network.Network
 }
@@ -123,7 +121,6 @@ type service struct {
 	shares    *shares
 	forwards  *forwards
 	uses      uses
-	scans     chan struct{} // a slot for each read that may go to disk at length
 	stopping  <-chan struct{}
 }
 
@@ -141,12 +138,12 @@ func Serve(ctx context.Context, config Config) error {
 			return fmt.Errorf("serving the API of %s: %w", r.Name(), err)
 		}
 	}
-	server := &front.Server{Handler: allowReplicaOrigins(s.routes(config.Console)), Connections: s.shares.room.connections, Log: s.log}
+	server := &front.Server{Handler: allowReplicaOrigins(s.routes(config.Console)), Connections: s.shares.room.connections, Memory: config.Memory, Log: s.log}
 	if !network.IsLoopback(r.Self().API) {
 		server.TLS = r.TLS.Server()
 		server.TLS.NextProtos = []string{"h2", "http/1.1"}
 	}
-	go s.sweep(ctx, config.MemoryOver)
+	go s.sweep(ctx)
 	go s.awaitCatchUp(ctx)
 	for slot := range r.Peers() {
 		if slot != r.Slot {
@@ -170,13 +167,12 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	room := newRoom(config.ExtraRoom, config.MemoryShort, files, len(r.Peers()))
+	room := newRoom(config.Memory, files, len(r.Peers()))
 	s := &service{
 		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: tokens,
 		errors:   connecthttp.NewErrorWriter(),
 		shares:   sharesOf(room),
 		forwards: newForwards(room.forwards),
-		scans:    make(chan struct{}, maxScans),
 		stopping: ctx.Done(),
 	}
 	if s.log == nil {
@@ -190,6 +186,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		go s.followMoves(ctx, config.Moves, r.TLS)
 	}
 	s.metrics = newMetrics(s, config.Version)
+	s.metrics.page.share = config.Memory.Share(memory.Scrapes)
 	return s, nil
 }
 
@@ -205,13 +202,12 @@ func (s *service) routes(console http.Handler) http.Handler {
 			return []connecthttp.Option{connecthttp.WithReadMaxBytes(rpc.MaxRequestBytes(spec.Procedure))}
 		}))
 
-	open := s.shares.room.tokenless
-	mux.Handle("GET /healthz", s.withoutToken(open, http.HandlerFunc(alive)))
-	mux.Handle("GET /readyz", s.withoutToken(open, http.HandlerFunc(s.ready)))
+	mux.Handle("GET /healthz", s.withoutToken(http.HandlerFunc(alive)))
+	mux.Handle("GET /readyz", s.withoutToken(http.HandlerFunc(s.ready)))
 	healthPath, health := s.healthHandler()
-	mux.Handle(healthPath, s.withoutToken(open, health))
-	mux.Handle(healthPath+"Watch", s.withoutToken(s.shares.room.watches, health))
-	mux.Handle("GET /metrics", s.withoutToken(open, s.metrics))
+	mux.Handle(healthPath, s.withoutToken(health))
+	mux.Handle(healthPath+"Watch", s.watching(health))
+	mux.Handle("GET /metrics", s.withoutToken(s.metrics))
 
 	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.withAdmission(pattern, operatorRead, h)) }
 	forOperators("/debug/pprof/", s.confirmingToken(pprof.Index))
@@ -220,7 +216,7 @@ func (s *service) routes(console http.Handler) http.Handler {
 	if console != nil {
 		forOperators(ConsoleOperatorPath, console)
 		mux.Handle(ConsoleSignedInPath, s.withAdmission(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
-		mux.Handle("/", s.withoutToken(open, console))
+		mux.Handle("/", s.withoutToken(console))
 	}
 	return mux
 }

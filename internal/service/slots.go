@@ -112,16 +112,15 @@ func (c *caller) takeShort(bytes int64) *rpc.Problem {
 	}
 	light := c.own.used.Load() <= limits.light
 	reserve := room.reads
-	switch {
-	case c.privileged() && c.stops:
-		reserve = room.stops
-	case c.privileged(), c.class == classUrgent && room.commands.Used() < room.commands.Size()/2:
-		reserve = room.commands
-	case kind == kindWrites:
+	if kind == kindWrites {
 		reserve = room.payments
 	}
+	// Any token's Locate leaves room for an operator's commands, and those for Freeze and RevokeToken.
+	if c.class == classUrgent && (room.commands.Below(0.25) || c.privileged() && (c.stops || room.commands.Below(0.5))) {
+		reserve = room.commands
+	}
 	// A short call is never made to give way, so holders, who are many, leave half of the general lane.
-	welcome := !limits.public || room.general.Used() < room.general.Size()/2
+	welcome := !limits.public || room.general.Below(0.5)
 	if light && c.slot.Take(reserve, bytes) || welcome && c.slot.Take(room.general, bytes) {
 		return nil
 	}
@@ -136,7 +135,7 @@ func (c *caller) takePage(ctx context.Context, bytes int64) *rpc.Problem {
 	switch {
 	case !c.ownPage.raise(max(bytes, 1), limits.inProgress[kindPages]):
 		return limits.overShare()
-	case bytes == 0, c.ownPage.used.Load() <= lightPage && room.reads.Used() < room.reads.Size()/2 && c.page.Take(room.reads, bytes):
+	case bytes == 0, c.ownPage.used.Load() <= lightPage && room.reads.Below(0.5) && c.page.Take(room.reads, bytes):
 		return nil
 	}
 	return c.await(ctx, &c.page, room.pages, min(bytes, largestPage), 0)
@@ -148,18 +147,17 @@ func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, by
 	if slot.Take(lane, bytes) {
 		return nil
 	}
-	bytes = min(max(bytes, atOnce), largestCall)
-	if bytes = gate.SlotFor(bytes); !c.slow() {
-		lane.Want(bytes)
+	if atOnce = gate.SlotFor(max(bytes, min(atOnce, largestCall, lane.Limit()-gate.Large))); !c.slow() { // two slow calls would displace each other for ever
+		lane.Want(atOnce)
 	}
 	defer c.share.inLine.Add(-1)
 	if c.share.inLine.Add(1) > c.share.limits.inLine {
 		return errOverloaded
 	}
 	start := time.Now()
-	c.awaited.Store(&wish{lane, bytes})
-	defer c.awaited.Store(nil)
-	granted := slot.Await(ctx, lane, bytes, c.mayHold(maxLineWait-c.inLineFor))
+	ctx, cancel := context.WithTimeout(ctx, c.mayHold(maxLineWait-c.inLineFor))
+	defer cancel()
+	granted := slot.Await(ctx, lane, atOnce) || atOnce > lane.Limit() && slot.Await(ctx, lane, bytes) // the lane may have shrunk meanwhile
 	if c.inLineFor += time.Since(start); !granted {
 		return errOverloaded
 	}

@@ -19,7 +19,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func newShares() *shares { return sharesOf(newRoom(0, nil, 1<<20, 3)) }
+func newShares() *shares { return sharesOf(newRoom(memory.New(0), 1<<20, 3)) }
 
 // inFakeTime runs f on a clock that needs no waiting for.
 func inFakeTime(t *testing.T, f func(*testing.T)) {
@@ -101,12 +101,11 @@ func enterOn(ss *shares, on *gate.Connection, id token.ID, role token.Role, kind
 	return who
 }
 
-// sweeping tends the lanes until the test ends.
-func sweeping(t *testing.T, ss *shares, short memory.Short) {
-	ss.room.lobby.short = short
+// sweeping has slow calls give way until the test ends.
+func sweeping(t *testing.T, ss *shares) {
 	go func() {
 		for rpc.Pause(t.Context(), sweepEvery) {
-			ss.tendLanes()
+			ss.giveWay()
 		}
 	}()
 }
@@ -143,6 +142,11 @@ func takes(bytes int64) func(*caller) bool {
 func waits(who *caller) bool { return who.mayWait() == nil }
 
 func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
+	t.Run("other callers", func(t *testing.T) { wantRoomBesideACrowd(t, memory.ForParts) })
+	t.Run("and all other parts", func(t *testing.T) { wantRoomBesideACrowd(t, 0) })
+}
+
+func wantRoomBesideACrowd(t *testing.T, budget int64) {
 	inFakeTime(t, func(t *testing.T) {
 		const peak, paymentBytes = 400, 1 << 10 // the payments that wait out an election of a second
 		c := &crowd{shares: newShares()}
@@ -151,6 +155,7 @@ func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 		}
 		c.fill(token.Gateway, classPayment, takes(1000*rowBytes))
 		c.fill(token.Holder, classRead, func(who *caller) bool { return takes(0)(who) && who.takePage(gone, lightPage) == nil })
+		c.room.budget.Resize(budget)
 		if paying := c.fill(token.Holder, classPayment, takes(paymentBytes)); paying < peak {
 			t.Errorf("only %d payments have room", paying)
 		}
@@ -170,7 +175,7 @@ func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 func TestGatewaysBurstsGetThroughBesideAFullHouse(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		ss := newShares()
-		sweeping(t, ss, nil)
+		sweeping(t, ss)
 		(&crowd{ss, 6}).fill(token.Holder, classStream, waits)
 		time.Sleep(time.Second)
 		var calls sync.WaitGroup
@@ -244,7 +249,9 @@ func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 		for _, short := range []bool{false, true} {
 			inFakeTime(t, func(t *testing.T) {
 				ss := newShares()
-				sweeping(t, ss, func() bool { return short })
+				if sweeping(t, ss); short {
+					ss.room.budget.Resize(int64(memory.Caller) + largestCall + 41*secureBytes) // that call, and every caller's connection
+				}
 				others, stop := context.WithCancel(t.Context())
 				var busy sync.WaitGroup
 				for id := range token.ID(40) {
@@ -255,7 +262,7 @@ func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 					})
 				}
 				time.Sleep(time.Second)
-				if used := ss.room.general.Used(); short && used > ss.room.general.Size()*5/8 {
+				if used := ss.room.general.Held(); short && used > ss.room.general.Most()*5/8 {
 					t.Errorf("calls have %d MiB while memory is short", used>>20)
 				}
 				for try := range 5 {
@@ -276,7 +283,7 @@ func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 func TestSlowReadersGiveWayOnlyToCallsThatLackRoom(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		ss := newShares()
-		sweeping(t, ss, nil)
+		sweeping(t, ss)
 		slow := enterAs(ss, 1, token.Holder)
 		if !takes(bodyCopies * api.MaxBatchBytes)(slow) {
 			t.Fatal("the largest call has no room")
@@ -301,7 +308,7 @@ func TestSlowReadersGiveWayOnlyToCallsThatLackRoom(t *testing.T) {
 func TestSlowUploadsDoNotDisplaceEachOther(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		ss := newShares()
-		sweeping(t, ss, nil)
+		sweeping(t, ss)
 		minute, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var senders sync.WaitGroup

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
@@ -126,8 +127,9 @@ func (c *caller) awaitRoomToExplain(ctx context.Context, parts []ledger.Receipt)
 			}
 		}
 	}
-	for bytes > gate.Small && c.takePage(ctx, bytes) != nil {
-		if c.releasePage(); !rpc.Pause(ctx, sweepEvery) || c.ended.Load() != nil {
+	// The wait has an end, since such batches may between them keep all the memory that their answers need.
+	for end := time.Now().Add(api.MaxWait); bytes > gate.Small && c.takePage(ctx, bytes) != nil; {
+		if c.releasePage(); !rpc.Pause(ctx, sweepEvery) || c.ended.Load() != nil || time.Now().After(end) {
 			return partlySettled{"there was no room for its answer"}
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
@@ -37,15 +36,15 @@ var (
 	errStalled = rateLimited(busyRetry, front.ErrStalled.Error())
 )
 
-// sweep ends the calls of tokens that have ended, tends the lanes, and forgets the shares that are not in use, until ctx ends.
-func (s *service) sweep(ctx context.Context, over memory.Short) {
+// sweep ends the calls of tokens that have ended, gives back memory that others need, and forgets the shares that are not in use, until ctx ends.
+func (s *service) sweep(ctx context.Context) {
 	ss, lobby := s.shares, s.shares.room.lobby
 	defer lobby.close(errStopping)
 	var controlled atomic.Bool
 	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
 	controls.Wake()
 	for rpc.Pause(ctx, sweepEvery) {
-		if ss.tendLanes(); over.Now() {
+		if ss.giveWay(); ss.room.budget.Spare() < 0 {
 			lobby.shed()
 		}
 		closed, wall := ss.room.connections.Trim(), s.node.TokenTime()

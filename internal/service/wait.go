@@ -86,7 +86,8 @@ func (c *caller) asWaiter() *waiter {
 
 // mayWait finds the call a place in the lobby, which it keeps until it ends.
 func (c *caller) mayWait() *rpc.Problem {
-	return c.asWaiter().takePlaces(c.headerBytes + int64(c.bodyBytes))
+	const usualBody = 256 // a stream asks before its body is read
+	return c.asWaiter().takePlaces(c.headerBytes + int64(max(c.bodyBytes, usualBody)))
 }
 
 // resumable keeps the request of a read, and gives it to the handler again after a wait.

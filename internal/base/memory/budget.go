@@ -11,6 +11,7 @@ package memory
 import (
 	"math"
 	"runtime"
+	"sync"
 	"sync/atomic"
 )
 
@@ -48,12 +49,14 @@ func (b *Budget) Spare() int64 {
 	return b.size.Load() - b.used.Load()
 }
 
-// Share is what one queue, cache or table holds. Its methods are safe for concurrent use, and never wait.
+// Share is what one queue, cache or table holds. Its methods are safe for concurrent use.
 type Share struct {
 	budget       *Budget
 	part         *Part
 	most         int64
 	held, ofPart *atomic.Int64
+	// mu keeps held and the budget in step, so that the share's own changes never seem to move its limit.
+	mu sync.Mutex
 }
 
 // Share opens an empty share. It needs no closing: what it holds goes back once it is collected with its owner.
@@ -61,7 +64,7 @@ func (b *Budget) Share(p *Part) *Share {
 	s := &Share{budget: b, part: p, most: max(p.Most, p.Least), held: new(atomic.Int64)}
 	if b != nil {
 		s.most, s.ofPart = s.most+b.surplus/MiB*p.PerGiB/1024, b.byPart[p]
-		runtime.AddCleanup(s, func(last Share) { last.Hold(0) }, *s)
+		runtime.AddCleanup(s, func(last *Share) { last.Hold(0) }, &Share{budget: b, held: s.held, ofPart: s.ofPart})
 	}
 	return s
 }
@@ -74,6 +77,12 @@ func (s *Share) Held() int64 { return s.held.Load() }
 
 // Limit is what the share may hold at the moment. Its owner gives back anything above that.
 func (s *Share) Limit() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.limit()
+}
+
+func (s *Share) limit() int64 {
 	loan := min(s.budget.Spare()-int64(s.part.Rank), s.most)
 	return min(max(s.Held()+loan, s.part.Least), s.most)
 }
@@ -83,12 +92,14 @@ func (s *Share) Over() bool { return s.Held() > s.Limit() }
 
 // Take adds so many bytes if that keeps the share within its limit, and reports whether it did.
 func (s *Share) Take(bytes int64) bool {
-	if s.Held()+bytes > s.Limit() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Held()+bytes > s.limit() {
 		return false
 	}
-	// Another goroutine may have seen the same room.
-	if held := s.Add(bytes); held > s.most || held > s.part.Least && s.budget.Spare() < int64(s.part.Rank) {
-		s.Add(-bytes)
+	// Another share may have seen the same room.
+	if s.add(bytes) > s.part.Least && s.budget.Spare() < int64(s.part.Rank) {
+		s.add(-bytes)
 		return false
 	}
 	return true
@@ -103,16 +114,22 @@ func (s *Share) Fit(wanted int64) int64 {
 
 // Add counts more bytes without asking, or with a negative number gives some back. It gives what the share then holds.
 func (s *Share) Add(bytes int64) int64 {
-	s.count(bytes)
-	return s.held.Add(bytes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.add(bytes)
 }
 
 // Hold sets what the share holds, without asking. It is for an owner that has checked its limit, or has a fixed bound within its least.
-func (s *Share) Hold(bytes int64) { s.count(bytes - s.held.Swap(bytes)) }
+func (s *Share) Hold(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.add(bytes - s.Held())
+}
 
-func (s *Share) count(bytes int64) {
+func (s *Share) add(bytes int64) int64 {
 	if s.budget != nil && bytes != 0 {
 		s.budget.used.Add(bytes)
 		s.ofPart.Add(bytes)
 	}
+	return s.held.Add(bytes)
 }

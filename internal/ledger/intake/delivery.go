@@ -15,8 +15,8 @@ func DeliveryCommand(format formats.Format, reading entry.Time, lastClosing uint
 	return (&Step{LastClosing: lastClosing, Pieces: pieces}).command(formats.DeliveryCommand, format, reading)
 }
 
-// maxDeliveries bounds the bytes that wait for a step. One leader delivers far less, but several in a row may commit no step.
-const maxDeliveries = 16 << 20
+// MaxDeliveries bounds the bytes that wait for a step. One leader delivers far less, but several in a row may commit no step.
+const MaxDeliveries = 16 << 20
 
 // Deliveries are those since the last step. A snapshot needs none, since it is cut at a step.
 type Deliveries struct {
@@ -26,7 +26,7 @@ type Deliveries struct {
 
 // Add ignores a delivery beyond the bound. Its pieces are not held, so the links bring them again.
 func (d *Deliveries) Add(delivery *Step, size int) {
-	if d.bytes+size <= maxDeliveries {
+	if d.bytes+size <= MaxDeliveries {
 		d.list, d.bytes = append(d.list, delivery), d.bytes+size
 	}
 }

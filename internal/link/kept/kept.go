@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/group"
 )
@@ -26,9 +27,6 @@ const (
 	// recordOverhead is a shard's position and its checksum.
 	recordOverhead = 2 + disk.SumSize
 	version        = 1
-	// maxUnwritten bounds the shards that wait in memory for a disk that can't be written. It holds five of the
-	// largest groups.
-	maxUnwritten = 32 << 20
 	// A group that has had no shard for this long may have been given up by its sender. It is two of the longest round trips.
 	abandoned = 160 * time.Minute
 )
@@ -84,11 +82,13 @@ type Store struct {
 	byKey     map[Key]*Group
 	rebuilder erasure.Rebuilder
 	buffer    []byte
+	// stuck is the shards that wait for a disk that can't be written, and buffers is buffer and rebuilder.
+	stuck, buffers *memory.Share
 }
 
 // Open reads what an earlier process kept. The folder is made only when it is first needed.
-func Open(fs vfs.FS, dir string, now time.Duration) *Store {
-	s := &Store{fs: fs, dir: dir, byKey: map[Key]*Group{}}
+func Open(fs vfs.FS, dir string, budget *memory.Budget, now time.Duration) *Store {
+	s := &Store{fs: fs, dir: dir, byKey: map[Key]*Group{}, stuck: budget.Share(memory.Unwritten), buffers: budget.Share(memory.Rebuilding)}
 	names, _ := fs.List(dir) // a folder that can't be read keeps nothing
 	slices.Sort(names)
 	for _, name := range names {
@@ -135,12 +135,13 @@ func (s *Store) Add(name group.Name, position int, shard []byte, now time.Durati
 func (s *Store) Flush(limit int64, now time.Duration) (err error) {
 	s.keepWithin(s.Groups, limit, now, (*Group).bytes)
 	var stuck []*Group
+	var bytes int64
 	for _, g := range s.Groups {
 		if failed := s.write(g); failed != nil {
-			err, stuck = failed, append(stuck, g)
+			err, stuck, bytes = failed, append(stuck, g), bytes+int64(len(g.unwritten))
 		}
 	}
-	s.keepWithin(stuck, maxUnwritten, now, func(g *Group) int64 { return int64(len(g.unwritten)) })
+	s.keepWithin(stuck, s.stuck.Fit(bytes), now, func(g *Group) int64 { return int64(len(g.unwritten)) })
 	return err
 }
 
@@ -215,6 +216,7 @@ func (s *Store) Drop(test func(*Group) bool) {
 // read counts a group's shards afresh from its file and from memory, and returns those that are intact.
 func (s *Store) read(g *Group) (positions []int, shards [][]byte) {
 	size, n := g.ShardSize+recordOverhead, 0
+	s.buffers.Hold(max(s.buffers.Held(), BufferBytes(g.Shards, g.ShardSize)))
 	if f, err := s.fs.Open(s.path(g)); err == nil {
 		// A file has more records than its group has shards only if some were damaged.
 		s.buffer = slices.Grow(s.buffer[:0], 2*g.Shards*size)[:2*g.Shards*size]
@@ -246,5 +248,13 @@ func (s *Store) Rebuild(g *Group) ([]byte, error) {
 	return nil, ErrDamaged
 }
 
-// Rest frees the buffers, which take 22 MB after a group of the largest size.
-func (s *Store) Rest() { s.rebuilder, s.buffer = erasure.Rebuilder{}, nil }
+// BufferBytes is the memory that it takes to read and rebuild a group.
+func BufferBytes(shards, shardSize int) int64 {
+	return int64(2*shards*(shardSize+recordOverhead) + 2*erasure.ParityFrom(shards)*shardSize)
+}
+
+// Rest frees the buffers.
+func (s *Store) Rest() {
+	s.rebuilder, s.buffer = erasure.Rebuilder{}, nil
+	s.buffers.Hold(0)
+}

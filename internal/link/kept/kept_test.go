@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/group"
 )
@@ -60,22 +61,22 @@ func overwrite(t *testing.T, s *Store, offset int64, data string) {
 
 func TestShardsOutlastARestartWithATornTail(t *testing.T) {
 	fs, g := vfs.NewMem(), newSample(1)
-	s := Open(fs, "shards", 0)
+	s := Open(fs, "shards", nil, 0)
 	g.arrive(t, s, 0, 12, 0)
 	overwrite(t, s, s.Bytes(), "half a record")
-	s = Open(fs, "shards", 0)
+	s = Open(fs, "shards", nil, 0)
 	if g.arrive(t, s, 10, 5, 0); s.Groups[0].Lacks != shards-15 {
 		t.Fatalf("after 15 distinct shards it lacks %d", s.Groups[0].Lacks)
 	}
 	g.arrive(t, s, 15, 30, 0)
 	g.rebuilds(t, s)
-	if s.Drop(func(*Group) bool { return true }); len(Open(fs, "shards", 0).Groups) > 0 {
+	if s.Drop(func(*Group) bool { return true }); len(Open(fs, "shards", nil, 0).Groups) > 0 {
 		t.Error("a dropped group came back")
 	}
 }
 
 func TestDamageOnlyRaisesWhatAGroupLacks(t *testing.T) {
-	s, g := Open(vfs.NewMem(), "shards", 0), newSample(1)
+	s, g := Open(vfs.NewMem(), "shards", nil, 0), newSample(1)
 	g.arrive(t, s, 0, shards, 0)
 	overwrite(t, s, 200, "!")
 	if _, err := s.Rebuild(s.Groups[0]); !errors.Is(err, ErrDamaged) || s.Groups[0].Lacks != 1 {
@@ -93,7 +94,7 @@ func TestDamageOnlyRaisesWhatAGroupLacks(t *testing.T) {
 }
 
 func TestShardsOfOtherBytesSpoilOnlyTheirGroup(t *testing.T) {
-	s, g := Open(vfs.NewMem(), "shards", 0), newSample(1)
+	s, g := Open(vfs.NewMem(), "shards", nil, 0), newSample(1)
 	sample{g.Name, newSample(2).data}.arrive(t, s, 0, 1, 0)
 	g.arrive(t, s, 1, shards, 0)
 	if _, err := s.Rebuild(s.Groups[0]); !errors.Is(err, ErrDamaged) || len(s.Groups) > 0 {
@@ -106,23 +107,23 @@ func TestGroupsFinishInMemoryWhileTheFolderCannotBeWritten(t *testing.T) {
 	if err := os.WriteFile(dir, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	s, g := Open(vfs.Default, dir, 0), newSample(1)
+	s, g := Open(vfs.Default, dir, nil, 0), newSample(1)
 	for at := 64; at < 64+shards; at++ {
 		if s.Add(g.Name, at, erasure.Extend(g.data, size, at, 1), 0); s.Flush(roomy, 0) == nil {
 			t.Fatal("a plain file was written to as a folder")
 		}
 	}
-	for n := range 3 * maxUnwritten / 2000 {
+	for n := range 3 * int(memory.Unwritten.Most) / 2000 {
 		s.Add(group.Name{Cell: group.Cell{Middle: 100 + uint32(n%24)}, Shards: group.MaxShards}, n/24, make([]byte, 2000), 0)
 	}
-	if _ = s.Flush(roomy, 0); len(s.Groups) == 0 || s.Bytes() > maxUnwritten {
+	if _ = s.Flush(roomy, 0); len(s.Groups) == 0 || s.Bytes() > memory.Unwritten.Most {
 		t.Fatalf("it keeps %d groups in %d bytes", len(s.Groups), s.Bytes())
 	}
 	g.rebuilds(t, s)
 }
 
 func TestAbandonedGroupsGoAtTheBoundAndThenThoseThatLackMost(t *testing.T) {
-	s := Open(vfs.NewMem(), "shards", 0)
+	s := Open(vfs.NewMem(), "shards", nil, 0)
 	const now = 2 * abandoned
 	for n, g := range []struct {
 		has int
@@ -146,7 +147,7 @@ func TestAbandonedGroupsGoAtTheBoundAndThenThoseThatLackMost(t *testing.T) {
 
 // A sender that gets no reports goes round a backlog of more groups than are kept, and each lap brings half of each.
 func TestSomeGroupsFinishInLapsOfTooManyGroups(t *testing.T) {
-	s, now := Open(vfs.NewMem(), "shards", 0), time.Duration(0)
+	s, now := Open(vfs.NewMem(), "shards", nil, 0), time.Duration(0)
 	for lap := range 2 {
 		for n := range uint32(MaxGroups * 3 / 2) {
 			now += time.Minute

@@ -11,16 +11,13 @@ import (
 	"meridian.example/meridian/internal/link/frame"
 )
 
-// These bound the memory that one link's incoming stripes can take.
-const (
-	maxAssemblies = 64
-	MaxBytes      = 36 << 20 // several of the largest stripes
-)
+// maxAssemblies bounds the stripes that one link may have incomplete, however small they are.
+const maxAssemblies = 64
 
 // Assembler collects one link's shards into stripes. It is not safe for concurrent use.
 type Assembler struct {
 	Patience   time.Duration // for a stripe's next shard
-	Short      memory.Short
+	Share      *memory.Share
 	assemblies []*Assembly // roughly by last use
 }
 
@@ -50,12 +47,16 @@ func (r *Assembler) Add(shard frame.Shard, now time.Duration) *Assembly {
 		return nil
 	}
 	complete := *a
+	r.Share.Add(-int64(len(a.data)))
 	a.shards = shards{}
 	return &complete
 }
 
 // Clear forgets every stripe.
-func (r *Assembler) Clear() { r.assemblies = nil }
+func (r *Assembler) Clear() {
+	r.assemblies = nil
+	r.Share.Hold(0)
+}
 
 // Lane is the stripe's lane.
 func (a *Assembly) Lane() frame.Lane { return a.first.Lane }
@@ -89,11 +90,8 @@ func (r *Assembler) assemblyOf(shard frame.Shard, now time.Duration) *Assembly {
 // makeRoom drops the stripes that have gone longest without a shard.
 func (r *Assembler) makeRoom(bytes int, now time.Duration) {
 	slices.SortStableFunc(r.assemblies, func(a, b *Assembly) int { return cmp.Compare(a.touched, b.touched) })
-	largest := bytes
-	for _, a := range r.assemblies {
-		bytes, largest = bytes+len(a.data), max(largest, len(a.data))
-	}
-	limit := min(max(r.Short.Cut(MaxBytes), 3*largest), MaxBytes)
+	bytes += int(r.Share.Held())
+	limit := int(r.Share.Limit())
 	drop := 0
 	for _, a := range r.assemblies {
 		if bytes <= limit && len(r.assemblies)-drop < maxAssemblies && now-a.touched <= r.Patience {
@@ -103,6 +101,7 @@ func (r *Assembler) makeRoom(bytes int, now time.Duration) {
 		drop++
 	}
 	r.assemblies = slices.Delete(r.assemblies, 0, drop)
+	r.Share.Hold(int64(bytes))
 }
 
 func (a *Assembly) add(s frame.Shard) (fresh bool) {

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -141,6 +142,8 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes of the newest entries stay in memory.
 	CacheBytes int
+	// Memory is the budget that the log, the proposals and the peers' messages take their shares from.
+	Memory *memory.Budget
 	// PendingBytes bounds the proposals that await their outcome.
 	PendingBytes int64
 	// RetainBytes bounds the log that is kept behind the snapshot for a peer that lacks it. While
@@ -154,7 +157,8 @@ func (o Options) withDefaults() Options {
 	return Options{
 		SegmentBytes: cmp.Or(o.SegmentBytes, raftlog.DefaultSegmentBytes),
 		CacheBytes:   cmp.Or(o.CacheBytes, 8<<20),
-		PendingBytes: cmp.Or(o.PendingBytes, 32<<20),
+		Memory:       o.Memory,
+		PendingBytes: cmp.Or(o.PendingBytes, memory.Proposals.Most),
 		RetainBytes:  cmp.Or(o.RetainBytes, 256<<20),
 		CatchUpBytes: cmp.Or(o.CatchUpBytes, 2<<30),
 		ChunkBytes:   cmp.Or(o.ChunkBytes, 1<<20),

@@ -19,7 +19,7 @@ func (g *Group) Deliver(from int, msg []byte) {
 	}
 	const taskSize = 256
 	size := int64(len(msg) + taskSize)
-	if g.inbound.Load() > maxInbound {
+	if g.inbound.Over() {
 		return
 	}
 	g.inbound.Add(size)

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/replica/health"
 )
 
@@ -15,8 +16,6 @@ const (
 	// tick is the heartbeat interval. Timeouts count the ticks that actually ran, so a replica
 	// that was itself paused doesn't conclude that the others are down.
 	tick = 50 * time.Millisecond
-	// maxInbound bounds the bytes that have been delivered and not yet handled.
-	maxInbound = 32 << 20
 )
 
 // LoopName names the loop that runs Raft. While it is stuck, Status is out of date.
@@ -35,8 +34,9 @@ type Group struct {
 
 	proposals requestQueue[proposal]
 	reads     requestQueue[read]
-	proposed  atomic.Int64 // bytes of proposals that await their outcome
-	inbound   atomic.Int64
+	proposed  *memory.Share // proposals that await their outcome
+	inbound   *memory.Share // messages that have been delivered and not yet handled
+	cached    *memory.Share // the log's newest entries
 	applied   atomic.Uint64
 	quickest  atomic.Uint32
 	status    atomic.Pointer[Status]
@@ -82,8 +82,11 @@ func Start(c Config) (*Group, error) {
 	if c.Monitor == nil {
 		c.Monitor = health.NewMonitor(c.Runtime)
 	}
+	cached := c.Options.Memory.Share(memory.Log)
+	cached.Hold(cached.Most())
 	g := &Group{
 		config: c, log: c.Log, folder: folder{c.FS, c.Dir},
+		proposed: c.Options.Memory.Share(memory.Proposals), inbound: c.Options.Memory.Share(memory.Inbound), cached: cached,
 		raftLoop: c.Runtime.NewLoop(LoopName), logLoop: c.Runtime.NewLoop("raft-log"),
 		filesLoop: c.Runtime.NewLoop("raft-files"), spareLoop: c.Runtime.NewLoop("raft-spare"),
 		peers: make([]peer, c.Replicas), run: newRun(c.Runtime.Uint64()),

@@ -30,7 +30,7 @@ type proposal struct {
 // failed is called; never both. data must be 1 to MaxProposal bytes long, and
 // must not change until then.
 func (g *Group) Propose(data []byte, tag any, failed func(error)) {
-	g.proposeWithin(g.config.Options.PendingBytes, data, tag, failed)
+	g.proposeWithin(min(g.config.Options.PendingBytes, g.proposed.Limit()), data, tag, failed)
 }
 
 // ProposeUrgent is Propose with room that the other proposals can't take, even when the last of them has overdrawn.

@@ -18,9 +18,8 @@ const (
 	// A quiet connection takes quietBytes, and TLS adds tlsBytes, and grownTLSBytes more once it has had a large record. flood's tests measure them.
 	quietBytes, tlsBytes, grownTLSBytes = 7 << 10, 7 << 10, 80 << 10
 
-	// A connection keeps its buffer and its grown stack for warmFor after a request, since the next often follows at once. maxWarm may do so.
-	warmFor            = 100 * time.Millisecond
-	maxWarm, warmBytes = 1024, 16 << 10
+	// A connection keeps its buffer and its grown stack for warmFor after a request, since the next often follows at once.
+	warmFor, warmBytes = 100 * time.Millisecond, 16 << 10
 
 	// smallBuffer holds most requests, and largeBuffer the longest headers or frame.
 	smallBuffer, largeBuffer = 4 << 10, MaxHeaderBytes + 4<<10
@@ -138,10 +137,10 @@ func (c *conn) serve() {
 
 // stayWarm waits a moment for more input, and reports whether that came. If the connection has ended, rest finds that too.
 func (c *conn) stayWarm() bool {
-	if !takeFrom(&c.server.warm, 1, maxWarm) {
+	if !c.server.warm.Take(warmBytes) {
 		return false
 	}
-	defer c.server.warm.Add(-1)
+	defer c.server.warm.Add(-warmBytes)
 	c.socket.await(time.Now().Add(warmFor))
 	if c.in != nil && c.in.Size() > smallBuffer {
 		c.release()

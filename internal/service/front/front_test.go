@@ -48,18 +48,18 @@ func (l pipes) dial(t *testing.T) net.Conn {
 func start(t *testing.T, listener net.Listener, secure *tls.Config, handle func(*Call, *http.Request)) {
 	s := &Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(w.(*Call), r) }),
-		TLS:     secure, Connections: gate.NewConnections(1<<30, 1<<20), Log: slog.New(slog.DiscardHandler),
+		TLS:     secure, Connections: gate.NewConnections(nil, 1<<20), Log: slog.New(slog.DiscardHandler),
 	}
 	served := make(chan error)
 	go func() { served <- s.Serve(t.Context(), listener, 0) }()
 	t.Cleanup(func() {
 		err := <-served
-		taken := func() int64 { return s.lent.Load() + s.unread.Load() + s.warm.Load() + s.Connections.Used() }
+		taken := func() int64 { return s.lent.Held() + s.unread.Held() + s.warm.Held() + s.Connections.Used() }
 		for patience := time.Now().Add(time.Minute); taken() != 0 && time.Now().Before(patience); {
 			time.Sleep(time.Millisecond)
 		}
 		if err != nil || taken() != 0 {
-			t.Errorf("%v; %d streams, %d bytes of bodies and %d of connections stay taken", err, s.lent.Load(), s.unread.Load(), s.Connections.Used())
+			t.Errorf("%v; %d bytes of streams, %d of bodies and %d of connections stay taken", err, s.lent.Held(), s.unread.Held(), s.Connections.Used())
 		}
 	})
 }

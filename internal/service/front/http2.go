@@ -27,14 +27,14 @@ const (
 
 	// maxStreams is above all the feeds and payments that a token's share allows, so that no call waits for a stream of its connection.
 	maxStreams = 1 << 17
-	// A connection may have one call that is not covered, and borrow from sharedStreams up to mostUncovered. Beyond that it is not read.
-	sharedStreams, mostUncovered = 128, 8
+	// A connection may have one call that is not covered, and borrow memory for up to mostUncovered. Beyond that it is not read.
+	mostUncovered = 8
 
 	// Windows bound no memory, since a connection is not read while its bodies have no room. So they can be wide enough for any line.
 	// A request has firstWindow, which is all that one that is refused or held can send, and fullWindow once its handler reads on.
 	firstWindow, fullWindow, connectionWindow = 128 << 10, 8 << 20, 1 << 30
-	// A stream may have ownUnread of its body waiting for its handler. A connection may borrow half of sharedUnread for more.
-	ownUnread, sharedUnread = 2 << 10, 8 << 20
+	// A stream may have ownUnread of its body waiting for its handler. A connection may borrow up to mostUnread for more.
+	ownUnread, mostUnread = 2 << 10, 4 << 20
 )
 
 // http2Conn is a connection that speaks HTTP/2.
@@ -323,7 +323,7 @@ func (h *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for !h.closed && !h.retired && h.uncovered > 0 && (h.uncovered == mostUncovered || !takeFrom(&h.conn.server.lent, 1, sharedStreams)) {
+	for !h.closed && !h.retired && h.uncovered > 0 && (h.uncovered == mostUncovered || !h.conn.server.lent.Take(uncoveredBytes)) {
 		h.eased.Wait()
 	}
 	if h.closed || h.retired {

@@ -98,7 +98,7 @@ func TestBodiesThatNoHandlerReadsAreBounded(t *testing.T) {
 			_ = client.call(2*i+1, false)
 			return client.WriteData(2*i+1, false, make([]byte, maxFrame))
 		})
-		if want := sharedUnread/2/(maxFrame-ownUnread) + 1; read != want {
+		if want := mostUnread/(maxFrame-ownUnread) + 1; read != want {
 			t.Errorf("%d were read, want %d", read, want)
 		}
 	})

@@ -11,6 +11,9 @@ import (
 	"time"
 )
 
+// maxLaggards is what their share holds while the budget has plenty to spare.
+const maxLaggards = 768
+
 func TestOnlySoManyUncoveredCallsWaitForTheirBodies(t *testing.T) {
 	const callers = maxLaggards + 50
 	for covered, want := range map[bool]int64{false: maxLaggards, true: callers} {

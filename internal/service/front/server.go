@@ -5,7 +5,7 @@
 // for a caller that waits, and keep answers where no handler can count them. journal/front.md has the figures.
 //
 // All memory has an owner. A quiet connection has a small goroutine and no buffer, and counts among the gate's Connections.
-// A call is the handler's from Cover until its answer has been written. Bound is the rest.
+// A call is the handler's from Cover until its answer has been written. The rest has shares of its own.
 package front
 
 import (
@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/service/gate"
 )
 
@@ -38,14 +39,12 @@ const (
 	DownloadStall = 30 * time.Second
 )
 
-// Bound is the most that a Server keeps beyond its Connections and its covered calls.
-const Bound = (maxLaggards+sharedStreams)*uncoveredBytes + maxWarm*warmBytes + sharedUnread
-
-// Server serves one listener. Only TLS may be left out.
+// Server serves one listener. Only TLS and Memory may be left out.
 type Server struct {
 	Handler     http.Handler
 	TLS         *tls.Config
 	Connections *gate.Connections
+	Memory      *memory.Budget
 	Log         *slog.Logger
 
 	base     context.Context
@@ -53,8 +52,8 @@ type Server struct {
 	laggards laggards
 	// handshakes has a place for each TLS handshake that is computing, so that a crowd that connects at once leaves cores for payments.
 	handshakes chan struct{}
-	// These count the warm connections, the sharedStreams in use, and the bytes of sharedUnread.
-	warm, lent, unread atomic.Int64
+	// These are the memory of the warm connections, and what HTTP/2 connections have borrowed for calls and for bodies.
+	warm, lent, unread *memory.Share
 
 	mu    sync.Mutex
 	conns map[*conn]struct{}
@@ -65,6 +64,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, grace time.Du
 	// httputil.ReverseProxy aborts a broken answer only if it sees a server. Otherwise it would pass it on as whole.
 	s.base = context.WithValue(context.WithoutCancel(ctx), http.ServerContextKey, new(http.Server))
 	s.conns, s.handshakes = map[*conn]struct{}{}, make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+	s.warm, s.lent, s.unread = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
+	s.laggards.share = s.Memory.Share(memory.Laggards)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	defer s.stop(grace)
 	for {
@@ -100,13 +101,4 @@ func (s *Server) all() []*conn {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Keys(s.conns))
-}
-
-// takeFrom adds n to a count, unless that would pass limit.
-func takeFrom(count *atomic.Int64, n, limit int64) bool {
-	if count.Add(n) > limit {
-		count.Add(-n)
-		return false
-	}
-	return true
 }

@@ -121,7 +121,7 @@ func (s *stream) receive(data []byte, padded int, last bool) error {
 // roomFor says how many more of n bytes may wait for the handler.
 func (s *stream) roomFor(n int) int {
 	h, lacking := s.h, s.waiting+n-ownUnread-s.borrowed
-	if lacking > 0 && h.borrowed+lacking <= sharedUnread/2 && takeFrom(&h.conn.server.unread, int64(lacking), sharedUnread) {
+	if lacking > 0 && h.borrowed+lacking <= mostUnread && h.conn.server.unread.Take(int64(lacking)) {
 		s.borrowed, h.borrowed = s.borrowed+lacking, h.borrowed+lacking
 	}
 	return min(n, ownUnread+s.borrowed-s.waiting)
@@ -276,7 +276,7 @@ func (s *stream) cover() {
 	defer h.mu.Unlock()
 	if !s.counted {
 		if s.counted, h.uncovered = true, h.uncovered-1; h.uncovered > 0 {
-			h.conn.server.lent.Add(-1)
+			h.conn.server.lent.Add(-uncoveredBytes)
 		}
 		h.eased.Signal()
 	}

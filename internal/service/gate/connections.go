@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"sync"
 	"time"
+
+	"meridian.example/meridian/internal/base/memory"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	youngFor, acceptPoll = time.Second, time.Millisecond
 	// idleGrace spares a connection that is about to be used: closing it under a call would leave that call in doubt.
 	idleGrace = 2 * time.Second
+	// fewIdle connections may be idle however short memory is, so that a new caller always finds a place.
+	fewIdle = 400
 )
 
 // Use is what a call does with its connection. Its value is how much of the room may be busy with it, in hundredths.
@@ -37,6 +41,9 @@ type Owner struct {
 
 // Connections is the room for callers' connections. When it is full, a new one displaces one that is idle.
 type Connections struct {
+	budget *memory.Budget
+	share  *memory.Share
+	// Each connection counts as at least least of size, which keeps their number within the limit on open files.
 	size, least int64
 
 	mu         sync.Mutex
@@ -46,19 +53,19 @@ type Connections struct {
 	keptBy                   map[uint64]int
 }
 
-// NewConnections makes room for so many bytes, and at most count connections.
-func NewConnections(size int64, count int) *Connections {
-	return &Connections{size: size, least: size / int64(count), keptBy: map[uint64]int{}}
+// NewConnections makes room for at most count connections.
+func NewConnections(budget *memory.Budget, count int) *Connections {
+	share := budget.Share(memory.Connections)
+	least := share.Most() / int64(count)
+	return &Connections{budget: budget, share: share, size: least * int64(count), least: least, keptBy: map[uint64]int{}}
 }
 
-// Size is the bound on all connections.
-func (cs *Connections) Size() int64 { return cs.size }
+// Used is the memory of all connections.
+func (cs *Connections) Used() int64 { return cs.share.Held() }
 
-// Used is what all connections count as.
-func (cs *Connections) Used() int64 {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	return cs.used
+// tooManyIdle reports whether the idle connections, with so many more, would have memory that the budget doesn't lend.
+func (cs *Connections) tooManyIdle(more int) bool {
+	return cs.strangers.Len()+cs.kept.Len()+cs.surplus.Len()+more > fewIdle && cs.budget.Spare() < int64(memory.Idle)
 }
 
 // Crowded reports whether half of the room for waiting reads is busy.
@@ -77,7 +84,7 @@ func (cs *Connections) allows(use Use, more int64) bool {
 type Connection struct {
 	cs             *Connections
 	cut            func()
-	bytes          int64
+	bytes, memory  int64 // what it counts as, and what it takes
 	calls          int
 	closed, waited bool
 
@@ -92,7 +99,7 @@ func (cs *Connections) New(cut func()) *Connection { return &Connection{cs: cs, 
 
 // Open waits until the connection can be counted as so many bytes.
 func (c *Connection) Open(bytes int64) {
-	for !c.grow(max(bytes, c.cs.least), Commanding) {
+	for !c.grow(bytes, Commanding) {
 		time.Sleep(acceptPoll)
 	}
 }
@@ -100,21 +107,29 @@ func (c *Connection) Open(bytes int64) {
 // Grow counts the connection as so many bytes more, or with a negative number less, and reports whether there was room.
 func (c *Connection) Grow(bytes int64) bool { return c.grow(bytes, growing) }
 
-func (c *Connection) grow(more int64, use Use) bool {
+func (c *Connection) grow(bytes int64, use Use) bool {
 	cs := c.cs
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	more, isNew := max(c.memory+bytes, cs.least)-c.bytes, c.bytes == 0
+	lent := func() bool {
+		if isNew {
+			return !cs.tooManyIdle(1)
+		}
+		return bytes < 0 || cs.share.Held()+bytes <= cs.share.Limit()
+	}
 	for !c.closed {
 		if more > 0 && !cs.allows(use, more) {
 			return false
 		}
-		if cs.used+more <= cs.size {
+		if cs.used+more <= cs.size && lent() {
 			if cs.used += more; c.calls > 0 {
 				cs.busy += more
-			} else if c.bytes == 0 {
+			} else if isNew {
 				c.becomeIdle(&cs.strangers)
 			}
-			c.bytes += more
+			c.bytes, c.memory = c.bytes+more, c.memory+bytes
+			cs.share.Add(bytes)
 			break
 		}
 		victim := cs.victim()
@@ -149,13 +164,17 @@ func oldest(l *list.List) *Connection {
 	return l.Front().Value.(*Connection)
 }
 
-// Trim closes the idle connections beyond what their owners may keep, and lists their owners.
+// Trim closes the idle connections beyond what their owners may keep, and lists their owners. It also closes those that the budget has no room for.
 func (cs *Connections) Trim() (owners []uint64) {
 	cs.mu.Lock()
 	for c := oldest(&cs.surplus); c != nil && time.Since(c.idleSince) >= idleGrace; c = oldest(&cs.surplus) {
 		c.drop()
 		defer c.cut()
 		owners = append(owners, c.owner)
+	}
+	for c := cs.victim(); c != nil && cs.tooManyIdle(0) && (cs.budget.Spare() < 0 || time.Since(c.idleSince) >= idleGrace); c = cs.victim() {
+		c.drop()
+		defer c.cut()
 	}
 	cs.mu.Unlock()
 	return owners
@@ -224,6 +243,7 @@ func (c *Connection) drop() {
 	}
 	c.leaveIdle()
 	c.cs.used -= c.bytes
+	c.cs.share.Add(-c.memory)
 }
 
 func (c *Connection) becomeIdle(among *list.List) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"meridian.example/meridian/internal/base/memory"
 )
 
 // hall has room for so many connections of one byte, and lists those that it closes.
@@ -13,7 +15,7 @@ type hall struct {
 	closed []string
 }
 
-func newHall(size int) *hall { return &hall{Connections: NewConnections(int64(size), size)} }
+func newHall(size int) *hall { return &hall{Connections: NewConnections(nil, size)} }
 
 func (h *hall) open(name string) *Connection {
 	c := h.New(func() { h.closed = append(h.closed, name) })
@@ -62,7 +64,7 @@ func TestBusyConnectionsLeaveRoomForEveryOtherUse(t *testing.T) {
 	h, busy := newHall(100), Use(0)
 	for _, use := range []Use{Reading, Writing, Locating, Commanding} {
 		for ; busy < use; busy++ {
-			if c := h.open(""); !c.Begin(use) || c.Wait() != (busy < waiting) || busy >= growing && c.Grow(2) {
+			if c := h.open(""); !c.Begin(use) || c.Wait() != (busy < waiting) || busy >= growing && c.Grow(3*h.least) {
 				t.Fatalf("use %d has too little room, or call %d may wait or grow wrongly", use, busy)
 			}
 		}
@@ -99,4 +101,19 @@ func TestAmongEqualsTheLongestIdleIsClosed(t *testing.T) {
 		h.idleFor(string(rune('a'+i)), Owner{uint64(i + 1), 1})
 	}
 	h.want(t, "a", "b", "c")
+}
+
+func TestIdleConnectionsGiveTheirMemoryBack(t *testing.T) {
+	budget := memory.New(0)
+	h := &hall{Connections: NewConnections(budget, 10*fewIdle)}
+	for range 2 * fewIdle {
+		h.idleFor("", Owner{1, 2 * fewIdle})
+	}
+	budget.Resize(0)
+	if h.Trim(); h.Used() != fewIdle {
+		t.Errorf("%d are open", h.Used())
+	}
+	if !h.open("new").Begin(Writing) || h.Used() != fewIdle {
+		t.Errorf("a new caller has no room, or makes it %d", h.Used())
+	}
 }

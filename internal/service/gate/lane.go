@@ -1,16 +1,15 @@
 // Package gate shares out the memory that a replica has for its callers. A call takes a slot in a Lane, and a
-// connection takes its place among the Connections. Both have a fixed size, which nothing can overdraw.
+// connection takes its place among the Connections. Each has a share of the replica's budget, which nothing can overdraw.
 //
 // The caller decides which lane a call belongs in, and releases each slot once the call's answer has gone.
 package gate
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"meridian.example/meridian/internal/base/memory"
 )
 
 // The sizes of slots. Anything larger takes a number of Large ones.
@@ -34,35 +33,28 @@ func SlotFor(bytes int64) int64 {
 	return (bytes + Large - 1) / Large * Large
 }
 
-// Lane is a fixed amount of memory for one kind of call. Calls that wait for room get it in their order, before any that come later.
+// linePoll is how soon the first in line finds room that another part of the replica has freed.
+const linePoll = 5 * time.Millisecond
+
+// Lane is the memory for one kind of call. Calls that wait for room get it in their order, before any that come later.
 type Lane struct {
-	size, largest, places int64
-	room                  *semaphore.Weighted
-	used, inLine          atomic.Int64
-	// Calls in line keep what they have, so together they must leave room for the first. Those that need
-	// over an eighth of the lane count what they need as longParked, and the others what they have as shortParked.
-	longParked, shortParked atomic.Int64
-	// wanted is the largest slot that is waited for, or was refused, since Wanted was last called.
+	*memory.Share
+	places int64
+	// first is held by the first call in line, which freed wakes.
+	first, freed chan struct{}
+	// Calls in line keep what they have. Those that need over an eighth of the lane count what they need as long, and the others what they have as short.
+	inLine, long, short atomic.Int64
+	// wanted is the largest slot that a call has lately lacked.
 	wanted atomic.Int64
-
-	mu sync.Mutex
-	// aside is the room that no call may have, which grows as calls leave until it is toSetAside.
-	aside, toSetAside int64
 }
 
-// NewLane makes a lane in which so many calls may wait, each for a slot of up to largest.
-func NewLane(size, largest, places int64) *Lane {
-	return &Lane{size: size, largest: largest, places: places, room: semaphore.NewWeighted(size)}
+// NewLane makes a lane in which so many calls may wait.
+func NewLane(share *memory.Share, places int64) *Lane {
+	return &Lane{Share: share, places: places, first: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
 }
 
-// Size is the lane's bound.
-func (l *Lane) Size() int64 { return l.size }
-
-// Used is how much of the lane is taken.
-func (l *Lane) Used() int64 { return l.used.Load() }
-
-// Parked is what the shorter calls in line are keeping.
-func (l *Lane) Parked() int64 { return l.shortParked.Load() }
+// Below reports whether less than a fraction of the lane is taken. A call that must leave room for others asks this first.
+func (l *Lane) Below(fraction float64) bool { return float64(l.Held()) < fraction*float64(l.Limit()) }
 
 // Want notes that a call lacks a slot of so many bytes.
 func (l *Lane) Want(bytes int64) {
@@ -71,28 +63,12 @@ func (l *Lane) Want(bytes int64) {
 	}
 }
 
-// Wanted gives the most that Want was told since the last call of Wanted.
-func (l *Lane) Wanted() int64 { return l.wanted.Swap(0) }
-
-// Narrow holds the lane to so many bytes, as calls leave it. Its Size makes it whole again.
-func (l *Lane) Narrow(bytes int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.toSetAside = max(l.size-bytes, 0)
-	if more := min(l.toSetAside-l.aside, l.size-l.aside-l.Used()); more < 0 {
-		l.aside += more
-		l.room.Release(-more)
-	} else if more > 0 && l.room.TryAcquire(more) {
-		l.aside += more
+// Wanted gives the most that Want was told since Wanted last found the line empty.
+func (l *Lane) Wanted() int64 {
+	if l.inLine.Load() > 0 {
+		return l.wanted.Load()
 	}
-}
-
-func (l *Lane) release(bytes int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	kept := min(bytes, l.toSetAside-l.aside)
-	l.aside += kept
-	l.room.Release(bytes - kept)
+	return l.wanted.Swap(0)
 }
 
 // Slot is one call's part of a lane. The zero value is empty. One goroutine may use it at a time.
@@ -121,33 +97,51 @@ func (s *Slot) Take(l *Lane, bytes int64) bool {
 	if more <= 0 {
 		return true
 	}
-	if !l.room.TryAcquire(more) {
+	if l.inLine.Load() > 0 || !l.Take(more) {
 		return false
 	}
 	s.grow(l, more)
 	return true
 }
 
-// Await is Take with a wait of up to limit. It fails at once if the line is too long.
-func (s *Slot) Await(ctx context.Context, l *Lane, bytes int64, limit time.Duration) bool {
-	bytes = SlotFor(bytes)
+// Await is Take with a wait, until ctx ends. It fails sooner if the line is too long, or if the calls in it
+// could only block each other. A long call has more to lose, so short ones then make way for it.
+func (s *Slot) Await(ctx context.Context, l *Lane, bytes int64) bool {
+	if s.Take(l, bytes) {
+		return true
+	}
 	had := s.heldIn(l)
-	parked, parks, most := &l.shortParked, had, l.size-l.largest
-	if bytes > l.size/8 && had > 0 {
-		parked, parks, most = &l.longParked, bytes, l.largest
+	more := SlotFor(bytes) - had
+	fits := func() bool { return l.short.Load()+l.long.Load()+more <= l.Limit() }
+	count, counted := &l.short, had
+	if had > 0 && had+more > l.Limit()/8 {
+		count, counted, fits = &l.long, had+more, func() bool { return l.long.Load() <= l.Limit() }
 	}
+	count.Add(counted)
+	defer count.Add(-counted)
 	defer l.inLine.Add(-1)
-	defer parked.Add(-parks)
-	if inLine, all := l.inLine.Add(1), parked.Add(parks); inLine > l.places || all > most {
+	if l.inLine.Add(1) > l.places {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	if l.room.Acquire(ctx, max(bytes-had, 0)) != nil {
-		return false
+	var poll <-chan time.Time
+	if had > 0 { // thousands may wait that keep nothing
+		poll = time.Tick(linePoll)
 	}
-	s.grow(l, max(bytes-had, 0))
-	return true
+	for first, freed := l.first, (chan struct{})(nil); fits() && ctx.Err() == nil; {
+		select {
+		case first <- struct{}{}:
+			first, freed, poll = nil, l.freed, time.Tick(linePoll)
+			defer func() { <-l.first }()
+		case <-freed:
+		case <-poll:
+		case <-ctx.Done():
+		}
+		if first == nil && l.Take(more) {
+			s.grow(l, more)
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Slot) grow(l *Lane, more int64) {
@@ -155,15 +149,17 @@ func (s *Slot) grow(l *Lane, more int64) {
 		s.Release()
 	}
 	s.lane, s.bytes = l, s.bytes+more
-	l.used.Add(more)
 }
 
 // ShrinkTo gives back what the slot has beyond so many bytes.
 func (s *Slot) ShrinkTo(bytes int64) {
 	if spare := s.bytes - bytes; spare > 0 {
-		s.lane.used.Add(-spare)
-		s.lane.release(spare)
+		s.lane.Add(-spare)
 		s.bytes = bytes
+		select {
+		case s.lane.freed <- struct{}{}:
+		default:
+		}
 	}
 }
 

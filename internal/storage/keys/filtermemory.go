@@ -35,7 +35,8 @@ func (r *filterResize) growth() int { return r.planes - r.section.filter.planes 
 // as often per key gets one more plane.
 func (s *Store) planFilterMemory() {
 	s.lineReads.Store(0)
-	budget := s.options.FilterBytes
+	limit := cmp.Or(s.options.FilterBytes, int(s.filterShare.Limit()))
+	budget := limit
 	plan := s.resizes[:0]
 	clear(s.resizes)
 	for f := range s.indexes {
@@ -61,7 +62,8 @@ func (s *Store) planFilterMemory() {
 		}
 		return bytes
 	}
-	assign(sort.Search(steps, func(step int) bool { return assign(step) > budget }) - 1)
+	planned := assign(sort.Search(steps, func(step int) bool { return assign(step) > budget }) - 1)
+	s.filterShare.Fit(int64(limit - budget + planned))
 	plan = slices.DeleteFunc(plan, func(r filterResize) bool { return r.growth() == 0 })
 	// Filters shrink before others grow, so memory stays within the budget.
 	slices.SortStableFunc(plan, func(a, b filterResize) int { return cmp.Compare(a.growth(), b.growth()) })

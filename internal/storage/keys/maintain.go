@@ -16,7 +16,12 @@ func (s *Store) Maintain() (more bool, err error) {
 	if s.failed != nil {
 		return false, s.failed
 	}
-	if s.lineReads.Load() >= int64(s.options.MemtableKeys/2) && len(s.resizes) == 0 {
+	if s.memtableShare.Over() {
+		s.mu.Lock()
+		s.fitMemtables()
+		s.mu.Unlock()
+	}
+	if s.filterShare.Over() || s.lineReads.Load() >= int64(s.options.MemtableKeys/2) && len(s.resizes) == 0 {
 		s.planFilterMemory()
 	}
 	s.mergeBudget += idlePace
@@ -73,9 +78,8 @@ func (s *Store) flush() error {
 
 	m.reset()
 	s.mu.Lock()
-	if len(s.frozen)+len(s.spare) < maxFrozen {
-		s.spare = append(s.spare, m)
-	}
+	s.spare = append(s.spare, m)
+	s.fitMemtables()
 	s.mu.Unlock()
 
 	s.planFilterMemory()

@@ -38,14 +38,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/memory"
 )
 
 const (
 	maxMemtableKeys = 2 * maxSectionKeys
-	// DefaultFilterBytes has room for the whole filters of 18 million keys.
-	DefaultFilterBytes = 32 << 20
+	// memtableBytes is a full memtable, with its part of the space that one is sorted in.
+	memtableBytes = 64 * maxMemtableKeys
 
-	// maxFrozen memtables may wait for Maintain before the store is Behind.
+	// maxFrozen memtables may wait for Maintain before the store is Behind, or fewer while memory is short.
 	maxFrozen = 3
 )
 
@@ -56,7 +57,9 @@ type Options struct {
 	// MemtableKeys is how many keys are gathered before they are written: at
 	// most, and by default, 131,072. All other sizes on disk follow from it.
 	MemtableKeys int
-	// FilterBytes is the memory for filters and for the index of sections.
+	// Memory is the budget that the memtables and the filters take their shares from.
+	Memory *memory.Budget
+	// FilterBytes, if set, takes the place of the share for the filters and the index of sections.
 	FilterBytes int
 	// Reserve is the bytes of disk that merges leave free.
 	Reserve int64
@@ -74,6 +77,8 @@ type Store struct {
 	dir     string
 	options Options
 	hasher  hasher
+
+	memtableShare, filterShare *memory.Share
 
 	// These belong to the caller of Get and Put.
 	searcher    searcher
@@ -116,7 +121,6 @@ type Store struct {
 // that is later. A nil manifest gives an empty store.
 func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 	o.MemtableKeys = min(max(cmp.Or(o.MemtableKeys, maxMemtableKeys), 2), maxMemtableKeys)
-	o.FilterBytes = cmp.Or(o.FilterBytes, DefaultFilterBytes)
 	state := state{seed: o.Seed, nextID: 1}
 	if len(manifest) > 0 {
 		if err := state.unmarshal(manifest); err != nil {
@@ -127,6 +131,7 @@ func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 	s := &Store{
 		fs: fs, dir: dir, options: o, hasher: newHasher(o.Seed), nextID: state.nextID,
 		searcher: *newSearcher(), active: &memtable{}, checkpoints: firstCheckpoint,
+		memtableShare: o.Memory.Share(memory.Memtables), filterShare: o.Memory.Share(memory.Filters),
 	}
 	s.searchers.New = func() any { return newSearcher() }
 	s.builder = builder{hasher: s.hasher, sectionKeys: o.MemtableKeys / 2, pageKeys: min(o.MemtableKeys/8+1, 128)}
@@ -200,6 +205,18 @@ func (s *Store) freeze(c *Checkpoint) {
 	} else {
 		s.active = &memtable{}
 	}
+	s.fitMemtables()
+}
+
+// mayFreeze is how many memtables there is room for beside the active one.
+func (s *Store) mayFreeze() int { return min(int(s.memtableShare.Limit()/memtableBytes)-1, maxFrozen) }
+
+// fitMemtables drops the spare memtables that there is no room for, and counts the rest. The caller holds mu.
+func (s *Store) fitMemtables() {
+	if room := max(s.mayFreeze()-len(s.frozen), 0); len(s.spare) > room {
+		s.spare = slices.Delete(s.spare, room, len(s.spare))
+	}
+	s.memtableShare.Hold(int64(1+len(s.frozen)+len(s.spare)) * memtableBytes)
 }
 
 // Behind reports whether memory would pass its bound if more keys were put
@@ -207,7 +224,7 @@ func (s *Store) freeze(c *Checkpoint) {
 func (s *Store) Behind() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return len(s.frozen) >= maxFrozen
+	return len(s.frozen) >= s.mayFreeze()
 }
 
 // Bytes is the size of the tables in use. It leaves out keys still in memory,

@@ -12,13 +12,13 @@ import (
 // are few items and each takes hundreds of microseconds to make.
 type cache[T any] struct {
 	mu          sync.Mutex
-	limit, size int // in the unit of sizeOf
+	limit, size int
 	// Once limit has been put since the last renew, the cache keeps only limit/shrinkBy.
 	shrinkBy, sinceRenew int
 	sizeOf               func(T) int
-	short                memory.Short // while it holds, the cache keeps only that much too
-	onEvict              func(T)      // may be nil
-	items                []cached[T]  // least recently used first
+	share                *memory.Share
+	onEvict              func(T)     // may be nil
+	items                []cached[T] // least recently used first
 }
 
 type cacheKey struct {
@@ -35,8 +35,8 @@ type cached[T any] struct {
 	size  int
 }
 
-func newCache[T any](limit, shrinkBy int, sizeOf func(T) int) *cache[T] {
-	return &cache[T]{limit: limit, shrinkBy: shrinkBy, sizeOf: sizeOf}
+func newCache[T any](share *memory.Share, shrinkBy int, sizeOf func(T) int) *cache[T] {
+	return &cache[T]{share: share, limit: int(share.Most()), shrinkBy: shrinkBy, sizeOf: sizeOf}
 }
 
 // renew says that the reader for whom the cache is so large is at work.
@@ -72,13 +72,26 @@ func (c *cache[T]) put(key cacheKey, value T) {
 	}
 	c.items = append(c.items, cached[T]{key, value, size})
 	limit := c.limit / c.shrinkBy
-	if c.sinceRenew < c.limit && !c.short.Now() {
+	if c.sinceRenew < c.limit {
 		limit, c.sinceRenew = c.limit, c.sinceRenew+size
 	}
-	for c.size += size; c.size > limit && len(c.items) > 1; {
+	c.size += size
+	c.evictTo(limit)
+}
+
+// giveBack evicts what the budget no longer lends.
+func (c *cache[T]) giveBack() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.evictTo(c.limit)
+}
+
+func (c *cache[T]) evictTo(limit int) {
+	for limit = min(limit, int(c.share.Limit())); c.size > limit && len(c.items) > 1; {
 		if c.size -= c.items[0].size; c.onEvict != nil {
 			c.onEvict(c.items[0].value)
 		}
 		c.items = slices.Delete(c.items, 0, 1)
 	}
+	c.share.Hold(int64(c.size))
 }

@@ -7,13 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/storage/block"
 )
 
 func TestTheCacheShrinksWhileNothingIsMerged(t *testing.T) {
 	const full = 8
-	short := false
-	store, at := open(t, vfs.NewMem(), Options{Streams: 1, CacheBlocks: full, MemoryShort: func() bool { return short }}, nil), testStart
+	budget := memory.New(0)
+	store, at := open(t, vfs.NewMem(), Options{Streams: 1, CacheBlocks: full, Memory: budget}, nil), testStart
 	cachedAfter := func(blocks int) int {
 		entries := make([]entry.Entry, blocks*block.Size)
 		for i := range entries {
@@ -43,9 +44,21 @@ func TestTheCacheShrinksWhileNothingIsMerged(t *testing.T) {
 	if _, err := store.View().PackedBlock(0, 0, nil); err != nil {
 		t.Fatal(err)
 	}
-	if short = true; cachedAfter(1) != full/4 {
-		t.Errorf("%d blocks are cached while memory is short, want %d", len(store.decoded.items), full/4)
+	least := int(memory.Blocks.Least) / blockBytes
+	if store.decoded.limit = int(memory.Blocks.Most); cachedAfter(least) <= least {
+		t.Fatal("the cache borrows nothing")
 	}
+	if budget.Resize(0); cachedAfter(0) != least {
+		t.Errorf("%d blocks are cached while memory is short, want %d", len(store.decoded.items), least)
+	}
+}
+
+func budgetThatIs(short bool) *memory.Budget {
+	budget := memory.New(0)
+	if short {
+		budget.Resize(0)
+	}
+	return budget
 }
 
 func TestAnOfferHoldsLessAtOnceWhileMemoryIsShort(t *testing.T) {
@@ -57,7 +70,7 @@ func TestAnOfferHoldsLessAtOnceWhileMemoryIsShort(t *testing.T) {
 	stream := newTruth(1, entries)
 	mostUnsealed := func(short bool) (most int) {
 		var store *Store
-		store = open(t, vfs.NewMem(), Options{Streams: 2, MemoryShort: func() bool { return short }, Parallel: func(n int, f func(int)) {
+		store = open(t, vfs.NewMem(), Options{Streams: 2, Memory: budgetThatIs(short), Parallel: func(n int, f func(int)) {
 			most = max(most, store.streams[1].now.Load().unsealedBytes())
 			for i := range n {
 				f(i)
@@ -77,7 +90,7 @@ func TestBlocksAreSealedOneAtATimeWhileMemoryIsShort(t *testing.T) {
 	entries := habitualStream(24)
 	for short, want := range map[bool]int{false: 4, true: 1} {
 		widest := 0
-		store := open(t, vfs.NewMem(), Options{Streams: 2, Home: 1, MemoryShort: func() bool { return short }, Parallel: func(n int, f func(int)) {
+		store := open(t, vfs.NewMem(), Options{Streams: 2, Home: 1, Memory: budgetThatIs(short), Parallel: func(n int, f func(int)) {
 			widest = max(widest, n)
 			for i := range n {
 				f(i)

@@ -7,15 +7,6 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// A model with habits takes up to about 8 MB, and one without under 2 (journal/byte-bounds.md).
-const (
-	// storedModelBytes bounds the cache of models that are on disk. It holds one with habits for
-	// each of five streams, and one more.
-	storedModelBytes = 40 << 20
-	// newModelBytes is how much may wait to be stored before Maintain stops training ahead.
-	newModelBytes = 16 << 20
-)
-
 // model holds an epoch's codec model. The first goroutine that needs it loads or trains it.
 type model struct {
 	ready   atomic.Pointer[block.Model]

@@ -114,8 +114,12 @@ func (s *Store) Offer(pieces []block.Piece, budget, least int) (OfferResult, err
 			work = append(work, o)
 		}
 	}
+	// The streams share one half for what is decoded but not yet accepted, and the other for what is accepted but not yet sealed.
+	atOnce := s.decoding.Limit() / 2
+	s.decoding.Hold(2 * min(atOnce, int64(available)*int64(entryBytes+entry.MaxMemoBytes)))
+	defer s.decoding.Hold(0)
 	for _, o := range work {
-		o.room = 1 + int(float64(s.short.Cut(decodedAtOnce))*float64(o.limit-o.start)/(available+1))
+		o.room = 1 + int(float64(atOnce)*float64(o.limit-o.start)/(available+1))
 	}
 	// A backlog arrives with all streams at about the same stamp. Sharing the budget in
 	// proportion keeps them that way, so the history's merge reads each block while it is
@@ -162,7 +166,7 @@ type streamOffer struct {
 	state
 	OfferResult
 	start, limit entry.Number
-	room         int               // its share of decodedAtOnce
+	room         int               // its part of memory.Decoding
 	incoming     []block.Piece     // not yet dealt with, in order
 	owns         [parkedKinds]bool // whether each parked list is a private copy
 	payees       int               // the payees in early pieces, plus 1; 0 until earlyFull counts them

@@ -16,13 +16,17 @@ type recycler struct {
 
 	mu      sync.Mutex
 	evicted []entry.Packed // since the last Offer began
+	// wanted counts the blocks that the last Offer decoded. No more are kept, so a cache that shrinks frees its memory.
+	wanted int
 }
 
 func (r *recycler) evict(d decoded) {
 	if d.packed != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.evicted = append(r.evicted, d.packed)
+		if len(r.evicted) < r.wanted {
+			r.evicted = append(r.evicted, d.packed)
+		}
 	}
 }
 
@@ -30,7 +34,7 @@ func (r *recycler) evict(d decoded) {
 func (r *recycler) collect() {
 	r.mu.Lock()
 	evicted := r.evicted
-	r.evicted = nil
+	r.evicted, r.wanted = nil, 0
 	r.mu.Unlock()
 	if len(evicted) == 0 {
 		return
@@ -44,6 +48,9 @@ func (r *recycler) collect() {
 
 // clone copies entries into free memory, or into new memory that a somewhat larger block can use later.
 func (r *recycler) clone(entries entry.Packed) entry.Packed {
+	r.mu.Lock()
+	r.wanted++
+	r.mu.Unlock()
 	slack := len(entries) / 16
 	if free, _ := r.free.Get().(*entry.Packed); free != nil && len(entries) <= cap(*free) && cap(*free) <= len(entries)+2*slack {
 		return append((*free)[:0], entries...)

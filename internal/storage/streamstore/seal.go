@@ -20,6 +20,8 @@ const writeAtOnce = 256 << 10
 func (s *Store) Maintain() (more bool, err error) {
 	s.maintaining.Lock()
 	defer s.maintaining.Unlock()
+	s.decoded.giveBack()
+	s.storedModels.giveBack()
 	var busy []*stream
 	for _, st := range s.streams {
 		if len(st.now.Load().full) > 0 {
@@ -80,7 +82,8 @@ func (st *stream) seal() error {
 		}
 		next.models = append(next.models, batch.Add(data))
 	}
-	for some := range slices.Chunk(v.full[:n], max(st.store.short.Cut(sealWidth(m, len(v.full))), 1)) {
+	width := int64(sealWidth(m, len(v.full))) * st.store.decoding.Limit() / st.store.decoding.Most() // each block takes scratch memory
+	for some := range slices.Chunk(v.full[:n], int(max(width, 1))) {
 		if err := next.addBlocks(batch, v, some, m); err != nil {
 			return err
 		}

@@ -13,9 +13,6 @@ const (
 	entryBytes = int(unsafe.Sizeof(entry.Entry{}))
 	// blockBytes is the memory of a decoded block with no memos.
 	blockBytes = block.Size * entryBytes
-	// decodedAtOnce bounds the bytes that an Offer has decoded but not yet accepted, and also
-	// those that it has accepted but not yet sealed. The streams that it works on share it.
-	decodedAtOnce = 24 << 20
 )
 
 // sizeOf is the memory that entries take, memos included.

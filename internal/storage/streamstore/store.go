@@ -62,16 +62,15 @@ type Options struct {
 	// step has merged them into the history. While no merge reads blocks, as in a blackout, only a
 	// quarter are kept (journal/byte-bounds.md).
 	CacheBlocks int
-	// MemoryShort, if set, reports whether the process is over its budget. Then too only a quarter are kept,
-	// and a quarter as much is decoded and encoded at once.
-	MemoryShort memory.Short
+	// Memory is the budget that the caches, the trainer and an Offer take their shares from.
+	Memory *memory.Budget
 }
 
 // Store holds every stream.
 type Store struct {
 	home     entry.Outpost
 	parallel func(n int, f func(i int))
-	short    memory.Short
+	decoding *memory.Share
 	layout   layout
 	caps     caps
 	readable *Readable
@@ -152,17 +151,18 @@ func newStore(files *directory, o Options) *Store {
 	s := &Store{
 		home:     o.Home,
 		parallel: o.Parallel,
-		short:    o.MemoryShort,
+		decoding: o.Memory.Share(memory.Decoding),
 		layout: layout{
 			runBlocks:   uint64(cmp.Or(o.RunBlocks, index.MaxSources)),
 			segmentRuns: uint64(cmp.Or(o.SegmentRuns, index.MaxSources)),
 		},
 		caps:         productionCaps,
 		files:        files,
-		decoded:      newCache(cmp.Or(o.CacheBlocks, 170)*blockBytes, 4, decoded.size),
-		storedModels: newCache(storedModelBytes, 1, (*model).size),
+		decoded:      newCache(o.Memory.Share(memory.Blocks), 4, decoded.size),
+		storedModels: newCache(o.Memory.Share(memory.StoredModels), 1, (*model).size),
+		training:     training{share: o.Memory.Share(memory.Trainer), trained: o.Memory.Share(memory.NewModels)},
 	}
-	s.decoded.onEvict, s.decoded.short = s.recycler.evict, o.MemoryShort
+	s.decoded.onEvict, s.decoded.limit = s.recycler.evict, cmp.Or(o.CacheBlocks*blockBytes, s.decoded.limit)
 	if s.parallel == nil {
 		s.parallel = func(n int, f func(int)) {
 			for i := range n {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -15,7 +16,12 @@ import (
 type training struct {
 	sync.Mutex
 	ahead *trainingJob // what Maintain is part of the way through, if anything
+	// share is the trainer's memory, and trained that of the models that are not on disk yet.
+	share, trained *memory.Share
 }
+
+// largestModel is one with habits. One without takes under 2 MB (journal/byte-bounds.md).
+const largestModel = 8 << 20
 
 // trainingJob is a model that is being trained.
 type trainingJob struct {
@@ -46,6 +52,7 @@ var (
 // feed gives the trainer its next blocks. After the last block it finishes the model.
 func (j *trainingJob) feed(v *state, p pace) error {
 	for end := min(j.next+p.blocks, j.epoch.TrainTo); j.next < end && p.bytes > 0; {
+		v.store.training.share.Hold(j.trainer.MostBytes())
 		if fed, err := j.feedAccounts(v); err != nil {
 			return err
 		} else if fed {
@@ -62,6 +69,7 @@ func (j *trainingJob) feed(v *state, p pace) error {
 	}
 	if j.next == j.epoch.TrainTo {
 		j.model.ready.Store(j.trainer.Model())
+		v.store.training.share.Hold(0)
 	}
 	return nil
 }
@@ -139,7 +147,8 @@ func (s *Store) mostUrgent() *trainingJob {
 			best, epoch = v, e
 		}
 	}
-	if best == nil || waiting > newModelBytes {
+	trained := s.training.trained
+	if trained.Hold(int64(waiting)); best == nil || trained.Held()+largestModel > trained.Limit() {
 		return nil
 	}
 	m, _ := best.modelSlot(epoch.ID)

@@ -12,15 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// maxQueued bounds a lane's queue. It is above what Raft has in flight, so
-// only a peer that has stopped reading loses messages.
-const (
-	maxQueued       = 12 << 20
-	messageOverhead = 256
-)
+const messageOverhead = 256
 
 // sender is one lane to one peer.
 type sender struct {
@@ -29,12 +25,14 @@ type sender struct {
 	lane      raftgroup.Lane
 	wake      chan struct{}
 	socket    atomic.Pointer[net.TCPConn]
+	// share has the queue and the batch that is being written.
+	share *memory.Share
 
 	mu      sync.Mutex
 	address string
 	hangUp  context.CancelFunc
 	queue   [][]byte
-	queued  int
+	queued  int64
 	// idle is set while the connection is open and its goroutine is not writing.
 	idle *writer
 }
@@ -51,9 +49,10 @@ func (s *sender) enqueue(msg []byte) {
 			return
 		}
 		s.idle = nil
-	} else if s.queued < maxQueued {
+	} else if len(s.queue) == 0 || !s.share.Over() {
 		s.queue = append(s.queue, msg)
-		s.queued += len(msg) + messageOverhead
+		s.queued += int64(len(msg) + messageOverhead)
+		s.share.Add(int64(len(msg) + messageOverhead))
 	}
 	s.mu.Unlock()
 	select {
@@ -68,6 +67,7 @@ func (s *sender) take(spent [][]byte) [][]byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	batch := s.queue
+	s.share.Hold(s.queued)
 	s.queue, s.queued, s.idle = spent[:0], 0, nil
 	return batch
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -49,7 +50,9 @@ type Config struct {
 	// Addresses has the host:port of every slot.
 	Addresses   []string
 	Credentials Credentials
-	Log         *slog.Logger
+	// Memory is the budget that each lane's queue takes its share from.
+	Memory *memory.Budget
+	Log    *slog.Logger
 }
 
 // Transport is a raftgroup.Transport. All its methods are safe for concurrent use.
@@ -77,7 +80,7 @@ func New(c Config) *Transport {
 			continue
 		}
 		for lane := range raftgroup.Lane(raftgroup.Lanes) {
-			s := &sender{transport: t, slot: slot, lane: lane, address: address, wake: make(chan struct{}, 1)}
+			s := &sender{transport: t, slot: slot, lane: lane, address: address, wake: make(chan struct{}, 1), share: t.config.Memory.Share(memory.Outbound)}
 			t.senders[slot] = append(t.senders[slot], s)
 			t.running.Go(s.run)
 		}

@@ -1,0 +1,25 @@
+package history
+
+import "unsafe"
+
+// Bytes is the memory that the sums have grown to.
+func (fs *Flows) Bytes() int64 {
+	return capacity(fs.sums) + capacity(fs.remoteIn) + capacity(fs.began) + capacity(fs.list) + capacity(fs.moves.list) + capacity(fs.moves.spare)
+}
+
+// Bytes gives the memory of the sums, and that of the entries on their way through the merge. It is called between steps.
+func (f *Finalizer) Bytes() (sums, merge int64) {
+	for i := range f.hashing.ring {
+		merge += capacity(f.hashing.ring[i].entries)
+	}
+	if f.merge != nil {
+		for i := range f.merge.cursors {
+			if f.merge.cursors[i].next != nil {
+				merge += 2 * blocksInAll * bytesPerBlock / int64(len(f.merge.cursors))
+			}
+		}
+	}
+	return f.flows.Bytes() + capacity(f.moved), merge
+}
+
+func capacity[S ~[]T, T any](s S) int64 { return int64(cap(s)) * int64(unsafe.Sizeof(s[0])) }

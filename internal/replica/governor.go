@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/ledger"
+)
+
+const (
+	// The collector keeps all of the runtime's memory to memoryGoal, and under load to memoryCeiling.
+	memoryGoal, memoryCeiling = 416 << 20, memory.ForParts + memory.ForRuntime + memory.ForGarbage
+	// With the least memory, loans are called back while the collector misses its limit by limitSlack, since the gaps that calls leave in the heap count too.
+	limitSlack = 8 << 20
+	// Before format 5 a snapshot holds all accounts in memory, which may take snapshotBytes more for each, and nameCopies of its name.
+	snapshotBytes, nameCopies = 244, 2
+	// The budget has room for so many. Any more are added to the budget and the ceiling.
+	promisedAccounts, promisedNameBytes = 600_000, 600_000 * 40
+)
+
+// growthPercent is twice Go's default, since each collection shows in the slowest acknowledgements.
+const growthPercent = 200
+
+// governEvery is short, since a snapshot of millions of accounts takes all the headroom at once. Until the
+// limit follows, the collector runs without pause.
+const governEvery = 100 * time.Millisecond
+
+// Governor holds a process that runs one replica to its memory setting. The zero value is ready for use.
+type Governor struct {
+	// Limit is the outpost's memory setting. All of it beyond the default is added to the budget and the ceiling.
+	Limit int64
+
+	node atomic.Pointer[Node]
+	// These are shares of the node's budget, and are set before it.
+	accounts, uncounted *memory.Share
+}
+
+// Follow has n's budget grow with its accounts, and count any of the heap that no part has declared.
+func (g *Governor) Follow(n *Node) {
+	g.accounts, g.uncounted = n.memory.Share(memory.Accounts), n.memory.Share(memory.Uncounted)
+	g.node.Store(n)
+}
+
+// extra is what is added to the budget: the setting's surplus if there is a setting, and else what the accounts need.
+func (g *Governor) extra() int64 {
+	if g.Limit > 0 {
+		return g.surplus()
+	}
+	return beyondPromise(g.summary())
+}
+
+func (g *Governor) surplus() int64 { return surplusOf(g.Limit) }
+
+// Lacks is how much more than the setting the accounts need.
+func (g *Governor) Lacks() int64 { return max(beyondPromise(g.summary())-g.extra(), 0) }
+
+func (g *Governor) summary() *ledger.Summary {
+	if n := g.node.Load(); n != nil {
+		if l := n.ledger.Load(); l != nil {
+			return l.Summary()
+		}
+	}
+	return new(ledger.Summary)
+}
+
+func beyondPromise(s *ledger.Summary) int64 {
+	more := s.Accounts - promisedAccounts
+	bytes := more * int(memory.Accounts.Least)
+	if s.Format < ledger.Format5 {
+		bytes += more*snapshotBytes + (s.NameBytes-promisedNameBytes)*nameCopies
+	}
+	return int64(max(bytes, 0))
+}
+
+// measureHeap gives the heap that the last collection found live, the stacks, and all that counts against the collector's limit.
+func measureHeap() (live, stacks, all int64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64() - samples[3].Value.Uint64())
+}
+
+// Govern tunes the garbage collector, and checks the budget against the heap, until ctx ends.
+//
+// Neither variable of Go's runtime is set by default, since these values keep the promised 512 MiB. GOMEMLIMIT
+// leaves the collector alone, and suits a machine with less memory than that. GOGC replaces growthPercent: a lower one saves
+// memory at light load, and 800 gained nothing in acknowledgements (journal/wake-ups.md).
+func (g *Governor) Govern(ctx context.Context) {
+	steer := os.Getenv("GOMEMLIMIT") == ""
+	if steer && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(growthPercent)
+	}
+	for tick := time.Tick(governEvery); ; {
+		live, stacks, all := measureHeap()
+		limit := max(memoryLimit(live, memoryCeiling+g.extra()), memoryGoal+g.surplus()/2)
+		if steer {
+			debug.SetMemoryLimit(limit)
+		}
+		if n := g.node.Load(); n != nil {
+			g.count(n.memory, live+stacks, steer && g.surplus() == 0 && all > limit+limitSlack)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+	}
+}
+
+// count brings the budget up to date with the accounts, and with the heap as it was measured.
+func (g *Governor) count(budget *memory.Budget, heap int64, missedLimit bool) {
+	s, size := g.summary(), memory.ForParts+g.extra()
+	budget.Resize(size)
+	g.accounts.Hold(int64(min(s.Accounts, promisedAccounts))*memory.Accounts.Least + beyondPromise(s))
+	if missedLimit {
+		heap = max(heap, size+limitSlack)
+	}
+	g.uncounted.Hold(max(heap-(budget.Used()-g.uncounted.Held()), 0))
+}
+
+// memoryLimit leaves a large heap nearly a quarter to grow by, but stops at the ceiling, where a flood costs collections
+// in place of memory. Only a heap that no collection could fit under it gets more, as while millions of accounts are loaded.
+func memoryLimit(live, ceiling int64) int64 {
+	limit := max(memoryGoal, live+(live-memoryGoal/2)/4)
+	if live < ceiling {
+		return min(limit, ceiling)
+	}
+	return limit
+}
