@@ -77,6 +77,7 @@ const (
 const (
 	RoleHolder   = "holder"
 	RoleGateway  = "gateway"
+	RoleBank     = "bank"
 	RoleAuditor  = "auditor"
 	RoleOperator = "operator"
 )

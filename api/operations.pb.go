@@ -74,6 +74,7 @@ type OpenAccountRequest struct {
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The account to open. By default it takes the number after the highest, or once the last is open, the lowest never used.
 	// After a restore it goes on from a number drawn at random, clear of those that may have been lost.
+	// A bank gets the next unused number of its own.
 	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// The holder's name, which payers can check. Up to 140 characters.
 	Name         string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
@@ -397,7 +398,7 @@ func (x *FreezeRequest) GetAllowDuplicate() bool {
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// "holder", "gateway", "auditor" or "operator".
+	// "holder", "bank", "gateway", "auditor" or "operator".
 	Role      string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Account   string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	ReadOnly  bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
@@ -406,9 +407,14 @@ type Token struct {
 	Revoked   bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	IssuedAt  *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	// Missing if its payments are not limited.
-	Share         *Share `protobuf:"bytes,9,opt,name=share,proto3" json:"share,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Share *Share `protobuf:"bytes,9,opt,name=share,proto3" json:"share,omitempty"`
+	// These three are set for a bank's token. The limit is missing if the bank has none.
+	Accounts          string `protobuf:"bytes,10,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	DepositLimitMinor *int64 `protobuf:"varint,11,opt,name=deposit_limit_minor,json=depositLimitMinor,proto3,oneof" json:"deposit_limit_minor,omitempty"`
+	// The deposits and opening balances of the bank's accounts since the genesis, less their withdrawals, whoever made them.
+	NetDepositsMinor *int64 `protobuf:"varint,12,opt,name=net_deposits_minor,json=netDepositsMinor,proto3,oneof" json:"net_deposits_minor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -504,6 +510,27 @@ func (x *Token) GetShare() *Share {
 	return nil
 }
 
+func (x *Token) GetAccounts() string {
+	if x != nil {
+		return x.Accounts
+	}
+	return ""
+}
+
+func (x *Token) GetDepositLimitMinor() int64 {
+	if x != nil && x.DepositLimitMinor != nil {
+		return *x.DepositLimitMinor
+	}
+	return 0
+}
+
+func (x *Token) GetNetDepositsMinor() int64 {
+	if x != nil && x.NetDepositsMinor != nil {
+		return *x.NetDepositsMinor
+	}
+	return 0
+}
+
 // Share limits how many answers a token may have recorded, accepted or refused. Replays are free.
 type Share struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -576,9 +603,15 @@ type IssueTokenRequest struct {
 	// A field that is left at zero takes the holder's default.
 	Share *Share `protobuf:"bytes,7,opt,name=share,proto3" json:"share,omitempty"`
 	// Makes the secret the code of a sign-in link, which is good only for one call of SignIn.
-	Link          bool `protobuf:"varint,8,opt,name=link,proto3" json:"link,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Link bool `protobuf:"varint,8,opt,name=link,proto3" json:"link,omitempty"`
+	// A bank's account numbers at this outpost, in up to 16 ranges, such as "30000-39999,50000-50999". Ranges that include
+	// all of one bank's make a token of that bank. Any other overlap is "rejected" while that bank has a good token.
+	Accounts string `protobuf:"bytes,9,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	// The most that the bank may raise its net deposits to. It holds for all the bank's tokens. By default
+	// the bank keeps the limit that it has, and a new bank has none.
+	DepositLimitMinor *int64 `protobuf:"varint,10,opt,name=deposit_limit_minor,json=depositLimitMinor,proto3,oneof" json:"deposit_limit_minor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
@@ -665,6 +698,20 @@ func (x *IssueTokenRequest) GetLink() bool {
 		return x.Link
 	}
 	return false
+}
+
+func (x *IssueTokenRequest) GetAccounts() string {
+	if x != nil {
+		return x.Accounts
+	}
+	return ""
+}
+
+func (x *IssueTokenRequest) GetDepositLimitMinor() int64 {
+	if x != nil && x.DepositLimitMinor != nil {
+		return *x.DepositLimitMinor
+	}
+	return 0
 }
 
 type IssueTokenResponse struct {
@@ -1642,7 +1689,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04memo\x18\x03 \x01(\tR\x04memo\x12'\n" +
-	"\x0fallow_duplicate\x18\x04 \x01(\bR\x0eallowDuplicate\"\xb0\x02\n" +
+	"\x0fallow_duplicate\x18\x04 \x01(\bR\x0eallowDuplicate\"\xe3\x03\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1653,11 +1700,17 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x127\n" +
 	"\tissued_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bissuedAt\x12(\n" +
-	"\x05share\x18\t \x01(\v2\x12.meridian.v1.ShareR\x05share\"<\n" +
+	"\x05share\x18\t \x01(\v2\x12.meridian.v1.ShareR\x05share\x12\x1a\n" +
+	"\baccounts\x18\n" +
+	" \x01(\tR\baccounts\x123\n" +
+	"\x13deposit_limit_minor\x18\v \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01\x121\n" +
+	"\x12net_deposits_minor\x18\f \x01(\x03H\x01R\x10netDepositsMinor\x88\x01\x01B\x16\n" +
+	"\x14_deposit_limit_minorB\x15\n" +
+	"\x13_net_deposits_minor\"<\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05burst\x18\x01 \x01(\x04R\x05burst\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xfb\x01\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xe4\x02\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1b\n" +
@@ -1666,7 +1719,11 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\blifetime\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12(\n" +
 	"\x05share\x18\a \x01(\v2\x12.meridian.v1.ShareR\x05share\x12\x12\n" +
-	"\x04link\x18\b \x01(\bR\x04link\"V\n" +
+	"\x04link\x18\b \x01(\bR\x04link\x12\x1a\n" +
+	"\baccounts\x18\t \x01(\tR\baccounts\x123\n" +
+	"\x13deposit_limit_minor\x18\n" +
+	" \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01B\x16\n" +
+	"\x14_deposit_limit_minor\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"\xea\x01\n" +
@@ -1807,6 +1864,8 @@ func file_meridian_v1_operations_proto_init() {
 		return
 	}
 	file_meridian_v1_payments_proto_init()
+	file_meridian_v1_operations_proto_msgTypes[6].OneofWrappers = []any{}
+	file_meridian_v1_operations_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -390,6 +390,23 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NetDepositsMinor != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NetDepositsMinor))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.DepositLimitMinor != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DepositLimitMinor))
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.Accounts) > 0 {
+		i -= len(m.Accounts)
+		copy(dAtA[i:], m.Accounts)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Accounts)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Share != nil {
 		size, err := m.Share.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -543,6 +560,18 @@ func (m *IssueTokenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DepositLimitMinor != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DepositLimitMinor))
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.Accounts) > 0 {
+		i -= len(m.Accounts)
+		copy(dAtA[i:], m.Accounts)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Accounts)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.Link {
 		i--
@@ -1676,6 +1705,16 @@ func (m *Token) SizeVT() (n int) {
 		l = m.Share.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Accounts)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DepositLimitMinor != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DepositLimitMinor))
+	}
+	if m.NetDepositsMinor != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NetDepositsMinor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1731,6 +1770,13 @@ func (m *IssueTokenRequest) SizeVT() (n int) {
 	}
 	if m.Link {
 		n += 2
+	}
+	l = len(m.Accounts)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DepositLimitMinor != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DepositLimitMinor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3236,6 +3282,82 @@ func (m *Token) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Accounts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Accounts = stringValue
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepositLimitMinor", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DepositLimitMinor = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetDepositsMinor", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NetDepositsMinor = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3632,6 +3754,62 @@ func (m *IssueTokenRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Link = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Accounts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Accounts = stringValue
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepositLimitMinor", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DepositLimitMinor = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -152,7 +153,7 @@ func connectRun(ctx context.Context, env *Env, run *payrun.Run, onAttempt func(c
 		case run.Outposts[payer.Home()] == nil:
 			return fmt.Errorf("%s: %s is not at %s, where this token is good; pay it from a sheet of its own, with a token from its home", api.ReasonWrongOutpost, n.FormatAccount(payer), names[0])
 		case claims != nil && !claims.May(token.Pay, payer):
-			return fmt.Errorf("%s: this token may pay from %s, but not from %s", api.ReasonForbidden, n.FormatAccount(claims.Account), n.FormatAccount(payer))
+			return fmt.Errorf("%s: this token may pay from %s, but not from %s", api.ReasonForbidden, cmp.Or(claims.Bank.Accounts.String(), n.FormatAccount(claims.Account)), n.FormatAccount(payer))
 		}
 		return nil
 	}

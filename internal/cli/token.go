@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
@@ -28,7 +29,7 @@ type tokenCommand struct {
 }
 
 func (*tokenCommand) Help() string {
-	return `A token is good at one outpost. A holder's pays from and reads one account, a gateway's does so for every account there, an auditor's reads everything, and an operator's does everything. These commands need an operator's.
+	return `A token is good at one outpost. A holder's pays from and reads one account, a gateway's does so for every account there, a bank's also opens, funds and freezes accounts but only in its own ranges, an auditor's reads everything, and an operator's does everything. These commands need an operator's, or a bank's for its own holders.
 
 Examples:
 
@@ -48,9 +49,14 @@ type tokenReport struct {
 	ExpiresAt time.Time   `json:"expires_at,omitzero"`
 	Revoked   bool        `json:"revoked"`
 	Share     token.Share `json:"share,omitzero"`
-	Secret    string      `json:"token,omitempty"`
-	Link      string      `json:"link,omitempty"`
-	File      string      `json:"file,omitempty"`
+	// These three are a bank's.
+	Accounts     string `json:"accounts,omitempty"`
+	DepositLimit *int64 `json:"deposit_limit_minor,omitempty,string"`
+	NetDeposits  *int64 `json:"net_deposits_minor,omitempty,string"`
+
+	Secret string `json:"token,omitempty"`
+	Link   string `json:"link,omitempty"`
+	File   string `json:"file,omitempty"`
 	// inFolder says that the admin folder holds or held the token, and so has the better label.
 	inFolder bool
 }
@@ -59,22 +65,36 @@ func newTokenReport(outpost string, t *api.Token) tokenReport {
 	return tokenReport{
 		ID: t.Id, Outpost: outpost, Role: t.Role, Account: t.Account, ReadOnly: t.ReadOnly, Label: t.Label,
 		IssuedAt: optionalTime(t.IssuedAt), ExpiresAt: optionalTime(t.ExpiresAt), Revoked: t.Revoked,
-		Share: token.Share{Burst: t.Share.GetBurst(), PerSecond: t.Share.GetPerSecond()},
+		Share:    token.Share{Burst: t.Share.GetBurst(), PerSecond: t.Share.GetPerSecond()},
+		Accounts: t.Accounts, DepositLimit: t.DepositLimitMinor, NetDeposits: t.NetDepositsMinor,
 	}
 }
 
+// deposits says how a token's bank stands against its limit, or is "" if there is no such bank.
+func (t *tokenReport) deposits() string {
+	switch {
+	case t.NetDeposits == nil:
+		return ""
+	case t.DepositLimit == nil:
+		return fmt.Sprintf("net deposits of %s, with no limit", words.Amount(entry.Amount(*t.NetDeposits)))
+	}
+	return fmt.Sprintf("net deposits of %s, with a limit of %s", words.Amount(entry.Amount(*t.NetDeposits)), words.Amount(entry.Amount(*t.DepositLimit)))
+}
+
 type issueCommand struct {
-	Role      string  `enum:"holder,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), gateway, auditor or operator."`
-	Account   string  `placeholder:"ACCOUNT" help:"A holder's account."`
-	At        string  `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
-	ReadOnly  bool    `help:"The holder may look but not pay."`
-	Label     string  `placeholder:"TEXT" help:"A note on whom it is for."`
-	Expires   span    `default:"90d" aliases:"ttl" placeholder:"90d" help:"How long it lasts, on your clock."`
-	Burst     *uint64 `placeholder:"200000" help:"How many payments it may make at once. A holder's default is 200000; other roles have no limit unless given one."`
-	PerSecond *uint64 `aliases:"rate" placeholder:"100" help:"How many it may make a second once its burst is spent. A holder's default is 100."`
-	Link      bool    `help:"Give a link that signs in to the console once, in place of the token."`
-	Out       string  `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`
-	File      string  `placeholder:"SHEET" help:"Issue a holder's token for each row of an .xlsx or CSV file with the column account. --out gets them, as CSV."`
+	Role         string  `enum:"holder,bank,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), bank, gateway, auditor or operator."`
+	Account      string  `placeholder:"ACCOUNT" help:"A holder's account."`
+	Accounts     string  `placeholder:"30000-39999" help:"A bank's account numbers. Put commas between several ranges."`
+	DepositLimit *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit, and a new bank has none."`
+	At           string  `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
+	ReadOnly     bool    `help:"The holder may look but not pay."`
+	Label        string  `placeholder:"TEXT" help:"A note on whom it is for."`
+	Expires      span    `default:"90d" aliases:"ttl" placeholder:"90d" help:"How long it lasts, on your clock."`
+	Burst        *uint64 `placeholder:"200000" help:"How many payments it may make at once. A holder's default is 200000; other roles have no limit unless given one."`
+	PerSecond    *uint64 `aliases:"rate" placeholder:"100" help:"How many it may make a second once its burst is spent. A holder's default is 100."`
+	Link         bool    `help:"Give a link that signs in to the console once, in place of the token."`
+	Out          string  `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`
+	File         string  `placeholder:"SHEET" help:"Issue a holder's token for each row of an .xlsx or CSV file with the column account. --out gets them, as CSV."`
 	keyFlag
 }
 
@@ -86,6 +106,7 @@ Examples:
 	meridian token issue --account mars:42 --read-only --label "Till 2" --out till.token
 	meridian token issue --account mars:7 --burst 1000000 --per-second 5000 --out payroll.token
 	meridian token issue --role auditor --at luna --expires 30d > auditor.token
+	meridian token issue --role bank --at mars --accounts 30000-39999 --deposit-limit 250000.00 --out bank.token
 	meridian token issue --account mars:42 --link
 	meridian token issue --file branch.csv --out tokens.csv`
 }
@@ -98,6 +119,8 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	switch holder := c.Role == api.RoleHolder; {
 	case c.Burst != nil && *c.Burst == 0, c.PerSecond != nil && *c.PerSecond == 0:
 		return usagef("--burst and --per-second are at least 1; for a token that can't pay, use --read-only")
+	case (c.Role == api.RoleBank) != (c.Accounts != ""), c.Accounts == "" && c.DepositLimit != nil:
+		return usagef("a bank's token needs --role bank and --accounts, such as 30000-39999; no other has --accounts or --deposit-limit")
 	case c.File != "":
 		return c.issueFile(ctx, env)
 	case holder && c.Account == "":
@@ -107,6 +130,13 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	case holder:
 		if _, _, err = env.account(ctx, c.Account); err != nil {
 			return err
+		}
+	}
+	var limit *int64
+	if c.DepositLimit != nil {
+		amount, err := words.ParseAmount(*c.DepositLimit)
+		if limit = new(int64(amount)); err != nil {
+			return usagef("--deposit-limit: %w", err)
 		}
 	}
 	outpost, at, err := env.ask(ctx, c.At, homeName(c.Account))
@@ -121,7 +151,7 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	issue := func() error {
 		issued, err := outpost.IssueToken(ctx, &api.IssueTokenRequest{
 			Role: c.Role, Account: c.Account, ReadOnly: c.ReadOnly, Label: c.Label, Lifetime: durationpb.New(time.Duration(c.Expires)),
-			Share: c.share(), Link: c.Link, Key: key,
+			Share: c.share(), Link: c.Link, Key: key, Accounts: c.Accounts, DepositLimitMinor: limit,
 		})
 		if err != nil {
 			return err
@@ -143,6 +173,9 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	}
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprintf(env.Stderr, "Issued the %s's token %s, good at %s until %s.\n", r.Role, r.ID, at, words.Time(r.ExpiresAt))
+		if r.Accounts != "" {
+			fmt.Fprintf(env.Stderr, "The bank has the accounts %s, and %s.\n", r.Accounts, r.deposits())
+		}
 		if r.File == "" {
 			fmt.Fprintln(w, cmp.Or(r.Link, r.Secret))
 		}

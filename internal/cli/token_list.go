@@ -86,6 +86,11 @@ func (env *Env) adminTokens(ctx context.Context, outpost string, life entry.Inca
 	if err != nil {
 		return nil, err
 	}
+	if env.TokenFile != "" {
+		if own, err := peekToken(n, env.TokenFile); err != nil || !own.Operates() { // a bank's list has only its own
+			return nil, err
+		}
+	}
 	admin := env.adminOf(n)
 	add := func(t folder.AdminToken, label string) {
 		tokens = append(tokens, tokenReport{
@@ -155,12 +160,15 @@ func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
 			if t.Share != (token.Share{}) && t.Share != token.HolderShare {
 				role += fmt.Sprintf(", %d then %d/s", t.Share.Burst, t.Share.PerSecond)
 			}
+			if t.NetDeposits != nil {
+				role += ", " + t.deposits()
+			}
 			if t.Revoked {
 				state = "revoked"
 			} else if t.ExpiresAt.Before(time.Now()) {
 				state = "expired"
 			}
-			fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\t%s\n", t.ID, t.Outpost, role, cmp.Or(t.Account, nothing), state, words.Printable(t.Label))
+			fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\t%s\n", t.ID, t.Outpost, role, cmp.Or(t.Account, t.Accounts, nothing), state, words.Printable(t.Label))
 		}
 	})
 	return cmp.Or(err, incomplete)

@@ -16,6 +16,7 @@
 //	restoring  applies restores and the moves of a closing
 //	paying     answers batches, and extends the own stream
 //	dating     dated payments, and their release
+//	banking    the banks that share the outpost
 //	keying     each key's first answer, and guards for keys that were lost
 //	advising   credit advices for an outpost that is far behind
 //	arriving   credits that can be spent as they arrive

@@ -27,7 +27,7 @@ func (l *Ledger) StopOldBatch(b *Batch, p *Proposal) (*Proposal, error) {
 
 // mayRepeatOldBatch reports whether b's key has no answer for its sender, and may have paid a batch before format 4.
 func (l *Ledger) mayRepeatOldBatch(b *Batch) (bool, error) {
-	if !b.Atomic || !b.AnyPayer || l.config.Founded != 0 || l.keys.NoneBeforeFormat4.Load() {
+	if !b.Atomic || !b.AnyPayer || b.Bank.ID != 0 || l.config.Founded != 0 || l.keys.NoneBeforeFormat4.Load() {
 		return false, nil
 	}
 	l.mu.RLock()

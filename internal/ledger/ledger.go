@@ -20,6 +20,7 @@ import (
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/backlog"
+	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
@@ -182,6 +183,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
 	l.releaser = &dating.Releaser{State: dating.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
 	l.own = &paying.OwnStream{Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
+	l.own.Banks = banking.Part.In(l.parts)
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.clearer = &arriving.Clearer{
 		State: arriving.Part.In(l.parts), Sums: arriving.SumsPart.In(l.parts), Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,

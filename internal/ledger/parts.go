@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"meridian.example/meridian/internal/ledger/arriving"
+	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/part"
@@ -13,6 +14,7 @@ import (
 // parts lists the packages that add state and commands to the ledger, one a line.
 var parts = []part.Kind{
 	roster.Part,
+	banking.Part,
 	shipping.Part,
 	doubts.Part,
 	arriving.Part,

@@ -14,9 +14,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/connect/v2/connectproto"
 	"connectrpc.com/grpcreflect/v2"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/types/dynamicpb"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
@@ -48,23 +46,7 @@ func bearing(ctx context.Context, secret string) context.Context {
 // try makes any call, and gives the reason that it failed, or "".
 func try(t *testing.T, c *connect.Client, method protoreflect.MethodDescriptor, secret, body string) string {
 	t.Helper()
-	in, out := dynamicpb.NewMessage(method.Input()), dynamicpb.NewMessage(method.Output())
-	if err := protojson.Unmarshal([]byte(body), in); err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithCancel(bearing(rig.Context(t), secret))
-	defer cancel()
-	spec := connect.Spec{Procedure: fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()), StreamType: connect.StreamTypeServer}
-	var reason string
-	eventually(t, spec.Procedure+" to be settled", func() bool {
-		stream, err := c.CallServerStream(ctx, spec, in) // in gRPC a unary call is a stream of one
-		if err == nil {
-			defer stream.Close()
-			err = stream.Receive(out)
-		}
-		reason = reasonOf(err)
-		return reason != api.ReasonNoMajority && reason != api.ReasonUnknown
-	})
+	_, reason := answerTo(t, c, method, secret, body)
 	return reason
 }
 

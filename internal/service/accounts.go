@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -38,9 +39,9 @@ type accountRequest interface {
 
 // actOn submits a request about the one account that the call names.
 func (s *service) actOn(ctx context.Context, procedure string, in accountRequest, request ledger.Request) (*api.Answer, error) {
-	account, problem := s.account(in.GetAccount())
-	if problem != nil {
-		return nil, problem
+	account, err := s.permitted(ctx, token.Manage, in.GetAccount())
+	if err != nil {
+		return nil, err
 	}
 	if request.Kind == entry.Deposit {
 		request.To = account

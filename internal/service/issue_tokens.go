@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/service/rpc"
@@ -30,6 +31,8 @@ func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (
 			return nil, problem
 		} else if accounts[i].Home() != s.home {
 			return nil, rpc.Problemf(api.ReasonWrongOutpost, "only the home of %s can issue its holder's token", text)
+		} else if err := callerOf(ctx).mayIssue(&token.Claims{Role: token.Holder, Account: accounts[i]}); err != nil {
+			return nil, err
 		}
 	}
 	like := &api.IssueTokenRequest{Role: api.RoleHolder, Account: in.Accounts[0], ReadOnly: in.ReadOnly, Label: in.Label, Lifetime: in.Lifetime, Share: in.Share, Link: in.Link}

@@ -6,12 +6,13 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
 func (s *service) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (*api.Answer, error) {
-	request, problem := s.openingRequest(in)
+	request, problem := s.openingRequest(callerOf(ctx), in)
 	if problem != nil {
 		return nil, problem
 	}
@@ -25,10 +26,10 @@ func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest)
 	const procedure = apiconnect.LedgerOpenAccountsProcedure
 	who := callerOf(ctx)
 	who.chargeRows(len(in.Accounts))
-	batch, flaws := &ledger.Batch{Token: who.tokenID(), Requests: make([]ledger.Request, len(in.Accounts))}, map[int]*rpc.Problem{}
+	batch, flaws := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, Requests: make([]ledger.Request, len(in.Accounts))}, map[int]*rpc.Problem{}
 	for i, opening := range in.Accounts {
 		var problem *rpc.Problem
-		if batch.Requests[i], problem = s.openingRequest(opening); problem != nil {
+		if batch.Requests[i], problem = s.openingRequest(who, opening); problem != nil {
 			flaws[i] = problem
 		}
 	}
@@ -49,11 +50,14 @@ func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest)
 }
 
 // openingRequest converts an opening. With a problem it gives an empty request, which the ledger answers as invalid.
-func (s *service) openingRequest(in *api.OpenAccountRequest) (_ ledger.Request, problem *rpc.Problem) {
+func (s *service) openingRequest(who *caller, in *api.OpenAccountRequest) (_ ledger.Request, problem *rpc.Problem) {
 	account := entry.NewAccount(s.home, 0)
 	if in.Account != "" {
 		if account, problem = s.account(in.Account); problem != nil {
 			return ledger.Request{}, problem
+		}
+		if !who.May(token.Manage, account) {
+			return ledger.Request{}, rpc.Problemf(api.ReasonForbidden, "this token may open only the accounts %v at %s", who.Bank.Accounts, s.net.Name(s.home))
 		}
 	}
 	return ledger.Request{Kind: entry.Open, To: account, Amount: entry.Amount(in.BalanceMinor), Key: in.Key, Memo: in.Name, AllowDuplicate: in.AllowDuplicate}, nil

@@ -75,7 +75,7 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 	}
 	who := callerOf(ctx)
 	who.chargeRows(len(*rows.all))
-	batch := &ledger.Batch{Token: who.tokenID(), AnyPayer: who.Role != token.Holder, RunKeys: in.GetRunKeys() && who.sharesReferences(), Atomic: in.GetAtomic(), Key: in.GetKey(), Requests: make([]ledger.Request, len(*rows.all))}
+	batch := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, AnyPayer: who.Role != token.Holder, RunKeys: in.GetRunKeys() && who.sharesReferences(), Atomic: in.GetAtomic(), Key: in.GetKey(), Requests: make([]ledger.Request, len(*rows.all))}
 	if in.GetIncarnation() != "" {
 		life, err := strconv.ParseUint(in.GetIncarnation(), 16, 64)
 		if err != nil {
@@ -142,7 +142,7 @@ func (s *service) batchAnswers(ctx context.Context, parts []ledger.Receipt, flaw
 	return answers, nil
 }
 
-var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only from its own account")
+var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only from its own accounts")
 
 // paymentRequest converts a payment. With a problem, the request names no accounts.
 func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
@@ -173,7 +173,7 @@ func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
 func (s *service) submitOne(ctx context.Context, procedure string, in proto.Message, request ledger.Request) (*api.Answer, error) {
 	return write(ctx, s, procedure, in, func() (*api.Answer, error) {
 		who := callerOf(ctx)
-		batch := &ledger.Batch{Token: who.tokenID(), Requests: []ledger.Request{request}}
+		batch := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, Requests: []ledger.Request{request}}
 		parts, err := s.submit(ctx, batch)
 		if request.Kind == entry.Payment {
 			s.auditPayments(who, procedure, batch, parts, err)

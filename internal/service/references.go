@@ -10,7 +10,7 @@ import (
 )
 
 // sharesReferences reports whether a caller's sheets use up references, and are stopped by those that others have used up.
-// Only tokens that may pay from every account do. Otherwise one holder could stop another's payroll, or learn of it.
+// Holders' tokens don't. Otherwise one holder could stop another's payroll, or learn of it.
 func (c *caller) sharesReferences() bool { return c.Pays() && c.Role != token.Holder }
 
 // paidReferences answers the references of a look-up.
@@ -23,7 +23,7 @@ func (s *service) paidReferences(ctx context.Context, reader *ledger.KeyReader, 
 		if problem != nil {
 			return nil, problem
 		}
-		switch row, err := reader.FindReference(r.Key, payee); {
+		switch row, err := reader.FindReference(r.Key, payee, callerOf(ctx).Bank); {
 		case errors.Is(err, ledger.ErrNotFound):
 		case err != nil:
 			return nil, err

@@ -39,7 +39,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		in.Digests = search.Digests
 	}
 	asked := s.pageLabel(search.Only)
-	asked.search = searchHash(in, stream, who.Role)
+	asked.search = searchHash(in, stream, who.Role+token.Role(who.Bank.Accounts.String()))
 	at, err := resume(in.Page, asked)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (s *service) searchLike(ctx context.Context, like *api.FindPaymentsRequest_
 	return nil
 }
 
-// searchHash stands for a search's terms. The role is one, since it decides what may be found.
+// searchHash stands for a search's terms. The role is one, with a bank's accounts, since it decides what may be found.
 func searchHash(in *api.FindPaymentsRequest, stream entry.Outpost, role token.Role) uint64 {
 	buf := wire.Int(wire.Bytes(wire.Uint(nil, stream), role), in.Within.AsDuration())
 	hash := xxh3.Hash(buf)

@@ -20,6 +20,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -122,6 +123,8 @@ type service struct {
 	forwards  *forwards
 	uses      uses
 	stopping  <-chan struct{}
+	// chartering is held while a bank's token is issued.
+	chartering sync.Mutex
 }
 
 // Serve serves until ctx ends, and then gives calls in progress a moment to finish.

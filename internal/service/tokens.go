@@ -42,6 +42,13 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		if err != nil {
 			return nil, err
 		}
+		if claims.Role == token.Bank {
+			s.chartering.Lock() // until the token is recorded, its bank looks like one whose accounts are free
+			defer s.chartering.Unlock()
+			if err := s.charter(ctx, in, &claims); err != nil {
+				return nil, err
+			}
+		}
 		l, err := s.commitTokens(ctx, procedure, record, ledger.Control{IssueToken: record})
 		if err != nil {
 			return nil, err
@@ -51,7 +58,7 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 			record, claims.Expires = &first, first.Expires
 		}
 		secret, _, err := s.tokens.Issue(claims)
-		return &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(record)}, err
+		return &api.IssueTokenResponse{Secret: secret, Token: withDeposits(s.tokenMessage(record), record, new(l.Banks()))}, err
 	})
 }
 
@@ -76,10 +83,18 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life 
 			return none, nil, problem
 		}
 	}
+	var err error
+	claims.Bank, err = askedBank(in)
+	if err = cmp.Or(callerOf(ctx).mayIssue(&claims), err); err != nil {
+		return none, nil, err
+	}
 	if in.Key != "" {
 		request := fmt.Appendf(nil, "%q %q %d %t %q %d", in.Key, in.Role, claims.Account, in.ReadOnly, in.Label, lifetime)
 		if in.Share != nil {
 			request = fmt.Append(request, " ", claims.Share)
+		}
+		if claims.Role == token.Bank {
+			request = fmt.Appendf(request, " %v %t %d", claims.Bank.Accounts, in.DepositLimitMinor != nil, in.GetDepositLimitMinor())
 		}
 		if in.Link {
 			request = append(request, " link"...)
@@ -89,12 +104,12 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life 
 		}
 		claims.ID = s.tokens.IDFor(callerOf(ctx).ID, request)
 	}
-	_, claims, err := s.tokens.Issue(claims)
+	_, claims, err = s.tokens.Issue(claims)
 	if err != nil {
 		return none, nil, malformed("%v", err)
 	}
 	return claims, &ledger.Token{
-		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly,
+		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly, Accounts: claims.Bank.Accounts,
 		Label: in.Label, Issued: now, Expires: claims.Expires, Burst: claims.Share.Burst, PerSecond: claims.Share.PerSecond,
 	}, nil
 }
@@ -170,7 +185,7 @@ func unlessUnread(l *ledger.Ledger, verdict error) error {
 
 func (s *service) tokenMessage(t *ledger.Token) *api.Token {
 	out := &api.Token{
-		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net.FormatAccount(t.Account), ReadOnly: t.ReadOnly,
+		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net.FormatAccount(t.Account), ReadOnly: t.ReadOnly, Accounts: t.Accounts.String(),
 		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: t.Revoked,
 	}
 	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}
@@ -200,6 +215,7 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 	}
 	return inspect(ctx, s, gated(ctx, s, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
 		out, seen := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}, 0
+		who, banks := callerOf(ctx), l.Banks()
 		for t := range l.Tokens(ledger.TokenID(after)) {
 			id := token.ID(t.ID)
 			if seen++; id > last {
@@ -208,8 +224,8 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 				out.NextPage = s.pageAfterToken((id - 1).String())
 				break
 			}
-			if usedLink := id == id.OfLink() && t.Role == ""; !usedLink && (account.None() || t.Account == account) {
-				out.Tokens = append(out.Tokens, s.tokenMessage(&t))
+			if usedLink := id == id.OfLink() && t.Role == ""; !usedLink && who.oversees(&t) && (account.None() || t.Account == account) {
+				out.Tokens = append(out.Tokens, withDeposits(s.tokenMessage(&t), &t, &banks))
 			}
 		}
 		return out, l.TokensErr()
@@ -223,6 +239,9 @@ func (s *service) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest) (
 	}
 	const procedure = apiconnect.LedgerRevokeTokenProcedure
 	return write(ctx, s, procedure, in, func() (*api.Done, error) {
+		if err := s.checkOverseen(ctx, id); err != nil {
+			return nil, err
+		}
 		if err := s.control(ctx, procedure, in, ledger.Control{RevokeToken: ledger.TokenID(id)}); err != nil {
 			return nil, err
 		}

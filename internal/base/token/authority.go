@@ -29,7 +29,7 @@ const (
 	version     = 1
 	linkVersion = 2 // so that a release which knows of no links never takes one for a token
 	minKeyBytes = 32
-	maxBytes    = 1024    // of a token
+	maxBytes    = 2048    // of a token
 	maxCached   = 1 << 15 // about 15 MB
 )
 
@@ -58,6 +58,7 @@ type payload struct {
 	jwt.RegisteredClaims
 	Version  int               `json:"v"`
 	Role     Role              `json:"role"`
+	Bank     entry.Bank        `json:"bank,omitzero"`
 	ReadOnly bool              `json:"ro,omitempty"`
 	Share    Share             `json:"share,omitzero"`
 	Recorded bool              `json:"rec,omitempty"`
@@ -67,7 +68,7 @@ type payload struct {
 
 // claims gives those that need no parsing.
 func (p *payload) claims() *Claims {
-	return &Claims{Role: p.Role, ReadOnly: p.ReadOnly, Share: p.Share, Recorded: p.Recorded, Life: p.Life, Direct: p.Direct, Link: p.Version == linkVersion}
+	return &Claims{Role: p.Role, Bank: p.Bank, ReadOnly: p.ReadOnly, Share: p.Share, Recorded: p.Recorded, Life: p.Life, Direct: p.Direct, Link: p.Version == linkVersion}
 }
 
 // Issue signs a token with the claims c, and returns its text and its full claims. It ignores
@@ -94,6 +95,7 @@ func (a *Authority) Issue(c Claims) (string, Claims, error) {
 		},
 		Version:  v,
 		Role:     c.Role,
+		Bank:     c.Bank,
 		ReadOnly: c.ReadOnly,
 		Share:    c.Share,
 		Recorded: c.Recorded,

@@ -24,6 +24,7 @@ type Role string
 const (
 	Holder   Role = api.RoleHolder   // pays from one account, and reads it
 	Gateway  Role = api.RoleGateway  // does so for every account of the outpost
+	Bank     Role = api.RoleBank     // pays from, reads and manages the accounts in some ranges
 	Auditor  Role = api.RoleAuditor  // reads everything
 	Operator Role = api.RoleOperator // does everything
 )
@@ -67,6 +68,7 @@ type Claims struct {
 	Role     Role
 	Home     entry.Outpost // where it is good
 	Account  entry.Account // a holder's
+	Bank     entry.Bank    // a bank's
 	ReadOnly bool          // a holder who may not pay
 	Expires  time.Time     // a whole second
 	Share    Share         // zero unless an operator set one
@@ -116,17 +118,20 @@ func (c *Claims) check() error {
 	if s := c.Share; s != (Share{}) && (min(s.Burst, s.PerSecond) == 0 || max(s.Burst, s.PerSecond) > MaxShare) {
 		return fmt.Errorf("a share's burst and its payments a second are each from 1 to %d", MaxShare)
 	}
+	if isBank := c.Role == Bank; isBank == c.Bank.Accounts.Empty() || isBank == (c.Bank.ID == 0) {
+		return errors.New("a bank's token has ranges of accounts, and no other does")
+	}
 	switch c.Role {
 	case Holder:
 		if c.Account.None() || c.Account.Home() != c.Home {
 			return errors.New("a holder's token needs an account at this outpost")
 		}
-	case Gateway, Auditor, Operator:
+	case Bank, Gateway, Auditor, Operator:
 		if !c.Account.None() || c.ReadOnly {
 			return errors.New("only a holder's token names an account or is read-only")
 		}
 	default:
-		return fmt.Errorf("there is no role %q; choose holder, gateway, auditor or operator", c.Role)
+		return fmt.Errorf("there is no role %q; choose holder, bank, gateway, auditor or operator", c.Role)
 	}
 	return nil
 }
@@ -141,7 +146,7 @@ func (c *Claims) Audits() bool { return c.Role == Auditor || c.Role == Operator 
 func (c *Claims) Operates() bool { return c.Role == Operator }
 
 // Manages reports whether the token may open, fund or change any account at all.
-func (c *Claims) Manages() bool { return c.Role == Operator }
+func (c *Claims) Manages() bool { return c.Role == Operator || c.Role == Bank }
 
 // Act is something that a token may do with an account.
 type Act uint8
@@ -164,6 +169,8 @@ func (c *Claims) May(act Act, a entry.Account) bool {
 	switch c.Role {
 	case Holder:
 		return a == c.Account
+	case Bank:
+		return a.Home() == c.Home && c.Bank.Accounts.Has(a.Number())
 	case Gateway:
 		return act == Pay || !a.None() && a.Home() == c.Home
 	default:

@@ -65,7 +65,7 @@ func (ix *Index) PrefetchBatch(b *request.LoggedBatch) {
 			ix.scratch = append(ix.scratch, ix.Keyless.seriesOf(&b.Rows[i].Request).key(0))
 		}
 		if b.Stems != nil {
-			ix.scratch = append(ix.scratch, ReferenceOf(b.Stems[i], b.Rows[i].To))
+			ix.scratch = append(ix.scratch, ReferenceOf(b.Stems[i], b.Rows[i].To, b.Bank))
 		}
 	}
 	ix.Prefetch(ix.scratch)

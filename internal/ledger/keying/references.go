@@ -1,6 +1,8 @@
 package keying
 
 import (
+	"encoding/binary"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/keys"
 )
@@ -10,7 +12,11 @@ const referenceMark = "\x01"
 
 // ReferenceOf is where the keys' tables record that a row of a sheet's run has been paid, whoever paid it.
 // Unrelated businesses choose the same names for their runs and rows, so a reference is used up only for its payee.
-func ReferenceOf(stem keys.Stem, payee entry.Account) keys.Key {
+// A bank's references are its own, or one bank could stop another's payroll, or learn of it.
+func ReferenceOf(stem keys.Stem, payee entry.Account, bank entry.Bank) keys.Key {
+	if bank.ID != 0 {
+		return keys.Make(payee, referenceMark+string(binary.BigEndian.AppendUint32(stem[:], bank.ID)))
+	}
 	return keys.Make(payee, referenceMark+string(stem[:]))
 }
 

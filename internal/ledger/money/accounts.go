@@ -90,6 +90,9 @@ func (as *Accounts) Known(id entry.Account) *Account {
 	return nil
 }
 
+// Named reports whether any entry has ever named an account, even one that a restore has dropped.
+func (as *Accounts) Named(id entry.Account) bool { return as.table.Find(id) != nil }
+
 // ReadName gives the holder's name of a known account. It may read the disk.
 func (as *Accounts) ReadName(a *Account) (string, error) {
 	return as.names.Get(uint64(a.Opened), a.name)

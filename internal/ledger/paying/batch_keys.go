@@ -14,6 +14,7 @@ import (
 //
 // From Format4 on, a sender that may pay from any account also uses the key up in an annex
 // of the outpost's scope, so that it pays once even if every payer is changed.
+// A bank has such an annex to itself, in the scope of the account whose number is its ID.
 //
 // Formats 1 and 2 recorded a batch with several payers in the outpost's scope alone.
 
@@ -61,7 +62,7 @@ func (ba *Applier) claimKey(b *request.LoggedBatch) (request.Answer, error) {
 		}
 	}
 	if b.AnyPayer {
-		k.unused, k.rows = append(k.unused, b.KeyOf(entry.NewAccount(ba.Keys.Home, 0)).Annex(keying.OutpostAnnex)), append(k.rows, 0)
+		k.unused, k.rows = append(k.unused, b.KeyOf(entry.NewAccount(ba.Keys.Home, b.Bank.ID)).Annex(keying.OutpostAnnex)), append(k.rows, 0)
 	}
 	if len(k.unused) > 1 {
 		ba.Keys.Prefetch(k.unused)
@@ -83,7 +84,7 @@ func (ba *Applier) claimKey(b *request.LoggedBatch) (request.Answer, error) {
 		return request.Answer{}, nil
 	}
 	ba.Own.Flush()
-	if own, err := ba.formerUse(*k.former); err != nil || own.Reason == request.KeyReused || !b.AnyPayer {
+	if own, err := ba.formerUse(*k.former); err != nil || own.Reason == request.KeyReused || !b.AnyPayer || b.Bank.ID != 0 {
 		return own, err
 	}
 	return ba.formerBatch(b, *k.former)
@@ -102,7 +103,7 @@ func (ba *Applier) preferPaid(b *request.LoggedBatch, reused request.Answer) (re
 		}
 	}
 	if b.AnyPayer {
-		places = append(places, b.KeyOf(entry.NewAccount(ba.Keys.Home, 0)).Annex(keying.OutpostAnnex))
+		places = append(places, b.KeyOf(entry.NewAccount(ba.Keys.Home, b.Bank.ID)).Annex(keying.OutpostAnnex))
 	}
 	for i := range places {
 		if record, found, err := ba.Keys.Find(&places[i]); err != nil || found && record.Code == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/arriving"
+	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/money"
@@ -34,7 +35,8 @@ type Applier struct {
 	Credit   *arriving.State
 	Work     *int
 
-	scratch batchScratch
+	scratch  batchScratch
+	numberer banking.Numberer
 }
 
 // batchScratch is space that every command of batches uses again.
@@ -210,7 +212,9 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	if err != nil || a.Outcome != 0 {
 		return err
 	}
-	if a.Reason = ba.Authorize(o); a.Reason != 0 {
+	if b.Bank.ID != 0 && (o.Kind == entry.Open || o.Kind == entry.Deposit) {
+		ba.decideForBank(a, b.Bank, *o)
+	} else if a.Reason = ba.Authorize(o); a.Reason != 0 {
 		a.Outcome = request.Refused
 	} else {
 		a.Outcome, a.Number = request.Accepted, ba.accept(&o.Request, entry.Extras{})

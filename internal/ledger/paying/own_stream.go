@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
@@ -22,6 +23,7 @@ type OwnStream struct {
 	Streams  *streams.Held
 	Recovery *recovery.State
 	Releaser *dating.Releaser
+	Banks    *banking.State
 
 	// InDoubt says that the clock that dates new entries is in doubt. It is set for each command.
 	InDoubt bool
@@ -76,6 +78,9 @@ func (own *OwnStream) follow(e *entry.Entry) {
 	own.Stamps.Pass(e.Stamp)
 	if !e.Extras.None() {
 		own.Releaser.Book(e)
+	}
+	if e.Kind != entry.Payment {
+		own.Banks.Book(e)
 	}
 	if e.Kind == entry.Open {
 		own.Recovery.NoteReopened(e)

@@ -16,7 +16,7 @@ func (ba *Applier) checkReference(b *request.LoggedBatch, row int, a *request.An
 	if len(t.references) < len(b.Rows) {
 		t.references = make([]keys.Key, len(b.Rows))
 	}
-	t.references[row] = keying.ReferenceOf(b.Stems[row], b.Rows[row].To)
+	t.references[row] = keying.ReferenceOf(b.Stems[row], b.Rows[row].To, b.Bank)
 	paid, err := ba.Keys.PaidAs(&t.references[row], ba.Keys.Get)
 	if paid != 0 {
 		*a = request.Answer{Outcome: request.Invalid, Reason: request.PayerChanged}

@@ -43,7 +43,7 @@ func TestAReferenceIsPaidFromOneAccount(t *testing.T) {
 	o.Cut(Earth, paid-1)
 	Want(t, "after the restore", o.Submit(atomic)[1], ledger.Answer{Outcome: ledger.Accepted, Number: paid + 1})
 	Want(t, "the first payer", o.Submit(runOf(1, runRow(1, 0, 1, 1)))[0], payerChanged)
-	row, err := o.KeyReader().FindReference(runRow(1, 3, 1, 1).Key, Account(Mars, 1))
+	row, err := o.KeyReader().FindReference(runRow(1, 3, 1, 1).Key, Account(Mars, 1), entry.Bank{})
 	Must(t, err)
 	Want(t, "the payer that is found", row.From, Account(Earth, 3))
 

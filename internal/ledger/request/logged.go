@@ -24,6 +24,7 @@ type LoggedBatch struct {
 	Token           tokens.ID
 	Atomic, RowKeys bool
 	AnyPayer        bool
+	Bank            entry.Bank
 	Dated           bool // some row has a release time
 	judged          bool // some row has a verdict
 	Rows            []Logged
@@ -86,6 +87,9 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		return formats.Unknown("a batch with the flags %#x", flags)
 	}
 	b.Atomic, b.RowKeys, b.AnyPayer = flags&atomicFlag != 0, flags&rowKeysFlag != 0, flags&anyPayerFlag != 0
+	if flags&bankFlag != 0 {
+		b.Bank = readBank(r)
+	}
 	count := int(r.Below(MaxBatch + 1))
 	if b.Rows = extend(&space.rows, count); b.RowKeys {
 		b.Keys = extend(&space.keys, count)
@@ -99,7 +103,10 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		if b.Dated = b.Dated || o.Release != 0; b.Dated && format < formats.V5 {
 			return formats.Unknown("a dated payment")
 		}
-		if b.RowKeys {
+		if b.RowKeys && o.Kind == entry.Open && b.Bank.ID != 0 {
+			readKey(&b.Keys[i], r, entry.NewAccount(home, b.Bank.ID))
+			b.Keys[i] = b.Keys[i].Annex(bankOpeningsAnnex)
+		} else if b.RowKeys {
 			readKey(&b.Keys[i], r, o.Scope())
 		}
 	}

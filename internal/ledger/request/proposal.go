@@ -76,6 +76,8 @@ const (
 	anyPayerFlag
 	// runKeysFlag, from Format5 on, marks a batch that has RunKeys.
 	runKeysFlag
+	// bankFlag, from Format5 on, says that a bank follows the flags.
+	bankFlag
 )
 
 // batchFlags is the flags that a batch may have.
@@ -88,7 +90,7 @@ func batchFlags(f formats.Format) byte {
 		flags |= anyPayerFlag
 	}
 	if f >= formats.V5 {
-		flags |= runKeysFlag
+		flags |= runKeysFlag | bankFlag
 	}
 	return flags
 }
@@ -102,7 +104,10 @@ func (p *Proposal) encode(b *Batch, valid int) {
 		flags |= rowKeysFlag
 	}
 	buf := append(wire.Uint(make([]byte, 0, 32+32*valid), b.Token), flags)
-	p.flagsAt = len(buf) - 1
+	if p.flagsAt = len(buf) - 1; b.Bank.ID != 0 {
+		buf[p.flagsAt] |= bankFlag
+		buf = appendBank(buf, b.Bank)
+	}
 	buf = wire.Uint(buf, valid)
 	row := 0
 	for i := range b.Requests {
@@ -202,7 +207,7 @@ func (ps Proposals) Fail(err error) {
 func (ps Proposals) Command(format formats.Format, reading entry.Time) []byte {
 	size := 0
 	for _, p := range ps {
-		if size += p.Size(); p.dated {
+		if size += p.Size(); p.dated || p.encoded[p.flagsAt]&bankFlag != 0 {
 			format = max(format, formats.V5)
 		}
 	}

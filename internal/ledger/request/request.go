@@ -50,6 +50,8 @@ type Batch struct {
 	// AnyPayer says that the sender may pay from every account of the outpost. It could send an atomic
 	// batch again with other payers, so from Format4 on the batch uses its key up for all such senders.
 	AnyPayer bool
+	// Bank is set if the sender is a bank, which needs Format5. Its openings, atomic batches and references then share their keys only with that bank's.
+	Bank entry.Bank
 	// RunKeys says that the keys are those of a sheet's run. From Format5 on, an outpost pays each of its references to a payee from only one account.
 	RunKeys bool
 	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
@@ -119,6 +120,7 @@ type rewinding struct {
 type suffix struct {
 	kept entry.Number
 	money.Dropped
+	cash    banking.Sums
 	choices int // how many are of that kind
 }
 
@@ -164,8 +166,10 @@ func (rc *Restorer) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, e
 	}
 	x.kept, x.Frozen = max(keep, openings), map[entry.Account]bool{}
 	var sums history.Flows
+	x.cash = banking.Sums{}
 	err = rc.Streams.View.Scan(s, entry.Range{First: x.kept + 1, Last: rc.Streams.View.Count(s)}, func(entries []entry.Entry) {
 		sums.Add(s, entries)
+		rc.Own.Banks.Sum(x.cash, entries)
 		for i := range entries {
 			switch e := &entries[i]; e.Kind {
 			case entry.Open:
@@ -217,6 +221,7 @@ func (rc *Restorer) drop(s entry.Outpost, x *suffix) error {
 	rc.Clearer.State.Cut(s, x.kept, x.choices)
 	if s == rc.Home {
 		rc.Keys.Rewind(x.kept, count)
+		rc.Own.Banks.Dropped(x.cash)
 	}
 	return rc.Streams.Store.Rewind(s, x.kept)
 }

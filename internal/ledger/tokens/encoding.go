@@ -33,6 +33,9 @@ func encodeToken(t *Token) record {
 	}
 	fields = wire.Uint(wire.Uint(wire.Uint(fields, t.Account), t.Burst), t.PerSecond)
 	fields = wire.Bytes(wire.Bytes(fields, t.Role), t.Label)
+	if !t.Accounts.Empty() {
+		fields = wire.Bytes(fields, t.Accounts.String())
+	}
 	return wire.Bytes(append(binary.LittleEndian.AppendUint64(make([]byte, 0, tokenHeader+2+len(fields)), uint64(t.ID)), flags), fields)
 }
 
@@ -67,10 +70,14 @@ func (r record) expires() time.Time {
 
 func (r record) decode() Token {
 	in := r.fields()
-	return Token{
+	t := Token{
 		ID: r.id(), Revoked: r.revoked(), ReadOnly: r[8]&tokenReadOnly != 0, Expires: readTime(&in), Issued: readTime(&in),
 		Account: entry.Account(in.Uint()), Burst: in.Uint(), PerSecond: in.Uint(), Role: string(in.Bytes()), Label: string(in.Bytes()),
 	}
+	if len(in.Rest) > 0 {
+		_ = t.Accounts.UnmarshalText(in.Bytes()) // encodeToken wrote it
+	}
+	return t
 }
 
 // Read reads the records of a Checkpoint behind their total length, and keeps no reference to them.

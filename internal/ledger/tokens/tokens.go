@@ -36,6 +36,8 @@ type Token struct {
 	Revoked  bool
 	// Burst and PerSecond are the share that an operator set, if any. They need format 2.
 	Burst, PerSecond uint64 `json:",omitempty"`
+	// Accounts are a bank's. They need format 5.
+	Accounts entry.AccountRanges `json:",omitzero"`
 }
 
 // Issue records a token, unless it is known. limitBytes says whether MaxBytes holds.

@@ -1,0 +1,194 @@
+// Package banking keeps the banks that share an outpost: which accounts each has, and how much money it has brought in.
+//
+// It guarantees that no account belongs to two banks, and that a bank's Net is the sum of the deposits and opening balances, less the
+// withdrawals, that the outpost's stream has had on those accounts since the genesis. Net therefore follows from the stream alone, and
+// neither a new token nor a restore can reset it.
+//
+// The caller must Book every entry of its own stream, and tell Dropped of those that a restore takes out.
+package banking
+
+import (
+	"errors"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/part"
+)
+
+// Part is the banks' part of the ledger.
+var Part = part.Define[State, Command]("banks")
+
+// Bank is what the outpost knows of one bank.
+type Bank struct {
+	entry.Bank
+	// Limit is the most that the bank's own tokens may raise Net to, or nil.
+	Limit *entry.Amount `json:",omitempty"`
+	Net   entry.Amount
+}
+
+// State is the outpost's banks.
+type State struct {
+	Banks []Bank `json:",omitempty"`
+	Draft *Draft `json:",omitempty"`
+}
+
+// Draft is a bank that is being given accounts. Those may have years of entries, which no command has the time to read.
+// So the draft counts from its own command on, and the leader counts what came before.
+type Draft struct {
+	// Index is that command's place in the log, and Since the length of the stream then.
+	Index uint64
+	Since entry.Number
+	// Accounts are all that the bank will have, and Added those of them that Net is about.
+	Accounts, Added entry.AccountRanges
+	Net             entry.Amount
+}
+
+// Command has exactly one field set.
+type Command struct {
+	// Begin makes a Draft for these accounts, in place of any other.
+	Begin  entry.AccountRanges `json:",omitzero"`
+	Finish *Finish             `json:",omitempty"`
+	Limit  *Limit              `json:",omitempty"`
+}
+
+// Finish turns the Draft of an index into a bank, in place of all Rivals. Earlier is the net deposits up to the draft's Since.
+type Finish struct {
+	Index   uint64
+	Earlier entry.Amount
+}
+
+// Limit sets the limit of a bank.
+type Limit struct {
+	Bank   entry.Bank
+	Amount entry.Amount
+}
+
+var errChanged = errors.New("the outpost's banks changed meanwhile; try again")
+
+// Apply implements part.State.
+func (s *State) Apply(env part.Env, c *Command) error {
+	switch {
+	case !c.Begin.Empty():
+		s.Draft = &Draft{Index: env.Index, Since: env.Own, Accounts: c.Begin, Added: c.Begin}
+		if grown := s.grownBy(c.Begin); grown != nil {
+			s.Draft.Added = c.Begin.Without(grown.Accounts)
+		}
+	case c.Finish != nil:
+		if s.Draft == nil || s.Draft.Index != c.Finish.Index {
+			return errChanged
+		}
+		s.finish(c.Finish.Earlier)
+	case c.Limit != nil:
+		b := s.Of(c.Limit.Bank.ID)
+		if b == nil || b.Bank != c.Limit.Bank {
+			return errChanged
+		}
+		b.Limit = &c.Limit.Amount
+	default:
+		return errors.New("the command is empty")
+	}
+	return nil
+}
+
+func (s *State) finish(earlier entry.Amount) {
+	d := s.Draft
+	b := Bank{Bank: entry.Bank{ID: d.Accounts.At(0)}}
+	if grown := s.grownBy(d.Accounts); grown != nil {
+		b = *grown
+	} else if slices.ContainsFunc(s.Rivals(d.Accounts), func(b Bank) bool { return b.Limit != nil }) {
+		b.Limit = new(entry.Amount(0)) // drawing the ranges anew must not lift a limit unasked
+	}
+	b.Accounts, b.Net = d.Accounts, b.Net+d.Net+earlier
+	s.Banks = append(slices.DeleteFunc(s.Banks, func(old Bank) bool { return old.Accounts.Overlaps(d.Accounts) }), b)
+	s.Draft = nil
+}
+
+// Restore implements part.State. The banks stay, and their sums follow the stream.
+func (s *State) Restore(part.Env) { s.Draft = nil }
+
+// Of gives the bank that has an account number, or nil.
+func (s *State) Of(number uint32) *Bank {
+	for i := range s.Banks {
+		if s.Banks[i].Accounts.Has(number) {
+			return &s.Banks[i]
+		}
+	}
+	return nil
+}
+
+// With gives the bank that has exactly these accounts, or nil.
+func (s *State) With(accounts entry.AccountRanges) *Bank {
+	if b := s.Of(accounts.At(0)); b != nil && b.Accounts == accounts {
+		return b
+	}
+	return nil
+}
+
+func (s *State) overlapping(accounts entry.AccountRanges) []Bank {
+	return slices.DeleteFunc(slices.Clone(s.Banks), func(b Bank) bool { return !b.Accounts.Overlaps(accounts) })
+}
+
+// grownBy gives the bank that stays itself with these accounts, since they include all of its own and none of another's.
+func (s *State) grownBy(accounts entry.AccountRanges) *Bank {
+	if all := s.overlapping(accounts); len(all) == 1 && accounts.Includes(all[0].Accounts) {
+		return &all[0]
+	}
+	return nil
+}
+
+// Rivals lists the banks that a bank with these accounts would put an end to.
+func (s *State) Rivals(accounts entry.AccountRanges) []Bank {
+	if s.grownBy(accounts) != nil {
+		return nil
+	}
+	return s.overlapping(accounts)
+}
+
+// Cash gives what an entry brings into the ledger or takes out of it, and at which account number. A cover only replaces a payment, and doesn't count.
+func Cash(e *entry.Entry) (number uint32, net entry.Amount) {
+	switch e.Kind {
+	case entry.Open, entry.Deposit:
+		return e.To.Number(), e.Amount
+	case entry.Withdrawal:
+		return e.From.Number(), -e.Amount
+	default:
+		return 0, 0
+	}
+}
+
+// Book counts the stream's next entry.
+func (s *State) Book(e *entry.Entry) {
+	number, net := Cash(e)
+	if b := s.Of(number); b != nil {
+		b.Net += net
+	}
+	if s.Draft != nil && s.Draft.Added.Has(number) {
+		s.Draft.Net += net
+	}
+}
+
+// Sums is the net deposits of some entries, by the ID of their bank.
+type Sums map[uint32]entry.Amount
+
+// Sum adds entries of the own stream to sums.
+func (s *State) Sum(sums Sums, entries []entry.Entry) {
+	for i := range entries {
+		if number, net := Cash(&entries[i]); net != 0 && s.Of(number) != nil {
+			sums[s.Of(number).ID] += net
+		}
+	}
+}
+
+// Dropped undoes Book for the entries that sums has.
+func (s *State) Dropped(sums Sums) {
+	for i := range s.Banks {
+		s.Banks[i].Net -= sums[s.Banks[i].ID]
+	}
+	s.Draft = nil
+}
+
+// Allows reports whether a bank's own token may bring in that much more at an account.
+func (s *State) Allows(number uint32, amount entry.Amount) bool {
+	b := s.Of(number)
+	return amount == 0 || b != nil && (b.Limit == nil || amount <= entry.MaxAmount && b.Net+amount <= *b.Limit)
+}

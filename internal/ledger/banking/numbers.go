@@ -1,0 +1,29 @@
+package banking
+
+import "meridian.example/meridian/internal/base/entry"
+
+// Numberer picks the numbers of the accounts that a bank opens without naming them.
+// It only remembers where its searches ended, so it is no part of the replicated state.
+type Numberer struct{ passed map[search]uint32 }
+
+type search struct {
+	accounts entry.AccountRanges
+	life     entry.Incarnation
+}
+
+// Next gives the first of a bank's numbers that no entry has ever named, or 0. A restore may have lost openings whose
+// numbers payers still have, so each incarnation starts at a place of its own, and goes round from there.
+func (n *Numberer) Next(accounts entry.AccountRanges, life entry.Incarnation, named func(number uint32) bool) uint32 {
+	if n.passed == nil {
+		n.passed = map[search]uint32{}
+	}
+	s, count := search{accounts, life}, accounts.Count()
+	for i := n.passed[s]; i < count; i++ {
+		if number := accounts.At((uint32(uint64(life)%uint64(count)) + i) % count); !named(number) {
+			n.passed[s] = i
+			return number
+		}
+	}
+	n.passed[s] = count
+	return 0
+}

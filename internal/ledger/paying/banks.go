@@ -1,0 +1,25 @@
+package paying
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/request"
+)
+
+// decideForBank settles a bank's new opening or deposit, within the bank's own numbers and its limit.
+func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request.Logged) {
+	if home := ba.Streams.Home; row.To.None() {
+		named := func(number uint32) bool { return ba.Accounts.Named(entry.NewAccount(home, number)) }
+		if row.To = entry.NewAccount(home, ba.numberer.Next(bank.Accounts, ba.Recovery.Closings.Current(home), named)); row.To.None() {
+			a.Reason = request.NoAccountNumbers
+		}
+	}
+	if a.Reason == 0 {
+		a.Reason = ba.Authorize(&row)
+	}
+	if a.Reason == 0 && !ba.Own.Banks.Allows(row.To.Number(), row.Amount) {
+		a.Reason = request.DepositLimit
+	}
+	if a.Outcome = request.Refused; a.Reason == 0 {
+		a.Outcome, a.Number = request.Accepted, ba.accept(&row.Request, entry.Extras{})
+	}
+}

@@ -1,0 +1,139 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/banking"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// mayIssue says why the caller may not issue a token, if it may not.
+func (c *caller) mayIssue(claims *token.Claims) error {
+	switch {
+	case c.Operates():
+	case claims.Role != token.Holder || !c.May(token.Manage, claims.Account):
+		return rpc.Problemf(api.ReasonForbidden, "a bank's token may issue only holders' tokens for its own accounts")
+	case claims.Share.Burst > token.HolderShare.Burst || claims.Share.PerSecond > token.HolderShare.PerSecond:
+		return rpc.Problemf(api.ReasonForbidden, "only an operator may raise a holder's share")
+	}
+	return nil
+}
+
+// oversees reports whether the caller may list and revoke a token.
+func (c *caller) oversees(t *ledger.Token) bool {
+	return c.Operates() || t.ID == c.tokenID() || t.Role == api.RoleHolder && c.May(token.Manage, t.Account)
+}
+
+// checkOverseen gives the same error for another bank's token as for none.
+func (s *service) checkOverseen(ctx context.Context, id token.ID) error {
+	who := callerOf(ctx)
+	if who.Operates() {
+		return nil
+	}
+	_, err := inspect(ctx, s, func(l *ledger.Ledger) (none struct{}, _ error) {
+		if t, found := l.Token(ledger.TokenID(id)); !found || !who.oversees(&t) {
+			return none, unlessUnread(l, rpc.Problemf(api.ReasonForbidden, "a bank's token may revoke only itself, and the tokens of its own accounts' holders"))
+		}
+		return none, nil
+	})
+	return err
+}
+
+// askedBank reads the bank of a request for a token. Its ID is that of a new bank.
+func askedBank(in *api.IssueTokenRequest) (entry.Bank, error) {
+	if in.Role != api.RoleBank {
+		if in.Accounts != "" || in.DepositLimitMinor != nil {
+			return entry.Bank{}, malformed("only a bank's token has accounts or a deposit limit")
+		}
+		return entry.Bank{}, nil
+	}
+	accounts, err := entry.ParseAccountRanges(in.Accounts)
+	switch {
+	case err != nil:
+		return entry.Bank{}, malformed("a bank's token needs its accounts: %v", err)
+	case in.GetDepositLimitMinor() < 0:
+		return entry.Bank{}, malformed("a deposit limit can't be negative")
+	}
+	return entry.Bank{ID: accounts.At(0), Accounts: accounts}, nil
+}
+
+// charter comes before a bank's token is recorded. It makes sure that the outpost has that bank, with any limit that is asked for, and fills in its ID.
+func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims *token.Claims) error {
+	commit := func(c banking.Command, call *ledger.Call) (banking.State, *ledger.Ledger, error) {
+		err := s.control(ctx, apiconnect.LedgerIssueTokenProcedure, in, ledger.Control{Part: banking.Part.Command(c), Call: call})
+		if err != nil {
+			return banking.State{}, nil, err
+		}
+		l, err := s.readBack(ctx)
+		if err != nil {
+			return banking.State{}, nil, err
+		}
+		return l.Banks(), l, nil
+	}
+	l, err := s.ledgerFrom(ctx, s.node.Inspect)
+	if err != nil {
+		return err
+	}
+	banks, accounts := l.Banks(), claims.Bank.Accounts
+	if banks.With(accounts) == nil {
+		if err := s.checkRivals(l, banks.Rivals(accounts)); err != nil {
+			return err
+		}
+		if banks, l, err = commit(banking.Command{Begin: accounts}, nil); err != nil {
+			return err
+		}
+		if banks.Draft == nil || banks.Draft.Accounts != accounts {
+			return errBanksChanged
+		}
+		earlier, err := l.For(&scanWork{left: ctx.Err}).DepositsBefore(banks.Draft)
+		if err != nil {
+			return s.node.Check(err)
+		}
+		if banks, _, err = commit(banking.Command{Finish: &banking.Finish{Index: banks.Draft.Index, Earlier: earlier}}, nil); err != nil {
+			return err
+		}
+	}
+	bank := banks.With(accounts)
+	if bank == nil {
+		return errBanksChanged
+	}
+	if claims.Bank = bank.Bank; in.DepositLimitMinor != nil {
+		// A late repeat of the call must not undo a later limit.
+		limit := &banking.Limit{Bank: bank.Bank, Amount: entry.Amount(*in.DepositLimitMinor)}
+		_, _, err = commit(banking.Command{Limit: limit}, &ledger.Call{Key: "limit of " + claims.ID.String()})
+	}
+	return err
+}
+
+var errBanksChanged = rpc.Problemf(api.ReasonUnknown, "the outpost's banks changed meanwhile; repeat the call")
+
+// checkRivals refuses to take accounts from a bank that still has a good token.
+func (s *service) checkRivals(l *ledger.Ledger, rivals []banking.Bank) error {
+	if len(rivals) == 0 {
+		return nil
+	}
+	for t := range l.Tokens(0) {
+		if t.Accounts.Empty() || t.Revoked || !s.node.TokenTime().Before(t.Expires) {
+			continue
+		}
+		if i := slices.IndexFunc(rivals, func(b banking.Bank) bool { return b.Accounts.Overlaps(t.Accounts) }); i >= 0 {
+			return rpc.Problemf(api.ReasonRejected, "another bank has the accounts %v, and its token %v is still good; "+
+				"give all of that bank's accounts to add to them, or first revoke its tokens", rivals[i].Accounts, token.ID(t.ID))
+		}
+	}
+	return unlessUnread(l, nil)
+}
+
+// withDeposits adds the limit and the net deposits of a token's bank to its description.
+func withDeposits(out *api.Token, t *ledger.Token, banks *banking.State) *api.Token {
+	if b := banks.Of(t.Accounts.At(0)); b != nil {
+		out.DepositLimitMinor, out.NetDepositsMinor = (*int64)(b.Limit), new(int64(b.Net))
+	}
+	return out
+}
