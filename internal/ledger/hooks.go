@@ -75,10 +75,11 @@ func (h Hooks) ComeBack(s Step) error {
 	s.Limit = 1 << 20
 	in := l.ingester.Ingest(&s, l.order.Heard)
 	l.step.Store(&step{
-		ingest: func() arrival { return arrival{Result: in} },
+		ingest: func() arrival { return arrival{Result: in, prepared: l.accounts.PreparePending(in.Flows)} },
 		final:  func() finality { return finality{Step: history.Step{Tip: l.streams.Tip}} },
 	})
 	defer l.step.Store(nil)
+	defer l.accounts.Complete()
 	return l.install()
 }
 

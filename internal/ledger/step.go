@@ -12,9 +12,13 @@ import (
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/storage/block"
 )
+
+// worthInstallingBeside is the number of flows from which another thread installs them, while the next step is merged.
+const worthInstallingBeside = 1 << 13
 
 // step is the background work of the last Step command. Both halves are pure
 // functions of the state at that command, and neither touches what readers see.
@@ -29,6 +33,7 @@ type step struct {
 // arrival is the result of taking in what the links brought.
 type arrival struct {
 	intake.Result
+	prepared money.Prepared
 	// cleared is the work on credit on arrival, which shares the job.
 	cleared arriving.Summed
 	added   advising.Added
@@ -37,6 +42,7 @@ type arrival struct {
 // finality is the result of merging and hashing up to the frontier.
 type finality struct {
 	history.Step
+	prepared money.Prepared
 	// reached is a stamp up to which all is final.
 	reached entry.Stamp
 	// summed is the work on advices, which shares the job.
@@ -134,6 +140,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	addLater := l.adviser.Adder.Begin(next.Advices, l.recovery.Closings.ID())
 	s.ingest = loop.Start(l.config.Loops.Ingest, func() (a arrival) {
 		if a.Result = l.ingester.Ingest(next, known); a.Err == nil {
+			a.prepared = l.accounts.PreparePending(a.Flows)
 			a.cleared, a.Err = clearArrived(l.streams.Store.View(), &a.Result)
 		}
 		if a.Err == nil {
@@ -143,6 +150,10 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	}, done)
 	file := l.releaser.Begin()
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
+		if l.accounts.Installing() < worthInstallingBeside || !l.spare(l.accounts.Finish) {
+			l.accounts.Finish()
+		}
+		defer l.accounts.Finish()
 		defer func() {
 			if f.err == nil {
 				f.dated, f.err = file(f.Dated)
@@ -150,7 +161,10 @@ func (l *Ledger) begin(index uint64, next *Step) {
 		}()
 		var sumErr error
 		jobs := []func(){
-			func() { f.Step, f.reached, f.err = l.finalize(summary, next, tip) },
+			func() {
+				f.Step, f.reached, f.err = l.finalize(summary, next, tip)
+				f.prepared = l.accounts.PrepareFinal(f.Flows)
+			},
 			func() { f.summed, sumErr = sum() },
 		}
 		if summary.Behind == 0 { // no advice is being written, so another thread would only cost time
@@ -228,6 +242,7 @@ func (l *Ledger) endStep() error {
 	if err := l.install(); err != nil {
 		return err
 	}
+	l.accounts.Complete()
 	l.step.Store(nil)
 	l.reached = 0 // the command may move the history back
 	return nil
@@ -236,7 +251,6 @@ func (l *Ledger) endStep() error {
 func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.accounts.PendAll(in.Flows)
 	l.work += in.SeenEntries
 	for i := range in.Openings {
 		l.accounts.Open(&in.Openings[i])
@@ -262,7 +276,10 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	l.streams.NoteRefuted(&in.OfferResult)
 	l.clearer.Install(&in.cleared)
 	l.work += in.cleared.Reread / summedPerWork
-	l.settle(final.Step)
+	if l.accounts.Install(in.prepared, final.prepared); l.format.Get() < Format5 { // its digests have the flows' effect at once
+		l.accounts.Complete()
+	}
+	l.moveTip(final.Step)
 	l.reached = final.reached
 	if err := l.releaser.Install(final.dated, final.reached); err != nil {
 		return err
@@ -304,8 +321,13 @@ func (l *Ledger) screen(next *Step) {
 	}
 }
 
+// settle gives effect to entries that no Step has made final.
 func (l *Ledger) settle(final history.Step) {
 	l.accounts.Settle(final.Flows)
+	l.moveTip(final)
+}
+
+func (l *Ledger) moveTip(final history.Step) {
 	l.work += l.finalWork(int(final.Tip.Position - l.streams.Tip.Position))
 	l.streams.Tip = final.Tip
 	if final.Fault != "" {

@@ -45,6 +45,15 @@ func (x *index) find(a entry.Account) (row int, found bool) {
 	return int(listed), found
 }
 
+// Has reports whether the account is there. It reads less memory than a look-up.
+func (x *index) Has(a entry.Account) bool {
+	if pages, n := x.pages[a.Home()], a.Number()/pageSize; int(n) < len(pages) && pages[n].held&(1<<(a%pageSize)) != 0 {
+		return true
+	}
+	_, found := x.sparse[a]
+	return found
+}
+
 func (x *index) add(a entry.Account, row int32) {
 	pages, n := &x.pages[a.Home()], int(a.Number()/pageSize)
 	if longer := n + 1 - len(*pages); longer > 0 && x.paged+longer > sparePages+int(row) {

@@ -19,7 +19,7 @@ type Tip struct {
 // Step is the result of extending the history.
 type Step struct {
 	Tip Tip
-	// Flows is valid until the next step.
+	// Flows is valid until the step after the next.
 	Flows []Flow
 	// Dated is the step's entries that have a release time, in order.
 	Dated []Dated

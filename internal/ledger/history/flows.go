@@ -36,9 +36,10 @@ type Flows struct {
 	// carries has the high words of the sums that have passed 64 bits since the last Take.
 	carries map[uint32]highWords
 
-	moves  moves
-	list   []Flow
-	packed entry.Packed
+	moves moves
+	// list and earlier are the results of the last two calls of Take.
+	list, earlier []Flow
+	packed        entry.Packed
 }
 
 // sums has the low 64 bits of an account's totals. in starts from the net of all earlier flows, so
@@ -114,13 +115,13 @@ func (fs *Flows) add(entries entry.Packed, place uint32) (overdraws bool) {
 	if !fs.index.closed || len(fs.sums) > 0 {
 		fromRow, toRow = fs.row(payer), fs.row(payee)
 	}
-	if fromRow == 0 {
-		fs.moves.list = append(fs.moves.list, move{payer, place<<kindBits + debit, amount})
+	if fs.moves.makeRoom(); fromRow == 0 {
+		fs.moves.add(payer, place<<kindBits+debit, amount)
 	} else {
 		overdraws = fs.debit(fromRow, amount) < 0 && !payer.None()
 	}
 	if toRow == 0 {
-		fs.moves.list = append(fs.moves.list, move{payee, kind, amount})
+		fs.moves.add(payee, kind, amount)
 	} else {
 		fs.credit(toRow, amount, kind == remoteCredit)
 	}
@@ -157,9 +158,10 @@ func (fs *Flows) carry(row uint32, more highWords) {
 	fs.carries[row] = highWords{high.in + more.in, high.out + more.out, high.remoteIn + more.remoteIn}
 }
 
-// Take gives the flows since the last call, one for each account. They are valid until the next Take.
+// Take gives the flows since the last call, one for each account. They outlast the next Take, so that
+// they can be installed while the next step is summed, but not the one after.
 func (fs *Flows) Take() []Flow {
-	list := fs.list[:0]
+	list := fs.earlier[:0]
 	for row := range fs.touched.All {
 		var high highWords
 		if fs.carries != nil {
@@ -174,7 +176,7 @@ func (fs *Flows) Take() []Flow {
 		fs.began[row], fs.remoteIn[row] = s.in, 0
 	}
 	clear(fs.touched)
-	fs.list, fs.carries = fs.moves.appendFlows(list), nil
+	fs.list, fs.earlier, fs.carries = fs.moves.appendFlows(list), fs.list, nil
 	fs.moves.clear()
 	return fs.list
 }

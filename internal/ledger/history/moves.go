@@ -1,26 +1,35 @@
 package history
 
 import (
-	"cmp"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// moves sums the accounts that have no rows. It lists what each entry does to them, and sorts that list.
+// moves sums the accounts that have no rows. It lists what each entry does to them, and then sums each shard of that list by itself.
 // Its memory follows the entries of a step and not the accounts, and it is as quick for any numbers.
+//
+// Only the listing is serial. All else is shared among threads, each on a segment or a shard that fits in its cache.
 type moves struct {
-	list, spare []move
-	// sorted is how much of list was sorted last, and shards describes that part.
-	sorted int
-	shards [shardCount]shard
-	// squeezed is the length of list after the last squeeze.
+	// open is the moves that are in no segment yet.
+	open     []move
+	segments []segment
+	// numbered is how many segments the shards know.
+	numbered int
+	// shards has each shard's accounts, in the order in which they were first named.
+	shards [Shards][]entry.Account
+	// nones has a bit for each outpost whose "no account" has been named.
+	nones uint64
+	// squeezed is the number of segments after the last squeeze.
 	squeezed int
 	parallel func(n int, f func(i int))
 }
 
 type move struct {
-	account entry.Account
+	// of is the account. Once the segment is numbered, it is the account's place in its shard.
+	of uint32
 	// what is the kind, and above it the entry's place in its step.
 	what   uint32
 	amount uint64
@@ -31,205 +40,248 @@ const (
 	debit = iota
 	credit
 	remoteCredit
-	kindBits = 2
+	// highWord is added to the kind if the amount counts in units of 1<<64.
+	highWord = 4
+	kindBits = 3
 )
 
-func (m *move) kind() uint32 { return m.what % (1 << kindBits) }
-
-// shard is a part of the list that one thread sorts within its cache. It has all the moves of its accounts.
-type shard struct {
-	from, to int
-	// accounts counts those, and nones how many of them stand for "no account".
-	accounts, nones int
+// segment is some consecutive moves. Once it is numbered they lie shard by shard, and keep their order within each.
+type segment struct {
+	moves  []move
+	starts [Shards + 1]uint16
 }
 
+func (s *segment) of(shard int) []move { return s.moves[s.starts[shard]:s.starts[shard+1]] }
+
 const (
-	shardBits  = 5
-	shardCount = 1 << shardBits
-	// worthSharing is the least moves that repay waking other threads.
-	worthSharing = 1 << 14
+	shardBits = 8
+	// Shards is how many parts the accounts are summed and installed in.
+	Shards = 1 << shardBits
+	// segmentMoves take 256 KiB. More than one segment repays waking other threads.
+	segmentMoves = 1 << 14
 )
 
-// shardOf keeps neighbouring accounts together, since their rows are neighbours in the ledger's memory.
-func shardOf(a entry.Account) uint32 { return uint32(a>>12) * 0x9e3779b1 >> (32 - shardBits) }
+// ShardOf keeps neighbouring accounts together, since their rows are neighbours in the ledger's memory.
+func ShardOf(a entry.Account) uint8 { return uint8(uint32(a>>12) * 0x9e3779b1 >> (32 - shardBits)) }
 
-func (ms *moves) eachShard(f func(i int)) {
-	if ms.parallel != nil && len(ms.list) >= worthSharing {
-		ms.parallel(shardCount, f)
+func (ms *moves) add(a entry.Account, what uint32, amount uint64) {
+	ms.open = append(ms.open, move{uint32(a), what, amount})
+}
+
+// makeRoom must come before every second add, at least.
+func (ms *moves) makeRoom() {
+	if len(ms.open) > segmentMoves-2 {
+		ms.endSegment()
+	}
+}
+
+// endSegment takes over the space of the segment that was last in that place.
+func (ms *moves) endSegment() {
+	n := len(ms.segments)
+	ms.segments = slices.Grow(ms.segments, 1)[:n+1]
+	last := &ms.segments[n]
+	last.moves, ms.open = ms.open, slices.Grow(last.moves[:0], len(ms.open))
+}
+
+func (ms *moves) each(n int, f func(i int)) {
+	if ms.parallel != nil && len(ms.segments) > 1 {
+		ms.parallel(n, f)
 		return
 	}
-	for i := range shardCount {
+	for i := range n {
 		f(i)
 	}
 }
 
-// sort brings each account's moves together, and keeps their order.
-func (ms *moves) sort() {
-	if ms.sorted == len(ms.list) {
-		return
+// workspace is what one thread needs for a segment or a shard.
+type workspace struct {
+	moves    []move
+	places   []uint32
+	balances []entry.Amount
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// number gives each move its account's place in its shard. It reports whether there are any moves.
+func (ms *moves) number() bool {
+	if len(ms.open) > 0 {
+		ms.endSegment()
 	}
-	var next [shardCount]int
-	for i := range ms.list {
-		next[shardOf(ms.list[i].account)]++
+	if fresh := ms.segments[ms.numbered:]; len(fresh) > 0 {
+		nones := make([]uint64, len(fresh))
+		ms.each(len(fresh), func(i int) { nones[i] = fresh[i].sort() })
+		for _, some := range nones {
+			ms.nones |= some
+		}
+		ms.each(Shards, func(shard int) { ms.shards[shard] = numberShard(fresh, shard, ms.shards[shard]) })
+		ms.numbered = len(ms.segments)
 	}
-	end := 0
-	for i, n := range next {
-		ms.shards[i], next[i], end = shard{from: end, to: end + n}, end, end+n
+	return ms.numbered > 0
+}
+
+// sort puts the moves in order of shard. It drops those of "no account", and gives a bit for each of their outposts.
+func (s *segment) sort() (nones uint64) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	var next [Shards]uint16
+	kept := slices.Grow(w.moves[:0], len(s.moves))
+	for _, m := range s.moves {
+		if a := entry.Account(m.of); a.None() {
+			nones |= 1 << a.Home()
+		} else {
+			kept = append(kept, m)
+			next[ShardOf(a)]++
+		}
 	}
-	spare := slices.Grow(ms.spare[:0], end)[:end]
-	for _, m := range ms.list {
-		at := &next[shardOf(m.account)]
-		spare[*at] = m
+	for shard, n := range next {
+		next[shard], s.starts[shard+1] = s.starts[shard], s.starts[shard]+n
+	}
+	for _, m := range kept {
+		at := &next[ShardOf(entry.Account(m.of))]
+		s.moves[*at] = m
 		*at++
 	}
-	ms.spare, ms.sorted = spare, end
-	ms.eachShard(func(i int) {
-		s := ms.shards[i]
-		sorted := ms.list[s.from:s.to]
-		sortInto(sorted, spare[s.from:s.to])
-		for k := range sorted {
-			if a := sorted[k].account; k == 0 || a != sorted[k-1].account {
-				if s.accounts++; a.None() {
-					s.nones++
-				}
+	w.moves = kept
+	return nones
+}
+
+// numberShard numbers one shard of some sorted segments, and adds to its accounts.
+func numberShard(segments []segment, shard int, accounts []entry.Account) []entry.Account {
+	most := len(accounts)
+	for i := range segments {
+		most += len(segments[i].of(shard))
+	}
+	if most == len(accounts) {
+		return accounts
+	}
+	// places is a hash table of places in accounts, from 1. Go's map takes several times as long.
+	w, tableBits := workspaces.Get().(*workspace), bits.Len(uint(most+most/2))
+	defer workspaces.Put(w)
+	w.places = append(w.places[:0], make([]uint32, 1<<tableBits)...)
+	places, shift := w.places, (64-tableBits)&63
+	find := func(a entry.Account) *uint32 {
+		at := uint64(a) * 0x9e3779b97f4a7c15 >> shift
+		for places[at] != 0 && accounts[places[at]-1] != a {
+			at = (at + 1) & uint64(len(places)-1)
+		}
+		return &places[at]
+	}
+	for i, a := range accounts {
+		*find(a) = uint32(i + 1)
+	}
+	for i := range segments {
+		some := segments[i].of(shard)
+		for k := range some {
+			a := entry.Account(some[k].of)
+			place := find(a)
+			if *place == 0 {
+				accounts = append(accounts, a)
+				*place = uint32(len(accounts))
 			}
+			some[k].of = *place - 1
 		}
-		ms.shards[i] = s
-	})
-}
-
-// sortInto is a radix sort, which takes a tenth of the time of one that compares. It overwrites from.
-func sortInto(to, from []move) {
-	const digitBits, digits = 11, 1 << 11
-	if len(from) < 64 {
-		slices.SortStableFunc(to[:copy(to, from)], func(a, b move) int { return cmp.Compare(a.account, b.account) })
-		return
 	}
-	var counts [3][digits]uint32
-	for i := range from {
-		a := from[i].account
-		counts[0][a%digits]++
-		counts[1][a>>digitBits%digits]++
-		counts[2][a>>(2*digitBits)]++
-	}
-	for pass := range counts {
-		next, shift, end := &counts[pass], uint(pass*digitBits)%32, uint32(0)
-		for digit, n := range next {
-			next[digit], end = end, end+n
-		}
-		for _, m := range from {
-			at := &next[m.account>>shift%digits]
-			to[*at] = m
-			*at++
-		}
-		to, from = from, to
-	}
-}
-
-// cut splits the first account's moves off a sorted list.
-func cut(sorted []move) (first, rest []move) {
-	n := 1
-	for n < len(sorted) && sorted[n].account == sorted[0].account {
-		n++
-	}
-	return sorted[:n], sorted[n:]
+	return accounts
 }
 
 // accounts counts the accounts that have moves, with "no account".
-func (ms *moves) accounts() (n int) {
-	if ms.sort(); len(ms.list) > 0 {
-		for _, s := range ms.shards {
-			n += s.accounts
-		}
+func (ms *moves) accounts() int {
+	ms.number()
+	n := bits.OnesCount64(ms.nones)
+	for _, accounts := range &ms.shards {
+		n += len(accounts)
 	}
 	return n
 }
 
-// appendFlows appends a flow for each account.
-func (ms *moves) appendFlows(flows []Flow) []Flow {
-	if ms.sort(); len(ms.list) == 0 {
-		return flows
+// appendFlows appends a flow for each account, shard by shard.
+func (ms *moves) appendFlows(all []Flow) []Flow {
+	if !ms.number() {
+		return all
 	}
-	var starts [shardCount]int
-	end := len(flows)
-	for i, s := range ms.shards {
-		starts[i], end = end, end+s.accounts-s.nones
+	var starts [Shards]int
+	end := len(all)
+	for shard, accounts := range &ms.shards {
+		starts[shard], end = end, end+len(accounts)
 	}
-	flows = slices.Grow(flows, end-len(flows))[:end]
-	ms.eachShard(func(i int) {
-		next, f := starts[i], new(Flow)
-		for _, m := range ms.list[ms.shards[i].from:ms.shards[i].to] {
-			if m.account.None() {
-				continue
+	all = slices.Grow(all, end-len(all))[:end]
+	ms.each(Shards, func(shard int) {
+		flows := all[starts[shard]:]
+		for i, a := range ms.shards[shard] {
+			flows[i] = Flow{Account: a}
+		}
+		for i := range ms.segments {
+			for _, m := range ms.segments[i].of(shard) {
+				f, kind := &flows[m.of], uint64(m.what%highWord)
+				// Products take the place of branches on the kind, which no processor could predict.
+				in := m.amount * ((kind + 1) / 2)
+				out, remoteIn := m.amount-in, in*(kind/2)
+				if m.what&highWord != 0 {
+					f.In.Hi, f.Out.Hi, f.RemoteIn.Hi = f.In.Hi+in, f.Out.Hi+out, f.RemoteIn.Hi+remoteIn
+					continue
+				}
+				f.In, f.Out, f.RemoteIn = f.In.Plus(entry.Total{Lo: in}), f.Out.Plus(entry.Total{Lo: out}), f.RemoteIn.Plus(entry.Total{Lo: remoteIn})
 			}
-			if m.account != f.Account {
-				f, next = &flows[next], next+1
-				*f = Flow{Account: m.account}
-			}
-			kind := uint64(m.kind()) // products take the place of branches, which no processor could predict
-			in := m.amount * ((kind + 1) / 2)
-			f.In, f.Out, f.RemoteIn = f.In.Plus(entry.Total{Lo: in}), f.Out.Plus(entry.Total{Lo: m.amount - in}), f.RemoteIn.Plus(entry.Total{Lo: in * (kind / 2)})
 		}
 	})
-	return flows
+	return all
 }
 
-// overdraft gives the place of the first entry that would overdraw its payer, from the balances before the moves.
+// overdraft gives the place of the first entry that would overdraw its payer, from the balances before the moves. They must not have been squeezed.
 func (ms *moves) overdraft(before Balances) (place int, found bool) {
-	if ms.sort(); len(ms.list) == 0 {
+	if !ms.number() {
 		return 0, false
 	}
 	const none = 1 << (32 - kindBits)
-	var firsts [shardCount]int
-	ms.eachShard(func(i int) {
-		const atOnce = 128
-		first, rest := none, ms.list[ms.shards[i].from:ms.shards[i].to]
-		room := min(len(rest), atOnce)
-		payers, balances, runs := make([]entry.Account, room), make([]entry.Amount, room), make([][]move, room)
-		for len(rest) > 0 {
-			n := 0
-			for n < room && len(rest) > 0 {
-				if runs[n], rest = cut(rest); !runs[n][0].account.None() && slices.ContainsFunc(runs[n], func(m move) bool { return m.kind() == debit }) {
-					payers[n] = runs[n][0].account
-					n++
-				}
-			}
-			before.ReadFinal(payers[:n], balances)
-			for k, run := range runs[:n] {
-				for _, m := range run {
-					if m.kind() != debit {
-						balances[k] += entry.Amount(m.amount)
-					} else if balances[k] -= entry.Amount(m.amount); balances[k] < 0 {
-						first = min(first, int(m.what>>kindBits))
-					}
+	var firsts [Shards]uint32
+	ms.each(Shards, func(shard int) {
+		accounts := ms.shards[shard]
+		if firsts[shard] = none; len(accounts) == 0 {
+			return
+		}
+		w := workspaces.Get().(*workspace)
+		defer workspaces.Put(w)
+		w.balances = slices.Grow(w.balances[:0], len(accounts))[:len(accounts)]
+		before.ReadFinal(accounts, w.balances)
+		for i := range ms.segments {
+			for _, m := range ms.segments[i].of(shard) {
+				balance, isDebit := &w.balances[m.of], (entry.Amount(m.what%highWord)-1)>>63 // all ones or all zeros
+				if *balance += entry.Amount(m.amount) ^ isDebit - isDebit; *balance&isDebit < 0 {
+					firsts[shard] = min(firsts[shard], m.what>>kindBits)
 				}
 			}
 		}
-		firsts[i] = first
 	})
-	place = slices.Min(firsts[:])
+	place = int(slices.Min(firsts[:]))
 	return place, place != none
 }
 
-// squeeze adds up each account's moves once the list is long, so that a sum of many steps' entries
+// squeeze adds up each account's moves once they are many, so that a sum of many steps' entries
 // takes memory by its accounts. The order of the moves is lost.
 func (ms *moves) squeeze() {
-	const long = 1 << 21
-	if len(ms.list) < max(long, 2*ms.squeezed) {
+	const many = 1<<21/segmentMoves - 2
+	if len(ms.segments) < max(many, 2*ms.squeezed) {
 		return
 	}
-	ms.sort()
-	kept := ms.list[:0]
-	var last [1 << kindBits]int // by kind: the latest in kept, from 1
-	for _, m := range ms.list {
-		if k := last[m.kind()] - 1; k >= 0 && kept[k].account == m.account && kept[k].amount+m.amount >= m.amount {
-			kept[k].amount += m.amount
-		} else {
-			kept = append(kept, m)
-			last[m.kind()] = len(kept)
+	flows := ms.appendFlows(nil)
+	ms.clear()
+	for i := range flows {
+		f := &flows[i]
+		for kind, total := range [...]entry.Total{debit: f.Out, credit: f.In.Minus(f.RemoteIn), remoteCredit: f.RemoteIn} {
+			if ms.makeRoom(); total.Lo != 0 || kind == debit && f.In == (entry.Total{}) { // an account keeps its flow even if that is zero
+				ms.add(f.Account, uint32(kind), total.Lo)
+			}
+			if total.Hi != 0 {
+				ms.add(f.Account, uint32(kind)+highWord, total.Hi)
+			}
 		}
 	}
-	ms.list, ms.sorted, ms.squeezed = kept, 0, len(kept)
+	ms.squeezed = len(ms.segments)
 }
 
-func (ms *moves) clear() { ms.list, ms.sorted, ms.squeezed = ms.list[:0], 0, 0 }
+func (ms *moves) clear() {
+	for shard := 0; ms.numbered > 0 && shard < Shards; shard++ {
+		ms.shards[shard] = ms.shards[shard][:0]
+	}
+	ms.open, ms.segments, ms.numbered, ms.nones, ms.squeezed = ms.open[:0], ms.segments[:0], 0, 0, 0
+}

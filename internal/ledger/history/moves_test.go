@@ -32,7 +32,7 @@ func TestRowsAndMovesTogetherMatchAMap(t *testing.T) {
 		if maps.DeleteFunc(want, isZero); !maps.Equal(maps.Collect(fs.balances(before)), want) {
 			t.Fatalf("the balances after %d entries are wrong", count)
 		}
-		if moves := len(fs.moves.list); moves == 0 || moves > 1<<21 || len(fs.sums) == 0 {
+		if moves := len(fs.moves.segments)*segmentMoves + len(fs.moves.open); moves == 0 || moves > 1<<21 || len(fs.sums) == 0 {
 			t.Fatalf("%d entries have %d moves and %d rows", count, moves, len(fs.sums))
 		}
 		before.settle(fs.Take())

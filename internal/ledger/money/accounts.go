@@ -15,7 +15,6 @@ package money
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"sync"
 
 	"meridian.example/meridian/internal/base/advice"
@@ -49,18 +48,19 @@ type Accounts struct {
 	// Parallel is loop.Runtime's.
 	Parallel func(n int, f func(i int))
 
-	table table.Table[Account]
-	// growing is held while an account is added, so that a step's background work can read final balances without the caller's lock.
-	growing sync.RWMutex
-	high    highWords
-	home    entry.Outpost
-	names   names.Store
+	table currentTable
+	high  highWords
+	home  entry.Outpost
+	names names.Store
 	// unread is the first error of Name.
 	unread  error
 	cleared cleared
 	// sum adds up the hashes of all accounts, except those in changed, and creditsSum those of all their final credits.
 	sum, creditsSum uint64
 	changed         []change
+	// Those sums lack unshown, and the effect of installing, which is the last Install or nil.
+	unshown    hashes
+	installing *installation
 	// unsaved has the rows that have changed since the last Checkpoint.
 	unsaved table.Bits
 	// namedUpTo saves searching for a free number: an entry has named every number up to it.
@@ -69,11 +69,13 @@ type Accounts struct {
 
 // New gives the accounts of the outpost home before its first entry.
 func New(home entry.Outpost) *Accounts {
-	return &Accounts{home: home, high: highWords{}, unsaved: table.NewBits(0), Parallel: func(n int, f func(int)) {
+	as := &Accounts{home: home, unsaved: table.NewBits(0), Parallel: func(n int, f func(int)) {
 		for i := range n {
 			f(i)
 		}
 	}}
+	as.table.parallel = func(n int, f func(int)) { as.Parallel(n, f) }
+	return as
 }
 
 // Len is the number of accounts.
@@ -117,17 +119,14 @@ func (as *Accounts) Open(e *entry.Entry) {
 
 // Count implements history.Balances.
 func (as *Accounts) Count() int {
-	as.growing.RLock()
-	defer as.growing.RUnlock()
+	as.table.growing.RLock()
+	defer as.table.growing.RUnlock()
 	return as.Len()
 }
 
 // FinalBalances implements history.Balances.
 func (as *Accounts) FinalBalances(yield func(entry.Account, entry.Amount) bool) {
-	as.growing.RLock()
-	all := as.table.All()
-	as.growing.RUnlock()
-	for id, a := range all {
+	for id, a := range as.table.All() {
 		if a.Final != 0 && !yield(id, a.Final) {
 			return
 		}
@@ -136,23 +135,15 @@ func (as *Accounts) FinalBalances(yield func(entry.Account, entry.Amount) bool) 
 
 // ReadFinal implements history.Balances.
 func (as *Accounts) ReadFinal(ids []entry.Account, into []entry.Amount) {
-	as.growing.RLock()
-	defer as.growing.RUnlock()
-	for i, id := range ids {
-		if into[i] = 0; i+2*lookahead < len(ids) {
-			as.warmRow(ids[i+2*lookahead])
-		}
-		if a := as.table.Find(id); a != nil {
-			into[i] = a.Final
-		}
-	}
+	clear(into[:len(ids)])
+	as.table.read(ids, func(i int, a *Account) { into[i] = a.Final })
 }
 
 // Copy is the accounts at one moment, for one Append. Later changes leave it alone.
 type Copy struct {
 	ids        []entry.Account
 	rows       iter.Seq2[int, *Account]
-	high       highWords
+	high       *highWords
 	names      names.Checkpoint
 	advised    iter.Seq2[entry.Account, *advised]
 	advisedSum uint64
@@ -168,14 +159,14 @@ func (as *Accounts) Copy(lock sync.Locker) Copy {
 
 func (as *Accounts) copy(lock sync.Locker, rows table.Bits) Copy {
 	return Copy{
-		ids: as.table.Accounts(), rows: as.table.Values().FreezeSome(lock, rows), high: maps.Clone(as.high), names: as.names.Checkpoint(),
+		ids: as.table.Accounts(), rows: as.table.stored.Values().FreezeSome(as.table.frozenUnder(lock), rows), high: as.high.clone(), names: as.names.Checkpoint(),
 		advised: as.cleared.table.Freeze(lock), advisedSum: as.cleared.sum,
 	}
 }
 
 // OpenBalances lists the final balance that every known account has now, on the terms of Copy.
 func (as *Accounts) OpenBalances(lock sync.Locker) iter.Seq2[entry.Account, entry.Amount] {
-	all := as.table.Freeze(lock)
+	all := as.table.stored.Freeze(as.table.frozenUnder(lock))
 	return func(yield func(entry.Account, entry.Amount) bool) {
 		all(func(id entry.Account, a *Account) bool { return a.Opened == 0 || yield(id, a.Final) })
 	}

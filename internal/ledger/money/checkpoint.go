@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -34,7 +33,8 @@ func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, outposts int
 	f := &Folder{accounts: as, fs: fs, dir: dir, serial: random}
 	var names, rows, advised []byte
 	if r := (wire.Reader{Rest: manifest}); len(manifest) > 0 {
-		if names, rows, advised = r.Bytes(), r.Bytes(), r.Bytes(); r.Err() != nil {
+		names, rows, advised, as.unshown = r.Bytes(), r.Bytes(), r.Bytes(), hashes{r.Uint(), r.Uint()}
+		if as.sum, as.creditsSum = -as.unshown.accounts, -as.unshown.credits; r.Err() != nil {
 			return nil, disk.Corruptf("the accounts' manifest: %v", r.Err())
 		}
 	}
@@ -64,25 +64,24 @@ func (f *Folder) loadRows() error {
 	as, ids := f.accounts, make([]entry.Account, f.rows.Rows())
 	as.unsaved = table.NewBits(len(ids))
 	var mu sync.Mutex
-	return as.table.Load(ids, func(rows *table.List[Account]) error {
+	return as.table.stored.Load(ids, func(rows *table.List[Account]) error {
 		return f.rows.Load(as.Parallel, func(span int, records [][]byte) error {
-			first, high := span*rowlog.SpanRows, highWords{}
+			first := span * rowlog.SpanRows
 			own := ids[first:min(first+rowlog.SpanRows, len(ids))]
 			for _, data := range records {
-				if !decodeRows(data, first, own, rows, high) {
+				if !decodeRows(data, first, own, rows, &as.high) {
 					return disk.Corruptf("the accounts from row %d are malformed", first)
 				}
 			}
-			var s share
+			var sum hashes
 			for i, id := range own {
 				a := rows.At(first + i)
-				hash, credits := high.hashes(id, a)
-				a.check, s.sum, s.creditsSum = uint16(hash+credits)+a.nameCheck(), s.sum+hash, s.creditsSum+credits
+				h := as.high.hashes(id, a)
+				a.check, sum = a.checkOf(h), sum.plus(h)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			as.sum, as.creditsSum = as.sum+s.sum, as.creditsSum+s.creditsSum
-			maps.Copy(as.high, high)
+			as.sum, as.creditsSum = as.sum+sum.accounts, as.creditsSum+sum.credits
 			return nil
 		})
 	})
@@ -99,16 +98,19 @@ type Checkpoint struct {
 	folder *Folder
 	copy   Copy
 	swept  rowlog.Range
+	// unshown lets the loaded accounts have the same Hash as these.
+	unshown hashes
 }
 
 // Checkpoint has the terms of Accounts.Copy. Each must have been saved before the next is made.
 func (f *Folder) Checkpoint(lock sync.Locker) Checkpoint {
 	as := f.accounts
+	as.collect()
 	due := as.unsaved
 	swept := f.rows.Sweep(as.Len(), due.Count())
 	due.SetRange(swept.From, swept.To)
 	as.unsaved = table.NewBits(as.Len())
-	return Checkpoint{f, as.copy(lock, due), swept}
+	return Checkpoint{f, as.copy(lock, due), swept, as.unshown}
 }
 
 // Save makes the checkpoint durable. It gives the manifest to pass to OpenFolder, and the files that it refers to.
@@ -126,7 +128,8 @@ func (c Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 		return nil, nil, err
 	}
 	rows, rowFiles := f.rows.Manifest()
-	return wire.Bytes(wire.Bytes(wire.Bytes(nil, names), rows), advised), append(files, rowFiles...), disk.SyncDir(f.fs, f.dir)
+	manifest = wire.Bytes(wire.Bytes(wire.Bytes(nil, names), rows), advised)
+	return wire.Uint(wire.Uint(manifest, c.unshown.accounts), c.unshown.credits), append(files, rowFiles...), disk.SyncDir(f.fs, f.dir)
 }
 
 // Release deletes the files that only older checkpoints needed. Call it once the last manifest is durable.

@@ -35,34 +35,33 @@ func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total)
 	a.Available += entry.Amount(after.Lo - before.Lo)
 }
 
-// mayBeAhead reports whether a credit that becomes final may have been spendable already.
-func (as *Accounts) mayBeAhead(id entry.Account) bool {
-	_, advised := as.cleared.table.Lookup(id)
-	return advised || as.Arrivals != nil
-}
-
-// FinalCreditsOf gives the final credits of many accounts, sooner than one by one. It changes nothing.
+// FinalCreditsOf gives the final credits of many accounts, sooner than one by one. A step's background work needs no lock for it.
 func (as *Accounts) FinalCreditsOf(ids []entry.Account) []entry.Total {
-	totals := make([]entry.Total, len(ids))
+	totals, high := make([]entry.Total, len(ids)), as.finalHighWords()
 	as.Parallel(len(ids)/shareFlows+1, func(share int) {
-		for i := share * shareFlows; i < min((share+1)*shareFlows, len(ids)); i++ {
-			soon, later := Upcoming(ids, i)
-			as.table.WarmIndex(*later)
-			as.warmRow(*soon)
-			totals[i] = as.sumsOf(ids[i]).credits
-		}
+		first := share * shareFlows
+		as.table.read(ids[first:min(first+shareFlows, len(ids))], func(i int, a *Account) {
+			totals[first+i] = entry.Total{Hi: high[ids[first+i]].credits, Lo: a.low.credits}
+		})
 	})
 	return totals
 }
 
-// FinalCredits lists the final credits of one outpost's accounts, where they aren't zero.
+// finalHighWords lets background work read final credits without the rows' flags, which payments change.
+func (as *Accounts) finalHighWords() map[entry.Account]words {
+	as.Finish()
+	return as.high.clone().of
+}
+
+// FinalCredits lists the final credits of one outpost's accounts, where they aren't zero. It has the terms of FinalCreditsOf.
 func (as *Accounts) FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
 	return func(yield func(entry.Account, entry.Total) bool) {
-		for i, id := range as.table.Accounts() {
+		high := as.finalHighWords()
+		for id, a := range as.table.All() {
 			if id.Home() != home {
 				continue
 			}
-			if total := as.high.sums(id, as.table.Values().At(i)).credits; total != (entry.Total{}) && !yield(id, total) {
+			if total := (entry.Total{Hi: high[id].credits, Lo: a.low.credits}); total != (entry.Total{}) && !yield(id, total) {
 				return
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/watch"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // change names a changed account both ways, since finding its id again would miss the cache.
@@ -17,17 +18,17 @@ type change struct {
 // change gives an account that is about to change, and adds it if need be. It is
 // the only way to change one.
 func (as *Accounts) change(id entry.Account) *Account {
-	i, found := as.table.Lookup(id)
+	as.table.update(id)
+	i, found := as.table.stored.Lookup(id)
 	if !found {
 		i = as.add(id)
 	}
-	a := as.table.Values().Edit(i)
+	a := as.table.stored.Values().Edit(i)
 	if a.flags&changing == 0 {
 		as.Watches.Changed(watch.Account(id))
 		// The check is made afresh, so any damage that it shows goes into the sum, for the other replicas to find.
-		h, credits := as.high.hashes(id, a)
-		rest := uint16(credits) + a.nameCheck()
-		as.sum, a.check = as.sum-h+uint64(a.check-rest-uint16(h)), rest
+		h := as.high.hashes(id, a)
+		as.sum, a.check = as.sum-h.accounts+uint64(a.check-a.checkOf(h)), a.checkOf(hashes{credits: h.credits})
 		as.unsaved.Set(i)
 		a.flags, as.changed = a.flags|changing, append(as.changed, change{id, int32(i)})
 	}
@@ -35,16 +36,16 @@ func (as *Accounts) change(id entry.Account) *Account {
 }
 
 func (as *Accounts) add(id entry.Account) int {
-	as.growing.Lock()
-	defer as.growing.Unlock()
+	as.table.growing.Lock()
+	defer as.table.growing.Unlock()
 	as.unsaved.Extend(as.Len() + 1)
-	return as.table.Index(id)
+	return as.table.stored.Index(id)
 }
 
 // Hash is the sum of the accounts' hashes. A sum costs only the accounts that
 // have changed, and ignores their order, which differs between replicas.
 func (as *Accounts) Hash() uint64 {
-	all := as.table.Values()
+	all := as.table.stored.Values()
 	for _, c := range as.changed {
 		a := all.At(int(c.index)) // a frozen copy is sound with or without this change
 		h := as.high.hash(c.id, a)
@@ -55,17 +56,39 @@ func (as *Accounts) Hash() uint64 {
 	return as.sum
 }
 
-func (h highWords) hash(id entry.Account, a *Account) uint64 {
+func (h *highWords) hash(id entry.Account, a *Account) uint64 {
 	if a.flags&wide == 0 {
 		return a.hash(id, 0, 0)
 	}
-	return a.hash(id, h[id].in, h[id].out)
+	high := h.get(id)
+	return a.hash(id, high.in, high.out)
 }
 
-// hashes gives what an account adds to Hash and to CreditsHash.
-func (h highWords) hashes(id entry.Account, a *Account) (account, credits uint64) {
+// hashes is what something adds to Hash and to CreditsHash.
+type hashes struct{ accounts, credits uint64 }
+
+func (h hashes) plus(o hashes) hashes { return hashes{h.accounts + o.accounts, h.credits + o.credits} }
+
+func (h hashes) minus(o hashes) hashes { return hashes{h.accounts - o.accounts, h.credits - o.credits} }
+
+func (h *highWords) hashes(id entry.Account, a *Account) hashes {
+	if a.flags&wide == 0 {
+		return hashes{a.hash(id, 0, 0), hashTotal(id, entry.Total{Lo: a.low.credits})}
+	}
 	s := h.sums(id, a)
-	return a.hash(id, s.in.Hi, s.out.Hi), hashTotal(id, s.credits)
+	return a.hashes(id, &s)
+}
+
+func (a *Account) hashes(id entry.Account, s *sums) hashes {
+	return hashes{a.hash(id, s.in.Hi, s.out.Hi), hashTotal(id, s.credits)}
+}
+
+// checkOf is the account's check, given its hashes.
+func (a *Account) checkOf(h hashes) uint16 { return uint16(h.accounts+h.credits) + a.nameCheck() }
+
+func hashFlow(f *history.Flow) uint64 {
+	rest := uint64(f.Account) + (f.In.Hi+3*f.Out.Hi+5*f.RemoteIn.Hi)<<32
+	return mix(mix(f.In.Lo^0x6a09e667f3bcc908, f.Out.Lo^0xbb67ae8584caa73b), mix(f.RemoteIn.Lo^0x3c6ef372fe94f82b, rest^0xa54ff53a5f1d36f1))
 }
 
 // hash is 0 for an account that is as good as absent. It runs four times for
@@ -93,12 +116,12 @@ func mix(x, y uint64) uint64 {
 // would show that only once a command used the account.
 func (as *Accounts) Verify(id entry.Account, a *Account) error { return as.high.verify(id, a) }
 
-func (h highWords) verify(id entry.Account, a *Account) error {
-	hash, credits := h.hashes(id, a)
+func (h *highWords) verify(id entry.Account, a *Account) error {
+	sum := h.hashes(id, a)
 	if a.flags&changing != 0 {
-		hash = 0
+		sum.accounts = 0
 	}
-	if a.check != uint16(hash+credits)+a.nameCheck() {
+	if a.check != a.checkOf(sum) {
 		return disk.Corruptf("account %d of outpost %d has changed in memory", id.Number(), id.Home())
 	}
 	return nil

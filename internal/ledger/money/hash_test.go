@@ -11,8 +11,8 @@ import (
 func TestAnAccountsHashCoversEveryField(t *testing.T) {
 	a := Account{Opened: 1}
 	hash := func(id entry.Account) uint64 {
-		account, credits := highWords{}.hashes(id, &a)
-		return account + credits
+		h := new(highWords).hashes(id, &a)
+		return h.accounts + h.credits
 	}
 	was := hash(1)
 	// A name's index differs between replicas, and the streams' chains cover the name.

@@ -1,7 +1,7 @@
 package money
 
 import (
-	"math/bits"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/warm"
@@ -9,104 +9,171 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 )
 
-// Payments wait while a step's flows go into the accounts, and with millions of accounts each flow misses the cache.
-// So the usual flow, which changes nothing but its own row, is installed with its row fetched ahead, and on several threads.
+// A step of a catch-up changes hundreds of thousands of accounts, and each change misses the cache. No payment should wait for that.
+// So Install only declares a step's flows to be in effect. They reach the rows a shard at a time: in the background,
+// or as soon as anyone asks for an account of that shard. No caller can tell the difference (journal/accounts.md).
 
-// shareFlows is how many flows a thread takes at a time. That is about a millisecond of work, which repays waking it (journal/accounts.md).
-const shareFlows = 1 << 15
-
-// share is one thread's part of some flows, and what it came to.
-type share struct {
-	sum, creditsSum uint64
-	unusual         []*history.Flow
+// Prepared is some flows that are ready to be installed. No account may have two of them.
+type Prepared struct {
+	// runs has the flows, and each run is of one shard.
+	runs [][]history.Flow
+	// absent has the accounts that had no row, and ownCredits the flows that pay an own account from elsewhere.
+	absent     []entry.Account
+	ownCredits []*history.Flow
+	count      int
+	hash       uint64
 }
 
-// PendAll is Pend for entries that were summed beforehand. No account may have two flows.
-func (as *Accounts) PendAll(flows []history.Flow) {
-	as.install(flows, false, func(f *history.Flow) { as.addPending(f.Account, f.In, f.Out) })
-}
+// shareFlows is how many flows repay waking a thread.
+const shareFlows = 1 << 14
 
-// Settle turns pending money final. This is where a credit from another outpost becomes
-// spendable, unless an advice has made it so. No account may have two flows.
-func (as *Accounts) Settle(flows []history.Flow) {
-	as.install(flows, true, func(f *history.Flow) {
-		a := as.takePending(f.Account, f.In, f.Out)
-		if a.Final += f.Net(); f.RemoteIn != (entry.Total{}) {
-			as.credit(f.Account, a, f.RemoteIn, entry.Total{})
-		}
+// PreparePending prepares the flows of entries that the outpost has learnt of. It needs no lock.
+func (as *Accounts) PreparePending(flows []history.Flow) Prepared { return as.prepare(flows, false) }
+
+// PrepareFinal prepares the flows of pending entries that become final. It needs no lock.
+func (as *Accounts) PrepareFinal(flows []history.Flow) Prepared { return as.prepare(flows, true) }
+
+func (as *Accounts) prepare(flows []history.Flow, final bool) Prepared {
+	if len(flows) < 2*shareFlows {
+		return as.prepareShare(flows, final)
+	}
+	shares := make([]Prepared, len(flows)/shareFlows)
+	as.Parallel(len(shares), func(i int) {
+		shares[i] = as.prepareShare(flows[i*len(flows)/len(shares):(i+1)*len(flows)/len(shares)], final)
 	})
+	all := Prepared{count: len(flows)}
+	for _, s := range shares {
+		all.runs, all.absent, all.ownCredits = append(all.runs, s.runs...), append(all.absent, s.absent...), append(all.ownCredits, s.ownCredits...)
+		all.hash += s.hash
+	}
+	return all
 }
 
-// install gives the usual flows the effect that the rule has, and then follows the rule for the others.
-func (as *Accounts) install(flows []history.Flow, settle bool, rule func(*history.Flow)) {
-	if len(flows) == 0 {
+func (as *Accounts) prepareShare(flows []history.Flow, final bool) Prepared {
+	as.table.growing.RLock()
+	defer as.table.growing.RUnlock()
+	p, start := Prepared{count: len(flows)}, 0
+	for i := range flows {
+		f := &flows[i]
+		p.hash += hashFlow(f)
+		if !as.table.stored.Has(f.Account) {
+			p.absent = append(p.absent, f.Account)
+		}
+		if final && f.Account.Home() == as.home && f.RemoteIn != (entry.Total{}) {
+			p.ownCredits = append(p.ownCredits, f)
+		}
+		if i+1 == len(flows) || history.ShardOf(flows[i+1].Account) != history.ShardOf(f.Account) {
+			p.runs, start = append(p.runs, flows[start:i+1]), i+1
+		}
+	}
+	return p
+}
+
+// Install counts some flows as pending, and then turns others final. This is where a credit from another outpost becomes
+// spendable, unless it has cleared already. The flows must stay as they are until the next Install or Complete.
+//
+// Until then, too, Hash and CreditsHash cover the flows in place of their effect, which depends on how far the installing has come.
+func (as *Accounts) Install(pending, final Prepared) {
+	as.Complete()
+	if pending.count+final.count == 0 {
 		return
 	}
-	shares := make([]share, max(len(flows)/shareFlows, 1))
-	as.Parallel(len(shares), func(i int) {
-		shares[i] = as.installUsual(flows[i*len(flows)/len(shares):(i+1)*len(flows)/len(shares)], settle)
-	})
-	for _, s := range shares {
-		as.sum, as.creditsSum = as.sum+s.sum, as.creditsSum+s.creditsSum
-		for i, f := range s.unusual {
-			soon, later := Upcoming(s.unusual, i)
-			as.Warm((*soon).Account, (*later).Account)
-			rule(f)
-		}
+	absent := slices.Concat(pending.absent, final.absent)
+	slices.Sort(absent) // rows in order of number keep the index small
+	for _, id := range absent {
+		as.add(id)
+	}
+	before := hashes{as.Hash(), as.creditsSum}
+	// Only the caller's goroutine may read advices and arrivals.
+	creditedNow := as.cleared.table.Len() > 0 || as.Arrivals != nil
+	for i := 0; creditedNow && i < len(final.ownCredits); i++ {
+		f := final.ownCredits[i]
+		soon, later := Upcoming(final.ownCredits, i)
+		as.Warm((*soon).Account, (*later).Account)
+		as.credit(f.Account, as.change(f.Account), f.RemoteIn, entry.Total{})
+	}
+	shown := hashes{before.accounts + pending.hash + 3*final.hash, before.credits}
+	as.unshown = hashes{as.Hash(), as.creditsSum}.minus(shown)
+	as.sum, as.creditsSum = shown.accounts, shown.credits
+
+	as.installing = newInstallation(pending, final, func(flows []history.Flow, final bool) hashes { return as.post(flows, final, creditedNow) })
+	as.table.due.Store(as.installing)
+}
+
+// Installing is how many flows the last Install had, or 0 once all have reached their rows. It needs no lock.
+func (as *Accounts) Installing() int {
+	if due := as.table.due.Load(); due != nil {
+		return due.flows
+	}
+	return 0
+}
+
+// Finish brings all the flows of the last Install to their rows. It needs no lock, and only saves others the time.
+func (as *Accounts) Finish() { as.table.finish() }
+
+// collect is Finish for the goroutine that changes the accounts. unshown is then complete.
+func (as *Accounts) collect() {
+	if as.installing != nil {
+		as.Finish()
+		as.unshown, as.installing = as.unshown.plus(as.installing.change()), nil
 	}
 }
 
-func (as *Accounts) installUsual(flows []history.Flow, settle bool) (s share) {
+// Complete makes Hash and CreditsHash those of the accounts as they are. Every replica must call it at the same commands.
+func (as *Accounts) Complete() {
+	as.collect()
+	as.sum, as.creditsSum, as.unshown = as.sum+as.unshown.accounts, as.creditsSum+as.unshown.credits, hashes{}
+}
+
+// PendAll is Pend for entries that were summed beforehand.
+func (as *Accounts) PendAll(flows []history.Flow) {
+	as.Install(as.PreparePending(flows), Prepared{})
+	as.Complete()
+}
+
+// Settle turns pending money final at once.
+func (as *Accounts) Settle(flows []history.Flow) {
+	as.Install(Prepared{}, as.PrepareFinal(flows))
+	as.Complete()
+}
+
+// post changes the rows of some flows, and gives what that adds to the hashes. It may run beside anything that doesn't use those rows.
+func (as *Accounts) post(flows []history.Flow, final, ownCredited bool) (change hashes) {
+	as.table.editing.RLock()
+	defer as.table.editing.RUnlock()
+	as.table.growing.RLock()
+	defer as.table.growing.RUnlock()
 	var rows [warmAtOnce]int
-	for len(flows) > 0 {
-		some := flows[:min(len(flows), len(rows))]
+	for some := range slices.Chunk(flows, len(rows)) {
 		for i := range some {
 			rows[i] = as.warmRow(some[i].Account)
 			warm.At(&as.unsaved[rows[i]/64])
 		}
-		for i := range some {
-			if f := &some[i]; rows[i] < 0 || !as.installOne(&s, rows[i], f, settle) {
-				s.unusual = append(s.unusual, f)
-			}
+		for i := range some { // these writes are atomic, and would wait for each row if they came between the others
+			as.unsaved.Set(rows[i])
 		}
-		flows = flows[len(some):]
+		for i := range some {
+			f, a := &some[i], as.table.stored.Values().Edit(rows[i])
+			id := f.Account
+			s := as.high.sums(id, a)
+			before := a.hashes(id, &s)
+			damage := a.check - a.checkOf(before)
+			if final {
+				s.in, s.out, a.Final = s.in.Minus(f.In), s.out.Minus(f.Out), a.Final+f.Net()
+			} else {
+				s.in, s.out = s.in.Plus(f.In), s.out.Plus(f.Out)
+			}
+			if own := id.Home() == as.home; final && !(own && ownCredited) { //nolint:staticcheck // clearer than the alternative
+				if s.credits = s.credits.Plus(f.RemoteIn); own {
+					a.Available += entry.Amount(f.RemoteIn.Lo)
+				}
+			}
+			as.high.store(id, a, &s)
+			after := a.hashes(id, &s)
+			// The check is made afresh, so any damage that it showed goes into the sum, for the other replicas to find.
+			a.check, change = a.checkOf(after), change.plus(after).minus(before).plus(hashes{accounts: uint64(damage)})
+			as.Watches.Changed(watch.Account(id))
+		}
 	}
-	return s
-}
-
-// installOne changes nothing unless the flow is a usual one: no sum passes 64 bits, and no credit was spendable ahead of its finality.
-func (as *Accounts) installOne(s *share, row int, f *history.Flow, settle bool) (usual bool) {
-	id, a := f.Account, as.table.Values().Edit(row)
-	low, ownCredit := a.low, settle && f.RemoteIn.Lo != 0 && id.Home() == as.home
-	var carries words
-	if settle {
-		low.in, carries.in = bits.Sub64(low.in, f.In.Lo, 0)
-		low.out, carries.out = bits.Sub64(low.out, f.Out.Lo, 0)
-		low.credits, carries.credits = bits.Add64(low.credits, f.RemoteIn.Lo, 0)
-	} else {
-		low.in, carries.in = bits.Add64(low.in, f.In.Lo, 0)
-		low.out, carries.out = bits.Add64(low.out, f.Out.Lo, 0)
-	}
-	hash, credits := a.hash(id, 0, 0), hashTotal(id, entry.Total{Lo: a.low.credits})
-	damage := a.check - uint16(hash+credits) - a.nameCheck()
-	if uint64(a.flags)|uint64(damage)|f.In.Hi|f.Out.Hi|carries.in|carries.out|carries.credits != 0 || ownCredit && as.mayBeAhead(id) {
-		return false
-	}
-	if settle {
-		a.Final += f.Net()
-	}
-	if ownCredit {
-		a.Available += entry.Amount(f.RemoteIn.Lo)
-	}
-	var moreCredits uint64
-	if low.credits != a.low.credits {
-		moreCredits = hashTotal(id, entry.Total{Lo: low.credits}) - credits
-	}
-	a.low = low
-	more := a.hash(id, 0, 0) - hash
-	a.check += uint16(more + moreCredits)
-	s.sum, s.creditsSum = s.sum+more, s.creditsSum+moreCredits
-	as.unsaved.Set(row)
-	as.Watches.Changed(watch.Account(id))
-	return true
+	return change
 }

@@ -17,7 +17,7 @@ func TestDamageInMemoryIsNotEncoded(t *testing.T) {
 		"a name's index":   func(as *Accounts) { as.Known(1).name ^= 1 },
 		"its highest bit":  func(as *Accounts) { as.Known(1).name ^= 1 << 31 },
 		"the final credit": func(as *Accounts) { as.Known(1).low.credits ^= 1 },
-		"its high word":    func(as *Accounts) { as.high[1] = words{credits: 3} },
+		"its high word":    func(as *Accounts) { as.high.of[1] = words{credits: 3} },
 	} {
 		as := New(0)
 		folder, err := OpenFolder(as, vfs.NewMem(), "/accounts", 1, 1, nil)

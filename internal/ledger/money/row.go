@@ -1,6 +1,9 @@
 package money
 
 import (
+	"maps"
+	"sync"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/names"
 )
@@ -48,33 +51,64 @@ type sums struct{ in, out, credits entry.Total }
 // words is one half of each of the sums.
 type words struct{ in, out, credits uint64 }
 
-// highWords has the other halves, where they aren't zero.
-type highWords map[entry.Account]words
+// highWords has the other halves, where they aren't zero. Several goroutines may use it at once, each for its own accounts.
+type highWords struct {
+	mu sync.Mutex
+	of map[entry.Account]words
+}
 
-func (h highWords) sums(id entry.Account, a *Account) sums {
+func (h *highWords) clone() *highWords {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return &highWords{of: maps.Clone(h.of)}
+}
+
+func (h *highWords) get(id entry.Account) words {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.of[id]
+}
+
+func (h *highWords) sums(id entry.Account, a *Account) sums {
 	var high words
 	if a.flags&wide != 0 {
-		high = h[id]
+		high = h.get(id)
 	}
 	return sums{entry.Total{Hi: high.in, Lo: a.low.in}, entry.Total{Hi: high.out, Lo: a.low.out}, entry.Total{Hi: high.credits, Lo: a.low.credits}}
 }
 
-func (h highWords) set(id entry.Account, a *Account, high words) {
-	if a.flags&wide != 0 {
-		delete(h, id)
+// store leaves the credits unwritten unless they change, since a step's background work may be reading them.
+func (h *highWords) store(id entry.Account, a *Account, s *sums) {
+	if a.low.in, a.low.out = s.in.Lo, s.out.Lo; a.low.credits != s.credits.Lo {
+		a.low.credits = s.credits.Lo
 	}
-	if a.flags &^= wide; high == (words{}) {
+	if uint64(a.flags&wide)|s.in.Hi|s.out.Hi|s.credits.Hi != 0 {
+		h.set(id, a, words{s.in.Hi, s.out.Hi, s.credits.Hi})
+	}
+}
+
+func (h *highWords) set(id entry.Account, a *Account, high words) {
+	if a.flags&wide == 0 && high == (words{}) {
 		return
 	}
-	h[id] = high
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if a.flags &^= wide; high == (words{}) {
+		delete(h.of, id)
+		return
+	}
+	if h.of == nil {
+		h.of = map[entry.Account]words{}
+	}
+	h.of[id] = high
 	a.flags |= uint8(min(high.in, 1)*wideIn | min(high.out, 1)*wideOut | min(high.credits, 1)*wideCredits)
 }
 
 // setSums changes an account that change has given.
 func (as *Accounts) setSums(id entry.Account, a *Account, s sums) {
 	more := hashTotal(id, s.credits) - hashTotal(id, as.high.sums(id, a).credits)
-	as.creditsSum, a.check, a.low = as.creditsSum+more, a.check+uint16(more), words{s.in.Lo, s.out.Lo, s.credits.Lo}
-	as.high.set(id, a, words{s.in.Hi, s.out.Hi, s.credits.Hi})
+	as.creditsSum, a.check = as.creditsSum+more, a.check+uint16(more)
+	as.high.store(id, a, &s)
 }
 
 // addPending and takePending change the pending sums of an account, and give it.

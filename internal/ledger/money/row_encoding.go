@@ -67,7 +67,7 @@ func (c Copy) encodeRows(put func(span int, data []byte) error) (err error) {
 			buf = wire.Uint(buf, a.low.credits)
 		}
 		if flags&rowIsWide != 0 {
-			high := c.high[id]
+			high := c.high.get(id)
 			buf = wire.Uint(wire.Uint(wire.Uint(buf, high.in), high.out), high.credits)
 		}
 		p = previousRow{row, id, a.Opened, a.name}
@@ -77,7 +77,7 @@ func (c Copy) encodeRows(put func(span int, data []byte) error) (err error) {
 }
 
 // decodeRows puts a record's rows in the place of any earlier ones. ids is those of the span, which begins at the row first.
-func decodeRows(data []byte, first int, ids []entry.Account, rows *table.List[Account], high highWords) (ok bool) {
+func decodeRows(data []byte, first int, ids []entry.Account, rows *table.List[Account], high *highWords) (ok bool) {
 	var p previousRow
 	r := wire.Reader{Rest: data}
 	for len(r.Rest) > 0 {

@@ -15,7 +15,7 @@ const hashEvery = 128
 // accounts that are due in one lookahead and in two. It also hashes those that have changed while they
 // are at hand, so a pointer from change is no good afterwards.
 func (as *Accounts) Warm(soon, later entry.Account) {
-	as.table.WarmIndex(later)
+	as.table.stored.WarmIndex(later)
 	as.warmRow(soon)
 	if len(as.changed) >= hashEvery {
 		as.Hash()
@@ -27,14 +27,17 @@ const warmAtOnce = 32
 
 // warmRow starts to fetch an account, and gives its row or -1.
 func (as *Accounts) warmRow(id entry.Account) int {
-	row, found := as.table.Lookup(id)
+	row, found := as.table.stored.Lookup(id)
 	if !found {
 		return -1
 	}
-	a := as.table.Values().At(row)
+	as.table.stored.Values().At(row).warm()
+	return row
+}
+
+func (a *Account) warm() {
 	warm.At(a)
 	warm.At(&a.flags) // it may lie across two cache lines
-	return row
 }
 
 // Upcoming gives the items that are one lookahead and two after the ith, or else the last.

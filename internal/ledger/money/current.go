@@ -1,0 +1,105 @@
+package money
+
+import (
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/ledger/history"
+)
+
+// currentTable is the accounts' table.Table with every step's flows in effect. It installs those that are due before it gives out a row.
+type currentTable struct {
+	// stored may lack the flows of due.
+	stored table.Table[Account]
+	due    atomic.Pointer[installation]
+
+	// Background work goes without the caller's lock, and holds these for reading instead. It installs nothing while it holds one.
+	// growing is held while an account is added, and editing while a frozen copy is read.
+	growing, editing sync.RWMutex
+	parallel         func(n int, f func(i int))
+}
+
+// update brings one account's row up to date.
+func (t *currentTable) update(id entry.Account) {
+	if due := t.due.Load(); due != nil {
+		due.install(history.ShardOf(id))
+	}
+}
+
+// finish brings every row up to date.
+func (t *currentTable) finish() {
+	due := t.due.Load()
+	if due == nil {
+		return
+	}
+	var next atomic.Int32
+	t.parallel(max(due.flows/shareFlows, 1), func(int) {
+		for shard := next.Add(1) - 1; shard < history.Shards; shard = next.Add(1) - 1 {
+			due.install(uint8(shard))
+		}
+	})
+	t.due.CompareAndSwap(due, nil)
+}
+
+func (t *currentTable) Len() int { return t.stored.Len() }
+
+func (t *currentTable) Accounts() []entry.Account { return t.stored.Accounts() }
+
+func (t *currentTable) Find(id entry.Account) *Account {
+	t.update(id)
+	return t.stored.Find(id)
+}
+
+// All needs no lock, if the caller reads only what steps alone change.
+func (t *currentTable) All() iter.Seq2[entry.Account, *Account] {
+	t.finish()
+	t.growing.RLock()
+	defer t.growing.RUnlock()
+	return t.stored.All()
+}
+
+// read visits those of some accounts that have rows, sooner than Find would. It has the terms of All.
+func (t *currentTable) read(ids []entry.Account, visit func(i int, a *Account)) {
+	for i := 0; i < len(ids) && t.due.Load() != nil; i++ {
+		if i == 0 || history.ShardOf(ids[i]) != history.ShardOf(ids[i-1]) {
+			t.update(ids[i])
+		}
+	}
+	t.growing.RLock()
+	defer t.growing.RUnlock()
+	var rows [warmAtOnce]*Account
+	for first := 0; first < len(ids); first += len(rows) {
+		some := ids[first:min(first+len(rows), len(ids))]
+		for i, id := range some {
+			if rows[i] = t.stored.Find(id); rows[i] != nil {
+				rows[i].warm()
+			}
+		}
+		for i, a := range rows[:len(some)] {
+			if a != nil {
+				visit(first+i, a)
+			}
+		}
+	}
+}
+
+// frozenUnder brings every row up to date, and gives the lock for a frozen copy's reader: the caller's, and one that excludes later installing.
+func (t *currentTable) frozenUnder(lock sync.Locker) sync.Locker {
+	t.finish()
+	return bothLocks{lock, &t.editing}
+}
+
+type bothLocks struct{ outer, inner sync.Locker }
+
+func (b bothLocks) Lock() {
+	b.outer.Lock()
+	b.inner.Lock()
+}
+
+func (b bothLocks) Unlock() {
+	b.inner.Unlock()
+	b.outer.Unlock()
+}
