@@ -146,12 +146,12 @@ func (r *Reader) TakeWide() uint64 { return r.takeLong(uint(r.Take(6)) + 1) }
 
 // TakeBelow reads what PutBelow wrote.
 func (r *Reader) TakeBelow(limit uint64) uint64 {
-	n := uint(bits.Len64(limit) - 1)
-	v := r.Take(n)
-	if short := 2<<n - limit; v >= short {
-		v += r.Take(1) * (1<<n - short)
-	}
-	return v
+	n := uint(bits.Len64(limit)-1) & 63
+	next, short := r.peekShort(), 2<<n-limit
+	v := next & (1<<n - 1)
+	long := (short - 1 - v) >> 63 // 1 if v has one more bit, which no processor could predict
+	r.at += n + uint(long)
+	return v + next>>n&long*(1<<n-short)
 }
 
 // Buckets is how many ranges a number can fall in: two for each bit length. A number's bucket is

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/radix"
 )
 
 // Ranker is a trainer's RankTable. It also keeps the ranks of low account numbers in plain arrays,
@@ -50,36 +51,8 @@ func (r *Ranker) ByUse(use []uint32) []Rank {
 		keys[i] = uint64(math.MaxUint32-use[i+1])<<32 | uint64(r.Accounts[i+1])
 	}
 	accounts := make([]entry.Account, len(keys))
-	for i, key := range radixSorted(keys) {
+	for i, key := range radix.Sorted(keys) {
 		accounts[i] = entry.Account(key)
 	}
 	return r.RankAll(accounts)
-}
-
-// radixSorted sorts keys a byte at a time, several times as fast as slices.Sort. It overwrites them.
-func radixSorted(keys []uint64) []uint64 {
-	var differing uint64
-	for _, key := range keys {
-		differing |= key ^ keys[0]
-	}
-	spare := make([]uint64, len(keys))
-	for shift := 0; shift < 64; shift += 8 {
-		if byte(differing>>shift) == 0 {
-			continue
-		}
-		var next [256]int
-		for _, key := range keys {
-			next[byte(key>>shift)]++
-		}
-		start := 0
-		for digit, n := range next {
-			next[digit], start = start, start+n
-		}
-		for _, key := range keys {
-			spare[next[byte(key>>shift)]] = key
-			next[byte(key>>shift)]++
-		}
-		keys, spare = spare, keys
-	}
-	return keys
 }

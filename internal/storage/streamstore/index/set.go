@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/radix"
 )
 
 // Set is accounts in rising order, each once.
@@ -23,8 +24,8 @@ func (s Set) Has(a entry.Account) bool {
 	return found
 }
 
-// maxKeyBits bounds the bitmap that Distinct sorts with, at 2 MiB.
-const maxKeyBits = 24
+// maxKeyBits bounds the bitmap that Distinct sorts with, at 128 KiB. A larger one is mostly empty, and slower than a radix sort.
+const maxKeyBits = 20
 
 // groupWords is how many words of a bitmap share a flag.
 const groupWords, groupBits = 8, 8 * 64
@@ -47,8 +48,7 @@ func SetOf(entries []entry.Entry) Set {
 }
 
 // Distinct gives the set of the accounts, and overwrites them. Every entry passes through it, so it
-// sorts with a bitmap, which beat a radix sort (journal/storage.md). Accounts are numbered densely,
-// so the bitmap is nearly always small enough.
+// sorts with a bitmap, which beats a radix sort while accounts are few and densely numbered (journal/storage.md).
 func Distinct(accounts []entry.Account) Set {
 	var all entry.Account
 	for _, a := range accounts {
@@ -57,8 +57,7 @@ func Distinct(accounts []entry.Account) Set {
 	shift := bits.Len32(all.Number()|(groupBits-1)) & 31 // a group is of one home
 	keyBits := shift + bits.Len8(uint8(all.Home()))
 	if keyBits > maxKeyBits {
-		slices.Sort(accounts)
-		return slices.Clone(slices.Compact(accounts))
+		return slices.Clone(slices.Compact(radix.Sorted(accounts)))
 	}
 	b := bitmaps.Get().(*bitmap)
 	defer bitmaps.Put(b)
