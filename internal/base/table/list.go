@@ -6,10 +6,15 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"meridian.example/meridian/internal/base/warm"
 )
 
 // chunkSize trades the memory of a small List against the size of a large one's directory.
 const chunkSize = 1024
+
+// Once a List has largeChunks, it takes slabChunks more at a time, which is enough to fill huge pages.
+const largeChunks, slabChunks = 1024, 256
 
 // List is a sequence that grows in chunks. Its values never move, so growing a large one neither stalls
 // nor needs twice the memory (journal/growth.md). The zero List is empty.
@@ -31,7 +36,15 @@ func (c *chunked[T]) Len() int { return c.len }
 // Extend adds zero values until there are n.
 func (c *chunked[T]) Extend(n int) {
 	for c.len = max(c.len, n); len(c.chunks)*chunkSize < c.len; {
-		c.chunks = append(c.chunks, new([chunkSize]T))
+		if len(c.chunks) < largeChunks {
+			c.chunks = append(c.chunks, new([chunkSize]T))
+			continue
+		}
+		slab := make([][chunkSize]T, slabChunks)
+		warm.InHugePages(slab)
+		for i := range slab {
+			c.chunks = append(c.chunks, &slab[i])
+		}
 	}
 }
 
@@ -55,9 +68,10 @@ type view[T any] struct {
 	wanted Bits
 	next   int // the first that is still to be read
 
-	mu   sync.Mutex
-	kept Bits            // the values that are in old
-	old  [][]oldValue[T] // by span
+	kept Bits // the values that are in old
+	// These are by span.
+	old   [][]oldValue[T]
+	locks []sync.Mutex
 }
 
 type oldValue[T any] struct {
@@ -72,9 +86,9 @@ func (l *List[T]) preserve(i int) {
 		if v.next <= i && i < v.values.len && v.wanted.Has(i) && !v.kept.Has(i) {
 			v.kept.Set(i)
 			old := oldValue[T]{*l.At(i), i}
-			v.mu.Lock()
+			v.locks[i/spanSize].Lock()
 			v.old[i/spanSize] = append(v.old[i/spanSize], old)
-			v.mu.Unlock()
+			v.locks[i/spanSize].Unlock()
 		}
 	}
 }
@@ -91,7 +105,7 @@ func (l *List[T]) Freeze(lock sync.Locker) iter.Seq2[int, *T] {
 // FreezeSome is Freeze for some of the values. It keeps wanted.
 func (l *List[T]) FreezeSome(lock sync.Locker, wanted Bits) iter.Seq2[int, *T] {
 	end := l.len
-	v := &view[T]{values: l.chunked, wanted: wanted, kept: NewBits(end), old: make([][]oldValue[T], end/spanSize+1)}
+	v := &view[T]{values: l.chunked, wanted: wanted, kept: NewBits(end), old: make([][]oldValue[T], end/spanSize+1), locks: make([]sync.Mutex, end/spanSize+1)}
 	l.views = append(slices.DeleteFunc(l.views, (*view[T]).ended), v)
 	reading := cmp.Or(l.reading, new(atomic.Int32))
 	l.reading = reading
