@@ -33,6 +33,8 @@ type catchingUp struct {
 	b     *testing.B
 	index uint64
 	ready chan struct{}
+	// applying has how long each step kept the apply loop, and so the payments behind it, waiting.
+	applying []time.Duration
 }
 
 const benchHome, stepBlocks = 3, 64
@@ -65,7 +67,9 @@ func (c *catchingUp) runIn(format ledger.Format, pieces []block.Piece, clock ent
 		n := min(len(pieces), stepBlocks)
 		step := ledger.Step{Limit: stepBlocks * block.Size, Pieces: pieces[:n]}
 		c.index, pieces = c.index+1, pieces[n:]
-		Must(c.b, c.Apply(c.index, step.Command(format, clock), nil))
+		command, start := step.Command(format, clock), time.Now()
+		Must(c.b, c.Apply(c.index, command, nil))
+		c.applying = append(c.applying, time.Since(start))
 		<-c.ready
 		undone, result := c.Behind()
 		behind = undone || result
@@ -133,6 +137,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var cpu time.Duration
 			var final entry.Position
+			var applying []time.Duration
 			for b.Loop() {
 				b.StopTimer()
 				c, arriving := startCatchingUp(b, people), pieces
@@ -144,10 +149,10 @@ func BenchmarkCatchUp(b *testing.B) {
 					}
 				}
 				c.chooseCredit()
-				cpu -= cpuTime(b)
+				cpu, c.applying = cpu-cpuTime(b), nil
 				b.StartTimer()
 				c.run(arriving, GenesisTime.Add(365*24*time.Hour))
-				cpu += cpuTime(b)
+				cpu, applying = cpu+cpuTime(b), append(applying, c.applying...)
 				s := c.Summary()
 				if final += s.Final.Position; s.Fork != "" || int(s.Final.Position) < *benchEntries*9/10 {
 					b.Fatalf("%d entries are final: %s", s.Final.Position, s.Fork)
@@ -155,6 +160,9 @@ func BenchmarkCatchUp(b *testing.B) {
 			}
 			b.ReportMetric(float64(final)/b.Elapsed().Seconds()/1e6, "Mentries/s")
 			b.ReportMetric(float64(cpu)/float64(final), "cpu-ns/entry")
+			slices.Sort(applying)
+			b.ReportMetric(applying[len(applying)/2].Seconds()*1e3, "apply-p50-ms")
+			b.ReportMetric(applying[len(applying)-1].Seconds()*1e3, "apply-max-ms")
 		})
 	}
 }

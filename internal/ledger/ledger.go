@@ -195,12 +195,8 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	}
 	l.adviser = &advising.Adviser{
 		Membership: m, Format: format, Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
-		Adder: advising.Adder{Home: c.Home, Credit: l.clearer.State, Accounts: l.accounts, Lock: l.mu.RLocker()},
-		Author: advising.Author{Home: c.Home, Final: func(read func(advising.Accounts)) {
-			l.mu.RLock()
-			defer l.mu.RUnlock()
-			read(l.accounts)
-		}},
+		Adder:  advising.Adder{Home: c.Home, Credit: l.clearer.State, Accounts: l.accounts, Lock: l.mu.RLocker()},
+		Author: advising.Author{Home: c.Home, Final: l.accounts},
 	}
 	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
 	l.restorer = &restoring.Restorer{

@@ -5,7 +5,6 @@ package table
 
 import (
 	"iter"
-	"slices"
 	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -74,15 +73,6 @@ func (t *Table[T]) Freeze(lock sync.Locker) iter.Seq2[entry.Account, *T] {
 	return func(yield func(entry.Account, *T) bool) {
 		values(func(i int, value *T) bool { return yield(accounts[i], value) })
 	}
-}
-
-// Copy is All over a copy, for a Table that is changed without a lock.
-func (t *Table[T]) Copy() iter.Seq2[entry.Account, *T] {
-	values := chunked[T]{chunks: slices.Clone(t.values.chunks)}
-	for k, chunk := range values.chunks {
-		values.chunks[k] = new(*chunk)
-	}
-	return each(t.accounts, values)
 }
 
 func each[T any](accounts []entry.Account, values chunked[T]) iter.Seq2[entry.Account, *T] {

@@ -55,13 +55,16 @@ type Draft struct {
 	// The totals know each account that was paid after Since, once the entries of Earlier have been read too.
 	Since   entry.Stamp `json:",omitempty"`
 	Earlier *Recount    `json:",omitempty"`
+	// These leave it to the step's work to read the final credits: of the accounts that the totals have, and of all others.
+	SkipsToFinal bool `json:",omitempty"`
+	ListsAll     bool `json:",omitempty"`
 }
 
 // Author is an outpost's drafts.
 type Author struct {
 	Home entry.Outpost
-	// Final lets the background work read the accounts.
-	Final func(read func(Accounts))
+	// Final is read by the background work, which holds no lock.
+	Final Accounts
 	// Drafts is replaced and never changed in place.
 	Drafts []Draft
 	// These are by receiver. Advices are not stored, since the next round writes them again.
@@ -153,7 +156,7 @@ func (a *Author) startFromFinal(d *Draft, o *Outlook) {
 	case d.Summed == nil:
 		a.totals[d.Receiver], d.Since = new(totals), o.Final.Stamp
 	default:
-		a.totals[d.Receiver].skipToFinal(o.Accounts, o.Final.Stamp)
+		d.SkipsToFinal = true
 	}
 	d.Summed, d.Floor = slices.Clone(o.Final.Counts), o.Final.Stamp
 	d.Summed[d.Receiver] = 0
@@ -173,8 +176,7 @@ func (a *Author) reachBack(d *Draft, o *Outlook) error {
 		end = d.Earlier.End
 	}
 	if d.Earlier, d.Since = (&Recount{from, end}), d.Base; between(from, end) > o.Accounts.Len() {
-		a.totals[d.Receiver].listAll(o.Accounts.FinalCredits(d.Receiver), d.Floor)
-		d.Earlier, d.Since = nil, 0
+		d.Earlier, d.Since, d.ListsAll = nil, 0, true
 	}
 	return err
 }

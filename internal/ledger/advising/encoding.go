@@ -15,10 +15,13 @@ type copiedTotals struct {
 	based bool
 }
 
-// Copy copies the totals, for a snapshot.
+// Copy freezes the totals, for a snapshot. No Work may be running.
 func (a *Author) Copy() (c Copy) {
 	for _, d := range a.Drafts {
-		c = append(c, copiedTotals{a.totals[d.Receiver].rows.Copy(), d.Base != 0})
+		t := a.totals[d.Receiver]
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		c = append(c, copiedTotals{t.rows.Freeze(&t.mu), d.Base != 0})
 	}
 	return c
 }

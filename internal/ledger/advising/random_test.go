@@ -77,7 +77,7 @@ func (w *world) point() history.Point {
 func TestEveryAdviceIsExactAndWithinItsLimits(t *testing.T) {
 	for seed := range uint64(40) {
 		rng, w, based := rand.New(rand.NewPCG(seed, 0)), new(world), seed%2 == 1
-		a := &Author{Final: func(read func(Accounts)) { read(w) }}
+		a := &Author{Final: w}
 		usable, confirmed := make([]entry.Stamp, outposts), make([]entry.Stamp, outposts)
 		var allowed, last entry.Stamp
 		advices, leftOut := 0, 0

@@ -1,12 +1,13 @@
 package advising
 
 import (
-	"cmp"
 	"iter"
 	"slices"
+	"sync"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/radix"
 	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/base/warm"
 )
@@ -14,6 +15,8 @@ import (
 // totals is the credits of one outpost's accounts, as far as a draft has summed. If the draft has a base, they have rows
 // only for the accounts that were paid since it began. Any other account's total is its final credits.
 type totals struct {
+	// mu is held while rows change, and while a snapshot reads them.
+	mu   sync.Mutex
 	rows table.Table[row]
 	// listed and fresh have the index of each row that was paid after the stamp above, and may have more. listed
 	// is in order of account, since the table's own order differs between replicas. They only save searching.
@@ -51,15 +54,24 @@ func (t *totals) reader(home entry.Outpost, add bool) func(entry.Outpost, []entr
 }
 
 // addFinal adds the final credits to the rows from an index on, which must be new.
-func (t *totals) addFinal(final func(read func(Accounts)), from int) {
-	const span = 4096 // payments wait while the accounts are read
-	for ids := t.rows.Accounts(); from < len(ids); {
-		final(func(accounts Accounts) {
-			for _, final := range accounts.FinalCreditsOf(ids[from:min(from+span, len(ids))]) {
-				r := t.rows.Values().Edit(from)
-				r.total, from = r.total.Plus(final), from+1
+func (t *totals) addFinal(accounts Accounts, from int) {
+	for i, final := range t.finalCredits(accounts, from) {
+		r := t.rows.Values().Edit(i)
+		r.total = r.total.Plus(final)
+	}
+}
+
+// finalCredits gives those of the rows from an index on. It holds a megabyte of them at a time.
+func (t *totals) finalCredits(accounts Accounts, from int) iter.Seq2[int, entry.Total] {
+	return func(yield func(int, entry.Total) bool) {
+		for ids := range slices.Chunk(t.rows.Accounts()[from:], 1<<16) {
+			for _, final := range accounts.FinalCreditsOf(ids) {
+				if !yield(from, final) {
+					return
+				}
+				from++
 			}
-		})
+		}
 	}
 }
 
@@ -76,10 +88,20 @@ func (t *totals) listAll(final iter.Seq2[entry.Account, entry.Total], by entry.S
 
 // skipToFinal moves the totals to the end of the final history, which has that stamp.
 func (t *totals) skipToFinal(accounts Accounts, stamp entry.Stamp) {
-	for i, final := range accounts.FinalCreditsOf(t.rows.Accounts()) {
+	for i, final := range t.finalCredits(accounts, 0) {
 		if final != t.rows.Values().At(i).total {
 			t.pay(i, stamp).total = final
 		}
+	}
+}
+
+func (t *totals) sortFresh() {
+	keys := make([]uint64, len(t.fresh))
+	for n, i := range t.fresh {
+		keys[n] = uint64(t.rows.Accounts()[i])<<32 | uint64(i)
+	}
+	for n, key := range radix.Sorted(keys) {
+		t.fresh[n] = int32(key)
 	}
 }
 
@@ -92,14 +114,14 @@ func (t *totals) paidAfter(base entry.Stamp) (count int, credit func(int) advice
 		}
 	}
 	earlier := func(i int32) bool {
-		r := rows.Edit(int(i))
+		r := rows.At(int(i)) // no snapshot has this field
 		r.listed = r.paid > base
 		return !r.listed
 	}
 	if t.fresh = slices.DeleteFunc(t.fresh, earlier); base > t.above {
 		t.listed = slices.DeleteFunc(t.listed, earlier)
 	}
-	slices.SortFunc(t.fresh, func(i, j int32) int { return cmp.Compare(ids[i], ids[j]) })
+	t.sortFresh()
 	old := len(t.listed)
 	t.listed, t.above = append(t.listed, t.fresh...), base
 	for n := len(t.fresh); n > 0; { // a merge, from the back

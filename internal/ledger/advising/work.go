@@ -28,13 +28,16 @@ type Result struct {
 func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 	drafts := a.Drafts
 	return func() (r Result, err error) {
-		if !slices.ContainsFunc(drafts, func(d Draft) bool { return d.Goal != nil }) {
+		if !slices.ContainsFunc(drafts, func(d Draft) bool { return d.Goal != nil || d.SkipsToFinal || d.ListsAll }) {
 			return r, nil
 		}
 		r.drafts, r.advices = slices.Clone(drafts), map[entry.Outpost][]advice.Chunk{}
 		for i := range r.drafts {
 			d := &r.drafts[i]
-			if d.Goal == nil {
+			t := a.totals[d.Receiver]
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			if a.readFinal(d); d.Goal == nil {
 				continue
 			}
 			read, err := a.sum(d, streams, limit-r.Entries)
@@ -52,6 +55,17 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 		}
 		return r, nil
 	}
+}
+
+// readFinal does what Schedule has left to the background.
+func (a *Author) readFinal(d *Draft) {
+	if d.SkipsToFinal {
+		a.totals[d.Receiver].skipToFinal(a.Final, d.Floor)
+	}
+	if d.ListsAll {
+		a.totals[d.Receiver].listAll(a.Final.FinalCredits(d.Receiver), d.Floor)
+	}
+	d.SkipsToFinal, d.ListsAll = false, false
 }
 
 // sum reads up to limit of the entries that a round needs.
@@ -105,13 +119,15 @@ func (a *Author) Preserve(flows []history.Flow) {
 			continue
 		}
 		t := a.totals[d.Receiver]
+		t.mu.Lock()
 		known := t.rows.Len()
 		for i := range flows {
-			if f := &flows[i]; f.Account.Home() == d.Receiver && f.RemoteIn != (entry.Total{}) {
+			if f := &flows[i]; f.Account.Home() == d.Receiver && f.RemoteIn != (entry.Total{}) && !t.rows.Has(f.Account) {
 				t.rows.Index(f.Account)
 			}
 		}
 		t.addFinal(a.Final, known)
+		t.mu.Unlock()
 	}
 }
 

@@ -4,7 +4,18 @@ import "unsafe"
 
 // Bytes is the memory that the sums have grown to.
 func (fs *Flows) Bytes() int64 {
-	return capacity(fs.sums) + capacity(fs.remoteIn) + capacity(fs.began) + capacity(fs.list) + capacity(fs.moves.list) + capacity(fs.moves.spare)
+	return capacity(fs.sums) + capacity(fs.remoteIn) + capacity(fs.began) + capacity(fs.list) + capacity(fs.earlier) + fs.moves.bytes()
+}
+
+func (ms *moves) bytes() int64 {
+	bytes, all := capacity(ms.open), ms.segments[:cap(ms.segments)]
+	for i := range all {
+		bytes += capacity(all[i].moves)
+	}
+	for _, accounts := range &ms.shards {
+		bytes += capacity(accounts)
+	}
+	return bytes
 }
 
 // Bytes gives the memory of the sums, and that of the entries on their way through the merge. It is called between steps.
