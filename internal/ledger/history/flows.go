@@ -108,7 +108,8 @@ func (fs *Flows) AddPacked(entries entry.Packed) {
 func (fs *Flows) add(entries entry.Packed, place uint32) (overdraws bool) {
 	h := entries.First()
 	payer, payee, amount, kind := h.From(), h.To(), uint64(h.Amount()), uint32(credit)
-	if !payer.None() && payer.Home() != payee.Home() && !entries.FirstHasRelease() || h.Kind() == entry.Cover && h.Stream() != payee.Home() {
+	dated := entries.FirstHasRelease() && h.Kind() == entry.Payment
+	if !payer.None() && payer.Home() != payee.Home() && !dated || h.Kind() == entry.Cover && h.Stream() != payee.Home() {
 		kind = remoteCredit
 	}
 	var fromRow, toRow uint32

@@ -41,3 +41,16 @@ func TestRowsAndMovesTogetherMatchAMap(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPaymentCountsAsDated(t *testing.T) {
+	for _, kind := range []entry.Kind{entry.Payment, entry.Deposit} {
+		e := entry.Entry{Kind: kind, From: entry.NewAccount(1, 1), To: entry.NewAccount(0, 1), Amount: 6, Extras: entry.Extra{Release: 1}.Pack()}
+		var fs Flows
+		fs.Add(1, []entry.Entry{e})
+		for _, f := range fs.Take() {
+			if f.Account == e.To && (f.RemoteIn == entry.Total{}) != e.Dated() {
+				t.Errorf("a %v with a release time has the flow %+v", kind, f)
+			}
+		}
+	}
+}
