@@ -49,7 +49,13 @@ func (c *chunked[T]) Extend(n int) {
 }
 
 // At gives a value to read.
-func (c *chunked[T]) At(i int) *T { return &c.chunks[uint(i)/chunkSize][uint(i)%chunkSize] }
+func (c *chunked[T]) At(i int) *T {
+	chunk := c.chunks[uint(i)/chunkSize]
+	if chunk == nil { // never, but the compiler's own check would read the chunk's first byte, and so miss the cache once more
+		return nil
+	}
+	return &chunk[uint(i)%chunkSize]
+}
 
 // Edit gives a value to change, until the next Freeze. Several goroutines may edit different values at once.
 func (l *List[T]) Edit(i int) *T {

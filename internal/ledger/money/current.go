@@ -74,9 +74,8 @@ func (t *currentTable) read(ids []entry.Account, visit func(i int, a *Account)) 
 	for first := 0; first < len(ids); first += len(rows) {
 		some := ids[first:min(first+len(rows), len(ids))]
 		for i, id := range some {
-			if rows[i] = t.stored.Find(id); rows[i] != nil {
-				rows[i].warm()
-			}
+			rows[i] = t.stored.Find(id)
+			rows[i].warm()
 		}
 		for i, a := range rows[:len(some)] {
 			if a != nil {

@@ -36,8 +36,10 @@ func (as *Accounts) warmRow(id entry.Account) int {
 }
 
 func (a *Account) warm() {
-	warm.At(a)
-	warm.At(&a.flags) // it may lie across two cache lines
+	if a != nil { // or the compiler's own check would read the account, and wait for it
+		warm.At(a)
+		warm.At(&a.flags) // it may lie across two cache lines
+	}
 }
 
 // Upcoming gives the items that are one lookahead and two after the ith, or else the last.
