@@ -45,6 +45,9 @@ const (
 	kindBits = 3
 )
 
+// debitMask is all ones for a debit, and otherwise zero.
+func (m move) debitMask() entry.Amount { return (entry.Amount(m.what%highWord) - 1) >> 63 }
+
 // segment is some consecutive moves. Once it is numbered they lie shard by shard, and keep their order within each.
 type segment struct {
 	moves  []move
@@ -97,6 +100,7 @@ func (ms *moves) each(n int, f func(i int)) {
 type workspace struct {
 	moves    []move
 	places   []uint32
+	payers   []entry.Account
 	balances []entry.Amount
 }
 
@@ -235,17 +239,15 @@ func (ms *moves) overdraft(before Balances) (place int, found bool) {
 	const none = 1 << (32 - kindBits)
 	var firsts [Shards]uint32
 	ms.each(Shards, func(shard int) {
-		accounts := ms.shards[shard]
-		if firsts[shard] = none; len(accounts) == 0 {
+		if firsts[shard] = none; len(ms.shards[shard]) == 0 {
 			return
 		}
 		w := workspaces.Get().(*workspace)
 		defer workspaces.Put(w)
-		w.balances = slices.Grow(w.balances[:0], len(accounts))[:len(accounts)]
-		before.ReadFinal(accounts, w.balances)
+		ms.readPayers(shard, before, w)
 		for i := range ms.segments {
 			for _, m := range ms.segments[i].of(shard) {
-				balance, isDebit := &w.balances[m.of], (entry.Amount(m.what%highWord)-1)>>63 // all ones or all zeros
+				balance, isDebit := &w.balances[w.places[m.of]], m.debitMask()
 				if *balance += entry.Amount(m.amount) ^ isDebit - isDebit; *balance&isDebit < 0 {
 					firsts[shard] = min(firsts[shard], m.what>>kindBits)
 				}
@@ -254,6 +256,26 @@ func (ms *moves) overdraft(before Balances) (place int, found bool) {
 	})
 	place = int(slices.Min(firsts[:]))
 	return place, place != none
+}
+
+// readPayers fills w.balances, and has w.places give each account's place there. Each read misses the cache, so
+// the accounts that pay nothing are not read, and share the first place.
+func (ms *moves) readPayers(shard int, before Balances, w *workspace) {
+	accounts := ms.shards[shard]
+	places, payers := append(w.places[:0], make([]uint32, len(accounts))...), append(w.payers[:0], accounts...)
+	for i := range ms.segments {
+		for _, m := range ms.segments[i].of(shard) {
+			places[m.of] |= uint32(m.debitMask())
+		}
+	}
+	var n uint32
+	for i, a := range accounts {
+		payers[n] = a
+		n += places[i] & 1
+		places[i] &= n
+	}
+	w.places, w.payers, w.balances = places, payers, slices.Grow(w.balances[:0], int(n)+1)[:n+1]
+	before.ReadFinal(payers[:n], w.balances[1:])
 }
 
 // squeeze adds up each account's moves once they are many, so that a sum of many steps' entries
