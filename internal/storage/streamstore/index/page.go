@@ -37,6 +37,10 @@ func (w *pageWriter) put(v uint64, n int) {
 
 func (w *pageWriter) gamma(v uint32) {
 	n := bits.Len32(v) - 1
+	if n < 16 {
+		w.put((uint64(v)&^(1<<n)<<1|1)<<n, 2*n+1)
+		return
+	}
 	w.put(1<<n, n+1)
 	w.put(uint64(v)&^(1<<n), n)
 }
@@ -48,6 +52,10 @@ func (w *pageWriter) add(a entry.Account, mask uint64) {
 	w.gamma(uint32(a - w.last))
 	w.rows, w.last = w.rows+1, a
 	count := min(bits.OnesCount64(mask), wholeMask)
+	if count == 1 { // the usual row among millions of accounts, in one write
+		w.put(uint64(bits.TrailingZeros64(mask))<<1|1, 1+positionBits)
+		return
+	}
 	w.gamma(uint32(count))
 	if count == wholeMask {
 		w.put(uint64(uint32(mask)), 32)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"sort"
+	"sync"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -26,16 +27,19 @@ func (s Set) Source() Source {
 	}
 }
 
-// window is how many consecutive accounts are merged at a time, in an array
-// that fits the first-level cache.
-const window = 2048
+// window is how many consecutive accounts are merged at a time, in an array that fits the second-level cache.
+// Among millions of accounts, a smaller one would take less than one account from each source.
+const window = 1 << 15
+
+// masksOfWindow is all zeros between uses.
+var masksOfWindow = sync.Pool{New: func() any { return new([window]uint64) }}
 
 // Write adds the table of the sources to a batch, and gives the span that
 // Table needs.
 func Write(b *record.Batch, sources []Source) (record.Span, error) {
 	w := tableWriter{batch: b, start: b.End()}
 	parts := make([]Set, len(sources))
-	var masks [window]uint64
+	masks := masksOfWindow.Get().(*[window]uint64)
 	var used [window / 64]uint64
 	for base := uint64(0); base != math.MaxUint64; {
 		next := uint64(math.MaxUint64)
@@ -69,6 +73,7 @@ func Write(b *record.Batch, sources []Source) (record.Span, error) {
 		}
 		base = next
 	}
+	masksOfWindow.Put(masks)
 	w.endPage()
 	return b.Add(w.fences), nil
 }
