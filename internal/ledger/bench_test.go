@@ -141,7 +141,7 @@ func BenchmarkCatchUp(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				c, arriving := startCatchingUp(b, people), pieces
-				if name == "held" {
+				if c.runIn(ledger.Format4, nil, GenesisTime); name == "held" {
 					// Mars's own watermark holds finality back. From format 5 on, the entries' dates would raise it.
 					c.runIn(ledger.Format4, pieces, GenesisTime)
 					if arriving = nil; int(c.Summary().Final.Position) > *benchAccounts {
@@ -149,12 +149,13 @@ func BenchmarkCatchUp(b *testing.B) {
 					}
 				}
 				c.chooseCredit()
+				opened := c.Summary().Final.Position
 				cpu, c.applying = cpu-cpuTime(b), nil
 				b.StartTimer()
 				c.run(arriving, GenesisTime.Add(365*24*time.Hour))
 				cpu, applying = cpu+cpuTime(b), append(applying, c.applying...)
 				s := c.Summary()
-				if final += s.Final.Position; s.Fork != "" || int(s.Final.Position) < *benchEntries*9/10 {
+				if final += s.Final.Position - opened; s.Fork != "" || int(s.Final.Position-opened) < *benchEntries*9/10 {
 					b.Fatalf("%d entries are final: %s", s.Final.Position, s.Fork)
 				}
 			}
