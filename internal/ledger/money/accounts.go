@@ -9,7 +9,7 @@
 //
 // The caller must Pend every entry that it learns of, Book every entry of its own
 // stream in order, and Settle entries as they become final. It must do the locking,
-// and must not change an Account itself.
+// and must not change an Account itself, or keep one once it has let go of its lock.
 package money
 
 import (
