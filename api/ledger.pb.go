@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\x96\x17\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xaa\x18\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
@@ -37,7 +37,9 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x02\x12G\n" +
 	"\n" +
 	"GetBalance\x12\x1e.meridian.v1.GetBalanceRequest\x1a\x14.meridian.v1.Balance\"\x03\x90\x02\x02\x12M\n" +
-	"\fGetStatement\x12 .meridian.v1.GetStatementRequest\x1a\x16.meridian.v1.Statement\"\x03\x90\x02\x02\x12T\n" +
+	"\fGetStatement\x12 .meridian.v1.GetStatementRequest\x1a\x16.meridian.v1.Statement\"\x03\x90\x02\x02\x12O\n" +
+	"\fListAccounts\x12 .meridian.v1.ListAccountsRequest\x1a\x18.meridian.v1.AccountList\"\x03\x90\x02\x02\x12A\n" +
+	"\bGetBooks\x12\x1c.meridian.v1.GetBooksRequest\x1a\x12.meridian.v1.Books\"\x03\x90\x02\x02\x12T\n" +
 	"\x0eGetAccountFeed\x12\x1f.meridian.v1.AccountFeedRequest\x1a\x1c.meridian.v1.AccountFeedPage\"\x03\x90\x02\x02\x12P\n" +
 	"\rFollowAccount\x12\x1f.meridian.v1.AccountFeedRequest\x1a\x1c.meridian.v1.AccountFeedPage0\x01\x12H\n" +
 	"\n" +
@@ -83,57 +85,61 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*FindPaymentsRequest)(nil),      // 6: meridian.v1.FindPaymentsRequest
 	(*GetBalanceRequest)(nil),        // 7: meridian.v1.GetBalanceRequest
 	(*GetStatementRequest)(nil),      // 8: meridian.v1.GetStatementRequest
-	(*AccountFeedRequest)(nil),       // 9: meridian.v1.AccountFeedRequest
-	(*HistoryRequest)(nil),           // 10: meridian.v1.HistoryRequest
-	(*GetHashRequest)(nil),           // 11: meridian.v1.GetHashRequest
-	(*GetSettlementRequest)(nil),     // 12: meridian.v1.GetSettlementRequest
-	(*OpenAccountRequest)(nil),       // 13: meridian.v1.OpenAccountRequest
-	(*OpenAccountsRequest)(nil),      // 14: meridian.v1.OpenAccountsRequest
-	(*CashRequest)(nil),              // 15: meridian.v1.CashRequest
-	(*FreezeRequest)(nil),            // 16: meridian.v1.FreezeRequest
-	(*IssueTokenRequest)(nil),        // 17: meridian.v1.IssueTokenRequest
-	(*IssueTokensRequest)(nil),       // 18: meridian.v1.IssueTokensRequest
-	(*ListTokensRequest)(nil),        // 19: meridian.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 20: meridian.v1.RevokeTokenRequest
-	(*SignInRequest)(nil),            // 21: meridian.v1.SignInRequest
-	(*PlanConjunctionRequest)(nil),   // 22: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 23: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 24: meridian.v1.CancelConjunctionRequest
-	(*LoadContactsRequest)(nil),      // 25: meridian.v1.LoadContactsRequest
-	(*ClearContactsRequest)(nil),     // 26: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),       // 27: meridian.v1.GetContactsRequest
-	(*SetLeadRequest)(nil),           // 28: meridian.v1.SetLeadRequest
-	(*SetCreditRequest)(nil),         // 29: meridian.v1.SetCreditRequest
-	(*GetCreditRequest)(nil),         // 30: meridian.v1.GetCreditRequest
-	(*AcceptClockRequest)(nil),       // 31: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 32: meridian.v1.VouchRequest
-	(*GetStatusRequest)(nil),         // 33: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 34: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 35: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 36: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 37: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 38: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 39: meridian.v1.FoundPayments
-	(*Balance)(nil),                  // 40: meridian.v1.Balance
-	(*Statement)(nil),                // 41: meridian.v1.Statement
-	(*AccountFeedPage)(nil),          // 42: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 43: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 44: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 45: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 46: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 47: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 48: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 49: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 50: meridian.v1.Done
-	(*SignInResponse)(nil),           // 51: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 52: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 53: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 54: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 55: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 56: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 57: meridian.v1.AcceptClockResponse
-	(*Status)(nil),                   // 58: meridian.v1.Status
-	(*Location)(nil),                 // 59: meridian.v1.Location
+	(*ListAccountsRequest)(nil),      // 9: meridian.v1.ListAccountsRequest
+	(*GetBooksRequest)(nil),          // 10: meridian.v1.GetBooksRequest
+	(*AccountFeedRequest)(nil),       // 11: meridian.v1.AccountFeedRequest
+	(*HistoryRequest)(nil),           // 12: meridian.v1.HistoryRequest
+	(*GetHashRequest)(nil),           // 13: meridian.v1.GetHashRequest
+	(*GetSettlementRequest)(nil),     // 14: meridian.v1.GetSettlementRequest
+	(*OpenAccountRequest)(nil),       // 15: meridian.v1.OpenAccountRequest
+	(*OpenAccountsRequest)(nil),      // 16: meridian.v1.OpenAccountsRequest
+	(*CashRequest)(nil),              // 17: meridian.v1.CashRequest
+	(*FreezeRequest)(nil),            // 18: meridian.v1.FreezeRequest
+	(*IssueTokenRequest)(nil),        // 19: meridian.v1.IssueTokenRequest
+	(*IssueTokensRequest)(nil),       // 20: meridian.v1.IssueTokensRequest
+	(*ListTokensRequest)(nil),        // 21: meridian.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 22: meridian.v1.RevokeTokenRequest
+	(*SignInRequest)(nil),            // 23: meridian.v1.SignInRequest
+	(*PlanConjunctionRequest)(nil),   // 24: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 25: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 26: meridian.v1.CancelConjunctionRequest
+	(*LoadContactsRequest)(nil),      // 27: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 28: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 29: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 30: meridian.v1.SetLeadRequest
+	(*SetCreditRequest)(nil),         // 31: meridian.v1.SetCreditRequest
+	(*GetCreditRequest)(nil),         // 32: meridian.v1.GetCreditRequest
+	(*AcceptClockRequest)(nil),       // 33: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 34: meridian.v1.VouchRequest
+	(*GetStatusRequest)(nil),         // 35: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 36: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 37: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 38: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 39: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 40: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 41: meridian.v1.FoundPayments
+	(*Balance)(nil),                  // 42: meridian.v1.Balance
+	(*Statement)(nil),                // 43: meridian.v1.Statement
+	(*AccountList)(nil),              // 44: meridian.v1.AccountList
+	(*Books)(nil),                    // 45: meridian.v1.Books
+	(*AccountFeedPage)(nil),          // 46: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 47: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 48: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 49: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 50: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 51: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 52: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 53: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 54: meridian.v1.Done
+	(*SignInResponse)(nil),           // 55: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 56: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 57: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 58: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 59: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 60: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 61: meridian.v1.AcceptClockResponse
+	(*Status)(nil),                   // 62: meridian.v1.Status
+	(*Location)(nil),                 // 63: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -145,79 +151,83 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	6,  // 6: meridian.v1.Ledger.FindPayments:input_type -> meridian.v1.FindPaymentsRequest
 	7,  // 7: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
 	8,  // 8: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
-	9,  // 9: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
-	9,  // 10: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
-	10, // 11: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
-	10, // 12: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
-	11, // 13: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
-	12, // 14: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
-	13, // 15: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
-	14, // 16: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
-	15, // 17: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
-	15, // 18: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
-	16, // 19: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
-	16, // 20: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
-	17, // 21: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	18, // 22: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
-	19, // 23: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	20, // 24: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	21, // 25: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
-	22, // 26: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	23, // 27: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	24, // 28: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	25, // 29: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	25, // 30: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
-	26, // 31: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	27, // 32: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	28, // 33: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	29, // 34: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
-	30, // 35: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
-	31, // 36: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	32, // 37: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	33, // 38: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	34, // 39: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	35, // 40: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	36, // 41: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	35, // 42: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	36, // 43: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	37, // 44: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	38, // 45: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	39, // 46: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	40, // 47: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	41, // 48: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	42, // 49: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	42, // 50: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	43, // 51: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	43, // 52: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	44, // 53: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	45, // 54: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	35, // 55: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	46, // 56: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	35, // 57: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	35, // 58: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	35, // 59: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	35, // 60: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	47, // 61: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	48, // 62: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	49, // 63: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	50, // 64: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	51, // 65: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	52, // 66: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	53, // 67: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	50, // 68: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	54, // 69: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	54, // 70: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	50, // 71: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	55, // 72: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	50, // 73: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	56, // 74: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	56, // 75: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	57, // 76: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	50, // 77: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	58, // 78: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	59, // 79: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	40, // [40:80] is the sub-list for method output_type
-	0,  // [0:40] is the sub-list for method input_type
+	9,  // 9: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
+	10, // 10: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
+	11, // 11: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
+	11, // 12: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
+	12, // 13: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
+	12, // 14: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
+	13, // 15: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
+	14, // 16: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
+	15, // 17: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
+	16, // 18: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
+	17, // 19: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
+	17, // 20: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
+	18, // 21: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
+	18, // 22: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
+	19, // 23: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	20, // 24: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
+	21, // 25: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	22, // 26: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	23, // 27: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
+	24, // 28: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	25, // 29: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	26, // 30: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	27, // 31: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	27, // 32: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	28, // 33: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	29, // 34: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	30, // 35: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	31, // 36: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
+	32, // 37: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
+	33, // 38: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	34, // 39: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	35, // 40: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	36, // 41: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	37, // 42: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	38, // 43: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	37, // 44: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	38, // 45: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	39, // 46: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	40, // 47: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	41, // 48: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	42, // 49: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	43, // 50: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	44, // 51: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
+	45, // 52: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
+	46, // 53: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	46, // 54: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	47, // 55: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	47, // 56: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	48, // 57: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	49, // 58: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	37, // 59: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	50, // 60: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	37, // 61: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	37, // 62: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	37, // 63: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	37, // 64: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	51, // 65: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	52, // 66: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	53, // 67: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	54, // 68: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	55, // 69: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	56, // 70: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	57, // 71: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	54, // 72: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	58, // 73: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	58, // 74: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	54, // 75: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	59, // 76: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	54, // 77: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	60, // 78: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	60, // 79: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	61, // 80: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	54, // 81: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	62, // 82: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	63, // 83: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	42, // [42:84] is the sub-list for method output_type
+	0,  // [0:42] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -228,6 +238,7 @@ func file_meridian_v1_ledger_proto_init() {
 	if File_meridian_v1_ledger_proto != nil {
 		return
 	}
+	file_meridian_v1_books_proto_init()
 	file_meridian_v1_contacts_proto_init()
 	file_meridian_v1_credit_proto_init()
 	file_meridian_v1_operations_proto_init()

@@ -58,7 +58,12 @@ type Entry struct {
 	Unreleased bool `protobuf:"varint,16,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
 	// A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
 	// payee's home sets it, in statements and in GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
-	SpendableBy   *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=spendable_by,json=spendableBy,proto3" json:"spendable_by,omitempty"`
+	SpendableBy *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=spendable_by,json=spendableBy,proto3" json:"spendable_by,omitempty"`
+	// The account's balance after this entry. Only a statement of a period has it.
+	BalanceMinor *int64 `protobuf:"varint,30,opt,name=balance_minor,json=balanceMinor,proto3,oneof" json:"balance_minor,omitempty"`
+	// The key of the request that made it, or of its atomic batch if the row had none. Only GetBooks and the feed of all accounts have it, for
+	// an entry that one of those accounts made while it was a bank's. It is empty if a restore has lost the key.
+	Key           string `protobuf:"bytes,31,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +215,20 @@ func (x *Entry) GetSpendableBy() *timestamppb.Timestamp {
 		return x.SpendableBy
 	}
 	return nil
+}
+
+func (x *Entry) GetBalanceMinor() int64 {
+	if x != nil && x.BalanceMinor != nil {
+		return *x.BalanceMinor
+	}
+	return 0
+}
+
+func (x *Entry) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // Bound is a point in the history. A period includes the positions at both of its
@@ -1154,6 +1173,10 @@ type Statement struct {
 	// whether they are listed as "spendable" or have yet to arrive. Both are set only at the account's home.
 	AdvisedMinor   string                 `protobuf:"bytes,5,opt,name=advised_minor,json=advisedMinor,proto3" json:"advised_minor,omitempty"`
 	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
+	// The balances before and after the period's entries, pending ones included. Only the first page of a period has them,
+	// and not if GetBalance would answer "late_credit".
+	OpeningMinor *int64 `protobuf:"varint,30,opt,name=opening_minor,json=openingMinor,proto3,oneof" json:"opening_minor,omitempty"`
+	ClosingMinor *int64 `protobuf:"varint,31,opt,name=closing_minor,json=closingMinor,proto3,oneof" json:"closing_minor,omitempty"`
 	// How many entries this page has left out, since the request didn't ask for `unreleased`.
 	UnreleasedLeftOut uint32 `protobuf:"varint,20,opt,name=unreleased_left_out,json=unreleasedLeftOut,proto3" json:"unreleased_left_out,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1232,6 +1255,20 @@ func (x *Statement) GetClearedThrough() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Statement) GetOpeningMinor() int64 {
+	if x != nil && x.OpeningMinor != nil {
+		return *x.OpeningMinor
+	}
+	return 0
+}
+
+func (x *Statement) GetClosingMinor() int64 {
+	if x != nil && x.ClosingMinor != nil {
+		return *x.ClosingMinor
+	}
+	return 0
+}
+
 func (x *Statement) GetUnreleasedLeftOut() uint32 {
 	if x != nil {
 		return x.UnreleasedLeftOut
@@ -1242,6 +1279,9 @@ func (x *Statement) GetUnreleasedLeftOut() uint32 {
 type AccountFeedRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// In place of `account`: one feed for every account of this outpost that the token may read. An entry between two of them comes
+	// as one. A dated payment comes like any other, marked `unreleased` while it waits. A page can be empty before `wait` is over.
+	AllAccounts bool `protobuf:"varint,30,opt,name=all_accounts,json=allAccounts,proto3" json:"all_accounts,omitempty"`
 	// The cursor of the last page that was handled. It is good at every replica of
 	// the outpost, and refused for another account or network. Without one the feed starts at `since`.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1292,6 +1332,13 @@ func (x *AccountFeedRequest) GetAccount() string {
 		return x.Account
 	}
 	return ""
+}
+
+func (x *AccountFeedRequest) GetAllAccounts() bool {
+	if x != nil {
+		return x.AllAccounts
+	}
+	return false
 }
 
 func (x *AccountFeedRequest) GetCursor() string {
@@ -2278,7 +2325,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xad\x04\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xfb\x04\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -2301,7 +2348,10 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
 	"unreleased\x18\x10 \x01(\bR\n" +
 	"unreleased\x12=\n" +
-	"\fspendable_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vspendableBy\"\x9c\x01\n" +
+	"\fspendable_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vspendableBy\x12(\n" +
+	"\rbalance_minor\x18\x1e \x01(\x03H\x00R\fbalanceMinor\x88\x01\x01\x12\x10\n" +
+	"\x03key\x18\x1f \x01(\tR\x03keyB\x10\n" +
+	"\x0e_balance_minor\"\x9c\x01\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12=\n" +
@@ -2402,17 +2452,22 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\barrivals\x18\a \x01(\bR\barrivals\x12\x1e\n" +
 	"\n" +
 	"unreleased\x18\x14 \x01(\bR\n" +
-	"unreleased\"\xca\x02\n" +
+	"unreleased\"\xc2\x03\n" +
 	"\tStatement\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
 	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x121\n" +
 	"\bcoverage\x18\x04 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x12#\n" +
 	"\radvised_minor\x18\x05 \x01(\tR\fadvisedMinor\x12C\n" +
-	"\x0fcleared_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12.\n" +
-	"\x13unreleased_left_out\x18\x14 \x01(\rR\x11unreleasedLeftOut\"\xd5\x01\n" +
+	"\x0fcleared_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12(\n" +
+	"\ropening_minor\x18\x1e \x01(\x03H\x00R\fopeningMinor\x88\x01\x01\x12(\n" +
+	"\rclosing_minor\x18\x1f \x01(\x03H\x01R\fclosingMinor\x88\x01\x01\x12.\n" +
+	"\x13unreleased_left_out\x18\x14 \x01(\rR\x11unreleasedLeftOutB\x10\n" +
+	"\x0e_opening_minorB\x10\n" +
+	"\x0e_closing_minor\"\xf8\x01\n" +
 	"\x12AccountFeedRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12!\n" +
+	"\fall_accounts\x18\x1e \x01(\bR\vallAccounts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12(\n" +
 	"\x05since\x18\x03 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12-\n" +
@@ -2579,12 +2634,14 @@ func file_meridian_v1_reads_proto_init() {
 		return
 	}
 	file_meridian_v1_payments_proto_init()
+	file_meridian_v1_reads_proto_msgTypes[0].OneofWrappers = []any{}
 	file_meridian_v1_reads_proto_msgTypes[1].OneofWrappers = []any{
 		(*Bound_Position)(nil),
 		(*Bound_Time)(nil),
 		(*Bound_AcceptedAt)(nil),
 	}
 	file_meridian_v1_reads_proto_msgTypes[9].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[11].OneofWrappers = []any{}
 	file_meridian_v1_reads_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -42,6 +42,10 @@ const (
 	LedgerGetBalanceProcedure = "/meridian.v1.Ledger/GetBalance"
 	// LedgerGetStatementProcedure is the procedure name of the Ledger's GetStatement RPC.
 	LedgerGetStatementProcedure = "/meridian.v1.Ledger/GetStatement"
+	// LedgerListAccountsProcedure is the procedure name of the Ledger's ListAccounts RPC.
+	LedgerListAccountsProcedure = "/meridian.v1.Ledger/ListAccounts"
+	// LedgerGetBooksProcedure is the procedure name of the Ledger's GetBooks RPC.
+	LedgerGetBooksProcedure = "/meridian.v1.Ledger/GetBooks"
 	// LedgerGetAccountFeedProcedure is the procedure name of the Ledger's GetAccountFeed RPC.
 	LedgerGetAccountFeedProcedure = "/meridian.v1.Ledger/GetAccountFeed"
 	// LedgerFollowAccountProcedure is the procedure name of the Ledger's FollowAccount RPC.
@@ -172,6 +176,22 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetStatement"),
 			Procedure:        LedgerGetStatementProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerListAccountsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListAccounts"),
+			Procedure:        LedgerListAccountsProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerGetBooksSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetBooks"),
+			Procedure:        LedgerGetBooksProcedure,
 			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
@@ -427,7 +447,11 @@ type LedgerClient interface {
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
 	// GetStatement gives a page of an account's entries, newest first.
 	GetStatement(context.Context, *api.GetStatementRequest) (*api.Statement, error)
-	// GetAccountFeed gives what has happened to an account since a cursor.
+	// ListAccounts gives a page of the token's accounts, with their balances at one moment: a trial balance.
+	ListAccounts(context.Context, *api.ListAccountsRequest) (*api.AccountList, error)
+	// GetBooks gives a page of the statements of all the token's accounts, with their opening and closing balances.
+	GetBooks(context.Context, *api.GetBooksRequest) (*api.Books, error)
+	// GetAccountFeed gives what has happened to an account, or to all the token's, since a cursor.
 	GetAccountFeed(context.Context, *api.AccountFeedRequest) (*api.AccountFeedPage, error)
 	// FollowAccount is GetAccountFeed as a stream that never ends.
 	FollowAccount(context.Context, *api.AccountFeedRequest) (LedgerFollowAccountClientStream, error)
@@ -562,7 +586,11 @@ type LedgerHandler interface {
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
 	// GetStatement gives a page of an account's entries, newest first.
 	GetStatement(context.Context, *api.GetStatementRequest) (*api.Statement, error)
-	// GetAccountFeed gives what has happened to an account since a cursor.
+	// ListAccounts gives a page of the token's accounts, with their balances at one moment: a trial balance.
+	ListAccounts(context.Context, *api.ListAccountsRequest) (*api.AccountList, error)
+	// GetBooks gives a page of the statements of all the token's accounts, with their opening and closing balances.
+	GetBooks(context.Context, *api.GetBooksRequest) (*api.Books, error)
+	// GetAccountFeed gives what has happened to an account, or to all the token's, since a cursor.
 	GetAccountFeed(context.Context, *api.AccountFeedRequest) (*api.AccountFeedPage, error)
 	// FollowAccount is GetAccountFeed as a stream that never ends.
 	FollowAccount(context.Context, *api.AccountFeedRequest, LedgerFollowAccountServerStream) error
@@ -641,6 +669,8 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerFindPaymentsSpec(), Handler: adapter.findPayments},
 		connect.Method{Spec: ledgerGetBalanceSpec(), Handler: adapter.getBalance},
 		connect.Method{Spec: ledgerGetStatementSpec(), Handler: adapter.getStatement},
+		connect.Method{Spec: ledgerListAccountsSpec(), Handler: adapter.listAccounts},
+		connect.Method{Spec: ledgerGetBooksSpec(), Handler: adapter.getBooks},
 		connect.Method{Spec: ledgerGetAccountFeedSpec(), Handler: adapter.getAccountFeed},
 		connect.Method{Spec: ledgerFollowAccountSpec(), Handler: adapter.followAccount},
 		connect.Method{Spec: ledgerGetHistorySpec(), Handler: adapter.getHistory},
@@ -742,6 +772,14 @@ func (UnimplementedLedgerHandler) GetBalance(context.Context, *api.GetBalanceReq
 
 func (UnimplementedLedgerHandler) GetStatement(context.Context, *api.GetStatementRequest) (*api.Statement, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetStatement is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ListAccounts(context.Context, *api.ListAccountsRequest) (*api.AccountList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ListAccounts is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetBooks(context.Context, *api.GetBooksRequest) (*api.Books, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetBooks is not implemented")
 }
 
 func (UnimplementedLedgerHandler) GetAccountFeed(context.Context, *api.AccountFeedRequest) (*api.AccountFeedPage, error) {
@@ -939,6 +977,22 @@ func (c *ledgerClient) GetBalance(ctx context.Context, req *api.GetBalanceReques
 func (c *ledgerClient) GetStatement(ctx context.Context, req *api.GetStatementRequest) (*api.Statement, error) {
 	var res api.Statement
 	if err := c.client.CallUnary(ctx, ledgerGetStatementSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ListAccounts(ctx context.Context, req *api.ListAccountsRequest) (*api.AccountList, error) {
+	var res api.AccountList
+	if err := c.client.CallUnary(ctx, ledgerListAccountsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetBooks(ctx context.Context, req *api.GetBooksRequest) (*api.Books, error) {
+	var res api.Books
+	if err := c.client.CallUnary(ctx, ledgerGetBooksSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1296,6 +1350,30 @@ func (h ledgerHandler) getStatement(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.GetStatement(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) listAccounts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ListAccountsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListAccounts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getBooks(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.GetBooksRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetBooks(ctx, &req)
 	if err != nil {
 		return err
 	}

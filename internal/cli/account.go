@@ -12,16 +12,17 @@ import (
 )
 
 type accountCommand struct {
-	Open     openCommand     `cmd:"" help:"Open an account."`
-	Deposit  depositCommand  `cmd:"" help:"Bring money into the ledger."`
-	Withdraw withdrawCommand `cmd:"" help:"Take money out of the ledger."`
-	Freeze   freezeCommand   `cmd:"" help:"Stop an account from paying. It can still be paid."`
-	Unfreeze unfreezeCommand `cmd:"" help:"Let it pay again."`
+	Open     openCommand         `cmd:"" help:"Open an account."`
+	List     listAccountsCommand `cmd:"" help:"List the accounts with their balances, as of any time."`
+	Deposit  depositCommand      `cmd:"" help:"Bring money into the ledger."`
+	Withdraw withdrawCommand     `cmd:"" help:"Take money out of the ledger."`
+	Freeze   freezeCommand       `cmd:"" help:"Stop an account from paying. It can still be paid."`
+	Unfreeze unfreezeCommand     `cmd:"" help:"Let it pay again."`
 	timeoutFlag
 }
 
 func (*accountCommand) Help() string {
-	return `An operator's work at an account's home outpost, which logs it with the token that did it. Like a payment, each has a key, so a repeat is harmless.
+	return `An operator's or bank's work at an account's home outpost, which logs it with the token that did it. Like a payment, each has a key, so a repeat is harmless.
 
 Examples:
 

@@ -15,6 +15,10 @@ type listing struct {
 	env     *Env
 	encoder export.Encoder
 	begun   bool
+	// name is that of the object's list, and header replaces the encoder's for CSV or a table.
+	name, header string
+	// listed says that the list has an item.
+	listed bool
 }
 
 // newListing picks the format. A feed never ends, so its JSON is an object a line.
@@ -27,7 +31,7 @@ func (env *Env) newListing(encoder export.Encoder, format string, feed bool) *li
 	case isTerminal(env.Stdout):
 		encoder.Format = export.ScreenCSV
 	}
-	return &listing{env: env, encoder: encoder}
+	return &listing{env: env, encoder: encoder, name: "entries"}
 }
 
 // Write takes whole rows. Nothing is printed before its first call, so that a
@@ -37,19 +41,33 @@ func (l *listing) Write(rows []byte) (int, error) {
 	if !l.begun {
 		l.begun, l.env.printed = true, true
 		header := l.encoder.Header()
-		if l.encoder.Format == export.JSONList {
-			header, rows = `{"entries":[`, bytes.TrimPrefix(rows, []byte(","))
-		} else if l.env.Stdout.hasHeader(header) { // such as the file of a feed that has resumed
+		switch {
+		case l.encoder.Format == export.JSONList:
+			header = `{"` + l.name + `":[`
+		case header != "" && l.header != "":
+			header = l.header
+		case l.env.Stdout.hasHeader(header): // such as the file of a feed that has resumed
 			header = ""
 		}
 		if _, err := io.WriteString(l.env.Stdout, header); err != nil {
 			return 0, err
 		}
 	}
+	if l.encoder.Format == export.JSONList && !l.listed && size > 0 {
+		l.listed, rows = true, bytes.TrimPrefix(rows, []byte(","))
+	}
 	if _, err := l.env.Stdout.Write(rows); err != nil {
 		return 0, err
 	}
 	return size, nil
+}
+
+// goOnTo ends the object's list, which has begun, and begins one of another name.
+func (l *listing) goOnTo(name string) {
+	if l.name != name && l.encoder.Format == export.JSONList {
+		fmt.Fprintf(l.env.Stdout, `],%q:[`, name)
+		l.name, l.listed = name, false
+	}
 }
 
 // end completes the output, and gives the command's error. A JSON object also

@@ -50,6 +50,9 @@ func (p *progress) show(what string, done, total int64) {
 	fmt.Fprintf(p.to, "\r%s [%-*s] %d%%\x1b[K", what, width, strings.Repeat("=", percent*width/100), percent)
 }
 
+// showPart is show for a part from 0 to 1.
+func (p *progress) showPart(what string, done float64) { p.show(what, int64(1000*done), 1000) }
+
 // clear takes the bar off the screen.
 func (p *progress) clear() {
 	p.mu.Lock()

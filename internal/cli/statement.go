@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +17,16 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/sheet/books"
 	"meridian.example/meridian/internal/sheet/export"
 )
 
 const statementPage = 50
 
 type statementCommand struct {
-	Account string `arg:"" help:"Such as mars:42."`
+	Account     string `arg:"" optional:"" help:"Such as mars:42."`
+	AllAccounts bool   `help:"In place of one account, take every account of the outpost that the token may read."`
+	ByAccount   bool   `help:"With --all-accounts and --format csv, print one statement after another, as the table does."`
 	periodFlags
 	byFlag
 	Follow     bool    `help:"Print entries as they arrive, and again as they become final, through failovers."`
@@ -37,7 +41,9 @@ type statementCommand struct {
 }
 
 func (*statementCommand) Help() string {
-	return `Lists an account's pending and final entries, newest first. A period has the entries that were accepted in it, or with --by stamp those stamped in it, and says if more may still arrive.
+	return `Lists an account's pending and final entries, newest first. A period has the entries that were accepted in it, or with --by stamp those stamped in it, and says if more may still arrive. It comes with opening, running and closing balances.
+
+With --all-accounts the entries are oldest first. JSON and CSV have each entry once, with the balances of both its accounts.
 
 With --follow it starts at --since, or else with what is pending now, and goes on oldest first. Every entry comes exactly once as "final", and at most once before that as "accepted", "incoming" or "spendable".
 
@@ -45,14 +51,19 @@ Examples:
 
 	meridian statement mars:42
 	meridian statement mars:42 --since 2027-03-01 --until 2027-04-01 --format csv > march.csv
-	meridian statement mars:42 --follow --cursor-file till.cursor --token-file shop.token`
+	meridian statement mars:42 --follow --cursor-file till.cursor --token-file shop.token
+	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-04-01 --format csv --by-account > march.csv
+	meridian statement --all-accounts --at mars --follow --json --cursor-file bank.cursor --token-file bank.token`
 }
 
 type statementSummary struct {
-	Account       string `json:"account"`
+	Account       string `json:"account,omitempty"`
 	At            string `json:"at"`
 	NextPage      string `json:"next_page"`
 	FinalPosition uint64 `json:"final_position"`
+	// Opening and Closing are set for a period. For all accounts they are sums.
+	Opening *int64 `json:"opening_minor,omitempty,string"`
+	Closing *int64 `json:"closing_minor,omitempty,string"`
 	// PeriodFinal is set for a period that has an end.
 	PeriodFinal *bool `json:"period_final,omitempty"`
 	coverageReport
@@ -65,8 +76,14 @@ type statementSummary struct {
 	UnreleasedLeftOut uint32 `json:"unreleased_left_out,omitempty"`
 }
 
-func (c *statementCommand) Run(ctx context.Context, env *Env) error {
+func (c *statementCommand) checkFlags() error {
 	switch {
+	case c.AllAccounts == (c.Account != ""):
+		return usagef("give an account, or else --all-accounts")
+	case c.AllAccounts && (c.Page != "" || c.Limit != nil):
+		return usagef("--all-accounts has no pages, so it can't go with --page or --limit; choose a period with --since and --until")
+	case c.ByAccount && (!c.AllAccounts || c.Follow || c.Format != "csv"):
+		return usagef("--by-account needs --all-accounts and --format csv, and can't go with --follow")
 	case c.Follow && (c.Until.bound != nil || c.Page != "" || c.Limit != nil || c.All):
 		return usagef("--follow has no end and no pages, so it can't go with --until, --page, --limit or --all")
 	case c.CursorFile != nil && !c.Follow:
@@ -74,10 +91,25 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	case c.Limit != nil && (*c.Limit == 0 || c.All):
 		return usagef("give a --limit of at least 1, or else --all")
 	}
-	if err := c.check(); err != nil {
+	return c.check()
+}
+
+// encoder says which columns the rows have.
+func (c *statementCommand) encoder(ctx context.Context, env *Env) (e export.Encoder, err error) {
+	e = export.Encoder{ByID: c.AllAccounts, Keys: c.AllAccounts, Balances: !c.Follow && (c.AllAccounts || c.Since.bound != nil || c.Until.bound != nil)}
+	if c.AllAccounts {
+		e.Network, err = env.Network(ctx)
+	} else {
+		e.Network, e.Account, err = env.account(ctx, c.Account)
+	}
+	return e, err
+}
+
+func (c *statementCommand) Run(ctx context.Context, env *Env) error {
+	if err := c.checkFlags(); err != nil {
 		return err
 	}
-	n, account, err := env.account(ctx, c.Account)
+	encoder, err := c.encoder(ctx, env)
 	if err != nil {
 		return err
 	}
@@ -85,7 +117,7 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	out := &statementWriter{listing: env.newListing(export.Encoder{Network: n, Account: account}, c.Format, c.Follow)}
+	out := &statementWriter{listing: env.newListing(encoder, c.Format, c.Follow)}
 	out.text = !env.JSON && !c.exporting()
 	if c.Follow {
 		if err := c.follow(ctx, env, outpost, out); !errors.Is(ctx.Err(), context.Canceled) {
@@ -94,10 +126,17 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 		return nil // Ctrl-C is how a feed ends
 	}
 	summary := &statementSummary{Account: c.Account, At: at}
-	if err = c.list(ctx, env, outpost, out, summary); !out.text {
+	list := c.list
+	if c.AllAccounts {
+		list = c.listAll
+	}
+	if err = list(ctx, env, outpost, out, summary); !out.text {
 		err = out.end(summary, err)
 	} else if err == nil {
 		fmt.Fprintf(env.Stdout, "\n%d entries, as %s sees them at final position %d.\n", out.rows, at, summary.FinalPosition)
+		if summary.Opening != nil {
+			fmt.Fprintf(env.Stdout, "The period opens with %s and closes with %s.\n", words.Amount(entry.Amount(*summary.Opening)), words.Amount(entry.Amount(*summary.Closing)))
+		}
 	}
 	if err == nil && out.encoder.Format != export.JSONList {
 		fmt.Fprint(env.Stderr, summary.ahead())
@@ -131,6 +170,7 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 		page, err := outpost.GetStatement(ctx, request)
 		if err == nil && request.Page == "" {
 			c.noteCoverage(env, summary, page.Coverage)
+			summary.Opening, summary.Closing = page.OpeningMinor, page.ClosingMinor
 			summary.noteAhead(page, request.Since == nil && request.Until == nil && page.NextPage == "")
 		}
 		if err != nil {
@@ -191,7 +231,7 @@ func (c *statementCommand) noteCoverage(env *Env, summary *statementSummary, cov
 }
 
 func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter) error {
-	request := &api.AccountFeedRequest{Account: c.Account, Since: c.bound(c.Since), Limit: api.MaxPage, Unreleased: c.Unreleased || out.text}
+	request := &api.AccountFeedRequest{Account: c.Account, AllAccounts: c.AllAccounts, Since: c.bound(c.Since), Limit: api.MaxPage, Unreleased: c.Unreleased || out.text}
 	if c.CursorFile != nil {
 		var err error
 		if request.Cursor, err = c.readCursor(); err != nil {
@@ -215,6 +255,9 @@ func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client
 	return nil
 }
 
+// subject names the feed in its cursor's file.
+func (c *statementCommand) subject() string { return cmp.Or(c.Account, "all-accounts") }
+
 // readCursor gives "" only if there is no file. One that has lost its cursor, or
 // has another account's, would skip entries.
 func (c *statementCommand) readCursor() (string, error) {
@@ -225,8 +268,8 @@ func (c *statementCommand) readCursor() (string, error) {
 		return "", err
 	}
 	account, cursor, _ := strings.Cut(strings.TrimSpace(string(saved)), " ")
-	if account != c.Account || cursor == "" {
-		return "", usagef("%s has no cursor of %s; name a file that doesn't exist yet, and give --since so that no entry is missed", *c.CursorFile, c.Account)
+	if account != c.subject() || cursor == "" {
+		return "", usagef("%s has no cursor of %s; name a file that doesn't exist yet, and give --since so that no entry is missed", *c.CursorFile, c.subject())
 	}
 	return cursor, nil
 }
@@ -236,7 +279,7 @@ func (c *statementCommand) saveCursor(printed *output, cursor string) error {
 	if err := printed.sync(); err != nil {
 		return err
 	}
-	return folder.WriteFile(*c.CursorFile, fmt.Appendln(nil, c.Account, cursor))
+	return folder.WriteFile(*c.CursorFile, fmt.Appendln(nil, c.subject(), cursor))
 }
 
 // statementWriter adds a table for people to the formats of a listing.
@@ -245,15 +288,29 @@ type statementWriter struct {
 	text   bool
 	rows   int
 	buffer []byte
+	// running is set if the rows are of many accounts, and need their balances.
+	running *books.Running
 }
 
 // The columns are fixed, since a feed can't wait to see how wide they must be.
 const statementLine = "%-20s  %-18s  %-9s  %14s  %-20s  %-20s  %s"
 
+// amounts joins the columns of an amount and of any balance.
+func (w *statementWriter) amounts(amount, balance string) string {
+	if !w.encoder.Balances {
+		return amount
+	}
+	return fmt.Sprintf("%14s  %14s", amount, balance)
+}
+
+func (w *statementWriter) textHeader() string {
+	return fmt.Sprintf(statementLine+"\n", "ACCEPTED", "ID", "STATE", w.amounts("AMOUNT", "BALANCE"), "WHAT", "SPENDABLE BY", "MEMO")
+}
+
 func (w *statementWriter) write(entries []*api.Entry, before ...*api.TakenBack) error {
 	b := w.buffer[:0]
 	if w.text && !w.begun {
-		w.begun, b = true, fmt.Appendf(b, statementLine+"\n", "ACCEPTED", "ID", "STATE", "AMOUNT", "WHAT", "SPENDABLE BY", "MEMO")
+		w.begun, b = true, append(b, w.textHeader()...)
 	}
 	for _, void := range before {
 		stream, err := w.encoder.Network.Outpost(void.Outpost)
@@ -271,8 +328,11 @@ func (w *statementWriter) write(entries []*api.Entry, before ...*api.TakenBack) 
 		if err != nil {
 			return err
 		}
+		if w.running != nil {
+			row.FromBalance, row.ToBalance = w.running.Post(&row.Entry)
+		}
 		if w.text {
-			b = w.appendText(b, e, &row)
+			b = w.appendText(b, e, &row, row.Change(w.encoder.Account))
 		} else {
 			b = w.encoder.Append(b, &row)
 		}
@@ -282,8 +342,8 @@ func (w *statementWriter) write(entries []*api.Entry, before ...*api.TakenBack) 
 	return err
 }
 
-func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row) []byte {
-	what, change := e.Kind, row.Change(w.encoder.Account)
+func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row, change entry.Amount) []byte {
+	what := e.Kind
 	if row.Kind == entry.Payment {
 		if what = "to " + e.To; change > 0 {
 			what = "from " + e.From
@@ -293,16 +353,25 @@ func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row) []
 	if change > 0 {
 		amount = "+" + amount
 	}
-	spendable := ""
+	if w.encoder.ByID && !w.encoder.Balances { // a feed of many accounts, where no one of them gives the amount a sign
+		amount, what = words.Amount(row.Amount), e.Kind+" "+e.From+e.To
+		if e.From != "" && e.To != "" {
+			what = e.From + " to " + e.To
+		}
+	}
+	balance, spendable := "", ""
+	if row.Balance != nil {
+		balance = words.Amount(*row.Balance)
+	}
 	if row.SpendableBy != 0 {
 		spendable = spendableText(row.SpendableBy.UTC())
 	} else if row.Dated() {
 		spendable = "due " + row.ReleaseAt().UTC().Format("2006-01-02T15:04")
 	}
 	state := e.State
-	if e.Unreleased && change > 0 {
+	if e.Unreleased && change >= 0 {
 		state = "dated"
 	}
-	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, state, amount, what, spendable, words.Printable(e.Memo))
+	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, state, w.amounts(amount, balance), what, spendable, words.Printable(e.Memo))
 	return append(append(b, strings.TrimRight(line, " ")...), '\n')
 }

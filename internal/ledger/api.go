@@ -103,21 +103,23 @@ var (
 
 //nolint:revive // These are package query's.
 type (
-	Balance     = query.Balance
-	Bound       = query.Bound
-	Coverage    = query.Coverage
-	Found       = query.Found
-	HistoryPage = query.HistoryPage
-	KeyReader   = query.KeyReader
-	Page        = query.Page
-	PastBalance = query.PastBalance
-	Period      = query.Period
-	Queries     = query.Queries
-	Row         = query.Row
-	Search      = query.Search
-	Settlement  = query.Settlement
-	State       = query.State
-	Summary     = query.Summary
+	Balance       = query.Balance
+	BookedAccount = query.BookedAccount
+	BooksPage     = query.BooksPage
+	Bound         = query.Bound
+	Coverage      = query.Coverage
+	Found         = query.Found
+	HistoryPage   = query.HistoryPage
+	KeyReader     = query.KeyReader
+	Page          = query.Page
+	PastBalance   = query.PastBalance
+	Period        = query.Period
+	Queries       = query.Queries
+	Row           = query.Row
+	Search        = query.Search
+	Settlement    = query.Settlement
+	State         = query.State
+	Summary       = query.Summary
 )
 
 // These are package query's.
@@ -140,6 +142,7 @@ var (
 	ErrNotFinal   = query.ErrNotFinal
 	ErrNotFound   = query.ErrNotFound
 	ErrRemade     = query.ErrRemade
+	ErrRestored   = query.ErrRestored
 	OneI          = query.OneI
 	PaymentDigest = query.PaymentDigest
 )

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/pagelog"
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
@@ -13,6 +14,8 @@ func (c *Config) Layout(file string) disk.Layout {
 	switch name := path.Base(file); path.Dir(file) {
 	case streamsDir, accountsDir, datedDir:
 		return record.Layout(name)
+	case banksDir:
+		return pagelog.Layout
 	case historyDir:
 		return history.Layout(name, c.Options.History, len(c.Names))
 	}

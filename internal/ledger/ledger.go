@@ -52,6 +52,7 @@ const (
 	historyDir  = "history"
 	backlogDir  = "backlog"
 	accountsDir = "accounts"
+	banksDir    = "banks"
 	datedDir    = "dated"
 )
 
@@ -184,6 +185,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	l.releaser = &dating.Releaser{State: dating.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
 	l.own = &paying.OwnStream{Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
 	l.own.Banks = banking.Part.In(l.parts)
+	l.accounts.Unreserved = l.own.Banks.Unreserved
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.clearer = &arriving.Clearer{
 		State: arriving.Part.In(l.parts), Sums: arriving.SumsPart.In(l.parts), Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
@@ -193,6 +195,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		Log: l.log, Format: format, Work: &l.work, Debts: &l.debts, Credit: l.clearer.State,
 		Stamps: stamps, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Recovery: l.recovery,
 	}
+	l.batches.KeyLog = banking.KeysPart.In(l.parts)
 	l.adviser = &advising.Adviser{
 		Membership: m, Format: format, Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
 		Adder:  advising.Adder{Home: c.Home, Credit: l.clearer.State, Accounts: l.accounts, Lock: l.mu.RLocker()},
@@ -204,6 +207,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		Order: l.order, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Adviser: l.adviser, Keeper: l.keeper,
 	}
 	l.Queries = query.New(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)
+	l.Tallies.Share = c.Options.Memory.Share(memory.Tallies)
 	return l
 }
 
@@ -263,6 +267,9 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if err := l.releaser.Open(l.fs, l.fs.PathJoin(c.Dir, datedDir), datedOptions, l.mu.RLocker()); err != nil {
 		return err
 	}
+	if err := l.batches.KeyLog.Open(l.fs, l.fs.PathJoin(c.Dir, banksDir)); err != nil {
+		return err
+	}
 	l.streams.Backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), l.Outposts, cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
 	l.streams.View, l.streams.Tip = l.streams.Store.View(), saved.Tip
 	l.streams.StartFinalizer(l.accounts)
@@ -296,7 +303,7 @@ func (l *Ledger) closeStores() (err error) {
 	if l.streams.Archive != nil {
 		err = errors.Join(err, l.streams.Archive.Close())
 	}
-	err = errors.Join(err, l.tokens.Close())
+	err = errors.Join(err, l.tokens.Close(), l.batches.KeyLog.Close())
 	return errors.Join(err, l.releaser.Close())
 }
 

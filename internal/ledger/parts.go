@@ -15,6 +15,7 @@ import (
 var parts = []part.Kind{
 	roster.Part,
 	banking.Part,
+	banking.KeysPart,
 	shipping.Part,
 	doubts.Part,
 	arriving.Part,

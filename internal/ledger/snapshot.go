@@ -81,6 +81,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	addAccounts, streams, keys := l.freezeAccounts(), l.streams.Store.Checkpoint(), l.keys.Checkpoint()
 	encodeParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
+	keyLog := *l.batches.KeyLog
 	l.mu.Unlock()
 
 	release := func() error {
@@ -90,7 +91,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	}
 	l.upkeep.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
-		var files [5][]disk.File
+		var files [6][]disk.File
 		if saved.Streams, files[0], err = streams.Save(); err != nil {
 			return err
 		}
@@ -106,7 +107,10 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if saved.tokens, saved.TokenFiles, files[4], err = table.Save(); err != nil {
 			return err
 		}
-		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir} {
+		if files[5], err = keyLog.Sync(); err != nil {
+			return err
+		}
+		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir} {
 			for _, f := range files[i] {
 				snapshot.Files = append(snapshot.Files, disk.File{Name: path.Join(dir, f.Name), Size: f.Size})
 			}

@@ -74,6 +74,8 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerFindPaymentsProcedure:      reader,
 	apiconnect.LedgerGetBalanceProcedure:        reader,
 	apiconnect.LedgerGetStatementProcedure:      reader,
+	apiconnect.LedgerListAccountsProcedure:      reader,
+	apiconnect.LedgerGetBooksProcedure:          reader,
 	apiconnect.LedgerGetAccountFeedProcedure:    reader,
 	apiconnect.LedgerFollowAccountProcedure:     readerStream,
 	apiconnect.LedgerGetHistoryProcedure:        auditor,

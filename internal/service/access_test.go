@@ -105,6 +105,8 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"FindPayments":      {everyone, `{"outpost":"earth-1","within":"60s"}`},
 		"GetBalance":        {readers, account},
 		"GetStatement":      {readers, account},
+		"ListAccounts":      {everyone, `{}`},
+		"GetBooks":          {everyone, `{}`},
 		"GetAccountFeed":    {readers, account},
 		"FollowAccount":     {readers, account},
 		"GetHistory":        {auditors, `{}`},

@@ -96,6 +96,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 	}
 	// These take away what a request can be refused for, so that only its answer can keep the banks apart.
 	vague := map[string]string{
+		"AccountFeedRequest.account": "", "all_accounts": "true",
 		"like": "", "ListTokensRequest.id": "", "ListTokensRequest.account": "", "RevokeTokenRequest.id": quoted(owner.Token.Id),
 		"GetPaymentRequest.id": quoted(paid.Id), "GetPaymentRequest.payer": "", "GetPaymentRequest.key": "",
 	}
@@ -104,7 +105,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 			vague[name] = value
 		}
 	}
-	aboutNoAccount := []protoreflect.Name{"GetStatus", "Locate", "ListConjunctions", "GetCredit", "FindPayments", "ListTokens"}
+	aboutNoAccount := []protoreflect.Name{"GetStatus", "Locate", "ListConjunctions", "GetCredit", "FindPayments", "ListTokens", "ListAccounts", "GetBooks"}
 
 	c, methods := grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
@@ -114,7 +115,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 			case reason == api.ReasonForbidden, reason == api.ReasonNotFound && strings.Contains(body, paid.Id):
 			case strings.Contains(answer, private), strings.Contains(answer, account), strings.Contains(answer, owner.Token.Id):
 				t.Errorf("%s %s shows the other bank's business: %s", method.Name(), body, answer)
-			case reason == "" && (strings.Contains(answer, quoted(api.ReasonForbidden)) || slices.Contains(aboutNoAccount, method.Name())):
+			case reason == "" && (strings.Contains(answer, quoted(api.ReasonForbidden)) || strings.Contains(body, "all_accounts") || slices.Contains(aboutNoAccount, method.Name())):
 			default:
 				t.Errorf("%s %s was not forbidden: %q, %s", method.Name(), body, reason, answer)
 			}

@@ -78,6 +78,8 @@ type caller struct {
 	favoured bool
 	// stops says that the call freezes an account or revokes a token.
 	stops bool
+	// sweeps says that the call reads all of the token's accounts.
+	sweeps bool
 	// reads counts the call's reads of the ledger.
 	reads int
 

@@ -102,6 +102,7 @@ func (s *service) entry(row *ledger.Row) *api.Entry {
 		ReleaseAt:   stamp(row.ReleaseAt()),
 		Unreleased:  row.Unreleased,
 		Extra:       row.Extras.String(),
+		Key:         row.Key,
 		SpendableBy: stamp(row.SpendableBy),
 	}
 }

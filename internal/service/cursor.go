@@ -97,6 +97,14 @@ func (c cursor) trusted() error {
 		ledger.ErrBadCursor, c.encode())
 }
 
+// labelled is trusted for a read that no release has made without labels.
+func (c cursor) labelled() error {
+	if c.bare {
+		return ledger.ErrBadCursor
+	}
+	return nil
+}
+
 func (l label) difference(other label) string {
 	switch {
 	case l.network != other.network:
@@ -106,7 +114,7 @@ func (l label) difference(other label) string {
 	case l.outpost != other.outpost:
 		return "outpost"
 	case l.search != other.search:
-		return "search"
+		return "search or set of accounts"
 	case l.account != other.account:
 		return "account"
 	}

@@ -35,6 +35,7 @@ var reasons = []struct {
 	{ledger.ErrBackwards, api.ReasonMalformed},
 	{ledger.ErrNotFound, api.ReasonNotFound},
 	{ledger.ErrNotFinal, api.ReasonNotFinal},
+	{ledger.ErrRestored, api.ReasonHistoryChanged},
 	{ledger.ErrLateCredit, api.ReasonLateCredit},
 	{ledger.ErrKeyReused, api.ReasonKeyReused},
 	{ledger.ErrNoDatedPayments, api.ReasonRejected},

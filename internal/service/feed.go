@@ -17,11 +17,37 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
+// feedSource is what tells the feed of one account from that of all the caller's.
+type feedSource struct {
+	label label
+	topic watch.Topic
+	read  func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error)
+}
+
+func (s *service) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedSource, error) {
+	if in.AllAccounts && in.Account != "" {
+		return feedSource{}, malformed("give an account or all_accounts, and not both")
+	} else if who := callerOf(ctx); in.AllAccounts {
+		accounts := who.Accounts()
+		who.sweeps = true
+		return feedSource{s.ofAccounts("feed", accounts), watch.Anything, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
+			return l.FeedOfAll(accounts, cursor, limit)
+		}}, nil
+	}
+	account, err := s.readable(ctx, in.Account)
+	return feedSource{s.feedLabel(account), watch.Account(account), func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
+		if in.Unreleased {
+			return l.FeedWithUnreleased(account, cursor, limit)
+		}
+		return l.Feed(account, cursor, limit)
+	}}, err
+}
+
 func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest) (*api.AccountFeedPage, error) {
-	account, accountErr := s.readable(ctx, in.Account)
+	source, sourceErr := s.feedOf(ctx, in)
 	limit, limitErr := pageSize(in.Limit, api.FeedPage, api.MaxPage)
-	at, cursorErr := resume(in.Cursor, s.feedLabel(account))
-	if err := cmp.Or(accountErr, limitErr, cursorErr); err != nil {
+	at, cursorErr := resume(in.Cursor, source.label)
+	if err := cmp.Or(sourceErr, limitErr, cursorErr); err != nil {
 		return nil, err
 	}
 	since := bound(in.Since)
@@ -30,7 +56,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 	}
 	var page ledger.Page
 	start := progressOf[string](ctx)
-	err := s.await(ctx, in.Wait.AsDuration(), new(watch.Account(account)), func() (done bool, err error) {
+	err := s.await(ctx, in.Wait.AsDuration(), &source.topic, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Queries) (_ ledger.Page, err error) {
 			if err := at.trusted(); err != nil {
 				return ledger.Page{}, err
@@ -41,15 +67,11 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				}
 				*start = at.encode()
 			}
-			feed := l.Feed
-			if in.Unreleased {
-				feed = l.FeedWithUnreleased
-			}
-			page, err := feed(account, at.place, limit)
+			page, err := source.read(l, at.place, limit)
 			in.Cursor = cursor{label: at.label, place: page.Next}.encode()
 			return page, err
 		})
-		return len(page.Rows) > 0 || page.TakenBack != nil, err
+		return len(page.Rows) > 0 || page.TakenBack != nil || page.More, err
 	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)

@@ -24,6 +24,8 @@ const (
 	shortPage = 100
 	// staffPageRowCost is discounted less than other staff work, since a row takes far longer to encode than to scan.
 	staffPageRowCost = pageRowCost / 2
+	// sweptRowsPerRow of a read about all of a token's accounts cost as much as one of those, since that one read stands for thousands.
+	sweptRowsPerRow = 25
 	// staffReplayCost lets about 100,000 payments that were in doubt after a failover be sent again without a wait.
 	staffReplayCost = batchRowCost / 2
 	// contentionSeconds is how long after another token's call long scans and replays are paced.
@@ -153,6 +155,9 @@ func (c *caller) chargeScan(took time.Duration, rows int) {
 		c.cost += scanCostFactor*took.Seconds() + float64(rows)*pageRowCost
 		c.spend(now)
 	case ss.recent.within(contentionSeconds, sh.id, now):
+		if c.sweeps {
+			rows /= sweptRowsPerRow
+		}
 		took, rows = max(took-shortScan, 0), max(rows-shortPage, 0)
 		sh.scanning.charge(now, scanCostFactor*took.Seconds()/sh.speed+float64(rows)*staffPageRowCost)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -94,6 +93,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	}
 	var coverage *api.Coverage
 	var next string
+	var opening, closing *int64
 	page, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.Page, err error) {
 		if err := at.trusted(); err != nil {
 			return none, err
@@ -114,18 +114,27 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 		page, err := l.Statement(account, at.period, at.place, limit)
 		l.DateCredits(page.Rows)
 		next = cursor{label: at.label, place: page.Next}.encode()
+		if page.Ends != nil && l.CheckEnds(at.period, *page.Ends) == nil {
+			opening, closing = new(int64(page.Ends.Opening)), new(int64(page.Ends.Closing))
+		}
 		return page, err
 	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	listed := len(page.Rows)
-	if !in.Unreleased {
-		page.Rows = slices.DeleteFunc(page.Rows, func(row ledger.Row) bool { return row.From != account && s.unreleased(&row) })
+	var entries []*api.Entry
+	for i := range page.Rows {
+		if row := &page.Rows[i]; in.Unreleased || row.From == account || !s.unreleased(row) {
+			e := s.entry(row)
+			if entries = append(entries, e); page.Balances != nil {
+				e.BalanceMinor = (*int64)(&page.Balances[i])
+			}
+		}
 	}
 	return &api.Statement{
-		UnreleasedLeftOut: uint32(listed - len(page.Rows)),
-		Entries:           each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage,
+		UnreleasedLeftOut: uint32(len(page.Rows) - len(entries)),
+		Entries:           entries, NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage,
+		OpeningMinor: opening, ClosingMinor: closing,
 		AdvisedMinor: sumOrEmpty(page.Ahead.Total()), ClearedThrough: stamp(page.Ahead.Through),
 	}, nil
 }

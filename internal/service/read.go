@@ -130,6 +130,13 @@ func measurePage(result any) (count int, bytes int64) {
 	switch page := result.(type) {
 	case ledger.Page:
 		rows = page.Rows
+	case ledger.BooksPage:
+		for i := range page.Accounts {
+			text += len(page.Accounts[i].Name)
+		}
+		if rows = page.Rows; len(page.Accounts) > 0 {
+			return len(page.Accounts), int64(pageRowBytes*len(page.Accounts) + textCopies*text)
+		}
 	case ledger.HistoryPage:
 		rows, text = page.Rows, len(page.Packed)
 	case contactList:

@@ -130,3 +130,14 @@ func ValidText(s string) bool {
 // later ones are random. An entry's full name is its stream, its incarnation and its number,
 // and no name is ever used twice (R14).
 type Incarnation uint64
+
+// Change is what the entry adds to an account's balance.
+func (e *Entry) Change(account Account) (change Amount) {
+	if e.To == account {
+		change += e.Amount
+	}
+	if e.From == account {
+		change -= e.Amount
+	}
+	return change
+}

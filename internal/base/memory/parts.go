@@ -74,7 +74,9 @@ var (
 	Merge = declare(Part{Name: "merge", Least: 20 * MiB})
 	// Deliveries is the pieces of a step, with those that were delivered for it.
 	Deliveries = declare(Part{Name: "deliveries", Least: 20 * MiB})
-	Tokens     = declare(Part{Name: "tokens", Least: 16 * MiB})
+	// Tallies are the past balances of many accounts, between two pages of a list. Smaller ones take more passes over the entries.
+	Tallies = declare(Part{Name: "tallies", Least: 1 * MiB, Most: 16 * MiB, Rank: Idle})
+	Tokens  = declare(Part{Name: "tokens", Least: 16 * MiB})
 )
 
 const mostSummed = 600_000

@@ -180,3 +180,15 @@ func (c *Claims) May(act Act, a entry.Account) bool {
 
 // Reads is May for Read.
 func (c *Claims) Reads(a entry.Account) bool { return c.May(Read, a) }
+
+// Accounts gives the numbers of those accounts of its outpost that the token may read.
+func (c *Claims) Accounts() entry.AccountRanges {
+	switch c.Role {
+	case Holder:
+		return entry.RangesOf(entry.AccountRange{First: c.Account.Number(), Last: c.Account.Number()})
+	case Bank:
+		return c.Bank.Accounts
+	default:
+		return entry.RangesOf(entry.AccountRange{First: 1, Last: entry.MaxAccountNumber})
+	}
+}

@@ -38,6 +38,8 @@ const (
 	RuleAtomic       Rule = "atomic"          // a restore keeps an atomic batch whole or not at all
 	RuleUniqueID     Rule = "unique-id"       // an id never names two payments
 	RuleDates        Rule = "dates"           // a restore dates nothing in a period that was final, no cover after its spending, and leaves no balance by date negative
+	RuleFeed         Rule = "feed"            // a bank's feed has each entry of its accounts once as final, at most once before, with its key, and no other that it doesn't take back
+	RuleDeposits     Rule = "deposits"        // a bank's net deposits are what the history adds up to, and within its limit
 	RuleLinearizable Rule = "linearizable"    // calls at an outpost take effect in one order that agrees with time
 )
 

@@ -28,6 +28,7 @@ type clients struct {
 	reads    int
 	// These count the answers that came after spending on an advice, and the reads that showed one.
 	spentAhead, readAhead int
+	banks                 []*bankClient
 	datedLoad
 }
 
@@ -137,7 +138,7 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 				attempt.Reference = r.Key[:len(r.Key)-8] // the rest counts the row's attempts
 			}
 			w.Must(w.attempts.Add(&attempt))
-		} else if first {
+		} else if first && a.Reason != ledger.DepositLimit {
 			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}, w.accepted[home])
 			w.opened = append(w.opened, a.Account)
 		}
@@ -186,6 +187,9 @@ func (w *World) Payment(from, to entry.Account, amount entry.Amount) ledger.Requ
 	r := ledger.Request{From: from, To: to, Amount: amount, Key: w.newKey(), Release: w.someRelease()}
 	if w.rand.IntN(8) == 0 {
 		r.Memo = fmt.Sprint("Rechnung № ", w.rand.IntN(1000))
+	}
+	for _, b := range w.banks {
+		b.Sent(r.Key, check.Fields{From: from, To: to, Amount: amount})
 	}
 	return r
 }
@@ -310,7 +314,7 @@ func (w *World) Load(bulkRows int) (stop func()) {
 			b.Requests[0].Amount += entry.Amount(w.rand.IntN(2)) * 100 * rich
 			w.Submit(b)
 		default:
-			w.Submit(&ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Memo: "Newcomer", Key: w.newKey()}}})
+			w.Submit(&ledger.Batch{Bank: w.someBank(home), Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Memo: "Newcomer", Key: w.newKey()}}})
 		}
 		w.Sim.After(w.upTo(20*ms), next)
 	}

@@ -41,6 +41,8 @@ type Variant struct {
 	NoVaults bool
 	// Dated has a storm's clients date some of their payments.
 	Dated bool
+	// Banks gives each outpost of a storm a bank.
+	Banks bool
 }
 
 // paced turns a mission time that was chosen for the default speed into one that takes as much wall

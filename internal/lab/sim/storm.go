@@ -50,6 +50,9 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if v.Dated {
 		w.DatePayments()
 	}
+	if v.Banks {
+		w.AddBanks(false)
+	}
 	w.Heal()
 	w.peerLoss = pick(sim, 0, 0, 0, 0.02)
 	w.Watch()

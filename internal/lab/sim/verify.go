@@ -131,6 +131,7 @@ func (w *World) Finish() entry.Hash {
 		}
 		w.Require(bytes.Equal(packed, first), "the history at %v differs from the first replica's", m)
 	}
+	w.settleBanks(first)
 	var histories []check.History
 	for home := range w.Outposts {
 		histories = append(histories, check.History{Outpost: entry.Outpost(home), Length: w.total(), Open: func(context.Context) (io.ReadCloser, error) {

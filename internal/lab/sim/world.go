@@ -117,7 +117,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 			Store:        streamstore.Options{RunBlocks: 2, SegmentRuns: 2, ParkFileBytes: 8 << 10, CacheBlocks: 8},
 			Keys:         keys.Options{MemtableKeys: 256},
 			TokenBytes:   64,
-			History:      history.Options{PointEvery: 256, BalancesEvery: 1024},
+			History:      history.Options{PointEvery: 256, BalancesEvery: 1024, SampleEvery: 1024},
 		},
 	}
 	sim.Delay = func(name string) time.Duration {

@@ -24,7 +24,7 @@ func TestBanksShareNoKeys(t *testing.T) {
 				&ledger.Batch{Bank: bank, AnyPayer: true, Atomic: true, Key: "k", Requests: []ledger.Request{row}},
 				&ledger.Batch{Bank: bank, RunKeys: true, Requests: []ledger.Request{ofRun}},
 			)
-			Want(t, "the account", answers[0].Account.Number(), []uint32{100, 200, 201}[i])
+			Want(t, "the account", answers[0].Account.Number(), []uint32{100, 200, 202}[i])
 			for _, a := range answers {
 				Want(t, "the outcome", a.Outcome, ledger.Accepted)
 				Want(t, "replayed", a.Replayed, again)
@@ -37,8 +37,8 @@ func TestBanksShareNoKeys(t *testing.T) {
 	Want(t, "a bank's batch from another payer", o.Submit(&ledger.Batch{Bank: senders[0], AnyPayer: true, Atomic: true, Key: "k", Requests: otherPayer})[0].Reason, ledger.KeyReused)
 	otherPayer[0].Key = "01900000-0000-8000-8000-000000000001"
 	Want(t, "a bank's reference from another payer", o.Submit(&ledger.Batch{Bank: senders[0], RunKeys: true, Requests: otherPayer})[0].Reason, ledger.PayerChanged)
-	opening := []ledger.Request{{Kind: entry.Open, To: Account(Earth, 0), Key: "another"}}
-	Want(t, "an opening with no number left", o.Submit(&ledger.Batch{Bank: senders[1], Requests: opening})[0].Reason, ledger.NoAccountNumbers)
+	opening := []ledger.Request{{Kind: entry.Open, To: Account(Earth, 0), Key: "last"}, {Kind: entry.Open, To: Account(Earth, 0), Key: "another"}}
+	Want(t, "an opening with no number left", o.Submit(&ledger.Batch{Bank: senders[1], Requests: opening})[1].Reason, ledger.NoAccountNumbers)
 }
 
 func TestOpeningBalancesCountTowardsTheLimit(t *testing.T) {

@@ -27,3 +27,11 @@ func (n *Numberer) Next(accounts entry.AccountRanges, life entry.Incarnation, na
 	n.passed[s] = count
 	return 0
 }
+
+// Unreserved gives the lowest account number from n on that is no bank's. It may lie beyond the last.
+func (s *State) Unreserved(n uint32) uint32 {
+	for b := s.Of(n); b != nil; b = s.Of(n) {
+		n = entry.RangesOf(entry.AccountRange{First: n, Last: entry.MaxAccountNumber + 1}).Without(b.Accounts).At(0)
+	}
+	return n
+}

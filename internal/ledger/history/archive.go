@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"strings"
@@ -9,13 +10,15 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/pagelog"
 )
 
-// The archive's files. Both are append-only, and a snapshot records their
+// The archive's files. All are append-only, and a snapshot records their
 // lengths: whatever lies past those is simply written over.
 const (
 	pointsFile   = "points"
 	balancesFile = "balances"
+	samplesFile  = "samples"
 )
 
 // Options sizes the archive. Zero values are the defaults, which stored data depends on.
@@ -26,6 +29,8 @@ type Options struct {
 	// BalancesEvery is the least number of positions between stored sets of balances. It makes the
 	// same trade for queries about past balances.
 	BalancesEvery entry.Position
+	// SampleEvery is the positions for each page of samples. It makes that trade for busy accounts.
+	SampleEvery entry.Position
 }
 
 func (o Options) withDefaults(streams int) Options {
@@ -36,12 +41,15 @@ func (o Options) withDefaults(streams int) Options {
 	if o.BalancesEvery == 0 {
 		o.BalancesEvery = 1 << 21
 	}
+	o.SampleEvery = cmp.Or(o.SampleEvery, 1<<15)
 	return o
 }
 
 // Layout is that of the archive's file of a name, or nil if its records don't give their own size.
 func Layout(name string, o Options, streams int) disk.Layout {
-	if !strings.HasPrefix(name, pointsFile) {
+	if strings.HasPrefix(name, samplesFile) {
+		return pagelog.Layout
+	} else if !strings.HasPrefix(name, pointsFile) {
 		return nil
 	}
 	size, every := (&Archive{streams: streams}).recordSize(), o.withDefaults(streams).PointEvery
@@ -71,6 +79,7 @@ type Archive struct {
 	streams          int
 	options          Options
 	points, balances vfs.File
+	samples          pagelog.Log
 	waypoints        *waypoints
 }
 
@@ -105,6 +114,9 @@ func (a *Archive) open() (err error) {
 	if a.balances, err = open(balancesFile); err != nil {
 		return errors.Join(err, a.points.Close())
 	}
+	if a.samples.File, err = open(samplesFile); err != nil {
+		return errors.Join(err, a.points.Close(), a.balances.Close())
+	}
 	if err = disk.SyncDir(a.fs, a.dir); err != nil {
 		return errors.Join(err, a.Close())
 	}
@@ -121,19 +133,29 @@ func (a *Archive) check(tip Tip) error {
 }
 
 // Close closes the files.
-func (a *Archive) Close() error { return errors.Join(a.points.Close(), a.balances.Close()) }
+func (a *Archive) Close() error {
+	return errors.Join(a.points.Close(), a.balances.Close(), a.samples.Close())
+}
 
 // Sync makes the archive durable up to tip, and lists its files.
 func (a *Archive) Sync(tip Tip) ([]disk.File, error) {
-	return a.Files(tip), errors.Join(a.points.SyncData(), a.balances.SyncData())
+	return a.Files(tip), errors.Join(a.points.SyncData(), a.balances.SyncData(), a.samples.SyncData())
 }
 
 // Files lists what the archive holds up to tip.
 func (a *Archive) Files(tip Tip) []disk.File {
-	return []disk.File{
+	files := []disk.File{
 		{Name: disk.Rewritten(pointsFile, a.rewinds), Size: int64(tip.Position/a.options.PointEvery) * a.recordSize()},
 		{Name: disk.Rewritten(balancesFile, a.rewinds), Size: tip.Balances.Offset + tip.Balances.Size},
 	}
+	if tip.SamplePages > 0 { // a replica of the previous release must get no such file
+		files = append(files, a.samplesUpTo(tip))
+	}
+	return files
+}
+
+func (a *Archive) samplesUpTo(tip Tip) disk.File {
+	return disk.File{Name: disk.Rewritten(samplesFile, a.rewinds), Size: tip.SamplePages * pagelog.PageSize}
 }
 
 func (a *Archive) recordSize() int64 {
@@ -162,16 +184,21 @@ func (a *Archive) stored(i entry.Position) (p Point, latest BalanceSet, err erro
 	return p, latest, err
 }
 
-// BalanceBefore finds the latest stored point, at or before position, that has a set of balances.
-// It gives the account's balance there, and the point.
-func (a *Archive) BalanceBefore(position entry.Position, account entry.Account) (entry.Amount, Point, error) {
+// SetBefore finds the latest set of balances at or before position, and its point.
+func (a *Archive) SetBefore(position entry.Position) (BalanceSet, Point, error) {
 	_, set, err := a.stored(position / a.options.PointEvery)
 	if err != nil {
-		return 0, Point{}, err
+		return set, Point{}, err
 	}
 	p, _, err := a.stored(set.Position / a.options.PointEvery)
+	return set, p, err
+}
+
+// BalanceBefore gives an account's balance in the set that SetBefore finds, and the set's point.
+func (a *Archive) BalanceBefore(position entry.Position, account entry.Account) (entry.Amount, Point, error) {
+	set, p, err := a.SetBefore(position)
 	if err != nil {
-		return 0, Point{}, err
+		return 0, p, err
 	}
 	balance, err := a.balanceIn(set, account)
 	return balance, p, err

@@ -75,18 +75,25 @@ func (a *Archive) putBalances(at entry.Position, after BalanceSet, balances iter
 }
 
 // balanceIn gives 0 for an account that the set doesn't have.
-func (a *Archive) balanceIn(set BalanceSet, account entry.Account) (entry.Amount, error) {
-	pages, err := a.pagesFor(set, account)
-	for _, page := range pages {
-		if amount, err := a.balanceInPage(page, account); amount != 0 || err != nil {
-			return amount, err
-		}
-	}
-	return 0, err
+func (a *Archive) balanceIn(set BalanceSet, account entry.Account) (balance entry.Amount, _ error) {
+	err := a.EachBalance(set, account, account, func(_ entry.Account, amount entry.Amount) bool { balance = amount; return false })
+	return balance, err
 }
 
-// pagesFor locates the pages of a set that may have an account.
-func (a *Archive) pagesFor(set BalanceSet, account entry.Account) (pages []BalanceSet, _ error) {
+// EachBalance visits the balances that a set has of the accounts from lowest to highest, in no useful order, while visit returns true.
+func (a *Archive) EachBalance(set BalanceSet, lowest, highest entry.Account, visit func(entry.Account, entry.Amount) bool) error {
+	pages, err := a.pagesFor(set, lowest, highest)
+	for more := true; len(pages) > 0 && more && err == nil; pages = pages[1:] {
+		err = a.eachInPage(pages[0], func(account entry.Account, amount entry.Amount) bool {
+			more = account < lowest || account > highest || visit(account, amount)
+			return more
+		})
+	}
+	return err
+}
+
+// pagesFor locates the pages of a set that may have any of those accounts.
+func (a *Archive) pagesFor(set BalanceSet, lowest, highest entry.Account) (pages []BalanceSet, _ error) {
 	if set.Size == 0 {
 		return nil, nil
 	}
@@ -103,27 +110,25 @@ func (a *Archive) pagesFor(set BalanceSet, account entry.Account) (pages []Balan
 	page := BalanceSet{Position: set.Position, Offset: set.Offset, Size: setHeadSize}
 	for r := (wire.Reader{Rest: index}); len(r.Rest) > 1; {
 		first, last := entry.Account(r.Uint()), entry.Account(r.Uint())
-		if page.Offset, page.Size = page.Offset+page.Size, int64(r.Uint()); first <= account && account <= last {
+		if page.Offset, page.Size = page.Offset+page.Size, int64(r.Uint()); first <= highest && lowest <= last {
 			pages = append(pages, page)
 		}
 	}
 	return pages, err
 }
 
-func (a *Archive) balanceInPage(page BalanceSet, account entry.Account) (entry.Amount, error) {
+func (a *Archive) eachInPage(page BalanceSet, visit func(entry.Account, entry.Amount) bool) error {
 	data, err := disk.ReadSealed(a.balances, aBalanceSet, make([]byte, page.Size), page.Offset)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	r := wire.Reader{Rest: data}
 	if entry.Position(r.Uint()) != page.Position {
-		return 0, disk.Corruptf("the balances of position %d are out of place", page.Position)
+		return disk.Corruptf("the balances of position %d are out of place", page.Position)
 	}
-	for next := entry.Account(0); len(r.Rest) > 0; {
+	for next, more := entry.Account(0), true; len(r.Rest) > 0 && more; {
 		next += entry.Account(r.Int())
-		if amount := entry.Amount(r.Int()); next == account {
-			return amount, r.Err()
-		}
+		more = visit(next, entry.Amount(r.Int()))
 	}
-	return 0, r.Err()
+	return r.Err()
 }

@@ -12,6 +12,8 @@ type Tip struct {
 	Point
 	// Balances is the latest stored set of balances. Snapshots know it by the name in the tag.
 	Balances BalanceSet `json:"Sheet"`
+	// SamplePages is the length of the file of samples.
+	SamplePages int64 `json:",omitempty"`
 	// Rewinds counts the times that the history has moved back. It names the archive's files.
 	Rewinds uint64 `json:",omitempty"`
 }
@@ -52,6 +54,9 @@ type Finalizer struct {
 	// moved names the step's entries that may have moves, in case one of them turns out to overdraw.
 	moved []stamped
 	dated []Dated
+	// sampled is the counts of the last sample, or nil until that has been read.
+	sampled  []entry.Number
+	parallel func(n int, f func(i int))
 	// hashing has the use of the tally's hasher until it has been waited for.
 	hashing lots
 }
@@ -82,7 +87,7 @@ func (s stamped) overdraft(streams Streams, after []entry.Number) (fault string,
 
 // NewFinalizer resumes at tip, given the balances there. The caller must settle each step in those before it takes the next.
 func NewFinalizer(archive *Archive, tip Tip, balances Balances, spare Spare, parallel func(n int, f func(i int))) *Finalizer {
-	f := &Finalizer{archive: archive, spare: spare, tip: tip, before: balances, tally: tip.tally(), hashing: lots{spare: spare}}
+	f := &Finalizer{archive: archive, spare: spare, parallel: parallel, tip: tip, before: balances, tally: tip.tally(), hashing: lots{spare: spare}}
 	f.flows.Begin(balances, parallel)
 	return f
 }
@@ -90,7 +95,10 @@ func NewFinalizer(archive *Archive, tip Tip, balances Balances, spare Spare, par
 // Advance makes up to limit entries final, none of them above frontier. If those touch at most a
 // quarter as many accounts, it takes up to further more, which then add few Flows.
 func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, further int) (Step, error) {
-	var err error
+	err := f.sampleIfDue(streams)
+	if err != nil {
+		return Step{}, err
+	}
 	if f.merge == nil {
 		f.merge, err = NewMerge(streams, f.tip.Counts, f.spare)
 	} else {

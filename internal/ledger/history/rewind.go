@@ -22,13 +22,17 @@ func (a *Archive) Rewind(streams Streams, from Tip, position entry.Position) (_ 
 	if _, tip.Balances, err = a.stored(position / a.options.PointEvery); err != nil {
 		return nil, tip, err
 	}
+	if tip.SamplePages, err = a.searchSamples(from, func(counts []entry.Number) bool { return PositionOf(counts) > position }); err != nil {
+		return nil, tip, err
+	}
 	next := *a
 	next.rewinds, next.waypoints = tip.Rewinds, new(waypoints)
 	if err := next.open(); err != nil {
 		return nil, tip, err
 	}
 	files := a.Files(tip)
-	if err := errors.Join(copyStart(next.points, a.points, files[0]), copyStart(next.balances, a.balances, files[1])); err != nil {
+	err = errors.Join(copyStart(next.points, a.points, files[0]), copyStart(next.balances, a.balances, files[1]), copyStart(next.samples, a.samples, a.samplesUpTo(tip)))
+	if err != nil {
 		return nil, tip, errors.Join(err, next.Close())
 	}
 	return &next, tip, nil

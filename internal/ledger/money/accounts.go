@@ -45,6 +45,9 @@ type Accounts struct {
 	// Arrivals is nil while no account has credits that cleared on arrival. Nothing may be unsettled unless it is.
 	Arrivals Arrivals
 
+	// Unreserved gives the lowest number from n on that is no bank's.
+	Unreserved func(n uint32) uint32
+
 	// Parallel is loop.Runtime's.
 	Parallel func(n int, f func(i int))
 
@@ -69,7 +72,7 @@ type Accounts struct {
 
 // New gives the accounts of the outpost home before its first entry.
 func New(home entry.Outpost) *Accounts {
-	as := &Accounts{home: home, unsaved: table.NewBits(0), Parallel: func(n int, f func(int)) {
+	as := &Accounts{home: home, Unreserved: func(n uint32) uint32 { return n }, unsaved: table.NewBits(0), Parallel: func(n int, f func(int)) {
 		for i := range n {
 			f(i)
 		}
@@ -98,6 +101,12 @@ func (as *Accounts) Named(id entry.Account) bool { return as.table.Find(id) != n
 // ReadName gives the holder's name of a known account. It may read the disk.
 func (as *Accounts) ReadName(a *Account) (string, error) {
 	return as.names.Get(uint64(a.Opened), a.name)
+}
+
+// Names is ReadName for copies of the accounts that are known so far. The result needs no lock.
+func (as *Accounts) Names() func(*Account) (string, error) {
+	now := as.names.Checkpoint()
+	return func(a *Account) (string, error) { return now.Get(uint64(a.Opened), a.name) }
 }
 
 // Name is ReadName for the goroutine that changes the accounts. That must check Err before it lets out anything that it has decided.

@@ -88,22 +88,24 @@ type Numbering struct {
 }
 
 // NextAccount gives the account after the highest that was used or skipped, or
-// else the lowest that no entry has ever named. It gives none if no number is left.
+// else the lowest that no entry has ever named. It passes over the banks' numbers, and gives none if no number is left.
 func (as *Accounts) NextAccount(n Numbering) entry.Account {
 	if n.After != 0 {
-		for number := n.After + 1; number <= entry.MaxAccountNumber; number++ {
+		for number := as.Unreserved(n.After + 1); number <= entry.MaxAccountNumber; number = as.Unreserved(number + 1) {
 			if id := entry.NewAccount(as.home, number); as.table.Find(id) == nil {
 				return id
 			}
 		}
 		return entry.NewAccount(as.home, 0)
 	}
-	if highest := max(as.HighestAccount, n.SkippedTo); highest < entry.MaxAccountNumber {
-		return entry.NewAccount(as.home, highest+1)
+	if number := as.Unreserved(max(as.HighestAccount, n.SkippedTo) + 1); number <= entry.MaxAccountNumber {
+		return entry.NewAccount(as.home, number)
 	}
-	for ; n.FillGaps && as.namedUpTo < entry.MaxAccountNumber; as.namedUpTo++ {
-		if id := entry.NewAccount(as.home, as.namedUpTo+1); as.table.Find(id) == nil {
+	for number := as.Unreserved(as.namedUpTo + 1); n.FillGaps && number <= entry.MaxAccountNumber; number = as.Unreserved(number + 1) {
+		if id := entry.NewAccount(as.home, number); as.table.Find(id) == nil {
 			return id
+		} else if number == as.namedUpTo+1 {
+			as.namedUpTo++
 		}
 	}
 	return entry.NewAccount(as.home, 0)

@@ -23,3 +23,14 @@ func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request
 		a.Outcome, a.Number = request.Accepted, ba.accept(&row.Request, entry.Extras{})
 	}
 }
+
+// logKeys adds to the key log those of a batch's new entries that a bank's account has made, whoever sent the batch.
+func (ba *Applier) logKeys(b *request.LoggedBatch, answers []request.Answer) (err error) {
+	banks := ba.Own.Banks
+	for i := 0; i < len(answers) && len(banks.Banks) > 0 && err == nil; i++ {
+		if a := &answers[i]; a.Outcome == request.Accepted && !a.Replayed && (b.Bank.ID != 0 || banks.Of(b.Rows[i].Scope().Number()) != nil) {
+			err = ba.KeyLog.Add(ba.Keys.Drops.Serial(a.Number), b.KeyText(i))
+		}
+	}
+	return err
+}

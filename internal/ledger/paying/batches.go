@@ -32,6 +32,7 @@ type Applier struct {
 	Streams  *streams.Held
 	Recovery *recovery.State
 	Debts    *Debts
+	KeyLog   *banking.KeyLog
 	Credit   *arriving.State
 	Work     *int
 
@@ -69,6 +70,9 @@ func (ba *Applier) Apply(batches []request.LoggedBatch, proposals request.Propos
 			return err
 		}
 		ba.Keys.Answered(t.answers)
+		if err := ba.logKeys(t.batch, t.answers); err != nil {
+			return err
+		}
 		if t.operated {
 			ba.audit(t.batch, t.answers)
 		}

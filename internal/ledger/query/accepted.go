@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"slices"
 	"sort"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -49,48 +48,30 @@ func (qs *Queries) balanceByDate(id entry.Account, t entry.Time) (PastBalance, e
 	return balance, err
 }
 
-// balanceAccepted works from whichever has fewer entries between it and t: the
-// stored balances before t, or the running totals. In a blackout the first may be
-// weeks of entries back.
+// CheckEnds gives ErrLateCredit if balanceByDate would for either end of a period.
+func (qs *Queries) CheckEnds(period Period, ends Ends) error {
+	check := func(b Bound, balance entry.Amount) error {
+		if balance >= 0 || b.Accepted == 0 {
+			return nil
+		}
+		coverage, err := qs.Coverage(b.Accepted - 1)
+		if err == nil && len(coverage.Awaited) == 0 {
+			return ErrLateCredit
+		}
+		return err
+	}
+	return cmp.Or(check(period.Since, ends.Opening), check(period.Until, ends.Closing))
+}
+
 func (qs *Queries) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, error) {
-	qs.mu.RLock()
-	a, at := qs.accounts.Known(id), qs.moment()
-	result := PastBalance{FinalPosition: at.tip.Position}
-	err := ErrNotFound
-	if a != nil {
-		in, out := qs.accounts.Pending(id)
-		result.Final = a.Final + entry.Amount(in.Lo-out.Lo)
-		result.Name, err = qs.accounts.ReadName(a)
-	}
-	if qs.mu.RUnlock(); err != nil {
-		return result, err
-	}
-	p := qs.past(at)
-	counts, countsErr := p.countsAt(Bound{Accepted: t}, 0)
-	start, startErr := p.pointAt(Bound{Stamp: entry.Stamp(t)}) // all stamped by then were accepted by then
-	if err := cmp.Or(countsErr, startErr); err != nil {
-		return result, err
-	}
-	stored, from, err := p.archive.BalanceBefore(start.Position, id)
+	name, at, err := qs.about(id)
+	result := PastBalance{Name: name, FinalPosition: at.tip.Position}
 	if err != nil {
 		return result, err
 	}
-	var forward, back entry.Number
-	// The totals count entries behind gaps, which can be found only for an account at home.
-	totalsUsable, upTo := true, slices.Clone(counts)
-	for s := range entry.Outpost(qs.Outposts) {
-		forward, back = forward+counts[s]-from.Counts[s], back+at.view.Count(s)-counts[s]
-		totalsUsable = totalsUsable && (id.Home() == qs.Home || len(at.view.Ahead(s)) == 0)
-		if counts[s] == at.view.Count(s) {
-			upTo[s] = unbounded
-		}
+	counts, err := qs.past(at).countsAt(Bound{Accepted: t}, 0)
+	if err == nil {
+		result.Final, err = at.balanceWithEarly(id, counts, func(r *Row) bool { return r.AcceptedAt <= t })
 	}
-	if totalsUsable && back < forward {
-		later, err := at.change(id, counts, slices.Repeat([]entry.Number{unbounded}, qs.Outposts), func(e *entry.Entry) bool { return e.AcceptedAt > t })
-		result.Final -= later
-		return result, err
-	}
-	earlier, err := at.change(id, from.Counts, upTo, func(e *entry.Entry) bool { return e.AcceptedAt <= t })
-	result.Final = stored + earlier
 	return result, err
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -65,28 +64,14 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	if err != nil {
 		return page, err
 	}
-	tag, timeOf := byte(feedCursor), stampOf
-	if len(cursor) > 0 && cursor[0] == acceptedFeedCursor {
-		tag, timeOf = acceptedFeedCursor, acceptanceOf
-	}
-	numbers, cuts, err := at.decodeCursor(tag, cursor, 2*qs.Outposts+1)
+	place, err := at.resumeFeed(cursor, &page)
 	if err != nil {
 		return page, err
 	}
-	final, seen := numbers[:qs.Outposts], numbers[qs.Outposts:2*qs.Outposts]
-	for s := range entry.Outpost(qs.Outposts) {
-		// Even if the cursor is below the cut: its reader may have handled a later page, and not saved that one's.
-		if kept := cuts.Kept(s); kept != closing.Uncut {
-			page.TakenBack = append(page.TakenBack, entry.ID{Stream: s, Number: kept + 1})
-		}
-	}
-	clampToCuts(final, cuts)
-	clampToCuts(seen, cuts)
+	final, seen := place.final, place.seen
 	if err := at.giveReleases(id, &releases, final, seen, &page, limit); err != nil {
 		return page, err
 	}
-	// Entries from before a feed's starting time can arrive after it has started.
-	since := int64(numbers[2*qs.Outposts])
 	// drain reports the entries after done, up to top, and moves done past them.
 	drain := func(done []entry.Number, top func(s entry.Outpost) (scan, reached entry.Number)) error {
 		ranges := make([]entry.Range, qs.Outposts)
@@ -99,7 +84,7 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 				return err
 			}
 			done[row.Outpost], row.Unreleased = row.Number, row.Unreleased && row.To != id || releases.waits(id, &row)
-			inPeriod := timeOf(&row) >= since || tag == acceptedFeedCursor && row.DateInDoubt(qs.Genesis) || row.Dated() && row.To == id
+			inPeriod := place.includes(&row.Entry, qs.Genesis) || row.Dated() && row.To == id
 			if inPeriod && (unreleased || !releases.waits(id, &row)) {
 				page.Rows = append(page.Rows, row)
 			}
@@ -118,6 +103,6 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) { return unbounded, at.view.Count(s) })
 	}
 	qs.markCleared(at, page.Rows)
-	page.Next = releases.before(at.encodeCursor(tag, numbers))
+	page.Next = releases.before(at.encodeFeed(place))
 	return page, err
 }

@@ -129,38 +129,9 @@ func (qs *Queries) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 	if err != nil {
 		return result, err
 	}
-	balance, from, err := at.archive.BalanceBefore(to.Position, id)
-	if err != nil {
-		return result, err
-	}
-	change, err := at.change(id, from.Counts, to.Counts, func(*entry.Entry) bool { return true })
-	result.Final, result.Position = balance+change, to.Position
+	result.Position = to.Position
+	result.Final, err = at.finalAfter(id, to.Counts)
 	return result, err
-}
-
-// change sums what the entries between two counts of each stream do to an account. Of those that are
-// early it takes only the chosen ones, and every one that is held must be chosen.
-// The sum may wrap on the way, as streams are not taken in final order. The total fits.
-func (m moment) change(id entry.Account, after, upTo []entry.Number, chosen func(*entry.Entry) bool) (sum entry.Amount, _ error) {
-	for s := range entry.Outpost(len(after)) {
-		summed, rest := m.backlog.Change(m.view, s, id, entry.Range{First: after[s] + 1, Last: upTo[s]})
-		sum += summed
-		for _, within := range rest {
-			for found, err := range m.view.Postings(s, id, within, false) {
-				if err != nil {
-					return 0, err
-				}
-				e := &found.Entry
-				if e.From == id && chosen(e) {
-					sum -= e.Amount
-				}
-				if e.To == id && chosen(e) {
-					sum += e.Amount
-				}
-			}
-		}
-	}
-	return sum, nil
 }
 
 // finalCounts gives how many final entries of each stream lie at or before b.

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/backlog"
+	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/formats"
@@ -26,6 +27,7 @@ import (
 // the read lock just long enough to take a moment, and then work from that.
 type Queries struct {
 	streams.Membership
+	Tallies *Tallies
 	mu      *sync.RWMutex
 	format  *formats.Current
 	summary *atomic.Pointer[Summary]
@@ -40,6 +42,7 @@ type Queries struct {
 	parts    *part.Set
 	credit   *arriving.State
 	dated    *dating.State
+	keyLog   *banking.KeyLog
 	caller   streamstore.Caller // or nil
 }
 
@@ -49,10 +52,11 @@ func New(
 	order *order.State, accounts *money.Accounts, tokens *tokens.Table, keys *keying.Index, held *streams.Held, recovery *recovery.State, parts *part.Set,
 ) *Queries {
 	return &Queries{
-		Membership: held.Membership, mu: mu, format: format, summary: summary, closed: closed,
+		Membership: held.Membership, Tallies: new(Tallies), mu: mu, format: format, summary: summary, closed: closed,
 		order: order, accounts: accounts, tokens: tokens, keys: keys, streams: held, recovery: recovery, parts: parts,
 		credit: arriving.Part.In(parts),
 		dated:  dating.Part.In(parts),
+		keyLog: banking.KeysPart.In(parts),
 	}
 }
 
@@ -77,8 +81,12 @@ type moment struct {
 	calendar calendar.View
 	anyDated bool
 	reading  entry.Time
-	// cleared is set in a read about one account.
-	cleared clearedFor
+	// drops leads from the own stream's numbers to the keyLog's serials.
+	keyLog banking.KeyLog
+	drops  recovery.Drops
+	// cleared and standing are set in a read about one account.
+	cleared  clearedFor
+	standing standing
 }
 
 // Closed reports whether the ledger has been closed, which explains a failed read.
@@ -92,6 +100,7 @@ func (qs *Queries) moment() moment {
 	ss := qs.streams
 	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
 	m.released, m.calendar, m.anyDated, m.reading = qs.dated.Reach(), qs.dated.Calendar(), qs.dated.Used(), qs.order.Reading
+	m.keyLog, m.drops = *qs.keyLog, qs.keys.Drops
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}

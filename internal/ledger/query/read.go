@@ -18,7 +18,8 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 		return "", qs.moment(), ErrNotFound
 	}
 	at = qs.moment()
-	at.cleared = qs.clearedFor(id)
+	in, out := qs.accounts.Pending(id)
+	at.cleared, at.standing = qs.clearedFor(id), standing{a.Final, a.Final + entry.Amount(in.Lo-out.Lo)}
 	name, err = qs.accounts.ReadName(a)
 	return name, at, err
 }

@@ -195,6 +195,8 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 		page.Rows, upTo[row.Outpost] = append(page.Rows, row), row.Number-1
 		copy(shown, place)
 	}
-	qs.markCleared(at, page.Rows)
-	return page, nil
+	if qs.markCleared(at, page.Rows); period != (Period{}) {
+		err = p.addBalances(id, period, ranges, &page, len(cursor) == 0)
+	}
+	return page, err
 }

@@ -80,6 +80,8 @@ type Row struct {
 	Unreleased bool
 	// SpendableBy is a time by which its payee here could spend it, or 0. Only DateCredits sets it.
 	SpendableBy entry.Time
+	// Key is that of the entry's request, in a read about many accounts of which a bank's has made it.
+	Key string
 }
 
 // Balance is one account as an outpost knows it.
@@ -124,6 +126,12 @@ type Page struct {
 	Next []byte
 	// Ahead is set in a statement.
 	Ahead money.Ahead
+	// Ends is set in the first page of a statement of a period.
+	Ends *Ends
+	// Balances is set in all its pages, and has the account's balance after each row.
+	Balances []entry.Amount
+	// More says that a feed of many accounts has yet to catch up.
+	More bool
 	// TakenBack is set in a feed. For each stream that a restore has cut since the cursor was made, it has the first number that is void.
 	TakenBack     []entry.ID
 	FinalPosition entry.Position

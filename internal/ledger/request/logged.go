@@ -17,6 +17,8 @@ type Logged struct {
 	Request
 	Fields  uint64
 	verdict verdict
+	// keyAt is where the row's key begins in its batch's text.
+	keyAt int
 }
 
 // LoggedBatch is a batch as read from the log.
@@ -33,7 +35,9 @@ type LoggedBatch struct {
 	// Key and Fields are an atomic batch's own. The key is read in its scope before Format3, from the start of keyText.
 	Key     keys.Key
 	keyText []byte
-	Fields  uint64
+	// text is the command from the first row on.
+	text   []byte
+	Fields uint64
 }
 
 // BatchSeed seeds an atomic batch's fingerprint, which keeps a batch of one from passing for the same single payment.
@@ -43,6 +47,14 @@ const BatchSeed = 1
 func (b *LoggedBatch) KeyOf(scope entry.Account) (key keys.Key) {
 	readKey(&key, &wire.Reader{Rest: b.keyText}, scope)
 	return key
+}
+
+// KeyText is the key that a row was sent with, or else its atomic batch's, as keys.AppendText wrote it.
+func (b *LoggedBatch) KeyText(row int) []byte {
+	if b.RowKeys {
+		return keys.FirstText(b.text[b.Rows[row].keyAt:])
+	}
+	return keys.FirstText(b.keyText)
 }
 
 // BatchSpace holds the batches of one command, and is used again for a later one.
@@ -95,6 +107,7 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		b.Keys = extend(&space.keys, count)
 	}
 	start := r.Rest
+	b.text = start
 	for i := range b.Rows {
 		o := &b.Rows[i]
 		if o.read(r, home); o.Kind > format.LastKind() {
@@ -103,7 +116,7 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		if b.Dated = b.Dated || o.Release != 0; b.Dated && format < formats.V5 {
 			return formats.Unknown("a dated payment")
 		}
-		if b.RowKeys && o.Kind == entry.Open && b.Bank.ID != 0 {
+		if o.keyAt = len(start) - len(r.Rest); b.RowKeys && o.Kind == entry.Open && b.Bank.ID != 0 {
 			readKey(&b.Keys[i], r, entry.NewAccount(home, b.Bank.ID))
 			b.Keys[i] = b.Keys[i].Annex(bankOpeningsAnnex)
 		} else if b.RowKeys {

@@ -21,6 +21,11 @@ func AppendJSON(dst []byte, msg proto.Message) ([]byte, error) {
 		w.answer(m)
 	case *api.PayBatchResponse:
 		w.answers(m)
+	case entryPage:
+		if len(m.GetEntries()) < fewEntries {
+			return printing.MarshalAppend(dst, msg)
+		}
+		w.page(m)
 	default:
 		return printing.MarshalAppend(dst, msg)
 	}

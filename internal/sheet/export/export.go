@@ -24,6 +24,9 @@ type Row struct {
 	SpendableBy entry.Time
 	// Unreleased is set in statements, for a dated payment that its payee can't spend yet.
 	Unreleased bool
+	// Balance is that after the entry in one account's statement, and the other two are in that of many accounts.
+	Balance, FromBalance, ToBalance *entry.Amount
+	Key                             string
 }
 
 // TakenBack is the state and kind of a feed's row that is no entry, and stands for an api.TakenBack.
@@ -42,7 +45,7 @@ func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
 		Stamp: entry.Stamp(entry.TimeOf(e.Stamp.AsTime())), AcceptedAt: entry.TimeOf(e.AcceptedAt.AsTime()),
 		Amount: entry.Amount(e.AmountMinor), Memo: e.Memo,
 	}}
-	if e.SpendableBy != nil {
+	if row.Balance, row.Key = (*entry.Amount)(e.BalanceMinor), e.Key; e.SpendableBy != nil {
 		row.SpendableBy = entry.TimeOf(e.SpendableBy.AsTime())
 	}
 	for row.Kind.Valid() && row.Kind.String() != e.Kind {
@@ -59,17 +62,6 @@ func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
 		row.To, err = n.ParseAccount(e.To)
 	}
 	return row, err
-}
-
-// Change is what the entry adds to an account's balance.
-func (r *Row) Change(account entry.Account) (change entry.Amount) {
-	if r.To == account {
-		change += r.Amount
-	}
-	if r.From == account {
-		change -= r.Amount
-	}
-	return change
 }
 
 // Format is a way to write rows.
@@ -93,6 +85,8 @@ type Encoder struct {
 	ByID bool
 	// IDColumn gives the history's CSV a column of ids. Until a restore they follow from the outpost and number.
 	IDColumn bool
+	// Balances and Keys give the CSV of rows with ids the columns for those.
+	Balances, Keys bool
 
 	stamps, acceptances, clearings, releases clock
 }
@@ -109,9 +103,9 @@ func (e *Encoder) Header() string {
 	case e.byPosition():
 		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,release_at,date_in_doubt\n"
 	case e.Account.None():
-		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,release_at,date_in_doubt\n"
+		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at" + e.bookColumns() + ",release_at,date_in_doubt\n"
 	}
-	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by,release_at,date_in_doubt\n"
+	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by" + e.bookColumns() + ",release_at,date_in_doubt\n"
 }
 
 // Append appends one row.
@@ -141,11 +135,7 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	b = n.AppendAccount(append(b, ','), r.From)
 	b = n.AppendAccount(append(b, ','), r.To)
 	b = append(strconv.AppendInt(append(b, ','), int64(r.Amount), 10), ',')
-	if e.Format == ScreenCSV {
-		b = AppendCell(b, words.Printable(r.Memo))
-	} else if r.Memo != "" {
-		b = AppendCell(b, r.Memo)
-	}
+	b = e.AppendText(b, r.Memo)
 	b = e.acceptances.append(append(b, ','), r.AcceptedAt)
 	if !e.Account.None() {
 		b = append(append(b, ','), words.Amount(r.Change(e.Account))...)
@@ -155,6 +145,10 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	} else if e.IDColumn {
 		b = n.AppendID(append(b, ','), r.ID)
 	}
+	return e.appendLastCells(e.appendBookCells(b, r), r)
+}
+
+func (e *Encoder) appendLastCells(b []byte, r *Row) []byte {
 	if b = append(b, ','); r.Dated() {
 		b = e.releases.append(b, r.ReleaseAt())
 	}
@@ -201,7 +195,7 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	if e.inDoubt(r) {
 		b = append(b, `,"date_in_doubt":true`...)
 	}
-	return append(b, '}')
+	return append(appendBookFields(b, r), '}')
 }
 
 // clock writes times in RFC 3339 with nine decimals, so that they sort as text.

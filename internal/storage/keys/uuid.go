@@ -42,3 +42,30 @@ func parseUUID[T string | []byte](text T) (id [uuidBytes]byte, form uint8, ok bo
 	}
 	return id, 0, false
 }
+
+// Expand undoes AppendText, and appends the text.
+func Expand(dst, compact []byte) []byte {
+	form, id := compact[0], compact[1:]
+	if form <= MaxText {
+		return append(dst, id...)
+	}
+	digits := "0123456789abcdef"
+	if form == formUpperUUID {
+		digits = "0123456789ABCDEF"
+	}
+	for i, b := range id {
+		if i >= 4 && i <= 10 && i%2 == 0 {
+			dst = append(dst, '-')
+		}
+		dst = append(dst, digits[b>>4], digits[b&15])
+	}
+	return dst
+}
+
+// FirstText gives what AppendText wrote at the start of src.
+func FirstText(src []byte) []byte {
+	if src[0] > MaxText {
+		return src[:1+uuidBytes]
+	}
+	return src[:1+src[0]]
+}

@@ -1,0 +1,164 @@
+package cli_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/lab/workload"
+)
+
+var (
+	bookedAccounts = flag.Int("accounts", 60_000, "the network's accounts in BenchmarkBooks, of which earth-1's bank has 35%")
+	bookedPayments = flag.Int("payments", 2_000_000, "the network's payments in BenchmarkBooks")
+)
+
+// bookedNetwork is the reference network on real processes, after many payments. One bank has all of earth-1's accounts.
+type bookedNetwork struct {
+	*lab.Lab
+	people    *workload.Population
+	bank      *client.Client
+	tokenFile string
+	final     uint64
+}
+
+func bookNetwork(b *testing.B) *bookedNetwork {
+	n, ctx := &bookedNetwork{people: workload.NewPopulation(workload.Config{Seed: rand.Uint64(), Accounts: *bookedAccounts, Outposts: 5})}, b.Context()
+	n.Lab = labtest.Start(b, lab.Options{Openings: network.Listed(n.people.Openings()), Speed: 240})
+	config := rig.Must(n.ClientConfig(0))(b)
+	operator := rig.Must(client.New(config))(b)
+	defer operator.Close()
+	config.Token = rig.Must(operator.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleBank, Accounts: "1-20000000"}))(b).Secret
+	n.bank, n.tokenFile = rig.Must(client.New(config))(b), filepath.Join(b.TempDir(), "bank.token")
+	b.Cleanup(n.bank.Close)
+	var senders errgroup.Group
+	senders.Go(func() error { return os.WriteFile(n.tokenFile, []byte(config.Token), 0o600) })
+	n.final = uint64(*bookedAccounts)
+	for home := range entry.Outpost(5) {
+		const rows = 2000
+		c, g, batches := rig.Must(n.Client(home))(b), n.people.Generator(home, 0), int(n.people.Share(home)*float64(*bookedPayments)/rows)
+		n.final += uint64(batches * rows)
+		senders.Go(func() (err error) {
+			defer c.Close()
+			for left := batches * rows; left > 0 && err == nil; {
+				request := new(api.PayBatchRequest)
+				for range min(left, rows) {
+					p := g.Next()
+					request.Payments = append(request.Payments, &api.Payment{
+						Key: client.NewKey(), From: n.Network.FormatAccount(p.From), To: n.Network.FormatAccount(p.To), AmountMinor: int64(p.Amount), Memo: p.Memo,
+					})
+				}
+				var response *api.PayBatchResponse
+				response, err = c.PayBatch(ctx, request)
+				left -= len(slices.DeleteFunc(response.GetAnswers(), func(a *api.Answer) bool { return a.Outcome != api.OutcomeAccepted }))
+			}
+			return err
+		})
+	}
+	if err := senders.Wait(); err != nil {
+		b.Fatal(err)
+	}
+	labtest.Await(b, "all to be final", func() bool {
+		return rig.Must(operator.GetHash(ctx, &api.GetHashRequest{}))(b).FinalPosition >= n.final
+	})
+	return n
+}
+
+// timeCommand reports a command's wall time. Its output goes nowhere.
+func (n *bookedNetwork) timeCommand(b *testing.B, name, args string) {
+	b.Run(name, func(b *testing.B) {
+		for b.Loop() {
+			var stderr strings.Builder
+			cmd := exec.Command(labtest.Binary(b), append(strings.Fields(args), "--dir", n.Dir(), "--token-file", n.tokenFile)...)
+			if cmd.Stderr = &stderr; cmd.Run() != nil {
+				b.Fatal(stderr.String())
+			}
+		}
+	})
+}
+
+// BenchmarkBooks times what a bank reads. The statements by account and the feed are checked against the closing balances.
+func BenchmarkBooks(b *testing.B) {
+	n := bookNetwork(b)
+	payments := n.final - uint64(*bookedAccounts)
+	since, until := n.final-payments*19/20, n.final-payments/20
+	n.timeCommand(b, "trial-balance", fmt.Sprint("account list --format csv --as-of ", until))
+	n.timeCommand(b, "month-end", fmt.Sprint("statement --all-accounts --json --since ", since, " --until ", until))
+	n.timeCommand(b, "month-end-by-account", fmt.Sprint("statement --all-accounts --format csv --by-account --since ", since, " --until ", until))
+	b.Run("feed", n.timeFeed)
+	for _, rank := range []int{1, 100, 10_000} {
+		b.Run(fmt.Sprint("past-balance-of-rank-", rank), func(b *testing.B) { n.timePastBalance(b, rank) })
+	}
+}
+
+func (n *bookedNetwork) timeFeed(b *testing.B) {
+	var total, entries int64
+	for page, err := range n.bank.Books(b.Context(), &api.GetBooksRequest{}) {
+		entries += int64(len(rig.Must(page, err)(b).Entries))
+		for _, a := range page.Accounts {
+			total += a.ClosingMinor
+		}
+	}
+	for b.Loop() {
+		sum, left := int64(0), entries
+		for page, err := range n.bank.FollowAccount(b.Context(), &api.AccountFeedRequest{AllAccounts: true, Since: api.AtPosition(1), Limit: api.MaxPage}) {
+			for _, e := range rig.Must(page, err)(b).Entries {
+				if strings.HasPrefix(e.To, "earth-1:") {
+					sum += e.AmountMinor
+				}
+				if strings.HasPrefix(e.From, "earth-1:") && e.Key != "" {
+					sum -= e.AmountMinor
+				}
+			}
+			if left -= int64(len(page.Entries)); left <= 0 {
+				break
+			}
+		}
+		if sum != total || left != 0 {
+			b.Fatalf("the feed adds up to %d and the books to %d, with %d entries left", sum, total, left)
+		}
+	}
+	b.ReportMetric(float64(entries), "entries")
+	b.ReportMetric(float64(entries)*float64(b.N)/b.Elapsed().Seconds(), "entries/s")
+}
+
+// timePastBalance asks about the account that is so far down the list of the busiest.
+func (n *bookedNetwork) timePastBalance(b *testing.B, rank int) {
+	counts := map[string]int{}
+	for page, err := range n.bank.Books(b.Context(), &api.GetBooksRequest{Since: api.AtPosition(n.final - min(500_000, uint64(*bookedPayments/2)))}) {
+		for _, e := range rig.Must(page, err)(b).Entries {
+			counts[e.From]++
+			counts[e.To]++
+		}
+	}
+	maps.DeleteFunc(counts, func(account string, _ int) bool { return !strings.HasPrefix(account, "earth-1:") })
+	account := slices.SortedFunc(maps.Keys(counts), func(x, y string) int { return counts[y] - counts[x] })[min(rank, len(counts))-1]
+	var took []float64
+	for b.Loop() {
+		for range 100 {
+			start := time.Now()
+			rig.Must(n.bank.GetBalance(b.Context(), &api.GetBalanceRequest{Account: account, AsOf: api.AtPosition(n.final - rand.Uint64N(n.final-uint64(*bookedAccounts)))}))(b)
+			took = append(took, 1000*time.Since(start).Seconds())
+		}
+	}
+	slices.Sort(took)
+	b.ReportMetric(took[len(took)/2], "median-ms")
+	b.ReportMetric(took[len(took)*95/100], "p95-ms")
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/sheet/books"
+	"meridian.example/meridian/internal/sheet/export"
+)
+
+// allAccounts prints the statements of all of a token's accounts.
+type allAccounts struct {
+	*statementCommand
+	env     *Env
+	outpost *client.Client
+	out     *statementWriter
+	summary *statementSummary
+	bar     *progress
+	// accounts counts those that have been read.
+	accounts int64
+}
+
+func (c *statementCommand) listAll(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter, summary *statementSummary) error {
+	all := &allAccounts{statementCommand: c, env: env, outpost: outpost, out: out, summary: summary, bar: env.exportProgress()}
+	defer all.bar.clear()
+	if out.text || c.ByAccount {
+		return all.byAccount(ctx)
+	}
+	return all.byTime(ctx)
+}
+
+// read hands each page of the books to take, and fills in the summary.
+func (a *allAccounts) read(ctx context.Context, bar *progress, take func(*api.Books) error) error {
+	defer bar.clear()
+	s := a.summary
+	for page, err := range a.outpost.Books(ctx, &api.GetBooksRequest{Since: a.bound(a.Since), Until: a.bound(a.Until)}) {
+		if err != nil {
+			return err
+		}
+		if s.Opening == nil {
+			s.Opening, s.Closing, s.FinalPosition = new(int64), new(int64), page.FinalPosition
+			a.noteCoverage(a.env, s, page.Coverage)
+		}
+		for _, account := range page.Accounts {
+			*s.Opening, *s.Closing, a.accounts = *s.Opening+account.OpeningMinor, *s.Closing+account.ClosingMinor, a.accounts+1
+		}
+		if err := take(page); err != nil {
+			return err
+		}
+		bar.showPart("Reading", page.Progress)
+	}
+	return nil
+}
+
+// byTime prints each entry once, with the running balances of its two accounts. A JSON object has the accounts too.
+func (a *allAccounts) byTime(ctx context.Context) error {
+	out := a.out
+	out.running, out.name = new(books.Running), "accounts"
+	var b []byte
+	err := a.read(ctx, a.bar, func(page *api.Books) error {
+		b = b[:0]
+		for _, account := range page.Accounts {
+			id, err := out.encoder.Network.ParseAccount(account.Account)
+			if err != nil {
+				return err
+			}
+			if out.running.Open(id, entry.Amount(account.OpeningMinor)); out.encoder.Format == export.JSONList {
+				b = out.encoder.AppendObject(b, "account", account.Account, "name", account.Name,
+					"opening_minor", strconv.FormatInt(account.OpeningMinor, 10), "closing_minor", strconv.FormatInt(account.ClosingMinor, 10))
+			}
+		}
+		if _, err := out.Write(b); err != nil || len(page.Entries) == 0 {
+			return err
+		}
+		out.goOnTo("entries")
+		return out.write(page.Entries)
+	})
+	if err == nil {
+		out.goOnTo("entries")
+	}
+	return err
+}
+
+// byAccount prints one statement after another.
+func (a *allAccounts) byAccount(ctx context.Context) error {
+	statements := books.Statements{Network: a.out.encoder.Network}
+	defer statements.Close()
+	home, err := statements.Network.Outpost(a.summary.At)
+	if err != nil {
+		return err
+	}
+	if err := a.read(ctx, a.env.progress(), func(page *api.Books) error { return statements.Add(page, home) }); err != nil {
+		return err
+	}
+	if a.out.header = export.LineHeader; a.out.text {
+		a.out.header = a.out.textHeader()
+	}
+	w, done := bufio.NewWriterSize(a.out, 1<<16), int64(0)
+	for line, err := range statements.Lines() {
+		var row export.Row
+		if err == nil && line.Entry != nil {
+			a.out.rows++
+			row, err = export.RowOf(statements.Network, line.Entry)
+		}
+		if err != nil {
+			return err
+		}
+		if _, err := w.Write(a.appendLine(w.AvailableBuffer(), &line, &row)); err != nil {
+			return err
+		}
+		if line.Closing {
+			if done++; ctx.Err() != nil {
+				return ctx.Err()
+			}
+			a.bar.show("Writing", done, a.accounts)
+		}
+	}
+	return w.Flush()
+}
+
+func (a *allAccounts) appendLine(b []byte, line *books.Line, row *export.Row) []byte {
+	switch {
+	case !a.out.text:
+		return a.out.encoder.AppendLine(b, line, row)
+	case line.Entry != nil:
+		row.Balance = &line.Balance
+		return a.out.appendText(b, line.Entry, row, line.Change)
+	case line.Closing:
+		return fmt.Appendf(b, "Closing balance: %s\n", words.Amount(line.Balance))
+	}
+	return fmt.Appendf(b, "\n%s  %s\nOpening balance: %s\n", line.Account.Account, cmp.Or(words.Printable(line.Account.Name), nothing), words.Amount(line.Balance))
+}

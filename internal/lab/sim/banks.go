@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/check"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/banking"
+	"meridian.example/meridian/internal/replica"
+)
+
+// bankClient is a bank that has some of an outpost's accounts. It follows their feed from one replica to the next, reads their trial balance, and opens more.
+type bankClient struct {
+	*World
+	*check.Bank
+	// restores says that outposts may be lost. The other clients' evidence then comes by another way, so the bank only follows its feed.
+	restores bool
+	cursor   []byte
+	// caughtUp is the final position of the last page that had no more to give, and shown what the outpost then said of the bank.
+	caughtUp entry.Position
+	shown    *banking.Bank
+	// listing is the cursor of a trial balance that is being read.
+	listing []byte
+}
+
+// AddBanks gives every outpost a bank.
+func (w *World) AddBanks(restores bool) {
+	accounts, err := entry.ParseAccountRanges("1,5-8,1000-1999")
+	w.Must(err)
+	for home := range entry.Outpost(len(w.Outposts)) {
+		b := &bankClient{World: w, Bank: w.Checker.NewBank(home, accounts, 30), restores: restores}
+		w.banks = append(w.banks, b)
+		w.Sim.After(ms, b.act)
+	}
+}
+
+func (b *bankClient) act() {
+	m, receipt := pick(b.Sim, b.Outposts[b.Home]...), b.accepted[b.Home]
+	m.Receive(b.upTo(ms), func(r *replica.Replica) {
+		process := m.process
+		r.ReadAsync(func(l *ledger.Ledger, err error) {
+			if err == nil && m.process == process {
+				_ = r.Check(errors.Join(b.charter(r, l), b.follow(l, receipt), b.list(l))) // damage stops the replica, and the bank asks again
+			}
+		})
+	})
+	b.Sim.After(b.upTo(100*ms), b.act)
+}
+
+// charter takes the next step in setting the bank up, which a restore can undo.
+func (b *bankClient) charter(r *replica.Replica, l *ledger.Ledger) (err error) {
+	banks, command := l.Banks(), banking.Command{}
+	switch b.shown = banks.With(b.Accounts); {
+	case b.shown != nil && b.shown.Limit != nil:
+		return nil
+	case b.shown != nil:
+		command.Limit = &banking.Limit{Bank: b.shown.Bank, Amount: b.Limit}
+	case banks.Draft == nil:
+		command.Begin = b.Accounts
+	default:
+		command.Finish = &banking.Finish{Index: banks.Draft.Index}
+		command.Finish.Earlier, err = l.DepositsBefore(banks.Draft)
+	}
+	if err == nil {
+		r.ControlAsync(ledger.Control{Part: banking.Part.Command(command)}, func(error) {})
+	}
+	return err
+}
+
+func (b *bankClient) follow(l *ledger.Ledger, acknowledged check.Receipt) (err error) {
+	if b.cursor == nil {
+		if b.cursor, err = l.FeedCursor(ledger.Bound{Position: 1}); err != nil {
+			return err
+		}
+	}
+	page, err := l.FeedOfAll(b.Accounts, b.cursor, pick(b.Sim, 1, 30, 10_000, 10_000))
+	if b.Require(!errors.Is(err, ledger.ErrBadCursor), "a bank's cursor was refused: %v", err); err != nil {
+		return err
+	}
+	entries := make([]check.FeedEntry, len(page.Rows))
+	for i, row := range page.Rows {
+		entries[i] = check.FeedEntry{Entry: row.Entry, ID: row.ID(), Final: row.State == ledger.StateFinal, Key: row.Key}
+	}
+	b.Fed(page.TakenBack, entries)
+	if b.cursor = page.Next; !page.More {
+		b.caughtUp = page.FinalPosition
+		b.CaughtUp(acknowledged)
+	}
+	return nil
+}
+
+func (b *bankClient) list(l *ledger.Ledger) (err error) {
+	if b.restores {
+		return nil
+	} else if b.listing == nil {
+		b.listing, err = l.BalancesCursor(ledger.Bound{Position: 1 + entry.Position(b.rand.Uint64N(uint64(l.FinalPosition())))})
+		return err
+	}
+	page, err := l.Books(b.Accounts, b.listing, false, 4)
+	if err != nil {
+		return err
+	}
+	for _, a := range page.Accounts {
+		b.Checker.SawBalance(b.Home, page.Position, a.ID, a.Closing)
+	}
+	b.listing = page.Next
+	return nil
+}
+
+// someBank is the sender of half the openings at an outpost, once that has set the bank's limit.
+func (w *World) someBank(home entry.Outpost) entry.Bank {
+	if w.banks == nil || w.banks[home].shown == nil || w.banks[home].shown.Limit == nil || w.rand.IntN(2) == 0 {
+		return entry.Bank{}
+	}
+	return w.banks[home].shown.Bank
+}
+
+func (w *World) settleBanks(history entry.Packed) {
+	for _, b := range w.banks {
+		b.caughtUp = 0
+		w.Await(time.Minute, "a bank's feed to catch up", func() bool { return b.caughtUp == w.total() && b.shown != nil })
+		b.Bank.Settle(history, b.shown.Net)
+	}
+}

@@ -1,0 +1,157 @@
+package banking
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/storage/keys"
+	"meridian.example/meridian/internal/storage/pagelog"
+)
+
+// KeysPart is the KeyLog's part of the ledger. It has no commands.
+var KeysPart = part.Define[KeyLog, struct{}]("bank_keys")
+
+const keysFile = "keys"
+
+// KeyLog has the keys of the entries that banks' accounts have made, in the entries' order, since the key store
+// finds only an entry by its key. Like that store it names entries by serial, so no restore needs to change it.
+//
+// A page has pairs: a serial less the one before it in the page, and the key's compact text behind its length.
+// A copy of a KeyLog can be read beside later changes.
+type KeyLog struct {
+	file  pagelog.Log
+	pages int64
+	// sum is the hash of those pages, and tail is the next one so far.
+	sum  uint64
+	tail []byte
+	last uint64
+}
+
+// Open opens or creates the log's file in dir.
+func (k *KeyLog) Open(fs vfs.FS, dir string) (err error) {
+	if err = disk.MakeDir(fs, dir); err == nil {
+		k.file.File, err = fs.OpenReadWrite(fs.PathJoin(dir, keysFile), vfs.WriteCategoryUnspecified)
+	}
+	if err == nil && k.pages > 0 {
+		_, err = k.file.Get(k.pages - 1)
+	}
+	if err != nil {
+		return err
+	}
+	return disk.SyncDir(fs, dir)
+}
+
+// Close closes the file, if it is open.
+func (k *KeyLog) Close() error {
+	if k.file.File == nil {
+		return nil
+	}
+	return k.file.Close()
+}
+
+// Sync makes the log's pages durable, and lists its file if there are any.
+func (k *KeyLog) Sync() ([]disk.File, error) {
+	if k.pages == 0 {
+		return nil, nil
+	}
+	return []disk.File{{Name: keysFile, Size: k.pages * pagelog.PageSize}}, k.file.SyncData()
+}
+
+// Add records the key of the stream's newest entry, as keys.AppendText wrote it.
+func (k *KeyLog) Add(serial uint64, key []byte) error {
+	if serial <= k.last { // the log can only be searched while it is in order
+		return nil
+	}
+	const longestLead = 10 + 1
+	if len(k.tail)+longestLead+len(key) > pagelog.Capacity {
+		if err := k.file.Put(k.pages, k.tail); err != nil {
+			return err
+		}
+		k.pages, k.sum, k.tail = k.pages+1, k.Hash(), make([]byte, 0, pagelog.Capacity)
+	}
+	if len(k.tail) == 0 {
+		k.last = 0
+	}
+	k.tail, k.last = wire.Bytes(wire.Uint(k.tail, serial-k.last), key), serial
+	return nil
+}
+
+// Apply implements part.State.
+func (k *KeyLog) Apply(part.Env, *struct{}) error { return errors.New("this part has no commands") }
+
+// Restore implements part.State.
+func (k *KeyLog) Restore(part.Env) {}
+
+// Hash implements part.Large.
+func (k *KeyLog) Hash() uint64 {
+	if k.last == 0 {
+		return 0
+	}
+	return cmp.Or(xxh3.HashSeed(k.tail, k.sum), 1)
+}
+
+// Freeze implements part.Large.
+func (k *KeyLog) Freeze() func() []byte {
+	data := wire.Bytes(wire.Uint(wire.Uint(wire.Uint(nil, uint64(k.pages)), k.sum), k.last), k.tail)
+	return func() []byte { return data }
+}
+
+// Load implements part.Large.
+func (k *KeyLog) Load(data []byte) error {
+	r := wire.Reader{Rest: data}
+	k.pages, k.sum, k.last, k.tail = int64(r.Below(1<<50)), r.Uint(), r.Uint(), append([]byte(nil), r.Bytes()...)
+	return r.Close()
+}
+
+// KeyFinder reads a KeyLog in the order of its entries.
+type KeyFinder struct {
+	Log KeyLog
+	// next is the page after the one that rest is of. serial and key are the pair that was read last, and asked is the last serial looked for.
+	next          int64
+	rest          wire.Reader
+	serial, asked uint64
+	key           []byte
+}
+
+// AppendKey appends the key of the entry that has a serial, if the log has it. It is quickest with serials that rise.
+func (f *KeyFinder) AppendKey(dst []byte, serial uint64) (_ []byte, err error) {
+	if serial < f.asked {
+		*f = KeyFinder{Log: f.Log}
+	}
+	f.asked = serial
+	for searched := false; f.serial < serial; {
+		if len(f.rest.Rest) > 0 {
+			f.serial, f.key = f.serial+f.rest.Uint(), f.rest.Bytes()
+			continue
+		}
+		// Reading on costs less than a search, unless there may be more than a few pages to pass.
+		const near = 1024
+		if !searched && (f.next == 0 || serial-f.serial > near) {
+			after, err := f.Log.file.Search(f.Log.pages, func(page []byte) bool { return (&wire.Reader{Rest: page}).Uint() > serial })
+			if f.next, searched = max(f.next, after-1), true; err != nil {
+				return dst, err
+			}
+		}
+		switch {
+		case f.next > f.Log.pages:
+			return dst, nil
+		case f.next == f.Log.pages:
+			f.rest.Rest = f.Log.tail
+		default:
+			if f.rest.Rest, err = f.Log.file.Get(f.next); err != nil {
+				return dst, err
+			}
+		}
+		f.next, f.serial = f.next+1, 0
+	}
+	if f.serial != serial {
+		return dst, nil
+	}
+	return keys.Expand(dst, f.key), nil
+}

@@ -1,0 +1,105 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// ofAccounts is the label of a kind of read about a set of this outpost's accounts.
+func (s *service) ofAccounts(kind string, accounts entry.AccountRanges) label {
+	l := s.pageLabel(0)
+	l.search = xxh3.HashString(kind + accounts.String())
+	return l
+}
+
+// booksRequest is what ListAccounts and GetBooks share.
+type booksRequest interface {
+	GetLimit() uint32
+	GetPage() string
+}
+
+// readBooks gives a page of the books of the caller's accounts, and its next_page. It calls start for the first page's cursor.
+func (s *service) readBooks(ctx context.Context, in booksRequest, kind string, within ledger.Period, start func(*ledger.Queries) ([]byte, error)) (_ ledger.BooksPage, next string, _ error) {
+	accounts := callerOf(ctx).Accounts()
+	callerOf(ctx).sweeps = true
+	limit, limitErr := pageSize(in.GetLimit(), api.FeedPage, api.MaxPage)
+	asked := s.ofAccounts(kind, accounts)
+	asked.period = within
+	at, cursorErr := resume(in.GetPage(), asked)
+	if err := cmp.Or(limitErr, cursorErr, at.labelled()); err != nil {
+		return ledger.BooksPage{}, "", err
+	}
+	page, err := scan(ctx, s, func(l *ledger.Queries) (page ledger.BooksPage, err error) {
+		if at.place == nil {
+			if at.place, err = start(l); err != nil {
+				return page, err
+			}
+		}
+		if page, err = l.Books(accounts, at.place, at.period.ByAcceptance(), limit); err != nil {
+			return page, err
+		}
+		for _, a := range page.Accounts {
+			if err := l.CheckEnds(at.period, a.Ends); err != nil {
+				return page, fmt.Errorf("%s: %w", s.net.FormatAccount(a.ID), err)
+			}
+		}
+		return page, nil
+	})
+	return page, cursor{label: at.label, place: page.Next}.encode(), err
+}
+
+func (s *service) ListAccounts(ctx context.Context, in *api.ListAccountsRequest) (*api.AccountList, error) {
+	end, err := endBound("as_of", in.AsOf)
+	if err != nil {
+		return nil, err
+	}
+	out, last := new(api.AccountList), lastIncluded(end)
+	page, next, err := s.readBooks(ctx, in, "accounts", ledger.Period{Until: end}, func(l *ledger.Queries) (_ []byte, err error) {
+		if last.Accepted != 0 {
+			if out.Coverage, err = s.acceptedCoverage(l, last.Accepted); err != nil {
+				return nil, err
+			}
+		}
+		return l.BalancesCursor(last)
+	})
+	if err != nil {
+		return nil, err
+	}
+	out.NextPage, out.TotalMinor, out.FinalPosition, out.Progress = next, int64(page.Total), uint64(page.FinalPosition), page.Progress
+	if in.Page == "" && last.Accepted == 0 {
+		out.AsOfPosition = new(uint64(page.Position))
+	}
+	out.Accounts = each(page.Accounts, func(a *ledger.BookedAccount) *api.AccountList_Account {
+		return &api.AccountList_Account{Account: s.net.FormatAccount(a.ID), Name: a.Name, FinalMinor: int64(a.Closing)}
+	})
+	return out, nil
+}
+
+func (s *service) GetBooks(ctx context.Context, in *api.GetBooksRequest) (*api.Books, error) {
+	within, err := period(in.Since, in.Until)
+	if err != nil {
+		return nil, err
+	}
+	out := new(api.Books)
+	page, next, err := s.readBooks(ctx, in, "books", within, func(l *ledger.Queries) (_ []byte, err error) {
+		if out.Coverage, err = s.periodCoverage(l, within); err != nil {
+			return nil, err
+		}
+		return l.BooksCursor(within)
+	})
+	if err != nil {
+		return nil, err
+	}
+	out.Entries, out.NextPage, out.FinalPosition, out.Progress = each(page.Rows, s.entry), next, uint64(page.FinalPosition), page.Progress
+	out.Accounts = each(page.Accounts, func(a *ledger.BookedAccount) *api.Books_Account {
+		return &api.Books_Account{Account: s.net.FormatAccount(a.ID), Name: a.Name, OpeningMinor: int64(a.Opening), ClosingMinor: int64(a.Closing)}
+	})
+	return out, nil
+}
