@@ -177,6 +177,10 @@ func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, o
 		if was.Stamp, was.AcceptedAt = e.Stamp, e.AcceptedAt; was.Kind == entry.Release { // it may reach further
 			was.Extras = e.Extras
 		}
+		if x := was.Extras.Fields(); x.Other.Stream == r.Home && closings.Lost(x.Other) { // the entry that it names was made again too
+			x.Other = e.Extras.Fields().Other
+			was.Extras = x.Pack()
+		}
 		return e == was, err
 	}
 	// shares looks for the old copy's entry n under its id, or else as remade.

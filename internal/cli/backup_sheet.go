@@ -78,6 +78,8 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 				continue
 			case row.Kind != entry.Payment:
 				why = "it is not a payment"
+			case row.Extras.Fields().Other != entry.ID{}: // as a plain payment it would leave its hold open, or its sale to be refunded again
+				why = "it is a capture or a refund"
 			case continued || row.Extras.More():
 				why = "it is in an atomic batch"
 			case !keyed:

@@ -113,11 +113,11 @@ func TestUnknownDataOnALinkWaitsForAnUpgrade(t *testing.T) {
 	payment := o.earthEntry(o.id("pay earth:1 mars:1 10.00"), entry.Entry{From: depot, To: entry.NewAccount(mars, 1), Amount: 10_00})
 	good, later := lastPiece(opening, payment), lastPiece(opening, payment)
 	later.Data[0] |= 15 << 4
-	payment.Kind = 9
-	kind9 := lastPiece(opening, payment)
+	payment.Kind = 28
+	kind28 := lastPiece(opening, payment)
 
 	send := o.sendAsEarth()
-	for what, piece := range map[string]block.Piece{"a block of version 15": later, "an entry of kind 9": kind9} {
+	for what, piece := range map[string]block.Piece{"a block of version 15": later, "an entry of kind 28": kind28} {
 		o.awaitMars("an alarm about "+what, func() { send(piece) }, func(held uint64, alarms string) bool {
 			if held != 1 {
 				t.Fatalf("after %s, Mars holds %d of Earth's entries", what, held)
@@ -139,7 +139,7 @@ func TestUnknownDataOnALinkWaitsForAnUpgrade(t *testing.T) {
 	// A late copy has another chain than the one that is held.
 	o.run("pay earth:1 mars:1 1.00", 0, "")
 	o.run("fault restore earth>mars", 0, "")
-	o.awaitMars("the next payment", func() { send(kind9) }, func(held uint64, _ string) bool { return held == 3 })
+	o.awaitMars("the next payment", func() { send(kind28) }, func(held uint64, _ string) bool { return held == 3 })
 	o.awaitCalm(openings + 2)
 	o.run("balance mars:1 --json", 0, `"final_minor":"10001100"`)
 }

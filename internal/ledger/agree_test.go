@@ -74,7 +74,7 @@ func TestAnUnknownCommandChangesNothing(t *testing.T) {
 		"field within":       control(ledger.Format2, `{"Fork":{"Why":"x","Unless":1}}`),
 		"field in version 1": control(ledger.Format1, `{"RevokeToken":5,"Unless":1}`),
 		"flag":               secondBatch(1, 0x42),
-		"request":            secondBatch(3, 9),
+		"request":            secondBatch(3, 28),
 	} {
 		digest, before := o.Digest(), o.BalanceOf(Account(Earth, 1))
 		if err := o.Apply(uint64(len(o.Log)+1), command, nil); !errors.Is(err, disk.ErrVersion) {
@@ -89,12 +89,12 @@ func TestAnUnknownCommandChangesNothing(t *testing.T) {
 	o.Crash() // the log has none of them, and must give the same digest
 }
 
-// withKind9 gives the piece that a later release might send: its last entry is of a new kind, under a true chain.
-func withKind9(t *testing.T, from *Outpost, first entry.Number) block.Piece {
+// withKind28 gives the piece that a later release might send: its last entry is of a new kind, under a true chain.
+func withKind28(t *testing.T, from *Outpost, first entry.Number) block.Piece {
 	entries, err := from.Summary().View.Read(from.Self, 1)
 	Must(t, err)
 	entries = slices.Clone(entries)
-	entries[len(entries)-1].Kind = 9
+	entries[len(entries)-1].Kind = 28
 	s, err := streamstore.Open(from.FS, "/later", streamstore.Options{Streams: 3, Home: from.Self}, nil)
 	Must(t, err)
 	defer s.Close()
@@ -105,7 +105,7 @@ func withKind9(t *testing.T, from *Outpost, first entry.Number) block.Piece {
 }
 
 func TestUnreadablePiecesWaitForAnUpgrade(t *testing.T) {
-	for _, name := range []string{"version 15", "version 15 behind a gap", "kind 9", "kind 9 behind a gap"} {
+	for _, name := range []string{"version 15", "version 15 behind a gap", "kind 28", "kind 28 behind a gap"} {
 		t.Run(name, func(t *testing.T) {
 			all := NewOutposts(t)
 			e, m := all[Earth], all[Mars]
@@ -119,8 +119,8 @@ func TestUnreadablePiecesWaitForAnUpgrade(t *testing.T) {
 				first++
 			}
 			step := m.Entries(first)
-			if step.Watermarks = m.Watermark().Watermarks; what == "kind 9" {
-				step.Pieces[0] = withKind9(t, m, first)
+			if step.Watermarks = m.Watermark().Watermarks; what == "kind 28" {
+				step.Pieces[0] = withKind28(t, m, first)
 			} else {
 				step.Pieces[0].Data[0] |= 15 << 4
 			}

@@ -75,14 +75,14 @@ const (
 
 // These are package request's.
 var (
-	ErrBadBatch        = request.ErrBadBatch
-	ErrNoDatedPayments = request.ErrNoDatedPayments
-	ReleaseAfter       = request.ReleaseAfter
-	ReleaseAt          = request.ReleaseAt
-	ErrRevoked         = request.ErrRevoked
-	ErrStaleVerdict    = request.ErrStaleVerdict
-	Prepare            = request.Prepare
-	ValidKey           = request.ValidKey
+	ErrBadBatch     = request.ErrBadBatch
+	ErrNotUpgraded  = request.ErrNotUpgraded
+	ReleaseAfter    = request.ReleaseAfter
+	ReleaseAt       = request.ReleaseAt
+	ErrRevoked      = request.ErrRevoked
+	ErrStaleVerdict = request.ErrStaleVerdict
+	Prepare         = request.Prepare
+	ValidKey        = request.ValidKey
 )
 
 //nolint:revive // These are package intake's.
@@ -117,6 +117,7 @@ type (
 	Queries       = query.Queries
 	Row           = query.Row
 	Search        = query.Search
+	Sequels       = query.Sequels
 	Settlement    = query.Settlement
 	State         = query.State
 	Summary       = query.Summary

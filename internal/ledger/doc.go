@@ -15,6 +15,8 @@
 //	query      reads, and the Summary that the links may tell
 //	restoring  applies restores and the moves of a closing
 //	paying     answers batches, and extends the own stream
+//	holding    holds and refunds
+//	managing   closed accounts, new names and daily limits
 //	dating     dated payments, and their release
 //	banking    the banks that share the outpost
 //	keying     each key's first answer, and guards for keys that were lost

@@ -66,7 +66,7 @@ func (l *Ledger) openAccounts(s entry.Outpost, entries []entry.Entry) error {
 			return badOpening(e.To)
 		}
 		if l.accounts.Pend(e); s == l.Home {
-			l.own.Book(e)
+			l.own.Book(0, e) // an opening's number matters to nothing
 		} else {
 			l.accounts.Open(e)
 		}

@@ -46,11 +46,12 @@ func (h Hooks) Rewind(index uint64, keep []entry.Number) error {
 func (h Hooks) Load(streams [][]entry.Entry, position entry.Position) error {
 	l := h.l
 	for s := range entry.Outpost(l.Outposts) {
-		entries := streams[s][l.streams.View.Count(s):]
+		held := l.streams.View.Count(s)
+		entries := streams[s][held:]
 		l.streams.Store.Append(s, entries)
 		for i := range entries {
 			if l.accounts.Pend(&entries[i]); s == l.Home {
-				l.own.Book(&entries[i])
+				l.own.Book(held+entry.Number(i+1), &entries[i])
 			} else if entries[i].Kind == entry.Open {
 				l.accounts.Open(&entries[i])
 			}

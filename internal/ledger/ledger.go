@@ -26,8 +26,10 @@ import (
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/holding"
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/keying"
+	"meridian.example/meridian/internal/ledger/managing"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/part"
@@ -156,7 +158,7 @@ type Ledger struct {
 	// reached is the last step's stamp up to which all is final, or 0. It is only announced, and belongs to the apply loop.
 	reached  entry.Stamp
 	applying atomic.Uint64
-	// moreDue says that the last step left dated payments to release.
+	// moreDue says that the last step left dated payments to release, or holds to end.
 	moreDue atomic.Bool
 	// work counts what a restart would have to do again.
 	work   int
@@ -186,6 +188,9 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	l.own = &paying.OwnStream{Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
 	l.own.Banks = banking.Part.In(l.parts)
 	l.accounts.Unreserved = l.own.Banks.Unreserved
+	l.own.Holds = &holding.Keeper{State: holding.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Dated: l.releaser.State}
+	l.own.Manager = &managing.Manager{State: managing.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
+	l.own.Holds.Lock, l.own.Manager.Lock = l.mu.RLocker(), l.mu.RLocker()
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.clearer = &arriving.Clearer{
 		State: arriving.Part.In(l.parts), Sums: arriving.SumsPart.In(l.parts), Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
@@ -208,6 +213,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	}
 	l.Queries = query.New(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)
 	l.Tallies.Share = c.Options.Memory.Share(memory.Tallies)
+	l.batches.Find = l.Named
 	return l
 }
 

@@ -5,6 +5,8 @@ import (
 	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
+	"meridian.example/meridian/internal/ledger/holding"
+	"meridian.example/meridian/internal/ledger/managing"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/shipping"
@@ -21,6 +23,8 @@ var parts = []part.Kind{
 	arriving.Part,
 	arriving.SumsPart,
 	dating.Part,
+	holding.Part,
+	managing.Part,
 	spendable.Part,
 }
 

@@ -87,6 +87,9 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		err = l.releaseDue()
 	}
 	if err == nil {
+		err = l.attend()
+	}
+	if err == nil {
 		l.clearer.Follow()
 		last := l.order.Reading
 		err = l.adviser.Follow(next)
@@ -255,6 +258,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	for i := range in.Openings {
 		l.accounts.Open(&in.Openings[i])
 	}
+	l.followTerms(in.Terms)
 	for _, run := range in.Held {
 		// A piece that extends a backup's chain confirms it, unless it may come from that backup.
 		if !run.Parked || l.format.Get() < Format4 {
@@ -262,8 +266,8 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 		}
 		if run.Stream == l.Home { // it has come back after a restore
 			l.keys.CameBack(run.First, run.Count)
-			for _, e := range run.Entries.Unpack(nil) {
-				l.own.Book(&e)
+			for i, e := range run.Entries.Unpack(nil) {
+				l.own.Book(run.First+entry.Number(i), &e)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ var reasons = []struct {
 	{ledger.ErrRestored, api.ReasonHistoryChanged},
 	{ledger.ErrLateCredit, api.ReasonLateCredit},
 	{ledger.ErrKeyReused, api.ReasonKeyReused},
-	{ledger.ErrNoDatedPayments, api.ReasonRejected},
+	{ledger.ErrNotUpgraded, api.ReasonRejected},
 	{ledger.ErrControl, api.ReasonRejected},
 }
 

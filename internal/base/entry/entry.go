@@ -84,9 +84,14 @@ const (
 	Cover                  // a restore brings money in at To, in place of credits that were spent and then lost
 	Release                // lets the outpost's accounts spend the dated payments that its Reach takes in
 	Choice                 // says when the outpost lets credits from others be spent; Memo is OnArrival or OnceFinal
+	Hold                   // reserves its Sum in From for a payment to To, until its time
+	Void                   // ends a hold, and pays nothing
+	Close                  // closes From, whose money then goes on to To
+	Rename                 // gives From the name in Memo
+	Limit                  // lets From pay no more than its Sum in a day, unless Memo is NoLimit
 )
 
-var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice"}
+var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice", "hold", "void", "close", "rename", "limit"}
 
 // The memos of a Choice.
 const (

@@ -19,6 +19,9 @@ type Extra struct {
 	Other ID
 	// Last and Final are set in a Release, and make up its Reach with the time above.
 	Last, Final Stamp
+	// Sum is an amount that the entry is about and doesn't move, and Until is when a hold expires.
+	Sum   Amount
+	Until Time
 }
 
 // ExtraFlags says which extra fields an entry has. The values are part of the canonical encoding.
@@ -31,7 +34,8 @@ const (
 	FlagRelease
 	FlagOther
 	FlagReach
-	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther | FlagReach
+	FlagTerms
+	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther | FlagReach | FlagTerms
 )
 
 // The sizes of the canonical encoding of extra fields.
@@ -39,7 +43,8 @@ const (
 	releaseBytes  = 8
 	otherBytes    = 17
 	reachBytes    = 16
-	MaxExtraBytes = 1 + releaseBytes + otherBytes + reachBytes
+	termsBytes    = 16
+	MaxExtraBytes = 1 + releaseBytes + otherBytes + reachBytes + termsBytes
 )
 
 // Flags says which of the fields are set.
@@ -58,6 +63,9 @@ func (x Extra) Flags() (f ExtraFlags) {
 	}
 	if x.Last|x.Final != 0 {
 		f |= FlagReach
+	}
+	if x.Sum != 0 || x.Until != 0 {
+		f |= FlagTerms
 	}
 	return f
 }
@@ -122,7 +130,7 @@ func (x Extras) WithDoubt(inDoubt bool) Extras {
 
 // Append appends the canonical encoding, which is empty if no field is set. Integers are little-endian:
 //
-//	flags:1 [release:8] [stream:1 number:8 incarnation:8] [last:8 final:8]
+//	flags:1 [release:8] [stream:1 number:8 incarnation:8] [last:8 final:8] [sum:8 until:8]
 func (x Extras) Append(dst []byte) []byte {
 	if x.None() {
 		return dst
@@ -137,6 +145,9 @@ func (x Extras) Append(dst []byte) []byte {
 	}
 	if flags&FlagReach != 0 {
 		dst = le.AppendUint64(le.AppendUint64(dst, uint64(fields.Last)), uint64(fields.Final))
+	}
+	if flags&FlagTerms != 0 {
+		dst = le.AppendUint64(le.AppendUint64(dst, uint64(fields.Sum)), uint64(fields.Until))
 	}
 	return dst
 }
@@ -156,6 +167,9 @@ func readExtras(src []byte) (_ Extras, rest []byte, ok bool) {
 	}
 	if flags&FlagReach != 0 && len(rest) >= reachBytes {
 		x.Last, x.Final, rest = Stamp(le.Uint64(rest)), Stamp(le.Uint64(rest[8:])), rest[reachBytes:]
+	}
+	if flags&FlagTerms != 0 && len(rest) >= termsBytes {
+		x.Sum, x.Until, rest = Amount(le.Uint64(rest)), Time(le.Uint64(rest[8:])), rest[termsBytes:]
 	}
 	return x.Pack(), rest, flags != 0 && flags == x.Flags()
 }

@@ -8,10 +8,12 @@ type account struct {
 	// unconfirmed is the part of balance that came from other outposts, and is not yet known to have been
 	// final here. It wraps round harmlessly on huge turnover.
 	unconfirmed entry.Amount
-	// dated is the part of balance that waits for a release.
+	// dated is the part of balance that waits for a release, or is on hold.
 	dated        entry.Amount
 	open, frozen bool
 	watched      bool
+	// managed says that it has been closed or limited.
+	managed bool
 }
 
 const pageBits = 12

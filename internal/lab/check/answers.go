@@ -16,7 +16,13 @@ type Fields struct {
 	From, To entry.Account
 	Amount   entry.Amount
 	Memo     string
-	Release  entry.Time // of a dated payment
+	Release  entry.Time   // of a dated payment
+	Held     entry.Amount // by a hold
+}
+
+// FieldsOf gives those of an entry.
+func FieldsOf(e *entry.Entry) *Fields {
+	return new((&record{kind: e.Kind, from: e.From, to: e.To, amount: e.Amount, memo: []byte(e.Memo), extras: e.Extras}).fields())
 }
 
 // Answer is what settled a request: a number if it was accepted, or else a reason.

@@ -19,6 +19,8 @@ type Attempt struct {
 	Key string
 	// Reference is set for a row of a sheet's run, and is the same for all its keys and payers.
 	Reference string
+	// Cancels says that it asked for no payment, but for the key to be cancelled.
+	Cancels bool
 	Fields
 	Answer
 	// First is what an answer of key_reused said of the key's first answer: its Number or its Reason.
@@ -85,6 +87,7 @@ func (a *Attempts) Add(t *Attempt) error {
 func (t *Attempt) appendTo(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Reference), t.Memo), t.Reason)
 	b = wire.Int(wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount), t.Release)
+	b = wire.Bool(wire.Int(wire.Uint(b, t.Kind), t.Held), t.Cancels)
 	b = wire.Int(wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor), t.Cleared)
 	b = wire.Bytes(wire.Uint(wire.Bytes(b, string(t.Arrived)), t.First.Number), t.First.Reason)
 	return wire.Bool(wire.Int(wire.Int(b, t.Called), t.Returned), t.Replayed)
@@ -94,6 +97,7 @@ func readAttempt(r *wire.Reader) (t Attempt) {
 	t.Key, t.Reference, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
 	t.From, t.To, t.Amount = entry.Account(r.Uint()), entry.Account(r.Uint()), entry.Amount(r.Int())
 	t.Release = entry.Time(r.Int())
+	t.Kind, t.Held, t.Cancels = entry.Kind(r.Uint()), entry.Amount(r.Int()), r.Bool()
 	t.Number, t.Final, t.Floor = entry.Number(r.Uint()), entry.Position(r.Uint()), entry.Position(r.Uint())
 	t.Cleared, t.Arrived = entry.Stamp(r.Int()), Arrived(r.Bytes())
 	t.First.Number, t.First.Reason = entry.Number(r.Uint()), string(r.Bytes())
@@ -145,7 +149,7 @@ func (c *Checker) settle(attempts []Attempt) {
 	var merged *Attempt
 	for _, t := range attempts {
 		switch {
-		case t.Reason == reasonKeyReused:
+		case t.Reason == reasonKeyReused, t.Cancels:
 		case merged == nil:
 			merged = &t
 		case t.Fields != merged.Fields:
@@ -162,6 +166,8 @@ func (c *Checker) settle(attempts []Attempt) {
 	}
 	for _, t := range attempts {
 		switch {
+		case t.Cancels && merged != nil && t.Number != merged.Number:
+			c.Fail(RuleCancel, "key %s was %v, but the answer to its cancellation was %v", t.Key, merged.Answer, t.Answer)
 		case t.Reason != reasonKeyReused:
 		case merged == nil || t.Fields == merged.Fields:
 			c.Fail(RuleRetry, "key %s was said to be reused, but no other request was recorded under it", t.Key)

@@ -4,7 +4,7 @@
 //
 // Callers first tell a Checker what they saw, from any goroutine. When no more
 // is to come they call Histories, and then read Findings. Memory grows with
-// accounts and with the dated payments that wait, and by a tenth of a byte for each payment.
+// accounts and with open holds, refunds and the dated payments that wait, and by a tenth of a byte for each payment.
 package check
 
 import (
@@ -41,6 +41,11 @@ const (
 	RuleFeed         Rule = "feed"            // a bank's feed has each entry of its accounts once as final, at most once before, with its key, and no other that it doesn't take back
 	RuleDeposits     Rule = "deposits"        // a bank's net deposits are what the history adds up to, and within its limit
 	RuleLinearizable Rule = "linearizable"    // calls at an outpost take effect in one order that agrees with time
+	RuleHold         Rule = "hold"            // held money is not spent, and a hold ends once: by its expiry, and for no more than its sum
+	RuleRefund       Rule = "refund"          // refunds go back to their payment's payer, and together don't pass it
+	RuleClosed       Rule = "closed"          // a closed account only forwards its money, and its home takes no new payment to it
+	RuleLimit        Rule = "limit"           // no account pays more in a day than its limit
+	RuleCancel       Rule = "cancel"          // a key that was called cancelled has not paid, and never does
 )
 
 // Finding is one broken promise.

@@ -215,7 +215,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		text  string
 		spoil func(*run)
 	}{
-		{"unknown kind", RuleFormat, "kind(9)", func(r *run) { r.rows[3].Kind = 9 }},
+		{"unknown kind", RuleFormat, "kind(28)", func(r *run) { r.rows[3].Kind = 28 }},
 		{"negative amount", RuleFormat, "-1", func(r *run) { r.rows[3].Amount = -1 }},
 		{"falling stamp", RuleOrder, "earth-1-4", func(r *run) { r.rows[5].Stamp = 9 }},
 		{"tie broken wrongly", RuleOrder, "earth-1-3", func(r *run) { r.rows[3], r.rows[4] = r.rows[4], r.rows[3] }},

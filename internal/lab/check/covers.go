@@ -13,7 +13,7 @@ import (
 func (lr *lossReview) findLostCredits() {
 	lr.lostCredits, lr.checker.mayHaveSpent = map[entry.Account][]suspect{}, map[entry.ID]entry.Amount{}
 	lives := slices.Concat(lr.lives...)
-	for _, s := range lr.suspects {
+	for _, s := range slices.Concat(lr.suspects, lr.lostReleases) {
 		if s.Kind == entry.Payment && s.From.Home() != s.To.Home() && slices.ContainsFunc(lives, func(l *Life) bool {
 			return l.home != s.by.home && l.ended != never && s.from < l.ended && l.ended < s.until && l.held[s.by.home] >= lr.leastNumber(&s)
 		}) {

@@ -127,9 +127,9 @@ func (r *record) release() entry.Time {
 	return r.extras.Fields().Release
 }
 
-// Released records a release entry that the life made after some time. No client hears of one, but reads show its effects.
-func (l *Life) Released(id entry.ID, after int64) {
-	l.releases = append(l.releases, suspect{by: l, id: id, batch: entry.Range{First: id.Number, Last: id.Number}, from: after, until: never})
+// Released records an entry that the life made by itself after some time: a release, an expiry or a forwarded payment. No client hears of one, but reads show its effects.
+func (l *Life) Released(id entry.ID, f *Fields, after int64) {
+	l.releases = append(l.releases, suspect{request: &request{Fields: *f}, by: l, id: id, batch: entry.Range{First: id.Number, Last: id.Number}, from: after, until: never})
 }
 
 // findLostReleases lists the release entries that a restore has lost, or made again under other ids.

@@ -70,6 +70,7 @@ type replay struct {
 	streams   []streamReplay
 	spending  spending
 	arrivals  arrivals
+	terms     terms
 	unreached []sighting
 	summary   Summary
 
@@ -93,6 +94,7 @@ func (c *Checker) newReplay(h History) *replay {
 		streams:   make([]streamReplay, len(c.outposts)),
 		spending:  newSpending(c.outposts[h.Outpost].acceptedBy),
 		arrivals:  arrivals{unarrived: map[entry.Account]entry.Amount{}},
+		terms:     newTerms(),
 		unreached: c.sightings,
 		lastStamp: math.MinInt64,
 	}
@@ -123,7 +125,10 @@ func (r *replay) run(ctx context.Context) error {
 			r.reader.warm(r.accounts)
 		}
 		if err := r.reader.next(&e); err != nil {
-			return r.finish(err)
+			if err := r.finish(err); err != nil {
+				return err
+			}
+			return r.checkRefunds(ctx)
 		}
 		if int(e.stream) >= len(r.streams) || !e.kind.Valid() || e.garbled || e.amount < 0 || e.from.None() && e.kind != entry.Cover && e.amount > entry.MaxAmount {
 			r.fail(RuleFormat, "a %s comes from %s", r.describe(e.fields()), r.network.Name(e.stream))
@@ -163,7 +168,7 @@ func (r *replay) checkBatch(e *record) {
 func (r *replay) matchAnswers(e *record) {
 	s := &r.streams[e.stream]
 	if s.firstOwn != 0 && s.count >= s.firstOwn {
-		if e.kind != entry.Choice && e.kind != entry.Release { // no answer names its entry
+		if e.kind != entry.Choice && e.kind != entry.Release && !r.unasked(e) { // no answer names its entry
 			s.held.add(s.count, e.fingerprint())
 		}
 		if s.count%bucketSize == 0 {
@@ -182,7 +187,8 @@ func (r *replay) matchAnswers(e *record) {
 // admits reports whether got agrees with those of f's fields that are known.
 func (f Fields) admits(got Fields) bool {
 	return f.Kind == got.Kind && (f.From.None() || f.From == got.From) && (f.To.None() || f.To == got.To) &&
-		(f.Amount == 0 || f.Amount == got.Amount) && (f.Memo == "" || f.Memo == got.Memo) && (f.Release == 0 || f.Release == got.Release)
+		(f.Amount == 0 || f.Amount == got.Amount) && (f.Memo == "" || f.Memo == got.Memo) && (f.Release == 0 || f.Release == got.Release) &&
+		(f.Held == 0 || f.Held == got.Held)
 }
 
 func (r *replay) closeBucket(stream entry.Outpost, index int) {

@@ -114,7 +114,10 @@ func (c *Checker) recordPayment(t *Attempt) {
 	if !c.AnswersTellArrivals {
 		t.Arrived = allArrived
 	}
-	if t.Accepted() || t.Reason == reasonNoFunds {
+	if t.Kind >= entry.Hold && t.Accepted() { // the replay records what it frees or reserves
+		return
+	}
+	if t.Amount += t.Held; t.Accepted() || t.Reason == reasonNoFunds {
 		c.recordCall(t.From, t, t.Called, t.Returned)
 	}
 	if t.Accepted() && t.Release == 0 && t.To != t.From && t.To.Home() == t.From.Home() {

@@ -8,7 +8,10 @@ import (
 
 // apply gives an entry its effect on the accounts.
 func (r *replay) apply(ctx context.Context, e *record) error {
+	r.followTerms(e)
 	switch e.kind {
+	case entry.Hold:
+		return r.debit(ctx, e)
 	case entry.Payment:
 		r.summary.Payments++
 		if err := r.debit(ctx, e); err != nil {
@@ -101,6 +104,8 @@ func (r *replay) debit(ctx context.Context, e *record) error {
 	switch {
 	case a.balance < 0:
 		r.fail(RuleOverdraft, "%s leaves %s with %d", r.id(e), r.network.FormatAccount(e.from), a.balance)
+	case a.balance < a.dated && r.terms.held[e.from] > 0:
+		r.fail(RuleHold, "%s takes %d of %s's money that is on hold or not released", r.id(e), a.dated-a.balance, r.network.FormatAccount(e.from))
 	case a.balance < a.dated:
 		r.fail(RuleRelease, "%s spends %d of %s's dated payments before their release", r.id(e), a.dated-a.balance, r.network.FormatAccount(e.from))
 	case a.balance-a.dated-a.unconfirmed < 0 && e.stream == r.history.Outpost:

@@ -41,7 +41,7 @@ type record struct {
 }
 
 func (r *record) fields() Fields {
-	return Fields{Kind: r.kind, From: r.from, To: r.to, Amount: r.amount, Memo: string(r.memo), Release: r.release()}
+	return Fields{Kind: r.kind, From: r.from, To: r.to, Amount: r.amount, Memo: string(r.memo), Release: r.release(), Held: r.held()}
 }
 
 func (r *record) entry() entry.Entry {

@@ -44,7 +44,9 @@ type Life struct {
 	held              [entry.MaxOutposts]entry.Number
 	views             []View
 	releases          []suspect
-	replies           []*reply
+	// cancelled has the keys that it called cancelled.
+	cancelled []string
+	replies   []*reply
 }
 
 // Copy says that another outpost holds a stream's first Count entries.

@@ -193,13 +193,13 @@ func TestARestoreMayCostNothingElse(t *testing.T) {
 		"a branch, for another":             {3, func(r *lossRun) { r.givesWay(Branch{2}, Branch{3}) }, RuleLoss, "gave up the restores"},
 		"a branch, for none":                {3, func(r *lossRun) { r.givesWay(Branch{2}, nil) }, RuleLoss, "gave up the restores"},
 		"a release that a peer held": {3, func(r *lossRun) {
-			r.before.Released(entry.ID{Number: 3, Incarnation: 1}, 0)
+			r.before.Released(entry.ID{Number: 3, Incarnation: 1}, &Fields{Kind: entry.Release}, 0)
 		}, RuleLoss, "first 3 entries were safe"},
-		"a release of the new life": {3, func(r *lossRun) { r.Life(0).Released(laterID(4), 0) }, RuleLoss, "never was"},
+		"a release of the new life": {3, func(r *lossRun) { r.Life(0).Released(laterID(4), &Fields{Kind: entry.Release}, 0) }, RuleLoss, "never was"},
 		"a read before a lost release, by reporting that twice": {3, func(r *lossRun) {
 			r.before.views[0].Balance++
-			r.before.Released(firstID(5), r.before.ended-1)
-			r.Life(0).Released(firstID(5), 0)
+			r.before.Released(firstID(5), &Fields{Kind: entry.Release}, r.before.ended-1)
+			r.Life(0).Released(firstID(5), &Fields{Kind: entry.Release}, 0)
 		}, RuleConservation, ""},
 		"an id": {3, func(r *lossRun) {
 			r.ask("new", Reply{ID: firstID(4), Final: 4})

@@ -58,7 +58,7 @@ func (w *watchedAccount) model(account entry.Account, withdrawals []period) porc
 			sp.payments = append(sp.payments, t)
 		}
 	}
-	slices.SortFunc(sp.payments, func(a, b *Attempt) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(sp.payments, func(a, b *Attempt) int { return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.From, b.From)) }) // a capture frees its money first
 	for n, t := range sp.payments {
 		next := sp.stages[n]
 		if next.from = max(next.from, t.Called); t.From == account {

@@ -51,7 +51,7 @@ func (f *Fields) fingerprint() uint64 {
 	if f.Memo != "" {
 		memoHash = xxh3.HashString(f.Memo)
 	}
-	return fingerprint(f.Kind, f.From, f.To, f.Amount, memoHash+uint64(f.Release))
+	return fingerprint(f.Kind, f.From, f.To, f.Amount, memoHash+uint64(f.Release)+uint64(f.Held))
 }
 
 func (r *record) fingerprint() uint64 {
@@ -59,7 +59,7 @@ func (r *record) fingerprint() uint64 {
 	if len(r.memo) > 0 {
 		memoHash = xxh3.Hash(r.memo)
 	}
-	return fingerprint(r.kind, r.from, r.to, r.amount, memoHash+uint64(r.release()))
+	return fingerprint(r.kind, r.from, r.to, r.amount, memoHash+uint64(r.release())+uint64(r.held()))
 }
 
 // explain says how a history's bucket differs from the acknowledged one.

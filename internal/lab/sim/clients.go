@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -30,6 +31,7 @@ type clients struct {
 	spentAhead, readAhead int
 	banks                 []*bankClient
 	datedLoad
+	shopLoad
 }
 
 const (
@@ -123,17 +125,20 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 	c.Answers = receipt.Answers
 	for i, a := range receipt.Answers {
 		r := &c.batch.Requests[i]
-		fields := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, Release: entry.Time(r.Release)}
+		fields := fieldsOf(r)
 		answer := check.Answer{Reason: a.Reason.String(), Replayed: a.Replayed, Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}
 		if r.Kind == entry.Open {
 			fields.To = a.Account
 		}
 		if a.Outcome == ledger.Accepted {
 			answer.Number = a.Number
+		}
+		if a.Outcome == ledger.Accepted && r.Kind != request.Cancel {
+			w.noteSale(r, a.ID(home))
 			w.accepted[home], w.count[home] = check.Receipt{Number: a.Number, Fields: fields}, max(w.count[home], a.Number)
 		}
-		if r.Kind == entry.Payment {
-			attempt := check.Attempt{Key: r.Key, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}
+		if r.Kind == entry.Payment || !r.Plain() {
+			attempt := check.Attempt{Key: r.Key, Cancels: r.Kind == request.Cancel, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}
 			if c.batch.RunKeys {
 				attempt.Reference = r.Key[:len(r.Key)-8] // the rest counts the row's attempts
 			}
@@ -254,7 +259,7 @@ func (w *World) read(m *Machine, done func(error)) {
 		}
 		found, err := l.Payment(m.Home, receipt.Number)
 		if row := found.Row; err == nil {
-			w.Checker.Read(m.Home, receipt, &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo, Release: row.ReleaseAt()})
+			w.Checker.Read(m.Home, receipt, check.FieldsOf(&row.Entry))
 		} else if errors.Is(err, ledger.ErrNotFound) {
 			w.Checker.Read(m.Home, receipt, nil)
 		}
@@ -301,6 +306,10 @@ func (w *World) Load(bulkRows int) (stop func()) {
 		case dice < 45 || w.unsettled > 24:
 			machines := w.Outposts[home]
 			w.read(machines[w.rand.IntN(len(machines))], func(error) {})
+		case w.shopping && dice%2 == 0:
+			for _, r := range w.shopRequests(home) {
+				w.Submit(&ledger.Batch{Requests: []ledger.Request{r}})
+			}
 		case dice < 80:
 			c := w.Pay(w.PoorAccount(home), w.PoorAccount(w.anyOutpost()), 1+entry.Amount(w.rand.IntN(poor)))
 			if w.rand.IntN(5) == 0 {

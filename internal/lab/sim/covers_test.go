@@ -29,6 +29,11 @@ type wages struct {
 
 // payWages has each payer open an account, fund it, and pay a wage from it, all in one batch.
 func (w *World) payWages(inTail ...entry.Outpost) *wages {
+	return w.payWagesAfter(func(entry.Outpost) []ledger.Request { return nil }, inTail...)
+}
+
+// payWagesAfter begins each batch with more rows, which requirePaidOnce leaves to the caller.
+func (w *World) payWagesAfter(more func(entry.Outpost) []ledger.Request, inTail ...entry.Outpost) *wages {
 	s := &wages{w, entry.NewAccount(Far, 1), map[entry.Outpost]*ledger.Batch{}, map[entry.Outpost]*Machine{}, map[entry.Outpost]*vfs.MemFS{}, nil}
 	w.opened = nil
 	w.Blackout(Far, true)
@@ -40,11 +45,13 @@ func (w *World) payWages(inTail ...entry.Outpost) *wages {
 	s.older = w.backUp(Near)
 	for _, payer := range payers {
 		till := entry.NewAccount(payer, 7777)
-		s.send(slices.Contains(inTail, payer),
+		first := more(payer)
+		s.send(slices.Contains(inTail, payer), append(first,
 			w.Payment(w.RichAccount(payer), w.RichAccount(Far), 1),
 			ledger.Request{Kind: entry.Open, To: entry.NewAccount(payer, 0), Memo: "Numbered", Key: w.newKey()},
 			ledger.Request{Kind: entry.Open, To: till, Memo: "Till", Key: w.newKey()},
-			w.Payment(w.RichAccount(payer), till, wage), w.Payment(till, s.earner, wage))
+			w.Payment(w.RichAccount(payer), till, wage), w.Payment(till, s.earner, wage))...)
+		s.batches[payer] = &ledger.Batch{Requests: s.batches[payer].Requests[len(first):]}
 	}
 	w.pass(3 * time.Minute)
 	w.Blackout(Far, false)

@@ -36,7 +36,7 @@ func (w *World) someRelease() ledger.ReleaseTime {
 
 // awaitReleases waits until every replica has made all dated payments available, and counts the entries that released them.
 func (w *World) awaitReleases() {
-	if w.lastRelease == 0 {
+	if w.lastRelease == 0 && !w.shopping {
 		return
 	}
 	for _, m := range w.Machines() {

@@ -58,15 +58,15 @@ type scan struct {
 func (s *lossStorm) noteReleases(m *Machine, now *ledger.Summary) {
 	life := s.users.lives[m]
 	last := s.scanned[life]
-	if s.datedOneIn == 0 || now.Index <= last.index {
+	if s.datedOneIn == 0 && !s.shopping || now.Index <= last.index {
 		return
 	}
 	n := last.count
 	if now.Serves() {
 		err := now.View.Scan(m.Home, entry.Range{First: n + 1, Last: now.Watermark.Count}, func(entries []entry.Entry) {
 			for i := range entries {
-				if n++; entries[i].Kind == entry.Release {
-					life.Released(now.Closings.Name(m.Home, n), last.before)
+				if n++; unasked(&entries[i]) {
+					life.Released(now.Closings.Name(m.Home, n), check.FieldsOf(&entries[i]), last.before)
 				}
 			}
 		})

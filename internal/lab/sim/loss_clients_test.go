@@ -25,14 +25,6 @@ type lossClients struct {
 	onReceipt func(*Machine, ledger.Receipt)
 }
 
-func fieldsOf(r *ledger.Request) check.Fields {
-	f := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, Release: entry.Time(r.Release)}
-	if r.Kind == entry.Open {
-		f.To = 0
-	}
-	return f
-}
-
 func (c *lossClients) begin(b *ledger.Batch) {
 	for i := range b.Requests {
 		b.Requests[i].Memo = fmt.Sprintf("Nr %d %d", len(c.batches), i)
@@ -78,6 +70,9 @@ func (c *lossClients) record(m *Machine, b *ledger.Batch, receipt ledger.Receipt
 		if a.Outcome == ledger.Accepted || a.Reason == ledger.PossibleDuplicate {
 			reply.ID = a.ID(m.Home)
 			c.given[m.Home] = append(c.given[m.Home], reply.ID)
+		}
+		if a.Outcome == ledger.Accepted {
+			c.noteSale(&b.Requests[i], reply.ID)
 		}
 		if receipt.Batch.Outcome == ledger.Accepted {
 			reply.Batch = entry.Range{First: receipt.Answers[0].Number, Last: receipt.Answers[len(receipt.Answers)-1].Number}
@@ -133,7 +128,7 @@ func fill(v *check.View, l *ledger.Ledger) error {
 	}
 	found, err := l.PaymentByID(v.Asked)
 	if row := found.Row; err == nil {
-		v.Found = &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo, Release: row.ReleaseAt()}
+		v.Found = check.FieldsOf(&row.Entry)
 	} else if errors.Is(err, ledger.ErrNotFound) || errors.Is(err, ledger.ErrLost) {
 		return nil
 	}
@@ -146,6 +141,8 @@ func (c *lossClients) act(bulkRows int) {
 	switch dice := c.rand.IntN(100); {
 	case dice < 35 || c.waiting[home] > 8:
 		c.look(pick(c.Sim, c.Outposts[home]...))
+	case c.shopping && dice%2 == 0:
+		c.shop(home)
 	case dice < 75:
 		r := c.Payment(c.PoorAccount(home), c.PoorAccount(c.anyOutpost()), 1+entry.Amount(c.rand.IntN(poor)))
 		c.begin(&ledger.Batch{Requests: []ledger.Request{r}})

@@ -100,6 +100,7 @@ func beginLosses(t *testing.T, v Variant, prepare ...func(*World)) (_ *lossStorm
 	}
 	w := NewWorld(t, sim, net)
 	w.Options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
+	w.shopping = v.Shops
 	if v.Dated {
 		w.DatePayments()
 	}

@@ -43,6 +43,8 @@ type Variant struct {
 	Dated bool
 	// Banks gives each outpost of a storm a bank.
 	Banks bool
+	// Shops has them place and end holds, refund, cancel keys, and close, rename and limit accounts.
+	Shops bool
 }
 
 // paced turns a mission time that was chosen for the default speed into one that takes as much wall

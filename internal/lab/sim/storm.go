@@ -47,6 +47,7 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if !v.NoVaults {
 		w.AddVaults()
 	}
+	w.shopping = v.Shops
 	if v.Dated {
 		w.DatePayments()
 	}

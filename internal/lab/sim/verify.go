@@ -70,6 +70,7 @@ func (w *World) Converge() {
 	w.t.Helper()
 	w.Await(time.Minute, "every call to be settled", func() bool { return w.unsettled == 0 })
 	w.awaitReleases()
+	w.awaitForwards()
 	var farthest time.Duration
 	for _, l := range w.Net.Links {
 		farthest = max(farthest, w.Net.Wall(l.Delay))

@@ -103,7 +103,7 @@ func TestNoPaymentIsDatedUntilEveryOutpostCanReadIt(t *testing.T) {
 	Must(t, err)
 	p.Done = func() {}
 	earth.Commit(ledger.Proposals{p}.Command(earth.Writes, earth.Clock), ledger.Proposals{p})
-	Want(t, "whether it is turned away", errors.Is(p.Err, ledger.ErrNoDatedPayments), true)
+	Want(t, "whether it is turned away", errors.Is(p.Err, ledger.ErrNotUpgraded), true)
 }
 
 // The closer is Ceres, which is neither the payer's outpost nor the payee's.

@@ -22,6 +22,8 @@ type Stage struct {
 	// Balances are the final ones. They are gone through exactly once.
 	Balances iter.Seq2[entry.Account, entry.Amount]
 	Calendar calendar.View
+	// OnHold gives the part of those balances that holds reserve. It is called exactly once.
+	OnHold func() (*table.Table[entry.Amount], error)
 }
 
 // Calendar is what has been filed so far.
@@ -81,9 +83,13 @@ func (c *cast) play(r history.Rehearsal, at Stage) ([]history.Shortfall, error) 
 	})
 }
 
-// waitingAt sums the final payments that no final Release has reached, and puts each with the Release that will.
+// waitingAt sums the money on hold, and the final payments that no final Release has reached. It puts each payment with the Release that will.
 func (c *cast) waitingAt(at Stage) (*table.Table[entry.Amount], error) {
-	final, waiting := make([]entry.Stamp, len(at.Final.Counts)), new(table.Table[entry.Amount])
+	waiting, err := at.OnHold()
+	if err != nil {
+		return nil, err
+	}
+	final := make([]entry.Stamp, len(at.Final.Counts))
 	for s, count := range at.Final.Counts {
 		last, _, err := at.Held.Get(entry.Outpost(s), count)
 		if final[s] = last.Stamp; err != nil {

@@ -58,7 +58,7 @@ func (f Format) LastKind() entry.Kind {
 	case f < V5:
 		return entry.Cover
 	}
-	return entry.Choice
+	return entry.Limit
 }
 
 // Blocks is the newest version of blocks that an outpost of this format knows.
@@ -76,7 +76,7 @@ func (f Format) Readable() *streamstore.Readable {
 	}
 	r := &streamstore.Readable{BlockVersion: f.Blocks(), LastKind: f.LastKind()}
 	if f >= V5 {
-		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther | entry.FlagReach
+		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther | entry.FlagReach | entry.FlagTerms
 	}
 	return r
 }

@@ -100,7 +100,7 @@ func (p *play) tailBefore(stamp entry.Stamp, stream entry.Outpost) {
 
 func (p *play) apply(e *entry.Entry, stream entry.Outpost, inTail int) {
 	payer := p.accounts.At(e.From)
-	if payer.money -= e.Amount; payer.money < 0 && !e.From.None() {
+	if payer.money -= e.Amount + e.Reserves(); payer.money < 0 && !e.From.None() {
 		s := Shortfall{Account: e.From, By: min(e.Stamp-1, p.Spendable[stream]), Spent: e.AcceptedAt, InTail: inTail}
 		if i := payer.short - 1; i < 0 || p.Hosts.Of(&p.short[i]) != p.Hosts.Of(&s) || p.short[i].InTail == 0 && inTail != 0 {
 			p.short = append(p.short, s)

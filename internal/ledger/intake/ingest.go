@@ -29,8 +29,10 @@ type Result struct {
 	Flows       []history.Flow
 	SeenEntries int
 	Openings    []entry.Entry
-	Heard       []order.Heard
-	Conflicts   []Conflict
+	// Terms has those of their entries that place or end a hold, or change an account.
+	Terms     entry.Packed
+	Heard     []order.Heard
+	Conflicts []Conflict
 	// Newest is the latest date of the entries that have come below a usable watermark, or 0.
 	Newest entry.Time
 	Err    error
@@ -72,6 +74,11 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 		if run.Opens && run.Stream != ig.Home {
 			others := func(e entry.Entry) bool { return e.Kind != entry.Open }
 			in.Openings = append(in.Openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
+		}
+		for rest := run.Entries; (run.Manages || run.Extended) && run.Stream != ig.Home && len(rest) > 0; rest = rest[rest.First().Size():] {
+			if rest.FirstSetsTerms() {
+				in.Terms = append(in.Terms, rest[:rest.First().Size()]...)
+			}
 		}
 		if run.Entries.First().Stamp() <= known[run.Stream].Usable {
 			report(run.Stream, run.First, true, " stamped entry %d below a watermark that it had advertised", run.First)

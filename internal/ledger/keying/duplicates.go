@@ -118,7 +118,8 @@ func (k *keyless) appendSeries(dst []guardSeries, e *entry.Entry, format formats
 		unnumbered.To = r.Scope()
 		dst = append(dst, k.seriesOf(&unnumbered))
 	}
-	return append(dst, k.seriesOf(&r))
+	request.Origins(e, func(r request.Request) { dst = append(dst, k.seriesOf(&r)) })
+	return dst
 }
 
 // stillGuards reports whether a guard holds. It has its entry's time of acceptance where a key has a fingerprint.

@@ -93,7 +93,7 @@ func (ix *Index) Find(key *keys.Key) (keys.Record, bool, error) { return ix.Find
 // Replay answers rows whose key has a record.
 func (ix *Index) Replay(key *keys.Key, record keys.Record, fields uint64, rows []request.Logged) (request.Answer, error) {
 	switch {
-	case record.Fields != fields:
+	case record.Fields != fields && !cancelled(record):
 		return ix.Reused(rows[0].Scope(), key, record)
 	case record.Code != 0:
 		return ix.replayRefusal(record, rows)

@@ -111,6 +111,10 @@ func (ix *Index) RefusalStands(scope entry.Account, key *keys.Key, record keys.R
 	if doubt := ix.InDoubt(record); doubt || !k.changedSince(r) {
 		return !doubt, nil
 	}
+	if cancelled(record) {
+		lost, err := ix.mayHaveLostKey(scope)
+		return !lost, err
+	}
 	if k.Next != 0 {
 		return false, nil
 	}

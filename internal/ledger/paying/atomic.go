@@ -140,12 +140,16 @@ func (ba *Applier) decide(b *request.LoggedBatch, answers []request.Answer) requ
 // tryRows tries the unanswered rows in order, finds the first that would be
 // refused, and puts the money back.
 func (ba *Applier) tryRows(b *request.LoggedBatch, answers []request.Answer) (row int, reason request.Reason) {
+	tried := map[entry.Account]entry.Amount{} // by the payers that have limits
 	for ; row < len(b.Rows); row++ {
 		r := &b.Rows[row]
 		if answers[row].Outcome != 0 {
 			reason = answers[row].Reason
-		} else if reason = ba.Authorize(r); reason == 0 {
+		} else if reason = ba.admit(r, tried[r.From]); reason == 0 {
 			ba.Accounts.Spend(r.From, r.SpendableBy(), r.Amount)
+			if m := ba.Own.Manager; m.Used() && m.AllowanceOf(r.From, ba.Stamps.Reading).Limited {
+				tried[r.From] += r.Amount
+			}
 		}
 		if reason != 0 {
 			break

@@ -14,7 +14,7 @@ func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request
 		}
 	}
 	if a.Reason == 0 {
-		a.Reason = ba.Authorize(&row)
+		a.Reason = ba.admit(&row, 0)
 	}
 	if a.Reason == 0 && !ba.Own.Banks.Allows(row.To.Number(), row.Amount) {
 		a.Reason = request.DepositLimit

@@ -35,6 +35,8 @@ type Applier struct {
 	KeyLog   *banking.KeyLog
 	Credit   *arriving.State
 	Work     *int
+	// Find gives the entry that a request names, or the zero Entry, and whether its payee here can spend it.
+	Find func(entry.ID) (_ entry.Entry, spendable bool, _ error)
 
 	scratch  batchScratch
 	numberer banking.Numberer
@@ -99,8 +101,8 @@ func (ba *Applier) turnAway(b *request.LoggedBatch) error {
 		return recovery.ErrHalted
 	case ba.Keys.Keyless.Next != 0:
 		return keying.ErrGuarding
-	case b.Dated && ba.Streams.CommonFormat < formats.V5:
-		return request.ErrNoDatedPayments
+	case b.NeedsV5 && ba.Streams.CommonFormat < formats.V5:
+		return request.ErrNotUpgraded
 	case b.HasStaleVerdict(ba.Accounts):
 		return request.ErrStaleVerdict
 	}
@@ -202,6 +204,11 @@ func (ba *Applier) answerBatch(b *request.LoggedBatch) (err error) {
 // since Go copies an Answer through the stack, which stalls until all earlier stores are done.
 func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, guarding bool) error {
 	key, row, o := &b.Keys[i], b.Rows[i:i+1], &b.Rows[i]
+	if o.Kind == request.Cancel {
+		answer, err := ba.Keys.Cancel(key)
+		*a = answer
+		return err
+	}
 	record, found, err := ba.Keys.Find(key)
 	switch {
 	case err != nil:
@@ -218,7 +225,11 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	}
 	if b.Bank.ID != 0 && (o.Kind == entry.Open || o.Kind == entry.Deposit) {
 		ba.decideForBank(a, b.Bank, *o)
-	} else if a.Reason = ba.Authorize(o); a.Reason != 0 {
+	} else if !o.Plain() {
+		if *a, err = ba.decideTerms(o); err != nil {
+			return err
+		}
+	} else if a.Reason = ba.admit(o, 0); a.Reason != 0 {
 		a.Outcome = request.Refused
 	} else {
 		a.Outcome, a.Number = request.Accepted, ba.accept(&o.Request, entry.Extras{})

@@ -9,6 +9,8 @@ import (
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/holding"
+	"meridian.example/meridian/internal/ledger/managing"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/recovery"
@@ -24,6 +26,8 @@ type OwnStream struct {
 	Recovery *recovery.State
 	Releaser *dating.Releaser
 	Banks    *banking.State
+	Holds    *holding.Keeper
+	Manager  *managing.Manager
 
 	// InDoubt says that the clock that dates new entries is in doubt. It is set for each command.
 	InDoubt bool
@@ -54,9 +58,12 @@ func (own *OwnStream) Append(r *request.Request, extras entry.Extras) (*entry.En
 		e.To = own.Recovery.NumberAccount(own.Accounts)
 		own.Recovery.NoteNumbered(e.To)
 	}
+	number := own.Streams.OwnCount() + entry.Number(len(own.unflushed))
+	if own.hasTerms(e) {
+		own.bookTerms(number, e)
+	}
 	own.Accounts.PendAndBook(e)
 	own.follow(e)
-	number := own.Streams.OwnCount() + entry.Number(len(own.unflushed))
 	own.Recovery.NoteMade(number)
 	return e, number
 }
@@ -67,10 +74,26 @@ func (own *OwnStream) BeginDoubt() {
 	ss.Doubts.Begin(doubts.Span{Stream: ss.Home, First: ss.OwnCount() + entry.Number(len(own.unflushed)) + 1, From: own.Stamps.Reading, Stamp: own.Stamps.NextStamp()})
 }
 
-// Book gives its effect at home to an entry that is pending already, such as one that has come back from a peer.
-func (own *OwnStream) Book(e *entry.Entry) {
+// Book gives its effect at home to entry n, which is pending already, such as one that has come back from a peer.
+func (own *OwnStream) Book(n entry.Number, e *entry.Entry) {
+	if own.hasTerms(e) {
+		own.bookTerms(n, e)
+	}
 	own.Accounts.Book(e)
 	own.follow(e)
+}
+
+// hasTerms reports whether an entry may matter to a hold, a refund or an account's settings.
+func (own *OwnStream) hasTerms(e *entry.Entry) bool {
+	return e.Kind >= entry.Hold || !e.Extras.None() || own.Manager.Used()
+}
+
+func (own *OwnStream) bookTerms(n entry.Number, e *entry.Entry) {
+	if e.Kind == entry.Hold { // it shows that every outpost reads format 5, which one that was restored from an old copy may not have heard yet
+		own.Streams.CommonFormat = max(own.Streams.CommonFormat, formats.V5)
+	}
+	own.Holds.Book(own.Streams.Home, n, e)
+	own.Manager.Book(own.Streams.Home, n, e)
 }
 
 // follow is what an entry does besides changing accounts.

@@ -12,7 +12,9 @@ import (
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/holding"
 	"meridian.example/meridian/internal/ledger/keying"
+	"meridian.example/meridian/internal/ledger/managing"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/part"
@@ -43,6 +45,8 @@ type Queries struct {
 	credit   *arriving.State
 	dated    *dating.State
 	keyLog   *banking.KeyLog
+	holds    *holding.State
+	managed  *managing.State
 	caller   streamstore.Caller // or nil
 }
 
@@ -54,9 +58,11 @@ func New(
 	return &Queries{
 		Membership: held.Membership, Tallies: new(Tallies), mu: mu, format: format, summary: summary, closed: closed,
 		order: order, accounts: accounts, tokens: tokens, keys: keys, streams: held, recovery: recovery, parts: parts,
-		credit: arriving.Part.In(parts),
-		dated:  dating.Part.In(parts),
-		keyLog: banking.KeysPart.In(parts),
+		credit:  arriving.Part.In(parts),
+		dated:   dating.Part.In(parts),
+		keyLog:  banking.KeysPart.In(parts),
+		holds:   holding.Part.In(parts),
+		managed: managing.Part.In(parts),
 	}
 }
 
@@ -149,7 +155,10 @@ func (qs *Queries) Rehearse(r history.Rehearsal) ([]history.Shortfall, error) {
 		qs.mu.Lock()
 		defer qs.mu.Unlock()
 		at := qs.moment()
-		return dating.Stage{Held: at.view, Final: at.tip.Point, Balances: qs.accounts.OpenBalances(qs.mu.RLocker()), Calendar: qs.dated.Calendar()}
+		return dating.Stage{
+			Held: at.view, Final: at.tip.Point, Balances: qs.accounts.OpenBalances(qs.mu.RLocker()), Calendar: qs.dated.Calendar(),
+			OnHold: qs.holds.HeldAfter(at.view, at.tip.Counts),
+		}
 	})
 }
 

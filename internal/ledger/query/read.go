@@ -35,11 +35,11 @@ func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
 		row.State = StateFinal
 	case row.Unreleased:
 		row.State = StateIncoming
-	case s != m.home && m.cleared.covers(&row):
+	case s != m.home && e.Kind < entry.Hold && m.cleared.covers(&row):
 		row.State = StateSpendable
 	case s != m.home:
 		row.State = StateIncoming
-	case !e.To.None() && e.To.Home() == m.home:
+	case !e.To.None() && e.To.Home() == m.home && e.Kind < entry.Hold:
 		row.State = StateSpendable
 	}
 	return row
@@ -61,6 +61,7 @@ func (qs *Queries) Balance(id entry.Account) (Balance, error) {
 	return Balance{
 		Name: name, Final: a.Final, PendingIn: in, PendingOut: out,
 		AtHome: id.Home() == qs.Home, Available: a.Available, DatedIn: qs.dated.Waiting(id), Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
+		Held: qs.holds.Held(id), ClosedInto: qs.managed.ClosedInto(id), Allowance: qs.managed.AllowanceOf(id, qs.order.Reading),
 		FinalPosition: qs.streams.Tip.Position,
 	}, nil
 }
@@ -92,7 +93,7 @@ func (qs *Queries) paymentAt(at moment, s entry.Outpost, n entry.Number) (Found,
 // tell whose advices matter, so these are read later than the moment, when finality may have taken an advice's place.
 func (qs *Queries) markCleared(at moment, rows []Row) {
 	awaited := func(row Row) bool { // the moment has judged the credits of the account that it is about
-		return row.State == StateIncoming && !row.Unreleased && !row.To.None() && row.To.Home() == qs.Home && row.To != at.cleared.account
+		return row.State == StateIncoming && !row.Unreleased && row.Kind < entry.Hold && !row.To.None() && row.To.Home() == qs.Home && row.To != at.cleared.account
 	}
 	if !slices.ContainsFunc(rows, awaited) {
 		return

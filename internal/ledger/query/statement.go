@@ -124,7 +124,7 @@ func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, 
 		if err != nil || len(page.Rows) == limit {
 			return page, err
 		}
-		if (row.State == StateIncoming) != arrived && row.To == id && (!arrived || !row.Unreleased) {
+		if (row.State == StateIncoming) != arrived && row.To == id && row.Kind < entry.Hold && (!arrived || !row.Unreleased) {
 			page.Rows = append(page.Rows, row)
 		}
 	}

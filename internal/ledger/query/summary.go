@@ -77,6 +77,8 @@ type Summary struct {
 	Restorations []recovery.Restoration
 	// Unclaimed lists the own accounts that a restore has opened again, while they have money.
 	Unclaimed []entry.Account
+	// Stuck lists some of the own closed accounts whose money can't be forwarded.
+	Stuck []entry.Account
 	// Owed is what the outpost's covers have brought in, and no withdrawal has settled.
 	Owed entry.Amount
 	// Revoked is the outpost's tally of revocations.

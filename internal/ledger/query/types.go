@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/managing"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/request"
 )
@@ -89,10 +90,14 @@ type Balance struct {
 	Name                  string
 	Final                 entry.Amount
 	PendingIn, PendingOut entry.Total
-	// Available, DatedIn, Ahead and Frozen are known only if AtHome.
+	// ClosedInto is the account that a closed one forwards to.
+	ClosedInto entry.Account
+	// The fields from Available to Frozen are known only if AtHome.
 	AtHome        bool
 	Available     entry.Amount
 	DatedIn       entry.Amount
+	Held          entry.Amount
+	Allowance     managing.Allowance
 	Ahead         money.Ahead
 	Frozen        bool
 	FinalPosition entry.Position

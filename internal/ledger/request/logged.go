@@ -27,7 +27,7 @@ type LoggedBatch struct {
 	Atomic, RowKeys bool
 	AnyPayer        bool
 	Bank            entry.Bank
-	Dated           bool // some row has a release time
+	NeedsV5         bool // some row has a release time, or is not Plain
 	judged          bool // some row has a verdict
 	Rows            []Logged
 	Keys            []keys.Key  // one for each row, if RowKeys is set
@@ -110,10 +110,10 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 	b.text = start
 	for i := range b.Rows {
 		o := &b.Rows[i]
-		if o.read(r, home); o.Kind > format.LastKind() {
+		if o.read(r, home); o.Kind > format.LastKind() && (o.Kind < Capture || format < formats.V5) {
 			return formats.Unknown("a request of kind %d", o.Kind)
 		}
-		if b.Dated = b.Dated || o.Release != 0; b.Dated && format < formats.V5 {
+		if b.NeedsV5 = b.NeedsV5 || o.Release != 0 || !o.Plain(); b.NeedsV5 && format < formats.V5 {
 			return formats.Unknown("a dated payment")
 		}
 		if o.keyAt = len(start) - len(r.Rest); b.RowKeys && o.Kind == entry.Open && b.Bank.ID != 0 {
@@ -172,6 +172,9 @@ func (o *Logged) read(r *wire.Reader, home entry.Outpost) {
 	}
 	if tag&releaseFlag != 0 {
 		o.Release = ReleaseTime(r.Int())
+	}
+	if !o.Plain() && o.namesAnother() {
+		o.readOf(r)
 	}
 	o.Fields = xxh3.Hash(start[:len(start)-len(r.Rest)])
 }

@@ -23,8 +23,8 @@ type Proposal struct {
 	allowed []int
 	// laterFlags are those that the batch has only in a format that knows them.
 	laterFlags byte
-	// dated says that a row has a release time, which no format before V5 can carry.
-	dated bool
+	// needsV5 says that a row has a release time or is not Plain, which no format before V5 can carry.
+	needsV5 bool
 	// named lists the encoded rows that have a payee name.
 	named []namedPayee
 }
@@ -116,7 +116,7 @@ func (p *Proposal) encode(b *Batch, valid int) {
 			if flags&rowKeysFlag != 0 {
 				buf = keys.AppendText(buf, r.Key)
 			}
-			p.dated = p.dated || r.Release != 0
+			p.needsV5 = p.needsV5 || r.Release != 0 || !r.Plain()
 			if r.AllowDuplicate {
 				p.allowed = append(p.allowed, row)
 			}
@@ -171,7 +171,7 @@ func (r *Request) AppendFields(dst []byte) []byte {
 	if r.PayeeName != "" {
 		tag |= nameFlag
 	}
-	if r.Release != 0 && r.Kind == entry.Payment {
+	if r.Release != 0 && (r.Kind == entry.Payment || r.Kind == entry.Hold) {
 		tag |= releaseFlag
 	}
 	dst = wire.Uint(append(dst, tag), r.From.Number())
@@ -185,6 +185,9 @@ func (r *Request) AppendFields(dst []byte) []byte {
 	}
 	if tag&releaseFlag != 0 {
 		dst = wire.Int(dst, r.Release)
+	}
+	if !r.Plain() && r.namesAnother() {
+		dst = r.appendOf(dst)
 	}
 	return dst
 }
@@ -207,7 +210,7 @@ func (ps Proposals) Fail(err error) {
 func (ps Proposals) Command(format formats.Format, reading entry.Time) []byte {
 	size := 0
 	for _, p := range ps {
-		if size += p.Size(); p.dated || p.encoded[p.flagsAt]&bankFlag != 0 {
+		if size += p.Size(); p.needsV5 || p.encoded[p.flagsAt]&bankFlag != 0 {
 			format = max(format, formats.V5)
 		}
 	}

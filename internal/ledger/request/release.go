@@ -13,8 +13,8 @@ import (
 // MaxReleaseAhead is five years, whatever leap days they have.
 const MaxReleaseAhead = (5*365 + 2) * 24 * time.Hour
 
-// ErrNoDatedPayments is the error of a batch that has a dated payment which some outpost could not read. Nothing of it is recorded.
-var ErrNoDatedPayments = errors.New("dated payments work only once every outpost has been upgraded, and this one has heard so")
+// ErrNotUpgraded is the error of a batch that has a request whose entry some outpost could not read. Nothing of it is recorded.
+var ErrNotUpgraded = errors.New("dated payments, holds, refunds, cancelling, closing, renaming and limits work only once every outpost has been upgraded, and this one has heard so")
 
 // ReleaseTime is when the payee of a dated payment may have the money, or 0 for any other request. It is a
 // time, or a wait that counts from acceptance. A wait stays one among the key's fields, so that a retry has the same fields.

@@ -24,7 +24,11 @@ var (
 // Request asks for one entry. From and To are set as in the entry. An Open
 // whose To has the number 0 takes the next free number.
 type Request struct {
-	Kind      entry.Kind
+	Kind entry.Kind
+	// AllowDuplicate says that the request is new, even if an entry without its key has the same fields.
+	AllowDuplicate bool
+	// ByPayee says that a hold's payee ends it, so the key is one of To's.
+	ByPayee   bool
 	From, To  entry.Account
 	Amount    entry.Amount
 	Key       string
@@ -32,8 +36,8 @@ type Request struct {
 	PayeeName string // if set, it must match the payee's name, letter case and spacing aside
 	// Release makes a payment a dated one.
 	Release ReleaseTime
-	// AllowDuplicate says that the request is new, even if an entry without its key has the same fields.
-	AllowDuplicate bool
+	// Of is the hold that the request ends, or the payment that it refunds.
+	Of *entry.ID
 }
 
 // Batch is one client call.
@@ -114,6 +118,18 @@ var reasonNames = map[Reason]string{
 	BatchRefused:      "batch_refused",
 	ReleaseInPast:     "release_in_past",
 	ReleaseTooFar:     "release_too_far",
+	Cancelled:         "cancelled",
+	UnknownHold:       "unknown_hold",
+	HoldEnded:         "hold_ended",
+	HoldExpired:       "hold_expired",
+	ExceedsHold:       "exceeds_hold",
+	NotRefundable:     "not_refundable",
+	NotSpendable:      "not_spendable",
+	ExceedsPayment:    "exceeds_payment",
+	AccountClosed:     "account_closed",
+	PayeeClosed:       "payee_closed",
+	DailyLimit:        "daily_limit",
+	KeyInDoubt:        "key_in_doubt",
 	KeyReused:         "key_reused",
 	WrongOutpost:      "wrong_outpost",
 	InvalidKey:        "invalid_key",
@@ -173,10 +189,10 @@ type Receipt struct {
 // Scope is the account that the request acts on, which scopes its key. Opens
 // share the outpost's scope, since their account may have no number yet.
 func (r *Request) Scope() entry.Account {
-	switch r.Kind {
-	case entry.Open:
+	switch {
+	case r.Kind == entry.Open:
 		return entry.NewAccount(r.To.Home(), 0)
-	case entry.Deposit:
+	case r.Kind == entry.Deposit, r.ByPayee:
 		return r.To
 	default:
 		return r.From
@@ -197,6 +213,8 @@ func (r *Request) flaw(home entry.Outpost, outposts int) Reason {
 		accountsOK, amountOK = !r.From.None() && r.To == 0, r.Amount > 0
 	case entry.Freeze, entry.Unfreeze:
 		accountsOK, amountOK = !r.From.None() && r.To == 0, r.Amount == 0
+	default:
+		accountsOK, amountOK = r.termsOK(outposts)
 	}
 	switch {
 	case !accountsOK || int(r.To.Home()) >= outposts:
@@ -205,7 +223,7 @@ func (r *Request) flaw(home entry.Outpost, outposts int) Reason {
 		return WrongOutpost
 	case !amountOK:
 		return InvalidAmount
-	case !entry.ValidText(r.Memo) || !entry.ValidText(r.PayeeName) || r.Kind == entry.Open && r.Memo == entry.UnclaimedName:
+	case !entry.ValidText(r.Memo) || !entry.ValidText(r.PayeeName) || (r.Kind == entry.Open || r.Kind == entry.Rename) && r.Memo == entry.UnclaimedName:
 		return InvalidMemo
 	}
 	return 0
@@ -263,7 +281,7 @@ func (a *Answer) Recorded() bool { return a.Outcome != Invalid && !a.Replayed }
 
 // GuardedFields is the fingerprint of the fields that a request shares with its entry.
 func (r *Request) GuardedFields() uint64 {
-	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
+	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, Of: &anyEntry, ByPayee: r.ByPayee}
 	var buf [entry.MaxMemoBytes + 32]byte
 	return xxh3.Hash(fields.AppendFields(buf[:0]))
 }

@@ -157,12 +157,13 @@ func heardAfter(cut closing.Cut, held entry.Number) order.Heard {
 
 // openWith begins the outpost's new incarnation with the covers, and the part of its tail, that a move brings. It needs the lock.
 func (rc *Restorer) openWith(m *closing.Move) error {
-	tail, err := rc.renumberTail(m.Tail)
+	tail, err := rc.renumberTail(m.Tail, m.Learn)
 	if err != nil || len(tail)+len(m.Covers) == 0 {
 		return err
 	}
 	cut, _ := m.Learn.Cut(rc.Home)
 	entries := cut.Opening(tail, m.Covers)
+	relinkAround(entries, m.Covers, entry.ID{Stream: rc.Home, Number: rc.Streams.OwnCount() + 1, Incarnation: cut.Opens})
 	rc.Order.Observe(entries[len(entries)-1].AcceptedAt)
 	rc.putBack(entries)
 	rc.State.Restorations[len(rc.State.Restorations)-1].Remade = entry.Number(len(tail))

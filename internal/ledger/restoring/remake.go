@@ -22,6 +22,10 @@ type tailPlace struct {
 	split entry.Number
 	// renumbered gives the new numbers of the accounts whose openings have been made again.
 	renumbered map[entry.Account]entry.Account
+	// ids names the held entries of home's stream, as closings does.
+	ids      []entry.ID
+	home     entry.Outpost
+	closings closing.Closings
 }
 
 // next is the tail's next entry as it is made again. If that is an opening which needs a new number, it names no account.
@@ -34,6 +38,7 @@ func (p *tailPlace) next() entry.Entry {
 		fields.Last = entry.AnyStamp
 		e.Extras = fields.Pack()
 	}
+	relink(&e, p.home, p.After, p.ids)
 	e.From, e.To = cmp.Or(p.renumbered[e.From], e.From), cmp.Or(p.renumbered[e.To], e.To)
 	return e
 }
@@ -44,7 +49,7 @@ func (p *tailPlace) take(e *entry.Entry) {
 		if e.Kind == entry.Open {
 			p.renumbered[p.Entries[p.held].To] = e.To
 		}
-		p.held++
+		p.held, p.ids = p.held+1, append(p.ids, p.closings.Name(p.home, p.last))
 		return
 	}
 	// The first move ends the run of numbers that an atomic batch can have, and the second begins the next.
@@ -66,7 +71,7 @@ func (p *tailPlace) goesOn(count entry.Number) bool {
 
 // place finds the tail's entries among the own stream's first count, be it under their own ids or as an earlier life made them again.
 func (rc *Restorer) place(t *recovery.Tail, count entry.Number) (*tailPlace, error) {
-	p := &tailPlace{Tail: t, last: t.After, renumbered: map[entry.Account]entry.Account{}}
+	p := &tailPlace{Tail: t, last: t.After, renumbered: map[entry.Account]entry.Account{}, home: rc.Home, closings: rc.State.Closings}
 	for p.held < len(t.Entries) && p.last < count {
 		entries, err := rc.Streams.View.Read(rc.Home, p.last+1)
 		if err != nil || len(entries) == 0 {
@@ -132,12 +137,13 @@ func (rc *Restorer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) 
 	return rest[:entry.WholeBatches(rest)], nil
 }
 
-// renumberTail gives the tail's next n entries as they are made again, but for their stamps. It needs the lock.
-func (rc *Restorer) renumberTail(n int) (entries []entry.Entry, _ error) {
+// renumberTail gives the tail's next n entries as they are made again after c, but for their stamps. It needs the lock.
+func (rc *Restorer) renumberTail(n int, c *closing.Closing) (entries []entry.Entry, _ error) {
 	if n == 0 {
 		return nil, nil
 	}
 	p, err := rc.place(rc.State.Tail, rc.Streams.OwnCount())
+	p.closings = append(slices.Clone(p.closings), *c)
 	for err == nil && len(entries) < n && p.held < p.Live() {
 		e := p.next()
 		if e.Kind == entry.Open && e.To.None() {
@@ -197,18 +203,19 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 		if !inBatch && e.Extras.More() && !p.mayRemakeBatch(authorize) {
 			return nil
 		}
-		again, extras := requestFor(&e), e.Extras
+		again, extras := request.For(&e), e.Extras
+		backing := request.Backing(&e)
 		var reason request.Reason
 		if e.Kind != entry.Cover && e.Kind != entry.Release && e.Kind != entry.Choice {
-			reason = authorize(&again)
+			reason = authorize(&backing)
 		}
 		if reason == request.InsufficientFunds && rc.Format.Get() >= formats.V4 { // it spent a credit that another outpost has lost
-			again.Request = request.Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.Accounts.Known(e.From).Available, Memo: entry.CoverMemo}
+			again = request.Request{Kind: entry.Cover, To: e.From, Amount: backing.Amount - rc.Accounts.Known(e.From).Available, Memo: entry.CoverMemo}
 			extras = entry.Extra{More: inBatch}.Pack()
 		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
 			return nil
 		}
-		made, number := rc.Own.Append(&again.Request, extras)
+		made, number := rc.Own.Append(&again, extras)
 		rc.Clearer.State.Note(rc.Home, number, made)
 		p.take(made)
 		inBatch = extras.More()
@@ -219,16 +226,12 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 	return nil
 }
 
-func requestFor(e *entry.Entry) request.Logged {
-	return request.Logged{Request: request.Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
-}
-
 // mayRemakeBatch reports whether every row of the atomic batch that comes next can be made again. Its rows
 // are payments, so they change nothing for each other but funds, which a cover can make up.
 func (p *tailPlace) mayRemakeBatch(authorize func(*request.Logged) request.Reason) bool {
 	for ahead, more := *p, true; more; ahead.held++ {
 		e := ahead.next()
-		if row := requestFor(&e); e.Kind != entry.Cover {
+		if row := request.Backing(&e); e.Kind != entry.Cover {
 			if reason := authorize(&row); reason != 0 && reason != request.InsufficientFunds {
 				return false
 			}

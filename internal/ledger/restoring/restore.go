@@ -119,10 +119,11 @@ func (rc *Restorer) putBack(entries []entry.Entry) {
 	for i := range entries {
 		rc.Clearer.State.Note(rc.Home, rc.Streams.OwnCount()+entry.Number(i+1), &entries[i])
 	}
+	first := rc.Streams.OwnCount() + 1
 	rc.Streams.Store.Append(rc.Home, entries)
 	rc.Streams.View = rc.Streams.Store.View()
 	for i := range entries {
 		rc.Accounts.Pend(&entries[i])
-		rc.Own.Book(&entries[i])
+		rc.Own.Book(first+entry.Number(i), &entries[i])
 	}
 }

@@ -44,6 +44,9 @@ func (rc *Restorer) Rewind(to RewindTo) error {
 	if err := rc.Own.Releaser.Rewind(rc.Streams.View, filed, kept); err != nil {
 		return err
 	}
+	if err := rc.rewindTerms(r.suffixes); err != nil {
+		return err
+	}
 	moved := r.tip.Position != rc.Streams.Tip.Position
 	rc.Streams.Archive, rc.Streams.Tip = r.archive, r.tip
 	rc.Accounts.Unsettle(r.unsettled)
@@ -121,7 +124,8 @@ type suffix struct {
 	kept entry.Number
 	money.Dropped
 	cash    banking.Sums
-	choices int // how many are of that kind
+	choices int  // how many are of that kind
+	manages bool // some entry closes, renames or limits an account
 }
 
 func (rc *Restorer) prepareRewind(to RewindTo) (r rewinding, err error) {
@@ -182,6 +186,8 @@ func (rc *Restorer) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, e
 				x.Settled += money.Settlement(e)
 			case entry.Choice:
 				x.choices++
+			case entry.Close, entry.Rename, entry.Limit:
+				x.manages = true
 			case entry.Freeze, entry.Unfreeze:
 				x.Frozen[e.From] = false
 			}

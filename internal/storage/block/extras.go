@@ -10,7 +10,7 @@ import (
 
 // An entry with extra fields has entry.Extended in its symbol of the column of kinds, so a block without any
 // is coded as it always was. The flags of those entries follow as a column of their own. Then come their release
-// times, the ids that they refer to and their reaches, each as a change from the last one.
+// times, the ids that they refer to, their reaches and their terms, each as a change from the last one.
 
 // putExtras follows the column of kinds.
 func (e *encoder) putExtras(entries []entry.Entry) {
@@ -41,6 +41,11 @@ func (e *encoder) putExtras(entries []entry.Entry) {
 			putChange(&e.out, last.Last, x.Last)
 			putChange(&e.out, last.Final, x.Final)
 			last.Last, last.Final = x.Last, x.Final
+		}
+		if x.Sum != 0 || x.Until != 0 {
+			putChange(&e.out, last.Sum, x.Sum)
+			putChange(&e.out, last.Until, x.Until)
+			last.Sum, last.Until = x.Sum, x.Until
 		}
 	}
 }
@@ -110,6 +115,10 @@ func (d *decoder) takeExtras(flags []byte, indexes []uint16) {
 		if f&entry.FlagReach != 0 {
 			x.Last = takeChange(&d.Reader, &last.Last)
 			x.Final = takeChange(&d.Reader, &last.Final)
+		}
+		if f&entry.FlagTerms != 0 {
+			x.Sum = takeChange(&d.Reader, &last.Sum)
+			x.Until = takeChange(&d.Reader, &last.Until)
 		}
 		d.Failed = d.Failed || f == 0 || f != x.Flags()
 		d.extended = append(d.extended, extended{int(indexes[i]), x.Pack()})

@@ -34,8 +34,8 @@ type Run struct {
 	First   entry.Number
 	Count   int
 	Entries entry.Packed
-	// Opens is false if no entry is an opening, and Chooses if none is a Choice.
-	Opens, Chooses bool
+	// Opens is false if no entry is an opening, Chooses if none is a Choice, and Manages if none is of a later kind.
+	Opens, Chooses, Manages bool
 	// Extended is false if no entry has extra fields.
 	Extended bool
 	// Parked means that a held run came from a piece of an earlier Offer.

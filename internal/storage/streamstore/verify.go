@@ -83,9 +83,10 @@ func decodeOffered(p block.Piece, m *block.Model, s *scratch) (run Run, last ent
 		i, last, extended = i+2, h.Stamp(), extended || h.Extended()
 		if kind := h.Kind(); kind != entry.Payment {
 			opens, run.Chooses = opens || kind == entry.Open, run.Chooses || kind == entry.Choice
+			run.Manages = run.Manages || kind > entry.Choice
 		}
 	}
-	return Run{Stream: p.Stream, First: p.First, Count: p.Count, Entries: s.packed, Opens: opens, Chooses: run.Chooses, Extended: extended}, last, nil
+	return Run{Stream: p.Stream, First: p.First, Count: p.Count, Entries: s.packed, Opens: opens, Chooses: run.Chooses, Manages: run.Manages, Extended: extended}, last, nil
 }
 
 // compare checks two copies of the entries from number first on.

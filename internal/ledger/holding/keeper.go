@@ -1,0 +1,86 @@
+package holding
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/storage/calendar"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// Keeper gives holds their effect on accounts.
+type Keeper struct {
+	*State
+	Home     entry.Outpost
+	Accounts *money.Accounts
+	Dated    *dating.State
+}
+
+// Book follows entry n of a stream. For an own entry it comes before the accounts' booking, so that a capture spends what it frees.
+func (k *Keeper) Book(stream entry.Outpost, n entry.Number, e *entry.Entry) {
+	k.reserve(e.From, e.Reserves())
+	switch x := e.Extras.Fields(); {
+	case stream != k.Home:
+	case e.Kind == entry.Hold:
+		k.Dated.File(calendar.Record{List: expiries, Place: calendar.Place{At: int64(x.Until), Stamp: e.Stamp}, Stream: stream, Amount: entry.Amount(n)})
+		k.expireAgain(x.Until)
+	case x.Other != entry.ID{}:
+		k.Dated.File(calendar.Record{List: sequels, Place: calendar.Place{At: sequelsOf(x.Other), Stamp: e.Stamp}, Stream: stream, Time: entry.Time(x.Other.Incarnation), Amount: e.Amount})
+	}
+}
+
+func (k *Keeper) reserve(id entry.Account, more entry.Amount) {
+	if more == 0 {
+		return
+	}
+	if k.held.Set(id, k.held.Get(id)+sum(more)); id.Home() == k.Home {
+		k.Accounts.Reserve(id, more)
+	}
+}
+
+// expireAgain allows for an open hold with that expiry, which a restore can bring about after the time has passed.
+func (k *Keeper) expireAgain(until entry.Time) {
+	if int64(until) <= k.expired.At {
+		k.expired = calendar.Place{At: int64(until)}
+	}
+}
+
+// Rewind undoes a stream's entries after kept, while they are still held. The calendar drops its records by itself.
+func (k *Keeper) Rewind(held *streamstore.View, stream entry.Outpost, kept entry.Number) error {
+	if k.unused() {
+		return nil
+	}
+	return eachChange(held, stream, kept, func(e *entry.Entry) {
+		if k.reserve(e.From, -e.Reserves()); stream == k.Home {
+			k.expireAgain(e.Extras.Fields().Until)
+		}
+	})
+}
+
+// eachChange visits the entries after a number that place or end a hold.
+func eachChange(held *streamstore.View, stream entry.Outpost, after entry.Number, visit func(*entry.Entry)) error {
+	return held.Scan(stream, entry.Range{First: after + 1, Last: held.Count(stream)}, func(entries []entry.Entry) {
+		for i := range entries {
+			if entries[i].Reserves() != 0 {
+				visit(&entries[i])
+			}
+		}
+	})
+}
+
+// HeldAfter captures what each account had on hold after the first counts entries of the streams. A rehearsal must
+// leave that money out, or it would hide a spent credit that was lost. The result must be called, and needs no lock.
+func (s *State) HeldAfter(held *streamstore.View, counts []entry.Number) func() (*table.Table[entry.Amount], error) {
+	now := s.held.Frozen(s.Lock)
+	return func() (_ *table.Table[entry.Amount], err error) {
+		then := new(table.Table[entry.Amount])
+		for id, amount := range now {
+			*then.At(id) = entry.Amount(*amount)
+		}
+		for stream := 0; stream < len(counts) && then.Len() > 0 && err == nil; stream++ {
+			err = eachChange(held, entry.Outpost(stream), counts[stream], func(e *entry.Entry) { *then.At(e.From) -= e.Reserves() })
+		}
+		return then, err
+	}
+}

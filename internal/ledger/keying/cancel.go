@@ -1,0 +1,47 @@
+package keying
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// A cancelled key has a refusal with no fields, which every request under that key replays. Unlike other
+// refusals it stands in a last disk's tail too, since a till may have taken cash on the strength of it.
+
+// Cancel makes sure that a payer's key pays nothing from now on. It gives the key's entry if there is one.
+func (ix *Index) Cancel(key *keys.Key) (request.Answer, error) {
+	record, found, err := ix.Find(key)
+	if err != nil || found && record.Code == 0 {
+		return request.Answer{Outcome: request.Accepted, Replayed: true, Number: entry.Number(record.Number)}, err
+	}
+	settled, doubted := found && unpackRefusal(record.Number).mark == 0, ix.InDoubt(record)
+	if found && !settled && !doubted { // this is a tail, whose refusals will be in doubt and then give way to their successors
+		*key = key.Successor()
+		if record, settled, err = ix.Get(key); err != nil {
+			return request.Answer{}, err
+		}
+	}
+	if !settled {
+		record = keys.Record{Code: uint8(request.Cancelled)}
+		ix.Put(key, record)
+	}
+	if stands, err := ix.RefusalStands(key.Scope(), key, record); !stands {
+		return request.Answer{Outcome: request.Invalid, Reason: request.KeyInDoubt}, err
+	}
+	return request.Answer{Outcome: request.Refused, Reason: request.Cancelled, Replayed: settled}, nil
+}
+
+func cancelled(record keys.Record) bool { return request.Reason(record.Code) == request.Cancelled }
+
+// mayHaveLostKey reports whether an entry that an account asked for has lost its key. It needs the read lock.
+func (ix *Index) mayHaveLostKey(scope entry.Account) (bool, error) {
+	for _, numbers := range ix.Keyless.Ranges {
+		for p, err := range ix.Streams.View.Postings(ix.Home, scope, numbers, false) {
+			if err != nil || p.Entry.From == scope || p.Entry.Reserves() < 0 {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}

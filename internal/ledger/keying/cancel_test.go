@@ -1,0 +1,51 @@
+package keying_test
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/request"
+)
+
+func TestACancelledKeyNeverPays(t *testing.T) {
+	earth := NewFoundedOutposts(t)[Earth]
+	cancel := func(payer uint32, key string) ledger.Answer {
+		return earth.Request(ledger.Request{Kind: request.Cancel, From: Account(Earth, payer), Key: key})
+	}
+	pay := func(payer uint32, amount entry.Amount, key string) ledger.Request {
+		r := RowFrom(payer, amount)
+		r.Key = key
+		return r
+	}
+	Want(t, "cancelling", cancel(1, "late"), ledger.Answer{Outcome: ledger.Refused, Reason: request.Cancelled})
+	earth.UntilSnapshot()
+	earth.Crash()
+	Want(t, "the late payment", earth.Request(pay(1, 5, "late")).Reason, request.Cancelled)
+	for _, b := range []*ledger.Batch{
+		{Key: "late", Requests: []ledger.Request{pay(1, 5, ""), pay(2, 5, "")}},
+		{Key: "late", Requests: []ledger.Request{pay(2, 5, ""), pay(1, 5, "")}},
+		{Key: "other", Requests: []ledger.Request{pay(2, 5, "row"), pay(1, 5, "late")}},
+	} {
+		b.Atomic = true
+		earth.Submit(b)
+		Want(t, "what an atomic batch left", earth.BalanceOf(Account(Earth, 1)).Available+earth.BalanceOf(Account(Earth, 2)).Available, 2*OpeningBalance)
+	}
+	Want(t, "a refusal", earth.Request(pay(1, 5000, "poor")).Reason, ledger.InsufficientFunds)
+	Want(t, "cancelling that", cancel(1, "poor").Reason, request.Cancelled)
+	paid := earth.Request(pay(1, 5, "paid"))
+	Want(t, "cancelling too late", cancel(1, "paid"), ledger.Answer{Outcome: ledger.Accepted, Replayed: true, Number: paid.Number})
+
+	// A restore brings the payment back without its key.
+	earth.Tick(0)
+	own := earth.Entries(AccountsEach + 1)
+	Must(t, earth.Hooks().Rewind(uint64(len(earth.Log)), []entry.Number{AccountsEach, closing.Uncut, closing.Uncut}))
+	Must(t, earth.Hooks().ComeBack(own))
+	earth.Tick(0)
+	Want(t, "cancelling the lost key", cancel(1, "paid").Reason, request.KeyInDoubt)
+	Want(t, "its retry", earth.Request(pay(1, 5, "paid")).Reason, ledger.PossibleDuplicate)
+	Want(t, "another payment under it", earth.Request(pay(1, 6, "paid")).Reason, request.Cancelled)
+	Want(t, "a payer that lost no key", cancel(2, "paid").Reason, request.Cancelled)
+}

@@ -1,0 +1,60 @@
+package managing
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// A closed account's home forwards whatever is available in it. That needs no record of which credits have
+// gone on, so a restore can't forward any twice, and it takes in dated money and ended holds too.
+
+// These decide entries and state, so they are part of the format.
+const (
+	// sweptPerStep costs a step well under a millisecond, and goes round a million closed accounts in about 1,000 steps.
+	sweptPerStep = 1024
+	mostStuck    = 8
+)
+
+// Sweep gives the own accounts that have been closed and whose turn it is to be forwarded.
+func (m *Manager) Sweep() iter.Seq[entry.Account] {
+	return func(yield func(entry.Account) bool) {
+		all := m.closed.Accounts()
+		for range min(len(all), sweptPerStep) {
+			id := all[m.swept]
+			if m.swept = (m.swept + 1) % len(all); id.Home() == m.Home && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// Forward drafts the entries that pay a closed account's money on, if there is any and it may go. mayPay says whether the payee is known for good.
+func (m *Manager) Forward(id entry.Account, outpost string, mayPay func(payee entry.Account) bool) (entries []entry.Entry) {
+	c, a := m.closed.Get(id), m.Accounts.Known(id)
+	if c.into.None() || a == nil || a.Available <= 0 {
+		m.setStuck(id, false)
+		return nil
+	}
+	// An account that was opened after the Close has got the number of one that a restore lost.
+	stuck := !mayPay(c.into) || m.Accounts.Known(c.into).Opened > c.stamp || !m.ClosedInto(c.into).None()
+	if m.setStuck(id, stuck); stuck {
+		return nil
+	}
+	if a.Frozen {
+		entries = append(entries, entry.Entry{Kind: entry.Unfreeze, From: id, Memo: "To forward its money"})
+	}
+	memo := fmt.Sprintf("%.*s", entry.MaxMemoRunes, fmt.Sprintf("From closed account %s:%d %s", outpost, id.Number(), m.Accounts.Name(a)))
+	return append(entries, entry.Entry{From: id, To: c.into, Amount: a.Available, Memo: memo})
+}
+
+func (m *Manager) setStuck(id entry.Account, stuck bool) {
+	switch i := slices.Index(m.stuck, id); {
+	case i >= 0 && !stuck:
+		m.stuck = slices.Concat(m.stuck[:i], m.stuck[i+1:])
+	case i < 0 && stuck && len(m.stuck) < mostStuck:
+		m.stuck = append(slices.Clip(m.stuck), id)
+	}
+}

@@ -1,0 +1,63 @@
+package managing
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/request"
+)
+
+// Manager gives those settings their effect.
+type Manager struct {
+	*State
+	Home     entry.Outpost
+	Accounts *money.Accounts
+}
+
+// Refuse gives the reason, if any, why a closed account or a limit forbids a new entry. tried is what its payer pays earlier in the same atomic batch.
+func (m *Manager) Refuse(e *entry.Entry, tried entry.Amount, now entry.Time) request.Reason {
+	// A hold is a promise to its payee, so it can still end once its payer is closed.
+	outlivesClosing := e.Reserves() < 0 || e.Kind == entry.Close || e.Kind == entry.Rename
+	closed := func(id entry.Account) bool { return !m.ClosedInto(id).None() }
+	switch a, pays := m.AllowanceOf(e.From, now), e.Amount+e.Reserves(); {
+	case closed(e.From) && !outlivesClosing, closed(e.To) && e.Kind == entry.Deposit:
+		return request.AccountClosed
+	case closed(e.To) && e.Kind != entry.Void && e.Kind != entry.Open:
+		return request.PayeeClosed
+	case a.Limited && pays > max(a.PerDay-a.Paid-tried, 0):
+		return request.DailyLimit
+	}
+	return 0
+}
+
+// Book follows entry n of a stream.
+func (m *Manager) Book(stream entry.Outpost, n entry.Number, e *entry.Entry) {
+	switch l := m.limits.Get(e.From); {
+	case e.Kind == entry.Rename:
+		m.Accounts.Rename(e.From, e.Memo)
+	case e.Kind == entry.Close:
+		m.closed.Set(e.From, closure{e.To, e.Stamp})
+	case stream == m.Home && (l.first != 0 || e.Kind == entry.Limit):
+		if day := dayOf(e.AcceptedAt); l.first == 0 || day > l.day {
+			l.paid, l.day, l.first = 0, day, n
+		}
+		if l.paid += l.counts(n, e); e.Kind == entry.Limit {
+			l.perDay = perDayOf(e)
+		}
+		m.limits.Set(e.From, l)
+	}
+}
+
+func perDayOf(e *entry.Entry) entry.Amount {
+	if e.Memo == entry.NoLimit {
+		return lifted
+	}
+	return e.Extras.Fields().Sum
+}
+
+// counts is what entry n adds to the day's total. A hold counts as it is placed, and its ending gives back what it doesn't pay.
+func (l limit) counts(n entry.Number, e *entry.Entry) entry.Amount {
+	if n < l.first || e.Reserves() < 0 && e.EndedHold().Number < l.first {
+		return 0
+	}
+	return e.Amount + e.Reserves()
+}

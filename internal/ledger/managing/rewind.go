@@ -1,0 +1,68 @@
+package managing
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// Rewind undoes a stream's entries after kept, while they are still held.
+func (m *Manager) Rewind(held *streamstore.View, stream entry.Outpost, kept entry.Number) error {
+	if kept >= held.Count(stream) {
+		return nil
+	}
+	type setting struct {
+		account entry.Account
+		kind    entry.Kind
+	}
+	var changed []setting
+	n := kept
+	err := held.Scan(stream, entry.Range{First: kept + 1, Last: held.Count(stream)}, func(entries []entry.Entry) {
+		for i := range entries {
+			e := &entries[i]
+			if n++; e.Kind >= entry.Close {
+				changed = append(changed, setting{e.From, e.Kind})
+			} else if l := m.limits.Get(e.From); l.first != 0 {
+				l.paid -= l.counts(n, e)
+				m.limits.Set(e.From, l)
+			}
+		}
+	})
+	for _, id := range m.limits.Accounts() {
+		if l := m.limits.Get(id); stream == m.Home && l.first > kept {
+			l.first, l.day = kept+1, 0
+			m.limits.Set(id, l)
+		}
+	}
+	for i := 0; i < len(changed) && err == nil; i++ {
+		err = m.setAgain(held, changed[i].account, changed[i].kind, kept)
+	}
+	return err
+}
+
+// setAgain gives an account the setting of its last kept entry of a kind, or else the one that it was opened with.
+func (m *Manager) setAgain(held *streamstore.View, id entry.Account, kind entry.Kind, kept entry.Number) error {
+	var last entry.Entry
+	for p, err := range held.Postings(id.Home(), id, entry.Range{First: 1, Last: kept}, true) {
+		if err != nil {
+			return err
+		}
+		if p.Entry.Kind == kind && p.Entry.From == id || p.Entry.Kind == entry.Open {
+			last = p.Entry
+			break
+		}
+	}
+	switch l := m.limits.Get(id); {
+	case kind == entry.Rename:
+		m.Accounts.Rename(id, last.Memo)
+	case last.Kind == entry.Close:
+		m.closed.Set(id, closure{last.To, last.Stamp})
+	case kind == entry.Close:
+		m.closed.Set(id, closure{})
+	case last.Kind == entry.Limit:
+		l.perDay = perDayOf(&last)
+		m.limits.Set(id, l)
+	default:
+		m.limits.Set(id, limit{})
+	}
+	return nil
+}

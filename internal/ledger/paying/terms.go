@@ -1,0 +1,117 @@
+package paying
+
+import (
+	"cmp"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/holding"
+	"meridian.example/meridian/internal/ledger/request"
+)
+
+// admit is Authorize for a new request, which a closed account or a limit can stop too. An entry that a restore
+// makes again has passed those once. tried is what the payer pays earlier in the same atomic batch.
+func (ba *Applier) admit(r *request.Logged, tried entry.Amount) request.Reason {
+	if m := ba.Own.Manager; m.Used() {
+		if refusal := m.Refuse(&entry.Entry{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount}, tried, ba.Stamps.Reading); refusal != 0 {
+			return refusal
+		}
+	}
+	return ba.Authorize(r)
+}
+
+// decideTerms answers a new request that is not Plain.
+func (ba *Applier) decideTerms(r *request.Logged) (request.Answer, error) {
+	e, refusal, err := ba.draft(&r.Request)
+	if err != nil {
+		return request.Answer{}, err
+	}
+	if refusal == 0 {
+		refusal = ba.Own.Manager.Refuse(&e, 0, ba.Stamps.Reading)
+	}
+	if refusal == 0 && (e.Kind == entry.Hold || e.Kind == entry.Close) {
+		refusal = ba.checkPayee(*r)
+	}
+	if refusal = cmp.Or(refusal, ba.Authorize(new(request.Backing(&e)))); refusal != 0 {
+		return request.Answer{Outcome: request.Refused, Reason: refusal}, nil
+	}
+	answer := request.Answer{Outcome: request.Accepted, Number: ba.Own.appendDraft(&e)}
+	if ba.scratch.operated = ba.scratch.operated || e.Kind >= entry.Close; e.Kind == entry.Close {
+		ba.forward(e.From)
+	}
+	return answer, nil
+}
+
+// checkPayee makes the checks that a payment's payee gets.
+func (ba *Applier) checkPayee(r request.Logged) request.Reason {
+	r.Kind, r.Amount, r.Release = entry.Payment, 0, 0
+	if refusal := ba.Authorize(&r); refusal != request.Frozen {
+		return refusal
+	}
+	return 0
+}
+
+func (ba *Applier) records() holding.Records {
+	return holding.Records{Calendar: ba.Own.Releaser.Calendar(), Held: ba.Streams.View, Closings: ba.Recovery.Closings}
+}
+
+// draft gives the entry that a request asks for, without its stamp and its date.
+func (ba *Applier) draft(r *request.Request) (e entry.Entry, refusal request.Reason, _ error) {
+	switch now := ba.Stamps.Reading; {
+	case r.Kind == entry.Hold:
+		e, refusal = holding.Place(r, now)
+	case r.Of == nil:
+		e = entry.Entry{Kind: r.Kind, From: r.From, To: r.To, Memo: r.Memo, Extras: entry.Extra{Sum: r.Amount}.Pack()}
+	default:
+		ba.Own.Flush()
+		*ba.Work += lookUpWork
+		named, spendable, err := ba.Find(*r.Of)
+		if err != nil {
+			return e, 0, err
+		}
+		earlier, err := ba.records().SequelsOf(*r.Of)
+		if r.Kind == request.Refund {
+			e, refusal = holding.Refund(r, &named, earlier, spendable)
+		} else {
+			e, refusal = holding.End(r, &named, earlier, now)
+		}
+		// An account that was opened after the hold has got the number of one that a restore lost.
+		if payee := ba.Accounts.Known(r.To); refusal == 0 && r.Kind == request.Capture && payee != nil && payee.Opened > named.Stamp {
+			refusal = request.UnknownPayee
+		}
+		return e, refusal, err
+	}
+	return e, refusal, nil
+}
+
+// lookUpWork is what it costs to find an earlier entry and its sequels, in the units of request.Work.
+const lookUpWork = 256
+
+// Attend makes a step's share of the entries that nobody asks for: it ends the holds that have
+// expired, and forwards the money in closed accounts. more says that holds are left to end.
+func (ba *Applier) Attend() (more bool, err error) {
+	voids, more, err := ba.Own.Holds.Expire(ba.records(), ba.Stamps.Reading)
+	for i := range voids {
+		ba.Own.appendDraft(&voids[i])
+	}
+	for id := range ba.Own.Manager.Sweep() {
+		ba.forward(id)
+	}
+	if ba.Own.Flush(); more {
+		*ba.Work += lookUpWork * lookUpWork
+	}
+	return more, err
+}
+
+func (ba *Applier) forward(closed entry.Account) {
+	mayPay := func(payee entry.Account) bool {
+		return ba.checkPayee(request.Logged{Request: request.Request{From: closed, To: payee}}) == 0
+	}
+	for _, e := range ba.Own.Manager.Forward(closed, ba.Streams.Names[ba.Streams.Home], mayPay) {
+		ba.Own.appendDraft(&e)
+	}
+}
+
+func (own *OwnStream) appendDraft(e *entry.Entry) entry.Number {
+	_, number := own.Append(new(request.For(e)), e.Extras)
+	return number
+}

@@ -1,0 +1,41 @@
+package query
+
+import (
+	"errors"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/holding"
+)
+
+// Named gives the entry that a request names, or the zero Entry, and whether its payee here can spend it. The caller holds the lock.
+func (qs *Queries) Named(id entry.ID) (_ entry.Entry, spendable bool, _ error) {
+	at := qs.moment()
+	if at.closings.Name(id.Stream, id.Number) != id {
+		return entry.Entry{}, false, nil
+	}
+	e, _, err := at.view.Get(id.Stream, id.Number)
+	if e.Kind == entry.Payment && e.To.Home() == qs.Home && qs.accounts.Known(e.To) != nil {
+		at.cleared = qs.clearedFor(e.To)
+	}
+	row := at.row(id.Stream, id.Number, e)
+	return row.Entry, row.State >= StateSpendable && !row.Unreleased, err
+}
+
+// Sequels is what this outpost's later entries have done about a hold or a payment.
+type Sequels struct {
+	// Last is the entry that ended the hold, or the newest refund. It is the zero Row if there is none.
+	Last Row
+	// Amount is what was captured, or what has been refunded.
+	Amount entry.Amount
+}
+
+// SequelsOf finds those of an entry. Only a hold's home knows them, and a payment's payee's home.
+func (qs *Queries) SequelsOf(id entry.ID) (Sequels, error) {
+	at := qs.current()
+	found, err := holding.Records{Calendar: at.calendar, Held: at.view, Closings: at.closings}.SequelsOf(id)
+	if found.Last == 0 {
+		return Sequels{}, err
+	}
+	last, rowErr := at.rowStamped(at.home, found.Last)
+	return Sequels{last, found.Amount}, errors.Join(err, rowErr)
+}
