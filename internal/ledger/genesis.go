@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // openingsAtOnce bounds the memory that genesis takes beyond the accounts themselves.
@@ -54,8 +55,12 @@ func (l *Ledger) applyGenesis() error {
 
 // openRun does the two halves of the work side by side.
 func (l *Ledger) openRun(s entry.Outpost, entries []entry.Entry) error {
-	halves, errs := []func(entry.Outpost, []entry.Entry) error{l.storeOpenings, l.openAccounts}, make([]error, 2)
-	l.config.Runtime.Parallel(len(halves), func(i int) { errs[i] = halves[i](s, entries) })
+	halves := []func() error{
+		func() error { return storeOpenings(l.streams.Store, l.maintainStreams, s, entries) },
+		func() error { return l.openAccounts(s, entries) },
+	}
+	errs := make([]error, len(halves))
+	l.config.Runtime.Parallel(len(halves), func(i int) { errs[i] = halves[i]() })
 	return errors.Join(errs...)
 }
 
@@ -75,10 +80,11 @@ func (l *Ledger) openAccounts(s entry.Outpost, entries []entry.Entry) error {
 	return nil
 }
 
-func (l *Ledger) storeOpenings(s entry.Outpost, entries []entry.Entry) (err error) {
-	l.streams.Store.Append(s, entries)
+// storeOpenings seals long runs at once, since entries take over ten times as much memory as their blocks.
+func storeOpenings(store *streamstore.Store, maintain func() (more bool, _ error), s entry.Outpost, entries []entry.Entry) (err error) {
+	store.Append(s, entries)
 	for more := len(entries) == openingsAtOnce; more && err == nil; {
-		more, err = l.maintainStreams()
+		more, err = maintain()
 	}
 	return err
 }

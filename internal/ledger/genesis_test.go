@@ -40,3 +40,9 @@ func TestALargeGenesisHasTheHistoryThatItsOpeningsDefine(t *testing.T) {
 		Must(t, l.Close())
 	}
 }
+
+// A wiped replica is checked so. With millions of accounts, holding their openings took it past its memory.
+func TestCheckingAnEmptyFolderReadsNoOpenings(t *testing.T) {
+	check := ledger.NewGenesisCheck(ledger.Config{Names: []string{"earth"}, Openings: func(func(network.Opening, error) bool) { t.Error("it read them") }})
+	Must(t, check.Snapshot("", nil))
+}

@@ -26,7 +26,7 @@ var ErrForeign = errors.New("foreign data")
 // founded in the same second with the same accounts have one genesis.
 type GenesisCheck struct {
 	config Config
-	// genesis holds the opening entries, in memory.
+	// genesis holds the opening entries in memory, coded as on a disk.
 	genesis *streamstore.Store
 	// settled says that a snapshot has shown the opening entries, so that the log can add nothing.
 	settled bool
@@ -39,16 +39,25 @@ type GenesisCheck struct {
 }
 
 // NewGenesisCheck uses c's FS, Names, Home, Genesis and Openings.
-func NewGenesisCheck(c Config) (_ *GenesisCheck, err error) {
-	g := &GenesisCheck{config: c}
-	if g.genesis, err = streamstore.Open(vfs.NewMem(), "", g.storeOptions(), nil); err != nil {
-		return nil, err
-	}
-	g.genesis.SetReadable(NewestFormat.Readable())
-	return g, c.eachOpeningRun(func(s entry.Outpost, entries []entry.Entry) error {
-		g.genesis.Append(s, entries)
+func NewGenesisCheck(c Config) *GenesisCheck { return &GenesisCheck{config: c} }
+
+// readGenesis is put off until there is something to compare, since an empty folder has nothing.
+func (g *GenesisCheck) readGenesis() error {
+	if g.genesis != nil {
 		return nil
-	})
+	}
+	store, err := streamstore.Open(vfs.NewMem(), "", g.storeOptions(), nil)
+	if err != nil {
+		return err
+	}
+	store.SetReadable(NewestFormat.Readable())
+	if err := g.config.eachOpeningRun(func(s entry.Outpost, entries []entry.Entry) error {
+		return storeOpenings(store, store.Maintain, s, entries)
+	}); err != nil {
+		return err
+	}
+	g.genesis = store
+	return nil
 }
 
 func (g *GenesisCheck) storeOptions() streamstore.Options {
@@ -68,6 +77,9 @@ func (g *GenesisCheck) Snapshot(dir string, snapshot *Snapshot) (err error) {
 	_, saved, err := readSaved(&wire.Reader{Rest: snapshot.State})
 	if err == nil {
 		err = saved.checkHome(c)
+	}
+	if err == nil {
+		err = g.readGenesis()
 	}
 	if err != nil {
 		return err
@@ -143,6 +155,9 @@ func (g *GenesisCheck) watermarks(marks []StreamWatermark) error {
 // pieces checks the first piece after each stream's openings, whose hash chains on from theirs.
 func (g *GenesisCheck) pieces(pieces []block.Piece) error {
 	for _, p := range pieces {
+		if err := g.readGenesis(); err != nil {
+			return err
+		}
 		if int(p.Stream) >= len(g.config.Names) || g.chained[p.Stream] || p.First > g.genesis.View().Count(p.Stream)+1 {
 			continue
 		}

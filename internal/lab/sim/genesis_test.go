@@ -32,9 +32,8 @@ func (w *World) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
 	} {
 		c := ledger.Config{FS: readOnly, Names: w.Net.Names(), Home: Near, Genesis: entry.TimeOf(w.Net.Genesis), Openings: network.Listed(w.openings)}
 		change(&c)
-		check, err := ledger.NewGenesisCheck(c)
-		w.Must(err)
-		err = raftgroup.Scan(readOnly, dir,
+		check := ledger.NewGenesisCheck(c)
+		err := raftgroup.Scan(readOnly, dir,
 			func(dir string, s *raftgroup.Snapshot) error { return check.Snapshot(dir, (*ledger.Snapshot)(s)) },
 			func(_ uint64, command []byte) error { return check.Command(command) })
 		w.Require(name == "" && err == nil || name != "" && errors.Is(err, ledger.ErrForeign), "%s, checked against %q: %v", dir, name, err)

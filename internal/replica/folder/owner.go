@@ -80,11 +80,7 @@ func (r *Replica) checkMarkOn(fs vfs.FS, data string) (marks int, err error) {
 // checkGenesis fails if the content of a data folder shows that it is another's. Passing proves
 // nothing, since another network may have been founded in the same second with the same accounts.
 func (r *Replica) checkGenesis(data string) error {
-	check, err := ledger.NewGenesisCheck(r.LedgerConfig())
-	if err == nil {
-		err = survey(data, check)
-	}
-	if err != nil {
+	if err := survey(data, ledger.NewGenesisCheck(r.LedgerConfig())); err != nil {
 		return fmt.Errorf("check that %s is the data of %s: %w", data, r.Network.Name(r.Home), err)
 	}
 	return nil
