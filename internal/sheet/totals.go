@@ -73,7 +73,11 @@ var totalWordsByLength = func() (by [32][]string) {
 
 // isTotalWord reports whether a word is one of totalWords, or has one of totalSigns.
 func isTotalWord(word string, has func(word, sign string) bool) bool {
-	if len(word) < len(totalWordsByLength) && slices.ContainsFunc(totalWordsByLength[len(word)], func(known string) bool { return strings.EqualFold(known, word) }) {
+	isWord := func(known string) bool {
+		const lowerCase = 'a' - 'A'
+		return (word[0]|lowerCase == known[0] || word[0] > unicode.MaxASCII) && strings.EqualFold(known, word)
+	}
+	if len(word) < len(totalWordsByLength) && slices.ContainsFunc(totalWordsByLength[len(word)], isWord) {
 		return true
 	}
 	mayHaveSign := word != "" && word[0]|word[len(word)-1] > unicode.MaxASCII

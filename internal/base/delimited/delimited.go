@@ -27,10 +27,11 @@ func ReadText(source io.Reader) (string, error) {
 	if strings.Contains(text, "\r") {
 		text = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n").Replace(text)
 	}
-	if bad := strings.IndexFunc(text, func(r rune) bool { return r == utf8.RuneError || r == 0 }); bad >= 0 {
-		return "", NotText{Line: 1 + strings.Count(text[:bad], "\n")}
+	if utf8.ValidString(text) && !strings.Contains(text, string(utf8.RuneError)) && !strings.Contains(text, "\x00") {
+		return text, nil
 	}
-	return text, nil
+	bad := strings.IndexFunc(text, func(r rune) bool { return r == utf8.RuneError || r == 0 })
+	return "", NotText{Line: 1 + strings.Count(text[:bad], "\n")}
 }
 
 // NotText is the error of a file that is not UTF-8 text.
@@ -108,6 +109,9 @@ func (f File) LiteralCells(line string) []string {
 
 // Blank reports whether r is a space, or one of the invisible marks that pasted text brings along.
 func Blank(r rune) bool {
+	if r > ' ' && r <= unicode.MaxASCII {
+		return false
+	}
 	return unicode.IsSpace(r) || r == '\u200b' || r == '\ufeff' || r == '\u200e' || r == '\u200f'
 }
 

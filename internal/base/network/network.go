@@ -132,7 +132,12 @@ type Openings = iter.Seq2[Opening, error]
 // Listed gives some openings in order of account.
 func Listed(list []Opening) Openings {
 	return func(yield func(Opening, error) bool) {
-		for _, o := range slices.SortedFunc(slices.Values(list), func(a, b Opening) int { return cmp.Compare(a.Account, b.Account) }) {
+		sorted, byAccount := list, func(a, b Opening) int { return cmp.Compare(a.Account, b.Account) }
+		if !slices.IsSortedFunc(list, byAccount) {
+			sorted = slices.Clone(list)
+			slices.SortFunc(sorted, byAccount)
+		}
+		for _, o := range sorted {
 			if !yield(o, nil) {
 				return
 			}

@@ -44,12 +44,12 @@ type encoder struct {
 	highest  [entry.MaxOutposts]uint32
 	limits   homeLimits
 
-	memos      memoCoding
-	templates  map[string]int
-	memo, text []byte
-	numbers    []packedNumber
-	words      memotext.WordCoder
-	habits     habit.Coder
+	memos                    memoCoding
+	templates                map[string]int
+	memo, lastTemplate, text []byte
+	numbers                  []packedNumber
+	words                    memotext.WordCoder
+	habits                   habit.Coder
 }
 
 // shape says how long a block's columns are.

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -34,7 +35,8 @@ func (e *encoder) codeMemos(c *memoCoding, entries []entry.Entry, m *Model, verb
 	c.extra.Reset()
 	c.extra.PutBool(verbatim)
 	defer clear(e.templates)
-	e.text = e.text[:0]
+	e.text, e.lastTemplate = e.text[:0], e.lastTemplate[:0]
+	var place int // of lastTemplate
 	column, total := e.columns[memoColumn][:len(entries)], 0
 	for i := range entries {
 		if entries[i].Memo == "" {
@@ -49,13 +51,17 @@ func (e *encoder) codeMemos(c *memoCoding, entries []entry.Entry, m *Model, verb
 				e.numbers = append(e.numbers, packedNumber{memotext.Zero(digits), memotext.DigitBits(len(digits))})
 			})
 		}
-		place, known := m.TemplatePlaces[string(template)]
+		known := bytes.Equal(template, e.lastTemplate) // as in a sheet's rows
 		if !known {
-			place, known = e.templates[string(template)]
+			e.memo, e.lastTemplate = e.lastTemplate, template
+			if place, known = m.TemplatePlaces[string(template)]; !known {
+				place, known = e.templates[string(template)]
+			}
 		}
 		switch {
 		case !known:
-			e.templates[string(template)] = len(m.templates) + len(e.templates)
+			place = len(m.templates) + len(e.templates)
+			e.templates[string(template)] = place
 			column[i], e.text = memoFresh, wire.Bytes(e.text, template)
 		case place < memoFar-memoNear:
 			column[i] = memoNear + byte(place)
