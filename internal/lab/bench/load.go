@@ -3,11 +3,14 @@ package bench
 import (
 	"context"
 	"math"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/radix"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/lab/workload"
 )
@@ -221,21 +224,30 @@ func (l *load) reportAnswers(f *Figures) {
 	f.add("longest_gap_ms", milliseconds(total.longestGap))
 }
 
-// accountNames spares the load generator from formatting an account for each payment.
+// accountNames spares the load generator from formatting an account for each payment. An outpost's
+// names share one string, since collecting beside millions of strings would delay the requests that are timed.
 type accountNames struct {
 	population *workload.Population
-	byHome     [][]string
+	// These are by home. starts has each name's place in the text, and then the text's end.
+	text   []string
+	starts [][]uint32
 }
 
 func (r *rig) nameAccounts() accountNames {
-	names := make([][]string, len(r.network.Outposts))
+	names := accountNames{population: r.population}
 	for home := range r.outposts() {
-		names[home] = make([]string, len(r.population.Accounts(home)))
-		for _, account := range r.population.Accounts(home) {
-			names[home][r.population.Index(account)] = r.network.FormatAccount(account)
+		var text strings.Builder
+		starts := []uint32{0}
+		for _, account := range radix.Sorted(slices.Clone(r.population.Accounts(home))) {
+			text.WriteString(r.network.FormatAccount(account))
+			starts = append(starts, uint32(text.Len()))
 		}
+		names.text, names.starts = append(names.text, text.String()), append(names.starts, starts)
 	}
-	return accountNames{r.population, names}
+	return names
 }
 
-func (n accountNames) of(a entry.Account) string { return n.byHome[a.Home()][n.population.Index(a)] }
+func (n accountNames) of(a entry.Account) string {
+	starts := n.starts[a.Home()][n.population.Index(a):]
+	return n.text[a.Home()][starts[0]:starts[1]]
+}
