@@ -52,8 +52,9 @@ type http2Conn struct {
 
 	mu      sync.Mutex
 	streams map[uint32]*stream
-	lastID  uint32
-	ended   time.Time
+	// lastID is the newest stream, and lastReset the newest that the server has reset.
+	lastID, lastReset uint32
+	ended             time.Time
 	// window is what the connection may send, and streamWindow what a new stream may.
 	window, streamWindow int64
 	uncovered, borrowed  int
@@ -181,7 +182,14 @@ func (h *http2Conn) readFrame() error {
 	if s != nil {
 		s.fail(true)
 	}
-	return h.out.reset(header.StreamID, failure.Code)
+	return h.reset(header.StreamID, failure.Code)
+}
+
+func (h *http2Conn) reset(id uint32, code http2.ErrCode) error {
+	h.mu.Lock()
+	h.lastReset = max(h.lastReset, id)
+	h.mu.Unlock()
+	return h.out.reset(id, code)
 }
 
 // emptiesTable reports whether the frame whose payload comes next in the buffer begins by emptying the table of headers.
@@ -216,6 +224,8 @@ func (h *http2Conn) handle(frame http2.Frame) error {
 	id := frame.Header().StreamID
 	h.mu.Lock()
 	s, unused := h.streams[id], id > h.lastID
+	// A request may go on after the server has reset it, since the two may cross. After the caller's own end it may not (RFC 9113, 5.1).
+	over := !unused && id > h.lastReset && (s == nil || s.complete || s.reset)
 	h.mu.Unlock()
 	switch f := frame.(type) {
 	case *http2.SettingsFrame:
@@ -226,14 +236,24 @@ func (h *http2Conn) handle(frame http2.Frame) error {
 		}
 		return h.out.write(func(out *frames) error { return out.WritePing(true, f.Data) })
 	case *http2.MetaHeadersFrame:
-		if unused {
+		switch {
+		case unused:
 			return h.open(f)
-		} else if s != nil {
+		case over:
+			return http2.ConnectionError(http2.ErrCodeStreamClosed)
+		case s != nil:
 			return s.receiveTrailers(f)
 		}
+	case *http2.PriorityFrame:
+		if f.StreamDep == id {
+			return errProtocol
+		}
+		return nil
 	case *http2.DataFrame:
 		if err := h.handleData(s, f); err != nil {
 			return err
+		} else if over {
+			return http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
 		}
 	case *http2.WindowUpdateFrame:
 		if id == 0 || s != nil {
@@ -248,7 +268,7 @@ func (h *http2Conn) handle(frame http2.Frame) error {
 	default:
 		return nil
 	}
-	if unused { // a frame for a stream that has ended is ignored, since it may have crossed that end
+	if unused {
 		return errProtocol
 	}
 	return nil
@@ -314,7 +334,7 @@ func (h *http2Conn) widen(s *stream, by uint32) error {
 
 // open starts a call, once the connection may have another that is not covered.
 func (h *http2Conn) open(f *http2.MetaHeadersFrame) error {
-	if f.StreamID%2 == 0 {
+	if f.StreamID%2 == 0 || f.Priority.StreamDep == f.StreamID {
 		return errProtocol
 	}
 	s, err := newStream(h, f)
@@ -323,6 +343,9 @@ func (h *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if len(h.streams) >= maxStreams {
+		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
+	}
 	for !h.closed && !h.retired && h.uncovered > 0 && (h.uncovered == mostUncovered || !h.conn.server.lent.Take(uncoveredBytes)) {
 		h.eased.Wait()
 	}

@@ -136,6 +136,7 @@ func TestAnAnswerIsReleasedOnlyOnceItHasGone(t *testing.T) {
 
 func TestHTTP2RequestsAsTheyAreFramed(t *testing.T) {
 	type script func(c *caller) []error
+	settle := func() error { synctest.Wait(); return nil }
 	for name, c := range map[string]struct {
 		send script
 		want string
@@ -158,6 +159,22 @@ func TestHTTP2RequestsAsTheyAreFramed(t *testing.T) {
 		"more than its length": {func(c *caller) []error {
 			return []error{c.call(1, false, "content-length", "0"), c.WriteData(1, true, []byte("a"))}
 		}, "PROTOCOL_ERROR"},
+		"data after its end": {func(c *caller) []error {
+			return []error{c.call(1, true), settle(), c.WriteData(1, false, nil), c.WriteData(1, true, nil), c.call(3, true)}
+		}, "200 STREAM_CLOSED 200"},
+		"data after its own reset": {func(c *caller) []error {
+			return []error{c.call(1, false), c.WriteRSTStream(1, http2.ErrCodeCancel), c.WriteData(1, true, nil)}
+		}, "STREAM_CLOSED"},
+		"trailers that cross a reset": {func(c *caller) []error {
+			return []error{c.call(1, false, "te", "x"), c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndHeaders: true, EndStream: true}), c.call(3, true)}
+		}, "PROTOCOL_ERROR 200"},
+		"a late reset and window": {func(c *caller) []error {
+			return []error{c.call(1, true), settle(), c.WriteWindowUpdate(1, 1), c.WriteRSTStream(1, http2.ErrCodeCancel), c.call(3, true)}
+		}, "200 200"},
+		"an earlier stream": {func(c *caller) []error { return []error{c.call(3, true), settle(), c.call(1, true)} }, "200 GOAWAY STREAM_CLOSED"},
+		"a stream that depends on itself": {func(c *caller) []error {
+			return []error{c.WritePriority(1, http2.PriorityParam{StreamDep: 1})}
+		}, "GOAWAY PROTOCOL_ERROR"},
 		"data for no stream":        {func(c *caller) []error { return []error{c.WriteData(1, true, nil)} }, "GOAWAY PROTOCOL_ERROR"},
 		"a server's stream":         {func(c *caller) []error { return []error{c.call(2, true)} }, "GOAWAY PROTOCOL_ERROR"},
 		"too wide a window":         {func(c *caller) []error { return []error{c.WriteWindowUpdate(0, 1<<31-1)} }, "GOAWAY FLOW_CONTROL_ERROR"},

@@ -317,9 +317,9 @@ func (s *stream) end(broken bool) {
 	switch {
 	case reset:
 	case broken:
-		_ = h.out.reset(s.id, http2.ErrCodeInternal) // a failure cuts the connection
+		_ = h.reset(s.id, http2.ErrCodeInternal) // a failure cuts the connection
 	case !complete:
-		_ = h.out.reset(s.id, http2.ErrCodeNo) // likewise
+		_ = h.reset(s.id, http2.ErrCodeNo) // likewise
 	}
 	s.cover()
 	h.mu.Lock()
