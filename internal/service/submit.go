@@ -58,7 +58,8 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Rec
 // Those past their allowance also get a holder's limit on parts in progress.
 func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.Batch) (parts []ledger.Receipt, _ error) {
 	sh, limits := who.share, who.share.limits
-	if limits.public || who.indebted {
+	// Single payments share commands, so a limit on them would only tie a holder's rate to the disk's speed (journal/front.md).
+	if limits.public && len(batch.Requests) > 1 || who.indebted {
 		limits = holderLimits
 		if !acquire(ctx, sh.submissions) {
 			return nil, errBusy
