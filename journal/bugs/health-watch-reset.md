@@ -6,6 +6,6 @@
 
 **Fix.** It is lifted for `Watch` too. So are the fixed times for a large request or response, which cut off a slow caller that was making progress. One that stalls is still ended.
 
-**Test.** `service.TestAHealthWatchOutlastsTheWriteTimeout`.
+**Test.** `service.TestAHealthWatchOutlastsEveryTimeout`.
 
 **Cost.** None.
