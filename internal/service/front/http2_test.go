@@ -136,7 +136,7 @@ func TestAnAnswerIsReleasedOnlyOnceItHasGone(t *testing.T) {
 
 func TestHTTP2RequestsAsTheyAreFramed(t *testing.T) {
 	type script func(c *caller) []error
-	settle := func() error { synctest.Wait(); return nil }
+	settle := func() error { synctest.Wait(); return nil } //nolint:unparam // it is a step of a script
 	for name, c := range map[string]struct {
 		send script
 		want string
