@@ -15,8 +15,8 @@ import (
 const (
 	// The collector keeps all of the runtime's memory to memoryGoal, and under load to memoryCeiling.
 	memoryGoal, memoryCeiling = 416 << 20, memory.ForParts + memory.ForRuntime + memory.ForGarbage
-	// With the least memory, loans are called back while the collector misses its limit by limitSlack, since the gaps that calls leave in the heap count too.
-	limitSlack = 8 << 20
+	// With the least memory, loans are called back while the runtime is ceilingSlack past that ceiling, since the gaps that calls leave in the heap count too.
+	ceilingSlack = 8 << 20
 	// Before format 5 a snapshot holds all accounts in memory, which may take snapshotBytes more for each, and nameCopies of its name.
 	snapshotBytes, nameCopies = 244, 2
 	// The budget has room for so many. Any more are added to the budget and the ceiling.
@@ -103,7 +103,7 @@ func (g *Governor) Govern(ctx context.Context) {
 			debug.SetMemoryLimit(limit)
 		}
 		if n := g.node.Load(); n != nil {
-			g.count(n.memory, live+stacks, steer && g.surplus() == 0 && all > limit+limitSlack)
+			g.count(n.memory, live+stacks, steer && g.surplus() == 0 && all > memoryCeiling+g.extra()+ceilingSlack)
 		}
 		select {
 		case <-ctx.Done():
@@ -114,12 +114,12 @@ func (g *Governor) Govern(ctx context.Context) {
 }
 
 // count brings the budget up to date with the accounts, and with the heap as it was measured.
-func (g *Governor) count(budget *memory.Budget, heap int64, missedLimit bool) {
+func (g *Governor) count(budget *memory.Budget, heap int64, pastCeiling bool) {
 	s, size := g.summary(), memory.ForParts+g.extra()
 	budget.Resize(size)
 	g.accounts.Hold(int64(min(s.Accounts, promisedAccounts))*memory.Accounts.Least + beyondPromise(s))
-	if missedLimit {
-		heap = max(heap, size+limitSlack)
+	if pastCeiling {
+		heap = max(heap, size+ceilingSlack)
 	}
 	g.uncounted.Hold(max(heap-(budget.Used()-g.uncounted.Held()), 0))
 }
