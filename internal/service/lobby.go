@@ -46,8 +46,6 @@ type lobby struct {
 	parties                      map[token.ID]*party
 	turns                        []*party
 	taken, resumed, vagueParties int
-	// expires is no later than the first of the tokens expires, unless it is zero.
-	expires time.Time
 	// closed is why no read may wait any more.
 	closed *rpc.Problem
 }
@@ -73,13 +71,13 @@ type waiter struct {
 	limits     *limits
 	ended      atomic.Pointer[rpc.Problem]
 
-	// These belong to the handler. until is the end of the wait, and deadline the caller's.
-	request                proto.Message
-	progress               any
-	began, until, deadline time.Time
-	index                  *watch.Index
-	watch                  watch.Watch
-	vague                  bool
+	// These belong to the handler. until is the end of the wait, deadline the caller's, and expires the token's.
+	request                         proto.Message
+	progress                        any
+	began, until, deadline, expires time.Time
+	index                           *watch.Index
+	watch                           watch.Watch
+	vague                           bool
 
 	// The rest is guarded by the lobby's lock.
 	party        *party
@@ -127,7 +125,6 @@ func (w *waiter) takePlaces(request int64) *rpc.Problem {
 	}
 	w.bytes = bytes
 	l.parties[w.claims.ID], l.waiters[w], w.party = p, struct{}{}, p
-	l.expires = earlier(w.claims.Expires, l.expires)
 	l.taken, p.places, w.places = l.taken+more, p.places+more, w.places+more
 	return nil
 }
@@ -155,10 +152,13 @@ func (w *waiter) sleep() {
 	}
 	w.asleep = true
 	due := earlier(w.until, w.deadline)
-	if w.notBefore = earlier(time.Now().Add(least), due); w.ended.Load() != nil {
+	switch w.notBefore = earlier(time.Now().Add(least), due); {
+	case w.ended.Load() != nil:
 		due = time.Now()
-	} else if w.news {
+	case w.news:
 		due = w.notBefore
+	default:
+		due = earlier(due, w.expires) // every run checks the token
 	}
 	if w.timer == nil {
 		w.timer = time.AfterFunc(time.Until(due), w.wake)
@@ -255,22 +255,6 @@ func (l *lobby) all() []*waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.AppendSeq(make([]*waiter, 0, len(l.waiters)), maps.Keys(l.waiters))
-}
-
-// hasExpired reports whether a token may have expired since it was last asked.
-func (l *lobby) hasExpired(now time.Time) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.expires.IsZero() || now.Before(l.expires) {
-		return false
-	}
-	l.expires = time.Time{}
-	for w := range l.waiters {
-		if now.Before(w.claims.Expires) {
-			l.expires = earlier(w.claims.Expires, l.expires)
-		}
-	}
-	return true
 }
 
 // hasManyTokens reports whether the Go client's checks, of which each waiting token makes two a second, would be a load worth sparing.

@@ -60,7 +60,7 @@ func (s *service) sweep(ctx context.Context) {
 			s.sweepShare(sh, s.endOf(sh.id, sh.expires, wall))
 		}
 		// The waiting reads are too many to go through each time.
-		if reads, _ := lobby.use(); reads > 0 && (controlled.Swap(false) || lobby.hasExpired(wall)) {
+		if reads, _ := lobby.use(); reads > 0 && controlled.Swap(false) {
 			s.node.Watches().Add(&controls, watch.Controls)
 			for _, w := range lobby.all() {
 				if why := s.endOf(w.claims.ID, w.claims.Expires, wall); why != nil {

@@ -56,7 +56,7 @@ func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.To
 	if problem := who.mayWait(); problem != nil {
 		return problem
 	}
-	w.request, w.progress = who.message, who.progress
+	w.request, w.progress, w.expires = who.message, who.progress, time.Now().Add(min(who.Expires.Sub(s.node.TokenTime()), api.MaxWait))
 	who.call.Park(w, w.watch.Wake)
 	return errParked
 }
