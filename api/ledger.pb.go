@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xaa\x18\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xdf\x1c\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
@@ -34,7 +34,12 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"GetPayment\x12\x1e.meridian.v1.GetPaymentRequest\x1a\x1f.meridian.v1.GetPaymentResponse\"\x03\x90\x02\x02\x12R\n" +
 	"\n" +
 	"LookUpKeys\x12\x1e.meridian.v1.LookUpKeysRequest\x1a\x1f.meridian.v1.LookUpKeysResponse\"\x03\x90\x02\x02\x12Q\n" +
-	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x02\x12G\n" +
+	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x02\x12?\n" +
+	"\tPlaceHold\x12\x1d.meridian.v1.PlaceHoldRequest\x1a\x13.meridian.v1.Answer\x12C\n" +
+	"\vCaptureHold\x12\x1f.meridian.v1.CaptureHoldRequest\x1a\x13.meridian.v1.Answer\x12C\n" +
+	"\vReleaseHold\x12\x1f.meridian.v1.ReleaseHoldRequest\x1a\x13.meridian.v1.Answer\x129\n" +
+	"\x06Refund\x12\x1a.meridian.v1.RefundRequest\x1a\x13.meridian.v1.Answer\x12V\n" +
+	"\rCancelPayment\x12!.meridian.v1.CancelPaymentRequest\x1a\".meridian.v1.CancelPaymentResponse\x12G\n" +
 	"\n" +
 	"GetBalance\x12\x1e.meridian.v1.GetBalanceRequest\x1a\x14.meridian.v1.Balance\"\x03\x90\x02\x02\x12M\n" +
 	"\fGetStatement\x12 .meridian.v1.GetStatementRequest\x1a\x16.meridian.v1.Statement\"\x03\x90\x02\x02\x12O\n" +
@@ -52,7 +57,10 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\aDeposit\x12\x18.meridian.v1.CashRequest\x1a\x13.meridian.v1.Answer\x129\n" +
 	"\bWithdraw\x12\x18.meridian.v1.CashRequest\x1a\x13.meridian.v1.Answer\x129\n" +
 	"\x06Freeze\x12\x1a.meridian.v1.FreezeRequest\x1a\x13.meridian.v1.Answer\x12;\n" +
-	"\bUnfreeze\x12\x1a.meridian.v1.FreezeRequest\x1a\x13.meridian.v1.Answer\x12M\n" +
+	"\bUnfreeze\x12\x1a.meridian.v1.FreezeRequest\x1a\x13.meridian.v1.Answer\x12E\n" +
+	"\fCloseAccount\x12 .meridian.v1.CloseAccountRequest\x1a\x13.meridian.v1.Answer\x12G\n" +
+	"\rRenameAccount\x12!.meridian.v1.RenameAccountRequest\x1a\x13.meridian.v1.Answer\x12E\n" +
+	"\fLimitAccount\x12 .meridian.v1.LimitAccountRequest\x1a\x13.meridian.v1.Answer\x12M\n" +
 	"\n" +
 	"IssueToken\x12\x1e.meridian.v1.IssueTokenRequest\x1a\x1f.meridian.v1.IssueTokenResponse\x12P\n" +
 	"\vIssueTokens\x12\x1f.meridian.v1.IssueTokensRequest\x1a .meridian.v1.IssueTokensResponse\x12R\n" +
@@ -83,63 +91,72 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*GetPaymentRequest)(nil),        // 4: meridian.v1.GetPaymentRequest
 	(*LookUpKeysRequest)(nil),        // 5: meridian.v1.LookUpKeysRequest
 	(*FindPaymentsRequest)(nil),      // 6: meridian.v1.FindPaymentsRequest
-	(*GetBalanceRequest)(nil),        // 7: meridian.v1.GetBalanceRequest
-	(*GetStatementRequest)(nil),      // 8: meridian.v1.GetStatementRequest
-	(*ListAccountsRequest)(nil),      // 9: meridian.v1.ListAccountsRequest
-	(*GetBooksRequest)(nil),          // 10: meridian.v1.GetBooksRequest
-	(*AccountFeedRequest)(nil),       // 11: meridian.v1.AccountFeedRequest
-	(*HistoryRequest)(nil),           // 12: meridian.v1.HistoryRequest
-	(*GetHashRequest)(nil),           // 13: meridian.v1.GetHashRequest
-	(*GetSettlementRequest)(nil),     // 14: meridian.v1.GetSettlementRequest
-	(*OpenAccountRequest)(nil),       // 15: meridian.v1.OpenAccountRequest
-	(*OpenAccountsRequest)(nil),      // 16: meridian.v1.OpenAccountsRequest
-	(*CashRequest)(nil),              // 17: meridian.v1.CashRequest
-	(*FreezeRequest)(nil),            // 18: meridian.v1.FreezeRequest
-	(*IssueTokenRequest)(nil),        // 19: meridian.v1.IssueTokenRequest
-	(*IssueTokensRequest)(nil),       // 20: meridian.v1.IssueTokensRequest
-	(*ListTokensRequest)(nil),        // 21: meridian.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 22: meridian.v1.RevokeTokenRequest
-	(*SignInRequest)(nil),            // 23: meridian.v1.SignInRequest
-	(*PlanConjunctionRequest)(nil),   // 24: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 25: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 26: meridian.v1.CancelConjunctionRequest
-	(*LoadContactsRequest)(nil),      // 27: meridian.v1.LoadContactsRequest
-	(*ClearContactsRequest)(nil),     // 28: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),       // 29: meridian.v1.GetContactsRequest
-	(*SetLeadRequest)(nil),           // 30: meridian.v1.SetLeadRequest
-	(*SetCreditRequest)(nil),         // 31: meridian.v1.SetCreditRequest
-	(*GetCreditRequest)(nil),         // 32: meridian.v1.GetCreditRequest
-	(*AcceptClockRequest)(nil),       // 33: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 34: meridian.v1.VouchRequest
-	(*GetStatusRequest)(nil),         // 35: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 36: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 37: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 38: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 39: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 40: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 41: meridian.v1.FoundPayments
-	(*Balance)(nil),                  // 42: meridian.v1.Balance
-	(*Statement)(nil),                // 43: meridian.v1.Statement
-	(*AccountList)(nil),              // 44: meridian.v1.AccountList
-	(*Books)(nil),                    // 45: meridian.v1.Books
-	(*AccountFeedPage)(nil),          // 46: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 47: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 48: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 49: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 50: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 51: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 52: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 53: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 54: meridian.v1.Done
-	(*SignInResponse)(nil),           // 55: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 56: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 57: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 58: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 59: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 60: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 61: meridian.v1.AcceptClockResponse
-	(*Status)(nil),                   // 62: meridian.v1.Status
-	(*Location)(nil),                 // 63: meridian.v1.Location
+	(*PlaceHoldRequest)(nil),         // 7: meridian.v1.PlaceHoldRequest
+	(*CaptureHoldRequest)(nil),       // 8: meridian.v1.CaptureHoldRequest
+	(*ReleaseHoldRequest)(nil),       // 9: meridian.v1.ReleaseHoldRequest
+	(*RefundRequest)(nil),            // 10: meridian.v1.RefundRequest
+	(*CancelPaymentRequest)(nil),     // 11: meridian.v1.CancelPaymentRequest
+	(*GetBalanceRequest)(nil),        // 12: meridian.v1.GetBalanceRequest
+	(*GetStatementRequest)(nil),      // 13: meridian.v1.GetStatementRequest
+	(*ListAccountsRequest)(nil),      // 14: meridian.v1.ListAccountsRequest
+	(*GetBooksRequest)(nil),          // 15: meridian.v1.GetBooksRequest
+	(*AccountFeedRequest)(nil),       // 16: meridian.v1.AccountFeedRequest
+	(*HistoryRequest)(nil),           // 17: meridian.v1.HistoryRequest
+	(*GetHashRequest)(nil),           // 18: meridian.v1.GetHashRequest
+	(*GetSettlementRequest)(nil),     // 19: meridian.v1.GetSettlementRequest
+	(*OpenAccountRequest)(nil),       // 20: meridian.v1.OpenAccountRequest
+	(*OpenAccountsRequest)(nil),      // 21: meridian.v1.OpenAccountsRequest
+	(*CashRequest)(nil),              // 22: meridian.v1.CashRequest
+	(*FreezeRequest)(nil),            // 23: meridian.v1.FreezeRequest
+	(*CloseAccountRequest)(nil),      // 24: meridian.v1.CloseAccountRequest
+	(*RenameAccountRequest)(nil),     // 25: meridian.v1.RenameAccountRequest
+	(*LimitAccountRequest)(nil),      // 26: meridian.v1.LimitAccountRequest
+	(*IssueTokenRequest)(nil),        // 27: meridian.v1.IssueTokenRequest
+	(*IssueTokensRequest)(nil),       // 28: meridian.v1.IssueTokensRequest
+	(*ListTokensRequest)(nil),        // 29: meridian.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 30: meridian.v1.RevokeTokenRequest
+	(*SignInRequest)(nil),            // 31: meridian.v1.SignInRequest
+	(*PlanConjunctionRequest)(nil),   // 32: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 33: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 34: meridian.v1.CancelConjunctionRequest
+	(*LoadContactsRequest)(nil),      // 35: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 36: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 37: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 38: meridian.v1.SetLeadRequest
+	(*SetCreditRequest)(nil),         // 39: meridian.v1.SetCreditRequest
+	(*GetCreditRequest)(nil),         // 40: meridian.v1.GetCreditRequest
+	(*AcceptClockRequest)(nil),       // 41: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 42: meridian.v1.VouchRequest
+	(*GetStatusRequest)(nil),         // 43: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 44: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 45: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 46: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 47: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 48: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 49: meridian.v1.FoundPayments
+	(*CancelPaymentResponse)(nil),    // 50: meridian.v1.CancelPaymentResponse
+	(*Balance)(nil),                  // 51: meridian.v1.Balance
+	(*Statement)(nil),                // 52: meridian.v1.Statement
+	(*AccountList)(nil),              // 53: meridian.v1.AccountList
+	(*Books)(nil),                    // 54: meridian.v1.Books
+	(*AccountFeedPage)(nil),          // 55: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 56: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 57: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 58: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 59: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 60: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 61: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 62: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 63: meridian.v1.Done
+	(*SignInResponse)(nil),           // 64: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 65: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 66: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 67: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 68: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 69: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 70: meridian.v1.AcceptClockResponse
+	(*Status)(nil),                   // 71: meridian.v1.Status
+	(*Location)(nil),                 // 72: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -149,85 +166,101 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	4,  // 4: meridian.v1.Ledger.GetPayment:input_type -> meridian.v1.GetPaymentRequest
 	5,  // 5: meridian.v1.Ledger.LookUpKeys:input_type -> meridian.v1.LookUpKeysRequest
 	6,  // 6: meridian.v1.Ledger.FindPayments:input_type -> meridian.v1.FindPaymentsRequest
-	7,  // 7: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
-	8,  // 8: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
-	9,  // 9: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
-	10, // 10: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
-	11, // 11: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
-	11, // 12: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
-	12, // 13: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
-	12, // 14: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
-	13, // 15: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
-	14, // 16: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
-	15, // 17: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
-	16, // 18: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
-	17, // 19: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
-	17, // 20: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
-	18, // 21: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
-	18, // 22: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
-	19, // 23: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	20, // 24: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
-	21, // 25: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	22, // 26: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	23, // 27: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
-	24, // 28: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	25, // 29: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	26, // 30: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	27, // 31: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	27, // 32: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
-	28, // 33: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	29, // 34: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	30, // 35: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	31, // 36: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
-	32, // 37: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
-	33, // 38: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	34, // 39: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	35, // 40: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	36, // 41: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	37, // 42: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	38, // 43: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	37, // 44: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	38, // 45: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	39, // 46: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	40, // 47: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	41, // 48: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	42, // 49: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	43, // 50: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	44, // 51: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
-	45, // 52: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
-	46, // 53: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	46, // 54: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	47, // 55: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	47, // 56: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	48, // 57: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	49, // 58: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	37, // 59: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	50, // 60: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	37, // 61: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	37, // 62: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	37, // 63: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	37, // 64: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	51, // 65: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	52, // 66: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	53, // 67: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	54, // 68: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	55, // 69: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	56, // 70: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	57, // 71: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	54, // 72: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	58, // 73: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	58, // 74: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	54, // 75: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	59, // 76: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	54, // 77: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	60, // 78: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	60, // 79: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	61, // 80: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	54, // 81: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	62, // 82: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	63, // 83: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	42, // [42:84] is the sub-list for method output_type
-	0,  // [0:42] is the sub-list for method input_type
+	7,  // 7: meridian.v1.Ledger.PlaceHold:input_type -> meridian.v1.PlaceHoldRequest
+	8,  // 8: meridian.v1.Ledger.CaptureHold:input_type -> meridian.v1.CaptureHoldRequest
+	9,  // 9: meridian.v1.Ledger.ReleaseHold:input_type -> meridian.v1.ReleaseHoldRequest
+	10, // 10: meridian.v1.Ledger.Refund:input_type -> meridian.v1.RefundRequest
+	11, // 11: meridian.v1.Ledger.CancelPayment:input_type -> meridian.v1.CancelPaymentRequest
+	12, // 12: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
+	13, // 13: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
+	14, // 14: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
+	15, // 15: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
+	16, // 16: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
+	16, // 17: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
+	17, // 18: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
+	17, // 19: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
+	18, // 20: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
+	19, // 21: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
+	20, // 22: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
+	21, // 23: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
+	22, // 24: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
+	22, // 25: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
+	23, // 26: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
+	23, // 27: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
+	24, // 28: meridian.v1.Ledger.CloseAccount:input_type -> meridian.v1.CloseAccountRequest
+	25, // 29: meridian.v1.Ledger.RenameAccount:input_type -> meridian.v1.RenameAccountRequest
+	26, // 30: meridian.v1.Ledger.LimitAccount:input_type -> meridian.v1.LimitAccountRequest
+	27, // 31: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	28, // 32: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
+	29, // 33: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	30, // 34: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	31, // 35: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
+	32, // 36: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	33, // 37: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	34, // 38: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	35, // 39: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	35, // 40: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	36, // 41: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	37, // 42: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	38, // 43: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	39, // 44: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
+	40, // 45: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
+	41, // 46: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	42, // 47: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	43, // 48: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	44, // 49: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	45, // 50: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	46, // 51: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	45, // 52: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	46, // 53: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	47, // 54: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	48, // 55: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	49, // 56: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	45, // 57: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
+	45, // 58: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
+	45, // 59: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
+	45, // 60: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
+	50, // 61: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
+	51, // 62: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	52, // 63: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	53, // 64: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
+	54, // 65: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
+	55, // 66: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	55, // 67: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	56, // 68: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	56, // 69: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	57, // 70: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	58, // 71: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	45, // 72: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	59, // 73: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	45, // 74: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	45, // 75: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	45, // 76: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	45, // 77: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	45, // 78: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
+	45, // 79: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
+	45, // 80: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
+	60, // 81: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	61, // 82: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	62, // 83: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	63, // 84: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	64, // 85: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	65, // 86: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	66, // 87: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	63, // 88: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	67, // 89: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	67, // 90: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	63, // 91: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	68, // 92: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	63, // 93: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	69, // 94: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	69, // 95: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	70, // 96: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	63, // 97: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	71, // 98: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	72, // 99: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	50, // [50:100] is the sub-list for method output_type
+	0,  // [0:50] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -245,6 +278,7 @@ func file_meridian_v1_ledger_proto_init() {
 	file_meridian_v1_payments_proto_init()
 	file_meridian_v1_reads_proto_init()
 	file_meridian_v1_search_proto_init()
+	file_meridian_v1_shops_proto_init()
 	file_meridian_v1_status_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

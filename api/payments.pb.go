@@ -300,7 +300,9 @@ type Answer struct {
 	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
 	// Set by Freeze if the outpost has a vault: "stored" if the vault has the freeze, or "pending" if it still lacked
 	// it after two seconds. The freeze is in force either way, but a pending one would be lost with the outpost's disks.
-	Vault         string `protobuf:"bytes,20,opt,name=vault,proto3" json:"vault,omitempty"`
+	Vault string `protobuf:"bytes,20,opt,name=vault,proto3" json:"vault,omitempty"`
+	// With "payee_closed": the account that the payee was closed into.
+	ForwardTo     string `protobuf:"bytes,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +417,13 @@ func (x *Answer) GetClearedThrough() *timestamppb.Timestamp {
 func (x *Answer) GetVault() string {
 	if x != nil {
 		return x.Vault
+	}
+	return ""
+}
+
+func (x *Answer) GetForwardTo() string {
+	if x != nil {
+		return x.ForwardTo
 	}
 	return ""
 }
@@ -882,7 +891,7 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x127\n" +
 	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\tR\vincarnation\x12\x19\n" +
-	"\brun_keys\x18\x06 \x01(\bR\arunKeys\"\xac\x03\n" +
+	"\brun_keys\x18\x06 \x01(\bR\arunKeys\"\xcb\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -896,7 +905,9 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\ffirst_answer\x18\n" +
 	" \x01(\v2\x18.meridian.v1.FirstAnswerR\vfirstAnswer\x12C\n" +
 	"\x0fcleared_through\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12\x14\n" +
-	"\x05vault\x18\x14 \x01(\tR\x05vault\"\xa9\x01\n" +
+	"\x05vault\x18\x14 \x01(\tR\x05vault\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\tR\tforwardTo\"\xa9\x01\n" +
 	"\aMatches\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x122\n" +
 	"\x06newest\x18\x02 \x03(\v2\x1a.meridian.v1.Matches.MatchR\x06newest\x1aT\n" +

@@ -36,11 +36,12 @@ type Entry struct {
 	// "payment", "open", "deposit", "withdrawal", "freeze", "unfreeze" or "cover", which a restore makes in place of a lost credit that was spent.
 	// A "choice" names no account, and its memo says when its outpost lets credits be spent.
 	// A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
+	// A "hold" reserves money, a "void" ends one unpaid, and "close", "rename" and "limit" change the account `from`. None has an amount_minor.
 	Kind        string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	From        string `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
 	To          string `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
 	AmountMinor int64  `protobuf:"varint,8,opt,name=amount_minor,json=amountMinor,proto3" json:"amount_minor,omitempty"`
-	// For "open", the holder's name.
+	// For "open" and "rename", the holder's name.
 	Memo       string                 `protobuf:"bytes,9,opt,name=memo,proto3" json:"memo,omitempty"`
 	AcceptedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=accepted_at,json=acceptedAt,proto3" json:"accepted_at,omitempty"`
 	// The outpost and number together, such as "mars-1234". After a restore, which may give
@@ -59,6 +60,15 @@ type Entry struct {
 	// A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
 	// payee's home sets it, in statements and in GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
 	SpendableBy *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=spendable_by,json=spendableBy,proto3" json:"spendable_by,omitempty"`
+	// The payment that this one pays back.
+	RefundOf string `protobuf:"bytes,40,opt,name=refund_of,json=refundOf,proto3" json:"refund_of,omitempty"`
+	// The hold that this payment captures, or that this "void" ends.
+	Hold string `protobuf:"bytes,41,opt,name=hold,proto3" json:"hold,omitempty"`
+	// What a hold reserves, and until when. The entry that ends the hold repeats both.
+	HeldMinor *int64                 `protobuf:"varint,42,opt,name=held_minor,json=heldMinor,proto3,oneof" json:"held_minor,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,43,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// Set for a "limit", unless that lifts the limit.
+	PerDayMinor *int64 `protobuf:"varint,44,opt,name=per_day_minor,json=perDayMinor,proto3,oneof" json:"per_day_minor,omitempty"`
 	// The account's balance after this entry. Only a statement of a period has it.
 	BalanceMinor *int64 `protobuf:"varint,30,opt,name=balance_minor,json=balanceMinor,proto3,oneof" json:"balance_minor,omitempty"`
 	// The key of the request that made it, or of its atomic batch if the row had none. Only GetBooks and the feed of all accounts have it, for
@@ -215,6 +225,41 @@ func (x *Entry) GetSpendableBy() *timestamppb.Timestamp {
 		return x.SpendableBy
 	}
 	return nil
+}
+
+func (x *Entry) GetRefundOf() string {
+	if x != nil {
+		return x.RefundOf
+	}
+	return ""
+}
+
+func (x *Entry) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *Entry) GetHeldMinor() int64 {
+	if x != nil && x.HeldMinor != nil {
+		return *x.HeldMinor
+	}
+	return 0
+}
+
+func (x *Entry) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *Entry) GetPerDayMinor() int64 {
+	if x != nil && x.PerDayMinor != nil {
+		return *x.PerDayMinor
+	}
+	return 0
 }
 
 func (x *Entry) GetBalanceMinor() int64 {
@@ -594,8 +639,13 @@ type GetPaymentResponse struct {
 	ExpectedSpendableAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=expected_spendable_at,json=expectedSpendableAt,proto3" json:"expected_spendable_at,omitempty"`
 	// Whether the payee's home, if that is another outpost, has announced that the payee can spend it before it is final there.
 	ClearedAtPayee bool `protobuf:"varint,22,opt,name=cleared_at_payee,json=clearedAtPayee,proto3" json:"cleared_at_payee,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a hold, at its home: "open", "captured", "released" or "expired", and the entry that ended it.
+	HoldState string `protobuf:"bytes,40,opt,name=hold_state,json=holdState,proto3" json:"hold_state,omitempty"`
+	EndedBy   string `protobuf:"bytes,41,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
+	// For a payment, at its payee's home: how much of it has been refunded.
+	RefundedMinor *int64 `protobuf:"varint,42,opt,name=refunded_minor,json=refundedMinor,proto3,oneof" json:"refunded_minor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPaymentResponse) Reset() {
@@ -710,6 +760,27 @@ func (x *GetPaymentResponse) GetClearedAtPayee() bool {
 		return x.ClearedAtPayee
 	}
 	return false
+}
+
+func (x *GetPaymentResponse) GetHoldState() string {
+	if x != nil {
+		return x.HoldState
+	}
+	return ""
+}
+
+func (x *GetPaymentResponse) GetEndedBy() string {
+	if x != nil {
+		return x.EndedBy
+	}
+	return ""
+}
+
+func (x *GetPaymentResponse) GetRefundedMinor() int64 {
+	if x != nil && x.RefundedMinor != nil {
+		return *x.RefundedMinor
+	}
+	return 0
 }
 
 type LookUpKeysRequest struct {
@@ -918,9 +989,16 @@ type Balance struct {
 	SpentAheadMinor string `protobuf:"bytes,13,opt,name=spent_ahead_minor,json=spentAheadMinor,proto3" json:"spent_ahead_minor,omitempty"`
 	// Dated payments to the account that wait for their time: those that are final, and any from its own
 	// outpost. They are no part of available_minor. Known only at the account's home.
-	DatedInMinor  int64 `protobuf:"varint,19,opt,name=dated_in_minor,json=datedInMinor,proto3" json:"dated_in_minor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DatedInMinor int64 `protobuf:"varint,19,opt,name=dated_in_minor,json=datedInMinor,proto3" json:"dated_in_minor,omitempty"`
+	// What its open holds reserve. That is no part of available_minor. Known only at the account's home.
+	HeldMinor int64 `protobuf:"varint,40,opt,name=held_minor,json=heldMinor,proto3" json:"held_minor,omitempty"`
+	// Set if the account is closed: the account that its money goes on to.
+	ForwardTo string `protobuf:"bytes,41,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	// Its daily limit, if it has one, and what counts against that so far today. Known only at the account's home.
+	PerDayMinor    *int64 `protobuf:"varint,42,opt,name=per_day_minor,json=perDayMinor,proto3,oneof" json:"per_day_minor,omitempty"`
+	PaidTodayMinor int64  `protobuf:"varint,43,opt,name=paid_today_minor,json=paidTodayMinor,proto3" json:"paid_today_minor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Balance) Reset() {
@@ -1047,6 +1125,34 @@ func (x *Balance) GetSpentAheadMinor() string {
 func (x *Balance) GetDatedInMinor() int64 {
 	if x != nil {
 		return x.DatedInMinor
+	}
+	return 0
+}
+
+func (x *Balance) GetHeldMinor() int64 {
+	if x != nil {
+		return x.HeldMinor
+	}
+	return 0
+}
+
+func (x *Balance) GetForwardTo() string {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return ""
+}
+
+func (x *Balance) GetPerDayMinor() int64 {
+	if x != nil && x.PerDayMinor != nil {
+		return *x.PerDayMinor
+	}
+	return 0
+}
+
+func (x *Balance) GetPaidTodayMinor() int64 {
+	if x != nil {
+		return x.PaidTodayMinor
 	}
 	return 0
 }
@@ -2325,7 +2431,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xfb\x04\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xd5\x06\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -2348,9 +2454,18 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
 	"unreleased\x18\x10 \x01(\bR\n" +
 	"unreleased\x12=\n" +
-	"\fspendable_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vspendableBy\x12(\n" +
-	"\rbalance_minor\x18\x1e \x01(\x03H\x00R\fbalanceMinor\x88\x01\x01\x12\x10\n" +
-	"\x03key\x18\x1f \x01(\tR\x03keyB\x10\n" +
+	"\fspendable_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vspendableBy\x12\x1b\n" +
+	"\trefund_of\x18( \x01(\tR\brefundOf\x12\x12\n" +
+	"\x04hold\x18) \x01(\tR\x04hold\x12\"\n" +
+	"\n" +
+	"held_minor\x18* \x01(\x03H\x00R\theldMinor\x88\x01\x01\x129\n" +
+	"\n" +
+	"expires_at\x18+ \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12'\n" +
+	"\rper_day_minor\x18, \x01(\x03H\x01R\vperDayMinor\x88\x01\x01\x12(\n" +
+	"\rbalance_minor\x18\x1e \x01(\x03H\x02R\fbalanceMinor\x88\x01\x01\x12\x10\n" +
+	"\x03key\x18\x1f \x01(\tR\x03keyB\r\n" +
+	"\v_held_minorB\x10\n" +
+	"\x0e_per_day_minorB\x10\n" +
 	"\x0e_balance_minor\"\x9c\x01\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
@@ -2376,7 +2491,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1e\n" +
 	"\n" +
 	"unreleased\x18\x14 \x01(\bR\n" +
-	"unreleased\"\xb2\x04\n" +
+	"unreleased\"\xab\x05\n" +
 	"\x12GetPaymentResponse\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2389,7 +2504,12 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x0efinal_position\x18\t \x01(\x04R\rfinalPosition\x12$\n" +
 	"\x0efinal_at_payee\x18\x14 \x01(\bR\ffinalAtPayee\x12N\n" +
 	"\x15expected_spendable_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x13expectedSpendableAt\x12(\n" +
-	"\x10cleared_at_payee\x18\x16 \x01(\bR\x0eclearedAtPayee\"\xba\x02\n" +
+	"\x10cleared_at_payee\x18\x16 \x01(\bR\x0eclearedAtPayee\x12\x1d\n" +
+	"\n" +
+	"hold_state\x18( \x01(\tR\tholdState\x12\x19\n" +
+	"\bended_by\x18) \x01(\tR\aendedBy\x12*\n" +
+	"\x0erefunded_minor\x18* \x01(\x03H\x00R\rrefundedMinor\x88\x01\x01B\x11\n" +
+	"\x0f_refunded_minor\"\xba\x02\n" +
 	"\x11LookUpKeysRequest\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x12H\n" +
 	"\n" +
@@ -2422,7 +2542,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\v2\x12.meridian.v1.EntryR\x05entry\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
-	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xe7\x04\n" +
+	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\x8a\x06\n" +
 	"\aBalance\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2439,9 +2559,16 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x13cleared_ahead_minor\x18\v \x01(\x03R\x11clearedAheadMinor\x12C\n" +
 	"\x0fcleared_through\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12*\n" +
 	"\x11spent_ahead_minor\x18\r \x01(\tR\x0fspentAheadMinor\x12$\n" +
-	"\x0edated_in_minor\x18\x13 \x01(\x03R\fdatedInMinorB\x12\n" +
+	"\x0edated_in_minor\x18\x13 \x01(\x03R\fdatedInMinor\x12\x1d\n" +
+	"\n" +
+	"held_minor\x18( \x01(\x03R\theldMinor\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18) \x01(\tR\tforwardTo\x12'\n" +
+	"\rper_day_minor\x18* \x01(\x03H\x02R\vperDayMinor\x88\x01\x01\x12(\n" +
+	"\x10paid_today_minor\x18+ \x01(\x03R\x0epaidTodayMinorB\x12\n" +
 	"\x10_available_minorB\x11\n" +
-	"\x0f_as_of_position\"\x85\x02\n" +
+	"\x0f_as_of_positionB\x10\n" +
+	"\x0e_per_day_minor\"\x85\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12(\n" +
 	"\x05since\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
@@ -2580,52 +2707,53 @@ var file_meridian_v1_reads_proto_depIdxs = []int32{
 	26, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
 	26, // 2: meridian.v1.Entry.release_at:type_name -> google.protobuf.Timestamp
 	26, // 3: meridian.v1.Entry.spendable_by:type_name -> google.protobuf.Timestamp
-	26, // 4: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	26, // 5: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
-	26, // 6: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
-	3,  // 7: meridian.v1.Coverage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	26, // 8: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
-	26, // 9: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
-	27, // 10: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 11: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	26, // 12: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	26, // 13: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	26, // 14: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	26, // 15: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
-	21, // 16: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	22, // 17: meridian.v1.LookUpKeysRequest.references:type_name -> meridian.v1.LookUpKeysRequest.Reference
-	23, // 18: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	26, // 19: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	24, // 20: meridian.v1.LookUpKeysResponse.paid_references:type_name -> meridian.v1.LookUpKeysResponse.Paid
-	1,  // 21: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	2,  // 22: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
-	26, // 23: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 24: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 25: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
-	0,  // 26: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	2,  // 27: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
-	26, // 28: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 29: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	27, // 30: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 31: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	14, // 32: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
-	1,  // 33: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 34: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	27, // 35: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 36: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	3,  // 37: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	1,  // 38: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 39: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	25, // 40: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 41: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 42: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	28, // 43: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	0,  // 44: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	26, // 4: meridian.v1.Entry.expires_at:type_name -> google.protobuf.Timestamp
+	26, // 5: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	26, // 6: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
+	26, // 7: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
+	3,  // 8: meridian.v1.Coverage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	26, // 9: meridian.v1.DoubtSpan.from:type_name -> google.protobuf.Timestamp
+	26, // 10: meridian.v1.DoubtSpan.until:type_name -> google.protobuf.Timestamp
+	27, // 11: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 12: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
+	26, // 13: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	26, // 14: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	26, // 15: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	26, // 16: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
+	21, // 17: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	22, // 18: meridian.v1.LookUpKeysRequest.references:type_name -> meridian.v1.LookUpKeysRequest.Reference
+	23, // 19: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	26, // 20: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	24, // 21: meridian.v1.LookUpKeysResponse.paid_references:type_name -> meridian.v1.LookUpKeysResponse.Paid
+	1,  // 22: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	2,  // 23: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
+	26, // 24: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 25: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 26: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	0,  // 27: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
+	2,  // 28: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
+	26, // 29: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 30: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	27, // 31: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 32: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	14, // 33: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
+	1,  // 34: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 35: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	27, // 36: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 37: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	3,  // 38: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	1,  // 39: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 40: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	25, // 41: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 42: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 43: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	28, // 44: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	0,  // 45: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -2640,6 +2768,7 @@ func file_meridian_v1_reads_proto_init() {
 		(*Bound_Time)(nil),
 		(*Bound_AcceptedAt)(nil),
 	}
+	file_meridian_v1_reads_proto_msgTypes[5].OneofWrappers = []any{}
 	file_meridian_v1_reads_proto_msgTypes[9].OneofWrappers = []any{}
 	file_meridian_v1_reads_proto_msgTypes[11].OneofWrappers = []any{}
 	file_meridian_v1_reads_proto_msgTypes[17].OneofWrappers = []any{}

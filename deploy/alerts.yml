@@ -122,6 +122,12 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} holds money in an account whose opening was lost in a restore"
 
+      - alert: MeridianUnforwardedMoney
+        expr: max by (outpost) (meridian_alarm{kind="unforwarded"}) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} holds money in a closed account that it can't forward"
+
       - alert: MeridianVault
         expr: max by (outpost) (meridian_alarm{kind="vault"}) == 1
         for: 1m

@@ -38,6 +38,16 @@ const (
 	LedgerLookUpKeysProcedure = "/meridian.v1.Ledger/LookUpKeys"
 	// LedgerFindPaymentsProcedure is the procedure name of the Ledger's FindPayments RPC.
 	LedgerFindPaymentsProcedure = "/meridian.v1.Ledger/FindPayments"
+	// LedgerPlaceHoldProcedure is the procedure name of the Ledger's PlaceHold RPC.
+	LedgerPlaceHoldProcedure = "/meridian.v1.Ledger/PlaceHold"
+	// LedgerCaptureHoldProcedure is the procedure name of the Ledger's CaptureHold RPC.
+	LedgerCaptureHoldProcedure = "/meridian.v1.Ledger/CaptureHold"
+	// LedgerReleaseHoldProcedure is the procedure name of the Ledger's ReleaseHold RPC.
+	LedgerReleaseHoldProcedure = "/meridian.v1.Ledger/ReleaseHold"
+	// LedgerRefundProcedure is the procedure name of the Ledger's Refund RPC.
+	LedgerRefundProcedure = "/meridian.v1.Ledger/Refund"
+	// LedgerCancelPaymentProcedure is the procedure name of the Ledger's CancelPayment RPC.
+	LedgerCancelPaymentProcedure = "/meridian.v1.Ledger/CancelPayment"
 	// LedgerGetBalanceProcedure is the procedure name of the Ledger's GetBalance RPC.
 	LedgerGetBalanceProcedure = "/meridian.v1.Ledger/GetBalance"
 	// LedgerGetStatementProcedure is the procedure name of the Ledger's GetStatement RPC.
@@ -70,6 +80,12 @@ const (
 	LedgerFreezeProcedure = "/meridian.v1.Ledger/Freeze"
 	// LedgerUnfreezeProcedure is the procedure name of the Ledger's Unfreeze RPC.
 	LedgerUnfreezeProcedure = "/meridian.v1.Ledger/Unfreeze"
+	// LedgerCloseAccountProcedure is the procedure name of the Ledger's CloseAccount RPC.
+	LedgerCloseAccountProcedure = "/meridian.v1.Ledger/CloseAccount"
+	// LedgerRenameAccountProcedure is the procedure name of the Ledger's RenameAccount RPC.
+	LedgerRenameAccountProcedure = "/meridian.v1.Ledger/RenameAccount"
+	// LedgerLimitAccountProcedure is the procedure name of the Ledger's LimitAccount RPC.
+	LedgerLimitAccountProcedure = "/meridian.v1.Ledger/LimitAccount"
 	// LedgerIssueTokenProcedure is the procedure name of the Ledger's IssueToken RPC.
 	LedgerIssueTokenProcedure = "/meridian.v1.Ledger/IssueToken"
 	// LedgerIssueTokensProcedure is the procedure name of the Ledger's IssueTokens RPC.
@@ -161,6 +177,41 @@ var (
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("FindPayments"),
 			Procedure:        LedgerFindPaymentsProcedure,
 			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerPlaceHoldSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("PlaceHold"),
+			Procedure:  LedgerPlaceHoldProcedure,
+		}
+	})
+	ledgerCaptureHoldSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("CaptureHold"),
+			Procedure:  LedgerCaptureHoldProcedure,
+		}
+	})
+	ledgerReleaseHoldSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ReleaseHold"),
+			Procedure:  LedgerReleaseHoldProcedure,
+		}
+	})
+	ledgerRefundSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Refund"),
+			Procedure:  LedgerRefundProcedure,
+		}
+	})
+	ledgerCancelPaymentSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("CancelPayment"),
+			Procedure:  LedgerCancelPaymentProcedure,
 		}
 	})
 	ledgerGetBalanceSpec = sync.OnceValue(func() connect.Spec {
@@ -281,6 +332,27 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Unfreeze"),
 			Procedure:  LedgerUnfreezeProcedure,
+		}
+	})
+	ledgerCloseAccountSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("CloseAccount"),
+			Procedure:  LedgerCloseAccountProcedure,
+		}
+	})
+	ledgerRenameAccountSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("RenameAccount"),
+			Procedure:  LedgerRenameAccountProcedure,
+		}
+	})
+	ledgerLimitAccountSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("LimitAccount"),
+			Procedure:  LedgerLimitAccountProcedure,
 		}
 	})
 	ledgerIssueTokenSpec = sync.OnceValue(func() connect.Spec {
@@ -443,6 +515,16 @@ type LedgerClient interface {
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 	// FindPayments gives the recent payments that have a payee, amount and memo from a list.
 	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
+	// PlaceHold reserves money for a payment. The answer's id names the hold.
+	PlaceHold(context.Context, *api.PlaceHoldRequest) (*api.Answer, error)
+	// CaptureHold pays some or all of a hold, once, and frees the rest. Call it at the payer's home.
+	CaptureHold(context.Context, *api.CaptureHoldRequest) (*api.Answer, error)
+	// ReleaseHold frees all of a hold.
+	ReleaseHold(context.Context, *api.ReleaseHoldRequest) (*api.Answer, error)
+	// Refund pays back some or all of a payment. Call it at the home of that payment's payee.
+	Refund(context.Context, *api.RefundRequest) (*api.Answer, error)
+	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
+	CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error)
 	// GetBalance gives an account's balance, now or in the final past.
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
 	// GetStatement gives a page of an account's entries, newest first.
@@ -475,6 +557,12 @@ type LedgerClient interface {
 	Freeze(context.Context, *api.FreezeRequest) (*api.Answer, error)
 	// Unfreeze allows an account's debits again.
 	Unfreeze(context.Context, *api.FreezeRequest) (*api.Answer, error)
+	// CloseAccount closes an account for good. Its money goes on to another, and so does any that reaches it later.
+	CloseAccount(context.Context, *api.CloseAccountRequest) (*api.Answer, error)
+	// RenameAccount changes the holder's name.
+	RenameAccount(context.Context, *api.RenameAccountRequest) (*api.Answer, error)
+	// LimitAccount limits what an account can pay in a day.
+	LimitAccount(context.Context, *api.LimitAccountRequest) (*api.Answer, error)
 	// IssueToken makes a token that is good at this outpost.
 	IssueToken(context.Context, *api.IssueTokenRequest) (*api.IssueTokenResponse, error)
 	// IssueTokens makes a holder's token for each of up to 1,000 accounts, or for none if one is not open here.
@@ -582,6 +670,16 @@ type LedgerHandler interface {
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 	// FindPayments gives the recent payments that have a payee, amount and memo from a list.
 	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
+	// PlaceHold reserves money for a payment. The answer's id names the hold.
+	PlaceHold(context.Context, *api.PlaceHoldRequest) (*api.Answer, error)
+	// CaptureHold pays some or all of a hold, once, and frees the rest. Call it at the payer's home.
+	CaptureHold(context.Context, *api.CaptureHoldRequest) (*api.Answer, error)
+	// ReleaseHold frees all of a hold.
+	ReleaseHold(context.Context, *api.ReleaseHoldRequest) (*api.Answer, error)
+	// Refund pays back some or all of a payment. Call it at the home of that payment's payee.
+	Refund(context.Context, *api.RefundRequest) (*api.Answer, error)
+	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
+	CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error)
 	// GetBalance gives an account's balance, now or in the final past.
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
 	// GetStatement gives a page of an account's entries, newest first.
@@ -614,6 +712,12 @@ type LedgerHandler interface {
 	Freeze(context.Context, *api.FreezeRequest) (*api.Answer, error)
 	// Unfreeze allows an account's debits again.
 	Unfreeze(context.Context, *api.FreezeRequest) (*api.Answer, error)
+	// CloseAccount closes an account for good. Its money goes on to another, and so does any that reaches it later.
+	CloseAccount(context.Context, *api.CloseAccountRequest) (*api.Answer, error)
+	// RenameAccount changes the holder's name.
+	RenameAccount(context.Context, *api.RenameAccountRequest) (*api.Answer, error)
+	// LimitAccount limits what an account can pay in a day.
+	LimitAccount(context.Context, *api.LimitAccountRequest) (*api.Answer, error)
 	// IssueToken makes a token that is good at this outpost.
 	IssueToken(context.Context, *api.IssueTokenRequest) (*api.IssueTokenResponse, error)
 	// IssueTokens makes a holder's token for each of up to 1,000 accounts, or for none if one is not open here.
@@ -667,6 +771,11 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerGetPaymentSpec(), Handler: adapter.getPayment},
 		connect.Method{Spec: ledgerLookUpKeysSpec(), Handler: adapter.lookUpKeys},
 		connect.Method{Spec: ledgerFindPaymentsSpec(), Handler: adapter.findPayments},
+		connect.Method{Spec: ledgerPlaceHoldSpec(), Handler: adapter.placeHold},
+		connect.Method{Spec: ledgerCaptureHoldSpec(), Handler: adapter.captureHold},
+		connect.Method{Spec: ledgerReleaseHoldSpec(), Handler: adapter.releaseHold},
+		connect.Method{Spec: ledgerRefundSpec(), Handler: adapter.refund},
+		connect.Method{Spec: ledgerCancelPaymentSpec(), Handler: adapter.cancelPayment},
 		connect.Method{Spec: ledgerGetBalanceSpec(), Handler: adapter.getBalance},
 		connect.Method{Spec: ledgerGetStatementSpec(), Handler: adapter.getStatement},
 		connect.Method{Spec: ledgerListAccountsSpec(), Handler: adapter.listAccounts},
@@ -683,6 +792,9 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerWithdrawSpec(), Handler: adapter.withdraw},
 		connect.Method{Spec: ledgerFreezeSpec(), Handler: adapter.freeze},
 		connect.Method{Spec: ledgerUnfreezeSpec(), Handler: adapter.unfreeze},
+		connect.Method{Spec: ledgerCloseAccountSpec(), Handler: adapter.closeAccount},
+		connect.Method{Spec: ledgerRenameAccountSpec(), Handler: adapter.renameAccount},
+		connect.Method{Spec: ledgerLimitAccountSpec(), Handler: adapter.limitAccount},
 		connect.Method{Spec: ledgerIssueTokenSpec(), Handler: adapter.issueToken},
 		connect.Method{Spec: ledgerIssueTokensSpec(), Handler: adapter.issueTokens},
 		connect.Method{Spec: ledgerListTokensSpec(), Handler: adapter.listTokens},
@@ -766,6 +878,26 @@ func (UnimplementedLedgerHandler) FindPayments(context.Context, *api.FindPayment
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.FindPayments is not implemented")
 }
 
+func (UnimplementedLedgerHandler) PlaceHold(context.Context, *api.PlaceHoldRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PlaceHold is not implemented")
+}
+
+func (UnimplementedLedgerHandler) CaptureHold(context.Context, *api.CaptureHoldRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.CaptureHold is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ReleaseHold(context.Context, *api.ReleaseHoldRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ReleaseHold is not implemented")
+}
+
+func (UnimplementedLedgerHandler) Refund(context.Context, *api.RefundRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.Refund is not implemented")
+}
+
+func (UnimplementedLedgerHandler) CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.CancelPayment is not implemented")
+}
+
 func (UnimplementedLedgerHandler) GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetBalance is not implemented")
 }
@@ -828,6 +960,18 @@ func (UnimplementedLedgerHandler) Freeze(context.Context, *api.FreezeRequest) (*
 
 func (UnimplementedLedgerHandler) Unfreeze(context.Context, *api.FreezeRequest) (*api.Answer, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.Unfreeze is not implemented")
+}
+
+func (UnimplementedLedgerHandler) CloseAccount(context.Context, *api.CloseAccountRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.CloseAccount is not implemented")
+}
+
+func (UnimplementedLedgerHandler) RenameAccount(context.Context, *api.RenameAccountRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.RenameAccount is not implemented")
+}
+
+func (UnimplementedLedgerHandler) LimitAccount(context.Context, *api.LimitAccountRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.LimitAccount is not implemented")
 }
 
 func (UnimplementedLedgerHandler) IssueToken(context.Context, *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
@@ -966,6 +1110,46 @@ func (c *ledgerClient) FindPayments(ctx context.Context, req *api.FindPaymentsRe
 	return &res, nil
 }
 
+func (c *ledgerClient) PlaceHold(ctx context.Context, req *api.PlaceHoldRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerPlaceHoldSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) CaptureHold(ctx context.Context, req *api.CaptureHoldRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerCaptureHoldSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ReleaseHold(ctx context.Context, req *api.ReleaseHoldRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerReleaseHoldSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) Refund(ctx context.Context, req *api.RefundRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerRefundSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) CancelPayment(ctx context.Context, req *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error) {
+	var res api.CancelPaymentResponse
+	if err := c.client.CallUnary(ctx, ledgerCancelPaymentSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *ledgerClient) GetBalance(ctx context.Context, req *api.GetBalanceRequest) (*api.Balance, error) {
 	var res api.Balance
 	if err := c.client.CallUnary(ctx, ledgerGetBalanceSpec(), req, &res); err != nil {
@@ -1089,6 +1273,30 @@ func (c *ledgerClient) Freeze(ctx context.Context, req *api.FreezeRequest) (*api
 func (c *ledgerClient) Unfreeze(ctx context.Context, req *api.FreezeRequest) (*api.Answer, error) {
 	var res api.Answer
 	if err := c.client.CallUnary(ctx, ledgerUnfreezeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) CloseAccount(ctx context.Context, req *api.CloseAccountRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerCloseAccountSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) RenameAccount(ctx context.Context, req *api.RenameAccountRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerRenameAccountSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) LimitAccount(ctx context.Context, req *api.LimitAccountRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerLimitAccountSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1332,6 +1540,66 @@ func (h ledgerHandler) findPayments(ctx context.Context, _ connect.Spec, stream 
 	return stream.Send(res)
 }
 
+func (h ledgerHandler) placeHold(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.PlaceHoldRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PlaceHold(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) captureHold(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.CaptureHoldRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CaptureHold(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) releaseHold(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ReleaseHoldRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReleaseHold(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) refund(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.RefundRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Refund(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) cancelPayment(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.CancelPaymentRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CancelPayment(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h ledgerHandler) getBalance(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req api.GetBalanceRequest
 	if err := stream.Receive(&req); err != nil {
@@ -1510,6 +1778,42 @@ func (h ledgerHandler) unfreeze(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.Unfreeze(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) closeAccount(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.CloseAccountRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CloseAccount(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) renameAccount(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.RenameAccountRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RenameAccount(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) limitAccount(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.LimitAccountRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.LimitAccount(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,9 @@ type accountCommand struct {
 	Withdraw withdrawCommand     `cmd:"" help:"Take money out of the ledger."`
 	Freeze   freezeCommand       `cmd:"" help:"Stop an account from paying. It can still be paid."`
 	Unfreeze unfreezeCommand     `cmd:"" help:"Let it pay again."`
+	Rename   renameCommand       `cmd:"" help:"Change the holder's name."`
+	Limit    limitCommand        `cmd:"" help:"Limit what an account can pay in a day."`
+	Close    closeCommand        `cmd:"" help:"Close an account, and send its money to another."`
 	timeoutFlag
 }
 

@@ -42,6 +42,10 @@ type balanceReport struct {
 	PendingIn      string    `json:"pending_in_minor"`
 	PendingOut     string    `json:"pending_out_minor"`
 	DatedIn        *int64    `json:"dated_in_minor,string,omitempty"`
+	Held           *int64    `json:"held_minor,string,omitempty"`
+	PerDay         *int64    `json:"per_day_minor,string,omitempty"`
+	PaidToday      *int64    `json:"paid_today_minor,string,omitempty"`
+	ForwardTo      string    `json:"forward_to,omitempty"`
 	Frozen         *bool     `json:"frozen,omitempty"`
 	FinalPosition  uint64    `json:"final_position"`
 	AsOfPosition   *uint64   `json:"as_of_position,omitempty"`
@@ -69,7 +73,10 @@ func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
 		coverageReport: c.coverageReport(b.Coverage),
 	}
 	if b.AvailableMinor != nil { // only its home knows, and only of now
-		r.Frozen, r.DatedIn = &b.Frozen, &b.DatedInMinor
+		r.Frozen, r.DatedIn, r.Held = &b.Frozen, &b.DatedInMinor, &b.HeldMinor
+	}
+	if r.ForwardTo, r.PerDay = b.ForwardTo, b.PerDayMinor; r.PerDay != nil {
+		r.PaidToday = &b.PaidTodayMinor
 	}
 	if c.AsOf.bound != nil {
 		r.PeriodFinal = new(b.Coverage == nil || b.Coverage.Final)
@@ -90,6 +97,9 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	}
 	if r.DatedIn != nil && *r.DatedIn != 0 {
 		line("Dated in", words.Amount(*r.DatedIn))
+	}
+	if r.Held != nil && *r.Held != 0 {
+		line("On hold", words.Amount(*r.Held))
 	}
 	line("Final", words.Amount(r.Final))
 	if r.AsOfPosition != nil {
@@ -112,7 +122,12 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	if !r.ClearedThrough.IsZero() {
 		fmt.Fprintf(w, "All payments to it up to %s have cleared.\n", words.Time(r.ClearedThrough))
 	}
-	if r.Frozen != nil && *r.Frozen {
+	if r.PerDay != nil {
+		fmt.Fprintf(w, "It can pay %s a day, and has used %s of that today.\n", words.Amount(*r.PerDay), words.Amount(*r.PaidToday))
+	}
+	if r.ForwardTo != "" {
+		fmt.Fprintf(w, "The account is closed, and its money goes to %s.\n", r.ForwardTo)
+	} else if r.Frozen != nil && *r.Frozen {
 		fmt.Fprintln(w, "The account is frozen: it can be paid, but can't pay.")
 	}
 }

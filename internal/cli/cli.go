@@ -41,10 +41,12 @@ type commands struct {
 	Bench  benchCommand  `cmd:"" group:"network" help:"Measure a scenario on an emulated network, and check the run."`
 
 	Pay       payCommand       `cmd:"" group:"money" help:"Make a payment, or all those in a spreadsheet."`
-	Payment   paymentCommand   `cmd:"" group:"money" help:"Show how far a payment has come, and when it should be final."`
+	Payment   paymentCommand   `cmd:"" group:"money" help:"Show how far a payment has come, or cancel its key."`
+	Hold      holdCommand      `cmd:"" group:"money" help:"Reserve money, and then pay or free it."`
+	Refund    refundCommand    `cmd:"" group:"money" help:"Pay back some or all of a payment."`
 	Balance   balanceCommand   `cmd:"" group:"money" help:"Show an account's balance, now or in the past."`
 	Statement statementCommand `cmd:"" group:"money" help:"List or follow an account's entries."`
-	Account   accountCommand   `cmd:"" group:"money" help:"Open, fund and freeze accounts."`
+	Account   accountCommand   `cmd:"" group:"money" help:"Open, fund, freeze, rename, limit and close accounts."`
 
 	History    historyCommand    `cmd:"" group:"audit" help:"Export or follow the final history."`
 	Settlement settlementCommand `cmd:"" group:"audit" help:"Sum what each outpost paid each other one."`

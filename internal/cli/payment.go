@@ -14,7 +14,7 @@ import (
 )
 
 type paymentCommand struct {
-	ID         string `arg:"" optional:"" help:"The payment's id, such as earth-1-21001."`
+	ID         string `arg:"" optional:"" help:"The payment's id, such as earth-1-21001, or the word cancel."`
 	Payer      string `placeholder:"ACCOUNT" help:"With --key, in place of an id."`
 	Key        string `type:"text" placeholder:"K" help:"The key that it was sent with."`
 	At         string `placeholder:"OUTPOST" help:"Ask only this outpost."`
@@ -25,10 +25,13 @@ type paymentCommand struct {
 func (*paymentCommand) Help() string {
 	return `A payment is accepted (saved at the payer's home), then incoming (seen at the payee's home), spendable (by the payee) and final. A dated one can be final before it is spendable. With the operator's folder, both homes are asked, and "final" means at both. With a token or --at, the state is as that one outpost sees it.
 
+"payment cancel" makes sure that a key never pays. It exits with 0 only if the key is cancelled, with 1 if it had paid, and with 3 if that is not known.
+
 Examples:
 
 	meridian payment earth-1-21001
 	meridian payment --payer earth-1:1 --key order-1041
+	meridian payment cancel --payer earth-1:1 --key order-1042
 	meridian payment earth-1-21001 --token-file shop.token --wait spendable`
 }
 
@@ -63,6 +66,11 @@ type paymentReport struct {
 	Unreleased  bool         `json:"unreleased,omitempty"`
 	SpendableBy time.Time    `json:"spendable_by,omitzero"`
 	Blackouts   []planReport `json:"planned_blackouts,omitempty"`
+	terms
+	// HoldState and EndedBy are known at a hold's home, and Refunded at a payment's payee's.
+	HoldState string `json:"hold_state,omitempty"`
+	EndedBy   string `json:"ended_by,omitempty"`
+	Refunded  int64  `json:"refunded_minor,string,omitempty"`
 
 	speed float64
 }
@@ -94,6 +102,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 		ID: e.GetId(), Kind: e.GetKind(), From: e.GetFrom(), To: e.GetTo(), Amount: e.GetAmountMinor(), Memo: e.GetMemo(),
 		AcceptedAt: optionalTime(e.GetAcceptedAt()), DateInDoubt: e.GetDateInDoubt(), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
 		ReleaseAt: optionalTime(e.GetReleaseAt()), Unreleased: e.GetUnreleased(),
+		terms: termsOf(e), HoldState: p.HoldState, EndedBy: p.EndedBy, Refunded: p.GetRefundedMinor(),
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
 		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
 		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt), ClearedAtPayee: p.ClearedAtPayee, SpendableBy: optionalTime(e.GetSpendableBy()),
@@ -101,6 +110,9 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 }
 
 func (c *paymentCommand) Run(ctx context.Context, env *Env) error {
+	if c.ID == "cancel" {
+		return c.cancel(ctx, env)
+	}
 	if byKey := c.Payer != "" || c.Key != ""; byKey == (c.ID != "") || byKey && (c.Payer == "" || c.Key == "") {
 		return usagef("give a payment's id, or else both --payer and --key")
 	}
@@ -140,6 +152,7 @@ func (r *paymentReport) write(w io.Writer) {
 	if !r.ReleaseAt.IsZero() {
 		fmt.Fprintf(rows, "Release at\t%s\n", spendableText(r.ReleaseAt))
 	}
+	r.writeTerms(rows)
 	if r.Position > 0 {
 		fmt.Fprintf(rows, "Position\t%d\n", r.Position)
 	}
@@ -166,6 +179,25 @@ func (r *paymentReport) write(w io.Writer) {
 	r.writeBlackouts(w)
 }
 
+func (r *paymentReport) writeTerms(rows io.Writer) {
+	switch {
+	case r.RefundOf != "":
+		fmt.Fprintf(rows, "Refund of\t%s\n", r.RefundOf)
+	case r.Hold != "":
+		fmt.Fprintf(rows, "Ends hold\t%s\n", r.Hold)
+	case r.Held != 0:
+		fmt.Fprintf(rows, "Held\t%s until %s\n", words.Amount(r.Held), words.Time(r.ExpiresAt))
+	}
+	if r.EndedBy != "" {
+		fmt.Fprintf(rows, "Hold\t%s, as %s\n", r.HoldState, r.EndedBy)
+	} else if r.HoldState != "" {
+		fmt.Fprintf(rows, "Hold\t%s\n", r.HoldState)
+	}
+	if r.Refunded != 0 {
+		fmt.Fprintf(rows, "Refunded\t%s\n", words.Amount(r.Refunded))
+	}
+}
+
 // expectation is when a payment should be final at an outpost, or the zero time if that is not known.
 type expectation struct {
 	outpost string
@@ -177,7 +209,7 @@ func (r *paymentReport) awaited() (list []expectation) {
 	if r.Position == 0 {
 		list = append(list, expectation{r.At, r.ExpectedFinal})
 	}
-	if payee := homeName(r.To); r.To != "" && payee != r.At && !r.FinalAtPayee {
+	if payee := homeName(r.To); r.To != "" && r.Amount != 0 && payee != r.At && !r.FinalAtPayee {
 		list = append(list, expectation{payee, r.ExpectedFinalAtPayee})
 	}
 	return list

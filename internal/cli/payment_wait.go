@@ -125,7 +125,7 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 	defer cancel()
 	there, _ := w.payee.GetPayment(ctx, &api.GetPaymentRequest{Id: r.ID, Unreleased: true}) // with no answer, it is not known to have arrived
 	r.PayeeSees, r.SpendableBy = there.GetState(), optionalTime(there.GetEntry().GetSpendableBy())
-	r.Unreleased = there.GetEntry().GetUnreleased()
+	r.Unreleased, r.Refunded = there.GetEntry().GetUnreleased(), there.GetRefundedMinor()
 	switch {
 	case there == nil && !r.ReleaseAt.IsZero():
 		r.State = api.StateAccepted

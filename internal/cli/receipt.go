@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -36,7 +37,10 @@ type receipt struct {
 	Amount      int64        `json:"amount_minor,string,omitempty"`
 	Memo        string       `json:"memo,omitempty"`
 	ReleaseAt   time.Time    `json:"release_at,omitzero"`
-	State       string       `json:"state,omitempty"`
+	Kind        string       `json:"kind,omitempty"`
+	terms
+	ForwardTo string `json:"forward_to,omitempty"`
+	State     string `json:"state,omitempty"`
 	// Vault says whether the outpost's vault has a freeze.
 	Vault string `json:"vault,omitempty"`
 
@@ -119,7 +123,7 @@ func (r *receipt) take(env *Env, answer *api.Answer, err error) error {
 		return err
 	}
 	r.Outcome, r.ID, r.Reason, r.Message = answer.Outcome, answer.Id, answer.Reason, answer.Message
-	r.Vault = answer.Vault
+	r.Vault, r.ForwardTo = answer.Vault, cmp.Or(answer.ForwardTo, r.ForwardTo)
 	warnIfPending(env, r.Vault, "freeze")
 	// Under a new key, only this command's own retry can have been replayed.
 	r.Replayed, r.FinalPosition = answer.Replayed && !r.keyIsNew, answer.FinalPosition

@@ -372,6 +372,23 @@ func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row, ch
 	if e.Unreleased && change >= 0 {
 		state = "dated"
 	}
-	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, state, w.amounts(amount, balance), what, spendable, words.Printable(e.Memo))
+	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, state, w.amounts(amount, balance), what, spendable, aside(e)+words.Printable(e.Memo))
 	return append(append(b, strings.TrimRight(line, " ")...), '\n')
+}
+
+// aside says what the table's columns leave out of an entry.
+func aside(e *api.Entry) string {
+	switch {
+	case e.RefundOf != "":
+		return "(refund of " + e.RefundOf + ") "
+	case e.Hold != "":
+		return "(ends hold " + e.Hold + ") "
+	case e.HeldMinor != nil:
+		return fmt.Sprintf("(%s from %s for %s) ", words.Amount(*e.HeldMinor), e.From, e.To)
+	case e.PerDayMinor != nil:
+		return "(" + words.Amount(*e.PerDayMinor) + " a day) "
+	case e.Kind == entry.Close.String():
+		return "(" + e.From + " into " + e.To + ") "
+	}
+	return ""
 }

@@ -88,6 +88,13 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 			alarm(AlarmCovered, "a restore lost credits that had been spent, and brought in %s to cover them; `meridian verify` lists the accounts; "+
 				"collect it from the payers, and withdraw it here with the memo %q", words.Amount(s.Owed), entry.SettlementMemo)
 		}
+		if len(s.Stuck) > 0 {
+			var names []string
+			for _, id := range s.Stuck {
+				names = append(names, r.net.FormatAccount(id))
+			}
+			alarm(AlarmUnforwarded, "closed accounts have money, and forward to an account that is closed or lost; name another with `meridian account close`, starting with %s", strings.Join(names, ", "))
+		}
 		if n := len(s.Unclaimed); n > 0 {
 			var names []string
 			for _, id := range s.Unclaimed[:min(n, unclaimedListed)] {

@@ -67,6 +67,9 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: onlyFirst(1)})
 	operator := n.Client(0, 0, client.Config{})
 	paid := rig.Must(operator.Pay(rig.Context(t), payment("first")))(t)
+	// The token "other" is that of the hold's payee, who may end it, and of the sale's payer, who may not refund it.
+	held := rig.Must(operator.PlaceHold(rig.Context(t), &api.PlaceHoldRequest{Payment: &api.Payment{Key: "held", From: "earth-1:1", To: "earth-1:3", AmountMinor: 1}}))(t)
+	sale := rig.Must(operator.Pay(rig.Context(t), &api.Payment{Key: "sale", From: "earth-1:3", To: "earth-1:1", AmountMinor: 1}))(t)
 	revoked := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleOperator}))(t)
 	rig.Must(operator.RevokeToken(rig.Context(t), &api.RevokeTokenRequest{Id: revoked.Token.Id}))(t)
 	rig.Must(operator.GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
@@ -100,6 +103,14 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"PayBatch":          {payers, `{"payments":[` + pay + `]}`},
 		"PayDated":          {payers, `{"release_after":"60s","payment":` + pay + `}`},
 		"PayDatedBatch":     {payers, `{"payments":[{"payment":` + pay + `}]}`},
+		"PlaceHold":         {payers, `{"payment":` + pay + `}`},
+		"CaptureHold":       {"other " + payers, `{"key":"KEY","id":"` + held.Id + `"}`},
+		"ReleaseHold":       {"other " + payers, `{"key":"KEY","id":"` + held.Id + `"}`},
+		"Refund":            {payers, `{"key":"KEY","id":"` + sale.Id + `"}`},
+		"CancelPayment":     {payers, `{"key":"KEY","payer":"earth-1:1"}`},
+		"CloseAccount":      {operators, `{"key":"KEY","account":"earth-1:4","forward_to":"earth-1:2"}`},
+		"RenameAccount":     {operators, `{"key":"KEY","account":"earth-1:1","name":"Ada"}`},
+		"LimitAccount":      {operators, `{"key":"KEY","account":"earth-1:1","none":true}`},
 		"GetPayment":        {readers, `{"payer":"earth-1:1","key":"first"}`},
 		"LookUpKeys":        {readers, `{"keys":[{"payer":"earth-1:1","key":"first"}]}`},
 		"FindPayments":      {everyone, `{"outpost":"earth-1","within":"60s"}`},
@@ -161,7 +172,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		}
 	}
 	// Only the calls that were allowed moved money.
-	if got, want := available(t, operator, "earth-1:1"), int64(rig.Balance-5-12+100-10); got != want {
+	if got, want := available(t, operator, "earth-1:1"), int64(rig.Balance-5-12-4+100-10); got != want {
 		t.Errorf("the balance is %d, want %d", got, want)
 	}
 

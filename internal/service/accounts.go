@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 func (s *service) Deposit(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
@@ -32,6 +33,32 @@ func (s *service) Unfreeze(ctx context.Context, in *api.FreezeRequest) (*api.Ans
 	return s.actOn(ctx, apiconnect.LedgerUnfreezeProcedure, in, ledger.Request{Kind: entry.Unfreeze, Key: in.Key, Memo: in.Memo, AllowDuplicate: in.AllowDuplicate})
 }
 
+func (s *service) CloseAccount(ctx context.Context, in *api.CloseAccountRequest) (*api.Answer, error) {
+	into, problem := s.account(in.ForwardTo)
+	if problem != nil || in.ForwardTo == in.Account {
+		return nil, rpc.Problemf(ledger.InvalidAccount.String(), "forward_to must be another account, such as mars:42")
+	}
+	request := ledger.Request{Kind: entry.Close, To: into, Key: in.Key, Memo: in.Memo, PayeeName: in.PayeeName, AllowDuplicate: in.AllowDuplicate}
+	return s.actOn(ctx, apiconnect.LedgerCloseAccountProcedure, in, request)
+}
+
+func (s *service) RenameAccount(ctx context.Context, in *api.RenameAccountRequest) (*api.Answer, error) {
+	if in.Name == "" {
+		return nil, malformed("give the account's new name")
+	}
+	return s.actOn(ctx, apiconnect.LedgerRenameAccountProcedure, in, ledger.Request{Kind: entry.Rename, Key: in.Key, Memo: in.Name, AllowDuplicate: in.AllowDuplicate})
+}
+
+func (s *service) LimitAccount(ctx context.Context, in *api.LimitAccountRequest) (*api.Answer, error) {
+	request := ledger.Request{Kind: entry.Limit, Amount: entry.Amount(in.GetPerDayMinor()), Key: in.Key, AllowDuplicate: in.AllowDuplicate}
+	if _, given := in.Limit.(*api.LimitAccountRequest_PerDayMinor); in.GetNone() {
+		request.Memo = entry.NoLimit
+	} else if !given {
+		return nil, malformed("give per_day_minor, or set none to lift the limit")
+	}
+	return s.actOn(ctx, apiconnect.LedgerLimitAccountProcedure, in, request)
+}
+
 type accountRequest interface {
 	proto.Message
 	GetAccount() string
@@ -47,6 +74,9 @@ func (s *service) actOn(ctx context.Context, procedure string, in accountRequest
 		request.To = account
 	} else {
 		request.From = account
+	}
+	if !request.Plain() {
+		return s.submitStrictly(ctx, procedure, in, request)
 	}
 	return s.submitOne(ctx, procedure, in, request)
 }

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
 )
 
 var outcomes = [...]string{ledger.Accepted: api.OutcomeAccepted, ledger.Refused: api.OutcomeRefused, ledger.Invalid: api.OutcomeInvalid}
@@ -59,6 +60,9 @@ func (s *service) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledge
 		out.DuplicateOf, out.Matches = s.matches(receipt.Matches[0])
 		out.Message = out.Matches.Describe() + ". Whether this request is among them is not known, so nothing was done. If it is new, send it again with allow_duplicate"
 		receipt.Matches = receipt.Matches[1:]
+	case a.Reason == request.PayeeClosed && !a.Account.None():
+		out.ForwardTo = s.net.FormatAccount(a.Account)
+		out.Message = advice[a.Reason] + ", and its money went to " + out.ForwardTo
 	case a.Reason != ledger.KeyReused:
 		out.Message = advice[a.Reason]
 	case a.Number != 0:

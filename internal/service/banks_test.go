@@ -89,6 +89,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 	values := map[string]string{
 		"account": quoted(account), "accounts": quoted(account), "from": quoted(account), "payer": quoted(account), "to": quoted(second),
 		"key": `"first"`, "amount_minor": "5", "role": `"holder"`, "within": `"3600s"`, "release_after": `"3600s"`, "since": `{"position":1}`,
+		"forward_to": `"earth-1:40000"`, "RenameAccountRequest.name": `"Mine"`, "per_day_minor": "5",
 		"id": quoted(paid.Id), "payment": "{}", "payments": "{}", "keys": "{}", "like": "{}",
 		"OpenAccountsRequest.accounts": "{}", "FindPaymentsRequest.outpost": `"earth-1"`,
 		"RevokeTokenRequest.id": quoted(holder.Token.Id), "ListTokensRequest.id": quoted(holder.Token.Id),

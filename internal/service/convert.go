@@ -85,7 +85,7 @@ func pageSize(limit uint32, byDefault, most int) (int, error) {
 }
 
 func (s *service) entry(row *ledger.Row) *api.Entry {
-	return &api.Entry{
+	return s.describeTerms(row, &api.Entry{
 		Position:    uint64(row.Position),
 		Stamp:       stamp(row.Stamp),
 		Outpost:     s.net.Name(row.Outpost),
@@ -104,7 +104,7 @@ func (s *service) entry(row *ledger.Row) *api.Entry {
 		Extra:       row.Extras.String(),
 		Key:         row.Key,
 		SpendableBy: stamp(row.SpendableBy),
-	}
+	})
 }
 
 // each converts every item of a slice.

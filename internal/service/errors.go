@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -103,6 +104,17 @@ var advice = map[ledger.Reason]string{
 	ledger.BatchRefused:      "another payment of the atomic batch was refused, so the batch did not pay this one, or use its own key",
 	ledger.ReleaseInPast:     "the release time has passed, by the outpost's clock; give a later one, or none to pay at once",
 	ledger.ReleaseTooFar:     "the release time is over five years ahead",
+	request.Cancelled:        "the key was cancelled, so it pays nothing",
+	request.UnknownHold:      "this outpost has no such hold",
+	request.HoldEnded:        "the hold has been captured or released already",
+	request.HoldExpired:      "the hold has expired, and its money is free again",
+	request.ExceedsHold:      "that is more than the hold reserves",
+	request.NotRefundable:    "only a payment can be refunded, and not a refund",
+	request.NotSpendable:     "the payment can be refunded only once its payee can spend it",
+	request.ExceedsPayment:   "that is more than is left of the payment after its earlier refunds",
+	request.AccountClosed:    "the account is closed",
+	request.PayeeClosed:      "the payee's account is closed",
+	request.DailyLimit:       "this would pass the account's daily limit, which starts afresh at midnight UTC",
 	ledger.WrongOutpost:      "the account's home is another outpost; send the request there",
 	ledger.InvalidKey:        "a key is 1 to 64 printable ASCII characters",
 	ledger.InvalidAmount:     "an amount is a positive whole number of minor units",

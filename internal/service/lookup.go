@@ -29,13 +29,16 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	}
 
 	var found ledger.Found
+	var later ledger.Sequels
 	visible, topic := false, watch.Anything // a refusal changes no account
 	err = s.await(ctx, wait, &topic, func() (done bool, err error) {
 		found, err = scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) {
 			found, err := find(l)
 			rows := []ledger.Row{found.Row}
 			l.DateCredits(rows)
-			found.Row = rows[0]
+			if found.Row = rows[0]; err == nil && s.knowsSequels(&found.Row) {
+				later, err = l.SequelsOf(found.Row.ID())
+			}
 			return found, err
 		})
 		if visible = err == nil; errors.Is(err, ledger.ErrNotFound) {
@@ -58,7 +61,9 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	case found.Refusal != 0:
 		return &api.GetPaymentResponse{Outcome: api.OutcomeRefused, Reason: found.Refusal.String(), Clock: stamp(s.node.Now()), FinalPosition: uint64(found.FinalPosition)}, nil
 	}
-	return s.describe(found), nil
+	out := s.describe(found)
+	s.addSequels(&found.Row, later, out)
+	return out, nil
 }
 
 // keyNotFound is the error for a key with no answer, which settles nothing: a paused replica may still hold a request.
@@ -207,7 +212,7 @@ func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
 		out.ExpectedFinalAt, silent = stamp(here.At), here.Silent
 	}
 	switch payee := row.To.Home(); {
-	case row.To.None():
+	case row.To.None(), row.Kind >= entry.Hold:
 	case payee == s.home:
 		out.ExpectedFinalAtPayee, out.FinalAtPayee = out.ExpectedFinalAt, final
 		if row.State == ledger.StateIncoming {

@@ -175,17 +175,17 @@ func (s *service) submitOne(ctx context.Context, procedure string, in proto.Mess
 		who := callerOf(ctx)
 		batch := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, Requests: []ledger.Request{request}}
 		parts, err := s.submit(ctx, batch)
-		if request.Kind == entry.Payment {
+		if pays(request.Kind) {
 			s.auditPayments(who, procedure, batch, parts, err)
 		}
 		if err != nil {
-			if request.Kind != entry.Payment {
+			if !pays(request.Kind) {
 				s.audit(who, procedure, in, "error", err)
 			}
 			return nil, err
 		}
 		answer := s.answers(parts[0])[0]
-		if request.Kind != entry.Payment {
+		if !pays(request.Kind) {
 			s.audit(who, procedure, in, "outcome", answer.Outcome, "reason", answer.Reason, "id", answer.Id, "replayed", answer.Replayed)
 		}
 		if answer.Outcome == api.OutcomeInvalid {
@@ -196,4 +196,9 @@ func (s *service) submitOne(ctx context.Context, procedure string, in proto.Mess
 		}
 		return answer, nil
 	})
+}
+
+// pays reports whether any token that may pay can make requests of a kind. The others are staff's, and each is logged.
+func pays(kind entry.Kind) bool {
+	return kind == entry.Payment || kind == entry.Hold || kind == entry.Void || !kind.Valid()
 }

@@ -39,7 +39,11 @@ func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*a
 		Account: in.Account, Name: b.Name, FinalMinor: int64(b.Final), Frozen: b.Frozen,
 		PendingInMinor: b.PendingIn.String(), PendingOutMinor: b.PendingOut.String(), FinalPosition: uint64(b.FinalPosition),
 	}
-	if b.AtHome {
+	if b.Allowance.Limited {
+		out.PerDayMinor, out.PaidTodayMinor = new(int64(b.Allowance.PerDay)), int64(b.Allowance.Paid)
+	}
+	if out.ForwardTo = s.net.FormatAccount(b.ClosedInto); b.AtHome {
+		out.HeldMinor = int64(b.Held)
 		out.AvailableMinor, out.DatedInMinor = new(int64(b.Available)), int64(b.DatedIn)
 		out.ClearedAheadMinor, out.SpentAheadMinor, out.ClearedThrough = int64(b.Ahead.Unspent), sumOrEmpty(b.Ahead.Spent), stamp(b.Ahead.Through)
 	}

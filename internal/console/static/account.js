@@ -43,7 +43,7 @@ export class Account {
   // The id of the entry whose details are open.
   #open;
 
-  // style.named(account) shows another account, and style.mark(entry) an entry's state.
+  // style.named(account) shows another account, style.mark(entry) an entry's state, and style.offer(found) what can be done about it.
   // changed() asks for update to be called soon.
   constructor(session, name, place, style, changed) {
     this.#session = session;
@@ -80,7 +80,8 @@ export class Account {
     const view = this.#view;
     if (view !== this.#read.view || outdated(this.#read, balance)) this.#read = { view, shown: await this.#list(view), ...readAt(balance) };
     const id = this.#open, opened = id && await this.#session.call("GetPayment", { id, unreleased: true }).then(
-      (found) => details(found, this.#session.lastStatus, this.#style.named, balance.frozen && this.#name), (failure) => note("bad", "No details.", explain(failure)));
+      (found) => [details(found, this.#session.lastStatus, this.#style.named, balance.frozen && this.#name), this.#style.offer?.(found)],
+      (failure) => note("bad", "No details.", explain(failure)));
     const { shown } = this.#read, entries = shown.entries.map((e) => asItStands(e, balance, this.#session.lastStatus));
     const unlisted = id && !entries.some((e) => e.id === id) && html("div", { class: "details unlisted" },
       html("div", { class: "heading" }, html("h3", {}, id), html("button", { class: "link", click: () => this.open(undefined) }, "Close")), opened);

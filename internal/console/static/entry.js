@@ -3,7 +3,7 @@
 import { facts, foreign, html, tag } from "./dom.js";
 import { amount, count, date, homeOf, instant, list, moment, span, upTo } from "./words.js";
 
-const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen", release: "Dated payments released", cover: "In place of a lost payment" };
+const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen", rename: "Name changed", release: "Dated payments released", cover: "In place of a lost payment" };
 
 export const money = (minor) => html("span", { class: "amount" }, amount(minor));
 
@@ -17,6 +17,12 @@ export const link = (what) => what && html("button", { class: "link", "data-look
 
 // title says what an entry was, to the holder of account. named(other) shows another account.
 export function title(entry, account, named) {
+  const own = entry.from === account, other = own ? ["for ", named(entry.to)] : ["from ", named(entry.from)];
+  if (entry.kind === "hold") return [`Hold of ${amount(entry.held_minor)} `, other];
+  if (entry.kind === "void") return [`Hold of ${amount(entry.held_minor)} `, other, " ended unpaid"];
+  if (entry.kind === "close") return own ? ["Account closed into ", named(entry.to)] : [named(entry.from), " closed into this account"];
+  if (entry.kind === "limit") return entry.per_day_minor ? `Daily limit set to ${amount(entry.per_day_minor)}` : "Daily limit";
+  if (entry.refund_of) return own ? ["Refund to ", named(entry.to)] : ["Refund ", other];
   if (entry.kind !== "payment") return KINDS[entry.kind] ?? entry.kind;
   if (entry.from === entry.to) return `${amount(entry.amount_minor)} to this same account`;
   return entry.from === account ? ["To ", named(entry.to)] : ["From ", named(entry.from)];
@@ -84,7 +90,12 @@ export function details(found, status, named, frozen) {
     facts([
       ["From", named(entry.from)],
       ["To", named(entry.to)],
-      ["Amount", money(entry.amount_minor)],
+      ["Amount", money(entry.kind === "hold" ? entry.held_minor : entry.amount_minor)],
+      ["The hold is", found.hold_state && [found.hold_state, found.ended_by && [", as ", named(found.ended_by)]]],
+      ["Expires", entry.kind === "hold" && `${moment(entry.expires_at)} UTC`],
+      ["Ends the hold", named(entry.hold)],
+      ["Refund of", named(entry.refund_of)],
+      ["Refunded so far", BigInt(found.refunded_minor ?? 0) > 0n && money(found.refunded_minor)],
       ["Accepted", `${moment(entry.accepted_at)} UTC${orLater(entry)}`],
       ["Due", entry.release_at && `${moment(entry.release_at)} UTC`],
       ["Spendable by", entry.spendable_by && `${moment(new Date(Math.ceil(instant(entry.spendable_by)) * 1000).toISOString())} UTC`],

@@ -6,6 +6,7 @@ import { FROZEN, money, orLater, progress, whenSpendable } from "./entry.js";
 import { showOverview } from "./overview.js";
 import { PayForm } from "./pay.js";
 import { poll, warnIfOld } from "./poll.js";
+import { offer } from "./sale.js";
 import { date, instant, list } from "./words.js";
 
 // Each costs a call every time that the page is brought up to date.
@@ -21,7 +22,7 @@ export const HOLDER_POLL_MS = 2000;
 // readIncoming gives the next payments that have reached the outpost and can't be spent yet, and the sum of all such.
 async function readIncoming(session, b) {
   // Pending credits from the same outpost are available already, or wait for their dates.
-  const least = BigInt(b.final_minor) + BigInt(b.pending_in_minor) - BigInt(b.pending_out_minor) - BigInt(b.available_minor) - BigInt(b.dated_in_minor ?? 0);
+  const least = BigInt(b.final_minor) + BigInt(b.pending_in_minor) - BigInt(b.pending_out_minor) - BigInt(b.available_minor) - BigInt(b.dated_in_minor ?? 0) - BigInt(b.held_minor ?? 0);
   // Money that has cleared ahead is available before it is pending, so the balance then doesn't give the sum.
   const ahead = Boolean(b.cleared_through || b.spent_ahead_minor);
   if (!ahead && least <= 0n) return { payments: [], sum: 0n, atLeast: false };
@@ -54,7 +55,10 @@ function balanceCard(balance, { sum, atLeast }) {
     BigInt(balance.cleared_ahead_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.cleared_ahead_minor), " of it is not final yet.",
       balance.cleared_through && " Its details may not be in the statement."),
     BigInt(balance.dated_in_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.dated_in_minor), " more has been paid for a later date. The statement says when each payment is due."),
-    balance.frozen && note("bad", "This account is frozen.", "It can receive money, but can't pay until an operator unfreezes it."),
+    BigInt(balance.held_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.held_minor), " more is on hold. The statement says for whom."),
+    balance.per_day_minor && html("p", { class: "soft" }, "You can pay ", money(balance.per_day_minor), " a day, and have used ", money(balance.paid_today_minor), " since midnight UTC."),
+    balance.forward_to && note("warn", "This account is closed.", `Its money goes to ${balance.forward_to}.`),
+    balance.frozen && !balance.forward_to && note("bad", "This account is frozen.", "It can receive money, but can't pay until an operator unfreezes it."),
   ];
 }
 
@@ -98,7 +102,7 @@ export function holderPage(session) {
   byId("console").append(template("dashboard"));
   document.title = `${name} · Meridian`;
 
-  const style = { named: (other) => other, mark: (entry) => progress(entry, name, session.lastStatus) };
+  const style = { named: (other) => other, mark: (entry) => progress(entry, name, session.lastStatus), offer: (found) => offer(session, found, () => readNow()) };
   const account = new Account(session, name, byId("statement"), style, () => readNow());
   let arrivals = { entries: [] };
   const read = async () => {

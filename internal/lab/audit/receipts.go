@@ -34,6 +34,8 @@ var (
 	compared = []string{"outcome", "kind", "from", "to", "amount_minor", "change", "change_minor", "stamp", "accepted_at"}
 	// unpaid are the outcomes of the rows that are left out. A dry run's are not_sent.
 	unpaid = []string{api.OutcomeRefused, api.OutcomeInvalid, api.OutcomeUnavailable, api.OutcomeUnknown, "not_sent"}
+	// moneyless are the kinds that name two accounts and pay nothing.
+	moneyless = []string{entry.Hold.String(), entry.Void.String(), entry.Close.String()}
 	// statusOutcomes has the outcomes that go with each status of a sheet's row.
 	statusOutcomes = map[string][]string{
 		"new": {api.OutcomeAccepted, "not_sent"}, "replayed": {api.OutcomeAccepted}, "refused": {api.OutcomeRefused}, "unsettled": {api.OutcomeUnknown},
@@ -56,6 +58,8 @@ func (t receiptText) paid() (bool, error) {
 		return false, fmt.Errorf("%q is not an outcome", outcome)
 	case ofSheet && t["outcome"] != "" && !slices.Contains(fitting, outcome):
 		return false, fmt.Errorf("its status is %s, but its outcome is %s", t["status"], outcome)
+	case slices.Contains(moneyless, kind) && cmp.Or(t["amount_minor"], "0") == "0" && (t["amount_minor"] != "" || t["held_minor"] != ""):
+		return false, nil
 	case kind != payment && kind != takenBack && t["from"] != "" && t["to"] != "":
 		return false, fmt.Errorf("its kind is %q, but only a payment has two accounts", kind)
 	}

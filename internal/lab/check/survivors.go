@@ -63,6 +63,7 @@ func (lr *lossReview) submit() {
 	for _, q := range lr.requests {
 		lr.submitRequest(q, func(p *reply) bool { return sound(p.by, p.Returned) })
 	}
+	lr.submitForwards()
 	lr.submitReopenings()
 	lr.submitCovers()
 	lr.checkCoverDates()

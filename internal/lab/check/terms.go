@@ -170,6 +170,18 @@ func (r *replay) checkLimit(e *record, id entry.ID, pays entry.Amount) {
 	}
 }
 
+// submitForwards lets the payments that empty a closed account have spent its lost credits, as any other may. No call says when they were made.
+func (lr *lossReview) submitForwards() {
+	closed := map[entry.Account]bool{}
+	for home, stream := range lr.streams {
+		for i, f := range stream {
+			if closed[f.From] = closed[f.From] || f.Kind == entry.Close; closed[f.From] && f.Kind == entry.Payment {
+				lr.checker.mayHaveSpent[entry.ID{Stream: entry.Outpost(home), Number: entry.Number(i + 1)}] = lr.lostWhile(f.From, 0, never)
+			}
+		}
+	}
+}
+
 // Cancelled records that the life called a key cancelled.
 func (l *Life) Cancelled(key string) { l.cancelled = append(l.cancelled, key) }
 

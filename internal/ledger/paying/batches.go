@@ -125,6 +125,9 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 				return err
 			}
 		}
+		if answer.Reason == request.PayeeClosed {
+			answer.Account = ba.Own.Manager.ClosedInto(t.batch.Rows[row].To)
+		}
 		if answer.Reason == request.PossibleDuplicate {
 			most := request.MaxListedMatches
 			if len(p.Receipt.Matches) >= request.FullyListedRows {

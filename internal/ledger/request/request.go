@@ -152,7 +152,7 @@ type Answer struct {
 	// With KeyReused, the key's first request was refused with FirstRefusal, or accepted as Number.
 	// Neither is set before Format3, or for a refusal that may have been paid and then lost its key.
 	FirstRefusal Reason
-	Account      entry.Account // the account that an accepted Open opened
+	Account      entry.Account // the account that an accepted Open opened, or that a closed payee forwards to
 	Number       entry.Number  // an accepted entry's number in the outpost's stream
 	// Incarnation is that of Number. It is set in a Receipt, so that an answer names its entry wherever it is copied.
 	Incarnation entry.Incarnation

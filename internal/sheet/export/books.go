@@ -9,7 +9,7 @@ import (
 )
 
 // LineHeader is the header of the CSV that AppendLine writes.
-const LineHeader = "account,name,kind,change,balance,id,state,accepted_at,from,to,memo,key,release_at,date_in_doubt\n"
+const LineHeader = "account,name,kind,change,balance,id,state,accepted_at,from,to,memo,key,refund_of,release_at,date_in_doubt\n"
 
 // AppendLine appends a line of one of many statements as CSV. r is the line's entry, if it has one.
 func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
@@ -19,7 +19,7 @@ func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
 		if line.Closing {
 			kind = ",closing_balance,,"
 		}
-		return append(append(append(b, kind...), words.Amount(line.Balance)...), ",,,,,,,,,\n"...)
+		return append(append(append(b, kind...), words.Amount(line.Balance)...), ",,,,,,,,,,\n"...)
 	}
 	for _, cell := range [...]string{line.Entry.Kind, words.Amount(line.Change), words.Amount(line.Balance), line.Entry.Id, line.Entry.State} {
 		b = append(append(b, ','), cell...)
@@ -27,7 +27,7 @@ func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
 	b = e.acceptances.append(append(b, ','), r.AcceptedAt)
 	b = append(append(append(append(b, ','), line.Entry.From...), ','), line.Entry.To...)
 	b = e.AppendText(append(e.AppendText(append(b, ','), r.Memo), ','), r.Key)
-	return append(e.appendLastCells(b, r), '\n')
+	return append(e.appendLastCells(b, r, true), '\n')
 }
 
 // AppendText appends people's text as a cell of the encoder's CSV.

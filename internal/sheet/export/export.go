@@ -103,9 +103,9 @@ func (e *Encoder) Header() string {
 	case e.byPosition():
 		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,release_at,date_in_doubt\n"
 	case e.Account.None():
-		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at" + e.bookColumns() + ",release_at,date_in_doubt\n"
+		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at" + e.bookColumns() + ",refund_of,release_at,date_in_doubt\n"
 	}
-	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by" + e.bookColumns() + ",release_at,date_in_doubt\n"
+	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by" + e.bookColumns() + ",refund_of,release_at,date_in_doubt\n"
 }
 
 // Append appends one row.
@@ -145,10 +145,15 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	} else if e.IDColumn {
 		b = n.AppendID(append(b, ','), r.ID)
 	}
-	return e.appendLastCells(e.appendBookCells(b, r), r)
+	return e.appendLastCells(e.appendBookCells(b, r), r, !e.byPosition())
 }
 
-func (e *Encoder) appendLastCells(b []byte, r *Row) []byte {
+func (e *Encoder) appendLastCells(b []byte, r *Row, ofStatement bool) []byte {
+	if ofStatement {
+		if b = append(b, ','); r.RefundOf() != (entry.ID{}) {
+			b = e.Network.AppendID(b, r.RefundOf())
+		}
+	}
 	if b = append(b, ','); r.Dated() {
 		b = e.releases.append(b, r.ReleaseAt())
 	}
@@ -187,7 +192,7 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 		b = e.releases.append(append(b, `","release_at":"`...), r.ReleaseAt())
 	}
 	if !r.Extras.None() {
-		b = append(append(b, `","extra":"`...), r.Extras.String()...)
+		b = append(append(e.appendTerms(b, r), `","extra":"`...), r.Extras.String()...)
 	}
 	if b = append(b, '"'); r.Unreleased {
 		b = append(b, `,"unreleased":true`...)
@@ -196,6 +201,23 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 		b = append(b, `,"date_in_doubt":true`...)
 	}
 	return append(appendBookFields(b, r), '}')
+}
+
+// appendTerms goes on inside a JSON string, with what a row says of a hold, a refund or a limit.
+func (e *Encoder) appendTerms(b []byte, r *Row) []byte {
+	switch x := r.Extras.Fields(); {
+	case r.Kind == entry.Limit && r.Memo != entry.NoLimit:
+		b = strconv.AppendInt(append(b, `","per_day_minor":"`...), int64(x.Sum), 10)
+	case r.Reserves() != 0:
+		if r.Kind != entry.Hold {
+			b = e.Network.AppendID(append(b, `","hold":"`...), x.Other)
+		}
+		b = strconv.AppendInt(append(b, `","held_minor":"`...), int64(x.Sum), 10)
+		b = e.releases.append(append(b, `","expires_at":"`...), x.Until)
+	case r.RefundOf() != entry.ID{}:
+		b = e.Network.AppendID(append(b, `","refund_of":"`...), x.Other)
+	}
+	return b
 }
 
 // clock writes times in RFC 3339 with nine decimals, so that they sort as text.

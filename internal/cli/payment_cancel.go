@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+)
+
+type cancelReport struct {
+	Outcome       string    `json:"outcome"`
+	ID            string    `json:"id"`
+	Message       string    `json:"message"`
+	Payer         string    `json:"payer"`
+	Key           string    `json:"key"`
+	KeysLostUntil time.Time `json:"keys_lost_until,omitzero"`
+	Vault         string    `json:"vault,omitempty"`
+	FinalPosition uint64    `json:"final_position"`
+}
+
+// cancel succeeds only if the key is cancelled, so that a till's script can take cash on that alone.
+func (c *paymentCommand) cancel(ctx context.Context, env *Env) error {
+	if c.Payer == "" || c.Key == "" || c.At != "" || c.Wait != "" {
+		return usagef("payment cancel takes --payer and --key, and neither --at nor --wait")
+	}
+	var answer *api.CancelPaymentResponse
+	home, err := env.home(ctx, c.Payer)
+	if err == nil {
+		answer, err = home.CancelPayment(ctx, &api.CancelPaymentRequest{Payer: c.Payer, Key: c.Key})
+	}
+	if client.Unsettled(err) {
+		answer = &api.CancelPaymentResponse{Outcome: api.OutcomeUnavailable, Message: fmt.Sprintf("%v. The key may still pay, so run this again until it is answered", err)}
+	} else if err != nil {
+		return err
+	}
+	r := &cancelReport{answer.Outcome, answer.Id, answer.Message, c.Payer, c.Key, optionalTime(answer.KeysLostUntil), answer.Vault, answer.FinalPosition}
+	warnIfPending(env, r.Vault, "cancellation")
+	err = env.Print(r, func(w io.Writer) {
+		if r.Outcome == api.OutcomeCancelled {
+			fmt.Fprintf(w, "Cancelled: %s.\n", r.Message)
+		}
+	})
+	switch failure := errors.New(r.Outcome + ": " + r.Message); r.Outcome {
+	case api.OutcomeCancelled:
+		return err
+	case api.OutcomeAccepted:
+		return failure
+	default:
+		return &exitError{exitUnsettled, failure}
+	}
+}

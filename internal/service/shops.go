@@ -1,0 +1,169 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+const defaultHoldTime = 7 * 24 * time.Hour
+
+// submitStrictly is submitOne for a request whose unknown fields may be conditions.
+func (s *service) submitStrictly(ctx context.Context, procedure string, in proto.Message, r ledger.Request) (*api.Answer, error) {
+	if len(in.ProtoReflect().GetUnknown()) > 0 {
+		return nil, errUnknownField
+	}
+	answer, err := s.submitOne(ctx, procedure, in, r)
+	if err == nil {
+		callerOf(ctx).waiveRecorded(answer)
+	}
+	return answer, err
+}
+
+func (s *service) PlaceHold(ctx context.Context, in *api.PlaceHoldRequest) (*api.Answer, error) {
+	wait := durationOr(in.ExpiresAfter, defaultHoldTime)
+	switch {
+	case in.Payment == nil:
+		return nil, malformed(`a hold has its key, accounts and amount in the field "payment"`)
+	case in.Payment.HasUnknownFields():
+		return nil, errUnknownField
+	case wait <= 0 || wait > request.MaxReleaseAhead:
+		return nil, malformed("a hold must expire in the future, and within five years")
+	}
+	r, problem := s.paymentRequest(callerOf(ctx), in.Payment)
+	if problem != nil {
+		return nil, problem
+	}
+	r.Kind, r.Release = entry.Hold, ledger.ReleaseAfter(wait)
+	return s.submitStrictly(ctx, apiconnect.LedgerPlaceHoldProcedure, in, r)
+}
+
+func (s *service) CaptureHold(ctx context.Context, in *api.CaptureHoldRequest) (*api.Answer, error) {
+	hold, r, err := s.ending(ctx, in.Id)
+	if err = cmp.Or(err, checkPart(in.AmountMinor)); err != nil {
+		return nil, err
+	}
+	r.Kind, r.Key, r.AllowDuplicate = request.Capture, in.Key, in.AllowDuplicate
+	r.Amount, r.Memo = cmp.Or(entry.Amount(in.GetAmountMinor()), hold.Reserves()), cmp.Or(in.Memo, hold.Memo)
+	return s.submitStrictly(ctx, apiconnect.LedgerCaptureHoldProcedure, in, r)
+}
+
+func (s *service) ReleaseHold(ctx context.Context, in *api.ReleaseHoldRequest) (*api.Answer, error) {
+	_, r, err := s.ending(ctx, in.Id)
+	if err != nil {
+		return nil, err
+	}
+	r.Kind, r.Key, r.AllowDuplicate = entry.Void, in.Key, in.AllowDuplicate
+	return s.submitStrictly(ctx, apiconnect.LedgerReleaseHoldProcedure, in, r)
+}
+
+// checkPart keeps an amount that a till has worked out as 0 from meaning all.
+func checkPart(amount *int64) error {
+	if amount != nil && *amount <= 0 {
+		return rpc.Problemf(ledger.InvalidAmount.String(), "%s; leave it out for the whole amount", advice[ledger.InvalidAmount])
+	}
+	return nil
+}
+
+// ending finds a hold that the caller may end, and begins the request to do so.
+func (s *service) ending(ctx context.Context, id string) (hold ledger.Row, r ledger.Request, err error) {
+	hold, err = s.named(ctx, id)
+	who := callerOf(ctx)
+	byPayee := !who.May(token.Pay, hold.From)
+	switch {
+	case err != nil:
+	case hold.Kind != entry.Hold:
+		err = rpc.Problemf(request.UnknownHold.String(), "%s is an entry of the kind %q, and not a hold", id, hold.Kind)
+	case hold.Outpost != s.home:
+		err = rpc.Problemf(api.ReasonWrongOutpost, "only its payer's home, %s, can end that hold", s.net.Name(hold.Outpost))
+	case byPayee && !who.May(token.Pay, hold.To):
+		err = errNotYours
+	}
+	return hold, ledger.Request{From: hold.From, To: hold.To, Of: new(hold.ID()), ByPayee: byPayee}, err
+}
+
+func (s *service) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answer, error) {
+	paid, err := s.named(ctx, in.Id)
+	switch err = cmp.Or(err, checkPart(in.AmountMinor)); {
+	case err != nil:
+		return nil, err
+	case paid.Kind != entry.Payment:
+		return nil, rpc.Problemf(request.NotRefundable.String(), "%s is an entry of the kind %q, and only a payment or a hold's capture can be refunded", in.Id, paid.Kind)
+	case !callerOf(ctx).May(token.Pay, paid.To):
+		return nil, rpc.Problemf(api.ReasonForbidden, "only a token that may pay from %s can refund %s", s.net.FormatAccount(paid.To), in.Id)
+	}
+	return s.submitStrictly(ctx, apiconnect.LedgerRefundProcedure, in, ledger.Request{
+		Kind: request.Refund, From: paid.To, To: paid.From, Of: new(paid.ID()), Amount: entry.Amount(in.GetAmountMinor()),
+		Key: in.Key, Memo: cmp.Or(in.Memo, paid.Memo), AllowDuplicate: in.AllowDuplicate,
+	})
+}
+
+// named finds the entry that a request names, if the caller may see it. An entry never changes, so every retry gets the same fields from it.
+func (s *service) named(ctx context.Context, id string) (ledger.Row, error) {
+	if id == "" {
+		return ledger.Row{}, malformed("give the id of the hold or the payment")
+	}
+	find, err := s.finder(ctx, &api.GetPaymentRequest{Id: id})
+	if err != nil {
+		return ledger.Row{}, err
+	}
+	found, err := scan(ctx, s, find)
+	if errors.Is(err, ledger.ErrNotFound) {
+		err = rpc.Problemf(api.ReasonNotFound, "%s knows of no entry %s that this token may see; one from another outpost takes light time to arrive", s.net.Name(s.home), id)
+	}
+	return found.Row, err
+}
+
+// describeTerms adds what an entry says of a hold, a refund or a limit.
+func (s *service) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
+	if row.Extras.None() && row.Kind != entry.Limit {
+		return out
+	}
+	switch x := row.Extras.Fields(); {
+	case row.Kind == entry.Limit && row.Memo != entry.NoLimit:
+		out.PerDayMinor = new(int64(x.Sum))
+	case row.Reserves() != 0:
+		if out.HeldMinor, out.ExpiresAt = new(int64(x.Sum)), stamp(x.Until); row.Kind != entry.Hold {
+			out.Hold = s.net.FormatID(x.Other)
+		}
+	case row.RefundOf() != entry.ID{}:
+		out.RefundOf = s.net.FormatID(x.Other)
+	}
+	return out
+}
+
+// addSequels says what has become of an own hold, or how much of a payment to an own account has been refunded.
+func (s *service) addSequels(row *ledger.Row, later ledger.Sequels, out *api.GetPaymentResponse) {
+	switch {
+	case !s.knowsSequels(row):
+		return
+	case row.Kind == entry.Payment:
+		out.RefundedMinor = new(int64(later.Amount))
+		return
+	case later.Amount > 0:
+		out.HoldState = api.HoldCaptured
+	case later.Last.Memo == entry.ExpiryMemo:
+		out.HoldState = api.HoldExpired
+	case later.Last.Number != 0:
+		out.HoldState = api.HoldReleased
+	default:
+		out.HoldState = api.HoldOpen
+		return
+	}
+	out.EndedBy = s.net.FormatID(later.Last.ID())
+}
+
+func (s *service) knowsSequels(row *ledger.Row) bool {
+	return row.Kind == entry.Hold && row.Outpost == s.home || row.Kind == entry.Payment && !row.To.None() && row.To.Home() == s.home
+}
