@@ -256,10 +256,10 @@ func (x *GetBooksRequest) GetPage() string {
 type Books struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that were open by the period's end, in order of number.
-	Accounts []*Books_Account `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Accounts []*Books_Account `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// Pending and final entries, oldest first: by acceptance time if either bound is one, and else by stamp.
 	// Each comes once, even if both of its accounts are the token's.
-	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty on the last page.
 	NextPage      string `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	FinalPosition uint64 `protobuf:"varint,4,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
@@ -501,8 +501,8 @@ const file_meridian_v1_books_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\tR\x04page\"\x84\x03\n" +
 	"\x05Books\x126\n" +
-	"\baccounts\x18\x01 \x03(\v2\x1a.meridian.v1.Books.AccountR\baccounts\x12,\n" +
-	"\aentries\x18\x02 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
+	"\baccounts\x18\x02 \x03(\v2\x1a.meridian.v1.Books.AccountR\baccounts\x12,\n" +
+	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\tR\bnextPage\x12%\n" +
 	"\x0efinal_position\x18\x04 \x01(\x04R\rfinalPosition\x121\n" +
 	"\bcoverage\x18\x05 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x12\x1a\n" +

@@ -81,15 +81,37 @@ func bookNetwork(b *testing.B) *bookedNetwork {
 	return n
 }
 
+// runWatched runs a command, and gives its peak memory in MiB on Linux. The kernel's own figure for a child would include its parent's memory.
+func runWatched(cmd *exec.Cmd) (most float64, _ error) {
+	if err := cmd.Start(); err != nil {
+		return 0, err
+	}
+	ended := make(chan error)
+	go func() { ended <- cmd.Wait() }()
+	for {
+		select {
+		case err := <-ended:
+			return most / 1024, err
+		case <-time.After(10 * time.Millisecond):
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", cmd.Process.Pid))
+			_, peak, _ := strings.Cut(string(status), "VmHWM:")
+			_, _ = fmt.Sscan(peak, &most) // it may just have ended
+		}
+	}
+}
+
 // timeCommand reports a command's wall time. Its output goes nowhere.
 func (n *bookedNetwork) timeCommand(b *testing.B, name, args string) {
 	b.Run(name, func(b *testing.B) {
 		for b.Loop() {
 			var stderr strings.Builder
 			cmd := exec.Command(labtest.Binary(b), append(strings.Fields(args), "--dir", n.Dir(), "--token-file", n.tokenFile)...)
-			if cmd.Stderr = &stderr; cmd.Run() != nil {
-				b.Fatal(stderr.String())
+			cmd.Stderr = &stderr
+			most, err := runWatched(cmd)
+			if err != nil {
+				b.Fatal(err, stderr.String())
 			}
+			b.ReportMetric(most, "peak-MiB")
 		}
 	})
 }

@@ -97,7 +97,7 @@ func (s *service) GetBooks(ctx context.Context, in *api.GetBooksRequest) (*api.B
 	if err != nil {
 		return nil, err
 	}
-	out.Entries, out.NextPage, out.FinalPosition, out.Progress = each(page.Rows, s.entry), next, uint64(page.FinalPosition), page.Progress
+	out.Entries, out.NextPage, out.FinalPosition, out.Progress = s.entries(page.Rows), next, uint64(page.FinalPosition), page.Progress
 	out.Accounts = each(page.Accounts, func(a *ledger.BookedAccount) *api.Books_Account {
 		return &api.Books_Account{Account: s.net.FormatAccount(a.ID), Name: a.Name, OpeningMinor: int64(a.Opening), ClosingMinor: int64(a.Closing)}
 	})

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -84,19 +85,49 @@ func pageSize(limit uint32, byDefault, most int) (int, error) {
 	return int(limit), nil
 }
 
-func (s *service) entry(row *ledger.Row) *api.Entry {
-	return s.describeTerms(row, &api.Entry{
+func (s *service) entry(row *ledger.Row) *api.Entry { return s.entries([]ledger.Row{*row})[0] }
+
+// entrySpace is an entry with its two usual times.
+type entrySpace struct {
+	api.Entry
+	stamp, acceptedAt timestamppb.Timestamp
+}
+
+// entries converts a page in a few allocations, however many rows it has.
+func (s *service) entries(rows []ledger.Row) []*api.Entry {
+	const usualNameBytes = 48
+	var names strings.Builder
+	names.Grow(len(rows) * usualNameBytes)
+	slab, out := make([]entrySpace, len(rows)), make([]*api.Entry, len(rows))
+	for i := range rows {
+		s.fillEntry(&slab[i], &rows[i], &names)
+		out[i] = &slab[i].Entry
+	}
+	return out
+}
+
+func (s *service) fillEntry(e *entrySpace, row *ledger.Row, names *strings.Builder) {
+	var space [96]byte
+	keep := func(name []byte) string {
+		names.Write(name)
+		return names.String()[names.Len()-len(name):]
+	}
+	at := func(t *timestamppb.Timestamp, nanoseconds int64) *timestamppb.Timestamp {
+		t.Seconds, t.Nanos = nanoseconds/1e9, int32(nanoseconds%1e9)
+		return t
+	}
+	e.Entry = api.Entry{
 		Position:    uint64(row.Position),
-		Stamp:       stamp(row.Stamp),
+		Stamp:       at(&e.stamp, int64(row.Stamp)),
 		Outpost:     s.net.Name(row.Outpost),
 		Number:      uint64(row.Number),
 		Kind:        row.Kind.String(),
-		From:        s.net.FormatAccount(row.From),
-		To:          s.net.FormatAccount(row.To),
+		From:        keep(s.net.AppendAccount(space[:0], row.From)),
+		To:          keep(s.net.AppendAccount(space[:0], row.To)),
 		AmountMinor: int64(row.Amount),
 		Memo:        row.Memo,
-		AcceptedAt:  stamp(row.AcceptedAt),
-		Id:          s.net.FormatID(row.ID()),
+		AcceptedAt:  at(&e.acceptedAt, int64(row.AcceptedAt)),
+		Id:          keep(s.net.AppendID(space[:0], row.ID())),
 		State:       row.State.String(),
 		DateInDoubt: row.DateInDoubt(entry.TimeOf(s.net.Genesis)),
 		ReleaseAt:   stamp(row.ReleaseAt()),
@@ -104,7 +135,8 @@ func (s *service) entry(row *ledger.Row) *api.Entry {
 		Extra:       row.Extras.String(),
 		Key:         row.Key,
 		SpendableBy: stamp(row.SpendableBy),
-	})
+	}
+	s.describeTerms(row, &e.Entry)
 }
 
 // each converts every item of a slice.

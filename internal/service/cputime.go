@@ -32,6 +32,9 @@ func (w *scanWork) Parallel(run func(int, func(int)), n int, f func(int)) {
 	w.elsewhere.Add(-int64(own))
 }
 
+// Spread implements query.Spreader.
+func (w *scanWork) Spread(run func(int, func(int)), n int, f func(int)) { w.Parallel(run, n, f) }
+
 // cpuTimeOf runs f, and gives the processor time that it took. Unlike the wall clock's, that
 // leaves out waiting for a core, a lock or the disk, none of which a caller can help.
 func cpuTimeOf(f func()) time.Duration {

@@ -77,7 +77,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 		return nil, s.aboutAccount(in.Account, err)
 	}
 	return &api.AccountFeedPage{
-		Entries: each(page.Rows, s.entry), Cursor: in.Cursor, StartCursor: *start, FinalPosition: uint64(page.FinalPosition),
+		Entries: s.entries(page.Rows), Cursor: in.Cursor, StartCursor: *start, FinalPosition: uint64(page.FinalPosition),
 		TakenBack: each(page.TakenBack, func(id *entry.ID) *api.TakenBack {
 			return &api.TakenBack{Outpost: s.net.Name(id.Stream), Number: uint64(id.Number)}
 		}),
@@ -152,7 +152,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 		page.Packed = pageCompressor().EncodeAll(page.Packed, make([]byte, 0, len(page.Packed)/2))
 	}
 	return &api.HistoryPage{
-		Entries: each(page.Rows, s.entry), Packed: page.Packed, Count: uint32(page.Count),
+		Entries: s.entries(page.Rows), Packed: page.Packed, Count: uint32(page.Count),
 		LastPosition: max(uint64(page.First)+uint64(page.Count), 1) - 1, Complete: page.Done, FinalPosition: uint64(page.FinalPosition),
 		MarkBefore: page.Before, MarkAfter: page.After, DatesInDoubt: inDoubt,
 		Incarnations: each(page.Closings.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),

@@ -57,7 +57,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	if err != nil {
 		return nil, err
 	}
-	return &api.FoundPayments{Entries: each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition)}, nil
+	return &api.FoundPayments{Entries: s.entries(page.Rows), NextPage: next, FinalPosition: uint64(page.FinalPosition)}, nil
 }
 
 // searchLike narrows a search to one payer, payee and amount. It is for callers that have no XXH3, such as a browser.

@@ -184,6 +184,12 @@ func (a *Archive) stored(i entry.Position) (p Point, latest BalanceSet, err erro
 	return p, latest, err
 }
 
+// PointBefore gives the latest stored point at or before position.
+func (a *Archive) PointBefore(position entry.Position) (Point, error) {
+	p, _, err := a.stored(position / a.options.PointEvery)
+	return p, err
+}
+
 // SetBefore finds the latest set of balances at or before position, and its point.
 func (a *Archive) SetBefore(position entry.Position) (BalanceSet, Point, error) {
 	_, set, err := a.stored(position / a.options.PointEvery)

@@ -3,40 +3,13 @@ package query
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
-// A cut is a count of entries for each stream. Every past balance is the balance after some cut, and is
-// worked out from the nearest cut at which it is known, whether that lies before it or after.
-type cut = []entry.Number
-
-// distance is how many entries lie between two cuts.
-func distance(a, b cut) (entries entry.Number) {
-	for s := range a {
-		entries += max(a[s], b[s]) - min(a[s], b[s])
-	}
-	return entries
-}
-
-// lower gives the entries that two cuts share.
-func lower(a, b cut) cut {
-	both := slices.Clone(a)
-	for s := range both {
-		both[s] = min(a[s], b[s])
-	}
-	return both
-}
-
-// held is the cut of all entries that are held without a gap.
-func (m moment) held() cut {
-	counts := make(cut, len(m.tip.Counts))
-	for s := range counts {
-		counts[s] = m.view.Count(entry.Outpost(s))
-	}
-	return counts
-}
+// Every past balance is the balance after some cut, and is worked out from the nearest cut at which it is known, whether that lies before it or after.
 
 // standing is the balances of the account that a read is about: the final one, and that after all its entries here, even those behind a gap.
 type standing struct{ final, total entry.Amount }
@@ -107,13 +80,14 @@ func (m moment) finalAfter(id entry.Account, counts cut) (entry.Amount, error) {
 
 // change sums what the entries between two cuts do to an account. In a stream where the second cut is the lower, they count negatively.
 // The sum may wrap on the way, as streams are not taken in final order. The total fits.
-func (m moment) change(id entry.Account, from, to cut) (sum entry.Amount, _ error) {
-	for s := range entry.Outpost(len(from)) {
+func (m moment) change(id entry.Account, from, to cut) (entry.Amount, error) {
+	var sum atomic.Int64
+	err := m.eachStream(func(s entry.Outpost) error {
 		part, rest := m.backlog.Change(m.view, s, id, entry.Range{First: min(from[s], to[s]) + 1, Last: max(from[s], to[s])})
 		for _, within := range rest {
 			for found, err := range m.view.Postings(s, id, within, false) {
 				if err != nil {
-					return 0, err
+					return err
 				}
 				part += found.Entry.Change(id)
 			}
@@ -121,9 +95,10 @@ func (m moment) change(id entry.Account, from, to cut) (sum entry.Amount, _ erro
 		if to[s] < from[s] {
 			part = -part
 		}
-		sum += part
-	}
-	return sum, nil
+		sum.Add(int64(part))
+		return nil
+	})
+	return entry.Amount(sum.Load()), err
 }
 
 // balanceWithEarly is balanceAfter, with the chosen entries behind the gap of each stream that the cut has whole. Only their times can place those.

@@ -91,16 +91,16 @@ func (qs *Queries) BooksCursor(period Period) ([]byte, error) {
 // BalancesCursor starts books that have no entries, and the balances that BalanceAt would give. An open bound stands for the final balances now.
 func (qs *Queries) BalancesCursor(b Bound) (_ []byte, err error) {
 	p := qs.past(qs.current())
-	point := p.tip.Point
+	counts := p.tip.Counts
 	if b.Accepted != 0 {
-		point.Counts, err = p.countsAt(b, 0)
+		counts, err = p.countsAt(b, 0)
 	} else if b != (Bound{}) {
-		point, err = p.finalPoint(b)
+		counts, err = p.finalCut(b)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return p.encodeBooks(&booksPlace{after: point.Counts, upTo: point.Counts, next: 1, done: point.Counts}), nil
+	return p.encodeBooks(&booksPlace{after: counts, upTo: counts, next: 1, done: counts}), nil
 }
 
 // Books gives the next page of the books of some accounts of this outpost.

@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"fmt"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
@@ -91,22 +90,13 @@ func (p past) final(b Bound) (bool, error) {
 	return b.Stamp <= p.summary.Frontier && b.Stamp < merge.Head(), nil
 }
 
-// finalPoint is pointAt for a bound that must be final.
-func (p past) finalPoint(b Bound) (history.Point, error) {
-	final, err := p.final(b)
-	if err == nil && !final {
-		err = fmt.Errorf("%w: the history has reached position %d", ErrNotFinal, p.tip.Position)
-	}
-	if err != nil {
-		return history.Point{}, err
-	}
-	return p.pointAt(b)
-}
-
 // HashAt gives the history's hash after a position, and the final position.
 func (qs *Queries) HashAt(position entry.Position) (entry.Hash, entry.Position, error) {
 	p := qs.past(qs.current())
-	point, err := p.finalPoint(Bound{Position: position})
+	if err := p.checkFinal(Bound{Position: position}); err != nil {
+		return entry.Hash{}, p.tip.Position, err
+	}
+	point, err := p.pointAt(Bound{Position: position})
 	if err != nil {
 		return entry.Hash{}, p.tip.Position, err
 	}
@@ -125,12 +115,12 @@ func (qs *Queries) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 	if err != nil {
 		return result, err
 	}
-	to, err := qs.past(at).finalPoint(b)
+	to, err := qs.past(at).finalCut(b)
 	if err != nil {
 		return result, err
 	}
-	result.Position = to.Position
-	result.Final, err = at.finalAfter(id, to.Counts)
+	result.Position = history.PositionOf(to)
+	result.Final, err = at.finalAfter(id, to)
 	return result, err
 }
 

@@ -87,6 +87,9 @@ type moment struct {
 	calendar calendar.View
 	anyDated bool
 	reading  entry.Time
+	// parallel is loop.Runtime's, and caller is whom it works for, or nil.
+	parallel func(n int, f func(i int))
+	caller   streamstore.Caller
 	// drops leads from the own stream's numbers to the keyLog's serials.
 	keyLog banking.KeyLog
 	drops  recovery.Drops
@@ -106,6 +109,7 @@ func (qs *Queries) moment() moment {
 	ss := qs.streams
 	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
 	m.released, m.calendar, m.anyDated, m.reading = qs.dated.Reach(), qs.dated.Calendar(), qs.dated.Used(), qs.order.Reading
+	m.parallel, m.caller = qs.accounts.Parallel, qs.caller
 	m.keyLog, m.drops = *qs.keyLog, qs.keys.Drops
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)

@@ -63,26 +63,20 @@ func (m moment) postings(id entry.Account, ranges []entry.Range, timeOf func(*Ro
 // that isn't known yet, as more may arrive, it gives ifUnknown or what is held.
 func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) {
 	if b.Stamp == 0 && b.Accepted == 0 {
-		point, err := p.finalPoint(b)
-		return slices.Clone(point.Counts), err
+		return p.finalCut(b)
 	}
-	counts := make([]entry.Number, len(p.tip.Counts))
-	for s := range entry.Outpost(len(counts)) {
-		var count entry.Number
-		var err error
+	counts := make(cut, len(p.tip.Counts))
+	return counts, p.eachStream(func(s entry.Outpost) (err error) {
 		if b.Accepted != 0 {
-			count, err = countAccepted(p.view, s, b.Accepted)
+			counts[s], err = countAccepted(p.view, s, b.Accepted)
 		} else {
-			count, err = p.view.CountAt(s, b.Stamp)
+			counts[s], err = p.view.CountAt(s, b.Stamp)
 		}
-		if err != nil {
-			return nil, err
+		if counts[s] == p.view.Count(s) {
+			counts[s] = max(counts[s], ifUnknown)
 		}
-		if counts[s] = count; count == p.view.Count(s) {
-			counts[s] = max(count, ifUnknown)
-		}
-	}
-	return counts, nil
+		return err
+	})
 }
 
 // Incoming gives the first payments to an account that are held here and can't be spent yet, in their final order.

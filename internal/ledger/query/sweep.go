@@ -102,7 +102,9 @@ func (w *sweep) findMore(s entry.Outpost, st *sweptStream, last entry.Number) er
 		for i := range entries {
 			if e := &entries[i]; w.has(e.To) || w.has(e.From) {
 				st.found = append(st.found, sweptEntry{st.seen + entry.Number(i+1), *e})
-				st.found[len(st.found)-1].Memo = strings.Clone(e.Memo) // or it would keep all its block's memos alive
+				if e.Memo != "" { // it would keep all its block's memos alive
+					st.found[len(st.found)-1].Memo = strings.Clone(e.Memo)
+				}
 			}
 		}
 		st.seen, st.seenTime, w.swept = st.seen+entry.Number(len(entries)), w.timeOf(&entries[len(entries)-1]), w.swept+len(entries)

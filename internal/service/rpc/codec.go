@@ -121,6 +121,10 @@ func decodeBinary(data []byte, msg proto.Message) (err error) {
 		m.Accounts, err = decodeRows[api.OpenAccountRequest](data, m)
 	case *api.OpenAccountsResponse:
 		m.Answers, err = decodeRows[api.Answer](data, m)
+	case *api.AccountFeedPage:
+		m.Entries, err = decodeRows[api.Entry](data, m)
+	case *api.Books:
+		m.Entries, err = decodeRows[api.Entry](data, m)
 	case generated:
 		err = m.UnmarshalVTUnsafe(data)
 	default:
