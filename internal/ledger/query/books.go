@@ -116,7 +116,7 @@ func (qs *Queries) Books(accounts entry.AccountRanges, cursor []byte, byAcceptan
 	used := accounts.Without(entry.RangesOf(entry.AccountRange{First: highest + 1, Last: entry.MaxAccountNumber + 1}))
 	if p.next != 0 {
 		err = qs.bookAccounts(w.moment, used, p, &page, limit)
-	} else if _, err = w.fill(&page.Page, limit, p.done, p.upTo, func(*entry.Entry) bool { return true }); err == nil {
+	} else if _, err = w.fill(&page.Page, limit, p.done, p.upTo, func(entry.Outpost, *sweptEntry) bool { return true }); err == nil {
 		qs.markCleared(w.moment, page.Rows)
 		err = w.addKeys(page.Rows)
 	}

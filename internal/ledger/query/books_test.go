@@ -154,3 +154,32 @@ func TestABanksFeedHasTheKeysOfItsOwnEntries(t *testing.T) {
 	Must(t, err)
 	Want(t, "many entries came while nothing was final", rows > 1000, true)
 }
+
+func TestABanksFeedGivesEachPaymentOnceAsItArrivesBeyondAGap(t *testing.T) {
+	all, chance := NewOutposts(t), rand.New(rand.NewPCG(1, 5))
+	earth, mars := all[Earth], all[Mars]
+	var steps []ledger.Step
+	for range 60 {
+		first := mars.Count(Mars) + 1
+		for range 3 {
+			mars.Pay(Account(Mars, 1), Account(Earth, 1), 1)
+		}
+		mars.Tick(time.Second)
+		steps = append(steps, mars.Entries(first))
+	}
+	cursor, err := earth.FeedCursor(ledger.Bound{})
+	Must(t, err)
+	seen := map[entry.Number]bool{}
+	for i, step := range chance.Perm(len(steps)) {
+		earth.Step(steps[step])
+		for page := (ledger.Page{More: true}); page.More; cursor = page.Next {
+			page, err = earth.FeedOfAll(everyAccount, cursor, 2)
+			Must(t, err)
+			for _, row := range page.Rows {
+				Want(t, "it came before", seen[row.Number], false)
+				seen[row.Number] = true
+			}
+		}
+		Want(t, "the payments so far", len(seen), 3*(i+1))
+	}
+}

@@ -55,7 +55,7 @@ func (w *sweep) timeOf(e *entry.Entry) int64 {
 }
 
 // fill adds the wanted entries between two cuts to a page, and moves done past them. It reports whether it got to the end.
-func (w *sweep) fill(page *Page, limit int, done, end cut, wanted func(*entry.Entry) bool) (finished bool, _ error) {
+func (w *sweep) fill(page *Page, limit int, done, end cut, wanted func(entry.Outpost, *sweptEntry) bool) (finished bool, _ error) {
 	streams := make([]sweptStream, len(done))
 	for s := range streams {
 		streams[s] = sweptStream{seen: done[s], time: math.MinInt64, blocks: 1}
@@ -78,7 +78,7 @@ func (w *sweep) fill(page *Page, limit int, done, end cut, wanted func(*entry.En
 				return false, err
 			}
 		default:
-			if e := &st.found[st.next]; wanted(&e.Entry) {
+			if e := &st.found[st.next]; wanted(s, e) {
 				if len(page.Rows) == cap(page.Rows) && len(page.Rows) >= limit/16 { // the page will probably be full
 					page.Rows = append(make([]Row, 0, limit), page.Rows...)
 				}
@@ -109,7 +109,8 @@ func (w *sweep) findMore(s entry.Outpost, st *sweptStream, last entry.Number) er
 		}
 		st.seen, st.seenTime, w.swept = st.seen+entry.Number(len(entries)), w.timeOf(&entries[len(entries)-1]), w.swept+len(entries)
 	})
-	if st.blocks = min(2*st.blocks, mostSweptBlocks); len(st.found) >= block.Size/8 {
+	// A holder's sweep stays on its own thread, whose time its token is charged for.
+	if st.blocks = min(2*st.blocks, mostSweptBlocks); len(st.found) >= block.Size/8 || w.accounts.Count() == 1 {
 		st.blocks = max(st.blocks/4, 1)
 	}
 	return err
@@ -137,29 +138,4 @@ func (w *sweep) addKeys(rows []Row) (err error) {
 		row.Key = all.String()[all.Len()-len(key):]
 	}
 	return nil
-}
-
-// FeedOfAll is Feed for some accounts of this outpost. Each entry comes exactly once as final, in final order, and once
-// before that as pending, unless it is final by then. One that lies behind a gap waits until the gap has filled.
-func (qs *Queries) FeedOfAll(accounts entry.AccountRanges, cursor []byte, limit int) (Page, error) {
-	w := sweep{moment: qs.current(), accounts: accounts}
-	page := Page{FinalPosition: w.tip.Position}
-	place, err := w.resumeFeed(cursor, &page)
-	if err != nil {
-		return page, err
-	}
-	wanted := func(e *entry.Entry) bool { return place.includes(e, qs.Genesis) }
-	finished, err := w.fill(&page, limit, place.final, w.tip.Counts, wanted)
-	if finished {
-		for s := range place.seen {
-			place.seen[s] = max(place.seen[s], place.final[s])
-		}
-		finished, err = w.fill(&page, limit, place.seen, w.held(), wanted)
-	}
-	if err != nil {
-		return page, err
-	}
-	qs.markCleared(w.moment, page.Rows)
-	page.Next, page.More = w.encodeFeed(place), !finished
-	return page, w.addKeys(page.Rows)
 }
