@@ -200,6 +200,7 @@ func finalize(b *testing.B, people *workload.Population, view *streamstore.View)
 		}
 	}
 	f, step := NewFinalizer(archive, tip, rich, rt.Spare, rt.Parallel), Step{More: true}
+	f.PageBalances = true
 	for step.More {
 		if step, err = f.Advance(view, Endless, benchStep, 5*benchStep/3); err != nil || step.Fault != "" {
 			b.Fatal(err, step.Fault)
