@@ -1,0 +1,37 @@
+# Banks that share an outpost
+
+A model did this work and wrote it up. Options without figures were judged by reasoning.
+
+A gateway's token could debit anyone, and opening or funding an account took an operator's, which can make money without limit.
+
+## What the limit counts
+
+| Option | Outcome |
+|---|---|
+| A sum for each token | Rejected: a new token resets it |
+| A sum for each bank, of what its tokens did | Rejected: entries name no token, so those that come back from peers in a restore would be missed |
+| Net deposits for every account | Rejected: 8 more bytes for each of 20 million accounts |
+| An entry in the stream that founds the bank | It would outlast a restore with no vault. Rejected because every outpost must read a new kind, for a matter of one |
+| **A sum over the stream's entries in the bank's ranges** | Chosen. It can be made again from the stream, so nothing resets it. An operator's deposit counts too |
+
+A new bank's accounts may have years of entries. So one command starts a count from there on, the leader sums what came before, and a second command adds that.
+The leader starts at those accounts' first opening, so a range with no accounts costs nothing.
+
+The limit itself is lost if a restore's copy is older than it. The tokens end then too, and issuing a new one prints the limit in force.
+A new bank has no limit by default, since the flag is optional and a bank that can fund nothing is of little use.
+
+## What a bank is
+
+Its ranges, with no name. Ranges that include a bank's are that bank's, so a renewed token keeps its keys and limit. Any other overlap may be a slip of the hand,
+and is refused while the other bank has a good token.
+
+Three kinds of key were the whole outpost's: openings, atomic batches and sheets' references. Each now has the bank's id in its place in the key store.
+The bank travels in the batch, so applying a batch needs no look-up of its token.
+
+## What went wrong
+
+An operator's opening took the number after the highest, which lay in a bank's range as soon as the bank had opened an account. The first test even expected that.
+Automatic numbers now pass over banks.
+
+After a restore, a bank's automatic numbers go on from a random place. In a small range that can meet an opening that was lost and that no peer had heard of.
+A bank that names its own numbers is not affected.
