@@ -90,6 +90,11 @@ var habits = map[string]func(*careless){
 	"balances": func(c *careless) {
 		c.repeat(1000, "GetBalance", func() io.Reader { return strings.NewReader(`{"account":"earth-1:1"}`) })
 	},
+	"whole-feeds": func(c *careless) {
+		c.repeat(100, "GetAccountFeed", func() io.Reader {
+			return strings.NewReader(`{"all_accounts":true,"limit":10000,"since":{"position":"1"}}`)
+		})
+	},
 	"statements": func(c *careless) {
 		c.repeat(100, "GetStatement", func() io.Reader { return strings.NewReader(statementQuery) })
 	},
