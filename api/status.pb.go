@@ -249,6 +249,7 @@ type Status struct {
 	PlannedLinks []*PlannedLinkStatus `protobuf:"bytes,20,rep,name=planned_links,json=plannedLinks,proto3" json:"planned_links,omitempty"`
 	// Every link of the network, as far as this replica can tell. It is empty while the replica is starting.
 	LinkStates    []*LinkState `protobuf:"bytes,24,rep,name=link_states,json=linkStates,proto3" json:"link_states,omitempty"`
+	Keys          *Keys        `protobuf:"bytes,30,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +378,13 @@ func (x *Status) GetPlannedLinks() []*PlannedLinkStatus {
 func (x *Status) GetLinkStates() []*LinkState {
 	if x != nil {
 		return x.LinkStates
+	}
+	return nil
+}
+
+func (x *Status) GetKeys() *Keys {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -1634,7 +1642,7 @@ var File_meridian_v1_status_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cmeridian/v1/operations.proto\"\x0f\n" +
+	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\"\x0f\n" +
 	"\rLocateRequest\"\xf8\x02\n" +
 	"\bLocation\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
@@ -1651,7 +1659,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
-	"\x10GetStatusRequest\"\xd0\x05\n" +
+	"\x10GetStatusRequest\"\xf7\x05\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1668,7 +1676,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"final_hash\x18\t \x01(\tR\tfinalHash\x12C\n" +
 	"\rplanned_links\x18\x14 \x03(\v2\x1e.meridian.v1.PlannedLinkStatusR\fplannedLinks\x127\n" +
 	"\vlink_states\x18\x18 \x03(\v2\x16.meridian.v1.LinkStateR\n" +
-	"linkStates\"\xa9\x01\n" +
+	"linkStates\x12%\n" +
+	"\x04keys\x18\x1e \x01(\v2\x11.meridian.v1.KeysR\x04keys\"\xa9\x01\n" +
 	"\tLinkState\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
@@ -1827,7 +1836,8 @@ var file_meridian_v1_status_proto_goTypes = []any{
 	(*OutpostStatus_Advice)(nil),  // 14: meridian.v1.OutpostStatus.Advice
 	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(*Plan)(nil),                  // 17: meridian.v1.Plan
+	(*Keys)(nil),                  // 17: meridian.v1.Keys
+	(*Plan)(nil),                  // 18: meridian.v1.Plan
 }
 var file_meridian_v1_status_proto_depIdxs = []int32{
 	10, // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
@@ -1842,47 +1852,48 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	16, // 9: meridian.v1.Status.clock_skipped:type_name -> google.protobuf.Duration
 	5,  // 10: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
 	4,  // 11: meridian.v1.Status.link_states:type_name -> meridian.v1.LinkState
-	15, // 12: meridian.v1.LinkState.as_of:type_name -> google.protobuf.Timestamp
-	16, // 13: meridian.v1.LinkState.missed:type_name -> google.protobuf.Duration
-	15, // 14: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
-	16, // 15: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
-	15, // 16: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	15, // 17: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	15, // 18: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
-	11, // 19: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
-	16, // 20: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
-	16, // 21: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
-	15, // 22: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	16, // 23: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	15, // 24: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	15, // 25: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
-	12, // 26: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	16, // 27: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	17, // 28: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	13, // 29: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	16, // 30: meridian.v1.OutpostStatus.vault_lag:type_name -> google.protobuf.Duration
-	15, // 31: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	8,  // 32: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	16, // 33: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	15, // 34: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	15, // 35: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
-	16, // 36: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
-	15, // 37: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	15, // 38: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	14, // 39: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	15, // 40: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	16, // 41: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	16, // 42: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	16, // 43: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	16, // 44: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	15, // 45: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	16, // 46: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	15, // 47: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	17, // 12: meridian.v1.Status.keys:type_name -> meridian.v1.Keys
+	15, // 13: meridian.v1.LinkState.as_of:type_name -> google.protobuf.Timestamp
+	16, // 14: meridian.v1.LinkState.missed:type_name -> google.protobuf.Duration
+	15, // 15: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	16, // 16: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	15, // 17: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	15, // 18: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	15, // 19: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	11, // 20: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
+	16, // 21: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
+	16, // 22: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
+	15, // 23: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	16, // 24: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	15, // 25: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	15, // 26: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
+	12, // 27: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	16, // 28: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	18, // 29: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	13, // 30: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	16, // 31: meridian.v1.OutpostStatus.vault_lag:type_name -> google.protobuf.Duration
+	15, // 32: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	8,  // 33: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	16, // 34: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	15, // 35: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	15, // 36: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
+	16, // 37: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
+	15, // 38: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	15, // 39: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	14, // 40: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	15, // 41: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	16, // 42: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	16, // 43: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	16, // 44: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	16, // 45: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	15, // 46: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	16, // 47: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	15, // 48: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }
@@ -1890,6 +1901,7 @@ func file_meridian_v1_status_proto_init() {
 	if File_meridian_v1_status_proto != nil {
 		return
 	}
+	file_meridian_v1_keys_proto_init()
 	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_status_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

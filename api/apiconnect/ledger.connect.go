@@ -120,6 +120,8 @@ const (
 	LedgerAcceptClockProcedure = "/meridian.v1.Ledger/AcceptClock"
 	// LedgerVouchProcedure is the procedure name of the Ledger's Vouch RPC.
 	LedgerVouchProcedure = "/meridian.v1.Ledger/Vouch"
+	// LedgerRotateKeysProcedure is the procedure name of the Ledger's RotateKeys RPC.
+	LedgerRotateKeysProcedure = "/meridian.v1.Ledger/RotateKeys"
 	// LedgerGetStatusProcedure is the procedure name of the Ledger's GetStatus RPC.
 	LedgerGetStatusProcedure = "/meridian.v1.Ledger/GetStatus"
 	// LedgerLocateProcedure is the procedure name of the Ledger's Locate RPC.
@@ -478,6 +480,13 @@ var (
 			Procedure:  LedgerVouchProcedure,
 		}
 	})
+	ledgerRotateKeysSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("RotateKeys"),
+			Procedure:  LedgerRotateKeysProcedure,
+		}
+	})
 	ledgerGetStatusSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -599,6 +608,8 @@ type LedgerClient interface {
 	// Vouch tells the replica that takes the call that its disk is current. One that has no
 	// majority takes it only from `meridian replica vouch`, run on a folder that has the outpost's key.
 	Vouch(context.Context, *api.VouchRequest) (*api.Done, error)
+	// RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing.
+	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
 	// GetStatus gives what this replica knows, with or without a majority.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
 	// Locate names the network's replicas and this outpost's leader. It is cheap.
@@ -754,6 +765,8 @@ type LedgerHandler interface {
 	// Vouch tells the replica that takes the call that its disk is current. One that has no
 	// majority takes it only from `meridian replica vouch`, run on a folder that has the outpost's key.
 	Vouch(context.Context, *api.VouchRequest) (*api.Done, error)
+	// RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing.
+	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
 	// GetStatus gives what this replica knows, with or without a majority.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
 	// Locate names the network's replicas and this outpost's leader. It is cheap.
@@ -812,6 +825,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerGetCreditSpec(), Handler: adapter.getCredit},
 		connect.Method{Spec: ledgerAcceptClockSpec(), Handler: adapter.acceptClock},
 		connect.Method{Spec: ledgerVouchSpec(), Handler: adapter.vouch},
+		connect.Method{Spec: ledgerRotateKeysSpec(), Handler: adapter.rotateKeys},
 		connect.Method{Spec: ledgerGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: ledgerLocateSpec(), Handler: adapter.locate},
 	)
@@ -1040,6 +1054,10 @@ func (UnimplementedLedgerHandler) AcceptClock(context.Context, *api.AcceptClockR
 
 func (UnimplementedLedgerHandler) Vouch(context.Context, *api.VouchRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.Vouch is not implemented")
+}
+
+func (UnimplementedLedgerHandler) RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.RotateKeys is not implemented")
 }
 
 func (UnimplementedLedgerHandler) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error) {
@@ -1433,6 +1451,14 @@ func (c *ledgerClient) AcceptClock(ctx context.Context, req *api.AcceptClockRequ
 func (c *ledgerClient) Vouch(ctx context.Context, req *api.VouchRequest) (*api.Done, error) {
 	var res api.Done
 	if err := c.client.CallUnary(ctx, ledgerVouchSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) RotateKeys(ctx context.Context, req *api.RotateKeysRequest) (*api.Keys, error) {
+	var res api.Keys
+	if err := c.client.CallUnary(ctx, ledgerRotateKeysSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2018,6 +2044,18 @@ func (h ledgerHandler) vouch(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.Vouch(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) rotateKeys(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.RotateKeysRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RotateKeys(ctx, &req)
 	if err != nil {
 		return err
 	}

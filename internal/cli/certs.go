@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -23,7 +22,7 @@ type certsCommand struct {
 type renewCommand struct{}
 
 func (*renewCommand) Help() string {
-	return `Writes a new tls.pem into each process's folder beside the admin folder, and a new operator's token for each outpost into the admin folder. For a process on another machine, copy its tls.pem over the one there. It takes effect at the next handshake, with no restart. A replica's folder also gets its secrets.toml again, to copy if the one there lacks a link's key. Old certificates and tokens stay good until they expire, so this ends no leak: 'meridian token revoke' does.
+	return `Writes a new tls.pem into each process's folder beside the admin folder, and a new operator's token for each outpost into the admin folder. For a process on another machine, copy its tls.pem over the one there. It takes effect at the next handshake, with no restart. A replica's folder also gets its secrets.toml again, to copy if the one there lacks a link's key. Old certificates and tokens stay good until they expire, so this ends no leak: 'meridian token revoke' and 'meridian keys rotate' do.
 
 Example:
 
@@ -53,14 +52,15 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 		return write()
 	}
 	for _, r := range l.Replicas() {
+		if !l.Admin.Holds(r.Home) {
+			continue
+		}
 		dir := folder.ReplicaDir(l.Dir(), l.Network, r.Home, r.Slot)
-		if err := renew(r.Name, dir, func() error {
-			return errors.Join(l.Admin.RenewCertificate(dir, r.Home, r.Slot), l.Admin.WriteSecrets(dir, r.Home, r.Slot))
-		}); err != nil {
+		if err := renew(r.Name, dir, func() error { return l.Admin.WriteKeys(dir, r.Home, r.Slot) }); err != nil {
 			return err
 		}
 	}
-	if dir := folder.EmulatorDir(l.Dir()); l.Network.Emulator != nil {
+	if dir := folder.EmulatorDir(l.Dir()); l.Network.Emulator != nil && l.Admin.Whole() {
 		if err := renew("emulator", dir, func() error { return l.Admin.WriteEmulator(dir) }); err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func followRestores(ctx context.Context, l *lab.Lab) (unchecked []string) {
 	defer cancel()
 	lives, errs := make([]entry.Incarnation, len(l.Network.Outposts)), make([]error, len(l.Network.Outposts))
 	var asking sync.WaitGroup
-	for home := range entry.Outpost(len(lives)) {
+	for _, home := range l.Admin.Held() {
 		asking.Go(func() {
 			config, err := l.ClientConfig(home)
 			var outpost *client.Client
@@ -112,7 +112,7 @@ func followRestores(ctx context.Context, l *lab.Lab) (unchecked []string) {
 		})
 	}
 	asking.Wait()
-	for home := range entry.Outpost(len(lives)) {
+	for _, home := range l.Admin.Held() {
 		if errs[home] != nil || renewIfEnded(l.Admin, home, lives[home]) != nil {
 			unchecked = append(unchecked, l.Network.Name(home))
 		}

@@ -43,13 +43,25 @@ func (env *Env) usable(ctx context.Context) ([]string, error) {
 	case env.Remote():
 		return []string{env.location.Outpost}, nil
 	case env.TokenFile == "":
-		return n.Names(), nil
+		return env.heldOutposts()
 	}
 	claims, err := env.ownToken(n)
 	if err != nil {
 		return nil, err
 	}
 	return []string{n.Name(claims.Home)}, nil
+}
+
+// heldOutposts names those whose keys are in the admin folder.
+func (env *Env) heldOutposts() (names []string, _ error) {
+	l, err := env.Lab()
+	if err != nil {
+		return nil, err
+	}
+	for _, home := range l.Admin.Held() {
+		names = append(names, l.Network.Name(home))
+	}
+	return names, nil
 }
 
 // ask calls the outpost that was chosen, or else the only one that can be

@@ -65,6 +65,8 @@ type outpostReport struct {
 	// ClearedThrough is the stamp up to which advices let all its accounts spend. Advices are those that it writes.
 	ClearedThrough time.Time      `json:"cleared_through,omitzero"`
 	Advices        []adviceReport `json:"advices,omitempty"`
+	// Keys is nil unless the outpost was reached.
+	Keys *keysReport `json:"keys,omitempty"`
 }
 
 type adviceReport struct {
@@ -171,6 +173,7 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 			best := slices.MaxFunc(said[o.Name], byAuthority)
 			out.takeStatus(best.Outposts[i])
 			out.takeUnheard(best)
+			out.Keys = newKeysReport(best.Keys)
 			out.takeReplicas(best, said[o.Name])
 			out.findCuts(best, said[o.Name], answers)
 			report.takeLinks(best)

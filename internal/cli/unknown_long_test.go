@@ -63,7 +63,7 @@ func (o *operator) sendAsEarth() func(block.Piece) {
 	sender, err := folder.Load(o.lab().Replica(earth, 0).Dir)
 	o.check(err)
 	link := network.LinkID{From: earth, To: mars}
-	sealer := frame.NewSealer(frame.Key{Network: sender.Network.ID, Link: link, Secret: sender.LinkKeys[link]}, rand.NewPCG(1, 1))
+	sealer := frame.NewSealer(frame.Key{Network: sender.Network.ID, Link: link, Secrets: frame.Only(sender.Keys.View().Link(sender.Network.Name(link.To)).Sealing[0])}, rand.NewPCG(1, 1))
 	var conns []net.Conn
 	for _, r := range sender.Network.Outposts[mars].Replicas {
 		conn, err := net.Dial("udp", r.Link)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/banking"
+	"meridian.example/meridian/internal/ledger/cards"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/holding"
@@ -16,6 +17,7 @@ import (
 // parts lists the packages that add state and commands to the ledger, one a line.
 var parts = []part.Kind{
 	roster.Part,
+	cards.Part,
 	banking.Part,
 	banking.KeysPart,
 	shipping.Part,

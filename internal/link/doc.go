@@ -21,7 +21,7 @@
 // policy chooses which to send, and package kept stores them at the far end (keeper.go). state.go says how far a sender trusts its link.
 //
 // Package pace shares each link's rate between the two lanes, package frame
-// encrypts the datagrams, aim.go chooses the address at the far outpost that each goes to and moves on from a dead one, and package
+// encrypts the datagrams, notices.go changes their keys, aim.go chooses the address at the far outpost that each goes to and moves on from a dead one, and package
 // udp carries and copies them.
 //
 // # How links are measured

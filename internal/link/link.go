@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
@@ -25,7 +26,7 @@ type Config struct {
 	Addresses func() *network.Network
 	Home      entry.Outpost
 	Slot      int
-	Keys      map[network.LinkID][32]byte // for each link to or from Home
+	Keys      *keyring.Ring
 	Ledger    Ledger
 	// Shards of unfinished groups are kept in Dir, which holds nothing else. SpareDisk, if set, is how
 	// many more bytes they may take, or if it is negative, how many they should give up.
@@ -73,6 +74,7 @@ type Links struct {
 	surveying         *memory.Share // those of groupBuffer
 	waitingForwards   atomic.Int32
 	absences          absences
+	relayed           relayedNotices
 	refused           refusals
 	warnings          warnings
 	status            atomic.Pointer[Status]
@@ -103,6 +105,7 @@ type Links struct {
 	committedContacts *contacts.Plan // as of the last tick
 	heardContacts     heardContacts
 	advices           advices
+	noticed           [entry.MaxOutposts]sentNotice // by the far outpost
 }
 
 // Start starts the links of a replica, as a follower.
@@ -123,19 +126,11 @@ func Start(c Config) *Links {
 	l.started, l.keeper = l.now(), l.newKeeper()
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
 	for _, link := range c.Network.Links {
-		if link.From != c.Home && link.To != c.Home {
-			continue
-		}
-		secret, ok := c.Keys[link.ID()]
-		if !ok {
-			c.Log.Error("no key for a link, so it stays unused", "from", c.Network.Name(link.From), "to", c.Network.Name(link.To))
-			continue
-		}
-		key := frame.Key{Network: c.Network.ID, Link: link.ID(), Secret: secret}
-		if link.To == c.Home {
-			l.in[link.From] = l.newReceiver(link, key)
-		} else {
-			l.out = append(l.out, l.newSender(link, key))
+		switch c.Home {
+		case link.To:
+			l.in[link.From] = l.newReceiver(link, l.keyOf(link))
+		case link.From:
+			l.out = append(l.out, l.newSender(link, l.keyOf(link)))
 		}
 	}
 	l.status.Store(&Status{Network: c.Network})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring/keyringtest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
@@ -348,7 +349,7 @@ func TestAPieceThatContradictsTheStreamIsPassedOn(t *testing.T) {
 
 func earth2Key(net *network.Network, to entry.Outpost) frame.Key {
 	id := network.LinkID{From: earth2, To: to}
-	return frame.Key{Network: net.ID, Link: id, Secret: testKeys(net)[id]}
+	return frame.Key{Network: net.ID, Link: id, Secrets: frame.Only(keyringtest.LinkSecret(id))}
 }
 
 // inject hands earth-1 a payload of one shard.
@@ -377,7 +378,7 @@ func TestForgedReplayedAndForeignDatagramsChangeNothing(t *testing.T) {
 	next := o.streams().Count(earth2) + 1
 	payload := appendPiece(nil, fakePiece(earth2, next, next))
 	foreign, guessed, reflected := earth2Key(w.net, earth1), earth2Key(w.net, earth1), earth2Key(w.net, luna)
-	foreign.Network, guessed.Secret, reflected.Secret = "other", [32]byte{9}, foreign.Secret
+	foreign.Network, guessed.Secrets, reflected.Secrets = "other", frame.Only([32]byte{9}), foreign.Secrets
 	for _, key := range []frame.Key{foreign, guessed, reflected} {
 		w.inject(key, slices.Clone(payload))
 	}

@@ -115,6 +115,9 @@ func (l *Links) Deliver(datagram []byte) (fresh bool) {
 	if l.stopped.Load() {
 		return false
 	}
+	if isNotice(datagram) {
+		return l.hearNotice(datagram)
+	}
 	from, err := frame.Sender(datagram)
 	if err == nil && (int(from) >= len(l.in) || l.in[from] == nil) {
 		err = frame.ErrForged

@@ -102,6 +102,7 @@ func (l *Links) tick() {
 	for _, m := range h.Watermarks {
 		l.announcer.hearWatermark(m)
 	}
+	l.sendNotices(now)
 	l.floodOwnEntries(h, now)
 	for _, s := range l.out {
 		s.sendBeacon(now)

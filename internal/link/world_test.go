@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring/keyringtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/emulator"
@@ -146,14 +147,6 @@ func (w *world) until(limit time.Duration, done func() bool) time.Duration {
 	return (w.now() - start).Round(time.Second)
 }
 
-func testKeys(net *network.Network) map[network.LinkID][32]byte {
-	keys := map[network.LinkID][32]byte{}
-	for _, link := range net.Links {
-		keys[link.ID()] = [32]byte{byte(link.From), byte(link.To)}
-	}
-	return keys
-}
-
 func (o *outpost) start() *replica { return o.startOn(vfs.NewMem(), len(o.replicas)) }
 
 func (o *outpost) startOn(fs vfs.FS, slot int) *replica {
@@ -165,7 +158,7 @@ func (o *outpost) startOn(fs vfs.FS, slot int) *replica {
 		return o.send(id, to, datagram)
 	}
 	return &replica{disk: fs, process: p, slot: slot, Links: Start(Config{
-		Runtime: p, FS: fs, Dir: "shards", Network: o.net, Home: o.id, Slot: slot, Keys: testKeys(o.net), Ledger: o, Send: send, Entrance: readEntrance, Options: o.options,
+		Runtime: p, FS: fs, Dir: "shards", Network: o.net, Home: o.id, Slot: slot, Keys: keyringtest.Ring(o.net, o.id, nil), Ledger: o, Send: send, Entrance: readEntrance, Options: o.options,
 		Addresses: func() *network.Network { return cmp.Or(o.moved, o.net) },
 		Clock:     func() entry.Time { return clockOrigin.Add(o.now() + o.skew) },
 		Damaged:   func(err error) { o.t.Errorf("asked for what is not held: %v", err) },

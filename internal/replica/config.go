@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
@@ -38,7 +39,9 @@ type Config struct {
 	Home     entry.Outpost
 	Slot     int
 	Openings network.Openings
-	LinkKeys map[network.LinkID][32]byte
+	Keys     *keyring.Ring
+	// SaveKeys keeps what the ring has learned, for the next start. It must be kept outside Dir, which a restore replaces.
+	SaveKeys func(keyring.Known) error
 
 	// AllUpgraded is an operator's word that no outpost runs a release from before format 4, whatever it last reported.
 	AllUpgraded bool

@@ -23,7 +23,7 @@ const leadSlack = time.Minute
 func (r *Replica) Status() *api.Status {
 	g, outposts, links := r.group.status(), r.Outposts(), r.links.Status()
 	here, gaps := &outposts[r.home], r.Gaps(outposts)
-	s := &api.Status{HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock)}
+	s := &api.Status{HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock), Keys: r.keys.describe(links.Refused.Forged)}
 	var life entry.Incarnation
 	if l := r.ledger.Load(); l != nil {
 		sum := l.Summary()

@@ -29,6 +29,7 @@ type gossip struct {
 	hearing     func() Hearing
 	standstill  func() Standstill
 	vault       func() vault.Report
+	keys        func() KeyReport
 	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
 	onReplica  func(*MemberStatus)
 	onReplicas func([]MemberStatus)
@@ -73,7 +74,7 @@ func (g *gossip) self() MemberStatus {
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
 	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.vote(), g.hearing(), g.unreached.Load()
-	s.Standstill, s.Vault = g.standstill(), g.vault()
+	s.Standstill, s.Vault, s.Keys = g.standstill(), g.vault(), g.keys()
 	return s
 }
 

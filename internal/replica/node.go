@@ -83,7 +83,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	n.host.socket, n.resources = socket, append(n.resources, socket)
 	n.Replica, err = start(Config{
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir,
-		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, LinkKeys: f.LinkKeys, AllUpgraded: f.AllUpgraded,
+		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, Keys: f.Keys, SaveKeys: f.SaveKnown, AllUpgraded: f.AllUpgraded,
 		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, Addresses: socket.Addresses,
 		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, Options: Options{Memory: n.memory},
 	}, n.givingUp)

@@ -43,6 +43,7 @@ type Replica struct {
 	time       *timekeeper
 	space      *diskSpace
 	vault      *vaulting
+	keys       *keyKeeper
 }
 
 // Group gives the Raft group, for delivering its messages and for upkeep.

@@ -42,9 +42,10 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.vault = &vaulting{place: here, state: state, group: group, now: now}
 	r.time = newTimekeeper(here, c.Host, c.FS, c.Log)
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
+	r.keys = newKeyKeeper(&keyKeeper{place: here, state: state, ring: c.Keys, save: c.SaveKeys, log: c.Log})
 	r.gossip = newGossip(&gossip{
 		place: here, state: state, host: c.Host, now: now, log: c.Log,
-		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, vault: r.vault.watch.report, onReplica: r.heardOf, onReplicas: r.space.update,
+		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, vault: r.vault.watch.report, keys: r.keys.report, onReplica: r.heardOf, onReplicas: r.space.update,
 	})
 	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}
 	r.digests = &digests{
@@ -82,7 +83,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
 	r.links = link.Start(link.Config{
-		Runtime: r.monitor.Watching(health.Background), Network: c.Network, Home: c.Home, Slot: c.Slot, Keys: c.LinkKeys, Ledger: r.announcer, Clock: r.time.now,
+		Runtime: r.monitor.Watching(health.Background), Network: c.Network, Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.now,
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
 		Addresses: c.Addresses, Send: r.vault.muffle(c.SendDatagram), Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
 		Entrance: here.entrance, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
@@ -127,6 +128,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	watch := linkWatch{place: here, links: r.links, at: now()}
 	loop.Every(chores, raftgroup.AboutEvery, func() {
 		self := r.gossip.survey()
+		r.keys.keep(now(), r.gossip.all(), r.controller.commit)
 		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults|r.reachFault())
 		r.watchFinality(c.Network.Mission(raftgroup.AboutEvery))
 	})

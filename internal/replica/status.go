@@ -48,6 +48,8 @@ type MemberStatus struct {
 	Standstill Standstill `json:",omitzero"`
 	// Vault is how it finds the outpost's vault.
 	Vault vault.Report `json:",omitzero"`
+	// Keys is empty until some outpost rotates its keys.
+	Keys KeyReport `json:",omitzero"`
 	// CPU and Faults reach the others among the health figures.
 	CPU    health.CPU    `json:"-"`
 	Faults health.Faults `json:"-"`

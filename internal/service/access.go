@@ -112,6 +112,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerGetCreditProcedure:         reader,
 	apiconnect.LedgerSetLeadProcedure:           operator,
 	apiconnect.LedgerAcceptClockProcedure:       operator,
+	apiconnect.LedgerRotateKeysProcedure:        operator,
 	apiconnect.LedgerVouchProcedure:             operator,
 	apiconnect.LedgerGetStatusProcedure:         reader,
 	apiconnect.LedgerLocateProcedure:            anyoneUrgent,
@@ -152,10 +153,10 @@ func (s *service) authenticate(ctx context.Context, header http.Header, who *cal
 	if who.secret == "" || !strings.EqualFold(scheme, "Bearer") {
 		return rpc.Problemf(api.ReasonNoToken, `every call needs the header "Authorization: Bearer <token>"`)
 	}
-	if who.Claims, problem = s.verify(who.secret, s.node); problem != errEndedByRestore {
+	if who.Claims, problem = s.verify(who.secret, s.node); problem != errEndedByRestore && problem != errNotOnRecord {
 		return problem
 	}
-	// A token of a restore that this replica has yet to apply looks just like one that a restore has ended.
+	// A token of a restore that this replica has yet to apply looks just like one that a restore has ended. Nor may it have a token's record yet.
 	if _, err := s.node.Inspect(ctx); err != nil {
 		return errNoLeader
 	}
@@ -173,6 +174,8 @@ type revocations interface {
 	Revoked(ledger.TokenID) bool
 	EndedByRestore(ledger.TokenID, entry.Incarnation) bool
 	AdminLife() entry.Incarnation
+	Token(ledger.TokenID) (ledger.Token, bool)
+	TokensErr() error
 }
 
 // endedByRestore reports whether a restore has ended a token, since it may have been revoked.
@@ -195,6 +198,10 @@ func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.
 	switch {
 	case errors.Is(err, token.ErrExpired):
 		return nil, rpc.Problemf(api.ReasonTokenExpired, "%v", err)
+	case errors.Is(err, token.ErrEnded):
+		return nil, rpc.Problemf(api.ReasonTokenRevoked, "%v", err)
+	case errors.Is(err, token.ErrLater):
+		return nil, rpc.Problemf(api.ReasonNoMajority, "%v", token.ErrLater)
 	case err != nil:
 		return nil, rpc.Problemf(api.ReasonBadToken, "%v", err)
 	case known.Revoked(ledger.TokenID(claims.ID)):
@@ -203,6 +210,10 @@ func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.
 		return nil, errEndedByRestore
 	case s.node.TokenDisputed(claims.Expires):
 		return nil, errTokenDisputed
+	case s.tokens.Superseded(claims):
+		if problem := s.onRecord.check(claims, known); problem != nil {
+			return nil, problem
+		}
 	}
 	return claims, nil
 }

@@ -146,6 +146,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"GetCredit":         {everyone, `{}`},
 		"SetLead":           {operators, `{"lead":"0s"}`},
 		"AcceptClock":       {operators, `{}`},
+		"RotateKeys":        {operators, `{}`},
 		"Vouch":             {operators, `{}`},
 		"GetStatus":         {everyone, `{}`},
 		"Locate":            {everyone, `{}`},

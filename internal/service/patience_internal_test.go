@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring/keyringtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
@@ -74,7 +75,7 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 		inFakeTime(t, func(t *testing.T) {
 			s := &service{shares: newShares(), node: lenient{}, net: network.Scaled(1, 1), errors: connecthttp.NewErrorWriter()}
 			s.metrics = newMetrics(s, "")
-			s.tokens, _ = token.NewAuthority(s.net, 0, make([]byte, 32))
+			s.tokens = token.NewAuthority(s.net, 0, keyringtest.Ring(s.net, 0, nil))
 			secret, claims, err := s.tokens.Issue(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Expires: time.Now().Add(time.Hour)})
 			if err != nil {
 				t.Fatal(err)

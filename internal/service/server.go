@@ -106,15 +106,17 @@ const (
 
 // service implements the API.
 type service struct {
-	node    Node
-	net     *network.Network
-	home    entry.Outpost
-	slot    int
-	log     *slog.Logger
-	tokens  *token.Authority
-	sites   atomic.Pointer[sites]
-	metrics *metrics
-	errors  *connecthttp.ErrorWriter
+	node     Node
+	net      *network.Network
+	home     entry.Outpost
+	slot     int
+	log      *slog.Logger
+	tokens   *token.Authority
+	folder   *folder.Replica
+	onRecord onRecord
+	sites    atomic.Pointer[sites]
+	metrics  *metrics
+	errors   *connecthttp.ErrorWriter
 
 	caughtUp atomic.Bool // the replica has, since it started, applied all that was committed
 	// unreached says, by slot, whose API this replica can't connect to.
@@ -162,17 +164,13 @@ func Serve(ctx context.Context, config Config) error {
 
 func newService(ctx context.Context, config Config) (*service, error) {
 	r := config.Replica
-	tokens, err := token.NewAuthority(r.Network, r.Home, r.TokenKey[:])
-	if err != nil {
-		return nil, err
-	}
 	files, err := openFileLimit()
 	if err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
 	room := newRoom(config.Memory, files, len(r.Peers()))
 	s := &service{
-		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: tokens,
+		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: token.NewAuthority(r.Network, r.Home, r.Keys), folder: r,
 		errors:   connecthttp.NewErrorWriter(),
 		shares:   sharesOf(room),
 		forwards: newForwards(room.forwards),

@@ -110,7 +110,7 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life 
 	}
 	return claims, &ledger.Token{
 		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly, Accounts: claims.Bank.Accounts,
-		Label: in.Label, Issued: now, Expires: claims.Expires, Burst: claims.Share.Burst, PerSecond: claims.Share.PerSecond,
+		Label: in.Label, Issued: now, Expires: claims.Expires, Burst: claims.Share.Burst, PerSecond: claims.Share.PerSecond, Generation: claims.Generation,
 	}, nil
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 )
 
 // Role says what a token may do.
@@ -82,6 +83,10 @@ type Claims struct {
 	Direct bool
 	// Link says that this is only the code of a sign-in link, which can be traded for the token once.
 	Link bool
+	// Generation is that of the outpost's keys when the token was signed.
+	Generation keyring.Generation
+	// ByAdmin says that the outpost's admin key signed the token, which no replica's disk can do.
+	ByAdmin bool
 }
 
 // NeedsRecord reports whether the token stops working if a restore loses its record. A token

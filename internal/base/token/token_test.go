@@ -1,7 +1,6 @@
 package token
 
 import (
-	"bytes"
 	"errors"
 	"strings"
 	"testing"
@@ -10,6 +9,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -22,11 +22,11 @@ func authority(t testing.TB, id string, home entry.Outpost, key byte) *Authority
 	t.Helper()
 	net := network.Reference()
 	net.ID = id
-	a, err := NewAuthority(net, home, bytes.Repeat([]byte{key}, minKeyBytes))
+	ring, err := keyring.New(keyring.Secrets{First: keyring.Secret{key}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return a
+	return NewAuthority(net, home, ring)
 }
 
 func issue(t testing.TB, a *Authority, c Claims) (string, Claims) {
@@ -79,9 +79,9 @@ func TestForeignAndAlteredTokens(t *testing.T) {
 		"swapped claims":  {operator[:strings.LastIndex(operator, ".")] + holder[strings.LastIndex(holder, "."):], "signature"},
 		"cut short":       {operator[:40], "malformed"},
 		"unsigned":        {signed(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, func(*payload) {}), "signature"},
-		"later version":   {signed(jwt.SigningMethodHS256, a.key, func(p *payload) { p.Version = linkVersion + 1 }), "version 3"},
-		"no expiry":       {signed(jwt.SigningMethodHS256, a.key, func(p *payload) { p.ExpiresAt = nil }), "no expiry"},
-		"unknown role":    {signed(jwt.SigningMethodHS256, a.key, func(p *payload) { p.Role = "root" }), "no role"},
+		"later version":   {signed(jwt.SigningMethodHS256, a.idKey[:], func(p *payload) { p.Version = linkVersion + 1 }), "version 3"},
+		"no expiry":       {signed(jwt.SigningMethodHS256, a.idKey[:], func(p *payload) { p.ExpiresAt = nil }), "no expiry"},
+		"unknown role":    {signed(jwt.SigningMethodHS256, a.idKey[:], func(p *payload) { p.Role = "root" }), "no role"},
 	} {
 		if _, err := a.Verify(c.text, now); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want %q", name, err, c.want)

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring/keyringtest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -23,7 +24,7 @@ const wage = 7000
 func (w *World) stall(home entry.Outpost) {
 	for _, l := range w.Net.Links {
 		if l.To == home {
-			key := frame.Key{Network: w.Net.ID, Link: l.ID(), Secret: linkSecret(l.ID())}
+			key := frame.Key{Network: w.Net.ID, Link: l.ID(), Secrets: frame.Only(keyringtest.LinkSecret(l.ID()))}
 			opener := frame.NewOpener(key, erasure.Loss{}, 0, 1)
 			w.stalled[l.ID()] = func(datagram []byte) bool {
 				shard, err := opener.Open(slices.Clone(datagram), 0)

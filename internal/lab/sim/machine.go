@@ -31,6 +31,7 @@ type Machine struct {
 	disk    *vfs.MemFS
 	witness *witness.Memory
 	boots   int
+	keys    keyFiles
 	// onWrite sees each operation that changes the disk, and may fail it.
 	onWrite func(errorfs.Op) error
 	// onRead does the same for the other operations.
@@ -112,12 +113,6 @@ func (m *Machine) Start() {
 	}
 	w, process := m.w, m.w.Sim.NewProcess()
 	m.process, m.sockets, m.paused = process, process.NewLoop("sockets"), false
-	linkKeys := map[network.LinkID][32]byte{}
-	for _, l := range w.Net.Links {
-		if l.From == m.Home || l.To == m.Home {
-			linkKeys[l.ID()] = linkSecret(l.ID())
-		}
-	}
 	halt := func(err error) {
 		if m.process == process {
 			w.Require(errors.Is(err, errorfs.ErrInjected) || w.planted && errors.Is(err, raftgroup.ErrForked), "%v halted: %v", m, err)
@@ -142,7 +137,7 @@ func (m *Machine) Start() {
 			}
 			return hook(op)
 		})),
-		Network: w.Net, Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), LinkKeys: linkKeys, AllUpgraded: w.allUpgraded,
+		Network: w.Net, Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), Keys: m.keys.open(m), SaveKeys: m.keys.save, AllUpgraded: w.allUpgraded,
 		Transport: port{m, process}.transport(), Witness: m.witness, Vault: m.mountVault(process), SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.Options,
 	})
@@ -151,8 +146,6 @@ func (m *Machine) Start() {
 		halt(err)
 	}
 }
-
-func linkSecret(id network.LinkID) [32]byte { return [32]byte{1, byte(id.From), byte(id.To)} }
 
 func (m *Machine) logger() *slog.Logger {
 	if !*narrate {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/wire"
 )
 
@@ -17,6 +18,7 @@ const (
 	tokenHeader   = 9
 	tokenRevoked  = 1 << 0
 	tokenReadOnly = 1 << 1
+	tokenRotated  = 1 << 2 // a generation follows the label
 )
 
 func encodeToken(t *Token) record {
@@ -33,6 +35,9 @@ func encodeToken(t *Token) record {
 	}
 	fields = wire.Uint(wire.Uint(wire.Uint(fields, t.Account), t.Burst), t.PerSecond)
 	fields = wire.Bytes(wire.Bytes(fields, t.Role), t.Label)
+	if t.Generation != 0 {
+		flags, fields = flags|tokenRotated, wire.Uint(fields, t.Generation)
+	}
 	if !t.Accounts.Empty() {
 		fields = wire.Bytes(fields, t.Accounts.String())
 	}
@@ -73,6 +78,9 @@ func (r record) decode() Token {
 	t := Token{
 		ID: r.id(), Revoked: r.revoked(), ReadOnly: r[8]&tokenReadOnly != 0, Expires: readTime(&in), Issued: readTime(&in),
 		Account: entry.Account(in.Uint()), Burst: in.Uint(), PerSecond: in.Uint(), Role: string(in.Bytes()), Label: string(in.Bytes()),
+	}
+	if r[8]&tokenRotated != 0 {
+		t.Generation = keyring.Generation(in.Uint())
 	}
 	if len(in.Rest) > 0 {
 		_ = t.Accounts.UnmarshalText(in.Bytes()) // encodeToken wrote it

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/token"
 )
 
@@ -38,6 +39,8 @@ type Token struct {
 	Burst, PerSecond uint64 `json:",omitempty"`
 	// Accounts are a bank's. They need format 5.
 	Accounts entry.AccountRanges `json:",omitzero"`
+	// Generation is that of the key that signed it. It needs format 5.
+	Generation keyring.Generation `json:",omitempty"`
 }
 
 // Issue records a token, unless it is known. limitBytes says whether MaxBytes holds.

@@ -4,6 +4,8 @@
 // that id, the link's key, the link and the network. Nonces count up within a
 // session, so none repeats under one key, and nothing has to survive a restart.
 //
+// A session outlasts a change of the link's key, so that a rotation splits no stripe and loses no datagram.
+//
 // Nearly all of a catch-up is shards of groups, so those go in a short form, which has only one byte of
 // the session. It opens once any other datagram of that session has been heard.
 //
@@ -11,10 +13,7 @@
 package frame
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -23,6 +22,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/erasure"
@@ -96,19 +96,6 @@ type Shard struct {
 	Bytes []byte
 }
 
-// Key is a link's secret and what its datagrams are bound to.
-type Key struct {
-	Network string
-	Link    network.LinkID
-	Secret  [32]byte
-}
-
-func (k Key) session(id uint64) cipher.AEAD {
-	info := "meridian link 1 " + string([]byte{byte(k.Link.From), byte(k.Link.To)}) + k.Network
-	key := must(hkdf.Key(sha256.New, k.Secret[:], binary.LittleEndian.AppendUint64(nil, id), info, 32))
-	return must(cipher.NewGCM(must(aes.NewCipher(key))))
-}
-
 // must is for calls that fail only on a wrong key size.
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -128,6 +115,7 @@ func (n *nonce) of(session uint64, counter uint32) []byte {
 type Sealer struct {
 	key     Key
 	random  rand.Source
+	secret  keyring.Secret // that aead was made from
 	aead    cipher.AEAD
 	session uint64
 	counter uint32
@@ -155,11 +143,17 @@ func (s *Sealer) Introduction() (_ Shard, due bool) {
 // Knock is a shard that says nothing. It only names its session, and lights the link.
 func Knock() Shard { return Shard{Lane: Beacon, Data: 2, Bytes: []byte{0, 0}} }
 
-// Seal makes a new datagram.
+// Seal makes a new datagram. It gives nil if the link has no key.
 func (s *Sealer) Seal(shard Shard) []byte {
+	secrets := s.key.Secrets()
+	if len(secrets) == 0 {
+		return nil
+	}
 	if s.aead == nil || s.counter == sessionLimit {
-		s.session, s.counter = s.random.Uint64(), 0
-		s.aead = s.key.session(s.session)
+		s.session, s.counter, s.aead = s.random.Uint64(), 0, nil
+	}
+	if s.aead == nil || s.secret != secrets[0] {
+		s.secret, s.aead = secrets[0], s.key.session(secrets[0], s.session)
 	}
 	d, open, nonce := make([]byte, 0, max(Overhead, GroupOverhead+group.PartialBytes)+len(shard.Bytes)), clearBytes, s.nonce.of(s.session, s.counter)
 	if shard.Lane == Group {
@@ -198,17 +192,12 @@ func Sender(datagram []byte) (entry.Outpost, error) {
 // Opener is the receiving end of a link. It also measures the link's loss.
 type Opener struct {
 	key      Key
+	secrets  []keyring.Secret // as of the last datagram
 	disorder time.Duration
 	sessions []*session // the most recently heard first
 	meter    meter
 	plain    []byte
 	nonce    nonce
-}
-
-type session struct {
-	id   uint64
-	aead cipher.AEAD
-	window
 }
 
 // NewOpener makes an Opener whose loss estimate starts from prior. A datagram that arrives more
@@ -221,6 +210,7 @@ func NewOpener(key Key, prior erasure.Loss, disorder time.Duration, outageRun in
 // Open authenticates and decrypts a datagram that Sender has accepted. The shard's bytes are valid
 // until the next call.
 func (o *Opener) Open(datagram []byte, now time.Duration) (Shard, error) {
+	o.followKeys()
 	short, find := datagram[0] == shortVersion, o.sessionOf
 	if short {
 		find = o.sessionOfShort
@@ -245,26 +235,32 @@ func (o *Opener) Open(datagram []byte, now time.Duration) (Shard, error) {
 }
 
 // decrypt fills o.plain, if a datagram with this many clear bytes is authentic.
-func (o *Opener) decrypt(aead cipher.AEAD, session uint64, datagram []byte, open int) (counter uint32, err error) {
+func (o *Opener) decrypt(s *session, datagram []byte, open int) (counter uint32, err error) {
 	counter = binary.LittleEndian.Uint32(datagram[open-4:])
-	plain, err := aead.Open(o.plain[:0], o.nonce.of(session, counter), datagram[open:], datagram[:open])
-	if err != nil {
-		return 0, ErrForged
+	for i, secret := range o.secrets {
+		if i == len(s.aeads) {
+			s.aeads = append(s.aeads, o.key.session(secret, s.id))
+		}
+		if plain, err := s.aeads[i].Open(o.plain[:0], o.nonce.of(s.id, counter), datagram[open:], datagram[:open]); err == nil {
+			if o.plain = plain; uint64(counter) >= s.next {
+				s.newestUnder = secret
+			}
+			return counter, nil
+		}
 	}
-	o.plain = plain
-	return counter, nil
+	return 0, ErrForged
 }
 
 // sessionOf decrypts a datagram that names its session, and remembers that session if it is new.
 func (o *Opener) sessionOf(datagram []byte, now time.Duration) (s *session, counter uint32, err error) {
 	id := binary.LittleEndian.Uint64(datagram[2:])
 	if i := slices.IndexFunc(o.sessions, func(s *session) bool { return s.id == id }); i >= 0 {
-		counter, err = o.decrypt(o.sessions[i].aead, id, datagram, clearBytes)
+		counter, err = o.decrypt(o.sessions[i], datagram, clearBytes)
 		return o.sessions[i], counter, err
 	}
-	aead := o.key.session(id)
-	if counter, err = o.decrypt(aead, id, datagram, clearBytes); err == nil {
-		s = &session{id: id, aead: aead, window: newWindow(uint64(counter), now)}
+	s = &session{id: id}
+	if counter, err = o.decrypt(s, datagram, clearBytes); err == nil {
+		s.window = newWindow(uint64(counter), now)
 		o.sessions = append(o.sessions[:min(len(o.sessions), maxSessions-1)], s)
 	}
 	return s, counter, err
@@ -275,7 +271,7 @@ func (o *Opener) sessionOfShort(datagram []byte, _ time.Duration) (s *session, c
 	err = ErrStranger
 	for _, s = range o.sessions {
 		if byte(s.id) == datagram[2] {
-			if counter, err = o.decrypt(s.aead, s.id, datagram, shortBytes); err == nil {
+			if counter, err = o.decrypt(s, datagram, shortBytes); err == nil {
 				break
 			}
 		}

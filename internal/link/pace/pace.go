@@ -153,6 +153,16 @@ func (o *Link) SendAtOnce(shard frame.Shard, to ...network.Destination) {
 	})
 }
 
+// SendUnsealed is SendAtOnce for a whole datagram. It is counted with the beacons.
+func (o *Link) SendUnsealed(datagram []byte, to ...network.Destination) {
+	p := o.pacer
+	p.loop.Post(func() {
+		p.wakeUp(o)
+		p.emit(o, to, frame.Beacon, datagram)
+		p.run()
+	})
+}
+
 // Clear drops a link's queued stripes.
 func (o *Link) Clear() {
 	p := o.pacer
@@ -233,20 +243,28 @@ func (o *Link) choose(now time.Duration) *Job {
 }
 
 // transmit sends a shard to each destination, and gives the bytes that all the copies cost.
-func (p *Pacer) transmit(o *Link, to []network.Destination, shard frame.Shard) (bytes int) {
-	if to == nil {
-		to = *o.To.Load()
-	}
+func (p *Pacer) transmit(o *Link, to []network.Destination, shard frame.Shard) int {
 	sealer := o.sealer
 	if shard.Lane == frame.Call {
 		sealer = o.callSealer
 	}
 	datagram := sealer.Seal(shard)
+	if datagram == nil { // with no key it is lost, but it takes its time, or the lanes would spin
+		o.clock += Transmission(len(shard.Bytes), o.Rate())
+		return len(shard.Bytes)
+	}
+	return p.emit(o, to, shard.Lane, datagram)
+}
+
+func (p *Pacer) emit(o *Link, to []network.Destination, lane frame.Lane, datagram []byte) (bytes int) {
+	if to == nil {
+		to = *o.To.Load()
+	}
 	for _, destination := range to {
 		bytes += p.config.Send(o.id, destination, datagram)
 	}
 	o.clock += Transmission(bytes, o.Rate())
-	o.Sent[shard.Lane].Add(uint64(bytes))
+	o.Sent[lane].Add(uint64(bytes))
 	return bytes
 }
 

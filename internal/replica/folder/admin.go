@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/x509"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -19,17 +21,23 @@ import (
 var ErrNoNetwork = errors.New("no network")
 
 // Admin is the operator's folder. It holds the certificate authority and the
-// seed of every key, so it belongs on no replica's machine.
+// seed of every key, or else one outpost's part of those. It belongs on no replica's machine.
 type Admin struct {
 	Dir     string // absolute
 	Network *network.Network
 	madeFor MadeFor
-	seed    key
+	seed    keyring.Secret
+	// only is set, in place of the seed, in an outpost's own admin folder.
+	only  *outpostSecrets
+	named bool
 }
 
 type adminSecrets struct {
 	MadeFor
-	Seed *key `toml:"seed"`
+	Seed *keyring.Secret `toml:"seed,omitempty"`
+	// Named says that every replica's folder has always named its outpost's admin key.
+	Named bool            `toml:"admin_keys_named,omitempty"`
+	Only  *outpostSecrets `toml:"only,omitempty"`
 }
 
 // LoadAdmin reads an admin folder, given either itself or the folder that Create filled.
@@ -45,29 +53,24 @@ func LoadAdmin(dir string) (*Admin, error) {
 	if err := readOptional(filepath.Join(root, secretsFile), &secrets); err != nil {
 		return nil, err
 	}
-	if secrets.Seed == nil {
+	if secrets.Seed == nil && secrets.Only == nil {
 		return nil, fmt.Errorf("%w in %s", ErrNoNetwork, dir)
 	}
 	n, err := loadNetwork(root, secrets.MadeFor)
 	if err != nil {
 		return nil, err
 	}
-	return &Admin{Dir: root, Network: n, madeFor: secrets.migrated(), seed: *secrets.Seed}, nil
+	return &Admin{Dir: root, Network: n, madeFor: secrets.migrated(), seed: *cmp.Or(secrets.Seed, new(keyring.Secret)), only: secrets.Only, named: secrets.Named}, nil
 }
 
 // Root is the folder that holds the admin folder, and the others until they are moved.
 func (a *Admin) Root() string { return filepath.Dir(a.Dir) }
 
-func (a *Admin) derive(purpose string) (k key) {
+func (a *Admin) derive(purpose string) (k keyring.Secret) {
 	mac := hmac.New(sha256.New, a.seed[:])
 	mac.Write([]byte(purpose))
 	mac.Sum(k[:0])
 	return k
-}
-
-// TokenKey signs an outpost's tokens.
-func (a *Admin) TokenKey(home entry.Outpost) [32]byte {
-	return a.derive("token " + a.Network.Name(home))
 }
 
 // EmulatorToken opens the emulator's control endpoint.
@@ -130,52 +133,66 @@ func (a *Admin) SetNetwork(n *network.Network) error {
 // WriteReplica writes or rewrites all of a replica's folder but its data. With
 // no data, the replica joins its outpost as an empty one.
 func (a *Admin) WriteReplica(dir string, home entry.Outpost, slot int) error {
-	shared := []string{NetworkFile, openingsFile}
-	if a.Network.Emulator != nil {
-		shared = append(shared, anchorFile)
+	secrets, err := a.secretsOf(dir, home, slot)
+	if err != nil {
+		return err
 	}
-	if err := a.writeFolder(dir, a.secretsOf(home, slot), shared); err != nil {
+	if err := a.writeFolder(dir, secrets, a.sharedFiles()); err != nil {
 		return err
 	}
 	return a.RenewCertificate(dir, home, slot)
 }
 
-// secretsOf has a key for every link that home could have, so that adding one takes only the network file.
-func (a *Admin) secretsOf(home entry.Outpost, slot int) replicaSecrets {
-	n := a.Network
-	secrets := replicaSecrets{MadeFor: a.madeFor, Outpost: n.Name(home), Replica: slot + 1, TokenKey: a.TokenKey(home), LinkKeys: map[string]key{}}
-	for far := range entry.Outpost(len(n.Outposts)) {
-		for _, id := range []network.LinkID{{From: home, To: far}, {From: far, To: home}} {
-			if name := n.FormatLink(id); far != home {
-				secrets.LinkKeys[name] = a.derive("link " + name)
-			}
-		}
+// sharedFiles are those that a replica's folder has in common with an admin folder.
+func (a *Admin) sharedFiles() []string {
+	if a.Network.Emulator != nil {
+		return []string{NetworkFile, openingsFile, anchorFile}
 	}
-	return secrets
+	return []string{NetworkFile, openingsFile}
 }
 
-// WriteSecrets puts a replica's keys in its folder. They never change, but releases up to format 3 wrote only those of the listed links.
+func (a *Admin) secretsOf(dir string, home entry.Outpost, slot int) (replicaSecrets, error) {
+	grant, err := a.grantFor(dir, home)
+	if err != nil {
+		return replicaSecrets{}, err
+	}
+	own := a.secretsAt(home)
+	return replicaSecrets{MadeFor: a.madeFor, Outpost: own.Outpost, Replica: slot + 1, TokenKey: own.TokenKey, LinkKeys: own.LinkKeys, Keys: grant}, nil
+}
+
+// WriteSecrets puts a replica's keys in its folder. Releases up to format 3 wrote only those of the listed links.
 func (a *Admin) WriteSecrets(dir string, home entry.Outpost, slot int) error {
-	return WriteTOML(filepath.Join(dir, secretsFile), a.secretsOf(home, slot))
+	secrets, err := a.secretsOf(dir, home, slot)
+	if err != nil {
+		return err
+	}
+	return WriteTOML(filepath.Join(dir, secretsFile), secrets)
 }
 
 // RenewCertificate puts a new certificate in a replica's folder. A replica
 // that is running from there uses it from its next handshake.
 func (a *Admin) RenewCertificate(dir string, home entry.Outpost, slot int) error {
+	grant, err := a.grantFor(dir, home)
+	if err != nil {
+		return err
+	}
 	if err := a.makeFolder(dir); err != nil {
 		return err
 	}
 	o := a.Network.Outposts[home]
-	return a.writeCertificate(dir, peerName(o.Name, slot), o.Replicas[slot].API)
+	return a.writeCertificate(dir, peerName(o.Name, slot), o.Replicas[slot].API, grant.Card.Generation)
 }
 
 // WriteEmulator writes or rewrites the emulator's folder.
 func (a *Admin) WriteEmulator(dir string) error {
+	if a.only != nil {
+		return fmt.Errorf("%s is the admin folder of %s alone, and has no keys for the emulator", a.Dir, a.only.Outpost)
+	}
 	secrets := emulatorSecrets{MadeFor: a.madeFor, Token: a.EmulatorToken()}
 	if err := a.writeFolder(dir, secrets, []string{NetworkFile}); err != nil {
 		return err
 	}
-	return a.writeCertificate(dir, emulatorName, a.Network.Emulator.Control)
+	return a.writeCertificate(dir, emulatorName, a.Network.Emulator.Control, 0)
 }
 
 // makeFolder makes a folder if there is none. One that root makes belongs to the admin folder's owner.
@@ -195,13 +212,18 @@ func (a *Admin) writeFolder(dir string, secrets any, shared []string) error {
 		if name == openingsFile && a.linkOpenings(dir) {
 			continue
 		}
-		content, err := os.ReadFile(filepath.Join(a.Dir, name))
-		if err != nil {
-			return err
-		}
-		if err := writeOwn(filepath.Join(dir, name), content); err != nil {
+		if err := a.share(dir, name); err != nil {
 			return err
 		}
 	}
 	return WriteTOML(filepath.Join(dir, secretsFile), secrets)
+}
+
+// share copies one of the admin folder's files into another folder.
+func (a *Admin) share(dir, name string) error {
+	content, err := os.ReadFile(filepath.Join(a.Dir, name))
+	if err != nil {
+		return err
+	}
+	return writeOwn(filepath.Join(dir, name), content)
 }

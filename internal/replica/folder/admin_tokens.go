@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 )
 
@@ -84,7 +83,7 @@ func (a *Admin) currentToken(home entry.Outpost) (*token.Claims, error) {
 
 // RenewTokens renews every outpost's operator token.
 func (a *Admin) RenewTokens() error {
-	for home := range entry.Outpost(len(a.Network.Outposts)) {
+	for _, home := range a.Held() {
 		if err := a.RenewToken(home); err != nil {
 			return err
 		}
@@ -169,6 +168,9 @@ func (a *Admin) LinkCode(home entry.Outpost) (string, error) {
 
 // tokenClaims reads an outpost's operator token.
 func (a *Admin) tokenClaims(home entry.Outpost) (*token.Claims, error) {
+	if err := a.checkHolds(home); err != nil {
+		return nil, err
+	}
 	text, err := a.Token(home)
 	if err != nil {
 		return nil, err
@@ -183,19 +185,30 @@ func (a *Admin) tokenClaims(home entry.Outpost) (*token.Claims, error) {
 // IssueToken signs a token for claims.Home without asking the outpost, which
 // therefore doesn't list it.
 func (a *Admin) IssueToken(claims token.Claims) (string, error) {
-	return sign(a.Network, a.TokenKey(claims.Home), claims)
-}
-
-func (r *Replica) issueToken(claims token.Claims) (string, error) {
-	return sign(r.Network, r.TokenKey, claims)
-}
-
-func sign(n *network.Network, key [32]byte, claims token.Claims) (string, error) {
-	authority, err := token.NewAuthority(n, claims.Home, key[:])
+	if err := a.checkHolds(claims.Home); err != nil {
+		return "", err
+	}
+	last, err := a.LastRotation(claims.Home)
 	if err != nil {
 		return "", err
 	}
-	text, _, err := authority.Issue(claims)
+	keys, text := a.signerAt(claims.Home), ""
+	claims.Generation = last.Generation
+	// Any rotation has given the admin key's name to the replicas. Its signature costs more to check, so only operators get it.
+	if claims.Operates() && (a.named || last.Generation > 0) {
+		text, _, err = token.SignAsAdmin(a.Network, claims, keys.Signer())
+	} else {
+		text, _, err = token.Sign(a.Network, claims, keys.TokenKey(last.Generation))
+	}
+	return text, err
+}
+
+// SignWithAdminKeys is for a caller that has found that the replicas know the admin key, although this folder has rotated nothing.
+// It lasts as long as the process, and must not be called beside other methods.
+func (a *Admin) SignWithAdminKeys() { a.named = true }
+
+func (r *Replica) issueToken(claims token.Claims) (string, error) {
+	text, _, err := token.NewAuthority(r.Network, r.Home, r.Keys).Issue(claims)
 	return text, err
 }
 

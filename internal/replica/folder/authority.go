@@ -12,7 +12,10 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
+
+	"meridian.example/meridian/internal/base/keyring"
 )
 
 const (
@@ -42,13 +45,13 @@ func issue(template *x509.Certificate, life time.Duration, parent *tls.Certifica
 		return nil, nil, err
 	}
 	keyDER, err := x509.MarshalPKCS8PrivateKey(private)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), err
+	return encodeCertificate(certDER), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), err
 }
 
 func (a *Admin) writeAuthority() error {
 	cert, key, err := issue(&x509.Certificate{
 		Subject: pkix.Name{CommonName: "Meridian network " + a.Network.ID},
-		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLen: 1, KeyUsage: x509.KeyUsageCertSign,
 	}, authorityLife, nil)
 	if err != nil {
 		return err
@@ -59,32 +62,63 @@ func (a *Admin) writeAuthority() error {
 	return writeOwn(filepath.Join(a.Dir, authorityFile), slices.Concat(cert, key))
 }
 
-// writeCertificate puts a new certificate, and the CA's, in a folder. It is
-// good for the name and for the hosts of the addresses.
-func (a *Admin) writeCertificate(dir, name string, addresses ...string) error {
+// authorityName is that of an outpost's own authority.
+func authorityName(outpost string) string { return "Meridian outpost " + outpost }
+
+// generationOf is that of the keys that a certificate was made with.
+func generationOf(leaf *x509.Certificate) keyring.Generation {
+	g, _ := strconv.ParseUint(leaf.Subject.SerialNumber, 10, 32) // generation 0 has none
+	return keyring.Generation(g)
+}
+
+// authority is the network's, or in an outpost's own admin folder that outpost's.
+func (a *Admin) authority() (*tls.Certificate, error) {
 	path := filepath.Join(a.Dir, authorityFile)
 	authority, err := tls.LoadX509KeyPair(path, path)
 	if err != nil {
-		return fmt.Errorf("read the certificate authority: %w", err)
+		return nil, fmt.Errorf("read the certificate authority: %w", err)
+	}
+	return &authority, nil
+}
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
+
+// writeCertificate puts a new certificate, and the CA's, in a folder.
+func (a *Admin) writeCertificate(dir, name, address string, g keyring.Generation) error {
+	cert, err := a.certificate(name, address, g)
+	if err != nil {
+		return err
+	}
+	if err := a.share(dir, CAFile); err != nil {
+		return err
+	}
+	return writeOwn(filepath.Join(dir, CertFile), cert)
+}
+
+// certificate makes the content of a CertFile. It is good for the name and for the host of the address.
+func (a *Admin) certificate(name, address string, g keyring.Generation) ([]byte, error) {
+	authority, err := a.authority()
+	if err != nil {
+		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, address := range addresses {
-		host, _, _ := net.SplitHostPort(address)
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
-			template.DNSNames = append(template.DNSNames, host)
-		}
+	if g > 0 {
+		template.Subject.SerialNumber = fmt.Sprint(g)
 	}
-	cert, key, err := issue(template, CertificateLife, &authority)
-	if err != nil {
-		return err
+	host, _, _ := net.SplitHostPort(address)
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = append(template.IPAddresses, ip)
+	} else {
+		template.DNSNames = append(template.DNSNames, host)
 	}
-	if err := writeOwn(filepath.Join(dir, CAFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw})); err != nil {
-		return err
+	cert, key, err := issue(template, CertificateLife, authority)
+	if a.only != nil {
+		cert = append(cert, encodeCertificate(authority.Leaf.Raw)...)
 	}
-	return writeOwn(filepath.Join(dir, CertFile), slices.Concat(cert, key))
+	return slices.Concat(cert, key), err
 }

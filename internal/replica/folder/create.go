@@ -64,7 +64,7 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 	n.ID = strings.ToLower(rand.Text()[:16])
 	n.Genesis = time.Now().UTC().Truncate(time.Second)
 	n.Format = int(ledger.NewestFormat)
-	a := &Admin{Dir: AdminDir(root), Network: n, madeFor: madeFor(n)}
+	a := &Admin{Dir: AdminDir(root), Network: n, madeFor: madeFor(n), named: true}
 	rand.Read(a.seed[:])
 	if err := a.found(openings); err != nil {
 		for _, dir := range dirs {
@@ -105,7 +105,7 @@ func (a *Admin) found(openings []network.Opening) error {
 		return err
 	}
 	// This comes last, because it is what makes LoadAdmin see a network.
-	return WriteTOML(filepath.Join(a.Dir, secretsFile), adminSecrets{MadeFor: a.madeFor, Seed: &a.seed})
+	return WriteTOML(filepath.Join(a.Dir, secretsFile), adminSecrets{MadeFor: a.madeFor, Seed: &a.seed, Named: true})
 }
 
 // WriteAll writes or rewrites every other folder, beside the admin folder. Data is kept.
@@ -126,3 +126,5 @@ func (a *Admin) WriteAll() error {
 }
 
 func makeDir(dir string) error { return disk.MakeDir(vfs.Default, dir) }
+
+func syncDir(dir string) error { return disk.SyncDir(vfs.Default, dir) }

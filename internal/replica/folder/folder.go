@@ -9,7 +9,6 @@
 package folder
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -60,20 +59,6 @@ func HasSecrets(dir string) bool { return present(vfs.Default, dir, secretsFile)
 
 // HasNetwork reports whether dir has a network file, as every folder that a process runs from does.
 func HasNetwork(dir string) bool { return present(vfs.Default, dir, NetworkFile) }
-
-// key is a secret, kept in hex.
-type key [32]byte
-
-func (k key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
-
-func (k *key) UnmarshalText(text []byte) error {
-	raw, err := hex.AppendDecode(nil, text)
-	if err != nil || len(raw) != len(k) {
-		return errors.New("a key is 64 hex digits")
-	}
-	copy(k[:], raw)
-	return nil
-}
 
 // WriteFile durably replaces a file that only its owner may read. One that root replaces keeps its owner.
 func WriteFile(path string, data []byte) error { return writeLike(path, path, data) }

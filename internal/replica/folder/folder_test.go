@@ -58,18 +58,18 @@ func TestAReplicaHasItsOwnSecretsAndNoOthers(t *testing.T) {
 		t.Fatal(err)
 	}
 	mars, earth := must(Load(moved)), admin.load(network.Earth1, 0)
-	there, back := network.LinkID{From: network.Earth1, To: network.Mars}, network.LinkID{From: network.Mars, To: network.Earth1}
-	if mars.Name() != "mars/2" || len(mars.LinkKeys) != 4 || mars.LinkKeys[there] != earth.LinkKeys[there] || mars.LinkKeys[there] == mars.LinkKeys[back] {
-		t.Errorf("%s has the link keys %x", mars.Name(), mars.LinkKeys)
+	atMars, atEarth := mars.Keys.View().Link("earth-1"), earth.Keys.View().Link("mars")
+	if mars.Name() != "mars/2" || len(atMars.Opening) != 1 || !slices.Equal(atMars.Opening, atEarth.Sealing) || slices.Equal(atMars.Opening, atMars.Sealing) {
+		t.Errorf("%s has the link keys %x", mars.Name(), atMars)
 	}
-	if !slices.Equal(must(CollectOpenings(mars.Network, mars.Openings)), []network.Opening{testOpenings[1], testOpenings[0]}) || mars.TokenKey != admin.TokenKey(network.Mars) {
+	if !slices.Equal(must(CollectOpenings(mars.Network, mars.Openings)), []network.Opening{testOpenings[1], testOpenings[0]}) || mars.Keys.View().TokenKey(0) != admin.derive("token mars") {
 		t.Errorf("wrong openings or token key: %+v", mars)
 	}
-	lunaKey := earth.LinkKeys[network.LinkID{From: network.Earth1, To: network.Luna}]
+	lunaKey := earth.Keys.View().Link("luna").Sealing[0]
 	_, authorityKey, _ := bytes.Cut(must(os.ReadFile(filepath.Join(admin.Dir, authorityFile))), []byte("PRIVATE KEY"))
 	foreign := []string{
-		hex.EncodeToString(admin.seed[:]), hex.EncodeToString(earth.TokenKey[:]), hex.EncodeToString(lunaKey[:]),
-		must(admin.Token(network.Mars)), string(authorityKey),
+		hex.EncodeToString(admin.seed[:]), hex.EncodeToString(earth.secrets.TokenKey[:]), hex.EncodeToString(lunaKey[:]),
+		must(admin.Token(network.Mars)), string(authorityKey), hex.EncodeToString(admin.signerAt(network.Mars).Key[:]),
 	}
 	for _, file := range must(os.ReadDir(moved)) {
 		if info := must(file.Info()); !file.IsDir() && info.Mode().Perm() != 0o600 && file.Name() != openingsFile {
@@ -132,7 +132,7 @@ func TestMutualTLSIsScopedToTheOutpost(t *testing.T) {
 
 func (a *Admin) certificateFor(t *testing.T, r *Replica, address string) []byte {
 	dir := t.TempDir()
-	if err := a.writeCertificate(dir, r.TLS.name, address); err != nil {
+	if err := a.writeCertificate(dir, r.TLS.name, address, 0); err != nil {
 		t.Fatal(err)
 	}
 	return must(os.ReadFile(filepath.Join(dir, CertFile)))
@@ -206,7 +206,7 @@ func TestALinkCanBeAdded(t *testing.T) {
 			t.Fatal(err, reread, r.Scrub())
 		}
 	}
-	if sent, heard := must(Load(mars.Dir)).LinkKeys[added.ID()], must(Load(luna.Dir)).LinkKeys[added.ID()]; sent != heard || sent == [32]byte{} {
+	if sent, heard := must(Load(mars.Dir)).Keys.View().Link("luna").Sealing[0], must(Load(luna.Dir)).Keys.View().Link("mars").Opening[0]; sent != heard || sent == [32]byte{} {
 		t.Errorf("its ends have the keys %x and %x", sent, heard)
 	}
 

@@ -27,7 +27,7 @@ func TestTheOutpostsAreNoPartOfTheIdentity(t *testing.T) {
 func TestAFolderOfAnEarlierReleaseKeepsItsNameAndGetsItsRoster(t *testing.T) {
 	admin := create(t)
 	old := MadeFor{Network: identity(admin.Network) + " " + strings.Join(admin.madeFor.Roster, " ")}
-	if err := WriteTOML(filepath.Join(admin.Dir, secretsFile), adminSecrets{old, &admin.seed}); err != nil {
+	if err := WriteTOML(filepath.Join(admin.Dir, secretsFile), adminSecrets{MadeFor: old, Seed: &admin.seed}); err != nil {
 		t.Fatal(err)
 	}
 	reloaded := must(LoadAdmin(admin.Dir))

@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -22,23 +24,27 @@ type Replica struct {
 	Network  *network.Network
 	Home     entry.Outpost
 	Slot     int
-	Openings network.Openings            // of every outpost, sorted by account
-	LinkKeys map[network.LinkID][32]byte // of the links to and from Home
-	TokenKey [32]byte                    // signs Home's tokens
+	Openings network.Openings // of every outpost, sorted by account
+	Keys     *keyring.Ring
 	TLS      *TLS
 	Anchor   Anchor // zero in production
 	// AllUpgraded is replica.Config's. No file holds it, so it is the caller's to set.
 	AllUpgraded bool
 
 	madeFor MadeFor
+	// secrets are as they were at the start. installing is held while their file is replaced or compared.
+	secrets    replicaSecrets
+	installing *sync.Mutex
 }
 
 type replicaSecrets struct {
 	MadeFor
-	Outpost  string         `toml:"outpost"`
-	Replica  int            `toml:"replica"`
-	TokenKey key            `toml:"token_key"`
-	LinkKeys map[string]key `toml:"link_keys"`
+	Outpost  string                    `toml:"outpost"`
+	Replica  int                       `toml:"replica"`
+	TokenKey keyring.Secret            `toml:"token_key"`
+	LinkKeys map[string]keyring.Secret `toml:"link_keys"`
+	// Keys is nil in a file from before format 5.
+	Keys *keyring.Grant `toml:"keys,omitempty"`
 }
 
 // Load reads a replica's folder. It does not touch the data.
@@ -67,7 +73,7 @@ func loadSettings(dir string) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Dir: dir, DataDir: filepath.Join(dir, DataFolder), madeFor: secrets.MadeFor}
+	r := &Replica{Dir: dir, DataDir: filepath.Join(dir, DataFolder), madeFor: secrets.MadeFor, installing: new(sync.Mutex)}
 	if r.Network, err = loadNetwork(dir, secrets.MadeFor); err != nil {
 		return nil, err
 	}
@@ -77,6 +83,7 @@ func loadSettings(dir string) (*Replica, error) {
 	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Self().API, r.Network.Name(r.Home), len(r.Peers())); err != nil {
 		return nil, err
 	}
+	r.TLS.keys = r.Keys
 	if r.Network.Emulator != nil {
 		r.Anchor, err = ReadAnchor(dir)
 	}
@@ -98,23 +105,14 @@ func (r *Replica) adopt(secrets replicaSecrets) (err error) {
 			err = fmt.Errorf("%s: %w", filepath.Join(r.Dir, secretsFile), err)
 		}
 	}()
-	r.Slot, r.TokenKey = secrets.Replica-1, secrets.TokenKey
+	r.Slot, r.secrets = secrets.Replica-1, secrets
 	if r.Home, err = r.Network.Outpost(secrets.Outpost); err != nil {
 		return err
 	}
 	if r.Slot < 0 || r.Slot >= len(r.Peers()) {
 		return fmt.Errorf("%s has no replica %d", secrets.Outpost, secrets.Replica)
 	}
-	r.LinkKeys = map[network.LinkID][32]byte{}
-	links, err := r.Network.SelectLinks(secrets.Outpost)
-	for _, id := range links {
-		k, ok := secrets.LinkKeys[r.Network.FormatLink(id)]
-		if !ok {
-			return fmt.Errorf("it has no key for the link %s, which the network file lists; `meridian certs renew` writes a file that has it", r.Network.FormatLink(id))
-		}
-		r.LinkKeys[id] = k
-	}
-	return err
+	return r.openRing()
 }
 
 // RereadNetwork gives the network as the folder's file has it now, if the replica could start with that.

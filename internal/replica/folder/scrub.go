@@ -43,20 +43,30 @@ func (r *Replica) Scrub() error {
 			return err
 		}
 	}
+	return r.rereadSecrets()
+}
+
+// rereadSecrets takes up the keys of a rotation that were copied into the folder, and refuses any other change of them.
+func (r *Replica) rereadSecrets() error {
+	r.installing.Lock()
+	defer r.installing.Unlock()
 	next, err := loadSettings(r.Dir)
 	if err != nil {
 		return err
 	}
-	same := next.Name() == r.Name() && next.TokenKey == r.TokenKey
-	for id, was := range r.LinkKeys {
-		if now, listed := next.LinkKeys[id]; listed && now != was {
+	same := next.Name() == r.Name() && next.secrets.TokenKey == r.secrets.TokenKey && next.Keys.View().Held >= r.Keys.View().Held
+	for id, was := range r.secrets.LinkKeys {
+		if now, listed := next.secrets.LinkKeys[id]; listed && now != was {
 			same = false
 		}
 	}
 	if !same {
 		return fmt.Errorf("%s is not what the replica started with", filepath.Join(r.Dir, secretsFile))
 	}
-	return nil
+	if next.secrets.Keys == nil {
+		return nil
+	}
+	return r.Keys.Take(next.secrets.Keys)
 }
 
 // remark writes one copy of the mark again, unless another's data may have been put in the folder meanwhile.

@@ -38,7 +38,7 @@ func TestScrubFindsWhatWouldStopTheNextStart(t *testing.T) {
 		expect(name, cutInHalf)
 	}
 	expect(secretsFile, func(data []byte) []byte {
-		return bytes.Replace(data, hex.AppendEncode(nil, r.TokenKey[:]), bytes.Repeat([]byte("0"), 64), 1)
+		return bytes.Replace(data, hex.AppendEncode(nil, r.secrets.TokenKey[:]), bytes.Repeat([]byte("0"), 64), 1)
 	})
 }
 

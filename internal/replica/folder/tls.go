@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -11,6 +12,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"meridian.example/meridian/internal/base/keyring"
 )
 
 // CertFile holds a certificate and its key together, so that one rename renews both.
@@ -25,6 +28,7 @@ type TLS struct {
 	host     string // and that clients do
 	outpost  string
 	replicas int
+	keys     *keyring.Ring // nil in the emulator
 
 	mu   sync.Mutex
 	text []byte
@@ -53,8 +57,25 @@ func LoadCA(path string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
+// loadRoots is LoadCA for a replica. Releases before format 5 made an authority that allows no other beneath it.
+// A replica overlooks that, so that it can take up certificates from its outpost's own authority, which verify insists on.
+func loadRoots(path string) (*x509.CertPool, error) {
+	if _, err := LoadCA(path); err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(path)
+	roots := x509.NewCertPool()
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if root, err := x509.ParseCertificate(block.Bytes); err == nil {
+			root.MaxPathLen = 1
+			roots.AddCert(root)
+		}
+	}
+	return roots, err
+}
+
 func loadTLS(dir, name, address, outpost string, replicas int) (*TLS, error) {
-	roots, err := LoadCA(filepath.Join(dir, CAFile))
+	roots, err := loadRoots(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +91,7 @@ func (t *TLS) reload() error {
 	}
 	cert, err := tls.X509KeyPair(text, text)
 	if err == nil {
-		err = t.admit(cert.Leaf)
+		err = t.admit(&cert)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", t.path, err)
@@ -81,8 +102,8 @@ func (t *TLS) reload() error {
 
 // admit refuses another process's certificate, and a renewal that peers or clients would refuse where they accept the one in use.
 // A start overlooks the dates and the host. A replica that clients can't call still votes, and Check reports it.
-func (t *TLS) admit(leaf *x509.Certificate) error {
-	_, err := leaf.Verify(x509.VerifyOptions{Roots: t.roots, DNSName: t.name})
+func (t *TLS) admit(cert *tls.Certificate) error {
+	leaf, err := cert.Leaf, t.verify(cert)
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired && t.cert == nil {
 		return leaf.VerifyHostname(t.name)
 	}
@@ -90,6 +111,45 @@ func (t *TLS) admit(leaf *x509.Certificate) error {
 		err = t.checkHost(leaf)
 	}
 	return err
+}
+
+func (t *TLS) verify(cert *tls.Certificate) error {
+	between := x509.NewCertPool()
+	for _, der := range cert.Certificate[1:] {
+		if c, err := x509.ParseCertificate(der); err == nil {
+			between.AddCert(c)
+		}
+	}
+	chains, err := cert.Leaf.Verify(x509.VerifyOptions{Roots: t.roots, Intermediates: between, DNSName: t.name})
+	if err != nil {
+		return err
+	}
+	return t.checkIssuer(chains[0])
+}
+
+// checkIssuer refuses a certificate from another outpost's own authority.
+func (t *TLS) checkIssuer(chain []*x509.Certificate) error {
+	if len(chain) > 2 && chain[1].Subject.CommonName != authorityName(t.outpost) {
+		return fmt.Errorf("the certificate is from %q, which can't speak for %s", chain[1].Subject.CommonName, t.outpost)
+	}
+	return nil
+}
+
+// checkGeneration refuses a certificate that a rotation has ended.
+func (t *TLS) checkGeneration(leaf *x509.Certificate) error {
+	if g := generationOf(leaf); t.keys != nil && g < t.keys.View().InUse {
+		return fmt.Errorf("the certificate is of generation %d of the keys of %s, which has ended; `meridian keys rotate %[2]s` gives every replica new ones", g, t.outpost)
+	}
+	return nil
+}
+
+// vet reads a certificate that is to replace the one in the folder.
+func (t *TLS) vet(text []byte) (*tls.Certificate, error) {
+	cert, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return nil, err
+	}
+	return &cert, errors.Join(t.verify(&cert), t.checkHost(cert.Leaf))
 }
 
 func (t *TLS) checkHost(leaf *x509.Certificate) error {
@@ -113,7 +173,7 @@ func (t *TLS) Check() (expires time.Time, err error) {
 	defer t.mu.Unlock()
 	if err = t.reload(); err != nil {
 		err = fmt.Errorf("the last good certificate stays in place of %w", err)
-	} else if err = t.checkHost(t.cert.Leaf); err != nil {
+	} else if err = errors.Join(t.checkHost(t.cert.Leaf), t.checkGeneration(t.cert.Leaf)); err != nil {
 		err = fmt.Errorf("%s: %w", t.path, err)
 	}
 	return t.cert.Leaf.NotAfter, err
@@ -131,17 +191,19 @@ func (t *TLS) Server() *tls.Config {
 func (t *TLS) PeerServer() *tls.Config {
 	c := t.Server()
 	c.MinVersion, c.ClientAuth, c.ClientCAs = tls.VersionTLS13, tls.RequireAndVerifyClientCert, t.roots
-	c.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := t.PeerSlot(state)
-		return err
-	}
+	c.VerifyConnection = t.verifyPeer
 	return c
+}
+
+func (t *TLS) verifyPeer(state tls.ConnectionState) error {
+	_, err := t.PeerSlot(state)
+	return err
 }
 
 // PeerClient dials the outpost's replica in a slot, at its Raft or API address, and accepts no other.
 func (t *TLS) PeerClient(slot int) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: t.roots, ServerName: peerName(t.outpost, slot),
+		MinVersion: tls.VersionTLS13, RootCAs: t.roots, ServerName: peerName(t.outpost, slot), VerifyConnection: t.verifyPeer,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return t.certificate(), nil },
 	}
 }
@@ -150,7 +212,7 @@ func (t *TLS) PeerClient(slot int) *tls.Config {
 func (t *TLS) PeerSlot(state tls.ConnectionState) (int, error) {
 	for slot := range t.replicas {
 		if len(state.VerifiedChains) > 0 && state.VerifiedChains[0][0].VerifyHostname(peerName(t.outpost, slot)) == nil {
-			return slot, nil
+			return slot, errors.Join(t.checkIssuer(state.VerifiedChains[0]), t.checkGeneration(state.VerifiedChains[0][0]))
 		}
 	}
 	return 0, fmt.Errorf("the certificate is not that of a replica of %s", t.outpost)

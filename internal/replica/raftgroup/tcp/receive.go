@@ -59,6 +59,9 @@ func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}) 
 	}
 	t.running.Go(func() {
 		for sleep(ctx, keepAliveEvery) {
+			if t.ended(conn) {
+				hangUp()
+			}
 			if _, err := conn.Write([]byte{version}); err != nil {
 				return
 			}
@@ -77,9 +80,15 @@ func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}) 
 		t.config.Log.Error("refused another replica", "slot", from, "error", err)
 		sleep(ctx, deadAfter) // or its next try would fill the log
 	}
-	if !t.deaf.Load() {
+	if !t.deaf.Load() && !t.ended(conn) { // a peer that has a new certificate dials again, so there is no call for an election
 		r.PeerDown(from)
 	}
+}
+
+// ended reports whether a rotation of keys has ended the far end's certificate since the handshake.
+func (t *Transport) ended(conn *tls.Conn) bool {
+	_, err := t.config.Credentials.PeerSlot(conn.ConnectionState())
+	return err != nil
 }
 
 func (t *Transport) identify(ctx context.Context, conn *tls.Conn) (int, error) {

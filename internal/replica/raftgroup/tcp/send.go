@@ -132,7 +132,7 @@ func (s *sender) connect(ctx context.Context, address string) error {
 		return err
 	}
 	s.socket.Store(socket.TCPConn)
-	s.transport.running.Go(func() { fail(awaitKeepAlives(secure)) })
+	s.transport.running.Go(func() { fail(s.transport.awaitKeepAlives(secure)) })
 	return s.write(ctx, &writer{bufio.NewWriterSize(secure, bufferSize), socket})
 }
 
@@ -188,10 +188,15 @@ func (w *writer) sendNow(msg []byte) bool {
 	return w.Flush() == nil && len(w.socket.unsent) == 0
 }
 
-func awaitKeepAlives(conn net.Conn) error {
+// awaitKeepAlives stops counting them once the far end's certificate has ended. That leaves a true peer
+// time to hang up first, since it would take our hanging up for a crash.
+func (t *Transport) awaitKeepAlives(conn *tls.Conn) error {
 	buf := make([]byte, 16)
-	for {
-		if err := conn.SetReadDeadline(time.Now().Add(deadAfter)); err != nil {
+	for heard := time.Now(); ; {
+		if !t.ended(conn) {
+			heard = time.Now()
+		}
+		if err := conn.SetReadDeadline(heard.Add(deadAfter)); err != nil {
 			return err
 		}
 		if _, err := conn.Read(buf); err != nil {

@@ -1,0 +1,169 @@
+//go:build long
+
+package cli_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+// awaitKeys waits until no outpost waits for another to end its old keys.
+func (o *operator) awaitKeys() {
+	o.t.Helper()
+	labtest.Await(o.t, "the old keys to end", func() bool {
+		var status struct {
+			Outposts []struct {
+				Keys *struct {
+					WaitingFor []string `json:"waiting_for"`
+				}
+			}
+		}
+		o.check(json.Unmarshal(o.run("status --json --timeout 30s", 0, ""), &status))
+		for _, outpost := range status.Outposts {
+			if outpost.Keys == nil || len(outpost.Keys.WaitingFor) > 0 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// oldDisk reads a replica's keys as they are now. The result signs a token with them, whose claims begin as those in a file.
+func (o *operator) oldDisk(dir string) (forge func(like string, change func(*token.Claims))) {
+	r, err := folder.Load(o.path(dir))
+	o.check(err)
+	return func(like string, change func(*token.Claims)) {
+		text, err := folder.ReadToken(o.path(like))
+		o.check(err)
+		claims, err := token.Peek(r.Network, text)
+		o.check(err)
+		change(claims)
+		text, _, err = token.NewAuthority(r.Network, r.Home, r.Keys).Issue(*claims)
+		o.check(err)
+		o.write("forged.token", text)
+	}
+}
+
+const readWith, endedByRotation = "balance mars:1 --token-file ", "ended by a change of this outpost's keys"
+
+func TestRunbookChangeKeys(t *testing.T) {
+	o := newRunbookOn(t, threeOutposts)
+	o.run("token issue --account mars:1 --out before.token", 0, "")
+	o.copyFile(".meridian/admin/mars.token", "admin.token")
+	forge := o.oldDisk(".meridian/mars-2")
+	o.run("keys export mars --out mars-admin", 0, "Wrote the admin folder of mars")
+	o.run("keys export mars --out mars-admin", 1, "exists already")
+	o.run("keys rotate earth --dir mars-admin", 1, "has no keys for earth")
+	o.run("keys rotate pluto", 2, "pluto")
+	o.run("fault blackout mars", 0, "")
+	stop := o.keepPaying()
+	o.run("keys rotate mars --dir mars-admin --key first", 0, "generation 1")
+	o.run("keys rotate mars --dir mars-admin --key first --json", 0, `"generation":1,"oldest_tokens":0,"waiting_for":["earth"],"missed":[],"replayed":true`)
+	o.run("token issue --account mars:1 --out after.token --dir mars-admin", 0, "")
+	o.run("fault stop mars/3", 0, "")
+	o.run("keys rotate mars", 0, "generation 2")
+	o.run("fault restart mars/3", 0, "")
+	o.run("keys rotate earth", 0, "generation 1")
+	o.run("certs renew --dir mars-admin", 0, "mars/3")
+	o.awaitOutput("status --dir mars-admin", 0, "mars is changing to generation 2 of its keys, and waits for earth.")
+	for _, name := range []string{"before.token", "after.token", "admin.token"} {
+		o.run(readWith+name, 0, "Greenhouse")
+	}
+	for _, f := range []struct {
+		like   string
+		change func(*token.Claims)
+	}{
+		{"before.token", func(c *token.Claims) { c.Role, c.Account = token.Operator, entry.Account(0) }},
+		{"before.token", func(c *token.Claims) { c.Expires = c.Expires.Add(time.Hour) }},
+		{"before.token", func(c *token.Claims) { c.ID = 0 }},
+		{"before.token", func(c *token.Claims) { c.Direct = true }},
+		{"after.token", func(*token.Claims) {}},
+		{"admin.token", func(*token.Claims) {}},
+	} {
+		forge(f.like, f.change)
+		o.run(readWith+"forged.token", 1, endedByRotation)
+	}
+	o.run("fault restore mars", 0, "")
+	o.awaitKeys()
+	for _, r := range o.lab().Replicas() {
+		if s, err := o.lab().Status(t.Context(), r); err != nil || s.Keys.RefusedDatagrams > 0 {
+			t.Errorf("%s: %v, %v", r.Name, s.GetKeys(), err)
+		}
+	}
+
+	// A restore from before the keys were ended brings none of them back.
+	o.backUpMars("monday")
+	o.run("fault blackout mars", 0, "")
+	o.run("keys rotate mars --now", 0, "tokens have ended")
+	o.run("keys rotate earth --now", 0, "tokens have ended")
+	o.run("fault restore mars", 0, "")
+	entries := openings + stop()
+	o.awaitHealth(entries)
+	o.destroyMars()
+	o.run("backup restore monday --keep-tokens --replica mars/1 --yes", 0, "Restored mars/1")
+	o.bringMarsBack()
+	for _, name := range []string{"before.token", "after.token", "admin.token"} {
+		o.run(readWith+name, 1, endedByRotation)
+	}
+	o.run("pay mars:1 earth:1 1.00 --token-file .meridian/admin/mars.token", 0, "")
+	o.awaitHealth(entries + 1)
+	o.awaitKeys()
+}
+
+func TestProductionStolenDisk(t *testing.T) {
+	o, stops := newProduction(t)
+	o.run("token issue --account mars:1 --out before.token", 0, "")
+	stop := o.keepPaying()
+	stops["mars-2"]()
+	o.run("keys rotate mars", 3, "no key has changed")
+	o.run("keys rotate mars --now", 0, "mars/2 did not answer, and is shut out")
+	o.run(readWith+"before.token", 1, endedByRotation)
+
+	// The old disk runs again, and the others don't let it in.
+	stops["mars-2"] = o.serve("mars-2")
+	l := o.lab()
+	labtest.Await(t, "the old disk to hear of the rotation from Earth", func() bool {
+		s, _ := l.Status(t.Context(), l.Replica(mars, 1))
+		if s.GetHasMajority() {
+			t.Fatal("the old disk has rejoined")
+		}
+		return s.GetKeys().GetGeneration() == 1 && s.Keys.RefusedDatagrams > 0
+	})
+	o.run("keys rotate mars", 0, "generation 2") // it was only down, after all
+	o.awaitVoters()
+
+	stops["mars-2"]()
+	o.run("keys rotate mars --now", 0, "generation 3")
+	o.run("replica replace mars/2", 0, "")
+	o.ship("mars-2")
+	o.serve("mars-2")
+	o.awaitHealth(openings + stop())
+}
+
+// Mars rotates while Earth has the previous release, and Earth's folders are never written again.
+func TestUpgradedFoldersChangeKeys(t *testing.T) {
+	u := newUpgrade(t, labtest.PreviousRelease(t))
+	was := u.leaveMarks()
+	u.run("keys rotate mars", 1, "upgrade every replica of mars first")
+	u.upgradeAll("mars")
+	u.run("keys export mars --out mars-admin", 0, "to every client of mars")
+	u.run("keys rotate mars --dir mars-admin", 0, "generation 1")
+	u.run("balance mars:1", 1, endedByRotation) // the network's admin folder has missed that rotation
+	u.run("keys rotate mars", 0, "generation 2")
+	u.pay("mars:1 earth:1 1.00 --key there")
+	u.pay("earth:1 mars:1 1.00 --key back")
+	u.awaitHealth(u.entries)
+	u.awaitStatus("and waits for earth")
+	u.upgradeAll("earth", "ceres")
+	u.awaitKeys()
+	u.requireMarks(was)
+	u.run("keys rotate mars --now", 0, "generation 3")
+	u.pay("mars:1 earth:1 1.00 --key again")
+	u.awaitHealth(u.entries)
+}

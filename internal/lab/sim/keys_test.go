@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/keyring/keyringtest"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// admins are the outposts' admin folders.
+type admins struct {
+	*World
+	inUse map[entry.Outpost]keyring.Card
+	// offered is the last generation that any replica was offered.
+	offered map[entry.Outpost]keyring.Generation
+}
+
+func (w *World) admins() *admins {
+	return &admins{w, map[entry.Outpost]keyring.Card{}, map[entry.Outpost]keyring.Generation{}}
+}
+
+func (m *Machine) give(grant *keyring.Grant) {
+	if m.keys.grant = grant; m.process != nil {
+		m.w.Must(m.Replica.Keys().Take(grant))
+	}
+}
+
+// offer is the first half of `keys rotate`. The second half gives its result to some replicas.
+func (a *admins) offer(home entry.Outpost, now bool) *keyring.Grant {
+	admin, oldest := keyringtest.Admin(a.Net, home), a.inUse[home].Oldest
+	if a.offered[home]++; now {
+		oldest = a.offered[home]
+	}
+	card := admin.Card(a.offered[home], oldest)
+	for _, m := range a.Outposts[home] {
+		m.give(admin.Grant(card, a.inUse[home]))
+	}
+	return admin.Grant(card, card)
+}
+
+func (a *admins) rotate(now bool, told ...*Machine) {
+	grant := a.offer(told[0].Home, now)
+	a.inUse[told[0].Home] = grant.Card
+	for _, m := range told {
+		m.give(grant)
+	}
+}
+
+// awaitOneKey waits until each link opens under one key alone, which the newest generations of its ends make.
+func (a *admins) awaitOneKey() {
+	a.t.Helper()
+	a.Await(time.Minute+a.Net.Wall(time.Hour), "the old keys to end", func() bool {
+		a.Sim.Run(200 * ms)
+		for _, l := range a.Net.Links {
+			from, to := a.Net.Name(l.From), a.Net.Name(l.To)
+			for slot, m := range a.Outposts[l.From] {
+				sender, receiver := m.Replica.Keys().View(), a.Outposts[l.To][slot].Replica.Keys().View()
+				opening := receiver.Link(from).Opening
+				if receiver.Held > receiver.InUse { // a rotation was cut off, and what it offered is accepted too
+					opening = opening[max(len(opening)-1, 0):]
+				}
+				if sender.Awaits(to) || receiver.Awaits(from) || receiver.Known[from].Oldest != a.inUse[l.From].Generation ||
+					len(opening) != 1 || !slices.Equal(opening, sender.Link(to).Sealing) {
+					return false
+				}
+			}
+		}
+		return true
+	})
+}
+
+// TestChangingKeys adds rotations to the storm: whole, cut off, and with --now.
+func TestChangingKeys(t *testing.T) {
+	eachPeerSeed(t, func(t *testing.T, v Variant) {
+		var a *admins
+		RunStorm(t, v, func(s *Storm, m *Machine) []Fault {
+			if a == nil {
+				a = s.admins()
+			}
+			all := s.Outposts[m.Home]
+			return append(slices.Repeat([]Fault{{"leave the keys alone", func() {}}}, 8),
+				Fault{"rotate its keys", func() { a.rotate(false, all...) }},
+				Fault{"rotate its keys in a blackout", func() { s.Blackout(m.Home, true); a.rotate(false, all...) }},
+				Fault{"end its keys now", func() { a.rotate(true, all...) }},
+				Fault{"a rotation is cut off before it commits", func() { a.offer(m.Home, s.rand.IntN(2) == 0) }},
+				Fault{"a rotation commits at one replica", func() { a.rotate(s.rand.IntN(2) == 0, m) }},
+				Fault{"it forgets what it knew of keys", func() { m.Kill(); m.keys.known = nil; m.Start() }},
+			)
+		})
+		a.awaitOneKey()
+	})
+}
+
+func keyWorld(t *testing.T, oneWay bool) *admins {
+	net := SmallNetwork(3, 3, func() time.Duration { return 40 * time.Second })
+	if oneWay {
+		net.Links = slices.DeleteFunc(net.Links, func(l network.Link) bool { return l.To != (l.From+1)%3 })
+	}
+	w := NewWorld(t, loop.NewSim(1), net)
+	w.Heal()
+	w.Sim.Run(time.Second)
+	return w.admins()
+}
+
+func TestRotationsLoseNoDatagram(t *testing.T) {
+	t.Parallel()
+	for _, oneWay := range []bool{false, true} {
+		a := keyWorld(t, oneWay)
+		a.Watch()
+		stop := a.Load(10)
+		a.rotate(false, a.Outposts[Far]...)
+		a.awaitOneKey()
+		a.Blackout(Far, true)
+		for _, home := range []entry.Outpost{Far, Near, Far} {
+			a.rotate(false, a.Outposts[home]...)
+			a.Sim.Run(time.Second)
+		}
+		a.Blackout(Far, false)
+		a.awaitOneKey()
+		stop()
+		for _, m := range a.Machines() {
+			refused := m.Replica.Status().Keys.RefusedDatagrams
+			a.Require(refused == 0, "%v refused %d datagrams", m, refused)
+		}
+		a.Finish()
+	}
+}
+
+func TestKeysThatEndAtOnceAreReplacedOverOneWayLinks(t *testing.T) {
+	t.Parallel()
+	a := keyWorld(t, true)
+	a.Watch()
+	stop := a.Load(10)
+	for _, all := range slices.Repeat(a.Outposts, 2) {
+		a.rotate(true, all...)
+		a.Sim.Run(100 * ms)
+	}
+	a.awaitOneKey()
+	stop()
+	a.Require(a.Leader(Far).Replica.Status().Keys.RefusedDatagrams > 0, "datagrams under an ended key were opened")
+	a.Finish()
+}
+
+// The outpost comes back on new machines, whose folders know nothing of the others' rotations.
+func TestARestoreBringsNoEndedKeyBack(t *testing.T) {
+	t.Parallel()
+	for _, old := range []bool{false, true} {
+		a := keyWorld(t, false)
+		backup := a.backUp(Far)
+		a.rotate(true, a.Outposts[Near]...)
+		a.rotate(false, a.Outposts[Far]...)
+		if a.awaitOneKey(); !old {
+			a.Sim.Run(time.Second)
+			backup = a.backUp(Far)
+		}
+		a.destroy(Far)
+		for _, m := range a.Outposts[Far] {
+			m.keys.known = nil
+		}
+		a.Blackout(Far, true)
+		a.Sim.Run(2 * time.Second)
+		a.restore(Far, backup, ledger.Restore{})
+		a.Sim.Run(time.Second)
+		opening := a.Leader(Far).Replica.Keys().View().Link(a.Net.Name(Near)).Opening
+		a.Require(old || len(opening) == 1, "the backup knew what had ended, and yet %d keys open the link", len(opening))
+		a.Blackout(Far, false)
+		a.recovered(Far)
+		a.awaitOneKey()
+		a.requireOneLedger()
+	}
+}

@@ -1,0 +1,104 @@
+package folder
+
+import (
+	"errors"
+	"path/filepath"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
+)
+
+// Rotated is an admin folder's note of the last rotation that it made at an outpost. It holds no secret.
+type Rotated struct {
+	Generation keyring.Generation `toml:"generation"`
+	Oldest     keyring.Generation `toml:"oldest"`
+	// Offered is set during a rotation. One that is cut off may have left that generation on a disk, so it is never offered again.
+	Offered keyring.Generation `toml:"offered,omitempty"`
+	// Key is the one that the operator gave the command, if any.
+	Key string `toml:"key,omitempty"`
+}
+
+// rotatedPath names a file for each outpost, so that two can be rotated at once.
+func (a *Admin) rotatedPath(home entry.Outpost) string {
+	return filepath.Join(a.Dir, a.Network.Name(home)+".rotated.toml")
+}
+
+// LastRotation reads that note, which is zero before the first rotation.
+func (a *Admin) LastRotation(home entry.Outpost) (last Rotated, err error) {
+	err = readOptional(a.rotatedPath(home), &last)
+	return last, err
+}
+
+func (a *Admin) noteRotation(home entry.Outpost, r Rotated) error {
+	return WriteTOML(a.rotatedPath(home), r)
+}
+
+// grantFor gives the keys for a replica's folder. It keeps those in the folder if they are newer, as after a rotation from another admin folder.
+func (a *Admin) grantFor(dir string, home entry.Outpost) (*keyring.Grant, error) {
+	if err := a.checkHolds(home); err != nil {
+		return nil, err
+	}
+	last, err := a.LastRotation(home)
+	keys := a.keysAt(home)
+	newest := keys.Card(last.Generation, last.Oldest)
+	inUse := newest
+	if has, _ := readSecrets(dir); has.Keys != nil && has.Keys.Card.Admin == newest.Admin { // a file that can't be read is what this replaces
+		newest, inUse = later(newest, has.Keys.Card), later(inUse, has.Keys.InUse)
+	}
+	return keys.Grant(newest, inUse), err
+}
+
+func later(a, b keyring.Card) keyring.Card {
+	if b.Generation > a.Generation {
+		return b
+	}
+	return a
+}
+
+// Rotation is a change of one outpost's keys. Each replica is given For before Commit, and
+// then accepts the new keys. It is given For again after Commit, and then uses them.
+type Rotation struct {
+	Rotated
+	admin *Admin
+	home  entry.Outpost
+	keys  *keyring.Admin
+	inUse Rotated
+}
+
+// Rotation begins a change to the generation in next. The keys in use stay the same until Commit.
+func (a *Admin) Rotation(home entry.Outpost, next Rotated) (*Rotation, error) {
+	if err := a.checkHolds(home); err != nil {
+		return nil, err
+	}
+	last, err := a.LastRotation(home)
+	if err != nil {
+		return nil, err
+	}
+	last.Offered = max(last.Offered, next.Generation)
+	return &Rotation{next, a, home, a.keysAt(home), last}, a.noteRotation(home, last)
+}
+
+// For is what Replica.Install takes. It holds secrets.
+func (r *Rotation) For(slot int) (keyring.Signed, error) {
+	o := r.admin.Network.Outposts[r.home]
+	cert, err := r.admin.certificate(peerName(o.Name, slot), o.Replicas[slot].API, r.Generation)
+	grant := r.keys.Grant(r.keys.Card(r.Generation, r.Oldest), r.keys.Card(r.inUse.Generation, r.inUse.Oldest))
+	return r.keys.Sign(delivery{*grant, cert}), err
+}
+
+// Commit has the admin folder use the new keys, for its own token too.
+func (r *Rotation) Commit() error {
+	if err := r.admin.noteRotation(r.home, r.Rotated); err != nil {
+		return err
+	}
+	r.inUse = r.Rotated
+	if current, err := r.admin.currentToken(r.home); err != nil || current != nil && current.Generation == r.Generation {
+		return err
+	}
+	return r.admin.RenewToken(r.home)
+}
+
+// WriteKeys puts a replica's keys and a new certificate in a folder.
+func (a *Admin) WriteKeys(dir string, home entry.Outpost, slot int) error {
+	return errors.Join(a.RenewCertificate(dir, home, slot), a.WriteSecrets(dir, home, slot))
+}

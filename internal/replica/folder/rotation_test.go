@@ -1,0 +1,138 @@
+package folder
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// rotate changes Mars's keys at the given replicas.
+func (a *Admin) rotate(t *testing.T, next Rotated, replicas ...*Replica) {
+	t.Helper()
+	rotation := must(a.Rotation(network.Mars, next))
+	for range 2 {
+		for _, r := range replicas {
+			if err := r.Install(must(rotation.For(r.Slot))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		must(0, rotation.Commit())
+	}
+}
+
+func (a *Admin) export(t *testing.T) *Admin {
+	dir := filepath.Join(t.TempDir(), "mars-admin")
+	must(0, a.Export(dir, network.Mars))
+	return must(LoadAdmin(dir))
+}
+
+func steal(t *testing.T, r *Replica) *Replica {
+	dir := filepath.Join(t.TempDir(), "stolen")
+	must(0, os.CopyFS(dir, os.DirFS(r.Dir)))
+	return must(Load(dir))
+}
+
+func TestARotationEndsTheOldCertificates(t *testing.T) {
+	t.Parallel()
+	admin := create(t)
+	first, third := admin.load(network.Mars, 0), admin.load(network.Mars, 2)
+	thief := steal(t, third)
+	admin.export(t).rotate(t, Rotated{Generation: 1}, first, third)
+	// The network's admin folder has not heard of the rotation, and must not undo it.
+	must(0, admin.WriteAll())
+	if err := first.Scrub(); err != nil || must(Load(first.Dir)).Keys.View().InUse != 1 {
+		t.Fatalf("the folder has lost its new keys: %v", err)
+	}
+	if _, err := handshake(third.TLS.PeerClient(0), first.TLS.PeerServer()); err != nil {
+		t.Errorf("a peer: %v", err)
+	}
+	if _, err := handshake(thief.TLS.PeerClient(0), first.TLS.PeerServer()); err == nil {
+		t.Error("the old disk can call a replica")
+	}
+	if _, err := handshake(first.TLS.PeerClient(2), thief.TLS.PeerServer()); err == nil {
+		t.Error("the old disk can answer a replica")
+	}
+}
+
+func TestKeysThatAreCopiedIntoAFolderAreTakenUp(t *testing.T) {
+	admin := create(t)
+	missed := admin.load(network.Mars, 1)
+	old := must(os.ReadFile(filepath.Join(missed.Dir, secretsFile)))
+	admin.rotate(t, Rotated{Generation: 2, Oldest: 2})
+	must(0, admin.WriteKeys(missed.Dir, network.Mars, 1))
+	if err := missed.Scrub(); err != nil || missed.Keys.View().Oldest != 2 {
+		t.Errorf("it goes on with the old keys: %v", err)
+	}
+	if must(0, WriteFile(filepath.Join(missed.Dir, secretsFile), old)); missed.Scrub() == nil || missed.Keys.View().Oldest != 2 {
+		t.Error("an old file was put back, and that went unnoticed")
+	}
+}
+
+func TestOnlyTheAdminKeyCanDeliverKeys(t *testing.T) {
+	admin := create(t)
+	r, earlier := admin.load(network.Mars, 0), admin.load(network.Mars, 1)
+	earlier.secrets.Keys = nil
+	must(0, WriteTOML(filepath.Join(earlier.Dir, secretsFile), earlier.secrets))
+	earlier = must(Load(earlier.Dir))
+	forge := func(r *Replica) keyring.Signed {
+		thief := &keyring.Admin{Network: admin.Network.ID, Outpost: "mars", Key: keyring.Secret{1}, First: r.secrets.TokenKey}
+		g := r.Keys.View().Held
+		return thief.Sign(delivery{*thief.Grant(thief.Card(g, g), thief.Card(g, g)), must(os.ReadFile(filepath.Join(r.Dir, CertFile)))})
+	}
+	if err := earlier.Install(forge(earlier)); !errors.Is(err, ErrKeysRefused) {
+		t.Errorf("a folder that names no admin key took the thief's: %v", err)
+	}
+	stale := must(must(admin.Rotation(network.Mars, Rotated{Generation: 1})).For(0))
+	admin.rotate(t, Rotated{Generation: 2}, r, earlier)
+	next := must(admin.Rotation(network.Mars, Rotated{Generation: 3}))
+	for name, signed := range map[string]keyring.Signed{
+		"nothing":           nil,
+		"a thief's":         forge(r),
+		"an earlier one":    stale,
+		"another replica's": must(next.For(1)),
+		"another outpost's": must(must(admin.Rotation(network.Luna, Rotated{Generation: 3})).For(0)),
+		"a changed one":     append(must(next.For(0)), ' '),
+	} {
+		if err := r.Install(signed); !errors.Is(err, ErrKeysRefused) || must(Load(r.Dir)).Keys.View().Held != 2 {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAnOutpostsOwnAdminFolderOpensNoOther(t *testing.T) {
+	t.Parallel()
+	admin := create(t)
+	own, luna := admin.export(t), admin.load(network.Luna, 0)
+	_, authorityKey, _ := bytes.Cut(must(os.ReadFile(filepath.Join(admin.Dir, authorityFile))), []byte("PRIVATE KEY"))
+	foreign := [][]byte{authorityKey}
+	for _, secret := range []keyring.Secret{admin.seed, luna.secrets.TokenKey, luna.secrets.LinkKeys["luna>earth-1"], admin.signerAt(network.Luna).Key} {
+		foreign = append(foreign, hex.AppendEncode(nil, secret[:]))
+	}
+	for _, file := range must(os.ReadDir(own.Dir)) {
+		for _, secret := range foreign {
+			if bytes.Contains(must(os.ReadFile(filepath.Join(own.Dir, file.Name()))), secret) {
+				t.Errorf("%s holds another outpost's secret", file.Name())
+			}
+		}
+	}
+	if _, err := own.DirectToken(network.Luna); err == nil || own.WriteReplica(t.TempDir(), network.Luna, 0) == nil {
+		t.Error("it makes keys for luna")
+	}
+	text := must(own.certificate(peerName("luna", 1), "luna-2.example:1", 0))
+	posing := &tls.Config{RootCAs: must(own.CA()), ServerName: peerName("luna", 0), Certificates: []tls.Certificate{must(tls.X509KeyPair(text, text))}}
+	if _, err := handshake(posing, luna.TLS.PeerServer()); err == nil {
+		t.Error("luna accepts a certificate from the authority of mars")
+	}
+	dir := filepath.Join(t.TempDir(), "mars-1")
+	must(0, own.WriteReplica(dir, network.Mars, 0))
+	if _, err := handshake(&tls.Config{RootCAs: must(admin.CA()), ServerName: "mars-1.example"}, must(Load(dir)).TLS.Server()); err != nil {
+		t.Errorf("a client refuses its certificate: %v", err)
+	}
+}

@@ -1,0 +1,56 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// RotateKeys needs no majority to check the caller's token, since only the admin key can sign a delivery.
+func (s *service) RotateKeys(ctx context.Context, in *api.RotateKeysRequest) (*api.Keys, error) {
+	if len(in.Delivery) == 0 {
+		return s.node.Status().Keys, nil
+	}
+	err := s.folder.Install(in.Delivery)
+	keys := s.node.Status().Keys
+	s.audit(callerOf(ctx), apiconnect.LedgerRotateKeysProcedure, keys, "error", err) // the request holds secrets
+	switch {
+	case errors.Is(err, folder.ErrKeysRefused):
+		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)
+	case err != nil:
+		return nil, rpc.Problemf(api.ReasonRejected, "the replica can't write the keys into its folder: %v", err)
+	}
+	return keys, nil
+}
+
+var errNotOnRecord = rpc.Problemf(api.ReasonTokenRevoked, "%v", token.ErrEnded)
+
+// onRecord remembers some tokens of earlier generations that match their records, since records are on disk.
+// The authority gives the same pointer for the same token, as long as it has the token in its own cache.
+type onRecord [1 << 12]atomic.Pointer[token.Claims]
+
+// check accepts a token under a superseded key only if the outpost issued just that token while it signed with that key.
+func (o *onRecord) check(c *token.Claims, known revocations) *rpc.Problem {
+	slot := &o[uint64(c.ID)>>1%uint64(len(o))]
+	if slot.Load() == c {
+		return nil
+	}
+	r, found := known.Token(ledger.TokenID(c.ID))
+	if known.TokensErr() != nil {
+		return errNoLeader
+	}
+	issued := found && r.Generation <= c.Generation && r.Label != token.AdminLabel && r.Label != token.RestoreLabel && !c.Direct
+	if !issued || r.Role != string(c.Role) || r.Account != c.Account || r.ReadOnly != c.ReadOnly || !r.Expires.Equal(c.Expires) ||
+		(token.Share{Burst: r.Burst, PerSecond: r.PerSecond}) != c.Share || r.Accounts.String() != c.Bank.Accounts.String() {
+		return errNotOnRecord
+	}
+	slot.Store(c)
+	return nil
+}
