@@ -206,10 +206,11 @@ inline rehearse(p) {
  * and no outpost can use that stream's floor without holding it.
  */
 inline addCover(p) {
+	stamp = (arriving -> NEVER : stamp);
 	for (i : 0 .. entries - 1) {
 		if
 		:: HAS(set, i) && entry[i].spends & missing ->
-			stamp = (arriving || HAS(HEARD(p).survivors, entry[i].stream) || entry[i].stamp <= stamp -> entry[i].stamp - 1 : stamp);
+			stamp = (!arriving && HAS(HEARD(p).survivors, entry[i].stream) || entry[i].stamp <= stamp -> entry[i].stamp - 1 : stamp);
 			stamp = (!arriving && HEARD(p).relied && HAS(HEARD(p).survivors, entry[i].stream) && advice.through < stamp -> advice.through : stamp)
 		:: else
 		fi
