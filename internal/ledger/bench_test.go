@@ -76,7 +76,7 @@ func (c *catchingUp) runIn(format ledger.Format, pieces []block.Piece, clock ent
 	}
 }
 
-// chooseCredit follows the flag. Credits that are held already must then be read again, which is the slow way.
+// chooseCredit follows the flag.
 func (c *catchingUp) chooseCredit() {
 	if *benchCredit == entry.OnceFinal {
 		return
@@ -133,7 +133,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	funded := workload.ConjunctionPayments * int64(*benchAccounts) / 60000
 	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5, Payments: funded})
 	pieces := backlog(b, people)
-	for _, name := range []string{"arriving", "held"} {
+	for _, name := range []string{"arriving", "held", "last-stream"} {
 		b.Run(name, func(b *testing.B) {
 			var cpu time.Duration
 			var final entry.Position
@@ -148,7 +148,11 @@ func BenchmarkCatchUp(b *testing.B) {
 						b.Fatalf("the set-up has made %d entries final", c.Summary().Final.Position)
 					}
 				}
-				c.chooseCredit()
+				if c.chooseCredit(); name == "last-stream" { // with credit on arrival, the other streams have cleared by then
+					isLast := func(p block.Piece) bool { return int(p.Stream) == people.Outposts()-1 }
+					c.run(slices.DeleteFunc(slices.Clone(pieces), isLast), GenesisTime.Add(365*24*time.Hour))
+					arriving = slices.DeleteFunc(slices.Clone(pieces), func(p block.Piece) bool { return !isLast(p) })
+				}
 				opened := c.Summary().Final.Position
 				cpu, c.applying = cpu-cpuTime(b), nil
 				b.StartTimer()

@@ -278,7 +278,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	}
 	l.streams.NoteUnreadable(in.Unreadable)
 	l.streams.NoteRefuted(&in.OfferResult)
-	l.clearer.Install(&in.cleared)
+	l.clearer.Install(&in.cleared, final.Tip.Counts)
 	l.work += in.cleared.Reread / summedPerWork
 	if l.accounts.Install(in.prepared, final.prepared); l.format.Get() < Format5 { // its digests have the flows' effect at once
 		l.accounts.Complete()

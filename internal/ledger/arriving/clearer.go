@@ -68,8 +68,8 @@ func (c *Clearer) Begin(limit, further int) Work {
 	}
 }
 
-// Install gives effect to that work.
-func (c *Clearer) Install(summed *Summed) {
+// Install gives effect to that work. final is each stream's entries that the same step has made final.
+func (c *Clearer) Install(summed *Summed, final []entry.Number) {
 	s := c.State
 	for i, choice := range summed.choices {
 		s.Note(choice.stream, choice.number, &summed.choices[i].entry)
@@ -79,6 +79,9 @@ func (c *Clearer) Install(summed *Summed) {
 	case s.Counts == nil:
 	case summed.counts == nil: // the step met a conflict
 		c.Withdraw()
+	case summed.leftToFinality:
+		s.Counts, s.Lagging = slices.Clone(final), true
+		s.Counts[c.Streams.Home] = 0
 	default:
 		for _, id := range summed.credits.paid {
 			credit := *summed.credits.sums.Find(id)

@@ -114,3 +114,30 @@ func TestOnlyTheEntriesBeforeAGapClear(t *testing.T) {
 	mars.Hear(earth)
 	wantArrived(t, mars, 31)
 }
+
+func TestABacklogThatIsAboutToBeFinalIsLeftToTheFinalHistory(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	earth, mars, ceres := all[Earth], all[Mars], all[Ceres]
+	Must(t, mars.Control(ledger.Control{Credit: entry.OnArrival}))
+	Must(t, earth.Control(ledger.Control{Lead: new(time.Hour)}))
+	Must(t, ceres.Control(ledger.Control{Lead: new(time.Hour)}))
+	for range 100 {
+		earth.Request(wage(1))
+	}
+	earth.Tick(time.Minute)
+	earth.Request(wage(7)) // Ceres's watermark stops short of this one
+	earth.Tick(time.Second)
+	ceres.Tick(time.Second)
+	mars.Hear(earth)
+	mars.Hear(ceres)
+	mars.Clock = mars.Clock.Add(2 * time.Hour)
+	for i := range 20 {
+		step := ledger.Step{Limit: 4}
+		if mars.Commit(step.Command(mars.Writes, mars.Clock), nil); i == 2 {
+			b := mars.BalanceOf(miner)
+			Want(t, "whether only final credits have cleared", b.Available == b.Final && b.Final > OpeningBalance, true)
+		}
+	}
+	b := mars.BalanceOf(miner)
+	Want(t, "what is available and final", [2]entry.Amount{b.Available, b.Final}, [2]entry.Amount{OpeningBalance + 107, OpeningBalance + 100})
+}

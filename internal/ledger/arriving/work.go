@@ -17,10 +17,12 @@ type Summed struct {
 	Reread int
 	More   bool
 
-	counts  []entry.Number
-	through []entry.Stamp
-	credits *tally
-	choices []heldChoice
+	// leftToFinality means that it summed nothing, and the cursors must move with the final history.
+	leftToFinality bool
+	counts         []entry.Number
+	through        []entry.Stamp
+	credits        *tally
+	choices        []heldChoice
 }
 
 // Credits reports whether it lets any account spend more.
@@ -99,6 +101,10 @@ type plan struct {
 
 func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
 	s.counts, s.through = slices.Clone(p.counts), slices.Clone(p.through)
+	if left, err := p.leavesToFinality(view, s.credits.home); left || err != nil {
+		s.leftToFinality, s.More = true, true
+		return err
+	}
 	for stream := range entry.Outpost(len(p.counts)) {
 		if stream == s.credits.home {
 			continue
@@ -123,6 +129,26 @@ func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
 	}
 	s.credits.addWhole(in)
 	return nil
+}
+
+// leavesToFinality reports whether nothing has cleared beyond the final history, and that has more than a step's work before it.
+// Those credits become final as fast as they could be read again, so reading them would only slow it down (journal/credit-on-arrival.md).
+func (p *plan) leavesToFinality(view *streamstore.View, home entry.Outpost) (bool, error) {
+	var due entry.Number
+	for stream := range entry.Outpost(len(p.counts)) {
+		if stream == home || p.held[stream] == p.final[stream] {
+			continue
+		}
+		if p.counts[stream] != p.final[stream] {
+			return false, nil
+		}
+		count, err := view.CountAt(stream, p.frontier)
+		if err != nil {
+			return false, err
+		}
+		due += max(min(count, p.held[stream]), p.final[stream]) - p.final[stream]
+	}
+	return due > p.limit, nil
 }
 
 // rereadTo bounds a step's rereading. That must keep ahead of the final history, or a credit would be settled before it was summed.
