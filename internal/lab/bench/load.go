@@ -72,6 +72,8 @@ type site struct {
 	requests atomic.Uint64 // numbers the generators, so that no two requests share one
 	highest  atomic.Uint64 // the highest number acknowledged
 	latest   atomic.Pointer[check.Receipt]
+	// committed is a time that the outpost's committed clock has reached.
+	committed atomic.Int64
 	// incarnation is that of the ids in its answers.
 	incarnation atomic.Uint64
 	// With habits, all requests draw from one generator, since its runs and counts span requests.

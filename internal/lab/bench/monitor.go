@@ -73,6 +73,11 @@ func (r *rig) watchReplica(p *watchedReplica) {
 		if status.FinalPosition > 0 {
 			r.sawHash(p.Name, status.FinalPosition, status.FinalHash)
 		}
+		var held []uint64
+		for _, stream := range status.Outposts[p.Home].Streams {
+			held = append(held, stream.Held)
+		}
+		r.checker.Held(p.Home, check.ArrivedOf(held))
 		r.abortOn(r.forked(p, status))
 	}
 }

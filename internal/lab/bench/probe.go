@@ -41,6 +41,7 @@ func (r *rig) probeReads(home entry.Outpost) {
 			r.checker.Read(home, *receipt, nil)
 		case err == nil:
 			r.checker.Read(home, *receipt, new(audit.Fields(r.network, response.Entry)))
+			r.sites[home].committed.Store(int64(stampOf(response.Entry.GetAcceptedAt())))
 			r.checker.Reflected(home, floor, entry.Position(response.FinalPosition))
 			_, _ = r.readBalance(replica, home, receipt.From) // a replica may be down on purpose
 		}

@@ -120,6 +120,7 @@ func run(ctx context.Context, o Options, s scenario) (report *Report, err error)
 		s.judged(r)
 	}
 	r.report.Figures.add("wall_s", time.Since(r.began).Seconds())
+	r.checker.Credits()
 	r.report.Findings = r.checker.Findings()
 	return &r.report, nil
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/audit"
 	"meridian.example/meridian/internal/lab/check"
 )
 
@@ -15,6 +18,8 @@ const (
 	spendableSamples = 100
 	// Polls thin out as a wait grows, which adds at most 1/spendablePrecision to it.
 	spendablePrecision = 200
+	// One timed credit in so many is read again later, to see that it has stayed spendable.
+	rereadOneIn = 4
 )
 
 // creditWaits times payments from when they were due until their payees can spend them, for each pair of outposts.
@@ -31,6 +36,8 @@ type pairWaits struct {
 	next    time.Time
 	pending []sample
 	took    durations
+	// cleared is the last credit that was found spendable.
+	cleared sample
 }
 
 func (r *rig) newCreditWaits() *creditWaits {
@@ -66,26 +73,43 @@ func (w *creditWaits) watch(p *pairWaits, s sample) {
 	for more := true; more && w.await(s); {
 		p.mu.Lock()
 		p.took.add(w.rig.network.Mission(time.Since(s.due)), 1)
-		p.pending = p.pending[1:]
+		previous := p.cleared
+		p.pending, p.cleared = p.pending[1:], s
 		if more = len(p.pending) > 0; more {
 			s = p.pending[0]
 		}
-		p.mu.Unlock()
+		if p.mu.Unlock(); previous.number%rereadOneIn == 1 {
+			w.watches.Go(func() { w.rig.readCredit(previous) })
+		}
 	}
 }
 
 // await returns true once the payee's home shows a credit as spendable, or false if the run ends first.
 func (w *creditWaits) await(s sample) bool {
-	r, request := w.rig, &api.GetPaymentRequest{Id: w.rig.id(s.home, s.number)}
-	for {
-		there, _ := r.clients[s.payee].GetPayment(r.ctx, request) // an outage shows as a wait
-		if state := there.GetState(); state == api.StateSpendable || state == api.StateFinal {
-			return true
-		}
+	r := w.rig
+	for !r.readCredit(s) {
 		if !r.sleep(r.probePeriod(max(finalityPoll, time.Since(s.due)/spendablePrecision))) {
 			return false
 		}
 	}
+	return true
+}
+
+// readCredit reports whether the payee's home calls a credit spendable, and shows the checker its answer. An outage shows as a wait.
+func (r *rig) readCredit(s sample) bool {
+	read := check.CreditRead{Clock: entry.Time(r.sites[s.payee].committed.Load()), Called: int64(time.Since(r.began))}
+	there, err := r.clients[s.payee].GetPayment(r.ctx, &api.GetPaymentRequest{Id: r.id(s.home, s.number)})
+	if err != nil && client.Reason(err) != api.ReasonNotFound {
+		return false
+	}
+	read.ID = entry.ID{Stream: s.home, Incarnation: entry.Incarnation(r.sites[s.home].incarnation.Load()), Number: s.number}
+	read.Returned, read.Spendable = int64(time.Since(r.began)), api.StateRank(there.GetState()) >= api.StateRank(api.StateSpendable)
+	if read.Spendable {
+		paid := audit.Fields(r.network, there.Entry)
+		read.Payee, read.Amount, read.By = paid.To, paid.Amount, entry.Time(stampOf(there.Entry.SpendableBy))
+	}
+	r.checker.SawCredit(read)
+	return read.Spendable
 }
 
 // report waits for the credits that are still on their way.

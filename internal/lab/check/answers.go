@@ -71,6 +71,7 @@ type outpost struct {
 	acceptedBy map[Reach]entry.Number
 	receipts   []held
 	choseFinal []period
+	holdings   []holding
 }
 
 // SoleClient declares that from the number first on, home's stream must hold

@@ -113,10 +113,20 @@ func (r *replay) noteArrival(e *record, watched bool) {
 	if watched {
 		r.watched[e.to].arrive(e.stream, a)
 	}
-	if r.AnswersTellArrivals && e.to.Home() == r.history.Outpost {
-		r.arrivals.waiting[e.stream] = append(r.arrivals.waiting[e.stream], a)
-		r.arrivals.unarrived[e.to] += e.amount
+	if !r.followsArrivals() || e.to.Home() != r.history.Outpost {
+		return
 	}
+	waiting := append(r.arrivals.waiting[e.stream], a)
+	if r.arrivals.unarrived[e.to] += e.amount; len(waiting) > maxUnarrived {
+		r.arrivals.unarrived[waiting[0].to] -= waiting[0].amount
+		waiting = waiting[1:]
+	}
+	r.arrivals.waiting[e.stream] = waiting
+}
+
+// followsArrivals reports whether the credits that may be on their way must be remembered.
+func (r *replay) followsArrivals() bool {
+	return r.AnswersTellArrivals || r.arrivals.through != 0 && r.outposts[r.history.Outpost].holdings != nil
 }
 
 // unarrivedOf is how much an account was paid that was not final or advised within a reach, and had not cleared on arrival.

@@ -52,6 +52,8 @@ func TestCreditOnArrival(t *testing.T) {
 		"one whose answers tell no arrivals":   {untold(func(*run) {}), ""},
 		"a balance that tells no arrivals":     {untold(func(r *run) { r.SawAhead(bob, BalanceRead{Final: 3, Ahead: 50}) }), ""},
 		"one that shows more than was paid":    {untold(func(r *run) { r.SawAhead(bob, BalanceRead{Final: 3, Ahead: 51}) }), RuleConservation},
+		"a status that shows the credit held":  {untold(func(r *run) { r.Held(0, ArrivedOf([]entry.Number{3, 1})); r.Held(0, ArrivedOf([]entry.Number{4, 2})) }), ""},
+		"one that shows only the debit":        {untold(func(r *run) { r.Held(0, ArrivedOf([]entry.Number{4, 1})) }), RuleSpendable},
 		"it was never chosen":                  {neverChosen, RuleSpendable},
 		"never chosen, and no arrivals told":   {untold(neverChosen), RuleSpendable},
 		"a credit from after its end is spent": {paidAfterTheEnd, RuleSpendable},

@@ -64,7 +64,7 @@ type Checker struct {
 	// Closings gives the ids in findings their incarnations, and says where a restore may have lost an account's opening.
 	Closings closing.Closings
 	// AnswersTellArrivals says that every answer's Reach has its Arrived. Pending credits are then kept in memory.
-	// Otherwise an outpost that has chosen credit on arrival is allowed every credit that sorts before a debit.
+	// Otherwise an outpost that has chosen credit on arrival is allowed the credits that Held has shown it to hold.
 	AnswersTellArrivals bool
 
 	network  *network.Network

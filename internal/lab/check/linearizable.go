@@ -86,6 +86,8 @@ type BalanceRead struct {
 	// lost is the most that its advice can have counted of credits which a restore then lost, beyond what stands in for them.
 	// added is what a restore then put within its advice's time.
 	lost, added entry.Amount
+	// untold means that Arrived is not known, so that any credit may have arrived.
+	untold bool
 }
 
 func (read *BalanceRead) reach() Reach { return Reach{read.Final, read.Cleared, read.Arrived} }
@@ -107,6 +109,7 @@ func (c *Checker) watch(account entry.Account) *watchedAccount {
 
 // ReadBalance records a read. It is ignored unless the account is watched.
 func (c *Checker) ReadBalance(account entry.Account, read BalanceRead) {
+	read.untold = !c.AnswersTellArrivals
 	c.recordCall(account, read, read.Called, read.Returned)
 }
 

@@ -86,7 +86,7 @@ func (r *replay) credit(e *record) {
 	a.balance += e.amount
 	if e.to.Home() != e.stream {
 		a.unconfirmed += e.amount
-		if a.watched || r.AnswersTellArrivals {
+		if a.watched || r.followsArrivals() {
 			r.noteArrival(e, a.watched)
 		}
 		if a.watched {

@@ -121,8 +121,11 @@ func (sp *specification) read(s accountState, read BalanceRead) (bool, accountSt
 		}
 		credits := sp.creditsAt(now.Reach)
 		now.off = final + read.Ahead - max(credits, now.left)
-		before := sp.creditsAt(was.Reach)
-		if credits >= before && credits+now.off >= before+was.off && -read.added <= now.off && now.off <= read.lost {
+		before, mostOff := sp.creditsAt(was.Reach), read.lost
+		if read.untold {
+			mostOff += sp.creditsAt(Reach{read.Final, read.Cleared, allArrived}) - credits
+		}
+		if credits >= before && credits+now.off >= before+was.off && -read.added <= now.off && now.off <= mostOff {
 			if s.shown = now; sp.withdrawals != nil {
 				s.readAt, s.readFrom = s.applied, max(s.readFrom, read.Called)
 			}

@@ -123,8 +123,12 @@ func (s *spending) close() {
 func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *account) error {
 	s := &r.spending
 	reach, known := s.reachAt(r.streams[debit.stream].count)
-	if !known || !r.AnswersTellArrivals && debit.stamp < r.arrivals.through {
-		return nil // no answer says how much was final then, or had arrived
+	if !known {
+		return nil // no answer says how much was final then
+	}
+	if !r.AnswersTellArrivals && debit.stamp < r.arrivals.through {
+		r.checkHeld(debit, payer, reach)
+		return nil
 	}
 	if s.trailer == nil {
 		source, err := r.history.Open(ctx)

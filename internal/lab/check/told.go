@@ -42,13 +42,18 @@ func (c *Checker) binds(read *CreditRead, later period) bool {
 // It also tests that no credit was incoming after its spendable_by. Call it after Histories. It returns how many reads it tested.
 func (c *Checker) Credits() int {
 	slices.SortStableFunc(c.creditReads, func(a, b CreditRead) int { return cmp.Compare(a.Returned, b.Returned) })
-	earlier, promised := map[entry.ID][]*CreditRead{}, map[entry.Account][]*CreditRead{}
+	type answer struct {
+		id        entry.ID
+		spendable bool
+	}
+	earlier, promised := map[answer][]*CreditRead{}, map[entry.Account][]*CreditRead{}
 	for i := range c.creditReads {
 		read := &c.creditReads[i]
-		for _, before := range earlier[read.ID] {
+		for _, before := range earlier[answer{read.ID, !read.Spendable}] {
 			c.compareCreditReads(before, read)
 		}
-		if earlier[read.ID] = append(earlier[read.ID], read); read.Spendable {
+		same := answer{read.ID, read.Spendable}
+		if earlier[same] = append(earlier[same], read); read.Spendable {
 			promised[read.Payee] = append(promised[read.Payee], read)
 		}
 	}
