@@ -37,6 +37,8 @@ type State struct {
 	// Final counts the final entries of each stream.
 	Final    []entry.Number
 	Accounts int
+	// Frontier is the stamp up to which entries are about to be final.
+	Frontier entry.Stamp
 }
 
 // Sums has the spans of every stream. Only one goroutine at a time may call Work, while any number call the rest.
@@ -115,14 +117,14 @@ func (ss *Sums) Change(view *streamstore.View, s entry.Outpost, id entry.Account
 	return sum, append(rest, within)
 }
 
-// next gives the entries of a stream's next span, and reports whether they are all held.
-func (ss *Sums) next(now State, s entry.Outpost) (r entry.Range, held bool) {
+// next gives the entries of a stream's next span, and reports whether they are all held and will stay pending.
+func (ss *Sums) next(now State, s entry.Outpost) (r entry.Range, due bool) {
 	after := now.Final[s]
 	if spans := ss.of(s); len(spans) > 0 {
 		after = max(after, spans[len(spans)-1].upTo.count)
 	}
 	r = entry.Range{First: after + 1, Last: after + max(ss.least, spanPerAccount*entry.Number(min(now.Accounts, mostAccounts)))}
-	return r, r.Last <= now.View.Count(s)
+	return r, r.Last <= now.View.Count(s) && now.View.StampNear(s, r.Last) > now.Frontier
 }
 
 // spent counts a stream's first spans that are of no more use: those that are final, or all if the stream has been cut back.
@@ -140,7 +142,7 @@ func (ss *Sums) spent(now State, s entry.Outpost) (n int) {
 // Due reports whether Work has anything to do. It does no I/O.
 func (ss *Sums) Due(now State) bool {
 	for s := range entry.Outpost(len(ss.spans)) {
-		if _, held := ss.next(now, s); held || ss.spent(now, s) > 0 {
+		if _, due := ss.next(now, s); due || ss.spent(now, s) > 0 {
 			return true
 		}
 	}
@@ -163,7 +165,7 @@ func (ss *Sums) Work(now State) (more bool) {
 		if int(s) == len(ss.spans) {
 			return false
 		}
-		if r, held := ss.next(now, s); held {
+		if r, due := ss.next(now, s); due {
 			ss.job = &job{stream: s, Range: r, done: prefix{count: r.First - 1}}
 		}
 	}

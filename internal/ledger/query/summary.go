@@ -104,5 +104,5 @@ func (s *Summary) Skipped() time.Duration { return s.Running.Skipped() }
 
 // Backlog is what the sums of pending entries are made from.
 func (s *Summary) Backlog() backlog.State {
-	return backlog.State{View: s.View, Final: s.Final.Counts, Accounts: s.Accounts}
+	return backlog.State{View: s.View, Final: s.Final.Counts, Accounts: s.Accounts, Frontier: s.Frontier}
 }
