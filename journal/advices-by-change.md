@@ -54,3 +54,26 @@ million accounts are written once a minute in place of twice. The storage of acc
 A closing can't end until every outpost holds the backlog. So in the simulator a base that a restore takes away comes back by finality, and not by an advice. What can go wrong is an old advice that
 claims all accounts meanwhile. With the check of the base taken out, `TestAnAdviceWhoseBaseIsMissingClearsOnlyWhatItLists` fails, but no simulation does, since a closing ignores old advices anyway.
 With the copying of final credits taken out, 3 of 6 random backlogs fail.
+
+## After the sender was rewritten
+
+These are of 6f016e0c, whose advices also have chains.
+
+| `link.TestFullAdvices`, one seed | All have cleared after | The catch-up |
+|---|---|---|
+| No advices | | 155.3 min |
+| 9,000 accounts | 22:37 | 151.3 min |
+| 1,000,000 accounts | 24:18 | 155.2 min |
+
+Advices can't make a catch-up faster, so one seed varies by about as much as the 3% that is being measured. The million costs 2.5% against the best of the three.
+
+`bench conjunction --wages 1000000 --payments 160000000 --replicas 1` ran three times on 32 quiet cores, and each run verified.
+
+| `credits_s` | `catchup_over_floor` | `wire_over_coded` | `credits_excess_p99_s` | `max_rss_bytes` |
+|---|---|---|---|---|
+| 24.6 min | 2.33 | 1.78 | 806 | 624 MiB |
+| 26.1 min | 2.15 | 1.80 | 814 | 628 MiB |
+| 24.4 min | 2.11 | 1.83 | 929 | 610 MiB |
+
+Light takes 22 minutes and a round 2.3, so a chunk that must wait for the next round misses the 25. That would explain the second run, but I did not trace it.
+The catch-up is far from its floor. By their shares of the link, advices explain under one of the 3.4 extra bytes a payment. No run without the wages was made beside these, so the rest is unexplained.

@@ -69,3 +69,20 @@ It is the fork that a vault prevents. `sim.TestAForkThatSplitsTheSurvivorsEndsWh
 
 **Seed 7023** of `TestRandomRestoresBehindBacklogs` failed `linearizable` at 75b6a1ae, and the checker was at fault. It left out a cover for an account of the cover's own outpost. It now records one as a call
 within the period of the restore. At that commit the seed fails without the change and passes with it. `check.TestACoverInItsPayeesOwnStreamCountsFromTheRestore` also requires that a read which lacks the cover, or counts it twice, is found.
+
+## Why chains don't end the 46 minutes
+
+Advices [now have chains](credits-add-up.md), so I looked at this again, by reasoning alone. Take a wage that Earth pays as the links return. By default Mars may spend it only as part of a prefix of the history,
+so Mars must know what Ceres's last entries before that moment paid.
+
+| Way for that to reach Mars | Minutes after the return | Why not |
+|---|---|---|
+| In Earth's advice | 24 + 22 | This is today's 46 |
+| Ceres sends the entries again once it knows that the link is lit | 20 + 20 | Hardly sooner |
+| Ceres sums its own entries in an advice | 20 | They have one holder, so one loss would cost spent money. Spin shows that: without `SECOND_HOLDER`, `KEEPS_HELD` breaks |
+| Mars clears Earth's stream without Ceres's | 22 | Credits would clear out of order, which only credit on arrival permits |
+| Every sender repeats its last 25 minutes of entries for as long as it is dark, and Mars adds them to an advice | About 24 | See below |
+
+So light doesn't forbid 25 minutes, but no advice alone can reach it. The last way needs three things. Senders would repeat over 2 MB every two minutes, which is 7% of a link.
+An advice would carry the hash's state within a block, since a chain alone can't verify the entries that follow it. And money would be spent from entries behind a gap, which a closing can't keep
+if the gap's holders are lost. Seed 10 above showed that this costs covers which today's rule does not. That weakens a promise to save 22 minutes during the three hours of a catch-up, so it is not built.

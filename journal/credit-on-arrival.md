@@ -19,8 +19,7 @@ a later debit sorts after the credit, whatever the other outposts do. The danger
 
 A reopened outpost can't wait for finality to reach its covers, which may be days away under a promise. It waits until each cut stream has passed its floor.
 
-**What is left.** An account can spend the greater of its advised and its arrived credits, and not their union. Behind a backlog, a credit from a third outpost may therefore wait for the next advice.
-A union needs each account's arrived credits by stamp.
+At first an account could spend only the greater of its advised and its arrived credits. [They now add up](credits-add-up.md).
 
 ## The wait
 
@@ -95,5 +94,11 @@ and of several just after credits were spent. No money was lost or counted twice
 Naming the arrived credits when they are the greater would be exact. But a payer's `cleared_at_payee` goes by the advice, so that would have moved the untruth to the payer.
 The chosen rule can call a credit `incoming` that is already available.
 
-**Still open.** The cause is the missing union. In a storm with one stream far behind, an account had been told of 1,895 in spendable credits, at different moments, and had 1,620.
-A sum of the arrived credits above the highest advised stamp could be added to the advised ones. That changes what a debit relies on, so it needs the model first.
+The cause was the missing union. In a storm with one stream far behind, an account had been told of 1,895 in spendable credits, at different moments, and had 1,620.
+[The union](credits-add-up.md) has since replaced the last three rules.
+
+## The checker on real processes
+
+The API's answers don't say what has arrived, so the checker allowed such an outpost every credit that sorted before a debit. Counts in every answer would cost each payment bytes, and would be the ledger's own claim.
+A status already says what the outpost held when its own stream had some length, so each debit is now bounded by the first status that includes it. That is at most half a wall second late.
+`spendable_by` is tested against the last acceptance time that the outpost had committed when it still called the credit incoming. Nothing tests how late it is.

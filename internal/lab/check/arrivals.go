@@ -116,7 +116,8 @@ func (r *replay) noteArrival(e *record, watched bool) {
 	if !r.followsArrivals() || e.to.Home() != r.history.Outpost {
 		return
 	}
-	waiting := append(r.arrivals.waiting[e.stream], a)
+	waiting := r.arrivals.waiting[e.stream]
+	waiting = append(waiting, a)
 	if r.arrivals.unarrived[e.to] += e.amount; len(waiting) > maxUnarrived {
 		r.arrivals.unarrived[waiting[0].to] -= waiting[0].amount
 		waiting = waiting[1:]
