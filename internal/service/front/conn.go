@@ -2,6 +2,7 @@ package front
 
 import (
 	"bufio"
+	"container/list"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -55,6 +56,8 @@ type conn struct {
 	stream net.Conn // the socket, or TLS over it
 	http1  http1
 	http2  atomic.Pointer[http2Conn]
+	// inLine is its place among those that wait for a handshake, and is guarded by their lock.
+	inLine *list.Element
 
 	// in is nil while the connection is quiet. It reads early first, and then the stream.
 	in    *bufio.Reader
@@ -66,9 +69,8 @@ func (s *Server) open(accepted net.Conn) {
 	c, bytes := &conn{server: s}, int64(quietBytes)
 	c.socket.Conn, c.socket.owner, c.stream = accepted, c, &c.socket
 	c.http1.conn, c.http1.turn, c.http1.ended = c, make(chan struct{}, 1), time.Now()
-	start := c.rest
 	if s.TLS != nil {
-		c.stream, bytes, start = tls.Server(&c.socket, s.TLS), bytes+tlsBytes, c.shakeHands
+		c.stream, bytes = tls.Server(&c.socket, s.TLS), bytes+tlsBytes
 	}
 	c.place = s.Connections.New(c.cut)
 	c.place.Open(bytes)
@@ -76,9 +78,10 @@ func (s *Server) open(accepted net.Conn) {
 	s.conns[c] = struct{}{}
 	s.mu.Unlock()
 	if s.TLS != nil {
-		c.socket.lag = s.laggards.add(c.cut)
+		s.handshakes.add(c)
+	} else {
+		go c.rest()
 	}
-	go start()
 }
 
 func (c *conn) protocol() protocol {
@@ -88,13 +91,13 @@ func (c *conn) protocol() protocol {
 	return &c.http1
 }
 
+// shakeHands begins with a place among the handshakes that are computing.
 func (c *conn) shakeHands() {
-	c.server.handshakes <- struct{}{}
 	c.socket.awaitRest(time.Now().Add(headerTimeout))
 	c.socket.computing = true
 	err := c.stream.(*tls.Conn).Handshake() //nolint:noctx // the socket's deadline ends it
 	c.socket.computing = false
-	<-c.server.handshakes
+	<-c.server.handshakes.computing
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		_, _ = io.WriteString(&c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis address needs https://\n") // it is closed next
 	}
@@ -207,6 +210,7 @@ func (c *conn) cut() {
 	c.socket.Close()
 	c.protocol().abort()
 	c.place.Closed()
+	c.server.handshakes.remove(c)
 	c.server.mu.Lock()
 	defer c.server.mu.Unlock()
 	delete(c.server.conns, c)

@@ -55,7 +55,7 @@ func (ls *laggards) places() int { return int(ls.share.Limit() / uncoveredBytes)
 
 func (ls *laggards) count() { ls.share.Hold(int64(ls.list.Len()) * uncoveredBytes) }
 
-// awaitPlace holds new connections in the kernel's queue while they might displace a laggard that has not had safeLag.
+// awaitPlace holds new connections back while they might displace a laggard that has not had safeLag.
 // Laggards that keep starting afresh are always young, so it holds each only as long as makes sparePlaces last for safeLag.
 func (ls *laggards) awaitPlace() {
 	for end := time.Now().Add(safeLag / sparePlaces); ls.crowded() && time.Now().Before(end); {

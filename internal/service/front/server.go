@@ -16,7 +16,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,11 +46,10 @@ type Server struct {
 	Memory      *memory.Budget
 	Log         *slog.Logger
 
-	base     context.Context
-	stopping atomic.Bool
-	laggards laggards
-	// handshakes has a place for each TLS handshake that is computing, so that a crowd that connects at once leaves cores for payments.
-	handshakes chan struct{}
+	base       context.Context
+	stopping   atomic.Bool
+	laggards   laggards
+	handshakes *handshakes
 	// These are the memory of the warm connections, and what HTTP/2 connections have borrowed for calls and for bodies.
 	warm, lent, unread *memory.Share
 
@@ -63,13 +61,16 @@ type Server struct {
 func (s *Server) Serve(ctx context.Context, listener net.Listener, grace time.Duration) error {
 	// httputil.ReverseProxy aborts a broken answer only if it sees a server. Otherwise it would pass it on as whole.
 	s.base = context.WithValue(context.WithoutCancel(ctx), http.ServerContextKey, new(http.Server))
-	s.conns, s.handshakes = map[*conn]struct{}{}, make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+	s.conns, s.handshakes = map[*conn]struct{}{}, newHandshakes()
 	s.warm, s.lent, s.unread = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
 	s.laggards.share = s.Memory.Share(memory.Laggards)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	defer s.stop(grace)
+	go s.handshakes.run(ctx, &s.laggards)
 	for {
-		s.laggards.awaitPlace()
+		if s.TLS == nil {
+			s.laggards.awaitPlace()
+		}
 		switch socket, err := listener.Accept(); {
 		case err == nil:
 			s.open(socket)

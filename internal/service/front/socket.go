@@ -122,7 +122,7 @@ func (s *socket) pause() (resume func()) {
 	if !s.computing {
 		return func() {}
 	}
-	places := s.owner.server.handshakes
+	places := s.owner.server.handshakes.computing
 	<-places
 	return func() { places <- struct{}{} }
 }
