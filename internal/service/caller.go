@@ -148,7 +148,11 @@ func (c *caller) leave() {
 	c.own.release()
 	c.slot.Release()
 	c.releasePage()
-	if c.Claims != nil {
+	switch {
+	case c.Claims == nil:
+	case c.overloaded && c.waiter != nil: // a crowd that is turned away must displace its own connections, and not the payers'
+		c.connection.End(gate.Owner{})
+	default:
 		c.connection.End(c.share.limits.owner(c.ID))
 	}
 	now := uptime()

@@ -50,7 +50,7 @@ func (s *service) sweep(ctx context.Context) {
 		closed, wall := ss.room.connections.Trim(), s.node.TokenTime()
 		ss.mu.Lock()
 		for _, id := range closed {
-			if sh := ss.byToken[token.ID(id)]; sh != nil {
+			if sh := ss.byToken[token.ID(id)]; sh != nil && id != 0 {
 				sh.trouble.closed++
 			}
 		}
