@@ -42,6 +42,12 @@ func (hs *handshakes) remove(c *conn) {
 	}
 }
 
+func (hs *handshakes) behind() bool {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	return hs.waiting.Len() > 0
+}
+
 func (hs *handshakes) next(newest bool) *conn {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()

@@ -71,6 +71,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, grace time.Du
 		if s.TLS == nil {
 			s.laggards.awaitPlace()
 		}
+		for s.handshakes.behind() && s.Connections.Full(quietBytes+tlsBytes) && ctx.Err() == nil { // it would displace one that has not had its turn
+			time.Sleep(time.Millisecond)
+		}
 		switch socket, err := listener.Accept(); {
 		case err == nil:
 			s.open(socket)

@@ -13,6 +13,8 @@ const (
 	youngFor, acceptPoll = time.Second, time.Millisecond
 	// idleGrace spares a connection that is about to be used: closing it under a call would leave that call in doubt.
 	idleGrace = 2 * time.Second
+	// longIdle is longer than a crowd waits for its handshakes. A connection that is idle for so long gives its memory to calls.
+	longIdle = 10 * time.Second
 	// fewIdle connections may be idle however short memory is, so that a new caller always finds a place.
 	fewIdle = 400
 )
@@ -66,6 +68,13 @@ func (cs *Connections) Used() int64 { return cs.share.Held() }
 // tooManyIdle reports whether the idle connections, with so many more, would have memory that the budget doesn't lend.
 func (cs *Connections) tooManyIdle(more int) bool {
 	return cs.strangers.Len()+cs.kept.Len()+cs.surplus.Len()+more > fewIdle && cs.budget.Spare() < int64(memory.Idle)
+}
+
+// Full reports whether a new connection of so many bytes would displace another.
+func (cs *Connections) Full(bytes int64) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.used+max(bytes, cs.least) > cs.size || cs.tooManyIdle(1)
 }
 
 // Crowded reports whether half of the room for waiting reads is busy.
@@ -172,7 +181,7 @@ func (cs *Connections) Trim() (owners []uint64) {
 		defer c.cut()
 		owners = append(owners, c.owner)
 	}
-	for c := cs.victim(); c != nil && cs.tooManyIdle(0) && (cs.budget.Spare() < 0 || time.Since(c.idleSince) >= idleGrace); c = cs.victim() {
+	for c := cs.victim(); c != nil && cs.tooManyIdle(0) && (cs.budget.Spare() < 0 || time.Since(c.idleSince) >= longIdle); c = cs.victim() {
 		c.drop()
 		defer c.cut()
 	}
