@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
@@ -129,6 +130,10 @@ func TestEveryLaneFullAtOnceStaysWithinMemory(t *testing.T) {
 			return err == nil
 		})
 		r.wantPeakWithin(promisedMiB)
+		live, spare := r.live(), r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_memory_spare_bytes.* (\S+)$`))
+		if t.Logf("%.0f MiB are live, %.0f of the budget are spare, and %d reads wait", live/memory.MiB, spare/memory.MiB, r.waiting()); live > memory.ForParts {
+			t.Error("the heap has outgrown the budget")
+		}
 	})
 }
 
