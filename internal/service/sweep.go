@@ -19,6 +19,9 @@ const (
 	// sweepEvery is how soon a revocation ends a token's calls. One sweep for all calls spares each its own timers.
 	sweepEvery = 50 * time.Millisecond
 
+	// shedAfter is how long caches and calls have to bring the budget back within its size, before waiting reads are ended for that.
+	shedAfter = 500 * time.Millisecond
+
 	troubleLogEvery = 10 * time.Second
 	// manyRefusals in troubleLogEvery are worth a line in the log.
 	manyRefusals = 500
@@ -43,8 +46,10 @@ func (s *service) sweep(ctx context.Context) {
 	var controlled atomic.Bool
 	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
 	controls.Wake()
-	for rpc.Pause(ctx, sweepEvery) {
-		if ss.giveWay(); ss.room.budget.Spare() < 0 {
+	for kept := time.Now(); rpc.Pause(ctx, sweepEvery); {
+		if ss.giveWay(); ss.room.budget.Spare() >= 0 {
+			kept = time.Now()
+		} else if time.Since(kept) > shedAfter {
 			lobby.shed()
 		}
 		closed, wall := ss.room.connections.Trim(), s.node.TokenTime()
