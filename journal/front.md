@@ -111,3 +111,23 @@ Other tests ran on those cores during the first of each two. Only a gateway's id
 A profile put 29% of the leader's time in `MentionsAmong`: each new feed copied all of its account's entries in the stream's tail, and then dropped them.
 Our first guess, that empty ranges were searched, was wrong. The search now starts at the range's first entry. In three more turns, the p99 was then 4.2/6.5, 4.3/5.5 and 4.2/10.8,
 against 4.5/98, 4.0/76 and 4.8/52 at 6cd1a65. A gateway's balances still need a quiet machine.
+
+## Conformance, and two failures explained
+
+A third model wrote this section. [one-budget.md](one-budget.md) replaces the sum above.
+
+**h2spec passes 142 of 145,** against a handler that reads its request, where it passed 133. The server had ignored data and headers that follow the end of a request, an earlier stream's number, and a stream that depends on itself.
+It still ignores what may have crossed its own reset, for which it keeps one number: the newest stream that it has reset.
+
+| Case that still fails | Why |
+|---|---|
+| An invalid preface | The port serves HTTP/1 too, so it answers 400 before it closes |
+| More streams than allowed | The server states 131,072, and now refuses any more. h2spec still saw no refusal, and we did not find out whether it got that far |
+| A table of headers above the stated size | We built the refusal. Two other cases then failed, since h2spec itself ignores a stated size of 0. The table is bounded at 4 KiB and counted, so it is allowed |
+
+**The fuzzing failure was most likely starvation.** Go's fuzzer fails an input that takes 10 s, and that run had the lowest priority on a crowded host. We stopped the workers for 11 s, and got the same signs:
+a failure, and a saved input that passes. 132,000 more inputs under the race detector found nothing. The first message is lost, so this is not proved.
+
+**The p99 of 10 s needs no careless gateway.** The timed token is a holder's, which could have eight submissions in the log, and it makes 200 payments a second. So once a commit took over 40 ms, its queue grew until
+calls reached the client's timeout. That run's disk had a p99 of 2.9 s with nobody misbehaving. With a log that doesn't commit, 92 of a holder's 100 payments were waiting at that limit.
+The limit now applies only to batches, and to a token that is past its allowance. It dates from before heavy tokens yielded, which now holds back a holder's burst of single payments.

@@ -1,6 +1,6 @@
 # The parts' bounds add up to more than 512 MiB
 
-Open below 3 GiB of `memory`. `flood.TestKnownIssueTheBoundsAddUpToMoreThanTheDefaultMemory` adds them up, and [gate.md](../gate.md#the-sum) says what it would take.
+Fixed for the reference network by [one budget](../one-budget.md), and open for a larger one with the default `memory`. The rest of this page is from before that.
 
 **Found by** the model that fixed [the flood](known-n4-j11-flood-memory.md). [byte-bounds.md](../byte-bounds.md#one-budget) lists every part.
 
