@@ -116,13 +116,12 @@ against 4.5/98, 4.0/76 and 4.8/52 at 6cd1a65. A gateway's balances still need a 
 
 A third model wrote this section. [one-budget.md](one-budget.md) replaces the sum above.
 
-**h2spec passes 142 of 145,** against a handler that reads its request, where it passed 133. The server had ignored data and headers that follow the end of a request, an earlier stream's number, and a stream that depends on itself.
+**h2spec passes 143 of 145,** with `-o 15` and a handler that reads its request. With `-o 1` it passes 142, where it passed 133. The server had ignored data and headers that follow the end of a request, an earlier stream's number, and a stream that depends on itself.
 It still ignores what may have crossed its own reset, for which it keeps one number: the newest stream that it has reset.
 
 | Case that still fails | Why |
 |---|---|
 | An invalid preface | The port serves HTTP/1 too, so it answers 400 before it closes |
-| More streams than allowed | The server states 131,072, and now refuses any more. h2spec still saw no refusal, and we did not find out whether it got that far |
 | A table of headers above the stated size | We built the refusal. Two other cases then failed, since h2spec itself ignores a stated size of 0. The table is bounded at 4 KiB and counted, so it is allowed |
 
 **The fuzzing failure was most likely starvation.** Go's fuzzer fails an input that takes 10 s, and that run had the lowest priority on a crowded host. We stopped the workers for 11 s, and got the same signs:
