@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
