@@ -37,7 +37,7 @@ func TestTheBoundsAddUp(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTheBoundsAddUpToMoreThanTheDefaultMemory(t *testing.T) {
+func TestKnownIssueALargerNetworksBoundsAddUpToMoreThanTheDefaultMemory(t *testing.T) {
 	sum := sumOfBounds(600_000)
 	knowntest.ExpectFailure(t, sum <= network.LeastMemory, "they come to %d MiB", sum>>20)
 }
