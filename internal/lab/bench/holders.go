@@ -218,7 +218,7 @@ func (c *crowd) note(account entry.Account, page *api.AccountFeedPage, problem *
 
 // awaitHouse waits until a replica holds nearly all the holders, or takes no more. Some are always between two calls.
 func (c *crowd) awaitHouse(at lab.Replica) (held int, took time.Duration) {
-	for began := time.Now(); held < c.size-c.size/1000 && time.Since(began)-took < holdersSettle && c.sleep(awaitPoll); {
+	for began := time.Now(); held < c.size-c.size/1000 && time.Since(began) < cmp.Or(took, time.Minute)+holdersSettle && c.sleep(awaitPoll); {
 		if now := int(c.metric(at, "meridian_held_calls")); now > held {
 			held, took = now, time.Since(began)
 		}
