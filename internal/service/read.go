@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -94,7 +95,7 @@ func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, e
 		}
 		var slot gate.Slot
 		if !slot.Await(ctx, s.shares.room.scans, scanBytes) {
-			return none, ctx.Err()
+			return none, cmp.Or[error](ctx.Err(), errOverloaded)
 		}
 		defer slot.Release()
 		if problem := who.takePage(ctx, 0); problem != nil {

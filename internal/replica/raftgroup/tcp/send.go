@@ -148,6 +148,7 @@ func (s *sender) write(ctx context.Context, w *writer) error {
 		clear(batch)
 		s.mu.Lock()
 		s.idle = w
+		s.share.Hold(s.queued)
 		s.mu.Unlock()
 		select {
 		case <-s.wake:
