@@ -72,7 +72,7 @@ func (l *Links) sendNotices(now time.Duration) {
 
 func (l *Links) noticePeriod(ways []*sender, urgent bool) time.Duration {
 	period, share := l.timing.round, quietShare
-	if urgent {
+	if urgent && slices.ContainsFunc(ways, func(s *sender) bool { return s.state != resting }) {
 		period, share = l.timing.tick, urgentShare
 	}
 	for _, s := range ways {
@@ -81,11 +81,10 @@ func (l *Links) noticePeriod(ways []*sender, urgent bool) time.Duration {
 	return period - l.timing.tick/2
 }
 
+// sendNotice sends in a planned gap too. If the plan is wrong, no other datagram can show that until the ends have a key.
 func sendNotice(ways []*sender, datagram []byte) {
 	for _, s := range ways {
-		if s.state != resting {
-			s.paced.SendUnsealed(datagram)
-		}
+		s.paced.SendUnsealed(datagram)
 	}
 }
 

@@ -147,6 +147,21 @@ func TestKeysThatEndAtOnceAreReplacedOverOneWayLinks(t *testing.T) {
 	a.Finish()
 }
 
+func TestKeysAreReplacedInAGapThatNeverCame(t *testing.T) {
+	t.Parallel()
+	a := keyWorld(t, false)
+	leader, _, _ := a.Roles(Far)
+	leader.Replica.ControlAsync(ledger.Control{LoadContacts: (&Storm{World: a.World}).darkMonth(Far).Encoded()}, a.Must)
+	a.Sim.Run(1500 * ms)
+	a.Blackout(Far, true)
+	a.Sim.Run(5 * time.Second)
+	a.rotate(true, a.Outposts[Far]...)
+	a.Blackout(Far, false)
+	a.awaitOneKey()
+	a.Settle(Far)
+	a.Finish()
+}
+
 // The outpost comes back on new machines, whose folders know nothing of the others' rotations.
 func TestARestoreBringsNoEndedKeyBack(t *testing.T) {
 	t.Parallel()
