@@ -140,9 +140,9 @@ var (
 	Buffers  = declare(Part{Name: "buffers", Most: 16 * MiB, Rank: Caller})
 	// General takes any call, and always a full batch of ordinary payments.
 	General = declare(Part{Name: "general", Least: 8 * MiB, Most: 128 * MiB, PerGiB: 16 * MiB, Rank: Caller})
-	// Scans is pages as the ledger gives them, and Pages the same on their way to a caller.
+	// Scans is pages as the ledger gives them, and Pages the same on their way to a caller. A full page of ordinary entries always fits.
 	Scans = declare(Part{Name: "scans", Least: 7 * MiB, Most: 56 * MiB, Rank: Reader})
-	Pages = declare(Part{Name: "pages", Least: 4 * MiB, Most: 72 * MiB, PerGiB: 8 * MiB, Rank: Reader})
+	Pages = declare(Part{Name: "pages", Least: 12 * MiB, Most: 72 * MiB, PerGiB: 8 * MiB, Rank: Reader})
 	// Payments always has room for a second of the peak, which waits out an election.
 	Payments = declare(Part{Name: "payments", Least: 10 * MiB, Most: 12 * MiB, Rank: Urgent})
 	Reads    = declare(Part{Name: "reads", Least: 4 * MiB, Most: 8 * MiB, Rank: Urgent})
