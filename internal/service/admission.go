@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"meridian.example/meridian/api"
@@ -21,14 +22,18 @@ const curlDefault = "application/x-www-form-urlencoded"
 
 // admissionMux puts admission in front of every handler that Connect mounts.
 type admissionMux struct {
-	s   *service
-	mux *http.ServeMux
+	s     *service
+	mux   *http.ServeMux
+	calls *connect.Server
 }
 
 func (g admissionMux) Handle(pattern string, h http.Handler) {
 	a := accessOf(pattern)
 	if _, known := accessByProcedure[pattern]; known && a.class.reads() && pattern != apiconnect.LedgerGetStatusProcedure {
 		h = g.s.relayIfPaused(h)
+	}
+	if pattern == apiconnect.LedgerPayProcedure {
+		h = g.s.direct(g.calls, pattern, h)
 	}
 	g.mux.Handle(pattern, g.s.withAdmission(pattern, a, h))
 }

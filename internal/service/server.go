@@ -196,7 +196,7 @@ func (s *service) routes(console http.Handler) http.Handler {
 	apiconnect.RegisterLedgerHandler(calls, s)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()
-	connecthttp.Mount(admissionMux{s, mux}, calls,
+	connecthttp.Mount(admissionMux{s, mux, calls}, calls,
 		connecthttp.WithCodecs(rpc.Codecs(admitRows)...),
 		connecthttp.WithCompressMinBytes(gzipFrom),
 		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {

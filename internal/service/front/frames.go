@@ -2,13 +2,14 @@ package front
 
 import (
 	"bytes"
-	"strings"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
+
+	"meridian.example/meridian/internal/service/literal"
 )
 
 // stuckAfter is how long a caller may leave its socket unread once one of its calls has been interrupted.
@@ -18,23 +19,22 @@ const stuckAfter = 2 * time.Second
 type frames struct {
 	*http2.Framer
 	bytes, block bytes.Buffer
-	encoder      *hpack.Encoder
 	of           *frameWriter
 }
 
 var framePool = sync.Pool{New: func() any {
 	f := new(frames)
-	f.Framer, f.encoder = http2.NewFramer(&f.bytes, nil), hpack.NewEncoder(&f.block)
+	f.Framer = http2.NewFramer(&f.bytes, nil)
 	return f
 }}
 
-// field adds a header to the block. None goes into the caller's table, so any encoder can serve any connection.
+// field adds a header to the block. None goes into the caller's table.
 func (f *frames) field(name, value string) {
 	if f.of.resized {
 		f.of.resized = false
 		f.block.WriteByte(emptyTable)
 	}
-	_ = f.encoder.WriteField(hpack.HeaderField{Name: strings.ToLower(name), Value: value, Sensitive: true}) // a Buffer takes every write
+	f.block.Write(literal.Append(f.block.AvailableBuffer(), name, value))
 }
 
 func (f *frames) writeFields(id uint32, endStream bool) error {
@@ -53,6 +53,8 @@ type frameWriter struct {
 
 	mu      sync.Mutex
 	pending *frames
+	// carried says that a call will send pending before it ends.
+	carried bool
 	// added and taken count the calls of write whose frames are in pending or gone, and gone.
 	added, taken uint64
 	// resized says that the caller has changed the size of its table of headers, which the next block must acknowledge.
@@ -65,7 +67,10 @@ type frameWriter struct {
 }
 
 // write returns once the frames that add makes have left, so a caller that doesn't read holds up whoever writes to it, and nothing piles up.
-func (w *frameWriter) write(add func(*frames) error) error {
+func (w *frameWriter) write(add func(*frames) error) error { return w.send(add, false) }
+
+// send is write. If the frames end a covered call, and another such call is about to write, a few are left to that one, whose slot has room for them.
+func (w *frameWriter) send(add func(*frames) error, ending bool) error {
 	w.mu.Lock()
 	if w.pending == nil {
 		w.pending = framePool.Get().(*frames)
@@ -73,10 +78,14 @@ func (w *frameWriter) write(add func(*frames) error) error {
 	}
 	err := add(w.pending)
 	w.added++
-	turn := w.added
+	turn, left := w.added, ending && w.carried && w.pending.bytes.Len() <= smallBuffer
+	w.carried = w.carried || ending && err == nil
 	w.mu.Unlock()
-	if err != nil {
+	if err != nil || left {
 		return err
+	}
+	if ending {
+		runtime.Gosched() // a command's payments are answered together, so more are about to follow
 	}
 	w.writing.Lock()
 	defer w.writing.Unlock()
@@ -89,7 +98,7 @@ func (w *frameWriter) write(add func(*frames) error) error {
 func (w *frameWriter) flush() {
 	w.mu.Lock()
 	batch := w.pending
-	w.pending, w.taken = nil, w.added
+	w.pending, w.taken, w.carried = nil, w.added, false
 	w.mu.Unlock()
 	if w.failure != nil {
 		return

@@ -210,7 +210,8 @@ func (s *stream) send(body []byte, first, last bool) error {
 		default:
 			return errNoRoom
 		}
-		if err := s.h.out.write(func(f *frames) error { return s.frame(f, body[:n], length, first, last && n == len(body)) }); err != nil || n == len(body) {
+		ends := last && n == len(body)
+		if err := s.h.out.send(func(f *frames) error { return s.frame(f, body[:n], length, first, ends) }, ends && s.covered); err != nil || n == len(body) {
 			return err
 		}
 		body, first = body[n:], false

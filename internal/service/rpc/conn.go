@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// conn carries one call at a time.
+// conn carries one call at a time, or else a multiplexer.
 type conn struct {
 	socket *socket
 	stream net.Conn // the socket, or TLS over it
@@ -131,11 +131,18 @@ func (s *socket) unwatch() {
 	s.ctx, s.call, s.stop = nil, nil, nil
 }
 
+// noteMoved leaves a multiplexer's socket alone, which has no call, and is read and written at once.
+func (s *socket) noteMoved(bytes int) {
+	if s.call != nil && bytes > 0 {
+		s.moved = true
+	}
+}
+
 func (s *socket) Read(p []byte) (int, error) {
 	for {
 		n, err := s.TCPConn.Read(p)
 		if err == nil {
-			s.moved = true
+			s.noteMoved(n)
 			return n, nil
 		}
 		if err = s.resume(err); err != nil {
@@ -147,7 +154,7 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (written int, err error) {
 	for {
 		n, err := s.TCPConn.Write(p[written:])
-		s.moved = s.moved || n > 0
+		s.noteMoved(n)
 		if written += n; err == nil {
 			return written, nil
 		}

@@ -3,7 +3,6 @@ package rpc
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/service/literal"
 )
 
 // ContentType is that of Connect's unary calls in binary protobuf.
@@ -28,44 +28,55 @@ const (
 	maxHeaderLines   = 100
 )
 
-// encodeRequest writes a whole HTTP request into buf.
-func encodeRequest(buf *[]byte, to Endpoint, call *Call) ([]byte, *Problem) {
-	size := call.Request.(generated).SizeVT()
-	if size > MaxRequestBytes(call.Procedure) {
-		return nil, TooLarge(call.Procedure)
-	}
-	b := append(append(append((*buf)[:0], "POST "...), to.Prefix...), call.Procedure...)
-	b = append(append(b, " HTTP/1.1\r\nHost: "...), to.Address...)
-	b = append(append(b, "\r\nContent-Type: "+ContentType+"\r\nAuthorization: Bearer "...), call.Token...)
+// header is a line of a request. One with no value is left out.
+type header struct{ name, value string }
+
+// headers gives those of a call whose body has some size.
+func (call *Call) headers(size int) [6]header {
+	patience := time.Until(call.Deadline)
+	var timeout, forwarded string
 	// The timeout lets a held call be answered in time. Other calls end with their connection, which spares the server a timer.
 	if _, held := call.Request.(interface{ GetWait() *durationpb.Duration }); held {
-		b = strconv.AppendInt(append(b, "\r\nConnect-Timeout-Ms: "...), min(max(time.Until(call.Deadline), time.Millisecond), time.Hour).Milliseconds(), 10)
+		timeout = strconv.FormatInt(min(max(patience, time.Millisecond), time.Hour).Milliseconds(), 10)
 	}
-	patience := time.Until(call.Deadline)
 	if !call.FirstLeaves.IsZero() {
 		patience = min(patience, time.Until(call.FirstLeaves))
 	}
-	b = strconv.AppendInt(append(b, "\r\n"+HeaderPatience+": "...), max(patience, 0).Milliseconds(), 10)
 	if call.Forwarded {
-		b = append(b, "\r\n"+HeaderForwarded+": 1"...)
+		forwarded = "1"
 	}
-	b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(size), 10)
-	b, err := appendSized(append(b, "\r\n\r\n"...), call.Request.(generated), size)
-	if err != nil {
-		return nil, Problemf(api.ReasonMalformed, "%v", err)
+	return [...]header{
+		{"Content-Type", ContentType}, {"Authorization", "Bearer " + call.Token}, {"Connect-Timeout-Ms", timeout},
+		{HeaderPatience, strconv.FormatInt(max(patience, 0).Milliseconds(), 10)}, {HeaderForwarded, forwarded}, {"Content-Length", strconv.Itoa(size)},
 	}
-	*buf = b
-	return b, nil
 }
 
-// asHTTPRequest reads back what encodeRequest wrote, so that a call has the same headers over HTTP/2.
-func asHTTPRequest(ctx context.Context, encoded []byte) (*http.Request, error) {
-	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(encoded), len(encoded)))
-	if err != nil {
-		return nil, err
+// appendHTTP1 appends what comes before a request's body.
+func appendHTTP1(b []byte, to Endpoint, call *Call, size int) []byte {
+	b = append(append(append(b, "POST "...), to.Prefix...), call.Procedure...)
+	b = append(append(b, " HTTP/1.1\r\nHost: "...), to.Address...)
+	for _, h := range call.headers(size) {
+		if h.value != "" {
+			b = append(append(append(append(b, "\r\n"...), h.name...), ": "...), h.value...)
+		}
 	}
-	request.URL.Scheme, request.URL.Host, request.RequestURI = "https", request.Host, ""
-	return request.WithContext(ctx), nil
+	return append(b, "\r\n\r\n"...)
+}
+
+// appendHTTP2 appends the same as a block of headers.
+func appendHTTP2(b []byte, to Endpoint, call *Call, size int) []byte {
+	scheme := "http"
+	if to.TLS {
+		scheme = "https"
+	}
+	b = literal.Append(literal.Append(b, ":method", http.MethodPost), ":scheme", scheme)
+	b = literal.Append(literal.Append(b, ":authority", to.Address), ":path", to.Prefix+call.Procedure)
+	for _, h := range call.headers(size) {
+		if h.value != "" {
+			b = literal.Append(b, h.name, h.value)
+		}
+	}
+	return b
 }
 
 // response is an HTTP response, with only the headers that matter here.

@@ -18,9 +18,8 @@ import (
 
 const (
 	maxConns = 1024 // to one replica; further calls wait for one
-	// After a failover, a busy caller has a thousand calls for a replica to which it has no connection. A handshake costs as much
-	// as dozens of calls. So once shareFrom dials are under way, payments share one connection (journal/failures-at-peak.md).
-	// Once maxDials are, other calls wait for a connection that another has opened.
+	// Once shareFrom calls are in progress, payments share connections. A lone caller is answered sooner on its own.
+	// Once maxDials dials are under way, other calls wait for a connection that another has opened.
 	shareFrom, maxDials = 2, 32
 	// maxSharedBytes is far below the window of an HTTP/2 stream, so such a request never waits to be sent.
 	maxSharedBytes = 4 << 10
@@ -39,14 +38,14 @@ const ReasonUntrusted = "untrusted"
 //
 // It speaks the Connect protocol over HTTP/1.1 on the caller's goroutine. With
 // net/http's client, a call changes goroutine four times and costs twice the CPU.
+// Payments that are made at the same time go over HTTP/2, if the other end has that.
 type Peer struct {
 	Endpoint
 	tls   *tls.Config // nil without TLS
 	slots chan struct{}
 	// dials has a place for each dial under way, and freed passes a connection to a call that waits for one.
-	dials chan struct{}
-	freed chan *conn
-	// shared is used only with TLS.
+	dials  chan struct{}
+	freed  chan *conn
 	shared shared
 	// dialFor is DialTimeout, except in tests.
 	dialFor time.Duration
@@ -67,8 +66,8 @@ func NewPeer(to Endpoint, config *tls.Config) *Peer {
 		if p.tls.ServerName == "" {
 			p.tls.ServerName, _, _ = net.SplitHostPort(to.Address)
 		}
-		p.shared.dial = p.dialShared
 	}
+	p.shared.dial = p.dialShared
 	return p
 }
 
@@ -123,52 +122,82 @@ func (call *Call) nextCheck() time.Time {
 
 // Do makes a call. It returns the leader's address if the replica forwarded the call there.
 func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Problem) {
+	message := call.Request.(generated)
+	size := message.SizeVT()
+	if size > MaxRequestBytes(call.Procedure) {
+		return "", TooLarge(call.Procedure)
+	}
 	buf := getBuffer()
 	defer putBuffer(buf)
-	request, problem := encodeRequest(buf, p.Endpoint, call)
-	if problem != nil {
-		return "", problem
-	}
 	call.movedAt = time.Now()
-	c, err := p.acquire(ctx, call, p.tls != nil && paysOnly(call) && len(request) <= maxSharedBytes)
-	if errors.Is(err, errCrowded) {
-		if leader, problem, settled := p.doShared(ctx, call, request); settled {
-			return leader, problem
+	var err error
+	if size <= maxSharedBytes && paysOnly(call) && p.crowded(call) {
+		if *buf, err = appendSized(appendHTTP2((*buf)[:0], p.Endpoint, call, size), message, size); err == nil {
+			if leader, problem, settled := p.doShared(ctx, call, (*buf)[:len(*buf)-size], (*buf)[len(*buf)-size:]); settled {
+				return leader, problem
+			}
 		}
-		c, err = p.acquire(ctx, call, false)
 	}
+	if *buf, err = appendSized(appendHTTP1((*buf)[:0], p.Endpoint, call, size), message, size); err != nil {
+		return "", Problemf(api.ReasonMalformed, "%v", err)
+	}
+	c, err := p.acquire(ctx, call)
 	if err != nil {
 		return "", p.notReached(err)
 	}
-	r, err := c.exchange(ctx, call, request)
+	r, err := c.exchange(ctx, call, *buf)
 	p.release(c, err == nil && !r.last)
 	return p.outcome(call, &r, err)
 }
 
-// doShared makes a call on the shared connection. It reports false, having sent nothing, if that can't take the call.
-func (p *Peer) doShared(ctx context.Context, call *Call, request []byte) (leader string, problem *Problem, settled bool) {
-	c := p.shared.join(max(p.dialFor, call.DialFor))
+// crowded reports whether a payment should share a connection. A token that waits for room can hold up its connection,
+// so forwarded calls, which are of many tokens, share one only in place of waiting for handshakes (journal/failures-at-peak.md).
+func (p *Peer) crowded(call *Call) bool {
+	if call.Forwarded {
+		return p.tls != nil && (len(p.slots) == maxConns || len(p.dials) >= shareFrom && !p.hasIdle())
+	}
+	return len(p.slots) >= shareFrom || p.shared.calls.Load() > 0
+}
+
+// doShared makes a call on a shared connection. It reports false, having had no effect, if none can take the call.
+func (p *Peer) doShared(ctx context.Context, call *Call, headers, body []byte) (leader string, problem *Problem, settled bool) {
+	c, open := p.shared.join(max(p.dialFor, call.DialFor))
 	if c == nil {
 		return "", nil, false
+	}
+	defer p.shared.leave(c)
+	if !open {
+		if err := p.awaitShared(ctx, call, c); err != nil {
+			return "", p.notReached(err), !errors.Is(err, errNoSharing)
+		}
+	}
+	r, err := c.exchange(ctx, call, headers, body)
+	leader, problem = p.outcome(call, &r, err)
+	return leader, problem, !errors.Is(err, errNoSharing)
+}
+
+// awaitShared waits for a connection to open, unless the call can have one of its own first.
+func (p *Peer) awaitShared(ctx context.Context, call *Call, c *sharedConn) error {
+	if p.hasIdle() {
+		return errNoSharing
 	}
 	watched, stop := call.watch(ctx)
 	defer stop()
 	select {
 	case own := <-p.freed:
 		p.keep(own)
-		p.shared.leave(c, false)
-		return "", nil, false
+		return errNoSharing
 	case <-c.dialed:
+		return c.err
 	case <-watched.Done():
+		return context.Cause(watched)
 	}
-	if err := c.reserve(watched); err != nil {
-		p.shared.leave(c, ctx.Err() == nil)
-		return "", p.notReached(err), !errors.Is(err, errNoSharing)
-	}
-	r, err := c.exchange(watched, request)
-	p.shared.leave(c, err != nil && ctx.Err() == nil)
-	leader, problem = p.outcome(call, &r, err)
-	return leader, problem, true
+}
+
+func (p *Peer) hasIdle() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.idle) > 0
 }
 
 // notReached explains why a call got no connection.
@@ -201,16 +230,10 @@ func paysOnly(call *Call) bool {
 	return false
 }
 
-// errCrowded tells a call that may share a connection to do so.
-var errCrowded = errors.New("other calls are waiting for connections")
-
-func (p *Peer) acquire(ctx context.Context, call *Call, mayShare bool) (*conn, error) {
+func (p *Peer) acquire(ctx context.Context, call *Call) (*conn, error) {
 	select {
 	case p.slots <- struct{}{}:
 	default:
-		if mayShare {
-			return nil, errCrowded
-		}
 		if err := p.awaitSlot(ctx, call); err != nil {
 			return nil, err
 		}
@@ -220,10 +243,6 @@ func (p *Peer) acquire(ctx context.Context, call *Call, mayShare bool) (*conn, e
 			return c, nil
 		}
 		c.close()
-	}
-	if mayShare && len(p.dials) >= shareFrom {
-		<-p.slots
-		return nil, errCrowded
 	}
 	c, err := p.connect(ctx, call)
 	if err != nil {
@@ -304,29 +323,39 @@ func (p *Peer) awaitSlot(ctx context.Context, call *Call) error {
 func (p *Peer) dial(ctx context.Context, call *Call) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, min(max(p.dialFor, call.DialFor), time.Until(call.Deadline)))
 	defer cancel()
+	return p.dialWith(ctx, p.tls)
+}
+
+func (p *Peer) dialWith(ctx context.Context, config *tls.Config) (*conn, error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", p.Address)
 	if err != nil {
 		return nil, err
 	}
 	c := newConn(raw.(*net.TCPConn))
-	if p.tls == nil {
+	if config == nil {
 		return c, nil
 	}
-	if err := c.secure(ctx, p.tls); err != nil {
+	if err := c.secure(ctx, config); err != nil {
 		c.close()
 		return nil, err
 	}
 	return c, nil
 }
 
-func (p *Peer) dialShared(ctx context.Context) (*tls.Conn, error) {
+func (p *Peer) dialShared(ctx context.Context) (*multiplexer, error) {
 	config := p.tls.Clone()
-	config.NextProtos = []string{"h2", "http/1.1"}
-	c, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", p.Address)
+	if config != nil {
+		config.NextProtos = []string{"h2", "http/1.1"}
+	}
+	c, err := p.dialWith(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	return c.(*tls.Conn), nil
+	if secured, ok := c.stream.(*tls.Conn); ok && secured.ConnectionState().NegotiatedProtocol != "h2" {
+		c.close()
+		return nil, errNoSharing
+	}
+	return multiplex(ctx, c)
 }
 
 func (p *Peer) take() *conn {
@@ -379,6 +408,7 @@ func (p *Peer) keep(c *conn) {
 func (p *Peer) DropIdle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.shared.retireAll(p.closed)
 	for _, c := range p.idle {
 		c.close()
 	}

@@ -103,7 +103,7 @@ func TestCallsGetConnectionsInTheOrderInWhichTheyCame(t *testing.T) {
 					}
 					go func() {
 						call := &Call{Deadline: time.Now().Add(time.Minute), Patience: 40 * time.Millisecond, Abandon: func() error { return quit }}
-						if _, err := p.acquire(t.Context(), call, false); !errors.Is(err, quit) {
+						if _, err := p.acquire(t.Context(), call); !errors.Is(err, quit) {
 							t.Errorf("call %d got %v", i, err)
 						}
 						served <- i

@@ -1,68 +1,110 @@
 package rpc
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"io"
-	"net"
-	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// errNoSharing says that a call needs a connection of its own after all. Nothing of it has been sent.
+// errNoSharing says that a call needs a connection of its own after all. It has had no effect.
 var errNoSharing = errors.New("the connection can't be shared")
 
-// shared is a Peer's one HTTP/2 connection. It carries the small calls of a burst, each of which would otherwise wait for
-// a TLS handshake. Calls cost twice the CPU on it, so the Peer goes on opening connections of their own for later ones.
-type shared struct {
-	// dial makes a TLS connection that offers HTTP/2.
-	dial func(context.Context) (*tls.Conn, error)
+// One goroutine reads each connection at either end, so another is opened once all have usualCalls. Beyond mostCalls, a call takes one of its own.
+const maxShared, usualCalls, mostCalls = 8, 64, 256
 
-	mu      sync.Mutex
-	current *sharedConn
+// shared is a Peer's HTTP/2 connections, which carry payments that are made at the same time. Each is still a request of its own,
+// but many share a system call, and none waits for a TLS handshake of its own (journal/shared-connections.md).
+type shared struct {
+	// dial fails with errNoSharing if the other end lacks HTTP/2.
+	dial func(context.Context) (*multiplexer, error)
+	// calls counts those of all the connections.
+	calls atomic.Int32
+
+	mu    sync.Mutex
+	conns []*sharedConn // those that take calls
 	// refusedAt is when the other end, such as a proxy, was last found to lack HTTP/2.
 	refusedAt time.Time
+	closed    bool
 }
 
 type sharedConn struct {
-	// conn and err are set once dialed is closed.
+	// The multiplexer or err is set once dialed is closed.
 	dialed chan struct{}
-	conn   *http.ClientConn
-	err    error
-	// calls counts those that use it or wait for it. It is guarded by shared.mu.
-	calls int
+	*multiplexer
+	err   error
 	close context.CancelFunc
+
+	// The rest is guarded by shared.mu. calls counts those that use it or wait for it.
+	calls   int
+	idleAt  time.Time
+	retired bool
 }
 
-// join gives the connection, which may still be opening, or nil if there can be none. The caller must leave it.
-func (s *shared) join(dialFor time.Duration) *sharedConn {
+// join gives a connection, and says whether that is open yet. It gives nil if there can be none. The caller must leave it.
+func (s *shared) join(dialFor time.Duration) (best *sharedConn, open bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.current == nil && time.Since(s.refusedAt) < maxIdle {
-		return nil
+	opening := false
+	for _, c := range slices.Backward(s.conns) {
+		if c.multiplexer != nil && c.spent.Load() || c.calls == 0 && time.Since(c.idleAt) > maxIdle {
+			s.retire(c)
+		} else if opening = opening || c.multiplexer == nil; best == nil || c.burden() <= best.burden() {
+			best = c
+		}
 	}
-	if s.current == nil {
+	wanted := best == nil || best.calls >= usualCalls && !opening || best.calls >= mostCalls
+	if wanted && len(s.conns) < maxShared && !s.closed && time.Since(s.refusedAt) > maxIdle {
 		life, end := context.WithCancel(context.Background())
-		s.current = &sharedConn{dialed: make(chan struct{}), close: end}
-		go s.open(life, s.current, dialFor)
+		c := &sharedConn{dialed: make(chan struct{}), close: end, idleAt: time.Now()}
+		go s.open(life, c, dialFor)
+		if s.conns = append(s.conns, c); best == nil || best.calls >= mostCalls {
+			best = c
+		}
 	}
-	s.current.calls++
-	return s.current
+	if best == nil || best.calls >= mostCalls {
+		return nil, false
+	}
+	best.calls++
+	s.calls.Add(1)
+	return best, best.multiplexer != nil
 }
 
-// leave closes a connection with its last call, so that none is ever found dead. One on which a call has failed takes no more.
-func (s *shared) leave(c *sharedConn, failed bool) {
+// burden is the same for all open connections that have room, so that calls gather on the first.
+func (c *sharedConn) burden() int {
+	if c.multiplexer == nil {
+		return max(c.calls, mostCalls-1)
+	}
+	return max(c.calls, usualCalls-1)
+}
+
+func (s *shared) leave(c *sharedConn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.calls--; s.current == c && (failed || c.calls == 0) {
-		s.current = nil
+	s.calls.Add(-1)
+	if c.calls--; c.calls == 0 {
+		if c.idleAt = time.Now(); c.retired {
+			c.close()
+		}
 	}
-	if c.calls == 0 {
+}
+
+// retire gives a connection no more calls, and has it closed after its last. The caller has the lock.
+func (s *shared) retire(c *sharedConn) {
+	s.conns = slices.DeleteFunc(s.conns, func(other *sharedConn) bool { return other == c })
+	if c.retired = true; c.calls == 0 {
 		c.close()
+	}
+}
+
+// retireAll retires every connection. With forGood, no new one is opened.
+func (s *shared) retireAll(forGood bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.closed = s.closed || forGood; len(s.conns) > 0; {
+		s.retire(s.conns[0])
 	}
 }
 
@@ -70,56 +112,14 @@ func (s *shared) open(life context.Context, c *sharedConn, dialFor time.Duration
 	defer close(c.dialed)
 	ctx, cancel := context.WithTimeout(life, dialFor)
 	defer cancel()
-	var secured *tls.Conn
-	if secured, c.err = s.dial(ctx); c.err != nil {
+	m, err := s.dial(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.multiplexer, c.err = m, err; err == nil {
+		context.AfterFunc(life, m.conn.close)
 		return
 	}
-	context.AfterFunc(life, func() { secured.NetConn().Close() })
-	if secured.ConnectionState().NegotiatedProtocol != "h2" {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.refusedAt, c.err = time.Now(), errNoSharing
-		return
+	if s.retire(c); errors.Is(err, errNoSharing) {
+		s.refusedAt = time.Now()
 	}
-	transport := &http.Transport{
-		Protocols: new(http.Protocols), DisableCompression: true,
-		DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secured, nil },
-	}
-	transport.Protocols.SetHTTP2(true)
-	c.conn, c.err = transport.NewClientConn(ctx, "https", secured.RemoteAddr().String())
-}
-
-// reserve waits until the connection is open, and takes one of its streams.
-func (c *sharedConn) reserve(ctx context.Context) error {
-	select {
-	case <-c.dialed:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	if c.err == nil && c.conn.Reserve() != nil {
-		return errNoSharing
-	}
-	return c.err
-}
-
-// exchange sends a request that encodeRequest wrote, and reads its response.
-func (c *sharedConn) exchange(ctx context.Context, encoded []byte) (r response, _ error) {
-	request, err := asHTTPRequest(ctx, bytes.Clone(encoded)) // the body may be read after the call has ended
-	if err != nil {
-		c.conn.Release()
-		return r, err
-	}
-	answer, err := c.conn.RoundTrip(request)
-	if err != nil {
-		return r, cmp.Or(context.Cause(ctx), err)
-	}
-	defer answer.Body.Close()
-	r.status = answer.StatusCode
-	for name, values := range answer.Header {
-		r.readHeader([]byte(name), []byte(values[0]))
-	}
-	if r.body, err = readAll(io.LimitReader(answer.Body, maxResponseBytes+1)); len(r.body) > maxResponseBytes {
-		return r, errNotHTTP
-	}
-	return r, err
 }
