@@ -71,6 +71,18 @@ func (ix *Index) PrefetchBatch(b *request.LoggedBatch) {
 	ix.Prefetch(ix.scratch)
 }
 
+// NewRows counts the rows of the prefetched batch, from first on and up to most, whose keys and references are sure to be unused.
+// It takes the place of Find and PaidAs for them. No guards may be in force.
+func (ix *Index) NewRows(b *request.LoggedBatch, first, most int) int {
+	if b.Stems == nil {
+		return ix.TakeNew(b.Keys[first:first+most], 1)
+	}
+	return ix.TakeNew(ix.scratch[2*first:2*(first+most)], 2)
+}
+
+// PrefetchedReference gives the reference of a row that NewRows has counted.
+func (ix *Index) PrefetchedReference(row int) *keys.Key { return &ix.scratch[2*row+1] }
+
 // Rewind follows a rewind of the own stream from count entries to kept.
 func (k *Saved) Rewind(kept, count entry.Number) {
 	k.Drops = k.Drops.With(kept, count)

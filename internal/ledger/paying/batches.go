@@ -192,10 +192,14 @@ func (ba *Applier) answerBatch(b *request.LoggedBatch) (err error) {
 		t.verdict, err = ba.answerAtomic(b, t.answers)
 		return err
 	}
-	for i := range b.Rows {
-		soon, later := money.Upcoming(b.Rows, i)
-		ba.Accounts.Warm(soon.From, later.From)
-		ba.Accounts.Warm(soon.To, later.To)
+	for i := 0; i < len(b.Rows); i++ {
+		// Retries come in runs too, and looking for new keys among them would be wasted.
+		if !guarding && len(b.Rows) > 1 && (i == 0 || !t.answers[i-1].Replayed) {
+			if i += ba.answerNew(b, i); i == len(b.Rows) {
+				break
+			}
+		}
+		ba.warm(b, i)
 		if err := ba.answerRow(&t.answers[i], b, i, guarding); err != nil {
 			return err
 		}
@@ -226,20 +230,28 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	if err != nil || a.Outcome != 0 {
 		return err
 	}
-	if b.Bank.ID != 0 && (o.Kind == entry.Open || o.Kind == entry.Deposit) {
+	switch {
+	case b.Bank.ID != 0 && (o.Kind == entry.Open || o.Kind == entry.Deposit):
 		ba.decideForBank(a, b.Bank, *o)
-	} else if !o.Plain() {
+	case o.Plain():
+		ba.decidePlain(a, o)
+	default:
 		if *a, err = ba.decideTerms(o); err != nil {
 			return err
 		}
-	} else if a.Reason = ba.admit(o, 0); a.Reason != 0 {
-		a.Outcome = request.Refused
-	} else {
-		a.Outcome, a.Number = request.Accepted, ba.accept(&o.Request, entry.Extras{})
 	}
 	ba.Keys.Record(key, o.Fields, row, a)
 	ba.useReference(b, i, a)
 	return nil
+}
+
+// decidePlain answers a new request that is Plain.
+func (ba *Applier) decidePlain(a *request.Answer, o *request.Logged) {
+	if a.Reason = ba.admit(o, 0); a.Reason != 0 {
+		a.Outcome = request.Refused
+	} else {
+		a.Outcome, a.Number = request.Accepted, ba.accept(&o.Request, entry.Extras{})
+	}
 }
 
 // Authorize gives the reason, if any, why r may not be the stream's next entry.

@@ -133,6 +133,32 @@ func (s *Store) prefetchPart(b *batch, from, to int) {
 	}
 }
 
+// MaxNew is the most keys that TakeNew takes. Their slots are then still in the processor's nearest cache when they are put.
+const MaxNew = 128
+
+// TakeNew is Get for the next keys of a Prefetch, as far as they are sure to have no record and to differ from each other.
+// It takes them in sets of some size, and gives the number of sets.
+func (s *Store) TakeNew(keys []Key, size int) int {
+	b := &s.batch
+	fetched, hashes, verdicts := b.keys[b.next:], b.hashes[b.next:], b.verdicts[b.next:]
+	keys = keys[:min(len(keys), len(fetched), MaxNew)]
+	var seen [8 * MaxNew]uint8 // an open hash table of the keys so far, counted from 1
+	n := 0
+	for ; n < len(keys) && verdicts[n] == absent && keys[n] == fetched[n]; n++ {
+		s.active.warmSlot(hashes[min(n+2*slotsAhead, len(hashes)-1)])
+		hash, slot := hashes[n], hashes[n]>>32%uint64(len(seen))
+		for seen[slot] != 0 && hashes[seen[slot]-1] != hash {
+			slot = (slot + 1) % uint64(len(seen))
+		}
+		if _, found := s.active.get(&keys[n], hash); found || seen[slot] != 0 {
+			break
+		}
+		seen[slot] = uint8(n + 1)
+	}
+	b.next += n - n%size
+	return n / size
+}
+
 // prefetched returns k's hash, and what is known of a search for k.
 func (s *Store) prefetched(k *Key) (hash uint64, v verdict, r *Record) {
 	b := &s.batch
