@@ -61,6 +61,9 @@ type proposer struct {
 	// holdUntil is when the next command may be sent even if it is small. holding says that a timer is set for that time.
 	holdUntil time.Duration
 	holding   bool
+	// rider waits for a command in flight to end, and riding says that one has.
+	rider  func()
+	riding bool
 	// commitTime is how long a command takes, smoothed.
 	commitTime time.Duration
 }
@@ -180,7 +183,8 @@ func (p *proposer) send() {
 			p.mu.Lock()
 			p.inFlight--
 			p.commitTime += (min(p.now()-sent, maxGather) - p.commitTime) / 16
-			due := len(p.queue) > 0 && p.mayLeave()
+			p.riding = p.rider != nil
+			due := p.riding || len(p.queue) > 0 && p.mayLeave()
 			p.mu.Unlock()
 			if due {
 				p.flush()
@@ -189,6 +193,26 @@ func (p *proposer) send() {
 		}
 		p.command(proposals, p.propose)
 	}
+	p.mu.Lock()
+	rider, riding := p.rider, p.riding
+	if riding {
+		p.rider, p.riding = nil, false
+	}
+	p.mu.Unlock()
+	if riding {
+		rider()
+	}
+}
+
+// ride has f called just behind the next command, so that what f proposes shares that command's write of the log.
+// It reports false, and does nothing, unless a command is about to end. It replaces any earlier f.
+func (p *proposer) ride(f func()) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.awaitsLast() {
+		p.rider = f
+	}
+	return p.awaitsLast()
 }
 
 func (p *proposer) command(proposals ledger.Proposals, propose proposeFunc) {

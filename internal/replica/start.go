@@ -79,7 +79,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,
 		clock: r.time, outposts: r.outposts, forecast: r.forecast, space: r.space.ofOutpost, readFormat: r.gossip.readFormat, commonFormat: r.formats.common,
-		announced: r.announcer.summary, busy: r.proposer.busy, audit: auditor.audit, advise: backlogs.fill,
+		announced: r.announcer.summary, busy: r.proposer.busy, ride: r.proposer.ride, audit: auditor.audit, advise: backlogs.fill,
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
 	r.links = link.Start(link.Config{

@@ -56,6 +56,7 @@ type stepper struct {
 	announced func() *ledger.Summary
 	// busy reports whether clients' batches are under way.
 	busy       func() bool
+	ride       func(func()) bool
 	audit      func(statuses, outranked []link.PeerStatus)
 	advise     func(*ledger.Step, *link.Inbound, *ledger.Summary)
 	mayStep    func(last *ledger.Summary) bool
@@ -124,7 +125,10 @@ func (s *stepper) pause(l *ledger.Ledger) time.Duration {
 	return idle
 }
 
-func (s *stepper) step() {
+func (s *stepper) step() { s.stepIfDue(false) }
+
+// stepIfDue waits to go with the payments' next command, unless it is riding with one now.
+func (s *stepper) stepIfDue(riding bool) {
 	l := s.state.ledger.Load()
 	if !s.leading || s.inFlight || l == nil {
 		return
@@ -134,8 +138,10 @@ func (s *stepper) step() {
 		return
 	}
 	now := s.now()
-	if due := s.last + s.pause(l); due > now {
-		s.wakeAt(due, now)
+	if pause := s.pause(l); s.last+pause > now {
+		s.wakeAt(s.last+pause, now)
+		return
+	} else if pause > 0 && !riding && s.ride(func() { s.stepIfDue(true) }) {
 		return
 	}
 	if _, err := s.mayPropose(); err != nil {

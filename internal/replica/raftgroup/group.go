@@ -38,6 +38,7 @@ type Group struct {
 	inbound   *memory.Share // messages that have been delivered and not yet handled
 	cached    *memory.Share // the log's newest entries
 	applied   atomic.Uint64
+	reports   atomic.Uint32 // counts the calls of SetQuickest
 	quickest  atomic.Uint32
 	status    atomic.Pointer[Status]
 	halted    atomic.Bool

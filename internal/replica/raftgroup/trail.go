@@ -14,15 +14,18 @@ import (
 // Trailing comes in spells. After each, one command and the news of its commit go to all followers
 // alike, which is how the caller finds the quickest. journal/wake-ups.md has the measurements.
 const (
-	// trailFor is the length of a spell, and so the longest that a quick follower's stall can hold up a command.
-	trailFor = 5 * time.Millisecond
+	// A spell goes on for up to trailLooks looks, if a follower has reported before each. So a quick follower's stall holds up a command for two at most.
+	trailLookEvery, trailLooks = 2500 * time.Microsecond, 8
 	// trailBytes of entries end a spell early, since they are worth a sync of their own.
 	trailBytes = 32 << 10
 )
 
 // SetQuickest names, as a bit for each slot, the followers that make the quickest majority with this replica.
-// With none named, no follower trails.
-func (g *Group) SetQuickest(slots uint32) { g.quickest.Store(slots) }
+// With none named, no follower trails. Each call shows that some follower is still applying commands.
+func (g *Group) SetQuickest(slots uint32) {
+	g.quickest.Store(slots)
+	g.reports.Add(1)
+}
 
 // trail is the leader's state of trailing.
 type trail struct {
@@ -72,9 +75,18 @@ func (r *replica) beginTrailing() {
 		return
 	}
 	t.on = true
-	spell := t.spell
-	r.g.after(trailFor, func() {
-		if r.g.replica == r && t.spell == spell {
+	r.watchSpell(1)
+}
+
+// watchSpell ends the spell at its next look, unless that is its first or commands are still flowing.
+func (r *replica) watchSpell(look int) {
+	spell, reports := r.trail.spell, r.g.reports.Load()
+	r.g.after(trailLookEvery, func() {
+		switch {
+		case r.g.replica != r || r.trail.spell != spell:
+		case look == 1 || look < trailLooks && r.g.reports.Load() != reports:
+			r.watchSpell(look + 1)
+		default:
 			r.endTrailing()
 		}
 	})
