@@ -158,8 +158,13 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			return nil, err
 		}
 		out, reader := &api.LookUpKeysResponse{FinalPosition: uint64(l.FinalPosition()), KeysLostUntil: stamp(lostUntil)}, l.KeyReader()
+		results, unused := make([]api.LookUpKeysResponse_Result, len(in.Keys)), l.UnusedKeys(requests)
+		out.Results = make([]*api.LookUpKeysResponse_Result, len(in.Keys))
 		for i, k := range in.Keys {
-			result := &api.LookUpKeysResponse_Result{}
+			result := &results[i]
+			if out.Results[i] = result; unused[i] && k.To == "" {
+				continue
+			}
 			switch found, err := reader.Find(requests[i].From, k.Key); {
 			case errors.Is(err, ledger.ErrNotFound):
 				result.InDoubt, result.Fingerprint = found.InDoubt, found.Fingerprint
@@ -178,16 +183,15 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			default:
 				result.Outcome, result.Entry = api.OutcomeAccepted, s.entry(&found.Row)
 			}
-			out.Results = append(out.Results, result)
 		}
-		out.PaidReferences, err = s.paidReferences(ctx, reader, in.References)
+		out.PaidReferences, err = s.paidReferences(ctx, l, in.References)
 		return out, err
 	})
 }
 
 // lookUpRequest converts a key, with as much of its payment as the caller gave.
 func (s *service) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Key) (r ledger.Request, err error) {
-	r = ledger.Request{Kind: entry.Payment, Amount: entry.Amount(k.AmountMinor), Memo: k.Memo}
+	r = ledger.Request{Kind: entry.Payment, Key: k.Key, Amount: entry.Amount(k.AmountMinor), Memo: k.Memo}
 	if r.From, err = s.keyScope(ctx, k.Payer, k.Key); err != nil || k.To == "" {
 		return r, err
 	}

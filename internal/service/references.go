@@ -14,16 +14,24 @@ import (
 func (c *caller) sharesReferences() bool { return c.Pays() && c.Role != token.Holder }
 
 // paidReferences answers the references of a look-up.
-func (s *service) paidReferences(ctx context.Context, reader *ledger.KeyReader, references []*api.LookUpKeysRequest_Reference) (paid []*api.LookUpKeysResponse_Paid, _ error) {
+func (s *service) paidReferences(ctx context.Context, l *ledger.Queries, references []*api.LookUpKeysRequest_Reference) (paid []*api.LookUpKeysResponse_Paid, _ error) {
 	if !callerOf(ctx).sharesReferences() {
 		return nil, nil
 	}
+	requests := make([]ledger.Request, len(references))
 	for i, r := range references {
 		payee, problem := s.account(r.To)
 		if problem != nil {
 			return nil, problem
 		}
-		switch row, err := reader.FindReference(r.Key, payee, callerOf(ctx).Bank); {
+		requests[i] = ledger.Request{Key: r.Key, To: payee}
+	}
+	reader, bank := l.KeyReader(), callerOf(ctx).Bank
+	for i, unused := range l.UnusedReferences(requests, bank) {
+		if unused {
+			continue
+		}
+		switch row, err := reader.FindReference(requests[i].Key, requests[i].To, bank); {
 		case errors.Is(err, ledger.ErrNotFound):
 		case err != nil:
 			return nil, err

@@ -138,6 +138,10 @@ func decodeBinary(data []byte, msg proto.Message) (err error) {
 		m.Entries, err = decodeRows[api.Entry](data, m)
 	case *api.Books:
 		m.Entries, err = decodeRows[api.Entry](data, m)
+	case *api.LookUpKeysRequest:
+		m.Keys, err = decodeRows[api.LookUpKeysRequest_Key](data, m)
+	case *api.LookUpKeysResponse:
+		m.Results, err = decodeRows[api.LookUpKeysResponse_Result](data, m)
 	case generated:
 		err = m.UnmarshalVTUnsafe(data)
 	default:

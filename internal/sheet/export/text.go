@@ -12,6 +12,9 @@ import (
 // a formula. An apostrophe goes before a sign that would start one: at the
 // start of the text, and after anything at which another dialect splits cells.
 func AppendCell(dst []byte, text string) []byte {
+	if isPlain(text) {
+		return append(dst, text...)
+	}
 	quoted := strings.ContainsAny(text, ",;\"\t\r\n")
 	if quoted {
 		dst = append(dst, '"')
@@ -32,6 +35,16 @@ func AppendCell(dst []byte, text string) []byte {
 		dst = append(dst, '"')
 	}
 	return dst
+}
+
+// isPlain reports quickly whether a cell needs no care, as most don't: it is printable ASCII with no separator or quote, and can't start a formula.
+func isPlain(text string) bool {
+	for _, b := range []byte(text) {
+		if b < ' ' || b > '~' || b == ',' || b == ';' || b == '"' {
+			return false
+		}
+	}
+	return text == "" || text[0] >= '0' && text[0] != '=' && text[0] != '@'
 }
 
 var jsonEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)

@@ -59,31 +59,33 @@ func (r *Run) page(v *reservation, index int) page {
 }
 
 func (r *Run) pages(batch []*reservation, indexes ...int) []page {
-	pages := make([]page, 0, len(batch)*len(indexes))
-	for _, index := range indexes {
-		for _, v := range batch {
-			pages = append(pages, r.page(v, index))
+	pages := make([]page, len(batch)*len(indexes))
+	eachOf(len(batch), func(i int) {
+		for k, index := range indexes {
+			pages[i*len(indexes)+k] = r.page(batch[i], index)
 		}
-	}
+	})
 	return pages
 }
 
-// lines gives each page's next line, as a row. Without memo, they can only be looked up.
+// lines gives each page's next line, as a row.
 func lines(pages []page, memo func(page) string) []*Row {
-	slab, rows := make([]Row, len(pages)), make([]*Row, len(pages))
-	for i, p := range pages {
-		slab[i], rows[i] = Row{Payment: unpayable(p.owner.From, ""), chain: p.chain, attempt: p.next}, &slab[i]
-		if memo != nil {
-			slab[i].Memo = memo(p)
-		}
-	}
+	rows := make([]*Row, len(pages))
+	eachOf(len(pages), func(i int) {
+		p := pages[i]
+		rows[i] = &Row{Payment: unpayable(p.owner.From, memo(p)), chain: p.chain, attempt: p.next}
+	})
 	return rows
 }
 
 // read goes to the end of each book.
 func (r *Run) read(ctx context.Context, pages []page) error {
 	for len(pages) > 0 {
-		results, err := r.lookUp(ctx, lines(pages, nil), 0)
+		owners := make([]*Row, len(pages))
+		for i, p := range pages {
+			owners[i] = p.owner
+		}
+		results, err := r.ask(ctx, owners, api.MaxLookUps, func(i int, key *api.LookUpKeysRequest_Key) { key.Key = pages[i].chain.key(pages[i].next) })
 		if err != nil {
 			return err
 		}

@@ -124,7 +124,7 @@ func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
 	}
 	for _, sent := range asSent {
 		batch := (&sender{Run: r, atomic: true}).request(sent)
-		earlier, err := r.ask(ctx, rows[:1], 1, func(_ *Row, key *api.LookUpKeysRequest_Key) { key.Key = batch.Key })
+		earlier, err := r.ask(ctx, rows[:1], 1, func(_ int, key *api.LookUpKeysRequest_Key) { key.Key = batch.Key })
 		if err != nil {
 			return fmt.Errorf("%s: %w", r.Network.Name(rows[0].From.Home()), err)
 		}
@@ -146,11 +146,11 @@ func (r *Row) fingerprint() uint64 {
 
 // lookUp gives the recorded answer to each row's attempt, or to one that is ahead of it. The rows are of one outpost.
 func (r *Run) lookUp(ctx context.Context, rows []*Row, ahead uint32) ([]*api.LookUpKeysResponse_Result, error) {
-	return r.ask(ctx, rows, api.MaxLookUps, func(row *Row, key *api.LookUpKeysRequest_Key) { key.Key = row.key(row.attempt + ahead) })
+	return r.ask(ctx, rows, api.MaxLookUps, func(i int, key *api.LookUpKeysRequest_Key) { key.Key = rows[i].key(rows[i].attempt + ahead) })
 }
 
 // ask calls LookUpKeys for so many rows at a time. Fill adds the key to each row's payer.
-func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(*Row, *api.LookUpKeysRequest_Key)) ([]*api.LookUpKeysResponse_Result, error) {
+func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(row int, key *api.LookUpKeysRequest_Key)) ([]*api.LookUpKeysResponse_Result, error) {
 	if len(rows) == 0 {
 		return nil, nil
 	}
@@ -166,7 +166,7 @@ func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(*Row,
 			slab, request := make([]api.LookUpKeysRequest_Key, len(some)), &api.LookUpKeysRequest{Keys: make([]*api.LookUpKeysRequest_Key, len(some))}
 			for i, row := range some {
 				slab[i].Payer, request.Keys[i] = r.Network.FormatAccount(row.From), &slab[i]
-				fill(row, &slab[i])
+				fill(first+i, &slab[i])
 			}
 			response, err := retryRateLimited(ctx, WithTimeFor(min(len(rows), lookers*perCall)+r.alongside, r.Outposts[home].LookUpKeys), request)
 			if err == nil && len(response.Results) != len(request.Keys) {

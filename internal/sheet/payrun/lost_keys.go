@@ -17,7 +17,8 @@ func (r *Run) lostKeys(home entry.Outpost) bool {
 // matchLostKeys marks rows whose keys have no answer as New, unless their
 // outpost holds a payment just like them that came back without its key.
 func (r *Run) matchLostKeys(ctx context.Context, rows []*Row) error {
-	results, err := r.ask(ctx, rows, api.MaxDescribedKeys, func(row *Row, key *api.LookUpKeysRequest_Key) {
+	results, err := r.ask(ctx, rows, api.MaxDescribedKeys, func(i int, key *api.LookUpKeysRequest_Key) {
+		row := rows[i]
 		key.Key, key.To, key.AmountMinor, key.Memo = row.Key(), r.Network.FormatAccount(row.To), int64(row.Amount), row.Memo
 	})
 	if err != nil {

@@ -3,12 +3,9 @@ package payrun
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -88,55 +85,19 @@ type reservation struct {
 // current is the index of the book that a command signs.
 const current = 1
 
-// reservations has one for each different payment among the rows to check, in an order that every run shares.
-func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
-	if !slices.ContainsFunc(rows, (*Row).needsCheck) {
-		return homes
-	}
-	type hashed struct {
-		sum xxh3.Uint128
-		row *Row
-	}
-	all := make([]hashed, 0, len(rows))
-	var text []byte
-	var patterns uint32
-	for i, row := range rows {
-		if i == 0 || row.Memo != rows[i-1].Memo {
-			patterns = zeroPatterns(row.Memo)
-		}
-		for rest := patterns; rest != 0; rest &= rest - 1 {
-			text = binary.LittleEndian.AppendUint32(text[:0], uint32(row.From))
-			text = binary.LittleEndian.AppendUint32(text, uint32(row.To))
-			text = binary.LittleEndian.AppendUint64(text, uint64(row.Amount))
-			text = append(append(text, row.memo...), byte(bits.TrailingZeros32(rest)))
-			all = append(all, hashed{xxh3.Hash128(text), row})
-		}
-	}
-	// The sums are uniform, so their first bytes part them evenly, and the parts are sorted side by side.
-	var parts [256][]hashed
-	for _, h := range all {
-		parts[h.sum.Hi>>56] = append(parts[h.sum.Hi>>56], h)
-	}
-	var sorting sync.WaitGroup
-	for _, part := range parts {
-		sorting.Go(func() {
-			slices.SortFunc(part, func(a, b hashed) int { return cmp.Or(cmp.Compare(a.sum.Hi, b.sum.Hi), cmp.Compare(a.sum.Lo, b.sum.Lo)) })
+// reservations gives an owner to each group that has a row to check, and lists those by outpost. Every run has them in the same order.
+func reservations(groups [][]reservation) (homes [entry.MaxOutposts][]*reservation) {
+	for _, some := range groups {
+		at := make([]entry.Outpost, len(some))
+		eachOf(len(some), func(i int) {
+			if k := slices.IndexFunc(some[i].rows, (*Row).needsCheck); k >= 0 {
+				some[i].owner, at[i] = some[i].rows[k], some[i].rows[k].From.Home()
+			}
 		})
-	}
-	sorting.Wait()
-	all = all[:0]
-	for _, part := range parts {
-		all = append(all, part...)
-	}
-	for slab, alike := make([]reservation, len(all)), make([]*Row, 0, len(all)); len(all) > 0; slab = slab[1:] {
-		v := &slab[0]
-		for v.sum = all[0].sum; len(all) > 0 && all[0].sum == v.sum; all = all[1:] {
-			alike = append(alike, all[0].row)
-		}
-		v.rows, alike = slices.Clip(alike), alike[len(alike):]
-		if i := slices.IndexFunc(v.rows, (*Row).needsCheck); i >= 0 {
-			v.owner = v.rows[i]
-			homes[v.owner.From.Home()] = append(homes[v.owner.From.Home()], v)
+		for i := range some {
+			if some[i].owner != nil {
+				homes[at[i]] = append(homes[at[i]], &some[i])
+			}
 		}
 	}
 	return homes

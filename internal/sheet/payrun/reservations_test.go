@@ -321,7 +321,7 @@ func TestOfInterruptedLongSheetsThatDifferOneGivesWay(t *testing.T) {
 	for _, p := range rig.Must(payments, err)(t) {
 		rows = append(rows, &Row{Payment: p, Status: New, memo: bareMemo(p.Memo)})
 	}
-	first := slices.Index(rows, reservations(rows)[0][0].owner)
+	first := slices.Index(rows, reservations(groupAlike(rows))[0][0].owner)
 	bobs := slices.Delete(slices.Clone(anns), first, first+1)
 
 	// interrupted is a desk that calls before, sends one batch of reservations, and is cut off.

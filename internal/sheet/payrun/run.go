@@ -99,7 +99,11 @@ func (r *Row) key(attempt uint32) string {
 	if attempt == 0 && r.OriginalKey != "" {
 		return r.OriginalKey
 	}
-	key := uuid.UUID(r.chain)
+	return r.chain.key(attempt)
+}
+
+func (c chainID) key(attempt uint32) string {
+	key := uuid.UUID(c)
 	binary.BigEndian.PutUint32(key[12:], binary.BigEndian.Uint32(key[12:])^attempt)
 	return key.String()
 }
@@ -222,13 +226,15 @@ func (r *Run) Preview(ctx context.Context, rows []*Row) error {
 
 // check is Preview. With reserve, it also keeps other runs from paying the New rows.
 func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved [entry.MaxOutposts][]*reservation, _ error) {
+	groups := make(chan [][]reservation, 1)
+	go func() { groups <- groupAlike(rows) }()
 	s, stuck := r.recallAndSearch(ctx, rows)
 	if stuck == nil {
 		stuck = r.findPaidReferences(ctx, rows)
 	}
 	r.warnOfLostKeys(rows)
-	if stuck == nil {
-		reserved = reservations(rows)
+	if alike := <-groups; stuck == nil {
+		reserved = reservations(alike)
 		stuck = r.findDuplicates(ctx, s, rows)
 	}
 	if stuck == nil {
@@ -271,8 +277,12 @@ func (r *Run) recallAndSearch(ctx context.Context, rows []*Row) (s *search, stuc
 			return nil, stuck
 		}
 		if rest = rows[firstRows:]; len(having(New, rows)) == firstRows {
-			s = newSearch(rows)
-			searching.Go(func() { s.run(ctx, r) })
+			early := new(search)
+			searching.Go(func() {
+				*early = *newSearch(rows)
+				early.run(ctx, r)
+			})
+			s = early
 		}
 	}
 	if stuck = r.recall(ctx, rest, advance); stuck == nil && s == nil {

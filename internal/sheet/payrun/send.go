@@ -88,13 +88,13 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 	// A key that the sheet gives may be a UUID too, but its start stands for no reference.
 	request.RunKeys = s.paying && !slices.ContainsFunc(rows, func(row *Row) bool { return row.OriginalKey != "" })
 	slab := make([]api.Payment, len(rows))
-	for i, row := range rows {
-		p := &slab[i]
+	eachOf(len(rows), func(i int) {
+		p, row := &slab[i], rows[i]
 		p.Key, p.From, p.To = row.Key(), s.Network.FormatAccount(row.From), s.Network.FormatAccount(row.To)
 		p.AmountMinor, p.Memo, p.PayeeName = int64(row.Amount), row.Memo, row.PayeeName
 		p.AllowDuplicate = row.allowed
 		request.Payments[i] = p
-	}
+	})
 	if s.atomic {
 		digest := sha256.New()
 		for i, p := range request.Payments {

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -44,5 +45,38 @@ func TestASearchAheadMissesNoKeyThatIsPutMeanwhile(t *testing.T) {
 		}
 		s.Adopt(&ahead)
 		current = next
+	}
+}
+
+// puttingLock puts keys just before it is held, and so between a search and its look at the active memtable.
+type puttingLock func()
+
+func (put puttingLock) Lock() { put() }
+func (puttingLock) Unlock()   {}
+
+func TestNoKeyWithARecordIsCalledUnused(t *testing.T) {
+	s, err := Open(vfs.NewMem(), "/keys", Options{MemtableKeys: 100}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	key, put, exact := func(i int) Key { return Make(1, strconv.Itoa(i)) }, 0, 0
+	for range 100 {
+		unused := s.Unused(put+40, puttingLock(func() {
+			for end := put + 30; put < end; put++ {
+				s.Put(new(key(put)), Record{Number: 1})
+			}
+		}), key)
+		if first := slices.Index(unused, true); first == put {
+			exact++
+		} else if first >= 0 {
+			t.Fatalf("with %d keys put, the first unused one is %d", put, first)
+		}
+		if _, err := s.Maintain(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if exact != 70 {
+		t.Errorf("%d searches were of use, and 70 met no freeze", exact)
 	}
 }

@@ -1,6 +1,9 @@
 package keys
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	// maxBatch is the most keys that one Prefetch looks up.
@@ -76,11 +79,40 @@ func (s *Store) Adopt(a *Ahead) {
 	a.forget()
 }
 
-func (s *Store) searchAll(b *batch, keys []Key) {
-	*b = batch{
-		keys: append(b.keys[:0], keys...), hashes: resize(b.hashes, len(keys)),
-		verdicts: resize(b.verdicts, len(keys)), records: resize(b.records, len(keys)),
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+
+// Unused says which of n keys are sure to have no record. Many may run at once. It holds lock, which must exclude Put, only for a moment.
+func (s *Store) Unused(n int, lock sync.Locker, key func(i int) Key) []bool {
+	b, unused := spareBatches.Get().(*batch), make([]bool, n)
+	defer spareBatches.Put(b)
+	b.reset(n)
+	for i := range n {
+		b.keys[i] = key(i)
 	}
+	freezes := s.freezes.Load()
+	s.prefetchPart(b, 0, n)
+	lock.Lock()
+	defer lock.Unlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if freezes == s.freezes.Load() {
+		for i := range n {
+			s.active.warmSlot(b.hashes[min(i+slotsAhead, n-1)])
+			_, found := s.active.get(&b.keys[i], b.hashes[i])
+			unused[i] = b.verdicts[i] == absent && !found
+		}
+	}
+	return unused
+}
+
+// reset makes room for n keys.
+func (b *batch) reset(n int) {
+	*b = batch{keys: resize(b.keys, n), hashes: resize(b.hashes, n), verdicts: resize(b.verdicts, n), records: resize(b.records, n)}
+}
+
+func (s *Store) searchAll(b *batch, keys []Key) {
+	b.reset(len(keys))
+	copy(b.keys, keys)
 	parts := min(len(keys)/minPart, maxParts)
 	if parts < 2 || s.options.Parallel == nil || s.cheap(keys) {
 		s.prefetchPart(b, 0, len(keys))
