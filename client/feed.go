@@ -40,13 +40,15 @@ func (c *Client) history(ctx context.Context, request *api.HistoryRequest, follo
 		}
 		var end uint64 // the final position at the first page
 		var place rpc.HistoryPlace
+		pages := &pageFetcher{client: c}
+		defer pages.fetching.Wait()
 		size := cmp.Or(request.Limit, api.FeedPage)
 		if request.Packed {
 			size = cmp.Or(request.Limit, api.MaxPackedPage)
 		}
 		readAhead(ctx, c, follow, size, yield, func(ctx context.Context, limit uint32) (page *api.HistoryPage, show, last bool, err error) {
 			next.Limit = limit
-			if page, err = c.GetHistory(ctx, next); err != nil {
+			if page, err = pages.get(ctx, next); err != nil {
 				return nil, false, false, err
 			}
 			if problem := place.Advance(page); problem != nil {

@@ -105,3 +105,37 @@ func TestAFeedsPagesGrowAgainOnALineWithALongRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+// Some pages are short, as with long memos, and one call fails. Neither may disturb the order.
+func TestPagesThatAreFetchedAheadSkipAndRepeatNothing(t *testing.T) {
+	const end = 30*api.MaxPackedPage + 7
+	var calls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request api.HistoryRequest
+		body, _ := io.ReadAll(r.Body)
+		call := calls.Add(1)
+		if proto.Unmarshal(body, &request) != nil || call == 3 {
+			panic(http.ErrAbortHandler)
+		}
+		before := max(request.Since.GetPosition(), 1) - 1
+		last := min(before+api.MaxPackedPage, end)
+		if call%7 == 0 {
+			last = before + 1
+		}
+		page, _ := proto.Marshal(&api.HistoryPage{Count: uint32(last - before), LastPosition: last, FinalPosition: end, MarkBefore: before, MarkAfter: last})
+		w.Header().Set("Content-Type", rpc.ContentType)
+		_, _ = w.Write(page)
+	}))
+	defer server.Close()
+	outpost := rig.Must(client.New(client.Config{Addresses: []string{server.URL}, Pinned: true}))(t)
+	defer outpost.Close()
+	var read uint64
+	for page, err := range outpost.History(rig.Context(t), &api.HistoryRequest{Packed: true}) {
+		if read += uint64(page.GetCount()); err != nil || page.LastPosition != read {
+			t.Fatalf("after %d entries it gave %v, with the error %v", read, page, err)
+		}
+	}
+	if read != end {
+		t.Errorf("it gave %d entries of %d", read, end)
+	}
+}

@@ -48,14 +48,14 @@ func Run(l Loop, task func()) {
 	}
 }
 
-// Every runs task on l again and again, with a pause of d before each run.
+// Every runs task on l again and again, with a pause of about d before each run.
 func Every(l Loop, d time.Duration, task func()) {
 	var again func()
 	again = func() {
 		task()
-		l.After(d, again)
+		AfterAbout(l, d, again)
 	}
-	l.After(d, again)
+	AfterAbout(l, d, again)
 }
 
 // Trigger returns a function that posts task to l unless it is queued already.

@@ -119,11 +119,17 @@ func (m *Monitor) wake(pause, due time.Duration) (idle []*watched) {
 }
 
 func (m *Monitor) probe(w *watched) {
-	w.loop.Post(func() {
+	moved := func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.moved(w)
-	})
+	}
+	// An idle loop is not stuck, so it needn't be woken, unless its wait is compared with other replicas'.
+	if l, ok := w.loop.(loop.Loop); ok && w.duty != Applies {
+		loop.Run(l, moved)
+	} else {
+		w.loop.Post(moved)
+	}
 }
 
 // Applied notes that a command has been applied, which answers that loop's probe. The rest of the probe's

@@ -143,7 +143,7 @@ func (g *Group) do(task func()) {
 }
 
 func (g *Group) onTick() {
-	g.after(tick, g.onTick)
+	loop.AfterAbout(g.raftLoop, tick, func() { g.do(g.onTick) })
 	g.ticks++
 	if g.ticks%heartbeatTicks == 1 {
 		g.beat()

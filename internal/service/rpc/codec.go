@@ -42,7 +42,7 @@ func getBuffer() *[]byte { return buffers.Get().(*[]byte) }
 
 // putBuffer drops a rare huge buffer, which small calls would otherwise keep alive.
 func putBuffer(buf *[]byte) {
-	if cap(*buf) <= 4<<20 {
+	if cap(*buf) <= 8<<20 { // which has room for a full page of the history
 		buffers.Put(buf)
 	}
 }
