@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -96,7 +97,7 @@ func (g *Governor) Govern(ctx context.Context) {
 	if steer && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(growthPercent)
 	}
-	for tick := time.Tick(governEvery); ; {
+	for {
 		live, stacks, all := measureHeap()
 		limit := max(memoryLimit(live, memoryCeiling+g.extra()), memoryGoal+g.surplus()/2)
 		if steer {
@@ -108,7 +109,7 @@ func (g *Governor) Govern(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case <-time.After(loop.OnBeat(governEvery)):
 		}
 	}
 }

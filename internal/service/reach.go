@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -20,7 +21,7 @@ const (
 // watchReach tells the replica whether it can connect to the API of another that it hears.
 // Raft has ports of its own, so nothing else shows that no write can be passed to a leader.
 func (s *service) watchReach(ctx context.Context, slot int) {
-	for failed := 0; rpc.Pause(ctx, reachEvery); {
+	for failed := 0; rpc.Pause(ctx, loop.OnBeat(reachEvery)); {
 		was, heard := failed >= reachTries, s.node.Standing().Up[slot]
 		if !heard { // its machine may have gone without closing them, and another may come under its name
 			s.peer(slot).DropIdle()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
@@ -46,7 +47,7 @@ func (s *service) sweep(ctx context.Context) {
 	var controlled atomic.Bool
 	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
 	controls.Wake()
-	for kept := time.Now(); rpc.Pause(ctx, sweepEvery); {
+	for kept := time.Now(); rpc.Pause(ctx, loop.OnBeat(sweepEvery)); {
 		if ss.giveWay(); ss.room.budget.Spare() >= 0 {
 			kept = time.Now()
 		} else if time.Since(kept) > shedAfter {

@@ -8,16 +8,17 @@ const beat = 50 * time.Millisecond
 
 var firstBeat = time.Now()
 
-// OnBeat gives the pause that is nearest to d and ends on a beat. It leaves one that is shorter than a beat as it is.
+// OnBeat changes a pause by up to a tenth, so that it ends on a beat or nearer to one. Timeouts that count pauses thus
+// still stretch when the process runs late. It leaves a pause that is shorter than a beat as it is.
 func OnBeat(d time.Duration) time.Duration {
 	if d < beat {
 		return d
 	}
 	now := time.Since(firstBeat)
-	return (now + d).Round(beat) - now
+	return min(max((now+d).Round(beat)-now, d-d/10), d+d/10)
 }
 
-// AfterAbout is After for a regular chore, which may run up to 25 ms early or late.
+// AfterAbout is After for a regular chore, which may run a little early or late.
 func AfterAbout(l Loop, d time.Duration, task func()) {
 	if _, ok := l.(*realLoop); ok {
 		d = OnBeat(d)

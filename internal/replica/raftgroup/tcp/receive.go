@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -58,7 +59,7 @@ func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}) 
 		return
 	}
 	t.running.Go(func() {
-		for sleep(ctx, keepAliveEvery) {
+		for sleep(ctx, loop.OnBeat(keepAliveEvery)) {
 			if t.ended(conn) {
 				hangUp()
 			}
