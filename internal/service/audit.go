@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/api/apiconnect"
@@ -21,9 +22,8 @@ const useLogEvery = time.Minute
 
 // uses is the calls that each operator's token has been logged for, since the time that they were last forgotten.
 type uses struct {
-	mu     sync.Mutex
-	since  time.Time
-	logged map[use]bool
+	since  atomic.Int64 // the uptime
+	logged sync.Map
 }
 
 type use struct {
@@ -32,14 +32,12 @@ type use struct {
 }
 
 func (us *uses) first(u use) bool {
-	us.mu.Lock()
-	defer us.mu.Unlock()
-	if time.Since(us.since) > useLogEvery {
-		us.since, us.logged = time.Now(), map[use]bool{}
+	now, since := seconds(uptime()), us.since.Load()
+	if now-time.Duration(since) > useLogEvery && us.since.CompareAndSwap(since, int64(now)) {
+		us.logged.Clear()
 	}
-	first := !us.logged[u]
-	us.logged[u] = true
-	return first
+	_, logged := us.logged.LoadOrStore(u, nil)
+	return !logged
 }
 
 // onlyLooks reports whether calls to a pattern change nothing in the ledger, and show more than any token may see.
@@ -66,10 +64,12 @@ func (s *service) auditPayments(who *caller, procedure string, batch *ledger.Bat
 	if !who.Operates() {
 		return
 	}
+	if who.Direct { // it can't leak, and benchmarks pay with one
+		s.auditUse(who, procedure)
+		return
+	}
 	call := []any{"call", path.Base(procedure), "token", who.ID.String(), "rows", len(batch.Requests)}
 	switch {
-	case who.Direct: // it can't leak, and benchmarks pay with one
-		s.auditUse(who, procedure)
 	case err == nil:
 		s.log.Info("operator call", append(call, "paid", s.paidIDs(parts))...)
 	case errors.Is(err, replica.ErrUnknown):

@@ -53,9 +53,14 @@ func newStream(h *http2Conn, f *http2.MetaHeadersFrame) (*stream, error) {
 	var err error
 	r.URL, err = url.ParseRequestURI(r.RequestURI)
 	sound := err == nil && r.Method != "" && f.PseudoValue("scheme") != "" && f.PseudoValue("protocol") == ""
-	for _, field := range f.RegularFields() {
+	values := make([]string, len(f.RegularFields()))
+	for i, field := range f.RegularFields() {
 		name := http.CanonicalHeaderKey(field.Name)
-		r.Header[name] = append(r.Header[name], field.Value)
+		earlier, repeated := r.Header[name]
+		if !repeated {
+			earlier = values[i : i : i+1]
+		}
+		r.Header[name] = append(earlier, field.Value)
 		sound = sound && !ofConnection(name) && (name != "Te" || field.Value == "trailers")
 	}
 	for _, text := range r.Header["Content-Length"] {
@@ -71,6 +76,21 @@ func newStream(h *http2Conn, f *http2.MetaHeadersFrame) (*stream, error) {
 	}
 	delete(r.Header, "Expect")
 	return s, nil
+}
+
+// start runs the call on a new goroutine.
+func (s *stream) start() {
+	growStack(s.id)
+	s.run()
+}
+
+// growStack brings a new goroutine's stack to the 8 KiB that a payment needs, while it has few frames to move.
+// Growing it step by step was a tenth of a saturated leader's time (journal/shared-connections.md).
+//
+//go:noinline
+func growStack(anything uint32) byte {
+	var frame [4 << 10]byte
+	return frame[anything%uint32(len(frame))]
 }
 
 func (s *stream) errorOf(code http2.ErrCode) error {
