@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/warm"
 )
 
 // The packed history is records back to back, with little-endian integers:
@@ -56,7 +57,6 @@ type packedReader struct {
 	buffer, spare         []byte
 	hashed, parsed, ended int // offsets in buffer
 	position              entry.Position
-	warmed                entry.Amount // keeps the compiler from dropping warm's reads
 }
 
 func newPackedReader(source io.Reader) *packedReader {
@@ -86,13 +86,14 @@ func (p *packedReader) next(r *record) error {
 	}
 }
 
-// warm reads the accounts of the next few buffered records. Their cache misses
+// warm starts to fetch the accounts of the next few buffered records. Their cache misses
 // then overlap, where a replay would wait for each in turn.
 func (p *packedReader) warm(table *accounts) {
 	b := p.buffer[p.parsed:p.ended]
 	for i := 0; i < warmAhead && len(b) >= recordHeader; i++ {
 		from, to := binary.LittleEndian.Uint32(b[24:]), binary.LittleEndian.Uint32(b[28:])
-		p.warmed += table.at(entry.Account(from)).balance + table.at(entry.Account(to)).balance
+		warm.At(table.at(entry.Account(from)))
+		warm.At(table.at(entry.Account(to)))
 		b = b[min(len(b), recordHeader+int(binary.LittleEndian.Uint16(b[34:]))):]
 	}
 }
