@@ -57,6 +57,7 @@ func (w *jsonWriter) answer(a *api.Answer) {
 		w.message(`,"cleared_through":`, a.ClearedThrough)
 	}
 	w.text(`,"vault":`, a.Vault)
+	w.text(`,"forward_to":`, a.ForwardTo)
 	w.buf = append(w.buf, '}')
 }
 
