@@ -22,7 +22,7 @@ type backlog struct {
 	entries, bytes float64
 	// These sums of shards are as of the last count. bulk leaves out the fresh groups, and unsent what is expected to arrive.
 	lacking, bulk, unsent int
-	// swamped means that a group was sent all that it lacked, and got under half.
+	// swamped means that a group was sent all that it lacked, and got some of that, but under half. Darkness lets none through.
 	swamped bool
 	view    []*policy.Group
 }
@@ -121,7 +121,8 @@ func (b *backlog) land(far *report, landed time.Duration, exact bool, dark polic
 		case far.held[g.cell.Stream].Covers(g.cell.Entries()) || lacks(g.layout.Name) == 0:
 			g.Report(0, landed)
 		case exact || !underWay:
-			b.swamped = b.swamped || !underWay && g.Counted(dark) >= float64(g.Lacks) && lacks(g.layout.Name) > g.Lacks/2
+			got := g.Lacks - lacks(g.layout.Name)
+			b.swamped = b.swamped || !underWay && g.Counted(dark) >= float64(g.Lacks) && got > 0 && 2*got < g.Lacks
 			g.Report(lacks(g.layout.Name), landed)
 		}
 	}

@@ -163,6 +163,29 @@ func TestEachLaneGetsAThird(t *testing.T) {
 	w.until(time.Hour, w.caughtUp())
 }
 
+// Live entries alone would fill this link, so a third of it would show only some of them, at the cost of a third of finality.
+// What must keep flowing beside the backlog is the money, which advices carry, and the watermarks.
+func TestNeitherLaneStarvesWhenLiveEntriesAloneWouldFillTheLink(t *testing.T) {
+	t.Parallel()
+	const delay, rate, minutes = 2 * time.Minute, 250_000, 10
+	w := newWorld(t, pair(delay, rate), 1, 1, Options{})
+	w.rate = 30_000 // 50 kB/s from earth-1, on a link of 31
+	w.grow(earth1, 5e6)
+	w.run(5 * time.Minute)
+	before, began := w.outbound(earth1, earth2), w.now()
+	for w.now() < began+minutes*time.Minute {
+		w.advise(earth1, earth2, 1<<40, 100)
+		written, far := entry.Stamp(w.now()), w.outposts[earth2]
+		w.until(delay+time.Minute, func() bool { return len(far.advices) > 0 && far.advices[len(far.advices)-1].Through == written })
+		atMost(t, "the watermark's age", w.now()-time.Duration(far.watermarks[2*int(earth1)].Clock), delay+time.Minute)
+	}
+	if share := float64(w.outbound(earth1, earth2).SentBacklog-before.SentBacklog) * 8 / rate / (w.now() - began).Seconds(); share < 0.9 {
+		t.Errorf("the backlog had %.2f of the link", share)
+	}
+	w.rate = 0
+	w.until(time.Hour, w.caughtUp())
+}
+
 func TestTrafficThatOutrunsALinkArrivesInOrder(t *testing.T) {
 	t.Parallel()
 	const rate, span = 250_000, 10 * time.Minute

@@ -1,10 +1,12 @@
 package link
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/link/policy"
 )
 
 // draining is a pair with a backlog that lasts for hours, whose link then loses more than its file says.
@@ -43,6 +45,49 @@ func TestLossIsRememberedThroughAnOutageButNotAConjunction(t *testing.T) {
 	soon := s.loss().Rate
 	if w.run(lossMemory); soon < 0.35 || s.loss().Rate > 0.05 {
 		t.Errorf("it expects to lose %.2f after 20 minutes of darkness, and %.2f hours later", soon, s.loss().Rate)
+	}
+}
+
+// The first reports make the link look healthy, so what was sent for its true loss would pass for too little.
+func TestTheFirstReportsOfASlowLinkWriteOffNoShards(t *testing.T) {
+	t.Parallel()
+	const delay, stated = 4 * time.Minute, 250_000
+	for _, rate := range []float64{0, 40} {
+		t.Run(fmt.Sprint("rate=", rate), func(t *testing.T) {
+			w := newWorld(t, pair(delay, stated), 1, 1, Options{})
+			w.rate = rate
+			w.run(2 * delay)
+			w.setChannelDark(bothWays, true)
+			w.setRate(stated/20, earth2)
+			w.grow(earth1, 1e7)
+			w.grow(earth2, 1e7)
+			w.run(2 * delay)
+			w.setChannelDark(bothWays, false)
+			w.run(2*delay - 30*time.Second)
+			s := w.outposts[earth1].leader.out[0]
+			sent, atRisk := map[*policy.Flight]int{}, 0
+			for end := w.now() + 2*delay; w.now() <= end; w.run(time.Second) {
+				for f, shards := range sent {
+					if f.Shards < shards {
+						t.Fatalf("at %v, %d shards count as %d", w.now(), shards, f.Shards)
+					}
+				}
+				looksHealthy := s.loss().Rate < 0.9
+				for _, g := range s.repair.backlog.groups {
+					for _, f := range g.Flights {
+						if looksHealthy {
+							atRisk += sent[f]
+						}
+						if f.End != policy.Queued {
+							sent[f] = f.Shards
+						}
+					}
+				}
+			}
+			if atRisk == 0 {
+				t.Error("no shards were under way while the link looked healthy")
+			}
+		})
 	}
 }
 

@@ -62,11 +62,13 @@ func (r *repairLane) land(now time.Duration) {
 		return
 	}
 	landed := r.arrivedBy(far, now) - far.kept.age - 2*r.link.Jitter - r.timing.tick
-	if h, _ := far.inboundState(r.Home); !h.lit {
+	h, _ := far.inboundState(r.Home)
+	if !h.lit {
 		landed -= h.lasted // the delay may have grown since, and what left later may yet arrive
 	}
 	r.landedBy = far
 	r.backlog.land(far, landed, r.long(), r.outlook.Dark)
+	r.backlog.swamped = r.backlog.swamped && h.lit // an outage may have cut a group short
 }
 
 // feed plans if that is due, and has the next run of shards made if the weave has room for it.

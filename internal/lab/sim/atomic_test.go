@@ -52,10 +52,10 @@ func TestARestoreKeepsAnAtomicBatchWholeOrNotAtAll(t *testing.T) {
 			last, _ := w.lastDiskWithTail(b)
 			w.pass(time.Minute)
 
-			// Far hears that near lacks the batch, and sends it again in two groups, slowly, since the link is dark. None of that arrives yet.
+			// Far hears that near lacks the batch, and sends it again in two groups. None of that arrives yet.
 			w.links[network.LinkID{From: Near, To: Far}].Weather.Dark = false
 			sent := w.tapFar(Near)
-			w.pass(30 * lightTime)
+			w.pass(5 * lightTime)
 			if lastDisk {
 				backup = w.salvageLastDisk(last)
 			}

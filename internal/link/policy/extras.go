@@ -21,7 +21,7 @@ func (l *Link) extra(groups []*Group, now time.Duration) (best Choice) {
 		if g.Fresh || g.Lacks == 0 || now < g.extraAt {
 			continue
 		}
-		needs := need(g, l.Reported, barely)
+		needs := max(need(g, l.Reported, barely), need(g, g.sentFor, barely)) // shards that left for a worse link are not plenty
 		surplus := g.Counted(l.Dark) - needs
 		safety := surplus / needs
 		if surplus > 0 {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"meridian.example/meridian/internal/link/erasure"
 )
 
 // Queued is the time of a flight that has not left yet.
@@ -24,8 +26,9 @@ type Group struct {
 	// Fresh groups have live entries. They get Repeats, and neither laps nor extras.
 	Fresh bool
 
-	lap  int     // the last lap that added to owed
-	owed float64 // shards still to send in a lap or a repeat
+	sentFor erasure.Loss // what its last needed shards were to make up for
+	lap     int          // the last lap that added to owed
+	owed    float64      // shards still to send in a lap or a repeat
 	// firstAt and lastAt are when it was sent anything but extras, and extraAt is when it may have more of those.
 	firstAt, lastAt, extraAt time.Duration
 	calmIn                   int // the last Policy.Look in which it was fresh and wanted nothing
@@ -56,6 +59,7 @@ func (g *Group) Sent(c Choice, l *Link, shards int, now time.Duration) *Flight {
 		g.extraAt = now + l.Delay/extrasPerDelay*time.Duration(shards)/time.Duration(max(g.Lacks, shards))
 		return f
 	}
+	g.sentFor = l.lossFor(g)
 	if g.owed, g.lastAt = max(g.owed-float64(shards), 0), now; g.firstAt == 0 {
 		g.firstAt = now
 	}

@@ -160,6 +160,16 @@ func TestOnlyAFreshGroupCountsOnTheWorstLoss(t *testing.T) {
 	}
 }
 
+func TestShardsThatLeftForABadLinkAreNotTakenForPlenty(t *testing.T) {
+	link := &Link{Loss: erasure.Loss{Rate: 0.9}, Delay: time.Minute, Extras: true, Weave: 4, Run: 512}
+	groups := []*Group{flown(100, 300, Span{0, time.Hour}), {Lacks: 100}}
+	groups[1].Sent(Choice{Reason: Needed}, link, 1200, 0).Span = Span{0, time.Hour}
+	link.Loss = stated
+	if c := new(Policy).Next(groups, link, 2*time.Hour); c.Reason != Extra || c.Group != 1 {
+		t.Errorf("chose %+v", c)
+	}
+}
+
 // Each top-up leaves a light time after the end of the outage that took the last, which is in the next one.
 func TestATopUpDoesNotFallIntoTheDarkForEver(t *testing.T) {
 	const delay, lit, period = 22 * time.Minute, 4 * time.Minute, 6 * time.Minute
