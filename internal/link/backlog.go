@@ -29,13 +29,16 @@ type backlog struct {
 
 type sentGroup struct {
 	policy.Group
-	cell   group.Cell
-	layout *group.Layout // nil until the group has been read. Lacks is then an estimate
-	next   int           // the position after the last shard that was made
-	lap    int           // policy.Restarts when it was last sent
-	order  order
-	head   bool // it was among the oldest while the link was silent
-	taken  bool // this link has sent some of it, and so will see it through
+	cell       group.Cell
+	layout     *group.Layout // nil until the group has been read. Lacks is then an estimate
+	next       int           // the position after the last shard that was made
+	lap        int           // policy.Restarts when it was last sent
+	order      order
+	unsure     bool          // the far end may have positions from next on, from an earlier lap or leader
+	dataAt     time.Duration // when any of its data shards was last sent
+	parityOnly bool          // a better link may be sending its data shards
+	head       bool          // it was among the oldest while the link was silent
+	taken      bool          // this link has sent some of it, and so will see it through
 }
 
 // begun reports whether the far end has any of the group, or is expected to.
@@ -62,6 +65,16 @@ func (b *backlog) loosen(stays func(*sentGroup) bool) map[group.Cell]*sentGroup 
 		return true
 	})
 	return loose
+}
+
+// replaces reports whether a cell has the entries of any loose group that has been sent.
+func replaces(c group.Cell, loose map[group.Cell]*sentGroup) bool {
+	for old, g := range loose {
+		if old.Stream == c.Stream && g.next > 0 && spans.Of(c.Entries()).Covers(old.Entries()) {
+			return true
+		}
+	}
+	return false
 }
 
 // cut makes groups of up to some blocks for the wanted entries, by stream, that are among others and in no group yet.

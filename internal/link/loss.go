@@ -31,15 +31,16 @@ func (s *channel) loss() erasure.Loss {
 // link is clearly losing more.
 func (s *channel) followLoss(now time.Duration) {
 	h, at, _ := s.reportedState(s.link)
-	measured := h.lit && s.belief.lit
-	if h.lit && s.long() && h.lasted > s.airtime(settledShards) {
+	measured, settled := h.lit && s.belief.lit, h.lit && h.lasted > s.airtime(settledShards)
+	if settled && s.long() {
 		s.past = pastLoss{h.loss, at + lossMemory}
 	}
 	if s.measuredLoss = h.loss; !measured {
 		s.measuredLoss = priorLoss(s.link).Clamp()
-		if back, _ := s.announcer.reports[s.Home].inboundState(s.link.To); back.loss.Rate > 1.5*s.measuredLoss.Rate {
-			s.measuredLoss = back.loss
-		}
+	}
+	back, _ := s.announcer.reports[s.Home].inboundState(s.link.To)
+	if (!measured || !settled && s.long()) && back.loss.Rate > 1.5*s.measuredLoss.Rate {
+		s.measuredLoss = back.loss
 	}
 	if now < s.past.till && s.past.loss.Rate > s.measuredLoss.Rate {
 		s.measuredLoss = s.past.loss

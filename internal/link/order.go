@@ -7,12 +7,15 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/link/group"
 	"meridian.example/meridian/internal/storage/block"
 )
 
 // The far end can use entries only in order, and must take in all that waited behind a gap once it
 // closes. So the order of a backlog's groups is chosen to keep such runs short (journal/catch-up.md).
+
+// A lesser link sends the other portions once in lapsForAll laps, in case it alone is lit and no report can say so.
+// Fewer laps would speed that up, and waste more when both links return (journal/two-links.md).
+const lapsForAll = 16
 
 // order sorts a backlog by pass, and within one by age.
 type order struct {
@@ -42,26 +45,37 @@ type portion struct {
 	from, to float64
 	// joint means that another link is known to be lit.
 	joint bool
+	// rivalled means that a better link may be sending the same groups to the same far end.
+	rivalled bool
 	// bestRate is that of the link that outranks the others.
 	bestRate int64
 }
 
+func (p portion) best() bool { return p.from == 0 }
+
 // inHead reports whether a group that the best link would reach after some light times is in the backlog's head. That link
 // counts a little more than the others do, since a group that each left to the other would wait until the end.
 func (p portion) inHead(lightTimes float64) bool {
-	return lightTimes < 1.2 || p.from == 0 && lightTimes < 1.3
+	return lightTimes < 1.2 || p.best() && lightTimes < 1.3
 }
 
-func (p portion) has(place float64, head bool) bool {
+// has takes the number of one of a stream's largest cells. Those of one half of the places alternate with those of the other.
+func (p portion) has(cell int, head bool) bool {
 	if head {
-		return p.from == 0
+		return p.best()
 	}
+	place := float64(bits.Reverse32(uint32(cell))) / (1 << 32)
 	return p.from <= place && place < p.to
 }
 
-// place spreads the largest cells evenly: those of one half alternate with those of the other.
-func (r *repairLane) place(c group.Cell) float64 {
-	return float64(bits.Reverse32(uint32(block.Of(c.Entries().First))/uint32(r.backlog.grid.Most))) / (1 << 32)
+// passOf deals cells to the passes of a lap. With irrational strides, a pass overlaps each portion, and each pass of
+// the best link, by the average and no more. So a catch-up doesn't depend on where the laps stood.
+func (p portion) passOf(cell, passes int) int {
+	stride := math.Sqrt2 / 2
+	if p.best() {
+		stride = math.Phi
+	}
+	return int(math.Mod(float64(cell)*stride, 1) * float64(passes))
 }
 
 // portionOf counts the links that are known to be lit, and any better one that may be. So the best link
@@ -72,7 +86,13 @@ func (r *repairLane) portionOf(stream entry.Outpost) (p portion) {
 	for i, other := range r.Network.Links {
 		b := r.routes.beliefs[i]
 		mayBeLit := b.lit || !r.belief.lit || b.asOf < r.belief.since+r.timing.slack
-		if i == r.index || !mayBeLit || b.gap || !r.sendsTheSame(i, stream) {
+		if i == r.index || !mayBeLit || b.gap {
+			continue
+		}
+		// A report may be too old to show that the other sender has a stream that both only relay.
+		same := r.sendsTheSame(i, stream)
+		p.rivalled = p.rivalled || (same || stream != r.Home) && other.To == r.link.To && r.routes.outranks(i, r.index)
+		if !same {
 			continue
 		}
 		if p.joint = p.joint || b.lit; r.routes.outranks(i, r.index) {
@@ -96,12 +116,13 @@ func (r *repairLane) sendsTheSame(link int, stream entry.Outpost) bool {
 	return rival || sibling
 }
 
-// sortGroups puts this link's portion first. The rest follow from the new end if another link is at work on
+// sortGroups puts this link's portion first. The rest follow from the new end if another link may be at work on
 // them, since that may be slower than stated. The head of a blackout's backlog is left to the best link, which sends
-// for a light time and a weave before it can hear of any other. A link finishes whatever it has begun.
+// for a light time and a weave before it can hear of any other. A link finishes whatever it has knowingly begun.
 //
 // A link that goes round its backlog in a long silence may come back at any point of the lap. So it makes
 // passes of a light time or more, each over all ages, and what it sent unknowingly is then spread evenly.
+// Only the best link goes round everything. Any other keeps to what it would send first if both came back.
 func (r *repairLane) sortGroups() {
 	groups, byOrder := r.backlog.groups, func(a, b *sentGroup) int { return a.order.compare(b.order) }
 	portions := map[entry.Outpost]portion{}
@@ -114,22 +135,26 @@ func (r *repairLane) sortGroups() {
 		}
 	}
 	slices.SortStableFunc(groups, byOrder)
-	repeating := r.outlook.Silent && r.policy.Repeating()
+	// The links may not agree on the head, so it ends once reports must have shown it.
+	headShown := len(r.silences.Since(r.now()-2*r.roundTrip()-r.delay())) == 0
+	lapping, leastLap := r.outlook.Silent && r.policy.Idled, r.wholeWeave()
 	passes, older := 1<<bits.Len(uint(r.airtime(r.backlog.bulk)/max(r.delay(), longDelay)/2)), 0
 	for _, g := range groups {
 		if g.Fresh {
 			continue
 		}
-		p, place := portions[g.cell.Stream], r.place(g.cell)
-		g.taken = !repeating && (g.taken || g.Counted(r.outlook.Dark) > 0)
-		if older += g.Lacks; r.outlook.Silent {
+		p, cell := portions[g.cell.Stream], int(block.Of(g.cell.Entries().First))/r.backlog.grid.Most
+		if older += g.Lacks; r.outlook.Silent && !r.belief.lit {
 			g.head = p.inHead(r.airtime(older).Seconds() * float64(r.link.Rate) / float64(p.bestRate) / r.delay().Seconds())
 		}
-		if repeating {
-			g.order.pass = int(math.Mod(1+place-p.from, 1) * float64(passes))
-			g.order.newestFirst = 2*g.order.pass >= passes // another link may start on this half from the old end
-		} else if !g.taken && !p.has(place, g.head) {
-			g.order.pass, g.order.newestFirst = 1, p.joint
+		g.head = g.head && !headShown
+		g.taken, g.parityOnly, g.Passed = g.taken && !lapping, p.rivalled && r.long(), false
+		if lapping {
+			g.order.pass = p.passOf(cell, passes)
+			ours := p.best() || p.has(cell, g.head) || r.backlog.bulk-older <= leastLap
+			g.Passed = !ours && r.long() && (cell/2+r.policy.Restarts)%lapsForAll != 0
+		} else if !g.taken && !p.has(cell, g.head) {
+			g.order.pass, g.order.newestFirst = 1, p.joint || !p.best()
 		}
 	}
 	slices.SortStableFunc(groups, byOrder)

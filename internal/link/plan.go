@@ -58,7 +58,7 @@ func (r *repairLane) plan(now time.Duration) {
 	// Fresh groups that are repeated without end lose nothing by joining, and each round has made some.
 	joiningFresh := now >= r.nextJoin && r.long() && r.repeats().For == pending
 	if joiningFresh {
-		r.nextJoin = now + r.delay()/2
+		r.nextJoin = now + r.delay()
 	}
 	b.drop(func(g *sentGroup) bool { return !r.sendable(g) })
 	loose := b.loosen(func(g *sentGroup) bool {
@@ -76,6 +76,9 @@ func (r *repairLane) plan(now time.Duration) {
 		live := fresh[g.cell.Stream].CountIn(g.cell.Entries())
 		g.Fresh = 2*live > g.cell.Size() || g.Fresh && live > 0
 		g.Urgent = g.Fresh || !r.live.overloaded && (g.cell.Blocks() <= b.grid.Most/urgentSizes || g.Lacks <= minRun)
+		if joining && b.bulk < r.wholeWeave() && g.layout == nil && !g.Urgent && replaces(g.cell, loose) {
+			g.Joined = 1
+		}
 	}
 	if len(b.groups) == 0 {
 		b.grid.Oversize, b.swamped = nil, false
@@ -136,7 +139,7 @@ func (r *repairLane) repeats() policy.Repeats {
 	switch doubt := r.state != steady || r.promiseAtRisk(); {
 	case !r.affordsCopies() || r.outlook.Rhythmic:
 	case doubt && r.busy() && r.airtime(r.backlog.unsent) < r.delay(): // the catch-up would have to wait for any that is lost
-		return policy.Repeats{First: r.delay() / 8, Most: r.delay() / 5, For: pending}
+		return policy.Repeats{First: r.delay() / 4, Most: max(r.delay()/4, r.airtime(int(float64(min(r.backlog.bulk, r.wholeWeave()))/(1-r.loss().Clamp().Rate)))/2), For: pending}
 	case r.flapping() && r.busy():
 		return policy.Repeats{First: r.delay() / 4, Most: r.delay(), For: r.delay() / 2}
 	case doubt && r.busy():

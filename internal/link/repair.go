@@ -166,25 +166,36 @@ func (r *repairLane) survey(g *sentGroup) {
 			if far := r.far(); far != nil {
 				lacks = far.kept.byHash()(layout.Name)
 			}
-			if r.backlog.surveyed(g, layout, lacks); g.partlyKept() { // someone has sent the data, and perhaps parity from the usual places
-				g.next = layout.Shards + 1 + int(r.Runtime.Uint64()%(1<<15))
-			}
+			r.backlog.surveyed(g, layout, lacks)
+			g.unsure = g.partlyKept()
 		}, err
 	})
 }
 
-func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Link) {
-	if midLap := link.Silent && g.lap == r.policy.Restarts; !midLap && !g.begun(link.Known) {
-		g.next = 0 // nothing is thought to have arrived, and data costs a tenth as much to make as parity
+// nextRun chooses the positions of a group's next shards. A position that arrives twice counts once.
+func (r *repairLane) nextRun(g *sentGroup, shards int) group.Run {
+	switch midLap := r.outlook.Silent && g.lap == r.policy.Restarts; {
+	case g.unsure && g.partlyKept():
+		g.next, g.unsure = group.Elsewhere(r.part, r.Runtime.Uint64()), false
+	case g.next > 0 && !midLap && !g.begun(r.outlook.Known) && r.now()-g.dataAt > r.delay():
+		g.next, g.unsure = 0, true // nothing is thought to have arrived, and data costs a tenth as much to make as parity
 	}
-	g.lap = r.policy.Restarts
-	layout := g.layout
-	run := layout.NextRun(g.next, choice.Shards, r.part)
+	if g.lap = r.policy.Restarts; g.parityOnly {
+		g.next = max(g.next, g.layout.Shards)
+	}
+	if g.next <= g.layout.Shards {
+		g.dataAt = r.now()
+	}
+	return g.layout.NextRun(g.next, shards, r.part)
+}
+
+func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Link) {
+	layout, run := g.layout, r.nextRun(g, choice.Shards)
 	r.read(g, func(source group.Source) (func(), error) {
 		shards, err := source.Shards(layout, run)
 		return func() {
 			f := g.Sent(choice, link, run.Count, r.now())
-			g.next = run.First + run.Count
+			g.next, g.taken = run.First+run.Count, true
 			st := &pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}
 			st.Sent = func(left policy.Span, shards int) {
 				if f.Span, f.Shards = left, shards; choice.Ahead {

@@ -114,6 +114,12 @@ type Run struct{ First, Count int }
 // Parts is how many links to one outpost can each start their parity at a place of their own.
 const Parts = 4
 
+// Elsewhere draws a position in a link's part of the parity, beyond the usual margins, and with room for a group before the next part.
+func Elsewhere(part int, random uint64) int {
+	const size, least = erasure.Positions / Parts, MaxShards + MaxShards/8
+	return part%Parts*size + least + int(random%(size-least-MaxShards))
+}
+
 // NextRun is the run of up to count shards that follows a position. After the data a link goes on
 // to its own part of the parity, and then round all of it.
 func (n Name) NextRun(position, count, part int) Run {

@@ -25,6 +25,13 @@ type Group struct {
 	Urgent bool
 	// Fresh groups have live entries. They get Repeats, and neither laps nor extras.
 	Fresh bool
+	// Inherited groups have an earlier leader's flights. Those were merged, which hides how short an outage could take them.
+	Inherited bool
+	// Passed groups get nothing in this lap, since a better link is going round them too.
+	Passed bool
+	// Joined starts at 1 for a group that replaces smaller ones in a lap, and so loses what had arrived of those.
+	// It is the share of a copy that is still due to make up for that.
+	Joined float64
 
 	sentFor erasure.Loss // what its last needed shards were to make up for
 	lap     int          // the last lap that added to owed
@@ -59,7 +66,9 @@ func (g *Group) Sent(c Choice, l *Link, shards int, now time.Duration) *Flight {
 		g.extraAt = now + l.Delay/extrasPerDelay*time.Duration(shards)/time.Duration(max(g.Lacks, shards))
 		return f
 	}
-	g.sentFor = l.lossFor(g)
+	if g.sentFor = l.lossFor(g); g.Joined > 0 {
+		g.Joined, shards = g.Joined-float64(shards)/l.Whole(g), 0
+	}
 	if g.owed, g.lastAt = max(g.owed-float64(shards), 0), now; g.firstAt == 0 {
 		g.firstAt = now
 	}

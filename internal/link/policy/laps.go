@@ -18,6 +18,8 @@ const (
 type Laps struct {
 	// Restarts counts the laps that started the backlog over. That is the time to cut it afresh.
 	Restarts int
+	// Idled means that what was under way when this silence began has all been sent.
+	Idled bool
 
 	lap      int // counts up for ever
 	firstLap int // of this silence, or 0 if there is none
@@ -25,7 +27,7 @@ type Laps struct {
 }
 
 // Interrupt ends the silence as far as laps go.
-func (p *Laps) Interrupt() { p.firstLap = 0 }
+func (p *Laps) Interrupt() { p.firstLap, p.Idled = 0, false }
 
 // Repeating reports whether the backlog has been started over in this silence.
 func (p *Laps) Repeating() bool { return p.firstLap != 0 && p.lap > p.firstLap }
@@ -41,13 +43,15 @@ func (p *Laps) owing(groups []*Group, l *Link, now time.Duration) func(*Group) f
 		if g.Fresh {
 			continue
 		}
-		whole := l.Whole(g)
+		whole := l.perLap(g)
 		if g.lap != p.lap {
 			if g.lap, g.owed = p.lap, whole; !p.Repeating() {
 				g.owed = l.shortfall(g, l.Known)
 			}
 		}
-		g.owed = min(g.owed, whole)
+		if g.owed = min(g.owed, whole); g.Passed {
+			g.owed, g.lap = 0, 0
+		}
 		backlog, mostOwed = backlog+whole, max(mostOwed, g.owed/max(whole, 1))
 	}
 	later := (math.Ceil(mostOwed*lapSteps) - 1) / lapSteps
@@ -55,16 +59,27 @@ func (p *Laps) owing(groups []*Group, l *Link, now time.Duration) func(*Group) f
 		return func(g *Group) float64 { return g.owed }
 	}
 	return func(g *Group) float64 {
-		if step := math.Ceil(g.owed - later*l.Whole(g)); step > 0 {
-			return min(max(step, few), g.owed)
+		if g.Joined > 0 {
+			return math.Ceil(g.Joined * l.Whole(g))
+		}
+		if step := math.Ceil(g.owed - later*l.perLap(g)); step > 0 {
+			return step
 		}
 		return 0
 	}
 }
 
+// perLap is a group's part of a lap. An urgent group is small, so it is the likeliest to fall short by chance, and to be cut otherwise by another sender.
+func (l *Link) perLap(g *Group) float64 {
+	if g.Urgent && l.Extras {
+		return 2 * l.Whole(g)
+	}
+	return l.Whole(g)
+}
+
 // goOn begins the next lap, and reports false if it is too early for that.
 func (p *Laps) goOn(l *Link, now time.Duration) bool {
-	if now < p.nextLap {
+	if p.Idled = true; now < p.nextLap {
 		return false
 	}
 	p.lap, p.Restarts, p.nextLap = p.lap+1, p.Restarts+1, now+l.Delay/lapsPerDelay+1

@@ -64,8 +64,9 @@ func (o Outages) Outlook(asOf, notice, now time.Duration) Outlook {
 		return look
 	}
 	next := r.after(ended[len(ended)-1])
-	if look.Silent { // a second outage that begins on time is proof enough
-		ok = (o[len(ended)].Start-next.Start).Abs() <= r.tolerance() && asOf <= next.End+r.tolerance()+notice
+	if look.Silent { // a second outage is proof enough, if it begins right on time
+		off := (o[len(ended)].Start - next.Start).Abs()
+		ok = (off <= r.period/100+10*time.Second || off <= r.tolerance() && r.cycles > 1) && asOf <= next.End+r.tolerance()+notice
 	} else {
 		ok = r.cycles > 1 && asOf <= next.Start+r.tolerance()+notice
 	}
@@ -107,7 +108,8 @@ func findRhythm(o Outages) (r rhythm, ok bool) {
 	r.cycles = last - first
 	r.period = (o[last].End - o[first].End) / time.Duration(r.cycles)
 	// What came before a blackout says nothing against the first cycle after it.
-	return r, r.cycles > 1 || first == 0 || o[first].Length() > r.period
+	// The silence before a network starts is no outage, and began before time 0.
+	return r, r.cycles > 1 || first == 0 && o[0].Start > 0 || o[first].Length() > r.period
 }
 
 // tolerance lets orbits drift, while two random cycles pass for a rhythm about once in fifty times.

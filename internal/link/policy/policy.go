@@ -51,12 +51,12 @@ func (r Repeats) due(g *Group, now time.Duration) bool {
 }
 
 // need is how many shards must be sent for a group to be whole, with a margin of some deviations.
-func need(g *Group, loss erasure.Loss, deviations float64) float64 {
+func need(g *Group, loss erasure.Loss, deviations float64, ample bool) float64 {
 	if g.Lacks == 0 {
 		return 0
 	}
 	most := float64(g.Lacks/dearest+few) / enough
-	if g.Urgent { // a round trip is long for live entries, so they get the deviation of any loss that comes singly
+	if ample { // a round trip is long for live entries and for the last groups, so they get the deviation of any loss that comes singly
 		most = max(most, math.Sqrt(float64(g.Lacks)))
 	}
 	return (float64(g.Lacks) + min(loss.Deviation(g.Lacks)+skew, most)*deviations) / (1 - loss.Clamp().Rate)
@@ -75,7 +75,7 @@ func (l *Link) need(g *Group, deviations float64) float64 {
 	if g.Fresh && l.Extras && g.lastAt-g.firstAt < l.Repeats.For {
 		deviations /= 2
 	}
-	return need(g, l.lossFor(g), deviations)
+	return need(g, l.lossFor(g), deviations, g.Urgent)
 }
 
 // Whole is how many shards a group needs if nothing is in flight.
@@ -149,11 +149,15 @@ func (p *Policy) Next(groups []*Group, l *Link, now time.Duration) Choice {
 			return c
 		}
 	}
-	if futile || p.Repeating() {
+	lost := l.Dark
+	if futile { // if that is only a forecast, it is still worth sending what is known to be lost
+		lost = l.Known
+	}
+	if lost.Lit(Span{now, now}) == 0 || p.Repeating() {
 		return Choice{}
 	}
-	c := weave(groups, l, fresh, func(g *Group) float64 { return l.shortfall(g, l.Dark) })
-	if c.Reason == Nothing && l.Extras {
+	c := weave(groups, l, fresh, func(g *Group) float64 { return l.shortfall(g, lost) })
+	if c.Reason == Nothing && l.Extras && !futile {
 		return l.extra(groups, now)
 	}
 	return c

@@ -45,7 +45,7 @@ func TestNext(t *testing.T) {
 func TestExtrasFirstMakeUpForReportedLoss(t *testing.T) {
 	groups := []*Group{flown(1000, 1200, Span{0, time.Minute}), flown(1000, 1800, Span{time.Minute, 2 * time.Minute})}
 	link := &Link{Loss: stated, Reported: erasure.Loss{Rate: 0.5}, Delay: time.Minute, Extras: true, Weave: 4, Run: 512}
-	if got, want := new(Policy).Next(groups, link, time.Hour), (Choice{Extra, 0, 425, false}); got != want {
+	if got, want := new(Policy).Next(groups, link, time.Hour), (Choice{Extra, 0, 457, false}); got != want {
 		t.Errorf("chose %+v, want %+v", got, want)
 	}
 }
