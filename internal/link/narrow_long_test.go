@@ -4,6 +4,7 @@ package link
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,25 +39,41 @@ func TestFinalityKeepsUpOnANarrowLinkWithBurstsOfLoss(t *testing.T) {
 // standstillLimit is a little more than a weave takes.
 const standstillLimit = 10 * time.Minute
 
+// narrowGains is the times after the return of two narrow links at which Mars gained some of earth-1's entries in order.
+// Two tests share the one run.
+var narrowGains struct {
+	sync.Once
+	at []time.Duration
+}
+
 // longestStandstillOnTwoNarrowLinks is the longest that Mars gains none of earth-1's entries in order, from some time
 // after the links' return until the catch-up ends.
 func longestStandstillOnTwoNarrowLinks(t *testing.T, from time.Duration) (longest time.Duration) {
-	c := conjunction{shrink: 1, loss: 0.02, rate: 250_000, payments: 60e6, lightTimes: 1.3, farOnly: true, returning: []entry.Outpost{earth1, ceres}}
-	c.inBlackout = func(w *world) { w.advise(earth1, mars, 1<<40, marsAccounts) }
-	c.during = func(w *world) {
-		w.rate = peakRate / 20
-		inOrder, start := w.outposts[mars].streams().Count(earth1), w.now()+from
-		since := start
-		var each func()
-		each = func() {
-			if n := w.outposts[mars].streams().Count(earth1); n > inOrder {
-				longest, inOrder, since = max(longest, w.now()-since), n, max(w.now(), start)
+	narrowGains.Do(func() {
+		var gains []time.Duration
+		c := conjunction{shrink: 1, loss: 0.02, rate: 250_000, payments: 60e6, lightTimes: 1.3, farOnly: true, returning: []entry.Outpost{earth1, ceres}}
+		c.inBlackout = func(w *world) { w.advise(earth1, mars, 1<<40, marsAccounts) }
+		c.during = func(w *world) {
+			w.rate = peakRate / 20
+			inOrder, start := w.outposts[mars].streams().Count(earth1), w.now()
+			var each func()
+			each = func() {
+				if n := w.outposts[mars].streams().Count(earth1); n > inOrder {
+					inOrder, gains = n, append(gains, w.now()-start)
+				}
+				w.after(time.Second, each)
 			}
-			w.after(time.Second, each)
+			each()
 		}
-		each()
+		c.run(t)
+		narrowGains.at = gains
+	})
+	if len(narrowGains.at) == 0 {
+		t.Fatal("the catch-up did not end")
 	}
-	c.run(t)
+	for _, at := range narrowGains.at {
+		longest, from = max(longest, at-from), max(at, from)
+	}
 	return longest
 }
 
