@@ -12,17 +12,24 @@ import (
 	"meridian.example/meridian/internal/base/knowntest"
 )
 
-// expectMiss runs one of the knownMisses in a process of its own, so that the case and its limit stay in one place.
-func expectMiss(t *testing.T, name string, flags ...string) {
-	t.Parallel()
+// runFull runs a case that CI would skip in a process of its own, so that the case and its limit stay in one place.
+func runFull(t *testing.T, name string, flags ...string) string {
 	self, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(name), "/", "$/^") + "$"
 	out, err := exec.CommandContext(t.Context(), self, append(flags, "-test.v", "-test.run", pattern)...).CombinedOutput()
-	if t.Logf("%s", out); err != nil || knownMisses[name] == 0 || !strings.Contains(string(out), "want at most") {
-		t.Errorf("%s did not miss its limit as expected: %v", name, err)
+	if t.Logf("%s", out); err != nil || !strings.Contains(string(out), "PASS: "+name) {
+		t.Errorf("%s did not pass: %v", name, err)
+	}
+	return string(out)
+}
+
+func expectMiss(t *testing.T, name string, flags ...string) {
+	t.Parallel()
+	if out := runFull(t, name, flags...); knownMisses[name] == 0 || !strings.Contains(out, "want at most") {
+		t.Errorf("%s did not miss its limit as expected", name)
 	}
 }
 
@@ -35,11 +42,13 @@ func TestKnownIssueALongOutageJustAfterTheFloorHoldsUpTheLastEntries(t *testing.
 }
 
 func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
-	expectMiss(t, "TestFullTrouble/two-links/60-million")
+	expectMiss(t, "TestFullTrouble/two-links/484-million")
 }
 
-func TestKnownIssueASlowLinkIsFarFromItsFloor(t *testing.T) {
-	expectMiss(t, "TestFullTrouble/half/60-million")
+func TestASmallBacklogIsNearItsFloorOnASlowLinkAndOnTwoLinks(t *testing.T) {
+	t.Parallel()
+	runFull(t, "TestFullTrouble/half/60-million")
+	runFull(t, "TestFullTrouble/two-links/60-million")
 }
 
 // The senders can't know that the links are back, and are at some point of a lap. The limit is as once they do know.
@@ -47,4 +56,5 @@ func TestKnownIssueFinalityStandsStillUntilSendersKnowOfAReturn(t *testing.T) {
 	t.Parallel()
 	longest := longestStandstillOnTwoNarrowLinks(t, marsLight)
 	knowntest.ExpectFailure(t, longest <= standstillLimit, "no more of earth-1's entries came in order for %v, want at most %v", longest, standstillLimit)
+	atMost(t, "the longest standstill", longest, marsLight)
 }

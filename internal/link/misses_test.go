@@ -20,10 +20,7 @@ var knownMisses = map[string]float64{
 	"TestFullOutage/reference/for=5s/both/before=1h0m0s":     1.6,
 	"TestFullOutage/reference/for=5s/both/before=30m0s":      1.6,
 	"TestFullOutage/reference/for=5s/forward/before=30m0s":   1.6,
-	"TestFullTrouble/half/60-million":                        1.1,
-	"TestFullTrouble/twentieth/60-million":                   1.15,
-	"TestFullTrouble/two-links/484-million":                  1.15,
-	"TestFullTrouble/two-links/60-million":                   1.25,
+	"TestFullTrouble/two-links/484-million":                  1.04,
 }
 
 // withinLimit fails a case that has missed its limit, and a known miss that has not, or that has grown.
