@@ -112,6 +112,7 @@ var advice = map[ledger.Reason]string{
 	request.NotRefundable:    "only a payment can be refunded, and not a refund",
 	request.NotSpendable:     "the payment can be refunded only once its payee can spend it",
 	request.ExceedsPayment:   "that is more than is left of the payment after its earlier refunds",
+	request.TooManyRefunds:   "a payment can have at most 1,000 refunds",
 	request.AccountClosed:    "the account is closed",
 	request.PayeeClosed:      "the payee's account is closed",
 	request.DailyLimit:       "this would pass the account's daily limit, which starts afresh at midnight UTC",

@@ -138,11 +138,13 @@ func eachRequest(history io.Reader, stream entry.Outpost, visit func(n entry.Num
 		}
 		n++
 		// A repeat has other marks if it is outside a batch, or its date is in no doubt.
-		_, memo, _ := entry.Parts(record[:size])
+		extras, memo, _ := entry.Parts(record[:size])
 		size, record[kindAt] = memoBytesAt+copy(record[memoBytesAt:], memo), record[kindAt]&^entry.Extended
 		switch entry.Kind(record[kindAt]) {
-		case entry.Freeze, entry.Release, entry.Cover:
+		case entry.Freeze, entry.Release, entry.Cover, entry.Void:
 			continue
+		case entry.Hold, entry.Limit:
+			binary.LittleEndian.PutUint64(record[amountAt:], uint64(extras.Fields().Sum))
 		case entry.Open: // a repeat takes the next free number
 			clear(record[toAt:outpostAt])
 		}

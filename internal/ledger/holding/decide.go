@@ -37,6 +37,9 @@ func ending(id entry.ID, hold *entry.Entry, captured entry.Amount, memo string) 
 	return entry.Entry{Kind: kind, From: hold.From, To: hold.To, Amount: captured, Memo: memo, Extras: entry.Extra{Other: id, Sum: terms.Sum, Until: terms.Until}.Pack()}
 }
 
+// MostRefunds is how many refunds one payment can have. Each new one reads them all, while other payments wait.
+const MostRefunds = 1000
+
 // Refund drafts the refund of a payment, given its earlier refunds and whether its payee can spend it.
 func Refund(r *request.Request, payment *entry.Entry, earlier Sequels, spendable bool) (_ entry.Entry, refusal request.Reason) {
 	left := payment.Amount - earlier.Amount
@@ -47,6 +50,8 @@ func Refund(r *request.Request, payment *entry.Entry, earlier Sequels, spendable
 		refusal = request.NotSpendable
 	case r.Amount > left || left <= 0:
 		refusal = request.ExceedsPayment
+	case earlier.Count >= MostRefunds:
+		refusal = request.TooManyRefunds
 	}
 	return entry.Entry{From: r.From, To: r.To, Amount: cmp.Or(r.Amount, left), Memo: r.Memo, Extras: entry.Extra{Other: *r.Of}.Pack()}, refusal
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/holding"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/request"
 )
@@ -101,6 +102,19 @@ func TestRefundsNeverPassTheirPayment(t *testing.T) {
 	Want(t, "the rest", rest.Amount, 15)
 	Want(t, "what it names", rest.RefundOf(), sale)
 	Want(t, "the rest again", mars.Request(refund(sale, visitor, 0)).Reason, request.ExceedsPayment)
+}
+
+func TestAPaymentHasOnlySoManyRefunds(t *testing.T) {
+	mars := NewFoundedOutposts(t)[Mars]
+	mars.Pay(shop, customer, 1)
+	sale, b := mars.Pay(customer, shop, holding.MostRefunds+1).ID(Mars), new(ledger.Batch)
+	for range holding.MostRefunds + 1 {
+		r := refund(sale, customer, 1)
+		r.Key = mars.NewKey()
+		b.Requests = append(b.Requests, r)
+	}
+	last := mars.Submit(b)[holding.MostRefunds-1:]
+	Want(t, "the last two", [2]ledger.Reason{last[0].Reason, last[1].Reason}, [2]ledger.Reason{0, request.TooManyRefunds})
 }
 
 func TestARefundCountsAgainstAPaymentThatARestoreMadeAgain(t *testing.T) {

@@ -22,6 +22,7 @@ type Sequels struct {
 	// Last is the newest one's stamp, or 0 if there is none.
 	Last   entry.Stamp
 	Amount entry.Amount
+	Count  int
 }
 
 // Records is one moment of an outpost.
@@ -31,37 +32,49 @@ type Records struct {
 	Closings closing.Closings
 }
 
-// mostCovers bounds by how many numbers a restore is taken to have moved an entry that it made again.
-const mostCovers = 1 << 16
-
 // SequelsOf finds those of a held entry.
 func (r Records) SequelsOf(id entry.ID) (found Sequels, _ error) {
-	first := id
-	for _, c := range r.Closings {
-		if cut, ok := c.Cut(id.Stream); ok && cut.Opens == id.Incarnation && cut.Remade != 0 && id.Number <= cut.Count+cut.Remade+mostCovers {
-			first.Number = cut.Count
+	for _, numbers := range []entry.Range{r.formerNumbers(id), {First: id.Number, Last: id.Number}} {
+		if numbers.First > numbers.Last {
+			continue
 		}
-	}
-	q := calendar.Query{List: sequels, After: calendar.Place{At: sequelsOf(first)}, UpTo: calendar.Place{At: sequelsOf(id), Stamp: entry.AnyStamp}}
-	for record, err := range r.Calendar.Scan(q) {
-		if err != nil {
-			return found, err
-		}
-		named := entry.ID{Stream: id.Stream, Number: id.Number - entry.Number(q.UpTo.At-record.At), Incarnation: entry.Incarnation(record.Time)}
-		same, err := r.became(named, id)
-		if err != nil {
-			return found, err
-		} else if same {
-			found = Sequels{max(found.Last, record.Stamp), found.Amount + record.Amount}
+		stream := sequelsOf(entry.ID{Stream: id.Stream})
+		q := calendar.Query{List: sequels, After: calendar.Place{At: stream + int64(numbers.First)}, UpTo: calendar.Place{At: stream + int64(numbers.Last), Stamp: entry.AnyStamp}}
+		for record, err := range r.Calendar.Scan(q) {
+			var same bool
+			if err == nil {
+				same, err = r.became(entry.ID{Stream: id.Stream, Number: entry.Number(record.At - stream), Incarnation: entry.Incarnation(record.Time)}, id)
+			}
+			if err != nil {
+				return found, err
+			} else if same {
+				found = Sequels{max(found.Last, record.Stamp), found.Amount + record.Amount, found.Count + 1}
+			}
 		}
 	}
 	return found, nil
 }
 
+// formerNumbers gives the lower numbers that an entry can have had in a last disk's tail. As a rule there are none.
+func (r Records) formerNumbers(id entry.ID) entry.Range {
+	var covers entry.Number
+	for _, c := range r.Closings {
+		cut, _ := c.Cut(id.Stream)
+		if cut.Remade != 0 && cut.Opens == id.Incarnation {
+			return entry.Range{First: cut.Count + 1, Last: min(id.Number-1, cut.Count+cut.Remade+covers)}
+		}
+		covers += cut.Covers
+	}
+	return entry.Range{First: 1}
+}
+
+// mostCovers bounds the search of became. No restore is taken to put more covers before an entry that it makes again.
+const mostCovers = 1 << 16
+
 // became reports whether the entry that had one id now has the other. If a restore made a payment again from a
 // last disk, a refund that another outpost kept still names the old id. Only covers can have moved its number.
 func (r Records) became(old, now entry.ID) (same bool, err error) {
-	if old == now || !r.Closings.Lost(old) || !r.Closings.MayBeRemade(old) {
+	if old == now || now.Number-old.Number > mostCovers || !r.Closings.Lost(old) || !r.Closings.MayBeRemade(old) {
 		return old == now, nil
 	}
 	for _, first := range r.Closings.FirstIDs() {

@@ -129,6 +129,7 @@ var reasonNames = map[Reason]string{
 	AccountClosed:     "account_closed",
 	PayeeClosed:       "payee_closed",
 	DailyLimit:        "daily_limit",
+	TooManyRefunds:    "too_many_refunds",
 	KeyInDoubt:        "key_in_doubt",
 	KeyReused:         "key_reused",
 	WrongOutpost:      "wrong_outpost",

@@ -29,6 +29,7 @@ const (
 	AccountClosed
 	PayeeClosed
 	DailyLimit
+	TooManyRefunds
 )
 
 // KeyInDoubt is the Invalid answer to a Cancel whose key may have paid before a restore lost it. The key is used up all the same.

@@ -50,6 +50,8 @@ func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
 			unchecked++
 		case payee == nil:
 			warnings = append(warnings, fmt.Sprintf("row %d: %s knows of no payee %s", row.Row, r.Network.Name(row.From.Home()), r.Network.FormatAccount(row.To)))
+		case payee.ForwardTo != "":
+			warnings = append(warnings, fmt.Sprintf("row %d: %s is closed, and its money went to %s", row.Row, payee.Account, payee.ForwardTo))
 		case row.PayeeName != "" && !words.SameName(row.PayeeName, payee.Name):
 			warnings = append(warnings, fmt.Sprintf("row %d: the name of %s is %q, not %q", row.Row, payee.Account, payee.Name, row.PayeeName))
 		}
@@ -73,10 +75,14 @@ func (r *Run) payerWarnings(seen map[sighting]*api.Balance, owed map[entry.Accou
 		switch b := seen[sighting{payer.Home(), payer}]; {
 		case b == nil:
 			warnings = append(warnings, "there is no payer "+r.Network.FormatAccount(payer))
+		case b.ForwardTo != "":
+			warnings = append(warnings, b.Account+" is closed")
 		case b.Frozen:
 			warnings = append(warnings, b.Account+" is frozen")
 		case owed[payer].Big().Cmp(big.NewInt(b.GetAvailableMinor())) > 0:
 			warnings = append(warnings, fmt.Sprintf("%s has %s available, and its rows need %s", b.Account, words.Amount(b.GetAvailableMinor()), words.Sum(owed[payer].String())))
+		case b.PerDayMinor != nil && owed[payer].Big().Cmp(big.NewInt(*b.PerDayMinor-b.PaidTodayMinor)) > 0:
+			warnings = append(warnings, fmt.Sprintf("%s has %s of its daily limit left, and its rows need %s", b.Account, words.Amount(max(*b.PerDayMinor-b.PaidTodayMinor, 0)), words.Sum(owed[payer].String())))
 		}
 	}
 	return warnings
