@@ -258,7 +258,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	for i := range in.Openings {
 		l.accounts.Open(&in.Openings[i])
 	}
-	l.followTerms(in.Terms)
+	l.followTerms(&in.Result)
 	for _, run := range in.Held {
 		// A piece that extends a backup's chain confirms it, unless it may come from that backup.
 		if !run.Parked || l.format.Get() < Format4 {

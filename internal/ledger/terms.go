@@ -1,14 +1,14 @@
 package ledger
 
-import "meridian.example/meridian/internal/base/entry"
+import "meridian.example/meridian/internal/ledger/intake"
 
 // followTerms takes in other outposts' holds, and the changes to their accounts. It needs the lock.
-func (l *Ledger) followTerms(entries entry.Packed) {
-	var one []entry.Entry
-	for ; len(entries) > 0; entries = entries[entries.First().Size():] {
-		one = entries[:entries.First().Size()].Unpack(one[:0])
-		l.own.Holds.Book(entries.First().Stream(), 0, &one[0])
-		l.own.Manager.Book(entries.First().Stream(), 0, &one[0])
+func (l *Ledger) followTerms(in *intake.Result) {
+	for id, more := range in.Reserved.All() {
+		l.own.Holds.Reserve(id, *more)
+	}
+	for i := range in.Changes {
+		l.own.Manager.Book(in.Changes[i].From.Home(), 0, &in.Changes[i])
 	}
 }
 

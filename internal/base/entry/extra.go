@@ -135,27 +135,31 @@ func (x Extras) Append(dst []byte) []byte {
 	if x.None() {
 		return dst
 	}
-	le, fields := binary.LittleEndian, x.Fields()
-	flags := fields.Flags()
+	return x.Fields().Append(dst)
+}
+
+// Append is Extras.Append for at least one field. It spares packing them, which takes a microsecond if they are new.
+func (x Extra) Append(dst []byte) []byte {
+	le, flags := binary.LittleEndian, x.Flags()
 	if dst = append(dst, byte(flags)); flags&FlagRelease != 0 {
-		dst = le.AppendUint64(dst, uint64(fields.Release))
+		dst = le.AppendUint64(dst, uint64(x.Release))
 	}
-	if other := fields.Other; flags&FlagOther != 0 {
+	if other := x.Other; flags&FlagOther != 0 {
 		dst = le.AppendUint64(le.AppendUint64(append(dst, byte(other.Stream)), uint64(other.Number)), uint64(other.Incarnation))
 	}
 	if flags&FlagReach != 0 {
-		dst = le.AppendUint64(le.AppendUint64(dst, uint64(fields.Last)), uint64(fields.Final))
+		dst = le.AppendUint64(le.AppendUint64(dst, uint64(x.Last)), uint64(x.Final))
 	}
 	if flags&FlagTerms != 0 {
-		dst = le.AppendUint64(le.AppendUint64(dst, uint64(fields.Sum)), uint64(fields.Until))
+		dst = le.AppendUint64(le.AppendUint64(dst, uint64(x.Sum)), uint64(x.Until))
 	}
 	return dst
 }
 
-// readExtras reads what Append wrote for at least one field. It reports false for any other bytes.
-func readExtras(src []byte) (_ Extras, rest []byte, ok bool) {
+// readExtra reads what Append wrote for at least one field. It reports false for any other bytes.
+func readExtra(src []byte) (_ Extra, rest []byte, ok bool) {
 	if len(src) == 0 {
-		return Extras{}, nil, false
+		return Extra{}, nil, false
 	}
 	le, flags, rest := binary.LittleEndian, ExtraFlags(src[0]), src[1:]
 	x := Extra{More: flags&FlagMore != 0, InDoubt: flags&FlagInDoubt != 0}
@@ -171,7 +175,7 @@ func readExtras(src []byte) (_ Extras, rest []byte, ok bool) {
 	if flags&FlagTerms != 0 && len(rest) >= termsBytes {
 		x.Sum, x.Until, rest = Amount(le.Uint64(rest)), Time(le.Uint64(rest[8:])), rest[termsBytes:]
 	}
-	return x.Pack(), rest, flags != 0 && flags == x.Flags()
+	return x, rest, flags != 0 && flags == x.Flags()
 }
 
 // String is the canonical encoding in hexadecimal.
@@ -189,11 +193,11 @@ func (x *Extras) UnmarshalText(text []byte) error {
 		return nil
 	}
 	encoded, err := hex.AppendDecode(nil, text)
-	read, rest, ok := readExtras(encoded)
+	read, rest, ok := readExtra(encoded)
 	if err != nil || !ok || len(rest) > 0 {
 		return errExtras
 	}
-	*x = read
+	*x = read.Pack()
 	return nil
 }
 

@@ -12,12 +12,18 @@ const (
 
 // Reserves is what e adds to the money that is held in From. It is negative if e ends a hold.
 func (e *Entry) Reserves() Amount {
-	switch {
-	case !e.Extras.hasShared():
-	case e.Kind == Hold:
-		return e.Extras.Fields().Sum
-	case e.Kind == Payment, e.Kind == Void:
-		return -e.Extras.Fields().Sum
+	if !e.Extras.hasShared() {
+		return 0
+	}
+	return reserves(e.Kind, e.Extras.Fields().Sum)
+}
+
+func reserves(kind Kind, sum Amount) Amount {
+	switch kind {
+	case Hold:
+		return sum
+	case Payment, Void:
+		return -sum
 	}
 	return 0
 }
@@ -38,7 +44,12 @@ func (e *Entry) RefundOf() ID {
 	return e.Extras.Fields().Other
 }
 
-// FirstSetsTerms reports whether the first entry places or ends a hold, or closes, renames or limits an account.
-func (p Packed) FirstSetsTerms() bool {
-	return p.First().Kind() >= Hold || p.First().Extended() && ExtraFlags(p[CanonicalHeader])&FlagTerms != 0
+// FirstReserves is Reserves for the first entry.
+func (p Packed) FirstReserves() Amount {
+	h := p.First()
+	if !h.Extended() || ExtraFlags(p[CanonicalHeader])&FlagTerms == 0 {
+		return 0
+	}
+	x, _, _ := readExtra(p[CanonicalHeader:h.Size()])
+	return reserves(h.Kind(), x.Sum)
 }

@@ -80,7 +80,8 @@ func Parts(record []byte) (_ Extras, memo []byte, ok bool) {
 	if !(*Header)(record).Extended() {
 		return Extras{}, record[CanonicalHeader:], true
 	}
-	return readExtras(record[CanonicalHeader:])
+	x, memo, ok := readExtra(record[CanonicalHeader:])
+	return x.Pack(), memo, ok
 }
 
 // Packed is whole entries in their canonical encoding, back to back. A backlog moves through a
@@ -144,7 +145,7 @@ func (p Packed) Unpack(dst []Entry) []Entry {
 		e := Entry{Stamp: h.Stamp(), AcceptedAt: h.AcceptedAt(), Amount: h.Amount(), From: h.From(), To: h.To(), Kind: h.Kind()}
 		memo := p[CanonicalHeader:h.Size()]
 		if h.Extended() {
-			e.Extras, memo, _ = readExtras(memo)
+			e.Extras, memo, _ = Parts(p[:h.Size()])
 		}
 		if len(memo) > 0 {
 			if memos.Cap()-memos.Len() < len(memo) { // growing would copy the memos that are in use

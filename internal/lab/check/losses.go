@@ -325,7 +325,7 @@ func (lr *lossReview) checkPayees() {
 		open[f.To] = open[f.To] || f.Kind == entry.Open
 	}
 	for _, f := range all {
-		if !f.To.None() && !open[f.To] {
+		if !f.To.None() && !open[f.To] && f.Kind < entry.Hold {
 			lr.checker.Fail(RuleAuthority, "%q was paid, and is not open at the end", lr.checker.network.FormatAccount(f.To))
 		}
 	}

@@ -82,6 +82,23 @@ func TestHoldsExpireByTheCommittedClock(t *testing.T) {
 	wantMoney(mars, customer, 1000, 0)
 }
 
+func TestManyHoldsExpireInAnyOrder(t *testing.T) {
+	const holds = 20_000
+	mars, rng := NewFoundedOutposts(t)[Mars], rand.New(rand.NewPCG(1, 2))
+	mars.Request(ledger.Request{Kind: entry.Deposit, To: customer, Amount: holds})
+	for range 10 {
+		b := new(ledger.Batch)
+		for range holds / 10 {
+			r := hold(customer, shop, 1, time.Duration(min(1+rng.IntN(300_000), 3000))*time.Second) // one in a hundred has a time of its own
+			r.Key = mars.NewKey()
+			b.Requests = append(b.Requests, r)
+		}
+		mars.Request(capture(mars.Submit(b)[rng.IntN(holds/10)].ID(Mars), 1))
+	}
+	mars.Tick(time.Hour)
+	wantMoney(mars, customer, OpeningBalance+holds-10, 0)
+}
+
 func TestRefundsNeverPassTheirPayment(t *testing.T) {
 	all := NewFoundedOutposts(t)
 	earth, mars := all[Earth], all[Mars]

@@ -17,23 +17,24 @@ type Keeper struct {
 	Dated    *dating.State
 }
 
-// Book follows entry n of a stream. For an own entry it comes before the accounts' booking, so that a capture spends what it frees.
-func (k *Keeper) Book(stream entry.Outpost, n entry.Number, e *entry.Entry) {
-	k.reserve(e.From, e.Reserves())
+// Book follows own entry n. It comes before the accounts' booking, so that a capture spends what it frees.
+func (k *Keeper) Book(n entry.Number, e *entry.Entry) {
+	if more := e.Reserves(); more != 0 {
+		k.Reserve(e.From, more)
+	}
 	switch x := e.Extras.Fields(); {
-	case stream != k.Home:
 	case e.Kind == entry.Hold:
-		k.Dated.File(calendar.Record{List: expiries, Place: calendar.Place{At: int64(x.Until), Stamp: e.Stamp}, Stream: stream, Amount: entry.Amount(n)})
+		at := calendar.Place{At: int64(x.Until), Stamp: e.Stamp}
+		k.Dated.File(calendar.Record{List: expiries, Place: at, Stream: k.Home, Time: x.Until, Account: e.To, Amount: entry.Amount(n)})
+		k.Dated.File(calendar.Record{List: expiringSums, Place: at, Stream: k.Home, Time: x.Until, Account: e.From, Amount: x.Sum})
 		k.expireAgain(x.Until)
 	case x.Other != entry.ID{}:
-		k.Dated.File(calendar.Record{List: sequels, Place: calendar.Place{At: sequelsOf(x.Other), Stamp: e.Stamp}, Stream: stream, Time: entry.Time(x.Other.Incarnation), Amount: e.Amount})
+		k.Dated.File(calendar.Record{List: sequels, Place: calendar.Place{At: sequelsOf(x.Other), Stamp: e.Stamp}, Stream: k.Home, Time: entry.Time(x.Other.Incarnation), Amount: e.Amount})
 	}
 }
 
-func (k *Keeper) reserve(id entry.Account, more entry.Amount) {
-	if more == 0 {
-		return
-	}
+// Reserve adds to what an account has on hold. Even 0 gives it a row, which tells a rewind that it has had holds.
+func (k *Keeper) Reserve(id entry.Account, more entry.Amount) {
 	if k.held.Set(id, k.held.Get(id)+sum(more)); id.Home() == k.Home {
 		k.Accounts.Reserve(id, more)
 	}
@@ -52,7 +53,7 @@ func (k *Keeper) Rewind(held *streamstore.View, stream entry.Outpost, kept entry
 		return nil
 	}
 	return eachChange(held, stream, kept, func(e *entry.Entry) {
-		if k.reserve(e.From, -e.Reserves()); stream == k.Home {
+		if k.Reserve(e.From, -e.Reserves()); stream == k.Home {
 			k.expireAgain(e.Extras.Fields().Until)
 		}
 	})

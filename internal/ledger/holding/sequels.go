@@ -9,13 +9,20 @@ import (
 )
 
 const (
-	// expiries lists the own holds by when they expire. A record's Amount holds the entry's number.
+	// expiries lists the own holds by when they expire. A record has the payee, and its Amount holds the entry's number.
 	expiries = dating.FreeList + iota
+	// expiringSums has each of those holds' payer and sum in the same place, so that an expiry reads no block.
+	expiringSums
 	// sequels lists the own entries that name another, by that one's stream and number. A record's Time holds its incarnation.
 	sequels
 )
 
 func sequelsOf(id entry.ID) int64 { return int64(id.Stream)<<56 | int64(id.Number) }
+
+func sequelsIn(stream entry.Outpost, numbers entry.Range) calendar.Query {
+	first, last := sequelsOf(entry.ID{Stream: stream, Number: numbers.First}), sequelsOf(entry.ID{Stream: stream, Number: numbers.Last})
+	return calendar.Query{List: sequels, After: calendar.Place{At: first}, UpTo: calendar.Place{At: last, Stamp: entry.AnyStamp}}
+}
 
 // Sequels sums up an outpost's entries that name one earlier entry: a hold's ending, or a payment's refunds.
 type Sequels struct {
@@ -39,8 +46,7 @@ func (r Records) SequelsOf(id entry.ID) (found Sequels, _ error) {
 			continue
 		}
 		stream := sequelsOf(entry.ID{Stream: id.Stream})
-		q := calendar.Query{List: sequels, After: calendar.Place{At: stream + int64(numbers.First)}, UpTo: calendar.Place{At: stream + int64(numbers.Last), Stamp: entry.AnyStamp}}
-		for record, err := range r.Calendar.Scan(q) {
+		for record, err := range r.Calendar.Scan(sequelsIn(id.Stream, numbers)) {
 			var same bool
 			if err == nil {
 				same, err = r.became(entry.ID{Stream: id.Stream, Number: entry.Number(record.At - stream), Incarnation: entry.Incarnation(record.Time)}, id)

@@ -3,7 +3,7 @@
 // All its state follows from the streams, so a restore that keeps an entry keeps its effect, with or without its key. Memory has
 // one sum for each account that has had a hold. The calendar has the rest: when each own hold expires, and which own entries name another.
 //
-// The caller must hold the ledger's lock, Book every held entry that has extra fields, and call Rewind before it drops any.
+// The caller must hold the ledger's lock, Book every own entry that has extra fields, Reserve for the other streams' held entries, and call Rewind before it drops any.
 package holding
 
 import (

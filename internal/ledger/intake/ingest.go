@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
@@ -29,8 +30,9 @@ type Result struct {
 	Flows       []history.Flow
 	SeenEntries int
 	Openings    []entry.Entry
-	// Terms has those of their entries that place or end a hold, or change an account.
-	Terms     entry.Packed
+	// Reserved sums by account what their holds have changed, and Changes has their entries that close or rename an account.
+	Reserved  table.Table[entry.Amount]
+	Changes   []entry.Entry
 	Heard     []order.Heard
 	Conflicts []Conflict
 	// Newest is the latest date of the entries that have come below a usable watermark, or 0.
@@ -76,8 +78,10 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 			in.Openings = append(in.Openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
 		}
 		for rest := run.Entries; (run.Manages || run.Extended) && run.Stream != ig.Home && len(rest) > 0; rest = rest[rest.First().Size():] {
-			if rest.FirstSetsTerms() {
-				in.Terms = append(in.Terms, rest[:rest.First().Size()]...)
+			if h, more := rest.First(), rest.FirstReserves(); more != 0 {
+				*in.Reserved.At(h.From()) += more
+			} else if h.Kind() == entry.Close || h.Kind() == entry.Rename {
+				in.Changes = rest[:h.Size()].Unpack(in.Changes)
 			}
 		}
 		if run.Entries.First().Stamp() <= known[run.Stream].Usable {
@@ -87,6 +91,8 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 			}
 		}
 	}
+	// The order in which closed accounts are heard of decides when each is forwarded.
+	slices.SortStableFunc(in.Changes, func(a, b entry.Entry) int { return cmp.Compare(a.From.Home(), b.From.Home()) })
 	view := ig.Store.View()
 	for _, m := range next.Watermarks {
 		in.Heard[m.Stream] = in.Heard[m.Stream].With(m.Watermark).WithClock(order.ClockReport{Count: m.Count, Clock: m.Clock}, view.Count(m.Stream))

@@ -92,7 +92,7 @@ func (own *OwnStream) bookTerms(n entry.Number, e *entry.Entry) {
 	if e.Kind == entry.Hold { // it shows that every outpost reads format 5, which one that was restored from an old copy may not have heard yet
 		own.Streams.CommonFormat = max(own.Streams.CommonFormat, formats.V5)
 	}
-	own.Holds.Book(own.Streams.Home, n, e)
+	own.Holds.Book(n, e)
 	own.Manager.Book(own.Streams.Home, n, e)
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/storage/block/entropy"
 	"meridian.example/meridian/internal/storage/block/habit"
 )
@@ -162,6 +163,24 @@ func Mentions(data []byte, m *Model, a entry.Account) (found []Mention, _ error)
 	}
 	d.fill(found)
 	return found, nil
+}
+
+// DecodeOne gives the entry that has an index in data, sooner than Decode gives them all.
+func DecodeOne(data []byte, m *Model, index int) (entry.Entry, error) {
+	d := decoders.Get().(*decoder)
+	defer d.release()
+	err := d.begin(data, m)
+	if err == nil && index >= d.count {
+		err = wire.ErrMalformed
+	} else if err == nil {
+		err = d.finish(index + 1)
+	}
+	if err != nil {
+		return entry.Entry{}, err
+	}
+	one := []Mention{{Index: index}}
+	d.fill(one)
+	return one[0].Entry, nil
 }
 
 // MentionsAmong is Mentions for entries that are decoded already.

@@ -48,7 +48,6 @@ type decoder struct {
 // release lets go of the block and its model, which a pooled decoder must not keep alive.
 func (d *decoder) release() {
 	d.header, d.model = header{}, nil
-	clear(d.extended)
 	d.extended = d.extended[:0]
 	d.habits.Release()
 	decoders.Put(d)
@@ -179,7 +178,7 @@ func (d *decoder) write(entries []entry.Entry) {
 		entries[m.Entry].Memo, start = all[start:m.End], m.End
 	}
 	for _, x := range d.extended {
-		entries[x.index].Extras = x.extras
+		entries[x.index].Extras = x.extras.Pack()
 	}
 }
 
@@ -194,7 +193,7 @@ func (d *decoder) fill(mentions []Mention) {
 			}
 		}
 		if at, found := slices.BinarySearchFunc(d.extended, m.Index, func(x extended, index int) int { return x.index - index }); found {
-			m.Entry.Extras = d.extended[at].extras
+			m.Entry.Extras = d.extended[at].extras.Pack()
 		}
 	}
 }

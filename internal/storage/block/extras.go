@@ -92,10 +92,10 @@ func (d *decoder) takeKinds() (flags []byte, indexes []uint16) {
 	return flags, indexes
 }
 
-// extended is an entry's extra fields, and its index in the run.
+// extended is an entry's extra fields, and its index in the run. They are packed only if the caller wants that entry.
 type extended struct {
 	index  int
-	extras entry.Extras
+	extras entry.Extra
 }
 
 // takeExtras leaves the extra fields in d.extended, given what takeKinds gave.
@@ -121,7 +121,7 @@ func (d *decoder) takeExtras(flags []byte, indexes []uint16) {
 			x.Until = takeChange(&d.Reader, &last.Until)
 		}
 		d.Failed = d.Failed || f == 0 || f != x.Flags()
-		d.extended = append(d.extended, extended{int(indexes[i]), x.Pack()})
+		d.extended = append(d.extended, extended{int(indexes[i]), x})
 	}
 }
 
@@ -133,10 +133,12 @@ func (d *decoder) packExtended(dst entry.Packed, stream entry.Outpost) entry.Pac
 		if d.set(&e, i); len(ends) > 0 && int(ends[0].Entry) == i {
 			e.Memo, start, ends = memos[start:ends[0].End], ends[0].End, ends[1:]
 		}
-		if len(extended) > 0 && extended[0].index == i {
-			e.Extras, extended = extended[0].extras, extended[1:]
+		at := len(dst)
+		if dst = append(dst, make([]byte, entry.CanonicalHeader)...); len(extended) > 0 && extended[0].index == i {
+			dst, e.Kind, extended = extended[0].extras.Append(dst), e.Kind|entry.Extended, extended[1:]
 		}
-		dst = e.AppendCanonical(dst, stream)
+		dst = append(dst, e.Memo...)
+		(*entry.Header)(dst[at:]).Set(e.Stamp, e.AcceptedAt, e.Amount, e.From, e.To, stream, e.Kind, len(dst)-at-entry.CanonicalHeader)
 	}
 	return dst
 }

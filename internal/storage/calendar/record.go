@@ -52,7 +52,8 @@ func appendRecords(dst []byte, records []Record) []byte {
 	return dst
 }
 
-func readRecords(dst []Record, list List, data []byte) ([]Record, error) {
+// readRecords leaves out the places that q doesn't ask for, unless that is nil.
+func readRecords(dst []Record, list List, data []byte, q *Query) ([]Record, error) {
 	in, r := wire.Reader{Rest: data}, Record{List: list}
 	for len(in.Rest) > 0 {
 		later := in.Int()
@@ -61,7 +62,11 @@ func readRecords(dst []Record, list List, data []byte) ([]Record, error) {
 		r.Stream = entry.Outpost(in.Below(entry.MaxOutposts))
 		r.Account += entry.Account(in.Int())
 		r.Amount = entry.Amount(in.Int())
-		dst = append(dst, r)
+		if q != nil && r.after(q.UpTo) {
+			break
+		} else if q == nil || r.after(q.After) {
+			dst = append(dst, r)
+		}
 	}
 	return dst, in.Err()
 }

@@ -32,7 +32,7 @@ type page struct {
 	list        List
 }
 
-func (r *run) read(p *page, dst []Record, buf *[]byte) (_ []Record, err error) {
+func (r *run) read(p *page, q *Query, dst []Record, buf *[]byte) (_ []Record, err error) {
 	data := p.data
 	if r.file != nil {
 		if data, err = r.file.Read(p.span, buf); err != nil {
@@ -41,7 +41,7 @@ func (r *run) read(p *page, dst []Record, buf *[]byte) (_ []Record, err error) {
 	} else if data, err = disk.Unseal("a page of the calendar in memory", data); err != nil {
 		return nil, err
 	}
-	if dst, err = readRecords(dst, p.list, data); err != nil {
+	if dst, err = readRecords(dst, p.list, data, q); err != nil {
 		return nil, disk.Corruptf("a page of the calendar: %v", err)
 	}
 	if r.upTo != nil {

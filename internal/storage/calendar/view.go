@@ -52,7 +52,7 @@ func (v View) Scan(q Query) iter.Seq2[*Record, error] {
 				fresh = append(fresh, v.fresh[i])
 			}
 		}
-		m := merge{stampedAfter: q.StampedAfter}
+		m := merge{query: &q}
 		for _, r := range append(slices.Clip(v.runs), sortedRun(fresh)) {
 			m.include(r, q.pagesOf(r))
 		}
@@ -61,7 +61,7 @@ func (v View) Scan(q Query) iter.Seq2[*Record, error] {
 			if err != nil {
 				yield(nil, err)
 			}
-			if r == nil || r.after(q.UpTo) || q.has(r) && !yield(r, nil) {
+			if r == nil || q.has(r) && !yield(r, nil) {
 				return
 			}
 		}
@@ -70,10 +70,10 @@ func (v View) Scan(q Query) iter.Seq2[*Record, error] {
 
 // merge gives the records of some runs' pages in order, and each only once.
 type merge struct {
-	cursors      []cursor
-	stampedAfter entry.Stamp
-	last         Record
-	buf          []byte
+	cursors []cursor
+	query   *Query // or nil for every record
+	last    Record
+	buf     []byte
 }
 
 type cursor struct {
@@ -95,10 +95,10 @@ func (m *merge) next() (_ *Record, err error) {
 		for i := range m.cursors {
 			c := &m.cursors[i]
 			for ; len(c.left) == 0 && len(c.pages) > 0; c.pages = c.pages[1:] {
-				if c.pages[0].newest <= m.stampedAfter {
+				if m.query != nil && c.pages[0].newest <= m.query.StampedAfter {
 					continue
 				}
-				if c.space, err = c.run.read(&c.pages[0], c.space[:0], &m.buf); err != nil {
+				if c.space, err = c.run.read(&c.pages[0], m.query, c.space[:0], &m.buf); err != nil {
 					return nil, err
 				}
 				c.left = c.space

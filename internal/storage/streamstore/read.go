@@ -100,6 +100,28 @@ func (v *state) mentions(k uint64, a entry.Account, from entry.Number) ([]block.
 	}, nil, p)
 }
 
+// one gives held entry n. It doesn't fill the cache.
+func (v *state) one(n entry.Number, s *scratch) (e entry.Entry, _ error) {
+	k := block.Of(n)
+	index := int(n - firstOf(k))
+	switch entries, packed := v.inMemory(k, func(p entry.Packed) {
+		_, p = p.Cut(index)
+		e = p[:p.First().Size()].Unpack(s.entries[:0])[0]
+	}); {
+	case entries != nil:
+		return entries[index], nil
+	case packed:
+		return e, nil
+	}
+	p, err := v.coded(k, &s.bytes)
+	if err != nil {
+		return e, err
+	}
+	return decodeStored(v, func(_ entry.Entry, p block.Piece, m *block.Model) (entry.Entry, error) {
+		return block.DecodeOne(p.Data, m, index)
+	}, e, p)
+}
+
 // inMemory gives the entries of block k, or of the tail, if they need no decoding. If they are packed
 // it calls use instead, which must keep no reference to them.
 func (v *state) inMemory(k uint64, use func(entry.Packed)) (_ []entry.Entry, packed bool) {

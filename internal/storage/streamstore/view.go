@@ -77,8 +77,8 @@ func (v *View) Get(s entry.Outpost, n entry.Number) (_ entry.Entry, found bool, 
 	var entries []entry.Entry
 	var first entry.Number
 	if i, j := overlapping(st.parked[early], entry.Range{First: n, Last: n}); n > 0 && n <= st.count {
-		first = firstOf(block.Of(n))
-		entries, err = st.readInto(block.Of(n), space)
+		e, err := st.one(n, space)
+		return e, err == nil, err
 	} else if i < j {
 		first = st.parked[early][i].First
 		entries, _, err = st.earlyEntries(st.parked[early][i], space)
