@@ -95,3 +95,32 @@ func TestACommandTakesThreeMessagesForEachFollower(t *testing.T) {
 	}
 	c.require(messages <= 2*3*commands+heartbeats, "%d messages", messages)
 }
+
+func TestASpellLastsLongerOnlyWhileTheQuickFollowerReports(t *testing.T) {
+	c, leader, quick, trailing := trailingCluster(t)
+	syncs := 0
+	trailing.onWrite = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			syncs++
+		}
+		return nil
+	}
+	flow := func(d time.Duration, reporting bool) int {
+		syncs = 0
+		for end := c.sim.Now() + d; c.sim.Now() < end; c.sim.Run(ms / 2) {
+			if c.timed(c.propose(leader)); reporting {
+				leader.group.SetQuickest(1 << quick.slot)
+			}
+		}
+		return syncs
+	}
+	short, long := flow(200*ms, false), flow(200*ms, true)
+	c.require(10 <= long && long < short*2/3, "it synced %d times with reports, and %d without", long, short)
+	for i := range time.Duration(20) {
+		flow(i*ms, true)
+		quick.pause(true)
+		took := c.timed(c.propose(leader))
+		c.require(took < 6*ms, "after %d ms, a stall cost %v", i, took)
+		quick.pause(false)
+	}
+}
