@@ -15,9 +15,9 @@ The page's buffer is now made at its full size too, and its first blocks are dec
 
 With 10 million entries on a busy host, a replica's CPU for each entry went from about 600 ns to 150. A third of what is left is copying the page into the answer and the socket.
 
-## A busy account's past balance: not built
+## A busy account's past balance
 
-It goes forward from the last stored set of all balances. Those are 2 million entries apart, and 640 million with 20 million accounts, so a busy account decodes nearly every block between.
+The last option below was [built later](books.md#a-past-balance), with a change. Until then a query went forward from the last stored set of all balances. Those are 2 million entries apart, and 640 million with 20 million accounts, so a busy account decodes nearly every block between.
 
 | Option, by reasoning | Outcome |
 |---|---|

@@ -95,14 +95,18 @@ type entrySpace struct {
 
 // entries converts a page in a few allocations, however many rows it has.
 func (s *service) entries(rows []ledger.Row) []*api.Entry {
-	const usualNameBytes = 48
-	var names strings.Builder
-	names.Grow(len(rows) * usualNameBytes)
-	slab, out := make([]entrySpace, len(rows)), make([]*api.Entry, len(rows))
-	for i := range rows {
-		s.fillEntry(&slab[i], &rows[i], &names)
-		out[i] = &slab[i].Entry
-	}
+	out := make([]*api.Entry, len(rows))
+	_ = rpc.InParts(len(rows), func(first, end int) error { // no part fails
+		const usualNameBytes = 48
+		var names strings.Builder
+		names.Grow((end - first) * usualNameBytes)
+		slab := make([]entrySpace, end-first)
+		for i := range slab {
+			s.fillEntry(&slab[i], &rows[first+i], &names)
+			out[first+i] = &slab[i].Entry
+		}
+		return nil
+	})
 	return out
 }
 

@@ -38,7 +38,18 @@ func Digits(text string) bool {
 }
 
 // Amount writes minor units as 12.50.
-func Amount[T ~int64](minor T) string { return Sum(strconv.FormatInt(int64(minor), 10)) }
+func Amount[T ~int64](minor T) string {
+	return string(AppendAmount(make([]byte, 0, 24), entry.Amount(minor)))
+}
+
+// AppendAmount appends what Amount gives.
+func AppendAmount(dst []byte, amount entry.Amount) []byte {
+	minor := uint64(amount)
+	if amount < 0 {
+		dst, minor = append(dst, '-'), -minor
+	}
+	return append(strconv.AppendUint(dst, minor/100, 10), '.', byte('0'+minor/10%10), byte('0'+minor%10))
+}
 
 // Sum is Amount for a decimal string of minor units, which may be of any size.
 func Sum(minor string) string {

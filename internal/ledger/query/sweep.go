@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -101,6 +102,9 @@ func (w *sweep) findMore(s entry.Outpost, st *sweptStream, last entry.Number) er
 		}
 		for i := range entries {
 			if e := &entries[i]; w.has(e.To) || w.has(e.From) {
+				if len(st.found) == cap(st.found) && len(st.found) >= block.Size/64 { // the rest of the block will probably follow
+					st.found = slices.Grow(st.found, len(entries)-i)
+				}
 				st.found = append(st.found, sweptEntry{st.seen + entry.Number(i+1), *e})
 				if e.Memo != "" { // it would keep all its block's memos alive
 					st.found[len(st.found)-1].Memo = strings.Clone(e.Memo)

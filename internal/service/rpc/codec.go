@@ -135,9 +135,9 @@ func decodeBinary(data []byte, msg proto.Message) (err error) {
 	case *api.OpenAccountsResponse:
 		m.Answers, err = decodeRows[api.Answer](data, m)
 	case *api.AccountFeedPage:
-		m.Entries, err = decodeRows[api.Entry](data, m)
+		m.Entries, err = decodeEntries(data, m)
 	case *api.Books:
-		m.Entries, err = decodeRows[api.Entry](data, m)
+		m.Entries, err = decodeEntries(data, m)
 	case *api.LookUpKeysRequest:
 		m.Keys, err = decodeRows[api.LookUpKeysRequest_Key](data, m)
 	case *api.LookUpKeysResponse:
@@ -157,7 +157,7 @@ var errTooManyRows = Problemf(api.ReasonTooLarge, "a batch holds at most %d rows
 // lets all rows share one allocation.
 func decodeRows[T any, P interface {
 	*T
-	generated
+	UnmarshalVTUnsafe([]byte) error
 }](data []byte, rest generated) ([]P, error) {
 	isRow := func(num protowire.Number, typ protowire.Type) bool { return num == 1 && typ == protowire.BytesType }
 	count := 0

@@ -40,7 +40,7 @@ func (r *Running) Post(e *entry.Entry) (from, to *entry.Amount) {
 // Line is one line of an account's statement.
 type Line struct {
 	Account *api.Books_Account
-	// Entry is nil in a statement's first line, and in its last, which has Closing set.
+	// Entry is nil in a statement's first line, and in its last, which has Closing set. It is good until the next line.
 	Entry   *api.Entry
 	Closing bool
 	// Change is what the entry does to the account, and Balance the result.
@@ -118,7 +118,10 @@ func (s *Statements) Lines() iter.Seq2[Line, error] {
 
 // take moves on to the statement's next entry.
 func (l *Line) take(message []byte) error {
-	l.Entry, l.Change = new(api.Entry), 0
+	if l.Entry == nil {
+		l.Entry = new(api.Entry)
+	}
+	*l.Entry, l.Change = api.Entry{}, 0
 	err := l.Entry.UnmarshalVTUnsafe(message)
 	if l.Entry.To == l.Account.Account {
 		l.Change += entry.Amount(l.Entry.AmountMinor)

@@ -19,11 +19,11 @@ func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
 		if line.Closing {
 			kind = ",closing_balance,,"
 		}
-		return append(append(append(b, kind...), words.Amount(line.Balance)...), ",,,,,,,,,,\n"...)
+		return append(words.AppendAmount(append(b, kind...), line.Balance), ",,,,,,,,,,\n"...)
 	}
-	for _, cell := range [...]string{line.Entry.Kind, words.Amount(line.Change), words.Amount(line.Balance), line.Entry.Id, line.Entry.State} {
-		b = append(append(b, ','), cell...)
-	}
+	b = append(append(append(b, ','), line.Entry.Kind...), ',')
+	b = words.AppendAmount(append(words.AppendAmount(b, line.Change), ','), line.Balance)
+	b = append(append(append(append(b, ','), line.Entry.Id...), ','), line.Entry.State...)
 	b = e.acceptances.append(append(b, ','), r.AcceptedAt)
 	b = append(append(append(append(b, ','), line.Entry.From...), ','), line.Entry.To...)
 	b = e.AppendText(append(e.AppendText(append(b, ','), r.Memo), ','), r.Key)
@@ -70,7 +70,7 @@ func (e *Encoder) bookColumns() (columns string) {
 func (e *Encoder) appendBookCells(b []byte, r *Row) []byte {
 	add := func(balance *entry.Amount) {
 		if b = append(b, ','); balance != nil {
-			b = append(b, words.Amount(*balance)...)
+			b = words.AppendAmount(b, *balance)
 		}
 	}
 	if e.Balances && e.Account.None() {
