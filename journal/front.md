@@ -130,3 +130,14 @@ a failure, and a saved input that passes. 132,000 more inputs under the race det
 **The p99 of 10 s needs no careless gateway.** The timed token is a holder's, which could have eight submissions in the log, and it makes 200 payments a second. So once a commit took over 40 ms, its queue grew until
 calls reached the client's timeout. That run's disk had a p99 of 2.9 s with nobody misbehaving. With a log that doesn't commit, 92 of a holder's 100 payments were waiting at that limit.
 The limit now applies only to batches, and to a token that is past its allowance. It dates from before heavy tokens yielded, which now holds back a holder's burst of single payments.
+
+## Handshakes
+
+Handshakes already had at most a quarter of the cores. With the reconnections spread over half a second, payments' p99 was 43 ms while 10,000 holders came back over TLS, on a host with a load of 32.
+With 13,000, which is more than fit, it was 2 to 3 s at loads of 70 to 90. We made two changes for that, from reading the code.
+
+- A payer that needed a new connection waited in the kernel's queue behind the whole crowd. Connections are now accepted at once, and handshakes start from both ends of the line in turn. Newest first alone would let a flood bury a caller for ever.
+- The longest idle connection was displaced first, which is a payer's spare one. A holder that was turned away now loses its connection first.
+
+**Neither gain is shown.** Side by side, 13,000 holders gave 2.1 s before and 1.4 after. At a load of 130 and the lowest priority both versions gave about 20 s, and at 95 the new one gave 2.5 s with 10,000, and 1.0 with no TLS.
+The benchmark's payers share a process with its crowd, so it needs a quiet machine. Commit c295f128 is the last without the changes.

@@ -12,7 +12,7 @@ quartered some of them once a collection had found the heap too large. So memory
 | Option | Why not, or why |
 |---|---|
 | Fixed shares that add up | On paper. The heap may have about 390 MiB. 10,000 holders with TLS count as 176, the largest call as 64, the largest page as 31 and a trainer as 45. That leaves 74 for the ledger, the links and Raft, and a catch-up uses 250 |
-| A fixed least for each part, and a common pool of the rest | On paper. The leasts come to 381 MiB, so the pool would hold 600 holders |
+| A fixed least for each part, and a common pool of the rest | On paper. The leasts come to 390 MiB of 392, so the pool would hold next to no holders |
 | Loans by the measured heap | What we had. A slot counts memory that its call has yet to allocate, so the measurement always comes too late |
 | A least for each part, which is lent while it is not in use | Chosen |
 
@@ -45,8 +45,12 @@ We read `meridian_memory_held_bytes` every second. Caches begin to shrink once l
 So at the brief's size no sample found a part being cut. In the last run the cache of blocks fell to its least.
 A heap profile beside `capacity` agreed with the counts: blocks 47 MiB against 47, memtables 20 against 24, filters 17 against 14, and sums 9 against 9.
 
+We also built a program whose budget never lends, so that every part had only its least. Its `capacity` and its conjunction of 10 million passed the checker, with a catch-up of 1.06 times the floor.
+Neither batches nor the catch-up were timed against the old code on a quiet machine.
+
 ## What failed
 
+- **A least of 4 MiB for pages.** In the first such run the history could not be read. It is now 12, which still refuses a full page of the longest memos while nothing is lent.
 - **Turning away the calls behind the first in line,** when they leave it too little. That threw away an upload of 60 MiB for one of 2. Now a short call makes way for a long one.
 - **Asking for the whole of a lane,** to wait only once. A limit moves with every connection that opens, so the call was refused for 14 KiB. Asking for half of what is left made it wait so often that its 3 s ran out. It now asks for nearly all, and for less if the lane has shrunk.
 - **Shares with no lock.** A limit is read from two counters, and a share's own change could be seen in only one of them.
@@ -58,7 +62,7 @@ A heap profile beside `capacity` agreed with the counts: blocks 47 MiB against 4
   Nothing is lent meanwhile. To wait for the loan, a step would have to block on a caller.
 - **A queue may pass its limit by one item.** The largest that a caller can cause is an atomic batch of about 12 MiB, and the log's and the vault's copies of it are not in the sum.
 - **Some memory has no share:** pooled scratch buffers, advices, a restore's work, and what is allocated during a collection. The part `uncounted` takes that from the loans once it is measured. It reached 41, 66 and 85 MiB in the three runs.
-- **The sum fits the default only for the reference network.** With 600,000 accounts it is 655 MiB, of which accounts are 43 and a step's sums 126. Scattered account numbers and more links add to it too.
+- **The sum fits the default only for the reference network.** With 600,000 accounts it is about 665 MiB, of which accounts are 43 and a step's sums 126. Scattered account numbers and more links add to it too.
   A step of a quarter of the size would save about 90, and slow the catch-up. The leader chooses a step for all replicas, so it could not follow one replica's share. We kept the promise of 512 MiB there, and the README's row.
 
 ## Admission
