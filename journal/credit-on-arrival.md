@@ -44,7 +44,21 @@ I had guessed a nanosecond or two for walking each decoded entry. It was about 7
 so the second version takes those sums, and walks only the entries that were seen and don't clear, or clear and were seen earlier.
 In profiles on a busy machine, that took the package from 4.7% of the catch-up's processor time to 1.7%.
 
-The second row is the slow way, in which every entry is decoded once more. It is taken when credits wait on disk and then all come due, as at the end of a planned conjunction. That misses the 5%.
+The second row is the slow way, in which every entry is decoded once more. It is taken when credits wait on disk and then all come due, as at the end of a planned conjunction. That missed the 5%.
+
+Those credits became final about as fast as they were read again. So the third version reads nothing while the final history has more than a step's work and no cursor is ahead of it. The cursors then move with the final history.
+The benchmark also got the case that Earth meets after a conjunction: the backlog has cleared on arrival, and the last stream comes.
+
+| The third version: processor ns for each entry, median and range of six | Off | On |
+|---|---|---|
+| A backlog arrives | 432 (358 to 440) | 422 (398 to 438) |
+| A held backlog becomes final | 169 (156 to 197) | 178 (156 to 184) |
+| The last stream arrives | 192 (181 to 214) | 196 (174 to 213) |
+
+These were taken in turns with 10 million entries, **on three cores of a very busy machine**. The held backlog's extra processor time fell from 58% to about 5%, and it ran at 10.0 million entries a second off and 11.2 on.
+The noise is larger than the 5% allowed, so a quiet machine has yet to confirm it.
+
+Entries are still read twice if they come due while another stream's cursor is ahead, or before they can be final. The end of a planned conjunction can do both, and its cost was not measured again.
 
 ## The checks
 

@@ -33,7 +33,7 @@ The sum for a new advice needs entries from disk, so an advice that arrivals hav
 |---|---|
 | `model/sums.pml`: the sums themselves, with a forked stream | Holds in 7,572 states. Each of its three rules is needed |
 | The closing model, where one debit spends both kinds and any one outpost is lost | Holds in 24.7 million states |
-| The same, with both payers lost | Failed by the fault below. The run after that mend has not ended |
+| The same, with both payers lost | Holds in 48.0 million states, once the fault below was mended |
 | 45 seeds of `TestRandomLossesWhileAdvicesAreOvertaken`, 25 of each storm with credit on arrival, and 10 of two storms with backlogs | One failed, by the checker's fault |
 
 The model's first failure with both payers lost needed no new rule to occur. When two debits had spent one lost credit, the model stamped the cover before the last of them. The ledger goes by the first, and now the model does too.
