@@ -105,4 +105,3 @@ It now lists each payment a second time, by payee, which about doubles its bytes
 
 - A snapshot rewrites every waiting sum, at a few bytes for each account that has one.
 - The checker holds 40 bytes for each waiting payment, for each history that it reads.
-- Holds can use the same calendar for their expiry. A closed account that forwards what is available needs nothing more, since a release makes money available.

@@ -59,7 +59,8 @@ func (r *replay) checkRefunds(ctx context.Context) error {
 		}
 	}
 	for id, sum := range left {
-		if !r.Closings.Lost(id) {
+		// A restore may have lost the payment. If every outpost was lost, no closing may name its incarnation any more.
+		if len(r.Closings) == 0 || r.Closings.Name(id.Stream, id.Number) == id {
 			r.fail(RuleRefund, "the entry at position %d refunds %s, which is not in the history", sum.first, r.network.FormatID(id))
 		}
 	}
