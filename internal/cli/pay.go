@@ -38,7 +38,8 @@ Examples:
 	meridian pay earth-1:1 mars:42 12.50 --wait spendable --timeout 2m
 	meridian pay earth-1:1 mars:42 2400.00 --release-at +3d --key wages-42-march
 	meridian pay --file march.xlsx --run payroll-2027-03 --dry-run
-	meridian pay --file march.xlsx --run payroll-2027-03 --results paid.csv`
+	meridian pay --file march.xlsx --run payroll-2027-03 --results paid.csv
+	meridian pay --file pain001.xml --run suppliers-2027-03 --currency EUR`
 }
 
 func (c *payCommand) Run(ctx context.Context, env *Env) (err error) {

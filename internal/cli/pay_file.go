@@ -26,25 +26,26 @@ import (
 )
 
 type sheetFlags struct {
-	File              string   `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo, payee_name and release_at. - is standard input."`
-	Worksheet         string   `placeholder:"NAME" help:"Which of a workbook's worksheets to pay, if several have those columns."`
-	RunName           string   `name:"run" placeholder:"NAME" help:"Names this set of payments, such as payroll-2027-03. Within a run, a reference is paid at most once."`
-	DryRun            bool     `help:"Check the sheet, its payers' funds and its payees, and show what would be paid, without paying."`
-	Atomic            bool     `help:"Pay every row or none: up to 10,000, with payers at one outpost."`
-	RetryRefused      bool     `help:"Try rows again that were refused before. Those that have been edited are tried anyway."`
-	AllowDuplicateRef []string `placeholder:"REF" help:"Pay the rows with these references although they repeat a payment. --allow-duplicate says so of every row."`
-	Results           string   `placeholder:"FILE" help:"Write each row's status, id and key to this CSV file, which 'verify --receipts' reads."`
-	RunsDir           string   `env:"MERIDIAN_RUNS_DIR" placeholder:"DIR" help:"Where each reference's payer is remembered (default: meridian/runs in your configuration folder). People who share runs must share it."`
+	File              string       `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo, payee_name and release_at. Or an ISO 20022 file, pain.001. - is standard input."`
+	Worksheet         string       `placeholder:"NAME" help:"Which of a workbook's worksheets to pay, if several have those columns."`
+	Currency          currencyCode `placeholder:"CODE" help:"Go on only if a pain.001 file is in this currency."`
+	RunName           string       `name:"run" placeholder:"NAME" help:"Names this set of payments, such as payroll-2027-03. Within a run, a reference is paid at most once."`
+	DryRun            bool         `help:"Check the sheet, its payers' funds and its payees, and show what would be paid, without paying."`
+	Atomic            bool         `help:"Pay every row or none: up to 10,000, with payers at one outpost."`
+	RetryRefused      bool         `help:"Try rows again that were refused before. Those that have been edited are tried anyway."`
+	AllowDuplicateRef []string     `placeholder:"REF" help:"Pay the rows with these references although they repeat a payment. --allow-duplicate says so of every row."`
+	Results           string       `placeholder:"FILE" help:"Write each row's status, id and key to this CSV file, which 'verify --receipts' reads."`
+	RunsDir           string       `env:"MERIDIAN_RUNS_DIR" placeholder:"DIR" help:"Where each reference's payer is remembered (default: meridian/runs in your configuration folder). People who share runs must share it."`
 	sheetChecks
 }
 
 func (f *sheetFlags) given() bool {
-	return f.File != "" || f.Worksheet != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.AllowDuplicateRef != nil || f.sheetChecks.given()
+	return f.File != "" || f.Worksheet != "" || f.Currency != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.AllowDuplicateRef != nil || f.sheetChecks.given()
 }
 
 func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, release ledger.ReleaseTime) (err error) {
 	if f.File == "" {
-		return usagef("--run, --worksheet, --total, --ignore-column, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref and --results are for a sheet; name it with --file")
+		return usagef("--run, --worksheet, --currency, --total, --ignore-column, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref and --results are for a sheet; name it with --file")
 	}
 	if sheet.Identity(f.RunName) == "" {
 		return usagef("name the run, such as --run payroll-2027-03; a sheet that is run again under the same name pays only what is left")
@@ -53,7 +54,7 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 	if err != nil {
 		return err
 	}
-	options.Release = release
+	options.Release, options.Currency = release, string(f.Currency)
 	bar := env.progress()
 	defer bar.clear()
 	run := &payrun.Run{Name: f.RunName, Atomic: f.Atomic, RetryRefused: f.RetryRefused, AllowDuplicate: allowDuplicate, AllowedReferences: f.AllowDuplicateRef}

@@ -29,14 +29,15 @@ type statementCommand struct {
 	ByAccount   bool   `help:"With --all-accounts and --format csv, print one statement after another, as the table does."`
 	periodFlags
 	byFlag
-	Follow     bool    `help:"Print entries as they arrive, and again as they become final, through failovers."`
-	CursorFile *string `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
-	Format     string  `enum:",text,csv,jsonl" default:"" placeholder:"text|csv|jsonl" help:"csv is safe to open in a spreadsheet. jsonl is lossless."`
-	Limit      *uint32 `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
-	All        bool    `help:"Print every page."`
-	Page       string  `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
-	At         string  `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
-	Unreleased bool    `help:"In JSON and CSV, also list dated payments to the account that wait for their release. The table always has them."`
+	Follow     bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
+	CursorFile *string      `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
+	Format     string       `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
+	Currency   currencyCode `placeholder:"CODE" help:"What camt053 calls the ledger's currency (default XXX)."`
+	Limit      *uint32      `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
+	All        bool         `help:"Print every page."`
+	Page       string       `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
+	At         string       `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
+	Unreleased bool         `help:"In JSON and CSV, also list dated payments to the account that wait for their release. The table always has them."`
 	timeoutFlag
 }
 
@@ -53,6 +54,7 @@ Examples:
 	meridian statement mars:42 --since 2027-03-01 --until 2027-04-01 --format csv > march.csv
 	meridian statement mars:42 --follow --cursor-file till.cursor --token-file shop.token
 	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-04-01 --format csv --by-account > march.csv
+	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-03-02 --format camt053 --currency EUR > day.xml
 	meridian statement --all-accounts --at mars --follow --json --cursor-file bank.cursor --token-file bank.token`
 }
 
@@ -91,7 +93,7 @@ func (c *statementCommand) checkFlags() error {
 	case c.Limit != nil && (*c.Limit == 0 || c.All):
 		return usagef("give a --limit of at least 1, or else --all")
 	}
-	return c.check()
+	return cmp.Or(c.checkCamt(), c.check())
 }
 
 // encoder says which columns the rows have.
@@ -126,6 +128,9 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 		return nil // Ctrl-C is how a feed ends
 	}
 	summary := &statementSummary{Account: c.Account, At: at}
+	if c.Format == formatCamt {
+		return c.printCamt(ctx, env, outpost, out, summary)
+	}
 	list := c.list
 	if c.AllAccounts {
 		list = c.listAll

@@ -88,39 +88,58 @@ func (a *allAccounts) byTime(ctx context.Context) error {
 	return err
 }
 
-// byAccount prints one statement after another.
-func (a *allAccounts) byAccount(ctx context.Context) error {
-	statements := books.Statements{Network: a.out.encoder.Network}
-	defer statements.Close()
+// gather reads the books into statements.
+func (a *allAccounts) gather(ctx context.Context, statements *books.Statements) error {
 	home, err := statements.Network.Outpost(a.summary.At)
 	if err != nil {
 		return err
 	}
-	if err := a.read(ctx, a.env.progress(), func(page *api.Books) error { return statements.Add(page, home) }); err != nil {
+	return a.read(ctx, a.env.progress(), func(page *api.Books) error { return statements.Add(page, home) })
+}
+
+// eachLine hands the statements' lines to write, and shows how far it has come.
+func (a *allAccounts) eachLine(ctx context.Context, statements *books.Statements, write func(*books.Line) error) (err error) {
+	var line books.Line // one for them all, since it escapes
+	var done int64
+	for line, err = range statements.Lines() {
+		if err == nil {
+			err = cmp.Or(write(&line), ctx.Err())
+		}
+		if err != nil {
+			return err
+		}
+		if line.Closing {
+			done++
+			a.bar.show("Writing", done, a.accounts)
+		}
+	}
+	return nil
+}
+
+// byAccount prints one statement after another.
+func (a *allAccounts) byAccount(ctx context.Context) error {
+	statements := &books.Statements{Network: a.out.encoder.Network}
+	defer statements.Close()
+	if err := a.gather(ctx, statements); err != nil {
 		return err
 	}
 	if a.out.header = export.LineHeader; a.out.text {
 		a.out.header = a.out.textHeader()
 	}
-	w, done := bufio.NewWriterSize(a.out, 1<<16), int64(0)
-	for line, err := range statements.Lines() {
+	w := bufio.NewWriterSize(a.out, 1<<16)
+	err := a.eachLine(ctx, statements, func(line *books.Line) (err error) {
 		var row export.Row
-		if err == nil && line.Entry != nil {
+		if line.Entry != nil {
 			a.out.rows++
 			row, err = export.RowOf(statements.Network, line.Entry)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			_, err = w.Write(a.appendLine(w.AvailableBuffer(), line, &row))
 		}
-		if _, err := w.Write(a.appendLine(w.AvailableBuffer(), &line, &row)); err != nil {
-			return err
-		}
-		if line.Closing {
-			if done++; ctx.Err() != nil {
-				return ctx.Err()
-			}
-			a.bar.show("Writing", done, a.accounts)
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return w.Flush()
 }

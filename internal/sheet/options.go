@@ -19,6 +19,8 @@ type Options struct {
 	Ignore []string
 	// Release, if set, dates every row of a sheet of payments. No row may then have another time.
 	Release ledger.ReleaseTime
+	// Currency, if set, is the only one that a pain.001 file may be in.
+	Currency string
 	// Now is called at most once, if the sheet has dates to pay. The default is time.Now.
 	Now func() time.Time
 }

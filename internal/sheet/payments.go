@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/sheet/pain"
 )
 
 // Payment is one row of a sheet of payments.
@@ -21,6 +23,8 @@ type Payment struct {
 	// OriginalKey, if set, is the key that the payment was first sent with. It is paid under that one.
 	OriginalKey string
 	Release     ledger.ReleaseTime
+	// PastRelease is an execution date that has come. The row is paid at once, but an earlier run may have paid it for release then.
+	PastRelease ledger.ReleaseTime
 }
 
 var paymentLayout = layout{
@@ -29,9 +33,18 @@ var paymentLayout = layout{
 }
 
 // Payments reads a sheet with the columns reference, from, to and amount, and perhaps
-// memo, payee_name, original_key and release_at. Its notes say how any other columns and rows were taken.
+// memo, payee_name, original_key and release_at. Its notes say how any other columns and rows were taken. It also reads a pain.001 file.
 func Payments(source io.Reader, n *network.Network, o Options) (payments []Payment, notes []string, err error) {
-	t, notes, err := openTable(source, paymentLayout, o)
+	buffered := bufio.NewReader(source)
+	if start, err := buffered.Peek(buffered.Size()); err != nil && !errors.Is(err, io.EOF) {
+		return nil, nil, err
+	} else if pain.IsXML(start) {
+		return readTransfers(buffered, n, o)
+	}
+	if o.Currency != "" {
+		return nil, nil, errors.New("--currency checks only a pain.001 file, and this is not one")
+	}
+	t, notes, err := openTable(buffered, paymentLayout, o)
 	if err == nil {
 		payments, err = readPayments(t, n, o.Release)
 	}

@@ -88,7 +88,7 @@ func checkRepeats(payments []Payment, problems *Problems) {
 	rowOf := map[string]int{}
 	for _, p := range payments {
 		if first, seen := rowOf[p.Identity]; seen {
-			problems.Add(p.Row, fmt.Errorf("the reference %q is also in row %d (letter case and leading zeros aside); each payment needs its own", p.Reference, first))
+			problems.Add(p.Row, fmt.Errorf("the reference %q is also in %s %d (letter case and leading zeros aside); each payment needs its own", p.Reference, problems.unitName(), first))
 		} else {
 			rowOf[p.Identity] = p.Row
 		}

@@ -17,9 +17,13 @@ func ParseRelease(text string) (ledger.ReleaseTime, error) {
 			return ledger.ReleaseAfter(d), nil
 		}
 	} else if t, err := words.ParseTime(text); err == nil {
-		return ledger.ReleaseAt(entry.Time(t.Sub(time.Unix(0, 0)))), nil // Sub saturates
+		return releaseAt(t), nil
 	}
 	return 0, fmt.Errorf("%.80q is not a release time; write it like 2027-03-31 or 2027-03-31T18:00 (both UTC), 2027-03-31T18:00+02:00, or +3d", text)
+}
+
+func releaseAt(t time.Time) ledger.ReleaseTime {
+	return ledger.ReleaseAt(entry.Time(t.Sub(time.Unix(0, 0)))) // Sub saturates
 }
 
 // releaseNotes tells the clerk if only some rows are dated, since a blank cell is easily missed.

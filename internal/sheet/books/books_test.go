@@ -33,11 +33,18 @@ func TestStatementsAreRegroupedWhateverFitsInMemory(t *testing.T) {
 		}
 		page.Accounts, want = append(page.Accounts, a), append(want, fmt.Sprint(account, 0, true, a.ClosingMinor))
 	}
-	read := func(runBytes int) (got []string, _ error) {
-		s := Statements{Network: network.Scaled(5, 1), sorter: sorter{runBytes: runBytes}}
+	read := func(runBytes int, backwards bool) (got []string, _ error) {
+		s := Statements{Network: network.Scaled(5, 1), sorter: sorter{runBytes: runBytes, Backwards: backwards}}
 		defer s.Close()
-		if err := s.Add(page, 0); err != nil {
-			return nil, err
+		pages := []*api.Books{page}
+		if backwards {
+			pages = []*api.Books{{Entries: slices.Clone(page.Entries)}, {Accounts: page.Accounts}}
+			slices.Reverse(pages[0].Entries)
+		}
+		for _, page := range pages {
+			if err := s.Add(page, 0); err != nil {
+				return nil, err
+			}
 		}
 		for line, err := range s.Lines() {
 			if err != nil {
@@ -48,12 +55,14 @@ func TestStatementsAreRegroupedWhateverFitsInMemory(t *testing.T) {
 		return got, nil
 	}
 	for _, runBytes := range []int{1, 700, 0} {
-		if got, err := read(runBytes); err != nil || !slices.Equal(got, want) {
-			t.Errorf("with runs of %d bytes: %v\n%v, want\n%v", runBytes, err, got, want)
+		for _, backwards := range []bool{false, true} {
+			if got, err := read(runBytes, backwards); err != nil || !slices.Equal(got, want) {
+				t.Errorf("with runs of %d bytes, backwards %v: %v\n%v, want\n%v", runBytes, backwards, err, got, want)
+			}
 		}
 	}
 	page.Accounts[1].ClosingMinor++
-	if _, err := read(0); err == nil {
+	if _, err := read(0, false); err == nil {
 		t.Error("books that don't add up were taken")
 	}
 }

@@ -30,7 +30,9 @@ func (r record) message() []byte        { return r[recordHead:r.size()] }
 
 // sorter is a stable external merge sort by account.
 type sorter struct {
-	runBytes int
+	// Backwards says that the records are added last first, as a statement's pages have them.
+	Backwards bool
+	runBytes  int
 	// records is the run that is being gathered. Each item of order has a record's account above its offset.
 	records []byte
 	order   []uint64
@@ -47,7 +49,7 @@ type message interface {
 func (s *sorter) add(account entry.Account, kind byte, m message) error {
 	start, size := len(s.records), recordHead+m.SizeVT()
 	s.records = append(binary.LittleEndian.AppendUint64(slices.Grow(s.records, size), uint64(account)<<32|uint64(size)), kind)[:start+size]
-	s.order = append(s.order, uint64(account)<<32|uint64(start))
+	s.order = append(s.order, uint64(account)<<32|uint64(s.rank(uint32(start))))
 	if _, err := m.MarshalToSizedBufferVT(s.records[start+recordHead:]); err != nil || len(s.records) < cmp.Or(s.runBytes, defaultRunBytes) {
 		return err
 	}
@@ -55,6 +57,14 @@ func (s *sorter) add(account entry.Account, kind byte, m message) error {
 		return fmt.Errorf("sorting by account needs room in %s, which TMPDIR can change: %w", os.TempDir(), err)
 	}
 	return nil
+}
+
+// rank turns a place in the order of adding into one in the order of reading, and back.
+func (s *sorter) rank(place uint32) uint32 {
+	if s.Backwards {
+		return ^place
+	}
+	return place
 }
 
 func (s *sorter) spill() (err error) {
@@ -74,7 +84,7 @@ func (s *sorter) writeRun(to io.Writer) error {
 	slices.Sort(s.order)
 	w := bufio.NewWriterSize(to, 1<<16)
 	for _, item := range s.order {
-		r := record(s.records[uint32(item):])
+		r := record(s.records[s.rank(uint32(item)):])
 		_, _ = w.Write(r[:r.size()]) // Flush has the error
 	}
 	s.records, s.order = s.records[:0], s.order[:0]
@@ -95,7 +105,7 @@ func (s *sorter) sorted(yield func(record, error) bool) {
 	last := bytes.NewBuffer(make([]byte, 0, len(s.records)))
 	err := s.writeRun(last)
 	begin := func(from io.Reader) {
-		r := &run{index: len(all), reader: bufio.NewReader(from)}
+		r := &run{index: int(s.rank(uint32(len(all)))), reader: bufio.NewReader(from)}
 		if err = cmp.Or(err, r.next()); r.head != nil {
 			heap.Push(&all, r)
 		}

@@ -33,6 +33,8 @@ func otherRelease(row *Row, e *api.Entry) string {
 		return "with no release time"
 	case row.Release == ledger.ReleaseAt(entry.TimeOf(at)), row.Release == ledger.ReleaseAfter(at.Sub(e.AcceptedAt.AsTime())):
 		return ""
+	case row.PastRelease == ledger.ReleaseAt(entry.TimeOf(at)):
+		return ""
 	default:
 		return "for release at " + words.Time(at)
 	}

@@ -1,0 +1,74 @@
+package camt
+
+import (
+	"strings"
+
+	"github.com/google/uuid"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// The standard's longest identifier and account. Nothing is ever cut to fit, since two might then look the same.
+const maxID, maxAccount = 35, 34
+
+func (w *Writer) entry(e *api.Entry, change int64) *reportEntry {
+	sum := w.signed(change)
+	r := &reportEntry{
+		signedAmount: sum, Status: "PDNG", Booked: dateTime(e.AcceptedAt.AsTime()), ID: e.Id, Code: codeOf(e, change),
+		Details: transaction{endToEndID(e.Key), sum, accountID(e.From), accountID(e.To), w.text(e.Memo), w.text(e.RefundOf), e.Key},
+	}
+	if e.State == api.StateFinal {
+		r.Status = "BOOK"
+	}
+	if len(e.Id) > maxID {
+		r.ID, r.LongID = "", e.Id
+	}
+	switch { // the value date is when the money leaves, or can be spent
+	case change < 0:
+		r.Value = &r.Booked
+	case e.SpendableBy != nil:
+		r.Value = new(dateTime(e.SpendableBy.AsTime()))
+	case e.ReleaseAt != nil:
+		r.Value = new(dateTime(e.ReleaseAt.AsTime()))
+	case e.State != api.StateIncoming:
+		r.Value = &r.Booked
+	}
+	return r
+}
+
+// codeOf calls a payment a credit transfer, issued or received, and a refund its return. The rest are miscellaneous.
+func codeOf(e *api.Entry, change int64) transactionCode {
+	credit, debit, subFamily := "RCDT", "ICDT", "DMCT"
+	switch {
+	case e.Kind != entry.Payment.String():
+		credit, debit, subFamily = "MCOP", "MDOP", "OTHR"
+	case e.RefundOf != "":
+		subFamily = "RRTN"
+	}
+	if change < 0 {
+		return transactionCode{"PMNT", debit, subFamily, e.Kind}
+	}
+	return transactionCode{"PMNT", credit, subFamily, e.Kind}
+}
+
+// endToEndID is the key if that fits, as a UUID does without its hyphens.
+func endToEndID(key string) string {
+	if len(key) > maxID && uuid.Validate(key) == nil {
+		key = strings.ReplaceAll(key, "-", "")
+	}
+	if key == "" || len(key) > maxID {
+		return "NOTPROVIDED"
+	}
+	return key
+}
+
+func accountID(account string) *otherID {
+	switch outpost, number, _ := strings.Cut(account, ":"); {
+	case account == "":
+		return nil
+	case len(account) > maxAccount:
+		return &otherID{ID: number, Issuer: outpost}
+	}
+	return &otherID{ID: account}
+}

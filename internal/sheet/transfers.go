@@ -1,0 +1,63 @@
+package sheet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/sheet/pain"
+)
+
+// readTransfers makes rows of the payments in a pain.001 file. A row's number is the line on which its payment starts.
+func readTransfers(source io.Reader, n *network.Network, o Options) (payments []Payment, notes []string, err error) {
+	if o.Worksheet != "" || o.Ignore != nil || o.Release != 0 {
+		return nil, nil, errors.New("a pain.001 file has its own dates and no columns, so leave out --release-at, --worksheet and --ignore-column")
+	}
+	now, currency, dated := time.Now(), o.Currency, 0
+	if o.Now != nil {
+		now = o.Now()
+	}
+	var sums totals
+	problems := &Problems{unit: "line"}
+	pain.Read(source, func(t pain.Transfer) error {
+		if currency = cmp.Or(currency, t.Currency); t.Currency != currency {
+			return fmt.Errorf("it is in %s and not in %s, and the ledger has one currency", t.Currency, currency)
+		}
+		p, err := transferRow(n, t, now)
+		if p.Release != 0 {
+			dated++
+		}
+		payments, sums.tally = append(payments, p), sums.plus(p.Amount)
+		return err
+	}, problems.Add)
+	checkRepeats(payments, problems)
+	if err := cmp.Or(problems.Err(), sums.control(o, new(Problems), false)); err != nil {
+		return nil, nil, err
+	}
+	if len(payments) == 0 {
+		return nil, nil, errors.New("it has no payments")
+	}
+	if o.Currency == "" {
+		notes = append(notes, fmt.Sprintf("The amounts are in %s, which is taken for the ledger's currency. --currency CODE checks that.", currency))
+	}
+	if dated > 0 {
+		notes = append(notes, fmt.Sprintf("Payments whose execution date is ahead are debited now, and can be spent from that date: %d of %d.", dated, len(payments)))
+	}
+	return payments, notes, nil
+}
+
+func transferRow(n *network.Network, t pain.Transfer, now time.Time) (Payment, error) {
+	p := Payment{Row: t.Line, Reference: t.Reference, Identity: Identity(t.Reference), Amount: t.Amount, Memo: t.Memo, PayeeName: t.PayeeName}
+	if t.Execution.After(now) {
+		p.Release = releaseAt(t.Execution)
+	} else {
+		p.PastRelease = releaseAt(t.Execution)
+	}
+	var badFrom, badTo error
+	p.From, badFrom = account(n, "DbtrAcct", t.From)
+	p.To, badTo = account(n, "CdtrAcct", t.To)
+	return p, cmp.Or(badFrom, badTo, checkLength("RmtInf", p.Memo), checkLength("Cdtr/Nm", p.PayeeName))
+}
