@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xa0\x1d\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xe3\x1d\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
@@ -81,7 +81,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\vAcceptClock\x12\x1f.meridian.v1.AcceptClockRequest\x1a .meridian.v1.AcceptClockResponse\x125\n" +
 	"\x05Vouch\x12\x19.meridian.v1.VouchRequest\x1a\x11.meridian.v1.Done\x12?\n" +
 	"\n" +
-	"RotateKeys\x12\x1e.meridian.v1.RotateKeysRequest\x1a\x11.meridian.v1.Keys\x12D\n" +
+	"RotateKeys\x12\x1e.meridian.v1.RotateKeysRequest\x1a\x11.meridian.v1.Keys\x12A\n" +
+	"\vSetReplicas\x12\x1f.meridian.v1.SetReplicasRequest\x1a\x11.meridian.v1.Done\x12D\n" +
 	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x13.meridian.v1.Status\"\x03\x90\x02\x02\x12@\n" +
 	"\x06Locate\x12\x1a.meridian.v1.LocateRequest\x1a\x15.meridian.v1.Location\"\x03\x90\x02\x02B\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
@@ -130,37 +131,38 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*AcceptClockRequest)(nil),       // 41: meridian.v1.AcceptClockRequest
 	(*VouchRequest)(nil),             // 42: meridian.v1.VouchRequest
 	(*RotateKeysRequest)(nil),        // 43: meridian.v1.RotateKeysRequest
-	(*GetStatusRequest)(nil),         // 44: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 45: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 46: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 47: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 48: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 49: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 50: meridian.v1.FoundPayments
-	(*CancelPaymentResponse)(nil),    // 51: meridian.v1.CancelPaymentResponse
-	(*Balance)(nil),                  // 52: meridian.v1.Balance
-	(*Statement)(nil),                // 53: meridian.v1.Statement
-	(*AccountList)(nil),              // 54: meridian.v1.AccountList
-	(*Books)(nil),                    // 55: meridian.v1.Books
-	(*AccountFeedPage)(nil),          // 56: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 57: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 58: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 59: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 60: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 61: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 62: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 63: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 64: meridian.v1.Done
-	(*SignInResponse)(nil),           // 65: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 66: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 67: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 68: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 69: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 70: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 71: meridian.v1.AcceptClockResponse
-	(*Keys)(nil),                     // 72: meridian.v1.Keys
-	(*Status)(nil),                   // 73: meridian.v1.Status
-	(*Location)(nil),                 // 74: meridian.v1.Location
+	(*SetReplicasRequest)(nil),       // 44: meridian.v1.SetReplicasRequest
+	(*GetStatusRequest)(nil),         // 45: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 46: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 47: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 48: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 49: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 50: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 51: meridian.v1.FoundPayments
+	(*CancelPaymentResponse)(nil),    // 52: meridian.v1.CancelPaymentResponse
+	(*Balance)(nil),                  // 53: meridian.v1.Balance
+	(*Statement)(nil),                // 54: meridian.v1.Statement
+	(*AccountList)(nil),              // 55: meridian.v1.AccountList
+	(*Books)(nil),                    // 56: meridian.v1.Books
+	(*AccountFeedPage)(nil),          // 57: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 58: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 59: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 60: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 61: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 62: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 63: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 64: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 65: meridian.v1.Done
+	(*SignInResponse)(nil),           // 66: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 67: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 68: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 69: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 70: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 71: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 72: meridian.v1.AcceptClockResponse
+	(*Keys)(nil),                     // 73: meridian.v1.Keys
+	(*Status)(nil),                   // 74: meridian.v1.Status
+	(*Location)(nil),                 // 75: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -212,61 +214,63 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	41, // 46: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
 	42, // 47: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
 	43, // 48: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
-	44, // 49: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	45, // 50: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	46, // 51: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	47, // 52: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	46, // 53: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	47, // 54: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	48, // 55: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	49, // 56: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	50, // 57: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	46, // 58: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
-	46, // 59: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
-	46, // 60: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
-	46, // 61: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
-	51, // 62: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
-	52, // 63: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	53, // 64: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	54, // 65: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
-	55, // 66: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
-	56, // 67: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	56, // 68: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	57, // 69: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	57, // 70: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	58, // 71: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	59, // 72: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	46, // 73: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	60, // 74: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	46, // 75: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	46, // 76: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	46, // 77: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	46, // 78: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	46, // 79: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
-	46, // 80: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
-	46, // 81: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
-	61, // 82: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	62, // 83: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	63, // 84: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	64, // 85: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	65, // 86: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	66, // 87: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	67, // 88: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	64, // 89: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	68, // 90: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	68, // 91: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	64, // 92: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	69, // 93: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	64, // 94: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	70, // 95: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	70, // 96: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	71, // 97: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	64, // 98: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	72, // 99: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
-	73, // 100: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	74, // 101: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	51, // [51:102] is the sub-list for method output_type
-	0,  // [0:51] is the sub-list for method input_type
+	44, // 49: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
+	45, // 50: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	46, // 51: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	47, // 52: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	48, // 53: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	47, // 54: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	48, // 55: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	49, // 56: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	50, // 57: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	51, // 58: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	47, // 59: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
+	47, // 60: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
+	47, // 61: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
+	47, // 62: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
+	52, // 63: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
+	53, // 64: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	54, // 65: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	55, // 66: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
+	56, // 67: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
+	57, // 68: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	57, // 69: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	58, // 70: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	58, // 71: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	59, // 72: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	60, // 73: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	47, // 74: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	61, // 75: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	47, // 76: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	47, // 77: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	47, // 78: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	47, // 79: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	47, // 80: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
+	47, // 81: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
+	47, // 82: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
+	62, // 83: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	63, // 84: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	64, // 85: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	65, // 86: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	66, // 87: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	67, // 88: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	68, // 89: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	65, // 90: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	69, // 91: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	69, // 92: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	65, // 93: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	70, // 94: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	65, // 95: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	71, // 96: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	71, // 97: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	72, // 98: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	65, // 99: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	73, // 100: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
+	65, // 101: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
+	74, // 102: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	75, // 103: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	52, // [52:104] is the sub-list for method output_type
+	0,  // [0:52] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -284,6 +288,7 @@ func file_meridian_v1_ledger_proto_init() {
 	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_payments_proto_init()
 	file_meridian_v1_reads_proto_init()
+	file_meridian_v1_replicas_proto_init()
 	file_meridian_v1_search_proto_init()
 	file_meridian_v1_shops_proto_init()
 	file_meridian_v1_status_proto_init()

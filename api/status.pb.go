@@ -579,7 +579,9 @@ type ReplicaStatus struct {
 	// The longest wall time for which one of its loops has been at one task.
 	Stalled *durationpb.Duration `protobuf:"bytes,21,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Why a rolling restart would leave the outpost short of this replica, although it votes now. Empty if it would not.
-	RestartRisk   string `protobuf:"bytes,22,opt,name=restart_risk,json=restartRisk,proto3" json:"restart_risk,omitempty"`
+	RestartRisk string `protobuf:"bytes,22,opt,name=restart_risk,json=restartRisk,proto3" json:"restart_risk,omitempty"`
+	// It is being added or removed, or is no member of its outpost at all.
+	Changing      bool `protobuf:"varint,30,opt,name=changing,proto3" json:"changing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +768,13 @@ func (x *ReplicaStatus) GetRestartRisk() string {
 		return x.RestartRisk
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetChanging() bool {
+	if x != nil {
+		return x.Changing
+	}
+	return false
 }
 
 type OutpostStatus struct {
@@ -1391,9 +1400,11 @@ func (x *LinkStatus) GetFileRate() int64 {
 
 // Site is an outpost and the API addresses (host:port) of its replicas.
 type Location_Site struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Replicas      []string               `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Replicas []string               `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The replicas' numbers, if any has been removed. Otherwise they count from 1.
+	Numbers       []uint32 `protobuf:"varint,10,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1449,13 @@ func (x *Location_Site) GetName() string {
 func (x *Location_Site) GetReplicas() []string {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Location_Site) GetNumbers() []uint32 {
+	if x != nil {
+		return x.Numbers
 	}
 	return nil
 }
@@ -1643,7 +1661,7 @@ var File_meridian_v1_status_proto protoreflect.FileDescriptor
 const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\"\x0f\n" +
-	"\rLocateRequest\"\xf8\x02\n" +
+	"\rLocateRequest\"\x92\x03\n" +
 	"\bLocation\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
 	"\aoutpost\x18\x02 \x01(\tR\aoutpost\x12\x16\n" +
@@ -1655,10 +1673,12 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\bdecimals\x18\b \x01(\rR\bdecimals\x124\n" +
 	"\agenesis\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\agenesis\x12\x18\n" +
 	"\acrowded\x18\n" +
-	" \x01(\bR\acrowded\x1a6\n" +
+	" \x01(\bR\acrowded\x1aP\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
+	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x18\n" +
+	"\anumbers\x18\n" +
+	" \x03(\rR\anumbers\"\x12\n" +
 	"\x10GetStatusRequest\"\xf7\x05\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
@@ -1688,7 +1708,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
 	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
-	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xf8\x06\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\x94\a\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1714,7 +1734,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\vwrong_clock\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"wrongClock\x123\n" +
 	"\astalled\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\astalled\x12!\n" +
-	"\frestart_risk\x18\x16 \x01(\tR\vrestartRisk\x1aS\n" +
+	"\frestart_risk\x18\x16 \x01(\tR\vrestartRisk\x12\x1a\n" +
+	"\bchanging\x18\x1e \x01(\bR\bchanging\x1aS\n" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +

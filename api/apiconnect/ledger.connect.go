@@ -122,6 +122,8 @@ const (
 	LedgerVouchProcedure = "/meridian.v1.Ledger/Vouch"
 	// LedgerRotateKeysProcedure is the procedure name of the Ledger's RotateKeys RPC.
 	LedgerRotateKeysProcedure = "/meridian.v1.Ledger/RotateKeys"
+	// LedgerSetReplicasProcedure is the procedure name of the Ledger's SetReplicas RPC.
+	LedgerSetReplicasProcedure = "/meridian.v1.Ledger/SetReplicas"
 	// LedgerGetStatusProcedure is the procedure name of the Ledger's GetStatus RPC.
 	LedgerGetStatusProcedure = "/meridian.v1.Ledger/GetStatus"
 	// LedgerLocateProcedure is the procedure name of the Ledger's Locate RPC.
@@ -487,6 +489,13 @@ var (
 			Procedure:  LedgerRotateKeysProcedure,
 		}
 	})
+	ledgerSetReplicasSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("SetReplicas"),
+			Procedure:  LedgerSetReplicasProcedure,
+		}
+	})
 	ledgerGetStatusSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -610,6 +619,9 @@ type LedgerClient interface {
 	Vouch(context.Context, *api.VouchRequest) (*api.Done, error)
 	// RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing.
 	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
+	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
+	// follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing.
+	SetReplicas(context.Context, *api.SetReplicasRequest) (*api.Done, error)
 	// GetStatus gives what this replica knows, with or without a majority.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
 	// Locate names the network's replicas and this outpost's leader. It is cheap.
@@ -767,6 +779,9 @@ type LedgerHandler interface {
 	Vouch(context.Context, *api.VouchRequest) (*api.Done, error)
 	// RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing.
 	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
+	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
+	// follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing.
+	SetReplicas(context.Context, *api.SetReplicasRequest) (*api.Done, error)
 	// GetStatus gives what this replica knows, with or without a majority.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
 	// Locate names the network's replicas and this outpost's leader. It is cheap.
@@ -826,6 +841,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerAcceptClockSpec(), Handler: adapter.acceptClock},
 		connect.Method{Spec: ledgerVouchSpec(), Handler: adapter.vouch},
 		connect.Method{Spec: ledgerRotateKeysSpec(), Handler: adapter.rotateKeys},
+		connect.Method{Spec: ledgerSetReplicasSpec(), Handler: adapter.setReplicas},
 		connect.Method{Spec: ledgerGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: ledgerLocateSpec(), Handler: adapter.locate},
 	)
@@ -1058,6 +1074,10 @@ func (UnimplementedLedgerHandler) Vouch(context.Context, *api.VouchRequest) (*ap
 
 func (UnimplementedLedgerHandler) RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.RotateKeys is not implemented")
+}
+
+func (UnimplementedLedgerHandler) SetReplicas(context.Context, *api.SetReplicasRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SetReplicas is not implemented")
 }
 
 func (UnimplementedLedgerHandler) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error) {
@@ -1459,6 +1479,14 @@ func (c *ledgerClient) Vouch(ctx context.Context, req *api.VouchRequest) (*api.D
 func (c *ledgerClient) RotateKeys(ctx context.Context, req *api.RotateKeysRequest) (*api.Keys, error) {
 	var res api.Keys
 	if err := c.client.CallUnary(ctx, ledgerRotateKeysSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) SetReplicas(ctx context.Context, req *api.SetReplicasRequest) (*api.Done, error) {
+	var res api.Done
+	if err := c.client.CallUnary(ctx, ledgerSetReplicasSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2056,6 +2084,18 @@ func (h ledgerHandler) rotateKeys(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.RotateKeys(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) setReplicas(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.SetReplicasRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetReplicas(ctx, &req)
 	if err != nil {
 		return err
 	}

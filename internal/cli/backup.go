@@ -49,7 +49,7 @@ func (f localReplica) load(ctx context.Context, env *Env) (*folder.Replica, erro
 		return nil, err
 	}
 	if f.Replica == "" {
-		return nil, usagef("%s holds a whole network; choose a replica, as in --replica %s", env.Dir, l.Replica(0, 0).Name)
+		return nil, usagef("%s holds a whole network; choose a replica, as in --replica %s", env.Dir, l.ReplicasAt(0)[0].Name)
 	}
 	r, err := findReplica(ctx, l, f.Replica)
 	if err != nil {

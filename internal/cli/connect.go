@@ -37,7 +37,10 @@ func (env *Env) Network(ctx context.Context) (*network.Network, error) {
 	n := &network.Network{ID: location.Network, Speed: location.Speed, Genesis: location.Genesis.AsTime()}
 	for _, site := range location.Outposts {
 		o := network.Outpost{Name: site.Name}
-		for _, address := range site.Replicas {
+		for i, address := range site.Replicas {
+			for i < len(site.Numbers) && len(o.Replicas)+1 < int(min(site.Numbers[i], network.MaxReplicas)) {
+				o.Replicas = append(o.Replicas, network.Replica{Removed: true})
+			}
 			o.Replicas = append(o.Replicas, network.Replica{API: address})
 		}
 		n.Outposts = append(n.Outposts, o)

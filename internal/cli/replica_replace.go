@@ -19,11 +19,16 @@ import (
 
 type replaceCommand struct {
 	Replica string `arg:"" help:"Such as mars/2."`
-	Host    string `placeholder:"HOST" help:"The new machine, with the same ports as before."`
+	addressFlags
+	consent
+}
+
+// addressFlags say where a new replica runs.
+type addressFlags struct {
+	Host    string `placeholder:"HOST" help:"The new machine, with the usual ports."`
 	NewAPI  string `name:"new-api" placeholder:"HOST:PORT" help:"Its address for clients."`
 	NewRaft string `placeholder:"HOST:PORT" help:"Its address for the outpost's other replicas."`
 	NewLink string `placeholder:"HOST:PORT" help:"Its address for other outposts."`
-	consent
 }
 
 func (*replaceCommand) Help() string {
@@ -46,7 +51,7 @@ type replaceResult struct {
 	Started     bool   `json:"started"`
 }
 
-func (c *replaceCommand) addresses(was network.Replica) network.Replica {
+func (c addressFlags) addresses(was network.Replica) network.Replica {
 	onHost := func(address string) string {
 		if _, port, err := net.SplitHostPort(address); err == nil && c.Host != "" {
 			return net.JoinHostPort(c.Host, port)
@@ -103,7 +108,7 @@ func (c *replaceCommand) retire(ctx context.Context, env *Env, l *lab.Lab, old l
 		return fmt.Errorf("%s is still running at %s; stop it for good first", old.Name, old.API)
 	}
 	replicas := l.ReplicasAt(old.Home)
-	others, needed := slices.Delete(slices.Clone(replicas), old.Slot, old.Slot+1), len(replicas)/2+1
+	others, needed := slices.DeleteFunc(slices.Clone(replicas), func(r lab.Replica) bool { return r.Slot == old.Slot }), len(replicas)/2+1
 	if voters := len(askVoters(ctx, others, needed, func(r lab.Replica) *api.Status { return askReplica(ctx, l, r) })); voters < needed {
 		question := fmt.Sprintf(`Only %d of the other replicas answered as voters, and the new one needs %d to join.
 If the rest are gone for good, the old one's disk may hold the last copy of acknowledged

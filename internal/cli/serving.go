@@ -21,7 +21,7 @@ func servingReplica(ctx context.Context, r *folder.Replica) (string, error) {
 	for start := time.Now(); ; rpc.Pause(ctx, upkeepPoll) {
 		var unasked error
 		running := 0
-		for slot := range r.Peers() {
+		for slot := range r.Outpost().Listed().All() {
 			name := r.Network.ReplicaName(r.Home, slot)
 			switch ready, err := askReady(ctx, r, slot); {
 			case ctx.Err() != nil:
@@ -35,7 +35,7 @@ func servingReplica(ctx context.Context, r *folder.Replica) (string, error) {
 				unasked = fmt.Errorf("%s runs, and can't be asked whether it is serving: %w; mend that or stop it, and try again", name, err)
 			}
 		}
-		if running <= len(r.Peers())/2 || time.Since(start) > electionPatience {
+		if running <= r.Outpost().Listed().Count()/2 || time.Since(start) > electionPatience {
 			return "", unasked
 		}
 	}

@@ -102,7 +102,7 @@ func (c *statusCommand) gather(ctx context.Context, env *Env) (*statusReport, er
 		// Only the leader knows the links, and --api may have named another replica.
 		home, _ := n.Outpost(name)
 		addresses := slices.Clone(config.Addresses)
-		for _, r := range n.Outposts[home].Replicas {
+		for _, r := range n.Outposts[home].Present() {
 			// Replicas behind a TLS proxy may have no TLS themselves, and their addresses may be another machine's loopback.
 			if given, _ := rpc.ParseEndpoint(addresses[0]); !given.TLS || rpc.EndpointAt(r.API).TLS {
 				addresses = append(addresses, r.API)

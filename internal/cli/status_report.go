@@ -140,6 +140,10 @@ type replicaReport struct {
 	Wait       float64 `json:"wait_ms"`
 	WrongClock float64 `json:"wrong_clock_s,omitempty"`
 
+	// Changing says that it is being added or removed.
+	Changing bool `json:"changing,omitempty"`
+
+	slot  int
 	reach string
 }
 
@@ -166,7 +170,7 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 		out := outpostReport{Name: o.Name, Reached: len(said[o.Name]) > 0, Alarms: []alarmReport{}}
 		for home, slot := range n.Slots() {
 			if int(home) == i {
-				out.Replicas = append(out.Replicas, replicaReport{Name: n.ReplicaName(home, slot), Role: roleUnreachable, API: o.Replicas[slot].API})
+				out.Replicas = append(out.Replicas, replicaReport{Name: n.ReplicaName(home, slot), slot: slot, Role: roleUnreachable, API: o.Replicas[slot].API})
 			}
 		}
 		if out.Reached {
@@ -241,8 +245,7 @@ func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 		described = append(described, s.Replica)
 	}
 	for _, d := range described {
-		if number := int(d.GetNumber()); number >= 1 && number <= len(o.Replicas) {
-			r := &o.Replicas[number-1]
+		if r := o.replicaIn(int(d.GetNumber()) - 1); r != nil {
 			r.Role, r.Why, r.PID, r.Version, r.Term, r.Applied = d.Role, d.Why, int(d.Pid), d.Version, d.Term, d.Applied
 			r.RSSBytes, r.HistoryBytes, r.KeyBytes = d.RssBytes, d.HistoryBytes, d.KeyBytes
 			r.FinalPosition, r.AppliedAt = d.FinalPosition, optionalTime(d.AppliedAt)
@@ -264,7 +267,18 @@ func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 }
 
 func (o *outpostReport) findLeader() {
-	o.Leader = 1 + slices.IndexFunc(o.Replicas, func(r replicaReport) bool { return r.Role == roleLeader })
+	o.Leader = 0
+	if i := slices.IndexFunc(o.Replicas, func(r replicaReport) bool { return r.Role == roleLeader }); i >= 0 {
+		o.Leader = o.Replicas[i].slot + 1
+	}
+}
+
+// replicaIn gives nil if the network file lists no replica in that slot.
+func (o *outpostReport) replicaIn(slot int) *replicaReport {
+	if i := slices.IndexFunc(o.Replicas, func(r replicaReport) bool { return r.slot == slot }); i >= 0 {
+		return &o.Replicas[i]
+	}
+	return nil
 }
 
 // takeAnnouncement fills in outpost i from the freshest announcement that another outpost has received from it.
@@ -276,8 +290,10 @@ func (o *outpostReport) takeAnnouncement(answers []*api.Status, i int) {
 	if reported := from.Outposts[i]; reported.Heard {
 		o.ReportedBy = from.Location.Outpost
 		o.takeStatus(reported)
-		for slot, role := range reported.Roles[:min(len(reported.Roles), len(o.Replicas))] {
-			o.Replicas[slot].Role = role
+		for slot, role := range reported.Roles {
+			if r := o.replicaIn(slot); r != nil {
+				r.Role = role
+			}
 		}
 	}
 }
@@ -294,13 +310,13 @@ func freshestAbout(answers []*api.Status, i int) *api.Status {
 func (r *statusReport) addLocal(ctx context.Context, l *lab.Lab) {
 	for _, replica := range l.Replicas() {
 		o := &r.Outposts[replica.Home]
-		out := &o.Replicas[replica.Slot]
-		if !replica.Here() {
+		out := o.replicaIn(replica.Slot)
+		if out == nil || !replica.Here() {
 			continue
 		}
 		out.Dir = replica.Dir
 		if usage, running := lab.UsageOf(replica.PID()); !running {
-			*out = replicaReport{Name: out.Name, Role: roleDown, API: out.API, Dir: out.Dir}
+			*out = replicaReport{Name: out.Name, Role: roleDown, API: out.API, Dir: out.Dir, slot: out.slot}
 		} else if out.PID = replica.PID(); usage.Paused {
 			out.Role, out.Why, out.Sick, out.RSSBytes = rolePaused, "", "", usage.RSS
 		}

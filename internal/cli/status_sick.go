@@ -11,8 +11,12 @@ import (
 // findCuts finds a replica that is cut off from clients or from its peers. Only a caller that asks them all can tell that from
 // one that is idle or dead. best is the most authoritative of said, which is the answers of the outpost's replicas.
 func (o *outpostReport) findCuts(best *api.Status, said []*api.Status, answers map[string]*replicaAnswer) {
-	for slot, byPeers := range best.Replicas[:min(len(best.Replicas), len(o.Replicas))] {
-		r := &o.Replicas[slot]
+	for _, byPeers := range best.Replicas {
+		r := o.replicaIn(int(byPeers.Number) - 1)
+		if r == nil {
+			continue
+		}
+		r.Changing = byPeers.Changing
 		heard := byPeers.Role != roleUnreachable
 		answered := slices.ContainsFunc(said, func(s *api.Status) bool { return s.GetReplica().GetNumber() == byPeers.Number })
 		switch a := answers[r.API]; {

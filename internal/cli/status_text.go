@@ -18,7 +18,7 @@ func (r *statusReport) write(w io.Writer) {
 	r.writeOutposts(w)
 	r.writeReplicas(w)
 	r.writeLinks(w)
-	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.linkNotes(), r.gapNotes(), r.adviceNotes(), r.keyNotes()); len(warnings) > 0 {
+	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.linkNotes(), r.gapNotes(), r.adviceNotes(), r.keyNotes(), r.resizeNotes()); len(warnings) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(warnings, "\n"))
 	}
 }

@@ -191,7 +191,7 @@ func signInLink(n *network.Network, code string) (string, error) {
 	if !claims.Link {
 		return "", fmt.Errorf("%s runs a release that makes no links; upgrade it, or leave out --link", n.Name(claims.Home))
 	}
-	return console.Link(n.Outposts[claims.Home].Replicas[0].API, code), nil
+	return console.Link(n.Outposts[claims.Home].Present()[0].API, code), nil
 }
 
 // share is nil unless a flag sets one. The outpost fills in a part that is missing.

@@ -14,7 +14,7 @@ func directConfig(r *folder.Replica, role token.Role) (config client.Config, err
 	if config.Token, err = r.DirectToken(role); err != nil {
 		return config, err
 	}
-	for _, peer := range r.Peers() {
+	for _, peer := range r.Outpost().Present() {
 		config.Addresses = append(config.Addresses, peer.API)
 	}
 	config.TLS = &tls.Config{}

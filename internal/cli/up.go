@@ -148,11 +148,11 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 	}
 	result := &upResult{
 		Dir: l.Dir(), Network: n.ID, Resumed: l.Resumed, Speed: n.Speed, genesisAccounts: opened,
-		Console: console.Link(l.Replica(0, 0).API, code), Curl: curlExample(l, l.Admin.EachOpening()), Faults: linkFaults(n, links),
+		Console: console.Link(l.ReplicasAt(0)[0].API, code), Curl: curlExample(l, l.Admin.EachOpening()), Faults: linkFaults(n, links),
 	}
 	for i, o := range n.Outposts {
 		out := outpostURL{Name: o.Name, TokenFile: l.Admin.TokenPath(entry.Outpost(i))}
-		for _, r := range o.Replicas {
+		for _, r := range o.Present() {
 			out.API = append(out.API, r.API)
 		}
 		result.Outposts = append(result.Outposts, out)
@@ -184,7 +184,7 @@ func curlExample(l *lab.Lab, openings network.Openings) string {
 	}
 	body, _ := json.Marshal(request) // plain strings can't fail
 	return fmt.Sprintf(`curl -sS http://%s%s -H "Authorization: Bearer $(cat %s)" -H 'Content-Type: application/json' -d '%s'`,
-		l.Replica(from.Home(), 0).API, procedure, shellQuote(l.Admin.TokenPath(from.Home())), body)
+		l.ReplicasAt(from.Home())[0].API, procedure, shellQuote(l.Admin.TokenPath(from.Home())), body)
 }
 
 func (r *upResult) write(w io.Writer, env *Env, detached bool) {

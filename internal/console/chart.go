@@ -9,7 +9,7 @@ import (
 
 // chart is what the page needs from the network file. Times are mission seconds.
 type chart struct {
-	// Addresses and Origins are the outpost's replicas by slot, and Slot is the one that answers.
+	// Addresses and Origins are the outpost's replicas, and Slot is the index of the one that answers.
 	Addresses []string    `json:"addresses"`
 	Origins   []string    `json:"origins"`
 	Slot      int         `json:"slot"`
@@ -25,8 +25,8 @@ type chartLink struct {
 }
 
 // at gives the chart with the replicas where they are now.
-func (c chart) at(replicas []network.Replica) chart {
-	c.Origins = service.Origins(replicas)
+func (c chart) at(replicas []network.Replica, own int) chart {
+	c.Origins, c.Slot = service.Origins(replicas), own
 	for _, r := range replicas {
 		c.Addresses = append(c.Addresses, r.API)
 	}
@@ -35,7 +35,7 @@ func (c chart) at(replicas []network.Replica) chart {
 
 func chartOf(replica *folder.Replica) chart {
 	n := replica.Network
-	c := chart{Slot: replica.Slot, Links: []chartLink{}, Decimals: api.Decimals}
+	c := chart{Links: []chartLink{}, Decimals: api.Decimals}
 	for _, l := range n.Links {
 		c.Links = append(c.Links, chartLink{n.Name(l.From), n.Name(l.To), l.Delay.Seconds()})
 	}

@@ -39,7 +39,8 @@ func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Hand
 	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(files)))
 	// A sign-in link needs these before it has a token. The content security policy names them to anyone too.
 	mux.HandleFunc("GET "+Path+"other-replicas", func(w http.ResponseWriter, r *http.Request) {
-		reply(w, http.StatusOK, slices.Delete(service.Origins(service.Replicas(r)), replica.Slot, replica.Slot+1))
+		replicas, own := service.Replicas(r)
+		reply(w, http.StatusOK, slices.Delete(service.Origins(replicas), own, own+1))
 	})
 	chart := chartOf(replica)
 	mux.HandleFunc("GET "+service.ConsoleSignedInPath+"chart", func(w http.ResponseWriter, r *http.Request) {
@@ -52,7 +53,8 @@ func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Hand
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
-		h.Set("Content-Security-Policy", policyOf(service.Replicas(r)))
+		replicas, _ := service.Replicas(r)
+		h.Set("Content-Security-Policy", policyOf(replicas))
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-store") // an upgrade must not leave old and new modules mixed

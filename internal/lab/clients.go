@@ -34,7 +34,7 @@ func (l *Lab) ClientConfig(home entry.Outpost) (client.Config, error) {
 		return client.Config{}, err
 	}
 	config := client.Config{Token: text, TLS: &tls.Config{RootCAs: roots}}
-	for _, r := range l.Network.Outposts[home].Replicas {
+	for _, r := range l.Network.Outposts[home].Present() {
 		config.Addresses = append(config.Addresses, r.API)
 	}
 	return config, nil

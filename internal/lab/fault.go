@@ -130,7 +130,7 @@ func parseFault(n *network.Network, action, target, value string) (f fault, err 
 		f.slots = make([]int, 1)
 		f.slots[0], err = parseSlot(n, f.home, target)
 	default:
-		for slot := range n.Outposts[f.home].Replicas {
+		for slot := range n.Outposts[f.home].Listed().All() {
 			f.slots = append(f.slots, slot)
 		}
 	}

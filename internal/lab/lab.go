@@ -68,6 +68,15 @@ func attach(admin *folder.Admin) *Lab {
 	return &Lab{Admin: admin, Network: admin.Network, root: admin.Root()}
 }
 
+// Reread gives a handle on the network as its folder has it now, since another process may have changed its replicas.
+// If the folder can't be read, it gives l.
+func (l *Lab) Reread() *Lab {
+	if now, err := Attach(l.Admin.Dir); err == nil && now.Network.ID == l.Network.ID {
+		return now
+	}
+	return l
+}
+
 // Dir is the folder that holds the network.
 func (l *Lab) Dir() string { return l.root }
 
@@ -117,11 +126,10 @@ func (l *Lab) Replicas() []Replica {
 	return all
 }
 
-// ReplicasAt lists an outpost's replicas by slot.
-func (l *Lab) ReplicasAt(home entry.Outpost) []Replica {
-	replicas := make([]Replica, len(l.Network.Outposts[home].Replicas))
-	for slot := range replicas {
-		replicas[slot] = l.Replica(home, slot)
+// ReplicasAt lists an outpost's replicas in order.
+func (l *Lab) ReplicasAt(home entry.Outpost) (replicas []Replica) {
+	for slot := range l.Network.Outposts[home].Listed().All() {
+		replicas = append(replicas, l.Replica(home, slot))
 	}
 	return replicas
 }
@@ -150,6 +158,9 @@ func parseSlot(n *network.Network, home entry.Outpost, name string) (int, error)
 	number, err := strconv.Atoi(which)
 	if err != nil || number < 1 || number > count {
 		return 0, fmt.Errorf("%q is not a replica; write %s/leader, or %[2]s/1 to %[2]s/%d", name, outpost, count)
+	}
+	if n.Outposts[home].Replicas[number-1].Removed {
+		return 0, fmt.Errorf("%s has been removed", name)
 	}
 	return number - 1, nil
 }

@@ -44,8 +44,8 @@ func Place(n *network.Network, base int) (err error) {
 	return nil
 }
 
-// keepPorts gives n the addresses that they had in was. One that is new, as for a new link, gets the first free port above those.
-func keepPorts(n, was *network.Network) error {
+// KeepPorts gives n the addresses that they had in was. One that is new, as for a new link, gets the first free port above those.
+func KeepPorts(n, was *network.Network) error {
 	had, highest := map[string]string{}, 0
 	for _, e := range was.Endpoints() {
 		_, port, _ := net.SplitHostPort(*e.Address)

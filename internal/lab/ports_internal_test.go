@@ -27,7 +27,7 @@ func TestChangingTheLinksMovesNoOtherPort(t *testing.T) {
 		} {
 			n := was.Clone()
 			n.Links = append([]network.Link(nil), links...)
-			if err := keepPorts(n, was); err != nil {
+			if err := KeepPorts(n, was); err != nil {
 				t.Fatal(err)
 			}
 			if err := n.CheckAddresses(); err != nil {

@@ -130,9 +130,15 @@ func resume(admin *folder.Admin, o Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i, had := range was.Outposts {
+		if len(n.Outposts) == len(was.Outposts) && n.Outposts[i].Name == had.Name && n.Outposts[i].Listed() != had.Listed() {
+			return nil, fmt.Errorf("the network in %s can't take this file: it gives %s %d replicas, and it has %d; use `meridian replica add` or `remove`",
+				l.root, had.Name, n.Outposts[i].Listed().Count(), had.Listed().Count())
+		}
+	}
 	n.ID, n.Genesis, n.Format = was.ID, was.Genesis, was.Format
 	if o.BasePort == 0 {
-		err = keepPorts(n, was)
+		err = KeepPorts(n, was)
 	} else {
 		err = Place(n, o.BasePort)
 	}

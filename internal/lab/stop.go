@@ -9,16 +9,20 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
 // stopWait is how long a process gets to stop by itself before it is killed.
 const stopWait = 15 * time.Second
 
+// processDirs includes the folders of replicas that have been added since l was opened, or removed.
 func (l *Lab) processDirs() []string {
-	dirs := []string{folder.EmulatorDir(l.root)}
-	for home, slot := range l.Network.Slots() {
-		dirs = append(dirs, folder.ReplicaDir(l.root, l.Network, home, slot))
+	n, dirs := l.Reread().Network, []string{folder.EmulatorDir(l.root)}
+	for home, o := range n.Outposts {
+		for slot := range o.Replicas {
+			dirs = append(dirs, folder.ReplicaDir(l.root, n, entry.Outpost(home), slot))
+		}
 	}
 	return dirs
 }

@@ -37,7 +37,7 @@ func (s Switchboard) Dark(ctx context.Context) ([]string, error) {
 
 // Down names an outpost's replicas that are not running.
 func (s Switchboard) Down(home entry.Outpost) (down []string) {
-	for _, replica := range s.lab.ReplicasAt(home) {
+	for _, replica := range s.lab.Reread().ReplicasAt(home) {
 		if replica.PID() == 0 {
 			down = append(down, replica.Name)
 		}
@@ -52,7 +52,7 @@ const statusWait = 2 * time.Second
 func (s Switchboard) NotVoting(ctx context.Context, home entry.Outpost) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, statusWait)
 	defer cancel()
-	replicas := s.lab.ReplicasAt(home)
+	replicas := s.lab.Reread().ReplicasAt(home)
 	voting := make([]bool, len(replicas))
 	var asking sync.WaitGroup
 	for slot, r := range replicas {
@@ -84,11 +84,11 @@ func (s Switchboard) votes(ctx context.Context, r Replica) bool {
 
 // Leader names an outpost's leader.
 func (s Switchboard) Leader(ctx context.Context, home entry.Outpost) (string, error) {
-	leader, err := s.lab.Leader(ctx, home)
+	leader, err := s.lab.Reread().Leader(ctx, home)
 	return leader.Name, err
 }
 
 // Fault is Lab.Fault, for actions that take no value.
 func (s Switchboard) Fault(ctx context.Context, action, target string) ([]string, error) {
-	return s.lab.Fault(ctx, action, target, "")
+	return s.lab.Reread().Fault(ctx, action, target, "")
 }

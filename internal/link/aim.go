@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
@@ -28,6 +29,7 @@ type Entrance struct {
 // rate, so one address is used whenever one is known to work (journal/one-copy.md). Beacons go only
 // there, so reports show whether it does.
 type aim struct {
+	listed       network.SlotSet
 	everyReplica []network.Destination
 	entrance     Entrance
 	entranceOf   *report // the report that entrance was read from
@@ -48,21 +50,31 @@ type address struct {
 }
 
 func (s *channel) startAiming() {
-	for slot := range s.Network.Outposts[s.link.To].Replicas {
-		s.everyReplica = append(s.everyReplica, network.Destination(slot))
-	}
+	s.followReplicas()
 	s.entrance.Leader, s.doubtedSince = -1, pending
 	s.first = s.bestAddress()
 	s.paced.To.Store(new(s.destinations(false)))
 }
 
-// farReceiver is the far end's receiver in the network file as it is now, or "".
-func (s *channel) farReceiver() string {
-	if s.Addresses == nil {
-		return s.Network.Outposts[s.link.To].Receiver
+// outpost is as the network file has it now.
+func (l *Links) outpost(o entry.Outpost) *network.Outpost {
+	if l.Addresses == nil {
+		return &l.Network.Outposts[o]
 	}
-	return s.Addresses().Outposts[s.link.To].Receiver
+	return &l.Addresses().Outposts[o]
 }
+
+func (s *channel) followReplicas() {
+	if listed := s.outpost(s.link.To).Listed(); listed != s.listed {
+		s.listed, s.everyReplica = listed, nil
+		for slot := range listed.All() {
+			s.everyReplica = append(s.everyReplica, network.Destination(slot))
+		}
+	}
+}
+
+// farReceiver is the far end's receiver, or "".
+func (s *channel) farReceiver() string { return s.outpost(s.link.To).Receiver }
 
 func (s *channel) bestAddress() address {
 	if receiver := s.farReceiver(); receiver != "" && !s.entrance.ReceiverDown {
@@ -81,6 +93,7 @@ func (s *channel) everyAddress() []network.Destination {
 // takeAim points the link at wherever the far end's newest report says that it can be reached, unless
 // that has proved wrong.
 func (s *channel) takeAim(now time.Duration) {
+	s.followReplicas()
 	far := s.far()
 	if far != s.entranceOf && far != nil && s.Entrance != nil {
 		// A full queue on the way can drop every beacon. But groups go only to the address in use, so their progress vouches for it.
@@ -161,7 +174,7 @@ func (s *channel) judgeAddress(inTouch bool, now time.Duration) {
 // other replicas. Each copies to the rest. Out of touch, any replica may be the leader and any may be dead,
 // so each gets a copy, and they share the link's rate.
 func (s *channel) destinations(inTouch bool) []network.Destination {
-	leader, replicas := s.entrance.Leader, len(s.everyReplica)
+	leader, replicas := slices.Index(s.everyReplica, network.Destination(s.entrance.Leader)), len(s.everyReplica)
 	afterLeader := s.givenUp
 	if s.first.receiver != "" {
 		afterLeader = s.givenUp%(replicas+1) - 1
@@ -169,7 +182,7 @@ func (s *channel) destinations(inTouch bool) []network.Destination {
 	switch {
 	case s.link.Via != "" || afterLeader < 0:
 		return []network.Destination{network.ToReceiver}
-	case inTouch && leader >= 0 && leader < replicas:
+	case inTouch && leader >= 0:
 		return s.everyReplica[(leader+afterLeader)%replicas:][:1]
 	default:
 		return s.everyReplica

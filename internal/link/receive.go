@@ -22,7 +22,7 @@ type receiver struct {
 	clock     func() entry.Time
 	keeper    *keeper
 	absences  *absences
-	callers   int // the far end's replicas
+	callers   func() network.SlotSet // the far end's replicas
 
 	mu        sync.Mutex
 	opener    *frame.Opener
@@ -46,9 +46,10 @@ type receiver struct {
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	now := l.now()
 	r := &receiver{
-		link: link, clock: l.Clock, keeper: l.keeper, absences: &l.absences, timing: l.timing, callers: len(l.Network.Outposts[link.From].Replicas), litSince: now, lastHeard: now,
+		link: link, clock: l.Clock, keeper: l.keeper, absences: &l.absences, timing: l.timing, litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
+	r.callers = func() network.SlotSet { return l.outpost(link.From).Listed() }
 	r.assembler.Share = l.Options.Memory.Share(memory.Stripes)
 	r.followPace(link.Rate)
 	r.lightTime.Store(int64(link.Delay))
@@ -91,7 +92,7 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 			h.lasted += r.silentBefore
 		}
 	}
-	if h.missed = r.roll.missed(r.callers, h.loss.Rate); h.missed != 0 {
+	if h.missed = r.roll.missed(r.callers(), h.loss.Rate); h.missed != 0 {
 		h.callAge = now - r.lastCall
 	}
 	return h

@@ -75,9 +75,9 @@ func (r *receiver) hearCall(call []byte, now time.Duration) error {
 	}
 	a := absence{link: r.link.ID(), lastCall: r.sentAt(now), heard: now}
 	if loss := r.opener.Loss().Rate; now-r.lastHeard > r.silence {
-		a.missed = r.rollInTheDark.missed(r.callers, loss)
+		a.missed = r.rollInTheDark.missed(r.callers(), loss)
 	} else if now-r.litSince > r.silence { // only a follower can be missed, which stops nothing, so no outpost relays that
-		a.missed, a.hops = r.roll.missed(r.callers, loss), r.absences.outposts-2
+		a.missed, a.hops = r.roll.missed(r.callers(), loss), r.absences.outposts-2
 	}
 	if a.missed != 0 {
 		r.rollInTheDark = roll{}
@@ -91,14 +91,14 @@ func (s *channel) callPeriod() time.Duration {
 	if s.long() {
 		period = s.timing.round
 	}
-	bytes := callBytes * len(s.Network.Outposts[s.Home].Replicas) * len(*s.paced.To.Load())
+	bytes := callBytes * s.outpost(s.Home).Listed().Count() * len(*s.paced.To.Load())
 	return max(period, s.Network.Mission(callWall), pace.Transmission(callShare*bytes, s.paced.Rate()))
 }
 
 // call sends this replica's call if one is due, and notes whether the far end hears them.
 func (s *channel) call(now time.Duration) {
 	period := s.callPeriod()
-	if s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
+	if s.state != resting && now >= s.nextCall && s.outpost(s.Home).Listed().Count() > 1 {
 		if now > s.nextCall+period || s.callingSince == 0 {
 			s.callingSince = now
 		}
@@ -152,8 +152,8 @@ func (r *roll) hear(slot byte) error {
 	return nil
 }
 
-func (r *roll) missed(replicas int, loss float64) (missed slots) {
-	for slot := range replicas {
+func (r *roll) missed(replicas network.SlotSet, loss float64) (missed slots) {
+	for slot := range replicas.All() {
 		if slices.Max(r[slot][:]) >= missedCallsAt(loss) {
 			missed |= 1 << slot
 		}
@@ -166,7 +166,7 @@ func (r *roll) missed(replicas int, loss float64) (missed slots) {
 func (r *receiver) misses(leader int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return leader < r.callers && slices.Max(r.roll[leader][:]) >= max(missedCallsAt(r.opener.Loss().Rate)-1, minMissedCalls)
+	return r.callers().Has(leader) && slices.Max(r.roll[leader][:]) >= max(missedCallsAt(r.opener.Loss().Rate)-1, minMissedCalls)
 }
 
 // appendMissed adds the record that follows a report that misses any slot.

@@ -192,7 +192,7 @@ func TestLossAloneHardlyEverMakesASlotMissed(t *testing.T) {
 	for _, loss := range []float64{0.001, 0.02, 0.15, 0.4} {
 		var r roll
 		lost := -1 // the peer calls first in each period
-		for ; r.missed(2, loss) == 0; lost++ {
+		for ; r.missed(network.FirstSlots(2), loss) == 0; lost++ {
 			if err := r.hear(1); err != nil {
 				t.Fatal(err)
 			}

@@ -81,3 +81,12 @@ type Options struct {
 	// Memory is the budget that every part takes its share from.
 	Memory *memory.Budget
 }
+
+// listed is raftgroup.Config's Listed.
+func (c *Config) listed() (listed, removed network.SlotSet) {
+	n := c.Network
+	if c.Addresses != nil {
+		n = c.Addresses()
+	}
+	return n.Outposts[c.Home].Listed(), n.Outposts[c.Home].Removed()
+}

@@ -36,12 +36,15 @@ func (r *Replica) Status() *api.Status {
 	}
 	s.Incarnation = fmt.Sprintf("%x", uint64(life))
 	members := r.gossip.all()
-	members[r.slot] = r.gossip.self()
+	*memberIn(members, r.slot) = r.gossip.self()
 	verdicts, wrongClocks := r.verdicts(&g), r.gossip.wrongClocks(members)
-	for slot := range members {
-		s.Replicas = append(s.Replicas, r.describeReplica(&members[slot], &verdicts[slot], g.Apart[slot], wrongClocks[slot]))
+	for _, m := range members {
+		described := r.describeReplica(&m, &verdicts[m.Slot], g.Apart[m.Slot], wrongClocks[m.Slot])
+		described.Changing = g.Changing.Has(m.Slot) || !g.Members.Has(m.Slot)
+		if s.Replicas = append(s.Replicas, described); m.Slot == r.slot {
+			s.Replica = described
+		}
 	}
-	s.Replica = s.Replicas[r.slot]
 	for i, news := range gaps.Outposts {
 		o := r.describeOutpost(entry.Outpost(i), &outposts[i], here.Clock)
 		o.Overdue, o.GapUntil = durationpb.New(news.Missed), entry.Timestamp(news.Until)

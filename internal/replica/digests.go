@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/agreement"
 )
@@ -42,9 +43,12 @@ type digests struct {
 	rebuild func(cause error)
 	// onMayStep is called when mayStep becomes true.
 	onMayStep func()
+	members   func() network.SlotSet
 	// onQuickest is told agreement.Tracker.Quickest after each report.
 	onQuickest func(slots uint32)
 
+	// compared is the members as of the last call of compare.
+	compared network.SlotSet
 	// stall says why nothing is being confirmed, or is nil.
 	stall atomic.Pointer[error]
 
@@ -73,7 +77,8 @@ type waiter struct {
 func (d *digests) follow(l *ledger.Ledger) {
 	d.mu.Lock()
 	abandoned := d.waiters
-	d.ledger, d.tracker, d.waiters = l, agreement.New(d.replicas()), nil
+	d.ledger, d.tracker, d.waiters = l, agreement.New(network.MaxReplicas), nil
+	d.tracker.SetMembers(d.members(), d.slot)
 	d.ready, d.asked, d.idle, d.progress, d.outvoted = 0, 0, 0, 0, false
 	d.stall.Store(nil)
 	d.mu.Unlock()
@@ -168,9 +173,10 @@ func (d *digests) update(change func()) {
 	// A peer's report can free the next step, and so can this replica's reaching the index that it reported.
 	step := d.ledger.Summary().Index
 	held := !d.tracker.Ready(step)
+	d.tracker.SetMembers(d.members(), d.slot)
 	change()
 	freed := held && d.tracker.Ready(step)
-	for slot := range d.replicas() {
+	for slot := range network.MaxReplicas {
 		if reply, due := d.tracker.Reply(slot); due {
 			d.send(slot, reply)
 		}
@@ -225,6 +231,10 @@ func (d *digests) send(slot int, report agreement.Report) {
 
 // compare runs every compareEvery.
 func (d *digests) compare() {
+	if members := d.members(); members != d.compared { // fewer replicas may now be enough
+		d.compared = members
+		d.update(func() {})
+	}
 	d.mu.Lock()
 	refused := d.askAll()
 	err := d.stalled()
@@ -246,7 +256,7 @@ func (d *digests) askAll() []waiter {
 	if d.idle++; d.idle > 1 {
 		report := t.Report()
 		report.Asks = true
-		for slot := range d.replicas() {
+		for slot := range network.MaxReplicas {
 			if slot != d.slot {
 				d.send(slot, report)
 			}

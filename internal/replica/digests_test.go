@@ -31,7 +31,7 @@ func TestTheStepperIsWokenByAReportThatCameEarly(t *testing.T) {
 	}
 	sim.Run(time.Millisecond)
 	woken := false
-	d := &digests{place: place{net: net}, onMayStep: func() { woken = true }, onQuickest: func(uint32) {}}
+	d := &digests{place: place{net: net}, members: net.Outposts[0].Listed, onMayStep: func() { woken = true }, onQuickest: func(uint32) {}}
 	d.follow(l)
 	d.applied(step, false)
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -19,7 +20,7 @@ type diskSpace struct {
 }
 
 func newDiskSpace(here place, host Host, low int64) *diskSpace {
-	d := &diskSpace{low: low, free: make([]atomic.Int64, here.replicas())}
+	d := &diskSpace{low: low, free: make([]atomic.Int64, network.MaxReplicas)}
 	for slot := range d.free {
 		d.free[slot].Store(math.MaxInt64)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -45,7 +46,7 @@ type gossip struct {
 
 // newGossip completes g, whose dependencies are set.
 func newGossip(g *gossip) *gossip {
-	g.latest = make([]MemberStatus, g.replicas())
+	g.latest = make([]MemberStatus, network.MaxReplicas)
 	g.surveyed.Store(&MemberStatus{})
 	g.survey()
 	return g
@@ -102,19 +103,28 @@ func (g *gossip) record(s MemberStatus) {
 	g.onReplicas(g.all())
 }
 
-// all lists the replicas by slot.
+// all lists the outpost's replicas in the order of their slots, and this one in any case.
 func (g *gossip) all() []MemberStatus {
-	up := g.groupStatus().Up
+	raft := g.groupStatus()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	all := make([]MemberStatus, len(g.latest))
-	for slot, s := range g.latest {
-		if s.Role == "" || slot != g.slot && !up[slot] {
+	all := make([]MemberStatus, 0, raft.Members.Count())
+	for slot := range raft.Members.With(g.slot).All() {
+		s := g.latest[slot]
+		if s.Role == "" || slot != g.slot && !raft.Up[slot] {
 			s = MemberStatus{Slot: slot, Role: roleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}
 		}
-		all[slot] = s
+		all = append(all, s)
 	}
 	return all
+}
+
+// memberIn finds a slot in what gossip.all gave. One that is not there is unreachable.
+func memberIn(all []MemberStatus, slot int) *MemberStatus {
+	if i := slices.IndexFunc(all, func(m MemberStatus) bool { return m.Slot == slot }); i >= 0 {
+		return &all[i]
+	}
+	return &MemberStatus{Slot: slot, Role: roleUnreachable}
 }
 
 // wrongClockBy is how far, in mission time, a replica's clock must be from the others' to be named.
@@ -122,7 +132,7 @@ const wrongClockBy = time.Minute
 
 // wrongClocks gives how far each replica's wall clock is ahead of a majority's, or 0 unless it is far off.
 func (g *gossip) wrongClocks(replicas []MemberStatus) []time.Duration {
-	wrong := make([]time.Duration, len(replicas))
+	wrong := make([]time.Duration, network.MaxReplicas)
 	limit := max(wrongClockBy, g.net.Mission(wallLasts)) // a heartbeat's delay is part of what is measured
 	heard := slices.DeleteFunc(slices.Clone(replicas), func(s MemberStatus) bool { return s.Wall == 0 })
 	for _, s := range heard {
@@ -145,8 +155,8 @@ func (g *gossip) readFormat() ledger.Format {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	format := ledger.NewestFormat
-	for _, s := range g.latest {
-		format = min(format, ledger.Format(s.ReadsFormat))
+	for slot := range g.groupStatus().Members.With(g.slot).All() {
+		format = min(format, ledger.Format(g.latest[slot].ReadsFormat))
 	}
 	return max(format, oldestFormat)
 }

@@ -83,7 +83,7 @@ func (r *Replica) tellHearing() Hearing {
 
 // heardOf takes in a replica's description, this one's included.
 func (r *Replica) heardOf(s *MemberStatus) {
-	r.time.heardOf(s)
+	r.time.heardOf(s, r.group.counted())
 	r.standstill.add(s.Standstill)
 	if s.Slot == r.slot || s.Hearing.Last == nil {
 		return

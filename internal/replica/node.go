@@ -90,7 +90,10 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if err != nil {
 		return nil, err
 	}
-	loop.Every(n.runtime.NewLoop("folder"), watchFolderEvery, func() { n.host.scrubFolder(log) })
+	loop.Every(n.runtime.NewLoop("folder"), watchFolderEvery, func() {
+		n.host.scrubFolder(log)
+		n.dialMembers()
+	})
 	n.transport.Serve(n.Group())
 	go socket.Serve(n.DeliverDatagram)
 	return n, nil
@@ -118,8 +121,22 @@ func (n *Node) openWitness(f *folder.Replica, log *slog.Logger) (raftgroup.Witne
 
 // SetAddresses reaches other replicas at their addresses in moved from now on.
 func (n *Node) SetAddresses(moved *network.Network) error {
+	if err := moved.CheckSlotsOf(n.host.socket.Addresses()); err != nil {
+		return err
+	}
 	n.host.socket.SetAddresses(moved)
-	return n.transport.SetAddresses(raftAddresses(moved.Outposts[n.home].Replicas))
+	n.dialMembers()
+	return nil
+}
+
+// dialMembers stops calling a removed replica only once it has left, since its vote may be needed for that.
+func (n *Node) dialMembers() {
+	own := n.host.socket.Addresses().Outposts[n.home]
+	addresses := raftAddresses(own.Replicas)
+	for slot := range (own.Removed() &^ n.Standing().Members).All() {
+		addresses[slot] = ""
+	}
+	n.transport.SetAddresses(addresses)
 }
 
 // Status is Replica.Status with what only the socket knows: which datagrams really left.

@@ -22,7 +22,17 @@ const (
 )
 
 // roles lists the roles by their code in a status.
-var roles = []string{roleUnreachable, "leader", "follower", "candidate", "learner", "waiting", "rejoining"}
+var roles = []string{roleUnreachable, "leader", "follower", "candidate", "learner", "waiting", "rejoining", roleRemoved}
+
+const roleRemoved = "removed"
+
+// roleOfVacancy is the role to announce for a slot that has no replica. The previous release can't read roleRemoved.
+func roleOfVacancy(s *ledger.Summary) string {
+	if s != nil && s.EveryOutpostReads(ledger.Format5) {
+		return roleRemoved
+	}
+	return roleUnreachable
+}
 
 // peerStatus is an outpost's status as it crosses the links, where every byte counts. It adds the
 // start of each stream's chained hash at the count held, and the outpost's part in a restore.

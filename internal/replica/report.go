@@ -45,10 +45,13 @@ func (r *Replica) outposts() []OutpostStatus {
 // ownStatus describes this outpost as of s, which is nil before the ledger has been opened.
 func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	g, replicas := r.group.status(), r.gossip.all()
-	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas[r.slot].Version, DiskDays: r.gossip.growth.daysUntilUsed(r.space.spare())}
-	replicas[r.slot].Role = string(g.Role)
+	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: memberIn(replicas, r.slot).Version, DiskDays: r.gossip.growth.daysUntilUsed(r.space.spare())}
+	memberIn(replicas, r.slot).Role = string(g.Role)
 	o.ReadsFormat = byte(oldestFormat)
 	for _, replica := range replicas {
+		for len(o.Roles) < replica.Slot {
+			o.Roles = append(o.Roles, roleOfVacancy(s))
+		}
 		o.Roles = append(o.Roles, replica.Role)
 		if expires := replica.CertsExpire; !expires.IsZero() && (o.CertsExpire.IsZero() || expires.Before(o.CertsExpire)) {
 			o.CertsExpire = expires
@@ -119,7 +122,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if detail := r.vault.watch.alarm(replicas, o.VaultLag); detail != "" {
 		alarm(AlarmVault, "%s", detail)
 	}
-	if replicas[r.slot].ReceiverSilent {
+	if memberIn(replicas, r.slot).ReceiverSilent {
 		alarm(AlarmReceiver, "the receiver is not heard, so other outposts are asked to send straight to the leader; start `meridian receiver` on its machine")
 	}
 	if !g.HasMajority {
@@ -133,7 +136,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
 	for slot, v := range r.verdicts(&g) {
-		if sick := r.describeSickness(&replicas[slot], &v, g.Apart[slot]); sick != "" {
+		if sick := r.describeSickness(memberIn(replicas, slot), &v, g.Apart[slot]); sick != "" {
 			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), sick)
 		}
 	}

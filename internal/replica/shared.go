@@ -17,9 +17,6 @@ type place struct {
 	slot int
 }
 
-// replicas is how many replicas the outpost has.
-func (p place) replicas() int { return len(p.net.Outposts[p.home].Replicas) }
-
 // neverHeard reports whether nothing of an outpost's stream has come since the genesis.
 func (p place) neverHeard(s *ledger.Summary, o entry.Outpost) bool {
 	return s.Usable[o] <= p.openingsEnd()
@@ -47,16 +44,25 @@ func (s *state) format() ledger.Format {
 type proposeFunc func(command []byte, tag any, failed func(error))
 
 // groupRef stands for the Raft group while the parts are wired. The group can
-// start only after them, because it calls them. Only status and leader may be called before it is set.
+// start only after them, because it calls them. Only counted, status and leader may be called before it is set.
 type groupRef struct {
 	atomic.Pointer[raftgroup.Group]
+	// listed is the slots in the network file at the start.
+	listed network.SlotSet
+}
+
+func (g *groupRef) counted() network.SlotSet {
+	if group := g.Load(); group != nil {
+		return group.Counted()
+	}
+	return g.listed
 }
 
 func (g *groupRef) status() raftgroup.Status {
 	if group := g.Load(); group != nil {
 		return group.Status()
 	}
-	return raftgroup.Status{Role: raftgroup.RoleWaiting, Leader: -1}
+	return raftgroup.Status{Role: raftgroup.RoleWaiting, Leader: -1, Members: g.listed}
 }
 
 func (g *groupRef) leader() int                      { return g.status().Leader }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -57,7 +58,7 @@ func (p place) restartRisks(m *MemberStatus, v *health.Verdict, apart uint64) (r
 	if v.Has(health.Unreached) {
 		reasons = append(reasons, "the other replicas can't connect to its API")
 	}
-	for slot := range p.replicas() {
+	for slot := range network.MaxReplicas {
 		if apart&(1<<slot) != 0 {
 			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.net.ReplicaName(p.home, slot))
 		}
@@ -72,7 +73,7 @@ func (r *Replica) describeSickness(m *MemberStatus, v *health.Verdict, apart uin
 		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
 	}
 	reasons := p.restartRisks(m, v, apart)
-	for slot := range p.replicas() {
+	for slot := range network.MaxReplicas {
 		if m.Unreached&(1<<slot) != 0 && r.isReached(slot) {
 			reasons = append(reasons, "unlike other replicas, it can't connect to the API of "+p.net.ReplicaName(p.home, slot))
 		}
@@ -96,7 +97,7 @@ func (r *Replica) describeSickness(m *MemberStatus, v *health.Verdict, apart uin
 
 // verdicts is the health of the outpost's replicas, by slot.
 func (r *Replica) verdicts(g *raftgroup.Status) []health.Verdict {
-	all := make([]health.Verdict, r.replicas())
+	all := make([]health.Verdict, network.MaxReplicas)
 	copy(all, g.Health)
 	// The Raft loop, which judges, may be the one that is stuck.
 	if now, own := r.monitor.Figures(), &all[r.slot]; now.Stuck != "" {

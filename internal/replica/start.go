@@ -28,6 +28,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	// The stepper is filled in last, but the parts that it uses must be able to wake it.
 	r := &Replica{place: here, onFatal: c.OnFatal, givingUp: givingUp, stepper: new(stepper), monitor: health.NewMonitor(c.Runtime)}
 	state, group, now := &r.state, &r.group, c.Runtime.Now
+	group.listed, _ = c.listed()
 
 	// Proposals have a loop to themselves, so that nothing slow delays them.
 	// So do closings, since rehearsing one can take minutes.
@@ -50,7 +51,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}
 	r.digests = &digests{
 		place: here, leading: state.leading.Load, log: c.Log,
-		leader: group.leader, sendTo: group.sendDigest, rebuild: group.rebuild, onMayStep: wakeStepper, onQuickest: group.setQuickest,
+		members: group.counted, leader: group.leader, sendTo: group.sendDigest, rebuild: group.rebuild, onMayStep: wakeStepper, onQuickest: group.setQuickest,
 	}
 	r.controller = &controller{
 		slot: c.Slot, state: state, digests: r.digests, reading: r.time.reading,
@@ -110,7 +111,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	r.vault.connect(&c, chores, *r.controller, r.time, r.gossip.all, func() { apply.Post(machine.updateSending) })
 	g, err := raftgroup.Start(raftgroup.Config{
-		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: here.replicas(),
+		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: len(c.Network.Outposts[c.Home].Replicas), Listed: c.listed,
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica,
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
 		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, Forked: r.vault.halted, OnFatal: c.OnFatal,

@@ -65,7 +65,8 @@ type savedClock struct {
 }
 
 func newTimekeeper(here place, host Host, fs vfs.FS, log *slog.Logger) *timekeeper {
-	c := clock.New(entry.TimeOf(here.net.Genesis), here.replicas(), here.net.Mission(wallLasts))
+	c := clock.New(entry.TimeOf(here.net.Genesis), network.MaxReplicas, here.net.Mission(wallLasts))
+	c.SetMembers(here.net.Outposts[here.home].Listed())
 	return &timekeeper{place: here, host: host, fs: fs, log: log, tick: here.net.Tick(), clock: c}
 }
 
@@ -163,7 +164,11 @@ func (t *timekeeper) vote() (v clock.Vote) {
 }
 
 // heardOf takes in a replica's description, this one's included.
-func (t *timekeeper) heardOf(s *MemberStatus) {
+func (t *timekeeper) heardOf(s *MemberStatus, members network.SlotSet) {
+	t.with(func(c *clock.Clock, _ time.Duration) { c.SetMembers(members) })
+	if !members.Has(s.Slot) {
+		return
+	}
 	t.heard(s.Slot, s.Wall)
 	if s.Slot != t.slot {
 		t.update(func(c *clock.Clock, uptime time.Duration) { c.HeardVote(s.Slot, s.Clock, uptime) })

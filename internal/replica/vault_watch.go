@@ -54,7 +54,7 @@ func (v *vaultWatch) lag(members []MemberStatus) *time.Duration {
 	}
 	lag := v.keeper.Report().Lag
 	if leader := v.group.leader(); lag == nil && leader >= 0 && leader < len(members) {
-		lag = members[leader].Vault.Lag
+		lag = memberIn(members, leader).Vault.Lag
 	}
 	return cmp.Or(lag, new(v.Lacks()))
 }

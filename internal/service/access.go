@@ -113,6 +113,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerSetLeadProcedure:           operator,
 	apiconnect.LedgerAcceptClockProcedure:       operator,
 	apiconnect.LedgerRotateKeysProcedure:        operator,
+	apiconnect.LedgerSetReplicasProcedure:       operator,
 	apiconnect.LedgerVouchProcedure:             operator,
 	apiconnect.LedgerGetStatusProcedure:         reader,
 	apiconnect.LedgerLocateProcedure:            anyoneUrgent,

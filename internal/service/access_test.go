@@ -147,6 +147,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"SetLead":           {operators, `{"lead":"0s"}`},
 		"AcceptClock":       {operators, `{}`},
 		"RotateKeys":        {operators, `{}`},
+		"SetReplicas":       {operators, `{}`},
 		"Vouch":             {operators, `{}`},
 		"GetStatus":         {everyone, `{}`},
 		"Locate":            {everyone, `{}`},

@@ -15,10 +15,15 @@ type serviceKey struct{}
 // serviceOf gives the service that took a request.
 func serviceOf(r *http.Request) *service { return r.Context().Value(serviceKey{}).(*service) }
 
-// Replicas is for a console's handler. It lists the outpost's replicas by slot, where they are now.
-func Replicas(r *http.Request) []network.Replica {
+// Replicas is for a console's handler. It lists the outpost's replicas where they are now, and this one in any case.
+// own is its index.
+func Replicas(r *http.Request) (replicas []network.Replica, own int) {
 	s := serviceOf(r)
-	return s.sites.Load().outposts[s.home].Replicas
+	o := s.sites.Load().outposts[s.home]
+	for slot := range o.Listed().With(s.slot).All() {
+		replicas = append(replicas, o.Replicas[slot])
+	}
+	return replicas, (o.Listed() & network.FirstSlots(s.slot)).Count()
 }
 
 // Origins names replicas as a browser does: in lower case, with the shortest form of an IPv6 address, and without a port that is the scheme's default.
@@ -49,7 +54,8 @@ func isReplicaOrigin(origin string, replicas []network.Replica) bool {
 // so that it keeps working when that one stops. Pages from any other origin are not allowed.
 func allowReplicaOrigins(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if origin := r.Header.Get("Origin"); origin != "" && isReplicaOrigin(origin, Replicas(r)) {
+		s := serviceOf(r)
+		if origin := r.Header.Get("Origin"); origin != "" && isReplicaOrigin(origin, s.sites.Load().outposts[s.home].Present()) {
 			h := w.Header()
 			h.Set("Access-Control-Allow-Origin", origin)
 			h.Add("Vary", "Origin")

@@ -150,7 +150,7 @@ func Serve(ctx context.Context, config Config) error {
 	}
 	go s.sweep(ctx)
 	go s.awaitCatchUp(ctx)
-	for slot := range r.Peers() {
+	for slot := range network.MaxReplicas {
 		if slot != r.Slot {
 			go s.watchReach(ctx, slot)
 		}
@@ -168,7 +168,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	room := newRoom(config.Memory, files, len(r.Peers()))
+	room := newRoom(config.Memory, files, r.Outpost().Listed().Count())
 	s := &service{
 		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: token.NewAuthority(r.Network, r.Home, r.Keys), folder: r,
 		errors:   connecthttp.NewErrorWriter(),

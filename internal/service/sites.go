@@ -21,7 +21,9 @@ func (s *service) peer(slot int) *rpc.Peer { return s.sites.Load().peers[slot] }
 // move takes up the addresses in n, keeping the connections to peers that have stayed.
 func (s *service) move(n *network.Network, tls *folder.TLS) {
 	old, next := s.sites.Load(), &sites{outposts: n.Outposts}
-	for slot, replica := range n.Outposts[s.home].Replicas {
+	var replicas [network.MaxReplicas]network.Replica // the leader may be one that the file doesn't list yet
+	copy(replicas[:], n.Outposts[s.home].Replicas)
+	for slot, replica := range replicas {
 		next.relays = append(next.relays, s.newRelay(replica.API, tls.PeerClient(slot)))
 		if old != nil && old.peers[slot].Address == replica.API {
 			next.peers = append(next.peers, old.peers[slot])

@@ -19,7 +19,13 @@ func (s *service) location(term uint64) *api.Location {
 		Network: s.net.ID, Outpost: s.net.Name(s.home), Term: term, Speed: s.net.Speed, Emulated: s.net.Emulator != nil, Decimals: api.Decimals,
 		Genesis: timestamppb.New(s.net.Genesis), Crowded: s.shares.room.lobby.hasManyTokens(),
 		Outposts: each(s.sites.Load().outposts, func(o *network.Outpost) *api.Location_Site {
-			return &api.Location_Site{Name: o.Name, Replicas: each(o.Replicas, func(r *network.Replica) string { return r.API })}
+			site := &api.Location_Site{Name: o.Name}
+			for slot := range o.Listed().All() {
+				if site.Replicas = append(site.Replicas, o.Replicas[slot].API); o.Removed() != 0 {
+					site.Numbers = append(site.Numbers, uint32(slot+1))
+				}
+			}
+			return site
 		}),
 	}
 	if leader := s.node.Leader(); leader >= 0 {
@@ -31,8 +37,8 @@ func (s *service) location(term uint64) *api.Location {
 func (s *service) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error) {
 	status := s.node.Status()
 	status.Location = s.location(status.Replica.Term)
-	for slot, r := range status.Replicas {
-		r.Api = s.peer(slot).Address
+	for _, r := range status.Replicas {
+		r.Api = s.peer(int(r.Number) - 1).Address
 	}
 	return status, nil
 }

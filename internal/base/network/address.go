@@ -19,7 +19,7 @@ type Endpoint struct {
 func (n *Network) Endpoints() []Endpoint {
 	var apis, rest []Endpoint
 	for i, o := range n.Outposts {
-		for slot := range o.Replicas {
+		for slot := range o.Listed().All() {
 			r, name := &o.Replicas[slot], fmt.Sprintf("%s/%d", o.Name, slot+1)
 			apis = append(apis, Endpoint{"the api address of " + name, "tcp", &r.API})
 			rest = append(rest, Endpoint{"the raft address of " + name, "tcp", &r.Raft}, Endpoint{"the link address of " + name, "udp", &r.Link})

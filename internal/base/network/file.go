@@ -39,9 +39,10 @@ type outpostFile struct {
 }
 
 type replicaFile struct {
-	API  string `toml:"api"`
-	Raft string `toml:"raft"`
-	Link string `toml:"link"`
+	API     string `toml:"api"`
+	Raft    string `toml:"raft"`
+	Link    string `toml:"link"`
+	Removed bool   `toml:"removed,omitempty"`
 }
 
 type linkFile struct {

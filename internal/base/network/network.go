@@ -81,6 +81,8 @@ type Replica struct {
 	API  string // TCP, for clients
 	Raft string // TCP, for the outpost's other replicas
 	Link string // UDP, for other outposts
+	// Removed says that the replica has left its outpost, or is to. The addresses serve only until it has.
+	Removed bool
 }
 
 // Emulator is the process that stands in for space.
@@ -190,7 +192,7 @@ func (n *Network) Names() []string {
 func (n *Network) Slots() iter.Seq2[entry.Outpost, int] {
 	return func(yield func(entry.Outpost, int) bool) {
 		for i, o := range n.Outposts {
-			for slot := range o.Replicas {
+			for slot := range o.Listed().All() {
 				if !yield(entry.Outpost(i), slot) {
 					return
 				}

@@ -69,7 +69,7 @@ const OUTPOST_COLUMNS = [
   { title: "Outpost", cell: (o) => html("b", {}, o.name) },
   { title: "State", cell: condition },
   { title: "Age of news", cell: ifHeard((o) => (o.here ? "live" : [span(o.age), " ", o.light_time && html("small", {}, `light ${span(seconds(o.light_time))}`)])) },
-  { title: "Replicas", cell: (o) => o.roles.map((role, i) => tag(role === "unknown" || (o.silent && role !== "down") ? "" : roleTone(role), `${i + 1} ${role}`)) },
+  { title: "Replicas", cell: (o) => o.roles.map((role, i) => tag(role === "unknown" || (o.silent && role !== "down") ? "" : roleTone(role), `${o.numbers[i]} ${role}`)) },
   { title: "Final position", kind: "number", cell: ifHeard((o) => count(o.final_position)) },
   { title: "Pending", kind: "number", cell: ifHeard((o) => count(o.pending)) },
   { title: "Held back by", cell: ifHeard((o) => o.held_back_by) },

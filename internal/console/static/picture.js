@@ -39,7 +39,8 @@ function outpostOf(reported, status, faults) {
   const site = status.location.outposts.find((s) => s.name === reported.name);
   const here = reported.name === status.location.outpost, age = seconds(reported.age), { news } = reported;
   const silent = !here && ["gap", "conjunction", "dark"].includes(news);
-  const roles = site.replicas.map((_, i) => (faults?.down.includes(`${reported.name}/${i + 1}`) ? "down" : reported.roles[i] ?? "unknown"));
+  const numbers = site.replicas.map((_, i) => site.numbers?.[i] ?? i + 1).filter((n) => reported.roles[n - 1] !== "removed");
+  const roles = numbers.map((n) => (faults?.down.includes(`${reported.name}/${n}`) ? "down" : reported.roles[n - 1] ?? "unknown"));
   const unwell = roles.some((role) => role !== "unknown" && roleTone(role) !== "good");
 
   let tone = unwell || news === "late" ? "warn" : "good", state = `news ${span(age)} old`;
@@ -50,7 +51,7 @@ function outpostOf(reported, status, faults) {
   else if (!reported.heard) [tone, state] = ["", "no news yet"];
   if (reported.alarms.length) tone = "bad";
   const brief = silent && news === "dark" ? "dark" : state.replace(/^news /, "");
-  return { ...reported, due: reported.due_at ?? reported.gap_until, age, here, silent, roles, tone, state, brief };
+  return { ...reported, due: reported.due_at ?? reported.gap_until, age, here, silent, numbers, roles, tone, state, brief };
 }
 
 function linkOf(link, status, faults) {
@@ -95,7 +96,7 @@ function troublesOf(outposts, links, home, unheard) {
   for (const o of outposts) {
     for (const a of o.alarms) add("bad", `Alarm at ${o.name}: ${a.kind.replace("_", " ")}.`, a.detail ? sentence(a.detail) : ALARMS[a.kind]);
     o.roles.forEach((role, i) => {
-      if (role !== "unknown" && roleTone(role) !== "good") add("warn", `${o.name}/${i + 1} is ${role === "candidate" || role === "learner" ? "a " : ""}${role}.`);
+      if (role !== "unknown" && roleTone(role) !== "good") add("warn", `${o.name}/${o.numbers[i]} is ${role === "candidate" || role === "learner" ? "a " : ""}${role}.`);
     });
   }
   const silent = new Set(outposts.filter((o) => o.silent).map((o) => o.name));

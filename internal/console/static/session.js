@@ -194,7 +194,7 @@ export class Session {
     // The page's own replica is reached as the page was, which may be through a tunnel.
     // One that has moved since is left out until a reload: the page may not call its new address, and its old one may be anyone's.
     const now = this.lastStatus?.location.outposts.find((o) => o.name === this.home).replicas ?? this.chart.addresses;
-    this.#origins = this.chart.origins.with(this.chart.slot, location.origin).filter((_, slot) => slot === this.chart.slot || now[slot] === this.chart.addresses[slot]);
+    this.#origins = this.chart.origins.with(this.chart.slot, location.origin).filter((_, slot) => slot === this.chart.slot || now.includes(this.chart.addresses[slot]));
     const results = await this.#askAll();
     // A replica that is cut off goes on answering, since it can't learn of a revocation.
     const revoked = results.find((r) => r.reason?.reason === "token_revoked");

@@ -31,7 +31,9 @@ type Machine struct {
 	disk    *vfs.MemFS
 	witness *witness.Memory
 	boots   int
-	keys    keyFiles
+	// file is its network file, while that is not the world's.
+	file *network.Network
+	keys keyFiles
 	// onWrite sees each operation that changes the disk, and may fail it.
 	onWrite func(errorfs.Op) error
 	// onRead does the same for the other operations.
@@ -108,7 +110,7 @@ func (m *Machine) loopName(kind string) string {
 
 // Start starts the replica unless it is running. An injected disk error may stop it.
 func (m *Machine) Start() {
-	if m.process != nil {
+	if m.process != nil || m.w.machine(m.Home, m.Slot) != m {
 		return
 	}
 	w, process := m.w, m.w.Sim.NewProcess()
@@ -137,7 +139,7 @@ func (m *Machine) Start() {
 			}
 			return hook(op)
 		})),
-		Network: w.Net, Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), Keys: m.keys.open(m), SaveKeys: m.keys.save, AllUpgraded: w.allUpgraded,
+		Network: w.Net, Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), Keys: m.keys.open(m), SaveKeys: m.keys.save, Addresses: m.networkFile, AllUpgraded: w.allUpgraded,
 		Transport: port{m, process}.transport(), Witness: m.witness, Vault: m.mountVault(process), SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.Options,
 	})
@@ -145,6 +147,18 @@ func (m *Machine) Start() {
 	if m.Replica = replica; err != nil {
 		halt(err)
 	}
+}
+
+func (m *Machine) networkFile() *network.Network { return cmp.Or(m.file, m.w.Net) }
+
+// machine finds the one in a slot. An empty slot has one that never runs.
+func (w *World) machine(home entry.Outpost, slot int) *Machine {
+	for _, m := range w.Outposts[home] {
+		if m.Slot == slot {
+			return m
+		}
+	}
+	return &Machine{w: w, Home: home, Slot: slot}
 }
 
 func (m *Machine) logger() *slog.Logger {

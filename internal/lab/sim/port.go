@@ -23,10 +23,10 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 		return
 	}
 	if w.tamper != nil {
-		msg = w.tamper(w.Outposts[p.from.Home][to], msg)
+		msg = w.tamper(w.machine(p.from.Home, to), msg)
 	}
 	send := func() {
-		p.from.tell(w.Outposts[p.from.Home][to], lane, len(msg), func(g *raftgroup.Group) { g.Deliver(p.from.Slot, msg) })
+		p.from.tell(w.machine(p.from.Home, to), lane, len(msg), func(g *raftgroup.Group) { g.Deliver(p.from.Slot, msg) })
 	}
 	if w.rand.Float64() >= w.peerLoss {
 		send()
@@ -73,8 +73,8 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 			w.inject(id.To, delay, arrived)
 			continue
 		}
-		w.Outposts[id.To][to].Receive(delay, func(r *replica.Replica) {
-			if m := w.Outposts[id.To][to]; !m.unheard && w.Sim.Now() >= m.missesUntil && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
+		w.machine(id.To, int(to)).Receive(delay, func(r *replica.Replica) {
+			if m := w.machine(id.To, int(to)); !m.unheard && w.Sim.Now() >= m.missesUntil && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
 				w.inject(id.To, 0, arrived)
 			}
 		})

@@ -68,7 +68,7 @@ func (m *Machine) restoreFrom(s seen, r ledger.Restore) (copies.Choice, error) {
 	if r.Life = closing.NewLife(w.rand.Uint64()); r.Operator != nil {
 		r.Operator.ID = ledger.TokenID(token.OfRestore(r.Life))
 	}
-	w.Must(errors.Join(set.Restore(choice, dataDir, m.Slot, len(w.Outposts[m.Home]), r), fs.RemoveAll(scratch)))
+	w.Must(errors.Join(set.Restore(choice, dataDir, m.Slot, w.Net.Outposts[m.Home].Listed(), r), fs.RemoveAll(scratch)))
 	m.disk = fs
 	return choice, nil
 }

@@ -20,6 +20,10 @@ type Storm struct {
 	// harmed has the replicas whose disk was harmed. An outpost survives only a minority of those at once.
 	harmed  map[*Machine]harm
 	changes *rand.Rand // for changeLinks
+	// resizing has the outposts that may be about to have one replica less than they have machines.
+	resizing map[entry.Outpost]bool
+	// beforeFinish, if set, runs once all is healed.
+	beforeFinish func()
 }
 
 type harm struct {
@@ -87,6 +91,10 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 		s.strike(m, pick(sim, s.processFaults, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions, s.repairs, s.repairs)(m))
 	}
 	stop()
+	if s.beforeFinish != nil {
+		w.Heal()
+		s.beforeFinish()
+	}
 	return w.Finish(), sim.Now()
 }
 
@@ -106,7 +114,11 @@ func (s *Storm) mayHarm(m *Machine) bool {
 			others++
 		}
 	}
-	return others < len(s.Outposts[m.Home])/2
+	size := len(s.Outposts[m.Home])
+	if s.resizing[m.Home] {
+		size--
+	}
+	return others < (size-1)/2
 }
 
 func (s *Storm) noteHarm(m *Machine, latent bool) {
@@ -122,7 +134,9 @@ func (s *Storm) noteHarm(m *Machine, latent bool) {
 // forgive clears the replicas that are sound voters again.
 func (s *Storm) forgive() {
 	for m, h := range s.harmed {
-		if m.votes() {
+		if s.machine(m.Home, m.Slot) != m {
+			delete(s.harmed, m)
+		} else if m.votes() {
 			if now := m.Replica.Group().Status(); now.Applied > h.commit+50 && (!h.latent || now.ID != h.id) {
 				delete(s.harmed, m)
 			}

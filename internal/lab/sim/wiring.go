@@ -46,7 +46,7 @@ func (measuredPort) Packets(int) health.Packets { return health.Packets{} }
 
 func (p measuredPort) Backlog(to int) health.Backlog {
 	m := p.from
-	return health.Backlog{Wait: max(m.w.Outposts[m.Home][to].wiring.from[m.Slot][raftgroup.LaneLog].busy-m.w.Sim.Now(), 0)}
+	return health.Backlog{Wait: max(m.w.machine(m.Home, to).wiring.from[m.Slot][raftgroup.LaneLog].busy-m.w.Sim.Now(), 0)}
 }
 
 func (p port) transport() raftgroup.Transport {

@@ -123,7 +123,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 	sim.Delay = func(name string) time.Duration {
 		kind, id, _ := strings.Cut(name, " ")
 		if kind == "raft-log" {
-			return w.upTo(2*ms) + w.Outposts[id[0]][id[1]-'0'].diskDelay
+			return w.upTo(2*ms) + w.machine(entry.Outpost(id[0]), int(id[1]-'0')).diskDelay
 		}
 		return w.upTo(max(w.slowLoops[name], 200*time.Microsecond))
 	}

@@ -57,6 +57,7 @@ func NewReceiver(address string, replicas []network.Replica, log *slog.Logger) (
 
 // SetReplicas copies to these replicas from now on.
 func (r *Receiver) SetReplicas(replicas []network.Replica) {
+	replicas = network.Outpost{Replicas: replicas}.Present()
 	for _, replica := range replicas {
 		r.resolver.Prepare(replica.Link)
 	}

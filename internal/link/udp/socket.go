@@ -218,7 +218,7 @@ func (s *Socket) Serve(deliver func(datagram []byte) (fresh bool)) {
 		if len(copies) == 0 || n.Emulator != nil { // the emulator always delivers through a receiver
 			return
 		}
-		for slot := range n.Outposts[s.home].Replicas {
+		for slot := range n.Outposts[s.home].Listed().All() {
 			if slot != s.slot {
 				_, _ = w.Write(copies, addresses[slot]) // it is logged, and must not cost the others their copies
 			}

@@ -14,6 +14,8 @@ package agreement
 import (
 	"cmp"
 	"slices"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 const (
@@ -28,7 +30,10 @@ type Point struct{ Index, Digest uint64 }
 
 // Tracker is one replica's knowledge of who agrees with it. It is not safe for concurrent use.
 type Tracker struct {
-	peers     []peer // by slot; the replica's own slot stays empty
+	peers []peer // by slot; the replica's own slot stays empty
+	// members has the slots that count. self is 1 if this replica does.
+	members   network.SlotSet
+	self      int
 	own       []Point
 	confirmed uint64
 	// order has the slots that have reported, by how far they have come, and then by who got there first.
@@ -53,13 +58,31 @@ type claim struct {
 }
 
 // New makes the tracker of a replica in an outpost of the given size.
-func New(replicas int) *Tracker { return &Tracker{peers: make([]peer, replicas)} }
+func New(replicas int) *Tracker {
+	return &Tracker{peers: make([]peer, network.MaxReplicas), members: network.FirstSlots(replicas), self: 1}
+}
 
-func (t *Tracker) majority() int { return len(t.peers)/2 + 1 }
+// SetMembers follows a change of the outpost's size. What was confirmed stays so.
+func (t *Tracker) SetMembers(members network.SlotSet, own int) {
+	self := members.Count() - members.Without(own).Count()
+	if members == t.members && self == t.self {
+		return
+	}
+	t.members, t.self = members, self
+	t.confirm(t.Latest())
+	for slot := range t.peers {
+		if !members.Has(slot) { // another replica may take the slot
+			t.peers[slot] = peer{}
+		}
+		t.confirm(t.peers[slot].agreed)
+	}
+}
+
+func (t *Tracker) majority() int { return t.members.Count()/2 + 1 }
 
 func (t *Tracker) count(holds func(*peer) bool) (n int) {
 	for i := range t.peers {
-		if holds(&t.peers[i]) {
+		if t.members.Has(i) && holds(&t.peers[i]) {
 			n++
 		}
 	}
@@ -104,7 +127,7 @@ func (t *Tracker) Outvoted() bool {
 // Ready reports whether enough peers to make a majority with this replica
 // agree with it on a step, and have ended that step's background work.
 func (t *Tracker) Ready(step uint64) bool {
-	return 1+t.count(func(p *peer) bool { return min(p.ready, p.agreed) >= step }) >= t.majority()
+	return t.self+t.count(func(p *peer) bool { return min(p.ready, p.agreed) >= step }) >= t.majority()
 }
 
 // Applied takes the replica's next digest.
@@ -143,10 +166,14 @@ func (t *Tracker) Hear(slot int, r Report) {
 // Quickest has a bit for each slot of the peers that are furthest ahead, as many as make a majority
 // with this replica. It is 0 until so many have reported.
 func (t *Tracker) Quickest() (slots uint32) {
-	if needed := t.majority() - 1; len(t.order) >= needed {
-		for _, slot := range t.order[:needed] {
-			slots |= 1 << slot
+	needed := t.majority() - 1
+	for _, slot := range t.order {
+		if needed > 0 && t.members.Has(slot) {
+			slots, needed = slots|1<<slot, needed-1
 		}
+	}
+	if needed > 0 {
+		return 0
 	}
 	return slots
 }
@@ -177,7 +204,7 @@ func (t *Tracker) compare(from *peer, c claim) (done bool) {
 }
 
 func (t *Tracker) confirm(index uint64) {
-	if index > t.confirmed && 1+t.count(func(p *peer) bool { return p.agreed >= index }) >= t.majority() {
+	if index > t.confirmed && t.self+t.count(func(p *peer) bool { return p.agreed >= index }) >= t.majority() {
 		t.confirmed = index
 	}
 }

@@ -66,6 +66,8 @@ type Clock struct {
 	// vouched is each other outpost's newest reading that was in no doubt.
 	vouched [entry.MaxOutposts]entry.Time
 
+	// size is how many replicas count towards a majority.
+	size    int
 	walls   []sample
 	peers   []peer
 	keepFor time.Duration
@@ -79,7 +81,7 @@ type sample struct {
 
 // New makes the clock of a group of replicas, which forgets a replica's wall time after keepFor.
 func New(genesis entry.Time, replicas int, keepFor time.Duration) *Clock {
-	return &Clock{genesis: genesis.Reading(), walls: make([]sample, replicas), peers: make([]peer, replicas), keepFor: keepFor, inTouchUntil: math.MaxInt64}
+	return &Clock{genesis: genesis.Reading(), size: replicas, walls: make([]sample, replicas), peers: make([]peer, replicas), keepFor: keepFor, inTouchUntil: math.MaxInt64}
 }
 
 // Heard records a replica's wall time, this replica's own included.
@@ -211,7 +213,7 @@ func (c *Clock) NearestWall(t entry.Time, uptime time.Duration) entry.Time {
 			walls = append(walls, s.time.Add(age))
 		}
 	}
-	majority := len(c.walls)/2 + 1
+	majority := c.size/2 + 1
 	if len(walls) < majority {
 		return 0
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // One replica's clock can run ahead with every wall clock right: its uptime may jump, or it may read
@@ -87,7 +88,7 @@ func (c *Clock) poll(uptime time.Duration) bool {
 			votes = append(votes, p.Time.Add(age))
 		}
 	}
-	others := len(c.peers) / 2
+	others := c.size / 2
 	if others == 0 || len(votes) < others {
 		c.dissent.on = false
 		return others == 0
@@ -101,4 +102,14 @@ func (c *Clock) poll(uptime time.Duration) bool {
 	}
 	c.dissent.on = c.excess > 0
 	return true
+}
+
+// SetMembers says which replicas make up the outpost, and forgets what the others have said.
+func (c *Clock) SetMembers(members network.SlotSet) {
+	c.size = members.Count()
+	for slot := range c.peers {
+		if !members.Has(slot) {
+			c.walls[slot], c.peers[slot] = sample{}, peer{}
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/vault"
@@ -234,7 +235,7 @@ func (s *Set) Folder(c *Copy) string { return s.sources[c].dir }
 
 // Restore makes dir the data of the first replica of a new Raft group, whose log is the chosen one followed by the command.
 // The set can't be used afterwards.
-func (s *Set) Restore(choice Choice, dir string, slot, replicas int, restore ledger.Restore) error {
+func (s *Set) Restore(choice Choice, dir string, slot int, listed network.SlotSet, restore ledger.Restore) error {
 	restore.From = choice.Standing
 	// The outpost's clock is not this machine's to set, so the command has no reading.
 	command, err := (&ledger.Control{Restore: &restore}).Command(ledger.NewestFormat, 0)
@@ -243,7 +244,7 @@ func (s *Set) Restore(choice Choice, dir string, slot, replicas int, restore led
 	}
 	from := s.sources[choice.Copy]
 	return raftgroup.Restore(s.FS, dir, raftgroup.Restoration{
-		From: from.dir, Take: from.vault != nil, Slot: slot, Replicas: replicas, Lineage: uint64(restore.Life),
+		From: from.dir, Take: from.vault != nil, Slot: slot, Replicas: listed.End(), Vacant: ^listed, Lineage: uint64(restore.Life),
 		Mark: ledger.TailMark(), Doubt: choice.Committed + 1, Entry: command,
 	})
 }

@@ -32,6 +32,11 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 	if err := errors.Join(n.Check(), checkRunnable(n)); err != nil {
 		return nil, err
 	}
+	for _, o := range n.Outposts {
+		if o.Removed() != 0 || len(o.Replicas)%2 == 0 {
+			return nil, fmt.Errorf("found %s with an odd number of replicas, of which none is removed", o.Name)
+		}
+	}
 	openings, err := CollectOpenings(n, accounts)
 	if err != nil {
 		return nil, err

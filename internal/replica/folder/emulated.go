@@ -116,6 +116,6 @@ func LoadEmulator(dir string) (*Emulator, error) {
 	if e.Network, err = loadNetwork(dir, secrets.MadeFor); err != nil {
 		return nil, err
 	}
-	e.TLS, err = loadTLS(dir, emulatorName, e.Network.Emulator.Control, "", 0)
+	e.TLS, err = loadTLS(dir, emulatorName, e.Network.Emulator.Control, "")
 	return e, err
 }

@@ -81,8 +81,8 @@ func (m MadeFor) check(n *network.Network) error {
 		return err
 	}
 	for slot, o := range n.Outposts {
-		if strconv.Itoa(len(o.Replicas)) != replicas[slot] {
-			return fmt.Errorf("the network file gives %s %d replicas, and it has %s; that number never changes", o.Name, len(o.Replicas), replicas[slot])
+		if founded, _ := strconv.Atoi(replicas[slot]); len(o.Replicas) < founded {
+			return fmt.Errorf("the network file gives %s %d replicas, and it has %s; use `meridian replica remove`", o.Name, len(o.Replicas), replicas[slot])
 		}
 	}
 	return nil

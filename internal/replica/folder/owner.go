@@ -150,7 +150,7 @@ func (r *Replica) claim(unproven func() error) error {
 // checkWitness fails unless the data folder is as this replica left it since the machine booted, or
 // has nothing that a replica would use.
 func (r *Replica) checkWitness() error {
-	has, err := raftgroup.StateOf(vfs.Default, r.DataDir, r.Slot, len(r.Peers()))
+	has, err := raftgroup.StateOf(vfs.Default, r.DataDir, r.Slot)
 	if errors.Is(err, disk.ErrCorrupt) || err == nil && has.LastIndex == 0 {
 		return nil
 	} else if err != nil {
@@ -165,7 +165,7 @@ func (r *Replica) checkWitness() error {
 		return nil
 	}
 	otherwise := "start with an empty folder if a majority of the outpost is serving, or else restore the outpost"
-	if len(r.Peers()) == 1 {
+	if r.Outpost().Listed().Count() == 1 {
 		otherwise = "restore the outpost"
 	}
 	return fmt.Errorf("%w: %s names no owner, and is not as this machine saw %s leave it since it booted; "+

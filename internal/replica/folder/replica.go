@@ -80,7 +80,7 @@ func loadSettings(dir string) (*Replica, error) {
 	if err := r.adopt(secrets); err != nil {
 		return nil, err
 	}
-	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Self().API, r.Network.Name(r.Home), len(r.Peers())); err != nil {
+	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Self().API, r.Network.Name(r.Home)); err != nil {
 		return nil, err
 	}
 	r.TLS.keys = r.Keys
@@ -129,7 +129,10 @@ func (r *Replica) RereadNetwork() (*network.Network, error) {
 	return n, err
 }
 
-// Peers are the addresses of the outpost's replicas by slot, this one included.
+// Outpost is the replica's own.
+func (r *Replica) Outpost() network.Outpost { return r.Network.Outposts[r.Home] }
+
+// Peers are the addresses of the outpost's replicas by slot, this one and removed ones included.
 func (r *Replica) Peers() []network.Replica { return r.Network.Outposts[r.Home].Replicas }
 
 // Self is this replica's addresses. Bind them through network.ListenAddress.

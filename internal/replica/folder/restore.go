@@ -249,7 +249,7 @@ func (r *Replica) RestoreScratch() (dir string, done func(), err error) {
 func (s *Copies) Restore(ctx context.Context, choice copies.Choice, command ledger.Restore) (aside string, err error) {
 	r := s.replica
 	return replaceData(vfs.Default, r.DataDir, func(dir string) error {
-		err := s.Set.Restore(choice, dir, r.Slot, len(r.Peers()), command)
+		err := s.Set.Restore(choice, dir, r.Slot, r.Outpost().Listed(), command)
 		if errors.Is(err, disk.ErrCorrupt) || raftgroup.UnreadableFile(err) != "" {
 			return &copies.Unreadable{Name: choice.Name, Err: err}
 		} else if err != nil {

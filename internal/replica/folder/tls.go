@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // CertFile holds a certificate and its key together, so that one rename renews both.
@@ -22,13 +23,12 @@ const CertFile = "tls.pem"
 // TLS makes the TLS settings of one process. They pick up a renewed
 // certificate at the next handshake, with no restart.
 type TLS struct {
-	path     string
-	roots    *x509.CertPool
-	name     string // that peers expect the certificate to carry
-	host     string // and that clients do
-	outpost  string
-	replicas int
-	keys     *keyring.Ring // nil in the emulator
+	path    string
+	roots   *x509.CertPool
+	name    string // that peers expect the certificate to carry
+	host    string // and that clients do
+	outpost string
+	keys    *keyring.Ring // nil in the emulator
 
 	mu   sync.Mutex
 	text []byte
@@ -74,13 +74,13 @@ func loadRoots(path string) (*x509.CertPool, error) {
 	return roots, err
 }
 
-func loadTLS(dir, name, address, outpost string, replicas int) (*TLS, error) {
+func loadTLS(dir, name, address, outpost string) (*TLS, error) {
 	roots, err := loadRoots(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, err
 	}
 	host, _, _ := net.SplitHostPort(address)
-	t := &TLS{path: filepath.Join(dir, CertFile), roots: roots, name: name, host: host, outpost: outpost, replicas: replicas}
+	t := &TLS{path: filepath.Join(dir, CertFile), roots: roots, name: name, host: host, outpost: outpost}
 	return t, t.reload()
 }
 
@@ -210,7 +210,7 @@ func (t *TLS) PeerClient(slot int) *tls.Config {
 
 // PeerSlot says which of the outpost's replicas is at the far end of a connection.
 func (t *TLS) PeerSlot(state tls.ConnectionState) (int, error) {
-	for slot := range t.replicas {
+	for slot := range network.MaxReplicas {
 		if len(state.VerifiedChains) > 0 && state.VerifiedChains[0][0].VerifyHostname(peerName(t.outpost, slot)) == nil {
 			return slot, errors.Join(t.checkIssuer(state.VerifiedChains[0]), t.checkGeneration(state.VerifiedChains[0][0]))
 		}

@@ -127,6 +127,7 @@ func (v *Verdict) YieldsTo(peer *Verdict) bool {
 
 // Judge compares the replicas of an outpost. It is not safe for concurrent use.
 type Judge struct {
+	size     int
 	replicas []record
 	round    int
 }
@@ -151,7 +152,10 @@ type touch struct {
 }
 
 // NewJudge makes the judge of an outpost of the given size.
-func NewJudge(replicas int) *Judge { return &Judge{replicas: make([]record, replicas)} }
+func NewJudge(replicas int) *Judge { return &Judge{size: replicas, replicas: make([]record, replicas)} }
+
+// Resize says how many of the slots have a replica that counts towards a majority.
+func (j *Judge) Resize(size int) { j.size = size }
 
 // Look takes the latest figures by slot, nil where there are none, and gives the verdicts. Call it once a Round.
 func (j *Judge) Look(figures []*Figures) []Verdict {
@@ -224,7 +228,7 @@ func (j *Judge) compareWaits(r *record) {
 		}
 	}
 	r.slowAt = slices.DeleteFunc(r.slowAt, func(at int) bool { return at <= j.round-usualRounds })
-	if waits := r.Figures.Waits; quicker > len(j.replicas)/2 {
+	if waits := r.Figures.Waits; quicker > j.size/2 {
 		r.slowAt = append(r.slowAt, j.round)
 		for c, wait := range waits {
 			r.Waited[c] += (wait - r.Waited[c]) / time.Duration(min(len(r.slowAt), sickRounds))

@@ -21,13 +21,14 @@ func (g *Group) findApart() {
 	var hears [maxReplicas]uint64
 	var heard uint64
 	for slot := range g.peers {
-		if h := &g.peers[slot].hello; !g.isPeer(slot) {
+		if h := &g.peers[slot].hello; slot == g.config.Slot {
 			hears[slot] = g.hears()
 		} else if g.isUp(slot) {
 			hears[slot] = h.hears
 		}
 		heard |= hears[slot]
 	}
+	heard &= uint64(g.seats().staying)
 	for slot := range g.peers {
 		p := &g.peers[slot]
 		if missed := heard &^ hears[slot] &^ (1 << slot); hears[slot] == 0 || missed != p.misses {
@@ -53,7 +54,7 @@ func (g *Group) canCommit(slots uint64) bool {
 				inTouch++
 			}
 		}
-		if slots&(1<<leader) != 0 && inTouch > len(g.peers)/2 {
+		if slots&(1<<leader) != 0 && inTouch > g.size()/2 {
 			return true
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
@@ -54,6 +55,8 @@ type Restoration struct {
 	// which is salvaged. If it is empty, the new group starts from genesis.
 	From           string
 	Slot, Replicas int
+	// Vacant has those of the slots whose replicas have been removed.
+	Vacant network.SlotSet
 	// Lineage must not be zero, nor that of an earlier restoration of this outpost.
 	Lineage uint64
 	// Entry, if any, is committed after the backup's entries. Every replica
@@ -75,12 +78,15 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 	if err := errors.Join(checkSlot(r.Slot, r.Replicas), target.checkVacant()); err != nil {
 		return err
 	}
+	if r.Vacant.Has(r.Slot) {
+		return errors.New("this replica has been removed; restore another")
+	}
 	if r.Lineage == 0 {
 		return errors.New("a restoration needs a lineage")
 	}
 	ms := founders(r.Replicas)
 	for slot := range ms {
-		ms[slot].learner = slot != r.Slot
+		ms[slot].learner, ms[slot].vacant = slot != r.Slot, r.Vacant.Has(slot)
 	}
 	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take}
 	if r.From == "" {

@@ -101,7 +101,7 @@ func (g *Group) othersAreWell() bool {
 // hidesFrom reports whether a rejoining replica must not tell a peer that it is empty. One that can't be read may yet hold
 // what the peer has forgotten, until its removal has been committed.
 func (g *Group) hidesFrom(h *hello) bool {
-	return UnreadableFile(g.rejoin.cause) != "" && h.standing == standingUnsure && h.members[g.config.Slot].ticket != g.rejoin.ticket
+	return UnreadableFile(g.rejoin.cause) != "" && h.standing == standingUnsure && h.members.at(g.config.Slot).ticket != g.rejoin.ticket
 }
 
 // readable reports whether the disk gives all of a file without an I/O error.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -34,6 +36,8 @@ type cluster struct {
 	sim   *loop.Sim
 	rand  *rand.Rand
 	nodes []*node
+	// removed has the nodes that have left the group, and may still run.
+	removed []*node
 
 	options       raftgroup.Options
 	snapshotEvery int
@@ -58,6 +62,7 @@ type cluster struct {
 // node is a machine, which outlives its processes.
 type node struct {
 	slot    int
+	file    networkFile
 	disk    *vfs.MemFS
 	fs      vfs.FS // disk, with faults
 	witness *witness.Memory
@@ -104,19 +109,29 @@ func newCluster(t testing.TB, seed uint64, replicas int) *cluster {
 	c.options = raftgroup.Options{SegmentBytes: 2 << 10, CacheBytes: 1 << 10, RetainBytes: 1 << 10, CatchUpBytes: 64 << 10, ChunkBytes: 200, TransferRate: 100 << 10}
 	c.sim.Delay = func(name string) time.Duration {
 		if slot, ok := strings.CutPrefix(name, "raft-log "); ok {
-			return c.upTo(ms) + c.diskDelay + c.nodes[slot[0]-'0'].diskDelay
+			return c.upTo(ms) + c.diskDelay + c.at(int(slot[0]-'0')).diskDelay
 		}
 		if slot, ok := strings.CutPrefix(name, "apply "); ok {
-			return c.upTo(100*time.Microsecond) + c.nodes[slot[0]-'0'].applyDelay
+			return c.upTo(100*time.Microsecond) + c.at(int(slot[0]-'0')).applyDelay
 		}
 		return c.upTo(100 * time.Microsecond)
 	}
 	for slot := range replicas {
-		n := &node{slot: slot, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}}
+		n := &node{slot: slot, file: networkFile{listed: network.FirstSlots(replicas)}, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}}
 		c.must(raftgroup.Format(n.disk, dataDir, 0, slot, replicas))
 		c.nodes = append(c.nodes, n)
 	}
 	return c
+}
+
+// at finds the node in a slot. An empty slot has one that never runs.
+func (c *cluster) at(slot int) *node {
+	for _, nodes := range [...][]*node{c.nodes, c.removed} {
+		if i := slices.IndexFunc(nodes, func(n *node) bool { return n.slot == slot }); i >= 0 {
+			return nodes[i]
+		}
+	}
+	return &node{slot: slot}
 }
 
 // startedCluster has a leader, and some history on every replica.
@@ -187,7 +202,8 @@ func (c *cluster) tryStart(n *node) error {
 		transport = countingPort{port{c, n, process}}
 	}
 	g, err := raftgroup.Start(raftgroup.Config{
-		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: len(c.nodes),
+		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: n.file.listed.End(),
+		Listed:    func() (listed, removed network.SlotSet) { return n.file.listed, n.file.removed },
 		Transport: transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {
@@ -224,14 +240,14 @@ type port struct {
 
 func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 	c := p.c
-	if p.from.process != p.process || c.rand.Float64() < c.loss || c.drop != nil && c.drop(p.from, c.nodes[to], msg) {
+	if p.from.process != p.process || c.rand.Float64() < c.loss || c.drop != nil && c.drop(p.from, c.at(to), msg) {
 		return
 	}
 	if p.from.losesLong && len(msg) > longMessage {
 		return
 	}
 	var queued time.Duration
-	if n, now := c.nodes[to], c.sim.Now(); n.rate > 0 && lane != raftgroup.LaneControl {
+	if n, now := c.at(to), c.sim.Now(); n.rate > 0 && lane != raftgroup.LaneControl {
 		conn := &n.from[p.from.slot][lane]
 		conn.busy = max(conn.busy, now) + time.Duration(len(msg))*time.Second/time.Duration(n.rate)
 		if queued = conn.busy - now; len(msg) > longMessage {
@@ -243,9 +259,9 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 		queued += n.cardBusy - now
 	}
 	deliver := func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) }
-	c.carry(p.from, c.nodes[to], queued+100*time.Microsecond+c.upTo(50*time.Microsecond), deliver)
+	c.carry(p.from, c.at(to), queued+100*time.Microsecond+c.upTo(50*time.Microsecond), deliver)
 	if c.rand.Float64() < c.loss {
-		c.carry(p.from, c.nodes[to], c.upTo(time.Second), deliver)
+		c.carry(p.from, c.at(to), c.upTo(time.Second), deliver)
 	}
 }
 

@@ -49,7 +49,7 @@ func (g *Group) FetchCommitted(first, last uint64, maxBytes int64, done func(Ext
 func (g *Group) YieldTo(slot int) {
 	g.post(func() {
 		r := g.replica
-		if r == nil || !r.leading() || !g.isUp(slot) || r.members()[slot].learner || g.verdicts[slot].Blocked() {
+		if r == nil || !r.leading() || !g.isUp(slot) || r.members().at(slot).learner || g.verdicts[slot].Blocked() {
 			return
 		}
 		if best := r.successor(); best >= 0 && g.space(slot) <= g.space(best) && g.peers[slot].hello.standing == standingCurrent {

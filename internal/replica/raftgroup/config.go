@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -100,15 +101,18 @@ type Witness interface {
 
 // Config is what a replica is made of.
 type Config struct {
-	Runtime        loop.Runtime
-	FS             vfs.FS
-	Dir            string
+	Runtime loop.Runtime
+	FS      vfs.FS
+	Dir     string
+	// Replicas counts the slots in the network file at the start, removed ones included.
 	Slot, Replicas int
-	Transport      Transport
-	Witness        Witness
-	Machine        Machine
-	ApplyLoop      loop.Loop
-	Log            *slog.Logger
+	// Listed, if set, gives the slots that the file has now, and those that it marks as removed. It must not block.
+	Listed    func() (listed, removed network.SlotSet)
+	Transport Transport
+	Witness   Witness
+	Machine   Machine
+	ApplyLoop loop.Loop
+	Log       *slog.Logger
 	// Monitor may already watch other loops of the process. The group adds its own and ApplyLoop. If it is nil, the group makes one.
 	Monitor *health.Monitor
 	// About, if set, gives what the heartbeats should tell the other replicas' OnAbout, whatever state the group is in.

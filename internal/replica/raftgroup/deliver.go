@@ -25,7 +25,7 @@ func (g *Group) Deliver(from int, msg []byte) {
 	g.inbound.Add(size)
 	g.runSoon(func() {
 		g.inbound.Add(-size)
-		if err == nil {
+		if err == nil && g.isPeer(from) {
 			err = g.receive(from, e)
 		}
 		if err != nil {
@@ -73,10 +73,6 @@ func (g *Group) receive(from int, e envelope) error {
 		g.config.OnForward(e.body)
 	}
 	return nil
-}
-
-func (g *Group) isPeer(slot int) bool {
-	return slot >= 0 && slot < g.config.Replicas && slot != g.config.Slot
 }
 
 // ForwardToLeader sends data to the leader outside the log, if that is another replica. It may be lost.

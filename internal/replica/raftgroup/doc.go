@@ -6,7 +6,7 @@
 // to be current (R10, in trust.go), so a wiped, damaged or rolled-back disk can't help to
 // overwrite a committed entry.
 //
-// Replicas have fixed slots. A replica whose disk can't be trusted gives up its
+// Replicas have slots, which can be added and removed (resize.go). A replica whose disk can't be trusted gives up its
 // Raft id, and rejoins in the same slot under the next.
 //
 // The caller supplies the threads, the disk, the network and the state

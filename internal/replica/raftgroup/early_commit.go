@@ -45,12 +45,12 @@ func (c *earlyCommit) noteAppended(entries []*pb.Entry) {
 func (r *replica) announceSynced() {
 	c, last, ms := &r.early, r.log.Last(), r.members()
 	if r.leaderTerm == 0 || last.Term != r.leaderTerm || last.Index <= r.state.Commit ||
-		len(ms) != 3 || ms.voters() != 3 || c.lastChange > r.dispatched.Index {
+		ms.counted().Count() != 3 || ms.voters() != 3 || c.lastChange > r.dispatched.Index {
 		return
 	}
 	msg := wire.Uint(wire.Uint(newEnvelope(kindSynced, r.identity.lineage, 16), last.Term), last.Index)
-	for slot := range ms {
-		if r.g.isPeer(slot) && r.g.peers[slot].hello.run != 0 && !r.trails(slot) && c.told[slot] != last {
+	for slot, m := range ms {
+		if !m.learner && r.g.isPeer(slot) && r.g.peers[slot].hello.run != 0 && !r.trails(slot) && c.told[slot] != last {
 			if r.trail.held[slot] != nil { // it has just become the quickest, and will get no other news of this entry
 				r.endTrailing()
 			}

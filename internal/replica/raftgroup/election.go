@@ -104,7 +104,7 @@ func (r *replica) watchLeader() {
 func (r *replica) onPeerDown(slot int) {
 	switch {
 	case r.leading():
-		r.node.ReportUnreachable(r.members()[slot].id)
+		r.node.ReportUnreachable(r.members().at(slot).id)
 	case slotOf(r.soft.Lead) == slot:
 		r.forgetLeader()
 	}
@@ -114,7 +114,7 @@ func (r *replica) onPeerDown(slot int) {
 // after the last leader's goes first.
 func (r *replica) forgetLeader() {
 	_ = r.node.ForgetLeader() // never fails
-	n := r.identity.replicas
+	n := max(r.g.seats().all().End(), r.election.leader+1)
 	r.campaignSoon((r.g.config.Slot - r.election.leader - 1 + n) % n)
 }
 

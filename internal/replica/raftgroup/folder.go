@@ -108,7 +108,7 @@ func checkVersion(what string, version, newest byte) error {
 	return disk.CheckVersion(what, version, min(max(version, folderVersion), newest))
 }
 
-func (f folder) readIdentity(slot, replicas int) (identity, error) {
+func (f folder) readIdentity(slot int) (identity, error) {
 	in, err := f.read(f.path(identityName))
 	if err != nil {
 		return identity{}, err
@@ -117,9 +117,9 @@ func (f folder) readIdentity(slot, replicas int) (identity, error) {
 	if in.Close() != nil {
 		return id, disk.Corruptf("%s is malformed", f.path(identityName))
 	}
-	if slotOf(id.id) != slot || id.replicas != replicas {
-		return id, fmt.Errorf("%s holds the data of slot %d of %d, not slot %d of %d; use this replica's own data, or an empty folder",
-			f.dir, slotOf(id.id), id.replicas, slot, replicas)
+	if slotOf(id.id) != slot {
+		return id, fmt.Errorf("%s holds the data of slot %d, not slot %d; use this replica's own data, or an empty folder",
+			f.dir, slotOf(id.id), slot)
 	}
 	return id, nil
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 )
 
@@ -40,8 +41,10 @@ type Group struct {
 	applied   atomic.Uint64
 	reports   atomic.Uint32 // counts the calls of SetQuickest
 	quickest  atomic.Uint32
-	status    atomic.Pointer[Status]
-	halted    atomic.Bool
+	// These are sets of slots, which followSeats keeps up.
+	contacts, counted atomic.Uint32
+	status            atomic.Pointer[Status]
+	halted            atomic.Bool
 	// serving is the replica whose machine is open.
 	serving atomic.Pointer[replica]
 	// held is the replica whose files are open.
@@ -83,6 +86,9 @@ func Start(c Config) (*Group, error) {
 	if c.Monitor == nil {
 		c.Monitor = health.NewMonitor(c.Runtime)
 	}
+	if c.Listed == nil {
+		c.Listed = func() (listed, removed network.SlotSet) { return network.FirstSlots(c.Replicas), 0 }
+	}
 	cached := c.Options.Memory.Share(memory.Log)
 	cached.Hold(cached.Most())
 	g := &Group{
@@ -90,15 +96,16 @@ func Start(c Config) (*Group, error) {
 		proposed: c.Options.Memory.Share(memory.Proposals), inbound: c.Options.Memory.Share(memory.Inbound), cached: cached,
 		raftLoop: c.Runtime.NewLoop(LoopName), logLoop: c.Runtime.NewLoop("raft-log"),
 		filesLoop: c.Runtime.NewLoop("raft-files"), spareLoop: c.Runtime.NewLoop("raft-spare"),
-		peers: make([]peer, c.Replicas), run: newRun(c.Runtime.Uint64()),
-		figures: &health.Figures{}, verdicts: make([]health.Verdict, c.Replicas), judge: health.NewJudge(c.Replicas),
+		peers: make([]peer, network.MaxReplicas), run: newRun(c.Runtime.Uint64()),
+		figures: &health.Figures{}, verdicts: make([]health.Verdict, network.MaxReplicas), judge: health.NewJudge(network.MaxReplicas),
 	}
 	c.Monitor.Watch(LoopName, g.raftLoop, health.Payments)
 	c.Monitor.Watch("raft-log", g.logLoop, health.Payments)
 	c.Monitor.Watch("apply", c.ApplyLoop, health.Applies)
-	g.status.Store(&Status{Role: RoleWaiting, Leader: -1, Why: "starting"})
+	g.followSeats()
+	g.status.Store(&Status{Role: RoleWaiting, Leader: -1, Why: "starting", Members: g.Counted()})
 	r, snap, err := g.load()
-	if err != nil && (!errors.Is(err, disk.ErrCorrupt) && UnreadableFile(err) == "" || c.Replicas == 1) {
+	if err != nil && (!errors.Is(err, disk.ErrCorrupt) && UnreadableFile(err) == "" || !g.hasPeers()) {
 		return nil, g.explain(err)
 	}
 	if err != nil {

@@ -54,6 +54,7 @@ func (g *Group) beat() {
 	}
 	g.findApart()
 	figures[g.config.Slot] = g.figures
+	g.judge.Resize(g.size())
 	g.verdicts = g.judge.Look(figures)
 
 	var about []byte

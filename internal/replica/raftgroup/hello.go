@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
@@ -64,11 +65,15 @@ type hello struct {
 	carrying time.Duration
 	// probeTook is how long the receiver's probes take to come in.
 	probeTook time.Duration
+	// removed has the slots that its network file marks so. The previous release refuses a hello that has any.
+	removed network.SlotSet
 }
 
 // votes reports whether the sender, which must not be empty, knows itself to be a voter. A new learner's members
 // are from before its admission, and have a voter of an earlier id in its slot.
-func (h *hello) votes(slot int) bool { return h.members[slot].id == h.id && !h.members[slot].learner }
+func (h *hello) votes(slot int) bool {
+	return h.members.at(slot).id == h.id && !h.members.at(slot).learner
+}
 
 func (h *hello) numbers() []*uint64 {
 	return []*uint64{&h.run, &h.serial, &h.echo, &h.id, &h.term, &h.last.Term, &h.last.Index, &h.commit.Term, &h.commit.Index, &h.applied, &h.ticket, &h.replaces}
@@ -80,7 +85,11 @@ func (h *hello) append(dst []byte) []byte {
 	}
 	dst = h.members.append(wire.Bool(wire.Uint(dst, h.standing), h.leading))
 	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
-	return wire.Int(wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook), h.carrying)
+	dst = wire.Int(wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook), h.carrying)
+	if h.removed != 0 {
+		dst = wire.Uint(dst, uint64(h.removed))
+	}
+	return dst
 }
 
 func decodeHello(body []byte) (hello, error) {
@@ -94,6 +103,9 @@ func decodeHello(body []byte) (hello, error) {
 		h.informed, h.placements = in.Bool(), readPlacements(&in)
 		h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
 		h.probeTook, h.carrying = time.Duration(in.Int()), time.Duration(in.Int())
+	}
+	if len(in.Rest) > 0 {
+		h.removed = network.SlotSet(in.Below(1 << network.MaxReplicas))
 	}
 	return h, in.Close()
 }
@@ -152,10 +164,16 @@ func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
 		h.placements, h.informed = r.placements.kept, r.witnessed || g.placement.settled
 		h.writing, h.stalled = r.writing, r.watchdog.stalled
+		if r.members().hasRemoved(h.id) { // no peer must wait for a longer log, since this replica can never lead
+			h.last = h.commit
+		}
+		if g.sharesTerms() {
+			_, h.removed = g.config.Listed()
+		}
 	case g.rejoin != nil && !g.hidesFrom(&p.hello):
 		h.echo, h.ticket = p.hello.run, g.rejoin.ticket
 		if len(p.hello.members) > 0 {
-			h.replaces = p.hello.members[g.config.Slot].id
+			h.replaces = p.hello.members.at(g.config.Slot).id
 		}
 	case g.speaksFromRemains(p):
 		end := g.remains.end
@@ -180,8 +198,8 @@ func (g *Group) onHello(from int, e envelope) error {
 		return errOutdated
 	case h.standing == standingEmpty:
 		h.members = nil
-	case len(h.members) != len(g.peers):
-		return errors.New("it belongs to a group of another size")
+	case len(h.members) == 0:
+		return wire.ErrMalformed
 	case r != nil && e.lineage != r.identity.lineage:
 		return errors.New("the two have the data of different groups; if one was restored from a backup, empty the other's data folder, and otherwise that of the one whose data came from elsewhere")
 	}
@@ -203,8 +221,10 @@ func (g *Group) onHello(from int, e envelope) error {
 		}
 		g.seekAdmission(from, e.lineage, h.members)
 	case r == nil:
-	case h.members != nil && h.members[g.config.Slot].id > r.identity.id:
+	case h.members != nil && h.members.at(g.config.Slot).id > r.identity.id:
 		g.startRejoin(errors.New("its id has been removed from the group"))
+	case h.members.hasRemoved(r.identity.id) && !h.members[g.config.Slot].leaving: // only a peer whose file lists the slot says so
+		g.startRejoin(errors.New("this is the data of a replica that has been removed"))
 	case r.learnPlacements(h.placements):
 		r.learnCommit(&h)
 		r.echo(from)

@@ -11,20 +11,24 @@ import (
 // admit replaces a slot's member with the one that a rejoining peer asks to be, which is a learner if a voter can be spared.
 func (r *replica) admit(slot int, h *hello) {
 	ms := r.members()
-	was := ms[slot]
-	if h.replaces != was.id || h.ticket == was.ticket || !r.mayOverwrite() {
+	was, size := ms.at(slot), ms.counted().Count()
+	if h.replaces != was.id || h.ticket == was.ticket && !was.vacant || was.leaving || !r.mayOverwrite() {
 		return
 	}
-	next := member{id: was.id + idStep, ticket: h.ticket, learner: true}
+	next := member{id: was.id + idStep, ticket: h.ticket, learner: true, joining: was.joining && was.learner}
 	switch {
+	case was.vacant:
+		r.addMember(next, h)
 	case was.learner:
 		r.proposeMember(next)
+	case was.joining:
+		// Its mark is cleared first.
 	case !r.g.hasMajority():
 		// A removal that can't be committed now would be later, when the voter may have come back and be needed.
-	case ms.voters() == len(ms):
+	case ms.voters() == size && size%2 == 1:
 		r.proposeMember(next)
 	case ms.voters()%2 == 0 && !r.hasLiveLearner():
-		// With a second voter gone, a majority of the rest would be too few disks. So the voter is exchanged for an empty one.
+		// With this voter gone, a majority of the rest would be too few disks. So the voter is exchanged for an empty one.
 		// Among an even number that is a safe step: a majority from before it and one from after it overlap in the others.
 		next.learner = false
 		r.proposeMember(next)
@@ -34,7 +38,7 @@ func (r *replica) admit(slot int, h *hello) {
 // hasLiveLearner reports whether there is a promotion to wait for.
 func (r *replica) hasLiveLearner() bool {
 	for slot, m := range r.members() {
-		if m.learner && r.g.isUp(slot) {
+		if m.learner && !m.vacant && !m.joining && r.g.isUp(slot) {
 			return true
 		}
 	}
@@ -65,7 +69,7 @@ func (r *replica) promote(slot int, progress tracker.Progress) {
 	took := now - at.began
 	near := took <= lagTicks || at.last > 0 && 2*took > at.last
 	*at = round{id: m.id, target: r.commits[0], began: now, last: took}
-	if near && p.hello.placements.Merge(r.placements.kept) == p.hello.placements {
+	if near && p.hello.placements.Merge(r.placements.kept) == p.hello.placements && (!m.joining || r.allAreLevel(r.members().seats().all())) {
 		m.learner = false
 		r.proposeMember(m)
 	}
@@ -84,7 +88,7 @@ func (r *replica) feedLearners() {
 		if m.GetTerm() != r.state.Term {
 			return true
 		}
-		if r.members()[slot].learner && (behind[slot] || m.GetIndex()+uint64(len(m.Entries)) > r.state.Commit) {
+		if r.members().at(slot).learner && (behind[slot] || m.GetIndex()+uint64(len(m.Entries)) > r.state.Commit) {
 			behind[slot] = true
 			return false
 		}

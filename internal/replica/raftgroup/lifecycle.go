@@ -11,16 +11,13 @@ import (
 // load opens the folder and checks it against the witness. No other replica may be open.
 func (g *Group) load() (*replica, *Snapshot, error) {
 	c := &g.config
-	id, err := g.folder.readIdentity(c.Slot, c.Replicas)
+	id, err := g.folder.readIdentity(c.Slot)
 	if err != nil {
 		return nil, nil, err
 	}
 	stored, err := g.folder.readSnapshot(g.folder.path(snapshotName))
 	if err != nil {
 		return nil, nil, err
-	}
-	if len(stored.members) != c.Replicas {
-		return nil, nil, disk.Corruptf("the snapshot is of a group of %d", len(stored.members))
 	}
 	log, err := raftlog.Open(raftlog.Config{
 		FS: c.FS, Dir: g.folder.path(logName), Rand: c.Runtime, Now: c.Runtime.Now, Background: g.spareLoop,
@@ -47,7 +44,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		saw.DiskState = r.diskState() // the disk may be a write or two ahead
 		err = c.Witness.Record(saw)
 	}
-	if err == nil && c.Replicas > 1 {
+	if r.keepsEnd = g.hasPeers() || stored.members.seats().all().Count() > 1; err == nil && r.keepsEnd {
 		r.endFile, err = g.folder.openLogEnd(logEnd{r.diskState(), log.Last().Term})
 	}
 	if err != nil {
@@ -128,18 +125,18 @@ func (g *Group) reopen(change func() error) {
 // fail rejoins after damage, looks into a failed read, and halts after any other error. A failed sync in
 // particular is never retried: the kernel may have dropped the pages.
 func (g *Group) fail(err error) {
-	if errors.Is(err, disk.ErrCorrupt) && g.config.Replicas > 1 {
+	if errors.Is(err, disk.ErrCorrupt) && g.hasPeers() {
 		g.startRejoin(err)
 		return
 	}
-	if UnreadableFile(err) != "" && g.config.Replicas > 1 {
+	if UnreadableFile(err) != "" && g.hasPeers() {
 		g.awaitReadable(err)
 		return
 	}
 	err = g.explain(err)
 	g.log.Error("replica halted", "error", err)
 	g.halt()
-	g.status.Store(&Status{Role: RoleWaiting, Leader: -1, Why: "halted: " + err.Error()})
+	g.status.Store(&Status{Role: RoleWaiting, Leader: -1, Why: "halted: " + err.Error(), Members: g.Counted()})
 	g.config.OnFatal(err)
 }
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -25,8 +26,8 @@ const (
 func slotOf(id uint64) int { return int(id%idStep) - 1 }
 
 func checkSlot(slot, replicas int) error {
-	if replicas < 1 || replicas > maxReplicas || slot < 0 || slot >= replicas {
-		return fmt.Errorf("no slot %d in a group of %d; a group has 1 to %d replicas", slot, replicas, maxReplicas)
+	if replicas < 1 || replicas > network.MaxReplicas || slot < 0 || slot >= replicas {
+		return fmt.Errorf("no slot %d in a group of %d; a group has 1 to %d replicas", slot, replicas, network.MaxReplicas)
 	}
 	return nil
 }
@@ -36,9 +37,17 @@ type member struct {
 	id uint64
 	// ticket is the random number with which it asked to join. Only the
 	// process that drew it takes the id, so no id ever has two disks.
-	ticket  uint64
-	learner bool
+	ticket uint64
+	// learner says that it has no vote, and vacant that nobody holds the slot. A vacant slot keeps its last id, so that none is used twice.
+	learner, vacant bool
+	// These mark the one slot that is being added or removed.
+	joining, leaving bool
 }
+
+func (m member) changing() bool { return m.joining || m.leaving }
+
+// flags lists the bits of the stored form. The previous release knows only the first.
+func (m *member) flags() [4]*bool { return [...]*bool{&m.learner, &m.vacant, &m.joining, &m.leaving} }
 
 // members has one member for each slot. It is never changed in place.
 type members []member
@@ -51,8 +60,35 @@ func founders(replicas int) members {
 	return ms
 }
 
+// at gives a slot's member. Slots past the end are vacant.
+func (ms members) at(slot int) member {
+	if slot < len(ms) {
+		return ms[slot]
+	}
+	return member{id: uint64(slot + 1), learner: true, vacant: true}
+}
+
+// counted has the slots that make up the group's size. A new one counts once it votes.
+func (ms members) counted() (slots network.SlotSet) {
+	for slot, m := range ms {
+		if !m.vacant && (!m.joining || !m.learner) {
+			slots = slots.With(slot)
+		}
+	}
+	return slots
+}
+
+func (ms members) hasRemoved(id uint64) bool {
+	return slices.ContainsFunc(ms, func(m member) bool { return m.vacant && m.id == id })
+}
+
+// plain reports whether no slot is vacant or changing.
+func (ms members) plain() bool { return ms.seats().staying == network.FirstSlots(len(ms)) }
+
 func (ms members) with(m member) members {
-	ms = slices.Clone(ms)
+	for ms = slices.Clone(ms); len(ms) <= slotOf(m.id); {
+		ms = append(ms, ms.at(len(ms)))
+	}
 	ms[slotOf(m.id)] = m
 	return ms
 }
@@ -60,9 +96,11 @@ func (ms members) with(m member) members {
 func (ms members) confState() *pb.ConfState {
 	cs := &pb.ConfState{AutoLeave: new(false)}
 	for _, m := range ms {
-		if m.learner {
+		switch {
+		case m.vacant:
+		case m.learner:
 			cs.Learners = append(cs.Learners, m.id)
-		} else {
+		default:
 			cs.Voters = append(cs.Voters, m.id)
 		}
 	}
@@ -80,20 +118,30 @@ func (ms members) voters() (n int) {
 
 // durable reports whether there are enough voters for any majority of them to be a majority of the
 // slots too. An acknowledgement promises that many disks.
-func (ms members) durable() bool { return ms.voters()/2 == len(ms)/2 }
+func (ms members) durable() bool { return ms.voters()/2 == ms.counted().Count()/2 }
 
 func (ms members) append(dst []byte) []byte {
 	dst = wire.Uint(dst, len(ms))
 	for _, m := range ms {
-		dst = wire.Bool(wire.Uint(wire.Uint(dst, m.id), m.ticket), m.learner)
+		var flags byte
+		for bit, set := range m.flags() {
+			if *set {
+				flags |= 1 << bit
+			}
+		}
+		dst = append(wire.Uint(wire.Uint(dst, m.id), m.ticket), flags)
 	}
 	return dst
 }
 
 func readMembers(r *wire.Reader) members {
-	ms := make(members, r.Below(maxReplicas+1))
+	ms := make(members, r.Below(network.MaxReplicas+1))
 	for slot := range ms {
-		ms[slot] = member{id: r.Uint(), ticket: r.Uint(), learner: r.Bool()}
+		ms[slot] = member{id: r.Uint(), ticket: r.Uint()}
+		flags := r.Below(1 << len(ms[slot].flags()))
+		for bit, set := range ms[slot].flags() {
+			*set = flags>>bit&1 != 0
+		}
 		if slotOf(ms[slot].id) != slot {
 			r.Fail()
 		}
@@ -102,6 +150,9 @@ func readMembers(r *wire.Reader) members {
 }
 
 func (m member) change() *pb.ConfChange {
+	if m.vacant {
+		return &pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(m.id)}
+	}
 	if m.learner {
 		return &pb.ConfChange{Type: pb.ConfChangeAddLearnerNode.Enum(), NodeId: new(m.id)}
 	}
@@ -117,7 +168,7 @@ type configuration struct {
 func (r *replica) members() members { return r.configurations[len(r.configurations)-1].members }
 
 func (r *replica) isLearner() bool {
-	own := r.members()[r.g.config.Slot]
+	own := r.members().at(r.g.config.Slot)
 	return own.id != r.identity.id || own.learner
 }
 
@@ -148,23 +199,34 @@ func (r *replica) applyMembers(e *pb.Entry) error {
 	err := proto.Unmarshal(e.Data, &change)
 	in := wire.Reader{Rest: change.Context}
 	was, next := r.members(), readMembers(&in)
-	if err != nil || in.Close() != nil || len(next) != len(was) {
+	if err != nil || in.Close() != nil || next.voters() == 0 {
 		return disk.Corruptf("entry %d is no change of members", e.GetIndex())
 	}
 	// Voters go first, since Raft must never be left with none.
 	for _, learners := range []bool{false, true} {
-		for slot, m := range next {
-			if m.learner != learners || m == was[slot] || r.node == nil { // Raft starts from the latest members
+		for slot := range max(len(was), len(next)) {
+			m := next.at(slot)
+			if m.learner != learners || m == was.at(slot) || r.node == nil { // Raft starts from the latest members
 				continue
 			}
 			r.node.ApplyConfChange(m.change())
-			if m.id != was[slot].id {
-				r.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(was[slot].id)})
+			if m.id != was.at(slot).id {
+				r.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(was.at(slot).id)})
 			}
-			r.g.log.Info("members changed", "slot", slot, "id", m.id, "learner", m.learner, "index", e.GetIndex())
+			r.g.log.Info("members changed", "slot", slot, "id", m.id, "learner", m.learner, "vacant", m.vacant, "index", e.GetIndex())
 		}
 	}
 	r.configurations = append(r.configurations, configuration{e.GetIndex(), next})
+	if !was.plain() || !next.plain() {
+		r.noteSeats()
+	}
 	r.g.publish()
 	return nil
+}
+
+// noteSeats adds the latest members' seats to the placements.
+func (r *replica) noteSeats() {
+	last, known := r.configurations[len(r.configurations)-1], &r.g.placement.known[seatsPlace]
+	*known = max(*known, last.members.seats().placement(last.from))
+	r.keepPlacements()
 }

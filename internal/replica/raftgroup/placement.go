@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -28,6 +29,8 @@ type placement struct {
 	known witness.Placements
 	// own is 0 until the replica has drawn one, or has found it in its witness.
 	own uint64
+	// drawnAmong has the peers of which it had heard enough by then. If it learns of others, it must hear enough of those.
+	drawnAmong network.SlotSet
 	// settled says that no later one can have taken part in Raft.
 	settled bool
 }
@@ -43,7 +46,9 @@ func (r *replica) resumePlacement() {
 	g, p, slot := r.g, &r.g.placement, r.g.config.Slot
 	r.placements.queued = r.placements.kept
 	p.known = p.known.Merge(r.placements.kept).Merge(r.saw.Placements)
-	r.keepPlacements()
+	if r.keepPlacements(); p.known[seatsPlace] == 0 && !r.members().plain() { // as after a restore
+		r.noteSeats()
+	}
 	reopened := p.settled && p.own == r.saw.Placements[slot]
 	r.witnessed = r.witnessed && (r.saw.Placed || reopened) && p.known[slot] == r.saw.Placements[slot]
 	switch {
@@ -86,11 +91,11 @@ func (r *replica) settlePlacement() bool {
 	case p.settled:
 	case r.witnessed:
 		p.settled = g.witnessStands()
-	case p.own != 0 || g.heardEnough():
+	case p.own != 0 && p.drawnAmong == g.awaited() || g.heardEnough():
 		if p.own == 0 {
 			g.drawPlacement(0)
 		}
-		p.settled = g.placementIsKept()
+		p.drawnAmong, p.settled = g.awaited(), g.placementIsKept()
 	}
 	r.keepPlacements()
 	return p.settled
@@ -99,43 +104,43 @@ func (r *replica) settlePlacement() bool {
 // witnessStands reports whether enough peers have been heard that one would have known of a later placement. A peer
 // doesn't count if its own disk may be old.
 func (g *Group) witnessStands() bool {
-	backers := 0
+	backers := network.SlotSet(0).With(g.config.Slot)
 	for slot := range g.peers {
 		h := &g.peers[slot].hello
 		if g.trust.shown[slot].heard && h.echo == g.run && h.informed && h.placements[slot] == g.placement.known[slot] {
-			backers++
+			backers = backers.With(slot)
 		}
 	}
-	return backers >= len(g.peers)/2 || len(g.unheard()) == 0
+	return backers.Count() > 1 && g.seats().enough(backers, 1) || len(g.unheard()) == 0
 }
 
 // placementIsKept reports whether the new placement is on the disk of every peer that can keep it, or of a majority
 // of current ones. A peer that is rejoining learns it as it is admitted.
 func (g *Group) placementIsKept() bool {
-	all, current := 0, 0
+	var all, current network.SlotSet
 	for slot := range g.peers {
 		h := &g.peers[slot].hello
 		if !g.trust.shown[slot].heard || h.placements[g.config.Slot] != g.placement.own && h.standing != standingEmpty {
 			continue
 		}
-		if all++; h.standing == standingCurrent {
-			current++
+		if all = all.With(slot); h.standing == standingCurrent {
+			current = current.With(slot)
 		}
 	}
-	return all == len(g.peers)-1 || current > len(g.peers)/2
+	return g.awaited()&^all == 0 || g.seats().enough(current, 1)
 }
 
 // inheritPlacements gives a rejoining replica what the group of that lineage knows. It reports false until it has
 // heard enough current peers that one knows each placement which its old disk kept.
 func (g *Group) inheritPlacements(lineage uint64, ms members) bool {
-	known, heard := witness.Placements{}, 0
+	known, heard := witness.Placements{}, network.SlotSet(0)
 	for slot := range g.peers {
 		if p := &g.peers[slot]; p.lineage == lineage && p.hello.echo == g.run && p.hello.standing == standingCurrent {
 			known = known.Merge(p.hello.placements)
-			heard++
+			heard = heard.With(slot)
 		}
 	}
-	if heard < min(len(ms)/2, ms.voters()) {
+	if !ms.seats().enough(heard, 0) && (heard&ms.counted()).Count() < ms.voters() {
 		return false
 	}
 	g.placement = placement{known: known, settled: true}

@@ -61,15 +61,22 @@ type faultRun struct {
 	lost map[*node]int
 	// latent has those among them that haven't yet been made to read their disk.
 	latent map[*node]bool
+	// spare is how many of the nodes may not count, since they are being added or removed.
+	spare int
 }
 
-func runStorm(t *testing.T, seed uint64, without ...string) *cluster {
-	c := newCluster(t, seed, []int{3, 3, 3, 5, 5, 3, 3, 1}[seed%8])
+func newFaultRun(c *cluster, without ...string) *faultRun {
 	s := &faultRun{cluster: c, without: without, copies: map[int]*vfs.MemFS{}, left: map[int]place{}, lost: map[*node]int{}, latent: map[*node]bool{}}
 	c.snapshotEvery = []int{5, 20, 100, 0}[c.rand.IntN(4)]
 	c.options.CatchUpBytes = 1 << (10 + 2*c.rand.IntN(4))
 	c.loss = []float64{0, 0, 0.02, 0.2}[c.rand.IntN(4)]
 	c.diskDelay = []time.Duration{0, 0, 5 * ms, 40 * ms}[c.rand.IntN(4)]
+	return s
+}
+
+func runStorm(t *testing.T, seed uint64, without ...string) *cluster {
+	c := newCluster(t, seed, []int{3, 3, 3, 5, 5, 3, 3, 1}[seed%8])
+	s := newFaultRun(c, without...)
 	c.start(c.nodes...)
 	s.load()
 	for range 40 {
@@ -214,7 +221,7 @@ func (s *faultRun) strike(n *node) {
 			fault{"hand over", func() { n.group.HandOver(func() {}) }},
 			fault{"false hint", func() { n.group.PeerDown(s.rand.IntN(len(s.nodes))) }})
 	}
-	if _, again := s.lost[n]; again || len(s.lost) < len(s.nodes)/2 {
+	if _, again := s.lost[n]; again || len(s.lost) < (len(s.nodes)-1-s.spare)/2 {
 		faults = append(faults, s.diskFaults(n)...)
 	}
 	faults = slices.DeleteFunc(faults, func(f fault) bool { return slices.Contains(s.without, f.name) })

@@ -26,7 +26,7 @@ func (g *Group) startRejoin(cause error) {
 // this replica's ticket, and the group is known to have all that the folder has committed.
 func (g *Group) seekAdmission(from int, lineage uint64, ms members) {
 	if ms == nil || g.rejoin.admitted || g.forked() || !g.stakeIsSafe(from, lineage) ||
-		ms[g.config.Slot].ticket != g.rejoin.ticket || !g.inheritPlacements(lineage, ms) {
+		ms.at(g.config.Slot).ticket != g.rejoin.ticket || ms[g.config.Slot].vacant || !g.inheritPlacements(lineage, ms) {
 		return
 	}
 	g.rejoin.admitted, g.unreadable, g.stake = true, nil, stake{}

@@ -35,7 +35,8 @@ type replica struct {
 	witnessed bool
 	log       *raftlog.Log
 	// endFile is the open file of logEndName, if there is one. It belongs to the log's loop.
-	endFile *disk.Companion
+	endFile  *disk.Companion
+	keepsEnd bool
 	// stopped makes the tasks that it has queued on any loop do nothing.
 	stopped atomic.Bool
 	// broken says that the machine has failed, and must be given nothing more.
@@ -199,10 +200,11 @@ func (r *replica) onReady(ready raft.Ready) {
 			// Vote requests wait until the new term is on disk, because a peer with no witness
 			// learns from the candidates' disks which terms it may have voted in.
 			r.queued.responses = append(r.queued.responses, m)
-		case m.GetType() == pb.MsgApp && r.members()[slotOf(m.GetTo())].learner:
+		case m.GetType() == pb.MsgApp && r.members().at(slotOf(m.GetTo())).learner:
 			r.forLearners = append(r.forLearners, m)
 		case m.GetType() == pb.MsgApp:
 			if !r.isOldNews(m) {
+				r.trimForLeaver(m)
 				r.sendAppend(m)
 			}
 		case m.GetType() == pb.MsgReadIndexResp: // the read needs the follower to be up to date
@@ -253,7 +255,7 @@ func (r *replica) onMessage(from int, body []byte) error {
 	if err != nil || slotOf(m.GetFrom()) != from {
 		return wire.ErrMalformed
 	}
-	if m.GetTo() != r.identity.id || m.GetFrom() < r.members()[from].id {
+	if m.GetTo() != r.identity.id || m.GetFrom() < r.members().at(from).id {
 		return nil
 	}
 	if !r.dropsWhilePaused(m) && r.passesToRaft(m) {
@@ -284,7 +286,7 @@ func (r *replica) passesToRaft(m *pb.Message) bool {
 			r.onOffer(m)
 		}
 	case pb.MsgVote, pb.MsgPreVote:
-		return r.g.trust.allows(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()})
+		return r.g.mayVoteFor(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()})
 	case pb.MsgTimeoutNow:
 		return r.g.trust.current
 	case pb.MsgReadIndex:
@@ -306,9 +308,12 @@ func (r *replica) onTick() {
 	}
 	if r.leading() {
 		for slot, progress := range r.progress() {
-			r.offerSnapshot(slot, progress)
-			r.promote(slot, progress)
+			if !r.members()[slot].vacant {
+				r.offerSnapshot(slot, progress)
+				r.promote(slot, progress)
+			}
 		}
+		r.resize()
 		r.yieldIfSick()
 		r.yieldIfShortOfSpace()
 		copy(r.commits[1:], r.commits[:])
@@ -324,7 +329,7 @@ func (r *replica) onTick() {
 
 // progress is the leader's view of each slot.
 func (r *replica) progress() []tracker.Progress {
-	all := make([]tracker.Progress, r.identity.replicas)
+	all := make([]tracker.Progress, len(r.members()))
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { all[slotOf(id)] = p })
 	return all
 }

@@ -82,9 +82,9 @@ func LastHeld(fs vfs.FS, dir string) (last raftlog.Point, err error) {
 
 // StateOf gives the state of a stopped replica's disk, as its witness would have it. If the error
 // wraps disk.ErrCorrupt, a replica that starts from dir uses none of it, and rejoins.
-func StateOf(fs vfs.FS, dir string, slot, replicas int) (state witness.DiskState, err error) {
+func StateOf(fs vfs.FS, dir string, slot int) (state witness.DiskState, err error) {
 	f := folder{fs, dir}
-	id, err := f.readIdentity(slot, replicas)
+	id, err := f.readIdentity(slot)
 	if err != nil {
 		return state, err
 	}

@@ -69,7 +69,7 @@ func (g *Group) SaveSnapshot(snap Snapshot, done func(error)) {
 // leastCommit is the lowest of an index and those that the peers have last shown to be committed.
 func (g *Group) leastCommit(index uint64) uint64 {
 	for slot := range g.peers {
-		if g.isPeer(slot) {
+		if g.isPeer(slot) && g.seats().all().Has(slot) {
 			index = min(index, g.peers[slot].hello.commit.Index)
 		}
 	}
@@ -113,7 +113,7 @@ func (r *replica) compact(covered uint64) {
 		if r.leading() && g.isUp(slot) && !r.logPaused(slot) {
 			limit = g.config.Options.CatchUpBytes
 		}
-		if g.isPeer(slot) {
+		if g.isPeer(slot) && g.seats().all().Has(slot) {
 			index = min(index, r.log.Retain(g.peers[slot].hello.commit.Index, covered, limit))
 		}
 	}

@@ -106,7 +106,7 @@ func (r *replica) rejoinIfDamaged() {
 			ready++
 		}
 	}
-	if ready > len(g.peers)/2 && r.members().voters() == len(g.peers) {
+	if ready > g.size()/2 && r.members().voters() == g.size() {
 		g.fail(r.snapshotDamage)
 	} else if r.leading() && g.ticks%handOverTicks == 0 && r.successor() >= 0 {
 		r.node.TransferLeader(r.members()[r.successor()].id)

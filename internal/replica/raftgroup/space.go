@@ -48,7 +48,7 @@ func (r *replica) standsAside(slot int) bool {
 func (g *Group) seemsCurrent(slot int) bool {
 	p := &g.peers[slot]
 	switch {
-	case !g.isPeer(slot):
+	case slot == g.config.Slot:
 		return g.trust.current
 	case p.hello.run == 0:
 		return g.ticks < upTicks

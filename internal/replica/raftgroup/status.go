@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 )
 
@@ -39,6 +40,8 @@ type Status struct {
 	HasMajority bool
 	// CutOff says that there has been no majority for longer than an election takes, so that nothing is gained by waiting for one.
 	CutOff bool
+	// Members has the group's slots, and Changing the one among them that is being added or removed, if any.
+	Members, Changing network.SlotSet
 	// Up says, by slot, whose heartbeats are heard.
 	Up [maxReplicas]bool
 	// Apart has, by slot, a bit for each replica that this slot doesn't hear although another does.
@@ -76,18 +79,22 @@ func (g *Group) hasMajority() bool {
 	}
 	up := 0
 	for slot, m := range r.members() {
-		if !m.learner && (!g.isPeer(slot) || g.isUp(slot) && g.peers[slot].hello.standing != standingEmpty) {
+		if !m.learner && (slot == g.config.Slot || g.isUp(slot) && g.peers[slot].hello.standing != standingEmpty) {
 			up++
 		}
 	}
-	return up > len(g.peers)/2 && (r.leading() || g.ticks-g.leaderSeenAt < electionTicks)
+	return up > r.members().counted().Count()/2 && (r.leading() || g.ticks-g.leaderSeenAt < electionTicks)
 }
 
 func (g *Group) cutOff() bool { return g.ticks-g.majorityAt > electionTicks }
 
 func (g *Group) publish() {
-	s := &Status{Role: RoleWaiting, Leader: -1, Extent: g.extent()}
+	g.followSeats()
+	s := &Status{Role: RoleWaiting, Leader: -1, Extent: g.extent(), Members: g.seats().all(), Changing: g.seats().changing}
 	if r := g.replica; r != nil {
+		// An operator stops a replica once it is no member. Until that is on disk, a reboot would wait for it.
+		s.Changing |= seatsIn(r.placements.kept[seatsPlace]).changing
+		s.Members |= s.Changing
 		s.Role, s.Leader, s.ID, s.Term, s.Commit = r.role(), slotOf(r.soft.Lead), r.identity.id, r.state.Term, r.state.Commit
 		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)
 	} else if g.rejoin != nil {
@@ -102,7 +109,7 @@ func (g *Group) publish() {
 	s.CutOff, s.Health = g.cutOff(), g.verdicts
 	s.Why = g.why(s)
 	for slot := range g.peers {
-		s.Up[slot], s.Apart[slot] = !g.isPeer(slot) || g.isUp(slot), g.apart(slot)
+		s.Up[slot], s.Apart[slot] = slot == g.config.Slot || g.isUp(slot), g.apart(slot)
 		if refusal := g.peers[slot].refusal; refusal != "" {
 			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, refusal), "; ")
 		}
@@ -139,6 +146,8 @@ func (g *Group) why(s *Status) string {
 		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well; if they wait for it and the errors don't pass, vouch for them", g.unreadable)
 	case r == nil:
 		return "installing a snapshot"
+	case !s.Members.Has(g.config.Slot):
+		return "it has been removed from its outpost; stop it"
 	case r.node == nil && r.witnessed:
 		return noMajority
 	case r.node == nil:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -42,8 +43,9 @@ func (shown *showing) hear(slot int, h *hello) {
 }
 
 // floor is the highest term and the furthest log that the peers have shown.
-func (shown *showing) floor() (term uint64, last raftlog.Point) {
-	for _, s := range shown {
+func (g *Group) floor() (term uint64, last raftlog.Point) {
+	for slot := range g.awaited().All() {
+		s := &g.trust.shown[slot]
 		term = max(term, s.term)
 		if last.Less(s.last) {
 			last = s.last
@@ -52,10 +54,10 @@ func (shown *showing) floor() (term uint64, last raftlog.Point) {
 	return term, last
 }
 
-// allows reports whether this replica may vote for a log that ends at last.
-func (t *trust) allows(last raftlog.Point) bool {
-	_, floor := t.shown.floor()
-	return t.current || !last.Less(floor)
+// mayVoteFor reports whether this replica may vote for a log that ends at last.
+func (g *Group) mayVoteFor(last raftlog.Point) bool {
+	_, floor := g.floor()
+	return g.trust.current || !last.Less(floor)
 }
 
 // errOutrun says that the disk is intact, and that the witness has seen another state of it.
@@ -83,8 +85,8 @@ func (g *Group) doubt() {
 
 // unheard lists the peers that have shown nothing yet.
 func (g *Group) unheard() (slots []int) {
-	for slot := range g.peers {
-		if g.isPeer(slot) && !g.trust.shown[slot].heard {
+	for slot := range g.awaited().All() {
+		if !g.trust.shown[slot].heard {
 			slots = append(slots, slot)
 		}
 	}
@@ -104,7 +106,7 @@ func (g *Group) heardEnough() bool {
 // Those voters have not voted in a later term, and will now refuse that candidate for its log.
 func (g *Group) oldCampaignsLost() bool {
 	shown := &g.trust.shown
-	term, _ := shown.floor()
+	term, _ := g.floor()
 	backs := func(slot int) bool {
 		h := &g.peers[slot].hello
 		return h.echo == g.run && h.standing == standingCurrent && h.term == term && shown[slot].heard && h.votes(slot)
@@ -113,13 +115,13 @@ func (g *Group) oldCampaignsLost() bool {
 		if !backs(leader) || !g.peers[leader].hello.leading {
 			continue
 		}
-		holders := 0
+		var holders network.SlotSet
 		for slot := range g.peers {
 			if last := g.peers[slot].hello.last; backs(slot) && last.Term == term && shown[leader].last.Less(last) {
-				holders++
+				holders = holders.With(slot)
 			}
 		}
-		return holders > len(g.peers)/2
+		return g.seats().enough(holders, 1)
 	}
 	return false
 }
@@ -128,7 +130,7 @@ func (g *Group) oldCampaignsLost() bool {
 // waiting for in oldCampaignsLost. That helps only in a group that has a majority without that
 // peer and one other. The entry must also come after the peer has seen the leader's log.
 func (r *replica) outdateOldCampaigns(slot int) {
-	p, n := &r.g.peers[slot], r.identity.replicas
+	p, n := &r.g.peers[slot], r.g.size()
 	if r.leading() && p.hello.standing == standingUnsure && n-2 > n/2 &&
 		p.echo == p.hello.run && p.hello.echo == r.g.run && r.lastIndex == r.state.Commit {
 		_ = r.node.Propose(nil) // tried again at the next hello
@@ -138,7 +140,7 @@ func (r *replica) outdateOldCampaigns(slot int) {
 // updateTrust lets the replica do as much as what is known of its disk allows.
 func (g *Group) updateTrust() {
 	r, t := g.replica, &g.trust
-	term, floor := t.shown.floor()
+	term, floor := g.floor()
 	if r.node == nil {
 		if !r.settlePlacement() {
 			return

@@ -117,7 +117,7 @@ func (r *replica) followersStarve() bool {
 			starving++
 		}
 	}
-	return starving > len(g.peers)/2
+	return starving > g.size()/2
 }
 
 // stepDown can't be a hand-over, for which the successor must first have the leader's whole log.

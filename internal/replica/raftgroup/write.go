@@ -70,13 +70,18 @@ func (r *replica) startWrite() {
 	seen := witness.Record{DiskState: after, Placements: placements, Placed: true}
 	seen.Placements[slot] = r.g.placement.own
 	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
-	r.writing = true
+	// A replica that was alone kept no second record of its log's end.
+	end, beginsEnd := logEnd{r.diskState(), r.log.Last().Term}, !r.keepsEnd && r.g.hasPeers()
+	r.writing, r.keepsEnd = true, r.keepsEnd || beginsEnd
 	r.g.logLoop.Post(func() {
 		if r.stopped.Load() {
 			return
 		}
 		var err error
-		if record != nil {
+		if beginsEnd {
+			r.endFile, err = r.g.folder.openLogEnd(end)
+		}
+		if err == nil && record != nil {
 			err = r.writeRecord(record, after)
 		}
 		if err == nil && newPlacements {

@@ -30,6 +30,8 @@ type sender struct {
 
 	mu      sync.Mutex
 	address string
+	// started is set once the slot has had an address. Until then it costs nothing.
+	started bool
 	hangUp  context.CancelFunc
 	queue   [][]byte
 	queued  int64
@@ -43,6 +45,10 @@ const maxDirect = 8 << 10
 
 func (s *sender) enqueue(msg []byte) {
 	s.mu.Lock()
+	if s.address == "" {
+		s.mu.Unlock()
+		return
+	}
 	if s.idle != nil && len(s.queue) == 0 && len(msg) <= maxDirect {
 		if s.idle.sendNow(msg) {
 			s.mu.Unlock()
@@ -78,7 +84,10 @@ func (s *sender) moveTo(address string) {
 	if s.address != address && s.hangUp != nil {
 		s.hangUp()
 	}
-	s.address = address
+	if s.address = address; address != "" && !s.started {
+		s.started, s.share = true, s.transport.config.Memory.Share(memory.Outbound)
+		s.transport.running.Go(s.run)
+	}
 }
 
 // run keeps a connection open even while it is idle, so that a new leader
@@ -94,7 +103,7 @@ func (s *sender) run() {
 		s.mu.Unlock()
 		err := s.connect(ctx, address)
 		hangUp()
-		if s.lane == raftgroup.LaneControl && t.ctx.Err() == nil && cause(err) != logged {
+		if s.lane == raftgroup.LaneControl && address != "" && t.ctx.Err() == nil && cause(err) != logged {
 			logged = cause(err)
 			t.config.Log.Warn("no connection to another replica", "slot", s.slot, "address", address, "error", err)
 		}
@@ -114,6 +123,9 @@ func (s *sender) run() {
 
 // connect sends on one connection until that fails.
 func (s *sender) connect(ctx context.Context, address string) error {
+	if address == "" {
+		return net.ErrClosed
+	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)

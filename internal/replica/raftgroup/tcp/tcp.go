@@ -6,7 +6,6 @@ package tcp
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -47,7 +47,7 @@ type Config struct {
 	Slot int
 	// Listener takes the peers' connections. Close closes it.
 	Listener net.Listener
-	// Addresses has the host:port of every slot.
+	// Addresses has the host:port of every slot, or "" for one that has no replica.
 	Addresses   []string
 	Credentials Credentials
 	// Memory is the budget that each lane's queue takes its share from.
@@ -73,18 +73,18 @@ func New(c Config) *Transport {
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
-	t := &Transport{config: c, senders: make([][]*sender, len(c.Addresses)), arriving: make([]arrivals, len(c.Addresses))}
+	t := &Transport{config: c, senders: make([][]*sender, network.MaxReplicas), arriving: make([]arrivals, network.MaxReplicas)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	for slot, address := range c.Addresses {
+	for slot := range t.senders {
 		if slot == c.Slot {
 			continue
 		}
 		for lane := range raftgroup.Lane(raftgroup.Lanes) {
-			s := &sender{transport: t, slot: slot, lane: lane, address: address, wake: make(chan struct{}, 1), share: t.config.Memory.Share(memory.Outbound)}
+			s := &sender{transport: t, slot: slot, lane: lane, wake: make(chan struct{}, 1)}
 			t.senders[slot] = append(t.senders[slot], s)
-			t.running.Go(s.run)
 		}
 	}
+	t.SetAddresses(c.Addresses)
 	return t
 }
 
@@ -95,17 +95,13 @@ func (t *Transport) Send(to int, lane raftgroup.Lane, msg []byte) {
 	}
 }
 
-// SetAddresses moves peers to new addresses, as when a machine is replaced.
-func (t *Transport) SetAddresses(addresses []string) error {
-	if len(addresses) != len(t.senders) {
-		return fmt.Errorf("the group has %d replicas, not %d; its size can't change", len(t.senders), len(addresses))
-	}
-	for slot, senders := range t.senders {
-		for _, s := range senders {
-			s.moveTo(addresses[slot])
+// SetAddresses moves peers to new addresses, as when a machine is replaced, added or removed.
+func (t *Transport) SetAddresses(addresses []string) {
+	for slot, address := range addresses {
+		for _, s := range t.senders[slot] {
+			s.moveTo(address)
 		}
 	}
-	return nil
 }
 
 // Isolate emulates a partition, by silently dropping what comes in or goes out.

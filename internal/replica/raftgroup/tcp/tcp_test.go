@@ -95,9 +95,7 @@ func TestClosedPeerIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 	listener := tcptest.Listen(t)
 	moved := []string{addresses[0], listener.Addr().String()}
 	replacement := start(t, 1, listener, credentials[1], moved...)
-	if err := a.SetAddresses(moved); err != nil {
-		t.Fatal(err)
-	}
+	a.SetAddresses(moved)
 	reach(t, a, 1, replacement, raftgroup.LaneLog, []byte("entries"))
 }
 

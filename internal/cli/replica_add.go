@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+type addReplicaCommand struct {
+	Outpost string `arg:"" help:"Such as mars."`
+	addressFlags
+	Key string `type:"text" placeholder:"K" help:"Makes a repeat harmless: with the key of the last addition, this only finishes that one."`
+	timeoutFlag
+}
+
+func (*addReplicaCommand) Help() string {
+	return `Writes a folder for one more replica, and tells the others of it. Once it runs it copies their data, and it votes when it has caught up. Payments go on, and no other outpost is needed. Every replica must be voting. An outpost can have up to 7, but an even number outlasts no more failures than one less.
+
+In a network that 'meridian up' runs, this also picks the addresses and starts the replica. If an addition has not finished, this finishes it.
+
+Example:
+
+	meridian replica add mars --host m4.example.net --dir folders/admin`
+}
+
+func (c *addReplicaCommand) Run(ctx context.Context, env *Env) error {
+	z, unlock, err := beginResize(ctx, env, c.Outpost)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	slot, err := c.choose(z)
+	if err != nil {
+		return err
+	}
+	if !z.members.Has(slot) {
+		if err := c.prepare(ctx, z, slot); err != nil {
+			return err
+		}
+	}
+	added := z.Replica(z.home, slot)
+	if !z.settled.Has(slot) && z.Supervised() {
+		if _, err := z.Fault(ctx, "restart", added.Name, ""); err != nil {
+			return err
+		}
+	}
+	done := z.settled.Has(slot) || z.Supervised() || askReplica(ctx, z.Lab, added) != nil
+	if done {
+		if err := z.await(ctx, added.Name+" has not joined yet", func() bool { return z.settled.Has(slot) }); err != nil {
+			return err
+		}
+	}
+	result := z.result(added, done)
+	return env.Print(result, func(w io.Writer) {
+		if done {
+			fmt.Fprintf(w, "%s votes at %s. %s has %d replicas.\n", added.Name, added.API, c.Outpost, result.Replicas)
+		} else {
+			fmt.Fprintf(w, "Wrote an empty %s in %s. Move that to the machine of %s, and run `meridian node` from it. It then joins by itself.\n", added.Name, added.Dir, added.API)
+		}
+		z.advise(w, result)
+	})
+}
+
+// choose prefers a number that has never been used, so that no old network file marks the new replica as removed.
+func (c *addReplicaCommand) choose(z *resize) (slot int, _ error) {
+	last, err := z.Admin.LastAdded(z.home)
+	switch o := z.outpost(); {
+	case err != nil:
+		return 0, err
+	case c.Key != "" && c.Key == last.Key && o.Removed().Has(last.Number-1):
+		return 0, fmt.Errorf("this key added %s/%d, which has since been removed; use another key", c.Outpost, last.Number)
+	case c.Key != "" && c.Key == last.Key && o.Listed().Has(last.Number-1):
+		return last.Number - 1, nil
+	case o.Listed()&^z.settled != 0:
+		return (o.Listed() &^ z.settled).End() - 1, nil
+	case len(o.Replicas) < network.MaxReplicas:
+		return len(o.Replicas), nil
+	case o.Removed() != 0:
+		return slices.IndexFunc(o.Replicas, func(r network.Replica) bool { return r.Removed }), nil
+	}
+	return 0, fmt.Errorf("%s has %d replicas, which is the most", c.Outpost, network.MaxReplicas)
+}
+
+// prepare puts the new replica in the admin folder's file first, so that `up` would start it with the others.
+func (c *addReplicaCommand) prepare(ctx context.Context, z *resize, slot int) error {
+	if err := z.requireVoters(ctx, slot); err != nil {
+		return err
+	}
+	n, err := c.place(z, slot)
+	if err != nil {
+		return usagef("%w", err)
+	}
+	if err := errors.Join(z.Admin.SetNetwork(n), z.Admin.NoteAdded(z.home, folder.Added{Key: c.Key, Number: slot + 1})); err != nil {
+		return err
+	}
+	z.Network = n
+	dir := folder.ReplicaDir(z.Dir(), n, z.home, slot)
+	if folder.Holder(dir) != 0 && z.Supervised() { // it may be one whose removal was cut off
+		if _, err := z.Fault(ctx, "stop", n.ReplicaName(z.home, slot), ""); err != nil {
+			return err
+		}
+	}
+	if folder.Holder(dir) == 0 {
+		if _, err := folder.SetDataAside(dir); err != nil {
+			return err
+		}
+	}
+	if err := z.Admin.WriteReplica(dir, z.home, slot); err != nil {
+		return err
+	}
+	if err := z.tell(ctx, n, slot); err != nil {
+		return err
+	}
+	return shareNetwork(z.Lab, n)
+}
+
+// place gives the network with the new replica's addresses.
+func (c *addReplicaCommand) place(z *resize, slot int) (*network.Network, error) {
+	n, given := z.Network.Clone(), c.addressFlags != addressFlags{}
+	o := &n.Outposts[z.home]
+	if o.Listed().Has(slot) {
+		if begun := o.Replicas[slot]; c.addresses(begun) != begun {
+			return nil, fmt.Errorf("%s is being added at %s; start it, or remove it first", n.ReplicaName(z.home, slot), begun.API)
+		}
+		return n, nil
+	}
+	like := o.Present()[0]
+	if slot == len(o.Replicas) {
+		o.Replicas = append(o.Replicas, network.Replica{})
+	}
+	switch o.Replicas[slot] = c.addresses(like); {
+	case given:
+		return n, n.CheckAddresses()
+	case z.Supervised():
+		return n, lab.KeepPorts(n, z.Network)
+	}
+	return nil, errors.New("say where the new replica will run, with --host")
+}

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// resize is what `replica add` and `replica remove` share.
+type resize struct {
+	*lab.Lab
+	home entry.Outpost
+	// members has the replicas that the outpost last said it has, and settled those that are neither joining nor leaving.
+	members, settled network.SlotSet
+}
+
+// beginResize locks the admin folder, and asks the outpost which replicas it has.
+func beginResize(ctx context.Context, env *Env, outpost string) (_ *resize, unlock func(), err error) {
+	z := new(resize)
+	if z.Lab, z.home, err = env.adminFor(outpost); err != nil {
+		return nil, nil, err
+	}
+	if unlock, err = lockAdmin(ctx, z.Lab); err != nil {
+		return nil, nil, err
+	}
+	z.Lab = z.Reread() // another command may have had the lock
+	asking, cancel := context.WithTimeout(ctx, electionPatience)
+	defer cancel()
+	if err := z.await(asking, "nothing has changed, since "+outpost+" has no leader", func() bool { return true }); err != nil {
+		unlock()
+		return nil, nil, err
+	}
+	return z, unlock, nil
+}
+
+func (z *resize) outpost() network.Outpost { return z.Network.Outposts[z.home] }
+
+// look asks the leader for the members, and reports whether it answered.
+func (z *resize) look(ctx context.Context) bool {
+	for _, r := range z.ReplicasAt(z.home) {
+		s := askReplica(ctx, z.Lab, r)
+		if !votes(s) || s.Replica.Role != roleLeader {
+			continue
+		}
+		z.members, z.settled = 0, 0
+		for _, member := range s.Replicas {
+			slot := int(member.Number) - 1
+			if z.members = z.members.With(slot); !member.Changing {
+				z.settled = z.settled.With(slot)
+			}
+		}
+		return true
+	}
+	return false
+}
+
+func (z *resize) await(ctx context.Context, otherwise string, done func() bool) error {
+	for !z.look(ctx) || !done() {
+		if !rpc.Pause(ctx, upkeepPoll) {
+			return &exitError{exitUnsettled, fmt.Errorf("%s; see `meridian status`, and run this again", otherwise)}
+		}
+	}
+	return nil
+}
+
+func (z *resize) others(slot int) (others []lab.Replica) {
+	for other := range z.outpost().Listed().Without(slot).All() {
+		others = append(others, z.Replica(z.home, other))
+	}
+	return others
+}
+
+// requireVoters fails unless, one slot apart, the outpost has just the replicas in the admin folder's file, and they all vote.
+func (z *resize) requireVoters(ctx context.Context, except int) error {
+	listed := z.outpost().Listed()
+	if odd := (listed ^ z.settled | (z.members ^ z.settled)).Without(except); odd != 0 {
+		return fmt.Errorf("nothing has changed, since the outpost and this admin folder's %s disagree about %s; finish adding or removing it, or copy the file from the admin folder that did",
+			folder.NetworkFile, z.Network.ReplicaName(z.home, odd.End()-1))
+	}
+	others := z.others(except)
+	voters := askVoters(ctx, others, len(others), func(r lab.Replica) *api.Status { return askReplica(ctx, z.Lab, r) })
+	for _, r := range others {
+		switch s := voters[r.Slot]; {
+		case s == nil:
+			return &exitError{exitUnsettled, fmt.Errorf("nothing has changed, since %s is not voting; start it or replace it first", r.Name)}
+		case s.Outposts[z.home].ReadsFormat < resizingFormat:
+			return fmt.Errorf("nothing has changed; upgrade every replica of %s first", z.outpost().Name)
+		}
+	}
+	return nil
+}
+
+// resizingFormat is the first in which an outpost's size can change.
+const resizingFormat = 5
+
+// tell gives the outpost's replicas in n to all of them but one.
+func (z *resize) tell(ctx context.Context, n *network.Network, except int) error {
+	request := &api.SetReplicasRequest{}
+	for _, r := range n.Outposts[z.home].Replicas {
+		request.Replicas = append(request.Replicas, &api.SetReplicasRequest_Replica{Api: r.API, Raft: r.Raft, Link: r.Link, Removed: r.Removed})
+	}
+	for _, r := range z.others(except) {
+		c, err := z.Pinned(r)
+		if err == nil {
+			_, err = c.SetReplicas(ctx, request)
+			c.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("the outpost keeps its replicas until %s has been told, so run this again: %w", r.Name, err)
+		}
+	}
+	return nil
+}
+
+type resizeResult struct {
+	Replica string `json:"replica"`
+	API     string `json:"api"`
+	Dir     string `json:"dir"`
+	// Done is false while a new replica has yet to be started. Replicas doesn't count it until then.
+	Done        bool   `json:"done"`
+	Replicas    int    `json:"replicas"`
+	NetworkFile string `json:"network_file"`
+}
+
+func (z *resize) result(r lab.Replica, done bool) resizeResult {
+	return resizeResult{r.Name, r.API, r.Dir, done, z.settled.Count(), filepath.Join(z.Admin.Dir, folder.NetworkFile)}
+}
+
+func (z *resize) advise(w io.Writer, r resizeResult) {
+	if !z.Supervised() {
+		fmt.Fprintf(w, "Copy %s to the outpost's receiver now, and to the other outposts when you can. None needs a restart.\n", r.NetworkFile)
+	}
+	if r.Done && r.Replicas%2 == 0 {
+		fmt.Fprintf(w, "%d replicas outlast no more failures than %d, so add or remove one more.\n", r.Replicas, r.Replicas-1)
+	}
+}
+
+func (r *statusReport) resizeNotes() (notes []string) {
+	for _, o := range r.Outposts {
+		for _, replica := range o.Replicas {
+			if replica.Changing {
+				notes = append(notes, replica.Name+" is being added or removed. That waits until every replica that stays is up, and has caught up.")
+			}
+		}
+	}
+	return notes
+}

@@ -1,0 +1,81 @@
+//go:build long
+
+package cli_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func (o *operator) requireReplicas(outpost int, want ...string) {
+	o.t.Helper()
+	var got []string
+	for _, r := range o.status("")[outpost].Replicas {
+		got = append(got, strings.Replace(filepath.Base(r.Dir), "-", "/", 1))
+	}
+	if !slices.Equal(got, want) {
+		o.t.Errorf("status shows %v, want %v", got, want)
+	}
+}
+
+func TestRunbookAddAndRemoveReplicas(t *testing.T) {
+	o := newRunbookOn(t, threeOutposts)
+	o.run("keys rotate mars", 0, "")
+	o.run("fault blackout mars", 0, "")
+	stop := o.keepPaying()
+	o.run("replica add mars --key fourth", 0, "mars has 4 replicas")
+	o.run("replica add mars --key fourth --json", 0, `"done":true,"replicas":4`)
+	_ = o.command("replica add mars --key fifth --timeout 300ms").Run() // wherever this is cut off
+	o.run("replica add mars --key fifth", 0, "mars has 5 replicas")
+	o.run("fault kill mars/2", 0, "")
+	o.run("replica remove mars/3", 3, "mars/2 is not voting")
+	o.run("replica remove mars/2", 0, "which leaves 4")
+	o.run("replica remove mars/2", 0, "which leaves 4")
+	_ = o.command("replica remove mars/1 --timeout 300ms").Run()
+	o.run("replica remove mars/1", 0, "which leaves 3")
+	o.run("replica remove mars/9", 2, "not a replica")
+	o.run("fault restart mars/1", 2, "removed")
+	o.run("replica remove earth/1", 1, "only replica")
+	o.run("replica add earth", 0, "earth has 2 replicas")
+	o.run("replica remove earth/1", 0, "which leaves 1")
+	o.run("fault restore mars", 0, "")
+	entries := openings + stop()
+	o.awaitCalm(entries)
+	o.requireReplicas(mars, "mars/3", "mars/4", "mars/5")
+	o.run("status --api "+o.lab().Replica(mars, 4).API, 0, "mars/5")
+
+	o.run("down", 0, "")
+	o.run("up --detach", 0, "")
+	o.run("keys rotate mars --now", 0, "")
+	o.awaitHealth(entries)
+	o.awaitVault("mars")
+	o.destroyMars()
+	o.run("backup restore --from-vault --replica mars/4 --yes", 0, "Restored mars/4")
+	o.bringMarsBack()
+	o.run("pay mars:1 earth:1 1.00", 0, "")
+	o.awaitCalm(entries + 1)
+	o.requireReplicas(0, "earth/2")
+}
+
+func TestProductionAddAndRemoveReplicas(t *testing.T) {
+	o, stops := newProduction(t)
+	stop := o.keepPaying()
+	o.run("replica add mars", 2, "--host")
+	at := freeAddresses(o).Outposts[mars].Replicas[0]
+	o.run(fmt.Sprintf("replica add mars --key k --new-api %s --new-raft %s --new-link %s", at.API, at.Raft, at.Link), 0, "It then joins by itself")
+	o.ship("mars-4")
+	o.serve("mars-4")
+	o.awaitVoters()
+	o.awaitOutput("replica add mars --key k", 0, "mars has 4 replicas")
+	o.run("replica remove mars/1", 0, "which leaves 3")
+	stops["mars-1"]()
+	stops["mars-2"]()
+
+	// Earth has not been given the new file.
+	o.run("pay earth:1 mars:1 1.00 --wait final --timeout 2m", 0, "")
+	o.serve("mars-2")
+	o.awaitHealth(openings + 1 + stop())
+}

@@ -1,0 +1,109 @@
+package raftgroup_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
+)
+
+// networkFile is what a node has been told of the slots.
+type networkFile struct{ listed, removed network.SlotSet }
+
+// resizing is a storm in which an operator adds and removes replicas. One that is removed is
+// left running with its old file, and keeps getting proposals and reads, until its slot is used again.
+type resizing struct {
+	*faultRun
+	file networkFile
+	// changing is the node that is being added or removed, if any.
+	changing *node
+	changes  int
+}
+
+func TestRandomChangesOfSize(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, []int{3, 1, 3, 5}[seed%4])
+			z := &resizing{faultRun: newFaultRun(c, "a bad sector, and power loss everywhere"), file: c.nodes[0].file}
+			c.start(c.nodes...)
+			z.load()
+			for range 60 {
+				z.round()
+			}
+			z.calm, c.loss = true, 0
+			z.heal()
+			c.await(time.Minute, "the last change", z.settle)
+			c.converge()
+			t.Logf("%d changes", z.changes)
+		})
+	}
+}
+
+func (z *resizing) round() {
+	z.sim.Run(z.upTo([]time.Duration{10 * ms, 200 * ms, 1000 * ms}[z.rand.IntN(3)]))
+	z.forgive()
+	free, n := z.settle(), z.nodes[z.rand.IntN(len(z.nodes))]
+	for _, gone := range z.removed {
+		if gone.process != nil && z.rand.IntN(2) == 0 {
+			z.propose(gone)
+			z.read(gone)
+		} else if z.kill(gone); z.rand.IntN(2) == 0 {
+			z.revive(gone)
+		}
+	}
+	switch choice := z.rand.IntN(6); {
+	case choice == 0 && free && len(z.nodes) < network.MaxReplicas:
+		z.add()
+	case choice == 1 && free && len(z.nodes) > 1 && len(z.lost) <= (len(z.nodes)-2)/2:
+		z.list(n, networkFile{z.file.listed.Without(n.slot), z.file.removed.With(n.slot)})
+	case choice <= 2:
+		z.heal()
+	default:
+		z.strike(n)
+	}
+}
+
+func (z *resizing) add() {
+	n := &node{disk: vfs.NewCrashableMem(), witness: &witness.Memory{}}
+	for z.file.listed.Has(n.slot) {
+		n.slot++
+	}
+	if gone := z.at(n.slot); slices.Contains(z.removed, gone) {
+		z.kill(gone)
+		z.removed = slices.DeleteFunc(z.removed, func(other *node) bool { return other == gone })
+	}
+	z.list(n, networkFile{z.file.listed.With(n.slot), z.file.removed.Without(n.slot)})
+	n.file, z.nodes = z.file, append(z.nodes, n)
+	z.revive(n)
+}
+
+// list gives each of the other nodes a new file, in its own time.
+func (z *resizing) list(n *node, file networkFile) {
+	z.logFault(n, fmt.Sprintf("the file lists %b", file.listed))
+	z.file, z.changing, z.spare = file, n, 1
+	for _, other := range z.nodes {
+		if other != n {
+			z.sim.After(z.upTo(100*ms), func() { other.file = z.file })
+		}
+	}
+}
+
+// settle reports whether no change is under way.
+func (z *resizing) settle() bool {
+	if leader, n := z.leader(), z.changing; leader != nil && n != nil {
+		if s := leader.group.Status(); s.Changing == 0 && s.Members == z.file.listed {
+			if z.changing, z.spare, z.changes = nil, 0, z.changes+1; !s.Members.Has(n.slot) {
+				z.nodes, z.removed = slices.DeleteFunc(z.nodes, func(other *node) bool { return other == n }), append(z.removed, n)
+				n.isolate(false)
+				delete(z.lost, n)
+			}
+		}
+	}
+	return z.changing == nil
+}

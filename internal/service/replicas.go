@@ -1,0 +1,26 @@
+package service
+
+import (
+	"context"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+func (s *service) SetReplicas(ctx context.Context, in *api.SetReplicasRequest) (*api.Done, error) {
+	if _, err := s.ledgerFrom(ctx, s.node.Inspect); err != nil || len(in.Replicas) == 0 { // only a majority knows whether the token still holds
+		return &api.Done{}, err
+	}
+	var replicas []network.Replica
+	for _, r := range in.Replicas {
+		replicas = append(replicas, network.Replica{API: r.Api, Raft: r.Raft, Link: r.Link, Removed: r.Removed})
+	}
+	err := s.folder.SetReplicas(replicas)
+	s.audit(callerOf(ctx), apiconnect.LedgerSetReplicasProcedure, in, "error", err)
+	if err != nil {
+		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)
+	}
+	return &api.Done{}, nil
+}
