@@ -3,7 +3,13 @@
 package cli_test
 
 import (
+	"bytes"
+	"encoding/hex"
 	"encoding/json"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -47,6 +53,27 @@ func (o *operator) oldDisk(dir string) (forge func(like string, change func(*tok
 		text, _, err = token.NewAuthority(r.Network, r.Home, r.Keys).Issue(*claims)
 		o.check(err)
 		o.write("forged.token", text)
+	}
+}
+
+// requireNoSecretsIn looks in a file or a folder for the keys that a replica of Mars holds.
+func (o *operator) requireNoSecretsIn(name string) {
+	r, err := folder.Load(o.path(".meridian/mars-1"))
+	o.check(err)
+	text, err := os.ReadFile(filepath.Join(r.Dir, "secrets.toml"))
+	o.check(err)
+	secrets := regexp.MustCompile(`\b[0-9a-f]{64}\b`).FindAll(text, -1)
+	o.check(filepath.WalkDir(o.path(name), func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path) // a vault deletes objects meanwhile
+		for _, secret := range secrets {
+			if raw, _ := hex.AppendDecode(nil, secret); bytes.Contains(content, secret) || bytes.Contains(content, raw) {
+				o.t.Errorf("%s holds a secret", path)
+			}
+		}
+		return nil
+	}))
+	if _, err := os.Stat(o.path(name)); err != nil || len(secrets) == 0 {
+		o.t.Errorf("looked for %d secrets: %v", len(secrets), err)
 	}
 }
 
@@ -105,6 +132,9 @@ func TestRunbookChangeKeys(t *testing.T) {
 	o.run("fault restore mars", 0, "")
 	entries := openings + stop()
 	o.awaitHealth(entries)
+	for _, name := range []string{".meridian/mars-vault", "monday", ".meridian/mars-1/data", ".meridian/mars-1/log"} {
+		o.requireNoSecretsIn(name)
+	}
 	o.destroyMars()
 	o.run("backup restore monday --keep-tokens --replica mars/1 --yes", 0, "Restored mars/1")
 	o.bringMarsBack()

@@ -46,7 +46,9 @@ func (r *replica) resumePlacement() {
 	g, p, slot := r.g, &r.g.placement, r.g.config.Slot
 	r.placements.queued = r.placements.kept
 	p.known = p.known.Merge(r.placements.kept).Merge(r.saw.Placements)
-	if r.keepPlacements(); p.known[seatsPlace] == 0 && !r.members().plain() { // as after a restore
+	r.keepPlacements()
+	// The snapshot is ahead of the placements after a restore, or if it was saved just before a crash.
+	if stored := p.known[seatsPlace]; (stored != 0 || !r.members().plain()) && seatsIn(stored) != r.members().seats() {
 		r.noteSeats()
 	}
 	reopened := p.settled && p.own == r.saw.Placements[slot]
