@@ -57,25 +57,30 @@ func (t *traffic) fill(batch []Key) {
 	}
 }
 
-// meteredFS counts the bytes written.
+// meteredFS counts the bytes written, and the reads.
 type meteredFS struct {
 	vfs.FS
-	written atomic.Int64
+	written, reads atomic.Int64
 }
 
 type meteredFile struct {
 	vfs.File
-	written *atomic.Int64
+	written, reads *atomic.Int64
 }
 
 func (fs *meteredFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	return meteredFile{f, &fs.written}, err
+	return meteredFile{f, &fs.written, &fs.reads}, err
 }
 
 func (f meteredFile) Write(p []byte) (int, error) {
 	f.written.Add(int64(len(p)))
 	return f.File.Write(p)
+}
+
+func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.reads.Add(1)
+	return f.File.ReadAt(p, offset)
 }
 
 func goParallel(n int, f func(i int)) {
@@ -150,6 +155,9 @@ func benchmark(b *testing.B, o Options, t *traffic) {
 			saves <- s.Checkpoint()
 		}
 		times, heap = append(times, time.Since(start)), max(heap, liveHeap())
+		if tenth := b.N / benchBatch / 10; tenth > 0 && len(times)%tenth == 0 {
+			b.Logf("up to %d million keys: %.0f ns and %.2f reads a key", t.made/1e6, meanPerKey(times[len(times)-tenth:]), float64(fs.reads.Swap(0))/float64(tenth*benchBatch))
+		}
 	}
 	saves <- s.Checkpoint()
 	manifest := wait()
