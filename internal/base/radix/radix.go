@@ -16,7 +16,9 @@ const (
 
 // Sorted gives the keys in order. It overwrites them, and the result may be in their place.
 func Sorted[T ~uint32 | ~uint64](keys []T) []T {
-	if len(keys) < worthCounting {
+	if slices.IsSorted(keys) {
+		return keys
+	} else if len(keys) < worthCounting {
 		slices.Sort(keys)
 		return keys
 	}

@@ -1,8 +1,12 @@
 package money
 
 import (
+	"slices"
+	"sync/atomic"
+
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/radix"
 	"meridian.example/meridian/internal/base/table"
 )
 
@@ -92,7 +96,9 @@ func (as *Accounts) HasCleared(credit advice.Credit) bool {
 // It reports whether every account can now spend its total, which one whose advice was withdrawn may not.
 func (as *Accounts) Clear(h *advice.Header, credits []advice.Credit) (all bool) {
 	all = true
-	for _, credit := range credits {
+	for i, credit := range credits {
+		soon, later := Upcoming(credits, i)
+		as.Warm(soon.Account, later.Account)
 		if old := as.cleared.table.At(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
 			// What was spent of the old advice and its later credits together may be more than either the old advice or the arrivals have alone.
 			if old.later != (entry.Total{}) && as.needs(credit.Account, old, 0) && (as.Relied == nil || as.Relied.Through < h.Through) {
@@ -182,15 +188,11 @@ func (as *Accounts) ForgetAdvices() {
 func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advice.Header) {
 	cl := &as.cleared
 	if cl.oldest != 0 && cl.oldest <= reached {
-		for _, id := range cl.takeEnded(reached) {
-			switch c := cl.table.Find(id); {
-			case c.advice == nil || c.advice.Through > reached:
-			case as.ahead(id, c).Max(as.added(id, c)) == entry.Total{}:
-				cl.set(id, advised{})
-			default:
-				if cl.file(id, c.advice.Through); by == nil || id < short {
-					short, by = id, c.advice
-				}
+		ids := cl.takeEnded(reached)
+		for _, id := range as.endConfirmed(slices.Compact(radix.Sorted(ids)), reached) {
+			c := cl.table.Find(id)
+			if cl.file(id, c.advice.Through); by == nil {
+				short, by = id, c.advice
 			}
 		}
 		if cl.oldest == 0 {
@@ -201,6 +203,32 @@ func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advic
 		as.Relied = nil
 	}
 	return short, by
+}
+
+// endConfirmed ends those advices of some distinct accounts that the final history has passed and borne out. It gives the
+// accounts whose advices it has passed and not borne out, in the order given. One step can pass a million, so threads share them.
+func (as *Accounts) endConfirmed(ids []entry.Account, reached entry.Stamp) []entry.Account {
+	var ended atomic.Uint64
+	short := make([][]entry.Account, len(ids)/shareFlows+1)
+	as.Parallel(len(short), func(share int) {
+		var sum uint64
+		some := ids[share*shareFlows : min((share+1)*shareFlows, len(ids))]
+		for i, id := range some {
+			soon, _ := Upcoming(some, i)
+			as.warmRow(*soon)
+			switch c := as.cleared.table.Find(id); {
+			case c.advice == nil || c.advice.Through > reached:
+			case as.ahead(id, c).Max(as.added(id, c)) == entry.Total{}:
+				sum += c.hash(id)
+				*as.cleared.table.At(id) = advised{}
+			default:
+				short[share] = append(short[share], id)
+			}
+		}
+		ended.Add(sum)
+	})
+	as.cleared.sum -= ended.Load()
+	return slices.Concat(short...)
 }
 
 // Ahead is what an advice, or credit on arrival, has added to an account's final credits.

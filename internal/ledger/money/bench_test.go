@@ -4,8 +4,11 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+	"time"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 )
@@ -37,5 +40,35 @@ func BenchmarkStep(b *testing.B) {
 				as.Hash()
 			}
 		})
+	}
+}
+
+// BenchmarkAdvices times, in ms, what holds the lock at an outpost of 3 million accounts when a third of them are advised.
+func BenchmarkAdvices(b *testing.B) {
+	as, rt := money.New(0), loop.NewReal()
+	defer rt.Stop()
+	as.Parallel = rt.Parallel
+	var credits []advice.Credit
+	var paid []history.Flow
+	for n := range uint32(3_000_000) {
+		id := entry.NewAccount(0, n+1)
+		if as.Open(&entry.Entry{Stamp: 1, To: id}); rand.IntN(3) == 0 {
+			credits, paid = append(credits, advice.Credit{Account: id}), append(paid, history.Flow{Account: id, In: entry.Total{Lo: 1}, RemoteIn: entry.Total{Lo: 1}})
+		}
+	}
+	timed := func(unit string, do func()) {
+		start := time.Now()
+		do()
+		as.Hash()
+		b.ReportMetric(time.Since(start).Seconds()*1e3, unit)
+	}
+	for through := entry.Stamp(1); b.Loop(); through++ {
+		for i := range credits {
+			credits[i].Total.Lo++
+		}
+		as.PendAll(paid)
+		timed("clear-ms", func() { as.Clear(&advice.Header{Through: through}, credits) })
+		as.Settle(paid)
+		timed("confirm-ms", func() { as.Confirm(through) })
 	}
 }
