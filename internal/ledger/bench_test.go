@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/radix"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -22,9 +23,11 @@ import (
 )
 
 var (
-	benchEntries  = flag.Int("entries", 30e6, "entries in the benchmark's backlog")
-	benchAccounts = flag.Int("accounts", 60000, "accounts in the benchmark's workload")
-	benchCredit   = flag.String("credit", entry.OnceFinal, "when the outpost that catches up lets credits be spent")
+	benchEntries   = flag.Int("entries", 30e6, "entries in the benchmark's backlog")
+	benchAccounts  = flag.Int("accounts", 60000, "accounts in the benchmark's workload")
+	benchScattered = flag.Bool("scattered", false, "spread the accounts over all numbers, and leave half of them dormant")
+	benchSweep     = flag.Bool("sweep", false, "have one payer at each outpost pay every account in turn")
+	benchCredit    = flag.String("credit", entry.OnceFinal, "when the outpost that catches up lets credits be spent")
 )
 
 // catchingUp is Mars's ledger, on real threads and a real disk, with no Raft before it.
@@ -102,7 +105,11 @@ func backlog(b *testing.B, people *workload.Population) (pieces []block.Piece) {
 			streams.Append(s, entries)
 		}
 		if share := people.Share(s) / (1 - people.Share(benchHome)); s != benchHome {
-			streams.Append(s, people.Stream(s, int(share*float64(*benchEntries)), GenesisTime.Add(time.Second), workload.PeakRate))
+			entries := people.Stream(s, int(share*float64(*benchEntries)), GenesisTime.Add(time.Second), workload.PeakRate)
+			if *benchSweep {
+				sweep(people, s, entries)
+			}
+			streams.Append(s, entries)
 		}
 		for more := true; more; Must(b, err) {
 			more, err = streams.Maintain()
@@ -120,6 +127,18 @@ func backlog(b *testing.B, people *workload.Population) (pieces []block.Piece) {
 	return pieces
 }
 
+// sweep makes the outpost's richest account the payer of all its entries, and takes the payees in order of number.
+func sweep(people *workload.Population, home entry.Outpost, entries []entry.Entry) {
+	var all []entry.Account
+	for s := range entry.Outpost(people.Outposts()) {
+		all = append(all, people.Accounts(s)...)
+	}
+	all = radix.Sorted(all)
+	for i := range entries {
+		entries[i].From, entries[i].To, entries[i].Amount = people.Accounts(home)[0], all[i%len(all)], 1
+	}
+}
+
 func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	Must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -131,7 +150,11 @@ func cpuTime(b *testing.B) time.Duration {
 func BenchmarkCatchUp(b *testing.B) {
 	// No home authorizes these payments, so each account needs enough for a rare large one, however many accounts there are.
 	funded := workload.ConjunctionPayments * int64(*benchAccounts) / 60000
-	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5, Payments: funded})
+	var dormant float64
+	if *benchScattered {
+		dormant = 0.5
+	}
+	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5, Payments: funded, Scattered: *benchScattered, Dormant: dormant})
 	pieces := backlog(b, people)
 	for _, name := range []string{"arriving", "held", "last-stream"} {
 		b.Run(name, func(b *testing.B) {
