@@ -95,10 +95,7 @@ func NewFinalizer(archive *Archive, tip Tip, balances Balances, spare Spare, par
 // Advance makes up to limit entries final, none of them above frontier. If those touch at most a
 // quarter as many accounts, it takes up to further more, which then add few Flows.
 func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, further int) (Step, error) {
-	err := f.sampleIfDue(streams)
-	if err != nil {
-		return Step{}, err
-	}
+	var err error
 	if f.merge == nil {
 		f.merge, err = NewMerge(streams, f.tip.Counts, f.spare)
 	} else {
@@ -125,7 +122,10 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, furthe
 		fault, err = f.moved[place].overdraft(streams, before.Counts)
 	}
 	f.moved = f.moved[:0]
-	flows := f.flows.Take() // while the last lots are hashed
+	flows := f.flows.Take()        // while the last lots are hashed
+	if err == nil && fault == "" { // before the merge, it would wait for the last step to be installed
+		err = f.sampleIfDue(streams)
+	}
 	if err = cmp.Or(f.hashing.wait(), err); err != nil {
 		return Step{}, err
 	} else if fault != "" {

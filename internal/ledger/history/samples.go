@@ -79,7 +79,7 @@ func (a *Archive) FirstSample(tip Tip, reached func([]entry.Number) bool) (s Sam
 	return s, err
 }
 
-// sampleIfDue comes before a step, when the caller's balances are those at the tip.
+// sampleIfDue comes before a step moves the tip, when the caller's balances are those at the tip.
 func (f *Finalizer) sampleIfDue(streams Streams) error {
 	if !f.PageBalances {
 		return nil
