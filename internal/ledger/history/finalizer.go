@@ -176,7 +176,8 @@ func (f *Finalizer) hashLot(lot entry.Packed) error {
 func (f *Finalizer) settle(entries entry.Packed) (fault string) {
 	streams := len(f.tip.Counts)
 	for {
-		if entries = entries[sumQuickly(&f.flows, entries, f.tally.at.Gross, streams):]; len(entries) == 0 {
+		entries = entries[sumQuickly(&f.flows, entries, f.tally.at.Gross, streams):]
+		if entries = entries[f.listPayments(entries):]; len(entries) == 0 {
 			return ""
 		}
 		h := entries.First()
@@ -191,6 +192,25 @@ func (f *Finalizer) settle(entries entry.Packed) (fault string) {
 		}
 		entries = entries[h.Size():]
 	}
+}
+
+// listPayments is settle for sound, plain payments, where no account has a row. It gives the size of those that come first.
+func (f *Finalizer) listPayments(entries entry.Packed) (size int) {
+	if !f.flows.rowless() {
+		return 0
+	}
+	gross, streams, moved := f.tally.at.Gross, len(f.tip.Counts), f.moved
+	for size < len(entries) {
+		h := entries[size:].First()
+		if !isPlainPayment(h) || h.Amount() < 0 || int(h.To().Home()) >= streams || h.From().Home() != h.Stream() {
+			break
+		}
+		gross[int(h.Stream())*streams+int(h.To().Home())].Add(h.Amount())
+		moved, size = append(moved, stamped{h.Stamp(), h.Stream()}), size+h.Size()
+	}
+	f.flows.moves.addPayments(entries[:size], uint32(len(f.moved)))
+	f.moved = moved
+	return size
 }
 
 // name names the first of some entries that end where the tally does.

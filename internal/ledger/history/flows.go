@@ -95,6 +95,9 @@ func (fs *Flows) Add(stream entry.Outpost, entries []entry.Entry) {
 func (fs *Flows) AddPacked(entries entry.Packed) {
 	fs.moves.squeeze()
 	for {
+		if fs.rowless() {
+			entries = entries[fs.moves.addPayments(entries, 0):]
+		}
 		if entries = entries[sumQuickly(fs, entries, nil, 0):]; len(entries) == 0 {
 			return
 		}
@@ -102,6 +105,9 @@ func (fs *Flows) AddPacked(entries entry.Packed) {
 		entries = entries[entries.First().Size():]
 	}
 }
+
+// rowless reports whether every account has moves.
+func (fs *Flows) rowless() bool { return fs.index.closed && len(fs.sums) == 0 }
 
 // add counts the first entry, which has some place among those with moves. It reports whether
 // the entry overdraws a payer that has a row, once the money has left and before it arrives.
@@ -113,7 +119,7 @@ func (fs *Flows) add(entries entry.Packed, place uint32) (overdraws bool) {
 		kind = remoteCredit
 	}
 	var fromRow, toRow uint32
-	if !fs.index.closed || len(fs.sums) > 0 {
+	if !fs.rowless() {
 		fromRow, toRow = fs.row(payer), fs.row(payee)
 	}
 	if fs.moves.makeRoom(); fromRow == 0 {

@@ -71,6 +71,30 @@ func (ms *moves) add(a entry.Account, what uint32, amount uint64) {
 	ms.open = append(ms.open, move{uint32(a), what, amount})
 }
 
+func isPlainPayment(h *entry.Header) bool {
+	return h.Kind() == entry.Payment && !h.Extended() && !h.From().None()
+}
+
+// addPayments is Flows.add for the plain payments that come first, of which the first has that place. It gives their size.
+func (ms *moves) addPayments(entries entry.Packed, place uint32) (size int) {
+	for size < len(entries) {
+		ms.makeRoom()
+		open := ms.open
+		for ; size < len(entries) && len(open) <= segmentMoves-2; place++ {
+			h := entries[size:].First()
+			if !isPlainPayment(h) {
+				ms.open = open
+				return size
+			}
+			kind := credit + uint32(-int32(h.From().Home()^h.To().Home()))>>31 // remoteCredit if they differ, without a branch
+			open = append(open, move{uint32(h.From()), place<<kindBits + debit, uint64(h.Amount())}, move{uint32(h.To()), kind, uint64(h.Amount())})
+			size += h.Size()
+		}
+		ms.open = open
+	}
+	return size
+}
+
 // makeRoom must come before every second add, at least.
 func (ms *moves) makeRoom() {
 	if len(ms.open) > segmentMoves-2 {
@@ -262,7 +286,8 @@ func (ms *moves) overdraft(before Balances) (place int, found bool) {
 // the accounts that pay nothing are not read, and share the first place.
 func (ms *moves) readPayers(shard int, before Balances, w *workspace) {
 	accounts := ms.shards[shard]
-	places, payers := append(w.places[:0], make([]uint32, len(accounts))...), append(w.payers[:0], accounts...)
+	w.places, w.payers = append(w.places[:0], make([]uint32, len(accounts))...), append(w.payers[:0], accounts...)
+	places, payers := w.places, w.payers
 	for i := range ms.segments {
 		for _, m := range ms.segments[i].of(shard) {
 			places[m.of] |= uint32(m.debitMask())
@@ -274,7 +299,7 @@ func (ms *moves) readPayers(shard int, before Balances, w *workspace) {
 		n += places[i] & 1
 		places[i] &= n
 	}
-	w.places, w.payers, w.balances = places, payers, slices.Grow(w.balances[:0], int(n)+1)[:n+1]
+	w.balances = slices.Grow(w.balances[:0], int(n)+1)[:n+1]
 	before.ReadFinal(payers[:n], w.balances[1:])
 }
 
