@@ -132,7 +132,7 @@ func (a *Author) startRound(d *Draft, o *Outlook) error {
 			through = min(through, usable)
 		}
 	}
-	if d.Summed == nil || o.Final.Stamp <= through && d.Through <= o.Final.Stamp && d.lacks(o.Final.Counts) > o.Accounts.Len() {
+	if d.Summed == nil || o.Final.Stamp <= through && d.Through <= o.Final.Stamp && d.lacks(o.Final.Counts) > a.costOfSkipping(d, o) {
 		a.startFromFinal(d, o)
 	}
 	if err := a.reachBack(d, o); err != nil {
@@ -146,6 +146,14 @@ func (a *Author) startRound(d *Draft, o *Outlook) error {
 		d.Goal, err = d.countsAt(o.Streams, d.Through)
 	}
 	return err
+}
+
+// costOfSkipping is how many entries could be summed in the time that startFromFinal takes.
+func (a *Author) costOfSkipping(d *Draft, o *Outlook) int {
+	if d.Base == 0 {
+		return o.Accounts.Len()
+	}
+	return min(o.Accounts.Len(), o.StepEntries+a.totals[d.Receiver].rows.Len()/2)
 }
 
 func (a *Author) startFromFinal(d *Draft, o *Outlook) {
