@@ -153,7 +153,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	}, done)
 	file := l.releaser.Begin()
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
-		if l.accounts.Installing() < worthInstallingBeside || !l.spare(l.accounts.Finish) {
+		if l.accounts.Installing() < worthInstallingBeside || !l.spare(l.accounts.FinishGently) {
 			l.accounts.Finish()
 		}
 		defer l.accounts.Finish()

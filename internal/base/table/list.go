@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,7 +73,7 @@ const spanSize = 16 * chunkSize
 type view[T any] struct {
 	values chunked[T]
 	wanted Bits
-	next   int // the first that is still to be read
+	next   atomic.Int64 // the first that is still to be read
 
 	kept Bits // the values that are in old
 	// These are by span.
@@ -85,23 +86,29 @@ type oldValue[T any] struct {
 	index int
 }
 
-func (v *view[T]) ended() bool { return v.next >= v.values.len }
+func (v *view[T]) ended() bool { return v.next.Load() == math.MaxInt64 }
 
 func (l *List[T]) preserve(i int) {
 	for _, v := range l.views {
-		if v.next <= i && i < v.values.len && v.wanted.Has(i) && !v.kept.Has(i) {
-			v.kept.Set(i)
-			old := oldValue[T]{*l.At(i), i}
-			v.locks[i/spanSize].Lock()
-			v.old[i/spanSize] = append(v.old[i/spanSize], old)
-			v.locks[i/spanSize].Unlock()
+		if int(v.next.Load()) <= i && i < v.values.len && v.wanted.Has(i) && !v.kept.Has(i) {
+			v.keep(oldValue[T]{*l.At(i), i})
 		}
 	}
 }
 
+func (v *view[T]) keep(old oldValue[T]) {
+	span := old.index / spanSize
+	v.locks[span].Lock()
+	defer v.locks[span].Unlock()
+	if int(v.next.Load()) <= old.index {
+		v.kept.Set(old.index)
+		v.old[span] = append(v.old[span], old)
+	}
+}
+
 // Freeze gives the values as they are now, to go through once. It copies nothing: until the reader has
-// passed a value, Edit keeps the old one. The reader takes lock for a moment now and then, and that
-// must exclude Edit and Freeze.
+// passed a value, Edit keeps the old one. If values also change without an Edit since this call,
+// lock must exclude that, and the reader takes it for a moment now and then. Otherwise it may be nil.
 func (l *List[T]) Freeze(lock sync.Locker) iter.Seq2[int, *T] {
 	all := NewBits(l.len)
 	all.SetRange(0, l.len)
@@ -117,18 +124,12 @@ func (l *List[T]) FreezeSome(lock sync.Locker, wanted Bits) iter.Seq2[int, *T] {
 	l.reading = reading
 	reading.Add(1)
 	return func(yield func(int, *T) bool) {
-		defer func() {
-			lock.Lock()
-			defer lock.Unlock()
-			v.values, v.wanted, v.kept, v.old = chunked[T]{}, nil, nil, nil
-			reading.Add(-1)
-		}()
+		defer reading.Add(-1)
+		defer v.next.Store(math.MaxInt64)
 		span := make([]T, min(spanSize, end))
 		for first := 0; first < end; first += spanSize {
 			some := wanted[first/64 : min((first+spanSize)/64, len(wanted))]
-			lock.Lock()
-			v.take(span, some)
-			lock.Unlock()
+			v.take(lock, first, span, some)
 			for i := range some.All {
 				if !yield(first+i, &span[i]) {
 					return
@@ -139,13 +140,21 @@ func (l *List[T]) FreezeSome(lock sync.Locker, wanted Bits) iter.Seq2[int, *T] {
 }
 
 // take copies some values of the next span, as they were.
-func (v *view[T]) take(span []T, some Bits) {
-	first := v.next
+func (v *view[T]) take(lock sync.Locker, first int, span []T, some Bits) {
+	if lock != nil {
+		lock.Lock()
+		defer lock.Unlock()
+	}
+	v.locks[first/spanSize].Lock()
+	defer v.locks[first/spanSize].Unlock()
 	for i := range some.All {
-		span[i] = *v.values.At(first + i)
+		if !v.kept.Has(first + i) { // or it may be changing
+			span[i] = *v.values.At(first + i)
+		}
 	}
 	for _, old := range v.old[first/spanSize] {
 		span[old.index-first] = old.value
 	}
-	v.next, v.old[first/spanSize] = first+spanSize, nil
+	v.old[first/spanSize] = nil
+	v.next.Store(int64(first + spanSize))
 }

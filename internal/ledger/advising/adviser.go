@@ -85,7 +85,7 @@ func (ad *Adviser) clear(c advice.Chunk, credits []advice.Credit) {
 	// A debit must leave room for the covers of the credits that it spends, and not be dated before them.
 	ad.Order.Pass(c.Through + order.RoomForCovers - 1)
 	ad.Order.Observe(entry.Time(c.Through).Reading())
-	if ad.Accounts.Clear(c.Header, slices.DeleteFunc(credits, ad.Accounts.HasCleared)) {
+	if ad.Accounts.Clear(c.Header, ad.Accounts.News(credits)) {
 		*coverage = coverage.With(c, ad.final)
 	}
 }

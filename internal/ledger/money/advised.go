@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/radix"
 	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/base/warm"
 )
 
 // cleared is what advices have said of the outpost's own accounts, until the final history has passed them (R15).
@@ -42,6 +43,20 @@ func (c *advised) hash(id entry.Account) uint64 {
 	return mix(hashTotal(id, c.total)^3*hashTotal(id, c.later)^0x3c6ef372fe94f82b, (through^uint64(id)<<32)^0xa54ff53a5f1d36f1)
 }
 
+// totalWithLater is an account's advised credits with the arrived ones beyond them, or zero if it has no advice.
+func (cl *cleared) totalWithLater(id entry.Account) entry.Total {
+	if c := cl.table.Find(id); c != nil && c.advice != nil {
+		return c.total.Plus(c.later)
+	}
+	return entry.Total{}
+}
+
+// warm is to the advices what Accounts.Warm is to the rows.
+func (cl *cleared) warm(soon, later entry.Account) {
+	cl.table.WarmIndex(later)
+	warm.At(cl.table.Find(soon))
+}
+
 func (cl *cleared) set(id entry.Account, to advised) {
 	c := cl.table.At(id)
 	cl.sum += to.hash(id) - c.hash(id)
@@ -72,7 +87,9 @@ func (as *Accounts) aheadWithLater(id entry.Account, c *advised) entry.Total {
 
 // advise replaces an account's advised credits, and changes what it can spend to match.
 func (as *Accounts) advise(id entry.Account, to advised) {
-	as.change(id).Available += entry.Amount(as.added(id, &to).Lo - as.added(id, as.cleared.table.At(id)).Lo)
+	a, old := as.change(id), as.cleared.table.At(id)
+	unadvised := as.high.sums(id, a).credits.Plus(as.arrived(id))
+	a.Available += newlySpendable(old.total.Plus(old.later), to.total.Plus(to.later), unadvised)
 	as.cleared.set(id, to)
 }
 
@@ -82,6 +99,15 @@ func (as *Accounts) Coverage() *advice.Coverage { return &as.cleared.coverage }
 // FinalCredit is all that other outposts have paid an account in the final history. It changes nothing.
 func (as *Accounts) FinalCredit(id entry.Account) entry.Total {
 	return as.sumsOf(id).credits
+}
+
+// News removes the credits that have cleared, and gives the rest.
+func (as *Accounts) News(credits []advice.Credit) []advice.Credit {
+	for _, credit := range credits {
+		as.warmRow(credit.Account)
+		as.cleared.warm(credit.Account, credit.Account)
+	}
+	return slices.DeleteFunc(credits, as.HasCleared)
 }
 
 // HasCleared reports whether an advice's credit is no news to its account.

@@ -29,10 +29,12 @@ func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total)
 		was, is := as.Arrivals.Settle(id, more)
 		before, after = before.Plus(was), after.Plus(is)
 	}
-	if c := as.cleared.table.Find(id); c != nil && c.advice != nil {
-		before, after = before.Max(c.total.Plus(c.later)), after.Max(c.total.Plus(c.later))
-	}
-	a.Available += entry.Amount(after.Lo - before.Lo)
+	a.Available += newlySpendable(before, after, as.cleared.totalWithLater(id))
+}
+
+// newlySpendable is what an account gains when one sum of its credits changes. It can spend the greater of that and another.
+func newlySpendable(before, after, other entry.Total) entry.Amount {
+	return entry.Amount(after.Max(other).Lo - before.Max(other).Lo)
 }
 
 // FinalCreditsOf gives the final credits of many accounts, sooner than one by one. A step's background work needs no lock for it.

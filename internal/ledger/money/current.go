@@ -16,10 +16,10 @@ type currentTable struct {
 	stored table.Table[Account]
 	due    atomic.Pointer[installation]
 
-	// Background work goes without the caller's lock, and holds these for reading instead. It installs nothing while it holds one.
-	// growing is held while an account is added, and editing while a frozen copy is read.
-	growing, editing sync.RWMutex
-	parallel         func(n int, f func(i int))
+	// growing is held while an account is added. Background work goes without the caller's lock,
+	// and holds this for reading instead. It must not wait for a shard while it does.
+	growing  sync.RWMutex
+	parallel func(n int, f func(i int))
 }
 
 // update brings one account's row up to date.
@@ -30,13 +30,15 @@ func (t *currentTable) update(id entry.Account) {
 }
 
 // finish brings every row up to date.
-func (t *currentTable) finish() {
+func (t *currentTable) finish() { t.finishBy(shareFlows) }
+
+func (t *currentTable) finishBy(flowsPerThread int) {
 	due := t.due.Load()
 	if due == nil {
 		return
 	}
 	var next atomic.Int32
-	t.parallel(max(due.flows/shareFlows, 1), func(int) {
+	t.parallel(max(due.flows/flowsPerThread, 1), func(int) {
 		for shard := next.Add(1) - 1; shard < history.Shards; shard = next.Add(1) - 1 {
 			due.install(uint8(shard))
 		}
@@ -83,22 +85,4 @@ func (t *currentTable) read(ids []entry.Account, visit func(i int, a *Account)) 
 			}
 		}
 	}
-}
-
-// frozenUnder brings every row up to date, and gives the lock for a frozen copy's reader: the caller's, and one that excludes later installing.
-func (t *currentTable) frozenUnder(lock sync.Locker) sync.Locker {
-	t.finish()
-	return bothLocks{lock, &t.editing}
-}
-
-type bothLocks struct{ outer, inner sync.Locker }
-
-func (b bothLocks) Lock() {
-	b.outer.Lock()
-	b.inner.Lock()
-}
-
-func (b bothLocks) Unlock() {
-	b.inner.Unlock()
-	b.outer.Unlock()
 }

@@ -47,7 +47,7 @@ func (as *Accounts) add(id entry.Account) int {
 func (as *Accounts) Hash() uint64 {
 	all := as.table.stored.Values()
 	for _, c := range as.changed {
-		a := all.At(int(c.index)) // a frozen copy is sound with or without this change
+		a := all.At(int(c.index)) // change has kept it for any frozen copy
 		h := as.high.hash(c.id, a)
 		a.flags, a.check = a.flags&^changing, a.check+uint16(h)
 		as.sum += h

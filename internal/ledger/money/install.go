@@ -3,6 +3,7 @@ package money
 import (
 	"slices"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/warm"
 	"meridian.example/meridian/internal/base/watch"
@@ -15,11 +16,10 @@ import (
 
 // Prepared is some flows that are ready to be installed. No account may have two of them.
 type Prepared struct {
-	// runs has the flows, and each run is of one shard.
-	runs [][]history.Flow
-	// absent has the accounts that had no row, and ownCredits the flows that pay an own account from elsewhere.
+	runs []run
+	// absent has the accounts that had no row, and ownCredits what the flows pay own accounts from elsewhere, in the flows' order.
 	absent     []entry.Account
-	ownCredits []*history.Flow
+	ownCredits []advice.Credit
 	count      int
 	hash       uint64
 }
@@ -43,7 +43,11 @@ func (as *Accounts) prepare(flows []history.Flow, final bool) Prepared {
 	})
 	all := Prepared{count: len(flows)}
 	for _, s := range shares {
-		all.runs, all.absent, all.ownCredits = append(all.runs, s.runs...), append(all.absent, s.absent...), append(all.ownCredits, s.ownCredits...)
+		for _, r := range s.runs {
+			r.firstCredit += len(all.ownCredits)
+			all.runs = append(all.runs, r)
+		}
+		all.absent, all.ownCredits = append(all.absent, s.absent...), append(all.ownCredits, s.ownCredits...)
 		all.hash += s.hash
 	}
 	return all
@@ -52,21 +56,26 @@ func (as *Accounts) prepare(flows []history.Flow, final bool) Prepared {
 func (as *Accounts) prepareShare(flows []history.Flow, final bool) Prepared {
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
-	p, start := Prepared{count: len(flows)}, 0
+	p, start, firstCredit := Prepared{count: len(flows)}, 0, 0
 	for i := range flows {
 		f := &flows[i]
 		p.hash += hashFlow(f)
 		if !as.table.stored.Has(f.Account) {
 			p.absent = append(p.absent, f.Account)
 		}
-		if final && f.Account.Home() == as.home && f.RemoteIn != (entry.Total{}) {
-			p.ownCredits = append(p.ownCredits, f)
+		if final && as.isOwnCredit(f) {
+			p.ownCredits = append(p.ownCredits, advice.Credit{Account: f.Account, Total: f.RemoteIn})
 		}
 		if i+1 == len(flows) || history.ShardOf(flows[i+1].Account) != history.ShardOf(f.Account) {
-			p.runs, start = append(p.runs, flows[start:i+1]), i+1
+			p.runs = append(p.runs, run{flows: flows[start : i+1], final: final, firstCredit: firstCredit})
+			start, firstCredit = i+1, len(p.ownCredits)
 		}
 	}
 	return p
+}
+
+func (as *Accounts) isOwnCredit(f *history.Flow) bool {
+	return f.Account.Home() == as.home && f.RemoteIn != entry.Total{}
 }
 
 // Install counts some flows as pending, and then turns others final. This is where a credit from another outpost becomes
@@ -84,20 +93,33 @@ func (as *Accounts) Install(pending, final Prepared) {
 		as.add(id)
 	}
 	before := hashes{as.Hash(), as.creditsSum}
-	// Only the caller's goroutine may read advices and arrivals.
-	creditedNow := as.cleared.table.Len() > 0 || as.Arrivals != nil
-	for i := 0; creditedNow && i < len(final.ownCredits); i++ {
-		f := final.ownCredits[i]
-		soon, later := Upcoming(final.ownCredits, i)
-		as.Warm((*soon).Account, (*later).Account)
-		as.credit(f.Account, as.change(f.Account), f.RemoteIn, entry.Total{})
-	}
+	advised := as.beginCredits(final.ownCredits)
 	shown := hashes{before.accounts + pending.hash + 3*final.hash, before.credits}
 	as.unshown = hashes{as.Hash(), as.creditsSum}.minus(shown)
 	as.sum, as.creditsSum = shown.accounts, shown.credits
 
-	as.installing = newInstallation(pending, final, func(flows []history.Flow, final bool) hashes { return as.post(flows, final, creditedNow) })
+	as.installing = newInstallation(pending, final, func(r *run) hashes { return as.post(r, advised) })
 	as.table.due.Store(as.installing)
+}
+
+// beginCredits does the part of credit that only the caller's goroutine may do. It gives the advised total of each
+// account, for post to do the rest. Beside Arrivals it must do all, and gives nil.
+func (as *Accounts) beginCredits(credits []advice.Credit) (advised []entry.Total) {
+	if as.Arrivals != nil {
+		for i, c := range credits {
+			soon, later := Upcoming(credits, i)
+			as.Warm(soon.Account, later.Account)
+			as.credit(c.Account, as.change(c.Account), c.Total, entry.Total{})
+		}
+		return nil
+	}
+	advised = make([]entry.Total, len(credits))
+	for i := 0; i < len(credits) && as.cleared.oldest != 0; i++ {
+		soon, later := Upcoming(credits, i)
+		as.cleared.warm(soon.Account, later.Account)
+		advised[i] = as.cleared.totalWithLater(credits[i].Account)
+	}
+	return advised
 }
 
 // Installing is how many flows the last Install had, or 0 once all have reached their rows. It needs no lock.
@@ -110,6 +132,9 @@ func (as *Accounts) Installing() int {
 
 // Finish brings all the flows of the last Install to their rows. It needs no lock, and only saves others the time.
 func (as *Accounts) Finish() { as.table.finish() }
+
+// FinishGently is Finish on few threads, for a caller that runs beside more urgent work.
+func (as *Accounts) FinishGently() { as.table.finishBy(6 * shareFlows) }
 
 // collect is Finish for the goroutine that changes the accounts. unshown is then complete.
 func (as *Accounts) collect() {
@@ -137,14 +162,16 @@ func (as *Accounts) Settle(flows []history.Flow) {
 	as.Complete()
 }
 
-// post changes the rows of some flows, and gives what that adds to the hashes. It may run beside anything that doesn't use those rows.
-func (as *Accounts) post(flows []history.Flow, final, ownCredited bool) (change hashes) {
-	as.table.editing.RLock()
-	defer as.table.editing.RUnlock()
+// post changes the rows of a run, and gives what that adds to the hashes. It may run beside anything that doesn't use those rows.
+func (as *Accounts) post(r *run, advised []entry.Total) (change hashes) {
+	final, credit := r.final, r.firstCredit
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
 	var rows [warmAtOnce]int
-	for some := range slices.Chunk(flows, len(rows)) {
+	for some := range slices.Chunk(r.flows, len(rows)) {
+		for i := range some {
+			as.table.stored.WarmIndex(some[i].Account)
+		}
 		for i := range some {
 			rows[i] = as.warmRow(some[i].Account)
 			warm.At(&as.unsaved[rows[i]/64])
@@ -163,10 +190,11 @@ func (as *Accounts) post(flows []history.Flow, final, ownCredited bool) (change 
 			} else {
 				s.in, s.out = s.in.Plus(f.In), s.out.Plus(f.Out)
 			}
-			if own := id.Home() == as.home; final && !(own && ownCredited) { //nolint:staticcheck // clearer than the alternative
-				if s.credits = s.credits.Plus(f.RemoteIn); own {
-					a.Available += entry.Amount(f.RemoteIn.Lo)
-				}
+			if final && id.Home() != as.home {
+				s.credits = s.credits.Plus(f.RemoteIn)
+			} else if final && advised != nil && as.isOwnCredit(f) {
+				a.Available += newlySpendable(s.credits, s.credits.Plus(f.RemoteIn), advised[credit])
+				s.credits, credit = s.credits.Plus(f.RemoteIn), credit+1
 			}
 			as.high.store(id, a, &s)
 			after := a.hashes(id, &s)

@@ -1,6 +1,7 @@
 package money
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -9,7 +10,7 @@ import (
 
 // installation is one step's flows on their way to the rows. Any goroutine may install any shard, and each is installed once.
 type installation struct {
-	post  func(flows []history.Flow, final bool) hashes
+	post  func(*run) hashes
 	flows int
 	// runs has a linked list for each shard, which begins at first. Places in it count from 1.
 	runs  []run
@@ -19,23 +20,21 @@ type installation struct {
 	accounts, credits atomic.Uint64
 }
 
+// run is consecutive flows of one shard.
 type run struct {
 	flows []history.Flow
 	final bool
-	next  int32
+	// firstCredit counts the own credits in earlier runs.
+	firstCredit int
+	next        int32
 }
 
-func newInstallation(pending, final Prepared, post func([]history.Flow, bool) hashes) *installation {
-	in := &installation{post: post, flows: pending.count + final.count, runs: make([]run, 0, len(pending.runs)+len(final.runs))}
-	prepend := func(runs [][]history.Flow, final bool) {
-		for _, flows := range runs {
-			first := &in.first[history.ShardOf(flows[0].Account)]
-			in.runs = append(in.runs, run{flows, final, *first})
-			*first = int32(len(in.runs))
-		}
+func newInstallation(pending, final Prepared, post func(*run) hashes) *installation {
+	in := &installation{post: post, flows: pending.count + final.count, runs: slices.Concat(final.runs, pending.runs)}
+	for i := range in.runs { // each goes to the front of its list, so pending flows come first
+		first := &in.first[history.ShardOf(in.runs[i].flows[0].Account)]
+		in.runs[i].next, *first = *first, int32(i+1)
 	}
-	prepend(final.runs, true)
-	prepend(pending.runs, false)
 	return in
 }
 
@@ -47,7 +46,7 @@ func (in *installation) install(shard uint8) {
 	in.once[shard].Do(func() {
 		var change hashes
 		for next := in.first[shard]; next != 0; next = in.runs[next-1].next {
-			change = change.plus(in.post(in.runs[next-1].flows, in.runs[next-1].final))
+			change = change.plus(in.post(&in.runs[next-1]))
 		}
 		in.accounts.Add(change.accounts)
 		in.credits.Add(change.credits)
