@@ -57,17 +57,25 @@ func (r *Real) Parallel(n int, f func(i int)) {
 			f(i)
 		}
 	}
-	for range n - 1 {
+	recruit := func() bool {
 		select {
 		case r.helpers <- struct{}{}:
 			helpers.Go(func() {
 				work()
 				<-r.helpers
 			})
+			return true
 		default:
+			return false
 		}
 	}
-	work()
+	// Helpers that were busy at first may have come free by the next item.
+	for i, recruited := int(next.Add(1))-1, 0; i < n; i = int(next.Add(1)) - 1 {
+		for recruited < n-1-i && recruit() {
+			recruited++
+		}
+		f(i)
+	}
 	helpers.Wait()
 }
 
