@@ -14,8 +14,9 @@ import (
 // the way keeps the newest chunk of each index, whoever wrote it, until the receiver reports
 // holding the entries that the chunk sums up.
 
-// maxTakenAdvices bounds the chunks in one step.
-const maxTakenAdvices = 1024
+// Payments wait for about 50 µs for each chunk in a step. So a step takes usualTakenAdvices, or a
+// quarter of those that wait if that is more, up to maxTakenAdvices.
+const usualTakenAdvices, maxTakenAdvices = 128, 1024
 
 const (
 	// adviceRound is how long a round should take, and so how much later than the first account the last can spend.
@@ -112,8 +113,15 @@ func (l *Links) acceptAdvice(c advice.Chunk) {
 func (a *advices) take() (chunks []advice.Chunk) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	waiting := 0
+	for _, c := range a.waiting {
+		if c.Header != nil {
+			waiting++
+		}
+	}
+	most := min(max(usualTakenAdvices, waiting/4), maxTakenAdvices)
 	a.waiting.remove(func(c advice.Chunk) bool {
-		if len(chunks) == maxTakenAdvices {
+		if len(chunks) == most {
 			return false
 		}
 		chunks = append(chunks, c)
