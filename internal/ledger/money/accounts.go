@@ -167,22 +167,17 @@ func (as *Accounts) Copy(lock sync.Locker) Copy {
 }
 
 func (as *Accounts) copy(lock sync.Locker, rows table.Bits) Copy {
-	as.settleRows()
+	as.Finish()
+	as.Hash() // now no row changes without an Edit, so the rows can be read without the lock
 	return Copy{
 		ids: as.table.Accounts(), rows: as.table.stored.Values().FreezeSome(nil, rows), high: as.high.clone(), names: as.names.Checkpoint(),
 		advised: as.cleared.table.Freeze(lock), advisedSum: as.cleared.sum,
 	}
 }
 
-// settleRows comes before a freeze. After it, no row changes without an Edit.
-func (as *Accounts) settleRows() {
-	as.Finish()
-	as.Hash()
-}
-
 // OpenBalances lists the final balance that every known account has now, on the terms of Copy.
 func (as *Accounts) OpenBalances(lock sync.Locker) iter.Seq2[entry.Account, entry.Amount] {
-	as.settleRows()
+	as.Finish()
 	all := as.table.stored.Freeze(lock)
 	return func(yield func(entry.Account, entry.Amount) bool) {
 		all(func(id entry.Account, a *Account) bool { return a.Opened == 0 || yield(id, a.Final) })
