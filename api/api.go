@@ -10,6 +10,7 @@ import (
 )
 
 //go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
+//go:generate go run ./internal/describe
 
 // Limits on calls.
 const (

@@ -1,0 +1,103 @@
+"""A small bank's gateway, which keeps its own books in SQLite. docs/guides/gateway.md goes through it.
+
+    gateway.py pay KEY FROM TO AMOUNT_MINOR
+    gateway.py close [SINCE]
+"""
+
+import os
+import sqlite3
+import sys
+import time
+from datetime import datetime, timedelta
+from pathlib import Path
+
+from meridian_ledger import Client, MeridianError
+from meridian_ledger import messages as m
+
+token = Path(os.environ["MERIDIAN_TOKEN_FILE"]).read_text()
+ledger = Client(os.environ["MERIDIAN_API"].split(","), token, ca_file=os.getenv("MERIDIAN_CA"), timeout=120)
+db = sqlite3.connect("gateway.db")
+db.executescript("""
+    create table if not exists orders (key primary key, payer, payee, amount, outcome, detail);
+    create table if not exists postings (id, account, change, accepted_at, outpost, number);
+    create index if not exists by_id on postings (id);
+    create index if not exists by_account on postings (account);
+    create table if not exists feed (cursor);
+""")
+
+
+def pay(key: str, payer: str, payee: str, amount: int) -> None:
+    with db:  # the key is on disk before the payment is sent
+        if db.execute("select payer, payee, amount from orders where key = ?", [key]).fetchone() != (payer, payee, amount):
+            db.execute("insert into orders values (?, ?, ?, ?, null, null)", [key, payer, payee, amount])
+    settle_orders()
+    print(*db.execute("select key, outcome, detail from orders where key = ?", [key]).fetchone())
+
+
+def settle_orders() -> None:
+    """Sends every order that has no outcome, such as those that a crash has left."""
+    for key, payer, payee, amount in db.execute("select key, payer, payee, amount from orders where outcome is null").fetchall():
+        try:
+            answer = ledger.pay(m.Payment(key=key, from_=payer, to=payee, amount_minor=amount))
+        except MeridianError as error:
+            if error.unsettled:
+                sys.exit(f"{key} is not settled, and is sent again by the next command: {error}")
+            answer = m.Answer(outcome=error.outcome, reason=error.reason)
+        with db:
+            db.execute("update orders set outcome = ?, detail = ? where key = ?", [answer.outcome, answer.id or answer.reason, key])
+
+
+def post(page: m.AccountFeedPage) -> None:
+    with db:  # a page and its cursor are saved together, so each entry is posted once
+        for undone in page.taken_back:
+            db.execute("delete from postings where outpost = ? and number >= ?", [undone.outpost, undone.number])
+        for e in page.entries:
+            if e.state == "final" and e.accepted_at:
+                accepted_at = datetime.fromisoformat(e.accepted_at).timestamp()
+                for account, change in (e.from_, -e.amount_minor), (e.to, e.amount_minor):
+                    db.execute("insert into postings values (?, ?, ?, ?, ?, ?)", [e.id, account, change, accepted_at, e.outpost, e.number])
+        db.execute("replace into feed (rowid, cursor) values (1, ?)", [page.cursor])
+
+
+def final_books(since: str | None, until: str) -> m.Books:
+    """Waits until a period can't change, and gives all its pages as one."""
+    request = m.GetBooksRequest(since=m.Bound(accepted_at=since) if since else None, until=m.Bound(accepted_at=until))
+    while not ((books := ledger.get_books(request)).coverage or m.Coverage()).final:
+        time.sleep(0.5)
+    while books.next_page:
+        page = ledger.get_books(m.GetBooksRequest(page=books.next_page))
+        books.accounts += page.accounts
+        books.entries += page.entries
+        books.next_page = page.next_page
+    return books
+
+
+def close(since: str | None = None) -> None:
+    """Ends the day at the outpost's next second, compares the two sets of books, and prints that time."""
+    settle_orders()
+    cutoff = datetime.fromisoformat(ledger.get_status(m.GetStatusRequest()).clock or "").replace(microsecond=0) + timedelta(seconds=1)
+    books = final_books(since, cutoff.isoformat())
+
+    saved = db.execute("select cursor from feed").fetchone()
+    request = m.AccountFeedRequest(all_accounts=True, cursor=saved[0] if saved else "", since=None if saved else m.Bound(position=1))
+    feed = ledger.follow_account(request)
+    for e in books.entries:
+        while not db.execute("select 1 from postings where id = ?", [e.id]).fetchone():
+            post(next(feed))
+
+    for a in books.accounts:
+        query = "select coalesce(sum(change), 0) from postings where account = ? and accepted_at < ?"
+        (own,) = db.execute(query, [a.account, cutoff.timestamp()]).fetchone()
+        if own != a.closing_minor:
+            sys.exit(f"{a.account} closes with {own} here, and with {a.closing_minor} in the ledger")
+    print(f"Reconciled {len(books.accounts)} accounts, which hold {sum(a.closing_minor for a in books.accounts)}.", file=sys.stderr)
+    print(cutoff.isoformat())
+
+
+match sys.argv[1:]:
+    case ["pay", key, payer, payee, amount]:
+        pay(key, payer, payee, int(amount))
+    case ["close", *since] if len(since) < 2:
+        close(*since)
+    case _:
+        sys.exit(__doc__)

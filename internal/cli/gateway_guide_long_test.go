@@ -1,0 +1,30 @@
+//go:build long
+
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestTheGatewaysGuide(t *testing.T) {
+	o := newOperator(t)
+	o.write("network.toml", strings.ReplaceAll(twoOutposts, "earth", "earth-1"))
+	o.write("accounts.csv", "account,name,balance\nearth-1:1,Holder 1,100.00\nmars:1,Holder 1,100.00\n")
+	o.run(upSmall+" --detach", 0, "")
+	root, err := filepath.Abs("../..")
+	o.check(err)
+	o.check(os.Symlink(filepath.Join(root, "examples"), filepath.Join(o.dir, "examples")))
+	o.env = []string{"PYTHONPATH=" + filepath.Join(root, "sdk/python/src"), "PYTHONDONTWRITEBYTECODE=1", "MERIDIAN_RUNS_DIR=" + t.TempDir()}
+	o.followGuide("gateway", `(?s)(order-1 accepted mars-5\n){2}.*Reconciled 3 accounts, which hold 52750\..*527\.50`)
+
+	day, err := os.ReadFile(filepath.Join(o.dir, "day.xml"))
+	o.check(err)
+	if !regexp.MustCompile(`(?s)CLBD[^\n]*>467\.00<.*<EndToEndId>order-1<.*CLBD[^\n]*>12\.50<.*CLBD[^\n]*>48\.00<.*Cheese`).Match(day) {
+		t.Errorf("the day's statements are\n%s", day)
+	}
+	o.run("verify", 0, "")
+}

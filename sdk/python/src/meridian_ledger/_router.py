@@ -1,0 +1,49 @@
+"""Which replica gets the next attempt."""
+
+import ssl
+import threading
+import time
+
+from ._replica import Replica
+from .messages import Location
+
+# A leader that has failed is left alone for this many seconds, since its followers may reach it where the client can't.
+_SHUN = 10.0
+
+
+class Router:
+    def __init__(self, addresses: list[str], trust: ssl.SSLContext, pinned: bool) -> None:
+        if not addresses:
+            raise ValueError("give the address of at least one replica")
+        self._given = [Replica(address.strip(), trust) for address in addresses]
+        self._pinned = pinned or any(r.prefix for r in self._given)  # only a proxy has a path
+        self._trust, self._lock = trust, threading.Lock()
+        self.replicas, self.current = self._given, self._given[0]
+        self.located = self._pinned
+        """False while the client should ask who the replicas are."""
+
+    def learn(self, location: Location) -> None:
+        listed = [address for site in location.outposts if site.name == location.outpost for address in site.replicas]
+        with self._lock:
+            known = {r.address: r for r in self.replicas}
+            named = [known.get(address) or Replica(address, self._trust) for address in listed]
+            # Behind a proxy with TLS, replicas name loopback addresses, which are another machine's.
+            only_tls = any(r.tls for r in self._given)
+            self.replicas = self._given + [r for r in named if r not in self._given and (r.tls or not only_tls)]
+            self.located = True
+        self.follow(location.leader)
+
+    def follow(self, leader: str) -> None:
+        if not leader or self._pinned:
+            return
+        for replica in self.replicas:
+            if replica.address == leader and time.monotonic() - replica.failed_at > _SHUN:
+                self.current = replica
+
+    def leave(self, failed: Replica) -> None:
+        """Moves on from a replica, unless another call already has."""
+        with self._lock:
+            failed.failed_at = time.monotonic()
+            if self.current is failed:
+                after = self.replicas.index(failed) + 1 if failed in self.replicas else 0
+                self.current, self.located = self.replicas[after % len(self.replicas)], self._pinned

@@ -1,0 +1,119 @@
+"""Tests of the installed package. sdk/sdk_test.go starts their network and their faulty proxy."""
+
+import os
+import subprocess
+import threading
+import unittest
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from meridian_ledger import Client, MeridianError, new_key
+from meridian_ledger import messages as m
+
+REPLICAS, TOKEN, PROXY = os.environ["REPLICAS"].split(","), os.environ["TOKEN"], os.environ["TEST_PROXY_URL"]
+OPENING = 100_000
+
+
+def payment(payer, amount=1):
+    return m.Payment(key=new_key(), from_=f"earth-1:{payer}", to="earth-1:100", amount_minor=amount, memo="Café 火")
+
+
+def fault(action, address):
+    subprocess.run([os.environ["MERIDIAN"], "fault", action, f"earth-1/{REPLICAS.index(address) + 1}"], check=True)
+
+
+class ClientTest(unittest.TestCase):
+    def connect(self, address=REPLICAS[0], token=TOKEN, ca_file=os.environ["TEST_PROXY_CA"]):
+        return self.enterContext(Client(address, token, ca_file=ca_file, timeout=120))
+
+    def available(self, account):
+        return self.connect().get_balance(m.GetBalanceRequest(account=f"earth-1:{account}")).available_minor
+
+    def fails(self, outcome, reason, call, *arguments):
+        with self.assertRaises(MeridianError) as caught:
+            call(*arguments)
+        self.assertEqual((caught.exception.outcome, caught.exception.reason), (outcome, reason), caught.exception)
+        return caught.exception
+
+    def test_amounts_are_exact(self):
+        client = self.connect()
+        client.deposit(m.CashRequest(key=new_key(), account="earth-1:1", amount_minor=2**53 + 1))
+        self.assertEqual(self.available(1), OPENING + 2**53 + 1)
+        for amount in 12.5, 12.0, "12", True:
+            self.assertRaises(TypeError, client.pay, payment(1, amount))
+        self.assertEqual(uuid.UUID(new_key()).version, 7)
+
+    def test_a_zero_that_is_given_is_sent(self):
+        client = self.connect()
+        client.limit_account(m.LimitAccountRequest(key=new_key(), account="earth-1:6", per_day_minor=0))
+        self.assertEqual(client.pay(payment(6)).reason, "daily_limit")
+
+    def test_errors_have_their_details(self):
+        client, request = self.connect(), payment(2, OPENING + 1)
+        self.assertEqual(client.pay(request).outcome, "refused")
+        request.amount_minor = 1
+        self.assertEqual(self.fails("invalid", "key_reused", client.pay, request).problem.first_answer.reason, "insufficient_funds")
+        self.assertEqual(client.get_status(m.GetStatusRequest()).location.outpost, "earth-1")
+        self.fails("invalid", "bad_token", self.connect(token="wrong").locate, m.LocateRequest())
+        self.fails("invalid", "untrusted", self.connect(PROXY + "/any", ca_file=None).locate, m.LocateRequest())
+
+    def test_a_lost_answer_takes_effect_once(self):
+        client = self.connect(PROXY + "/loses-an-answer")
+        self.assertTrue(client.pay(payment(3)).replayed)
+        self.assertEqual(self.available(3), OPENING - 1)
+        client.issue_token(m.IssueTokenRequest(role="holder", account="earth-1:3"))
+        self.assertEqual(len(client.list_tokens(m.ListTokensRequest(account="earth-1:3")).tokens), 1)
+
+    def test_a_refusal_after_a_lost_answer_is_unknown(self):
+        self.fails("unknown", "forbidden", self.connect(PROXY + "/loses-then-forbids").pay, payment(4))
+        self.assertEqual(self.available(4), OPENING - 1)
+
+    def test_the_history_is_whole_or_fails(self):
+        pages = self.connect().follow_history(m.HistoryRequest(until=m.Bound(position=50), limit=7))
+        self.assertEqual([e.position for page in pages for e in page.entries], list(range(1, 51)))
+        self.fails("invalid", "history_changed", list, self.connect(PROXY + "/changes-history").follow_history(m.HistoryRequest()))
+
+    def reach_leader(self, client, other_than=None):
+        while (leader := client.locate(m.LocateRequest()).leader) != client.address or leader == other_than:
+            client.pay(payment(7, OPENING + 1))
+        return leader
+
+    def test_payments_and_a_feed_outlast_their_leaders(self):
+        leader = self.reach_leader(self.connect())
+        client, stop = self.connect(next(address for address in REPLICAS if address != leader)), threading.Event()
+        start = next(client.follow_account(m.AccountFeedRequest(all_accounts=True)))
+        self.assertEqual(start.entries, [])
+
+        def keep_paying():
+            paid = []
+            while not stop.wait(0.02):
+                paid.append(client.pay(payment(5)).id)
+            return paid
+
+        def follow(cursor, last_amount):
+            seen = []
+            for page in client.follow_account(m.AccountFeedRequest(all_accounts=True, cursor=cursor)):
+                seen += [e for e in page.entries if e.state == "final" and e.from_ == "earth-1:5"]
+                if any(e.amount_minor == last_amount for e in seen):
+                    return [e.id for e in seen], page.cursor
+
+        with ThreadPoolExecutor(4) as pool, client:  # closing the client ends the threads if the test fails
+            feed, payers = pool.submit(follow, start.cursor, 2), [pool.submit(keep_paying) for _ in range(3)]
+            paid = []
+            for action, undo in ("pause", "resume"), ("kill", "restart"):
+                leader = self.reach_leader(client)
+                fault(action, leader)
+                paid.append(client.pay(payment(5)).id)
+                self.reach_leader(client, other_than=leader)
+                fault(undo, leader)
+            paid.append(client.pay(payment(5, 2)).id)
+            stop.set()
+            paid += [each for payer in payers for each in payer.result()]
+            seen, cursor = feed.result()
+            paid.append(client.pay(payment(5, 3)).id)
+            self.assertCountEqual(seen + follow(cursor, 3)[0], paid)
+        self.assertEqual(self.available(5), OPENING - len(paid) - 3)
+
+
+if __name__ == "__main__":
+    unittest.main()

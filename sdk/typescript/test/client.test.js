@@ -1,0 +1,111 @@
+// Tests of the installed package. sdk/sdk_test.go starts their network and their faulty proxy.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { env } from "node:process";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
+import { createClient, MeridianError, newKey } from "meridian-ledger";
+
+const replicas = env.REPLICAS.split(",");
+const proxy = env.TEST_PROXY_URL;
+const opening = 100_000n;
+
+const connect = (address = replicas[0], config = {}) =>
+  createClient({ addresses: [address], token: env.TOKEN, ca: readFileSync(env.TEST_PROXY_CA, "utf8"), timeoutMs: 120_000, ...config });
+const payment = (payer, amountMinor = 1n) => ({ key: newKey(), from: `earth-1:${payer}`, to: "earth-1:100", amountMinor, memo: "Café 火" });
+const available = async (account) => (await connect().getBalance({ account: `earth-1:${account}` })).availableMinor;
+const fault = (action, address) => promisify(execFile)(env.MERIDIAN, ["fault", action, `earth-1/${replicas.indexOf(address) + 1}`]);
+
+async function entriesOf(pages) {
+  const entries = [];
+  for await (const page of pages) entries.push(...page.entries);
+  return entries;
+}
+
+async function reachLeader(client, otherThan) {
+  while ((await client.locate({})).leader !== client.address || client.address === otherThan) await client.pay(payment(7, opening + 1n));
+  return client.address;
+}
+
+test("amounts are exact", async () => {
+  const client = connect();
+  await client.deposit({ key: newKey(), account: "earth-1:1", amountMinor: 2n ** 53n + 1n });
+  assert.equal(await available(1), opening + 2n ** 53n + 1n);
+  for (const amount of [12.5, 2n ** 64n + 1n]) {
+    await assert.rejects(client.pay(payment(1, amount)), (error) => !(error instanceof MeridianError));
+  }
+  assert.match(newKey(), /^\w{8}-\w{4}-7\w{3}-[89ab]\w{3}-\w{12}$/);
+});
+
+test("errors have their details", async () => {
+  const client = connect();
+  const request = payment(2, opening + 1n);
+  assert.equal((await client.pay(request)).outcome, "refused");
+  const error = await client.pay({ ...request, amountMinor: 1n }).catch((thrown) => thrown);
+  assert.deepEqual([error.outcome, error.reason, error.problem.firstAnswer.reason], ["invalid", "key_reused", "insufficient_funds"]);
+  await assert.rejects(connect(replicas[0], { token: "wrong" }).locate({}), { outcome: "invalid", reason: "bad_token" });
+  await assert.rejects(connect(`${proxy}/any`, { ca: undefined }).locate({}), { outcome: "invalid", reason: "untrusted" });
+});
+
+test("a lost answer takes effect once", async () => {
+  const client = connect(`${proxy}/loses-an-answer`);
+  assert.ok((await client.pay(payment(3))).replayed);
+  assert.equal(await available(3), opening - 1n);
+  await client.issueToken({ role: "holder", account: "earth-1:3" });
+  assert.equal((await client.listTokens({ account: "earth-1:3" })).tokens.length, 1);
+});
+
+test("a refusal after a lost answer is unknown", async () => {
+  await assert.rejects(connect(`${proxy}/loses-then-forbids`).pay(payment(4)), { outcome: "unknown", reason: "forbidden" });
+  assert.equal(await available(4), opening - 1n);
+});
+
+test("the history is whole, or fails", async () => {
+  const entries = await entriesOf(connect().followHistory({ until: { at: { case: "position", value: 50n } }, limit: 7 }));
+  assert.deepEqual(entries.map((e) => Number(e.position)), Array.from({ length: 50 }, (_, i) => i + 1));
+  await assert.rejects(entriesOf(connect(`${proxy}/changes-history`).followHistory({})), { reason: "history_changed" });
+});
+
+test("a signal ends a feed", async () => {
+  assert.deepEqual(await entriesOf(connect().followAccount({ account: "earth-1:6" }, { signal: globalThis.AbortSignal.timeout(100) })), []);
+});
+
+test("payments and a feed outlast their leaders", async ({ signal }) => {
+  const first = await reachLeader(connect());
+  const client = connect(replicas.find((address) => address !== first));
+  const { value: start } = await client.followAccount({ allAccounts: true }).next();
+  assert.deepEqual(start.entries, []);
+
+  const paid = [];
+  const seen = [];
+  let stopped = false;
+  const pay = async (amount) => paid.push((await client.pay(payment(5, amount), { signal })).id);
+  async function keepPaying() {
+    while (!stopped) await Promise.all([pay(), setTimeout(20)]);
+  }
+  async function follow(cursor, lastAmount) {
+    for await (const page of client.followAccount({ allAccounts: true, cursor }, { signal })) {
+      seen.push(...page.entries.filter((e) => e.state === "final" && e.from === "earth-1:5"));
+      if (seen.some((e) => e.amountMinor === lastAmount)) return page.cursor;
+    }
+  }
+
+  const feed = follow(start.cursor, 2n);
+  const payers = Promise.all([keepPaying(), keepPaying(), keepPaying()]);
+  for (const [action, undo] of [["pause", "resume"], ["kill", "restart"]]) {
+    const leader = await reachLeader(client);
+    await fault(action, leader);
+    await pay();
+    await reachLeader(client, leader);
+    await fault(undo, leader);
+  }
+  await pay(2n);
+  stopped = true;
+  const [cursor] = await Promise.all([feed, payers]);
+  await pay(3n);
+  await follow(cursor, 3n);
+  assert.deepEqual(seen.map((e) => e.id).sort(), paid.sort());
+  assert.equal(await available(5), opening - BigInt(paid.length) - 3n);
+});
