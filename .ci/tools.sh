@@ -27,3 +27,9 @@ install_tools() {
   fi
   for install in "${installs[@]}"; do wait "$install"; done
 }
+
+# with_python_tools installs Python's linter, type checker and build tools in a folder, and runs a command with them on PATH.
+with_python_tools() {
+  micromamba create -y -q -p "$1" -c conda-forge python=3.11 pip setuptools ruff=0.16.9 mypy=2.3.0 >/dev/null
+  PATH="$1/bin:$PATH" "${@:2}"
+}

@@ -208,6 +208,11 @@ class Calls(ABC):
         """RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing."""
         return self._call("RotateKeys", "write", request, m.Keys)
 
+    def set_replicas(self, request: m.SetReplicasRequest) -> m.Done:
+        """SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
+        follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing."""
+        return self._call("SetReplicas", "write", request, m.Done)
+
     def get_status(self, request: m.GetStatusRequest) -> m.Status:
         """GetStatus gives what this replica knows, with or without a majority."""
         return self._call("GetStatus", "read", request, m.Status)

@@ -863,6 +863,8 @@ class LocationSite:
     """Site is an outpost and the API addresses (host:port) of its replicas."""
     name: str = ""
     replicas: list[str] = field(default_factory=list)
+    numbers: list[int] = field(default_factory=list)
+    """The replicas' numbers, if any has been removed. Otherwise they count from 1."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1273,6 +1275,8 @@ class ReplicaStatus:
     """The longest wall time for which one of its loops has been at one task."""
     restart_risk: str = ""
     """Why a rolling restart would leave the outpost short of this replica, although it votes now. Empty if it would not."""
+    changing: bool = False
+    """It is being added or removed, or is no member of its outpost at all."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1325,6 +1329,21 @@ class SetLeadRequest:
     key: str = ""
     """Makes the change take effect once, however often and however late it arrives. The Go client fills it in.
     With no key, a call that repeats an earlier one is rejected if that could undo a later change."""
+
+
+@dataclass(kw_only=True, slots=True)
+class SetReplicasRequest:
+    replicas: list[SetReplicasRequestReplica] = field(default_factory=list)
+    """All that the outpost has ever had, in the order of their numbers."""
+
+
+@dataclass(kw_only=True, slots=True)
+class SetReplicasRequestReplica:
+    """Replica is as in the network file."""
+    api: str = ""
+    raft: str = ""
+    link: str = ""
+    removed: bool = False
 
 
 @dataclass(kw_only=True, slots=True)
