@@ -171,6 +171,9 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	if err != nil {
 		return err
 	}
+	if r.Accounts != "" && r.DepositLimit == nil {
+		defer fmt.Fprintln(env.Stderr, "Warning: this bank can create any amount of money. To stop that, issue it a token with --deposit-limit.")
+	}
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprintf(env.Stderr, "Issued the %s's token %s, good at %s until %s.\n", r.Role, r.ID, at, words.Time(r.ExpiresAt))
 		if r.Accounts != "" {

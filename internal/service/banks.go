@@ -85,6 +85,9 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 		if err := s.checkRivals(l, banks.Rivals(accounts)); err != nil {
 			return err
 		}
+		if in.DepositLimitMinor == nil && claims.Life != 0 && l.MayBeOfALostBank(accounts) {
+			return errLimitLost
+		}
 		if banks, l, err = commit(banking.Command{Begin: accounts}, nil); err != nil {
 			return err
 		}
@@ -110,6 +113,9 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 	}
 	return err
 }
+
+var errLimitLost = rpc.Problemf(api.ReasonRejected, "some of these accounts are open, and a restore of this outpost may have lost their bank "+
+	"and its deposit limit; give the limit")
 
 var errBanksChanged = rpc.Problemf(api.ReasonUnknown, "the outpost's banks changed meanwhile; repeat the call")
 

@@ -53,6 +53,9 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		if err != nil {
 			return nil, err
 		}
+		if claims.Role == token.Bank { // only a copy of the outpost's own can bring a bank's limit back
+			s.node.AwaitVault(ctx)
+		}
 		// After a repeat, the record and its expiry are those of the first attempt.
 		if first, found := l.Token(record.ID); found {
 			record, claims.Expires = &first, first.Expires

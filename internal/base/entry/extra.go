@@ -22,6 +22,8 @@ type Extra struct {
 	// Sum is an amount that the entry is about and doesn't move, and Until is when a hold expires.
 	Sum   Amount
 	Until Time
+	// OfBank says that a Freeze is one that the account's bank has made, and may lift.
+	OfBank bool
 }
 
 // ExtraFlags says which extra fields an entry has. The values are part of the canonical encoding.
@@ -35,7 +37,8 @@ const (
 	FlagOther
 	FlagReach
 	FlagTerms
-	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther | FlagReach | FlagTerms
+	FlagOfBank
+	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther | FlagReach | FlagTerms | FlagOfBank
 )
 
 // The sizes of the canonical encoding of extra fields.
@@ -66,6 +69,9 @@ func (x Extra) Flags() (f ExtraFlags) {
 	}
 	if x.Sum != 0 || x.Until != 0 {
 		f |= FlagTerms
+	}
+	if x.OfBank {
+		f |= FlagOfBank
 	}
 	return f
 }
@@ -162,7 +168,7 @@ func readExtra(src []byte) (_ Extra, rest []byte, ok bool) {
 		return Extra{}, nil, false
 	}
 	le, flags, rest := binary.LittleEndian, ExtraFlags(src[0]), src[1:]
-	x := Extra{More: flags&FlagMore != 0, InDoubt: flags&FlagInDoubt != 0}
+	x := Extra{More: flags&FlagMore != 0, InDoubt: flags&FlagInDoubt != 0, OfBank: flags&FlagOfBank != 0}
 	if flags&FlagRelease != 0 && len(rest) >= releaseBytes {
 		x.Release, rest = Time(le.Uint64(rest)), rest[releaseBytes:]
 	}

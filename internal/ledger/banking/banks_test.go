@@ -1,14 +1,17 @@
 package banking_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/banking"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/request"
 )
 
 func TestBanksShareNoKeys(t *testing.T) {
@@ -81,4 +84,113 @@ func TestNetDepositsFollowTheStreamThroughRewindsAndPowerCuts(t *testing.T) {
 		}
 	}
 	Want(t, "banks", len(o.Banks().Banks), 2)
+}
+
+func TestABankLiftsOnlyItsOwnFreezes(t *testing.T) {
+	id := Account(Mars, 1)
+	// A step is a freeze or an unfreeze, in capitals if it is an operator's, or a restore that drops the last of them.
+	for steps, lifts := range map[string]bool{"f": true, "F": false, "fF": false, "Ff": false, "fuF": false, "FUf": true, "fF-": true, "FUf--": false, "fuFU---": true} {
+		o := NewFoundedOutposts(t)[Mars]
+		bank := o.Charter("1")
+		asBank := func(r ledger.Request) ledger.Answer {
+			r.From, r.Key = id, o.NewKey()
+			return o.Submit(&ledger.Batch{Bank: bank, Requests: []ledger.Request{r}})[0]
+		}
+		for _, step := range steps {
+			switch r := (ledger.Request{Kind: map[rune]entry.Kind{'f': entry.Freeze, 'u': entry.Unfreeze}[step|' '], From: id}); step {
+			case '-':
+				o.Tick(time.Second)
+				keep := Uncut()
+				keep[Mars] = o.Count(Mars) - 1
+				Must(t, o.Hooks().Rewind(uint64(len(o.Log)), keep))
+			case 'F', 'U':
+				Want(t, steps, o.Request(r).Outcome, ledger.Accepted)
+			default:
+				Want(t, steps, asBank(r).Outcome, ledger.Accepted)
+			}
+		}
+		o.UntilSnapshot()
+		o.Crash()
+		for _, r := range []ledger.Request{{Kind: entry.Unfreeze}, {Kind: entry.Close, To: Account(Mars, 2)}} {
+			a := asBank(r)
+			Want(t, steps+": accepted, and refused for the freeze", [2]bool{a.Outcome == ledger.Accepted, a.Reason == request.FrozenByOperator}, [2]bool{lifts, !lifts})
+		}
+	}
+}
+
+func TestTheKeyThatEndsAHoldIsShownOnlyToTheBankThatSentIt(t *testing.T) {
+	o := NewFoundedOutposts(t)[Mars]
+	payers, payees := o.Charter("1"), o.Charter("2")
+	for _, end := range []ledger.Request{
+		{Kind: request.Capture, Amount: 1, Key: "a"}, {Kind: request.Capture, Amount: 1, Key: "B", ByPayee: true},
+		{Kind: entry.Void, Key: "c"}, {Kind: entry.Void, Key: "D", ByPayee: true},
+	} {
+		end.From, end.To = Account(Mars, 1), Account(Mars, 2)
+		hold := ledger.Request{Kind: entry.Hold, From: end.From, To: end.To, Amount: 5, Release: ledger.ReleaseAfter(Day), Key: "h" + end.Key}
+		end.Of = new(o.Submit(&ledger.Batch{Requests: []ledger.Request{hold}})[0].ID(Mars))
+		Want(t, end.Key, o.Submit(&ledger.Batch{Requests: []ledger.Request{end}})[0].Outcome, ledger.Accepted)
+	}
+	both := entry.RangesOf(entry.AccountRange{First: 1, Last: 2})
+	for accounts, want := range map[entry.AccountRanges]string{payers.Accounts: ",ha,a,hB,,hc,c,hD,,", payees.Accounts: ",,,,B,,,,D,", both: ",ha,a,hB,B,hc,c,hD,D,"} {
+		cursor, err := o.FeedCursor(ledger.Bound{Position: 1})
+		Must(t, err)
+		page, err := o.FeedOfAll(accounts, cursor, 100)
+		Must(t, err)
+		keys := ","
+		for _, row := range page.Rows[accounts.Count():] { // after the openings
+			keys += row.Key + ","
+		}
+		Want(t, "the keys of "+accounts.String(), keys, want)
+	}
+}
+
+// reusesALostNumber has a bank of 1,000 numbers open some accounts, lose the last ten in a restore, and open more.
+func reusesALostNumber(before, after int, life entry.Incarnation) bool {
+	var numberer banking.Numberer
+	accounts, named, lost := entry.RangesOf(entry.AccountRange{First: 1, Last: 1000}), map[uint32]bool{}, map[uint32]bool{}
+	open := func(life entry.Incarnation) uint32 {
+		number := numberer.Next(accounts, life, func(n uint32) bool { return named[n] })
+		named[number] = true
+		return number
+	}
+	for range before {
+		open(0)
+	}
+	for range 10 {
+		lost[open(0)] = true
+	}
+	maps.DeleteFunc(named, func(n uint32, _ bool) bool { return lost[n] })
+	for range after {
+		if lost[open(life)] {
+			return true
+		}
+	}
+	return false
+}
+
+func TestTheNumbersOfLostOpeningsAreUsedLast(t *testing.T) {
+	chance := rand.New(rand.NewPCG(3, 4))
+	for range 100 {
+		Want(t, "a lost number was used again", reusesALostNumber(500, 490, entry.Incarnation(chance.Uint64())), false)
+	}
+}
+
+func TestKnownIssueABankThatIsNearlyFullReusesALostNumber(t *testing.T) {
+	knowntest.ExpectFailure(t, !reusesALostNumber(500, 491, 7), "a new account has the number of one that a restore lost")
+}
+
+func TestKnownIssueAnOldCopyBringsBackAnEarlierLimit(t *testing.T) {
+	lost, older := NewOutpost(t, Mars), NewOutpost(t, Mars)
+	for o, limits := range map[*Outpost][]entry.Amount{lost: {500, 100}, older: {500}} {
+		bank := o.Charter("1")
+		for _, limit := range limits {
+			Must(t, o.Control(ledger.Control{Part: banking.Part.Command(banking.Command{Limit: &banking.Limit{Bank: bank, Amount: limit}})}))
+		}
+	}
+	lost.Request(ledger.Request{Kind: entry.Deposit, To: Account(Mars, 1), Amount: 100})
+	lost.Tick(time.Second)
+	Must(t, older.Hooks().ComeBack(lost.Entries(AccountsEach+1)))
+	bank := older.Banks().Banks[0]
+	Want(t, "the net deposits", bank.Net, 100)
+	knowntest.ExpectFailure(t, *bank.Limit == 100, "with every entry back, the limit is %d", *bank.Limit)
 }

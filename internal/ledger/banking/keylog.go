@@ -22,7 +22,7 @@ const keysFile = "keys"
 // KeyLog has the keys of the entries that banks' accounts have made, in the entries' order, since the key store
 // finds only an entry by its key. Like that store it names entries by serial, so no restore needs to change it.
 //
-// A page has pairs: a serial less the one before it in the page, and the key's compact text behind its length.
+// A page has pairs: a place less the one before it in the page, and the key's compact text behind its length.
 // A copy of a KeyLog can be read beside later changes.
 type KeyLog struct {
 	file  pagelog.Log
@@ -63,9 +63,18 @@ func (k *KeyLog) Sync() ([]disk.File, error) {
 	return []disk.File{{Name: keysFile, Size: k.pages * pagelog.PageSize}}, k.file.SyncData()
 }
 
+// placeOf tells the key with which a payee has ended a hold from a payer's, since the two may be of different banks.
+func placeOf(serial uint64, byPayee bool) uint64 {
+	if byPayee {
+		return 2*serial + 1
+	}
+	return 2 * serial
+}
+
 // Add records the key of the stream's newest entry, as keys.AppendText wrote it.
-func (k *KeyLog) Add(serial uint64, key []byte) error {
-	if serial <= k.last { // the log can only be searched while it is in order
+func (k *KeyLog) Add(serial uint64, key []byte, byPayee bool) error {
+	place := placeOf(serial, byPayee)
+	if place <= k.last { // the log can only be searched while it is in order
 		return nil
 	}
 	const longestLead = 10 + 1
@@ -78,7 +87,7 @@ func (k *KeyLog) Add(serial uint64, key []byte) error {
 	if len(k.tail) == 0 {
 		k.last = 0
 	}
-	k.tail, k.last = wire.Bytes(wire.Uint(k.tail, serial-k.last), key), serial
+	k.tail, k.last = wire.Bytes(wire.Uint(k.tail, place-k.last), key), place
 	return nil
 }
 
@@ -112,28 +121,29 @@ func (k *KeyLog) Load(data []byte) error {
 // KeyFinder reads a KeyLog in the order of its entries.
 type KeyFinder struct {
 	Log KeyLog
-	// next is the page after the one that rest is of. serial and key are the pair that was read last, and asked is the last serial looked for.
-	next          int64
-	rest          wire.Reader
-	serial, asked uint64
-	key           []byte
+	// next is the page after the one that rest is of. place and key are the pair that was read last, and asked is the last place looked for.
+	next         int64
+	rest         wire.Reader
+	place, asked uint64
+	key          []byte
 }
 
-// AppendKey appends the key of the entry that has a serial, if the log has it. It is quickest with serials that rise.
-func (f *KeyFinder) AppendKey(dst []byte, serial uint64) (_ []byte, err error) {
-	if serial < f.asked {
+// AppendKey appends the key of the entry that has a serial, if the log has it from that party. It is quickest with serials that rise.
+func (f *KeyFinder) AppendKey(dst []byte, serial uint64, byPayee bool) (_ []byte, err error) {
+	place := placeOf(serial, byPayee)
+	if place < f.asked {
 		*f = KeyFinder{Log: f.Log}
 	}
-	f.asked = serial
-	for searched := false; f.serial < serial; {
+	f.asked = place
+	for searched := false; f.place < place; {
 		if len(f.rest.Rest) > 0 {
-			f.serial, f.key = f.serial+f.rest.Uint(), f.rest.Bytes()
+			f.place, f.key = f.place+f.rest.Uint(), f.rest.Bytes()
 			continue
 		}
 		// Reading on costs less than a search, unless there may be more than a few pages to pass.
 		const near = 1024
-		if !searched && (f.next == 0 || serial-f.serial > near) {
-			after, err := f.Log.file.Search(f.Log.pages, func(page []byte) bool { return (&wire.Reader{Rest: page}).Uint() > serial })
+		if !searched && (f.next == 0 || place-f.place > near) {
+			after, err := f.Log.file.Search(f.Log.pages, func(page []byte) bool { return (&wire.Reader{Rest: page}).Uint() > place })
 			if f.next, searched = max(f.next, after-1), true; err != nil {
 				return dst, err
 			}
@@ -148,9 +158,9 @@ func (f *KeyFinder) AppendKey(dst []byte, serial uint64) (_ []byte, err error) {
 				return dst, err
 			}
 		}
-		f.next, f.serial = f.next+1, 0
+		f.next, f.place = f.next+1, 0
 	}
-	if f.serial != serial {
+	if f.place != place {
 		return dst, nil
 	}
 	return keys.Expand(dst, f.key), nil

@@ -76,7 +76,7 @@ func (f Format) Readable() *streamstore.Readable {
 	}
 	r := &streamstore.Readable{BlockVersion: f.Blocks(), LastKind: f.LastKind()}
 	if f >= V5 {
-		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther | entry.FlagReach | entry.FlagTerms
+		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther | entry.FlagReach | entry.FlagTerms | entry.FlagOfBank
 	}
 	return r
 }

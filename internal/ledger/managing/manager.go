@@ -36,6 +36,8 @@ func (m *Manager) Book(stream entry.Outpost, n entry.Number, e *entry.Entry) {
 		m.Accounts.Rename(e.From, e.Memo)
 	case e.Kind == entry.Close:
 		m.closed.Set(e.From, closure{e.To, e.Stamp})
+	case stream == m.Home && e.Kind == entry.Freeze:
+		m.noteFreeze(e.From, e)
 	case stream == m.Home && (l.first != 0 || e.Kind == entry.Limit):
 		if day := dayOf(e.AcceptedAt); l.first == 0 || day > l.day {
 			l.paid, l.day, l.first = 0, day, n
@@ -44,6 +46,19 @@ func (m *Manager) Book(stream entry.Outpost, n entry.Number, e *entry.Entry) {
 			l.perDay = perDayOf(e)
 		}
 		m.limits.Set(e.From, l)
+	}
+}
+
+// FrozenByOperator reports whether an own account has a freeze that its bank may not lift.
+func (m *Manager) FrozenByOperator(id entry.Account) bool {
+	a := m.Accounts.Known(id)
+	return a != nil && a.Frozen && !bool(m.freezes.Get(id))
+}
+
+// noteFreeze adds no row for an account that no bank has frozen, so earlier formats keep their state.
+func (m *Manager) noteFreeze(id entry.Account, last *entry.Entry) {
+	if ofBank := freeze(last.Extras.Fields().OfBank); ofBank != m.freezes.Get(id) {
+		m.freezes.Set(id, ofBank)
 	}
 }
 

@@ -19,7 +19,7 @@ func (m *Manager) Rewind(held *streamstore.View, stream entry.Outpost, kept entr
 	err := held.Scan(stream, entry.Range{First: kept + 1, Last: held.Count(stream)}, func(entries []entry.Entry) {
 		for i := range entries {
 			e := &entries[i]
-			if n++; e.Kind >= entry.Close {
+			if n++; e.Kind >= entry.Close || e.Kind == entry.Freeze && stream == m.Home {
 				changed = append(changed, setting{e.From, e.Kind})
 			} else if l := m.limits.Get(e.From); l.first != 0 {
 				l.paid -= l.counts(n, e)
@@ -54,6 +54,8 @@ func (m *Manager) setAgain(held *streamstore.View, id entry.Account, kind entry.
 	switch l := m.limits.Get(id); {
 	case kind == entry.Rename:
 		m.Accounts.Rename(id, last.Memo)
+	case kind == entry.Freeze:
+		m.noteFreeze(id, &last)
 	case last.Kind == entry.Close:
 		m.closed.Set(id, closure{last.To, last.Stamp})
 	case kind == entry.Close:

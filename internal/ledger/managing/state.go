@@ -1,4 +1,4 @@
-// Package managing keeps what is set on an account after its opening: a new name, a daily limit, and that it is closed (R25).
+// Package managing keeps what is set on an account after its opening: a new name, a daily limit, who has frozen it, and that it is closed (R25).
 //
 // All its state follows from the streams. Every outpost knows the names and the closed accounts, and only an account's home its limit.
 //
@@ -25,9 +25,10 @@ var Part = part.Define[State, struct{}]("managed")
 // State is the replicated state of closed and limited accounts.
 type State struct {
 	// Lock excludes changes while a snapshot is encoded.
-	Lock   sync.Locker
-	closed part.Rows[closure]
-	limits part.Rows[limit]
+	Lock    sync.Locker
+	closed  part.Rows[closure]
+	limits  part.Rows[limit]
+	freezes part.Rows[freeze]
 	// swept is the place among the closed accounts of the next one to be looked at.
 	swept int
 	// stuck has up to mostStuck closed accounts whose money can't go on. It is replaced, and never changed in place.
@@ -54,6 +55,18 @@ type limit struct {
 	day   int64
 	first entry.Number
 }
+
+// freeze says that an account's last Freeze is its bank's own.
+type freeze bool
+
+func (f freeze) Append(dst []byte) []byte {
+	if f {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
+
+func (freeze) Read(in *wire.Reader) freeze { return in.Below(2) == 1 }
 
 // lifted is the perDay of no limit.
 const lifted = -1
@@ -113,16 +126,16 @@ func (s *State) head() []byte {
 
 // Hash implements part.Large.
 func (s *State) Hash() uint64 {
-	if !s.Used() {
+	if !s.Used() && len(s.freezes.Accounts()) == 0 {
 		return 0
 	}
-	return max(xxh3.Hash(wire.Words(s.head(), s.closed.Hash(), s.limits.Hash())), 1)
+	return max(xxh3.Hash(wire.Words(s.head(), s.closed.Hash(), s.limits.Hash(), s.freezes.Hash())), 1)
 }
 
 // Freeze implements part.Large.
 func (s *State) Freeze() func() []byte {
-	head, appendClosed, appendLimits := s.head(), s.closed.Freeze(s.Lock), s.limits.Freeze(s.Lock)
-	return func() []byte { return appendLimits(appendClosed(head)) }
+	head, appendClosed, appendLimits, appendFreezes := s.head(), s.closed.Freeze(s.Lock), s.limits.Freeze(s.Lock), s.freezes.Freeze(s.Lock)
+	return func() []byte { return appendFreezes(appendLimits(appendClosed(head))) }
 }
 
 // Load implements part.Large.
@@ -133,7 +146,8 @@ func (s *State) Load(data []byte) error {
 		s.stuck = append(s.stuck, entry.Account(in.Uint()))
 	}
 	s.closed.Load(&in)
-	if s.limits.Load(&in); in.Close() != nil {
+	s.limits.Load(&in)
+	if s.freezes.Load(&in); in.Close() != nil {
 		return disk.Corruptf("the closed and limited accounts are not as they were hashed")
 	}
 	return nil

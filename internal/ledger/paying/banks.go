@@ -24,12 +24,19 @@ func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request
 	}
 }
 
+// freezeForBank settles a bank's new freeze. On top of an operator's, it must not make the account the bank's to unfreeze.
+func (ba *Applier) freezeForBank(a *request.Answer, row *request.Logged) {
+	if a.Outcome, a.Reason = request.Refused, ba.admit(row, 0); a.Reason == 0 {
+		a.Outcome, a.Number = request.Accepted, ba.accept(&row.Request, entry.Extra{OfBank: !ba.Own.Manager.FrozenByOperator(row.From)}.Pack())
+	}
+}
+
 // logKeys adds to the key log those of a batch's new entries that a bank's account has made, whoever sent the batch.
 func (ba *Applier) logKeys(b *request.LoggedBatch, answers []request.Answer) (err error) {
 	banks := ba.Own.Banks
 	for i := 0; i < len(answers) && len(banks.Banks) > 0 && err == nil; i++ {
 		if a := &answers[i]; a.Outcome == request.Accepted && !a.Replayed && (b.Bank.ID != 0 || banks.Of(b.Rows[i].Scope().Number()) != nil) {
-			err = ba.KeyLog.Add(ba.Keys.Drops.Serial(a.Number), b.KeyText(i))
+			err = ba.KeyLog.Add(ba.Keys.Drops.Serial(a.Number), b.KeyText(i), b.Rows[i].ByPayee)
 		}
 	}
 	return err

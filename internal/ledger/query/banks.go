@@ -19,6 +19,12 @@ func (qs *Queries) Banks() (banks banking.State) {
 	return banks
 }
 
+// MayBeOfALostBank reports whether no bank has any of some account numbers, although one of them is open.
+func (qs *Queries) MayBeOfALostBank(accounts entry.AccountRanges) (open bool) {
+	qs.eachAccount(qs.Home, accounts, 1, func(entry.Account, *money.Account) bool { open = true; return false })
+	return open && !slices.ContainsFunc(qs.Banks().Banks, func(b banking.Bank) bool { return b.Accounts.Overlaps(accounts) })
+}
+
 // DepositsBefore gives the net deposits that a draft's added accounts had when it began. It reads the own stream from their first opening on.
 func (qs *Queries) DepositsBefore(d *banking.Draft) (net entry.Amount, _ error) {
 	earliest := entry.Stamp(math.MaxInt64)

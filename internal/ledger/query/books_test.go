@@ -183,3 +183,30 @@ func TestABanksFeedGivesEachPaymentOnceAsItArrivesBeyondAGap(t *testing.T) {
 		Want(t, "the payments so far", len(seen), 3*(i+1))
 	}
 }
+
+func TestTheBooksGoOnAfterARestoreOnlyIfItKeptAllTheirEntries(t *testing.T) {
+	for lost, want := range []error{nil, nil, ledger.ErrRestored} {
+		for pages := range 8 { // among the accounts, and then among the entries
+			all := NewOutposts(t)
+			earth, mars := all[Earth], all[Mars]
+			pay := func() {
+				mars.Pay(Account(Mars, 1), Account(Earth, 1), 5)
+				mars.Tick(time.Second)
+				earth.Hear(mars)
+			}
+			pay()
+			cursor, err := earth.BooksCursor(ledger.Period{})
+			page := ledger.BooksPage{Page: ledger.Page{Next: cursor}}
+			for i := 0; err == nil && page.Next != nil; i++ {
+				if i == pages {
+					pay()
+					earth.CutMars(mars.Count(Mars)-entry.Number(lost), 7)
+				}
+				page, err = earth.Books(everyAccount, page.Next, false, 1)
+			}
+			if Want(t, "the error", err, want); err == nil {
+				Want(t, "the total", page.Total, AccountsEach*1000+5)
+			}
+		}
+	}
+}

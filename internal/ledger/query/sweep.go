@@ -131,10 +131,16 @@ func (w *sweep) addKeys(rows []Row) (err error) {
 		if maker.None() {
 			maker = row.To
 		}
-		if row.Outpost != w.home || !w.has(maker) || row.Kind == entry.Cover { // a cover may share its serial with the entry after it
+		if row.Outpost != w.home || row.Kind == entry.Cover { // a cover may share its serial with the entry after it
 			continue
 		}
-		key, err := finder.AppendKey(space[:0], w.drops.Serial(row.Number))
+		key := space[:0]
+		if w.has(maker) {
+			key, err = finder.AppendKey(key, w.drops.Serial(row.Number), false)
+		}
+		if err == nil && len(key) == 0 && row.Reserves() < 0 && w.has(row.To) {
+			key, err = finder.AppendKey(key, w.drops.Serial(row.Number), true)
+		}
 		if err != nil {
 			return err
 		}

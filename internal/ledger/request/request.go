@@ -130,6 +130,7 @@ var reasonNames = map[Reason]string{
 	PayeeClosed:       "payee_closed",
 	DailyLimit:        "daily_limit",
 	TooManyRefunds:    "too_many_refunds",
+	FrozenByOperator:  "frozen_by_operator",
 	KeyInDoubt:        "key_in_doubt",
 	KeyReused:         "key_reused",
 	WrongOutpost:      "wrong_outpost",

@@ -30,6 +30,7 @@ const (
 	PayeeClosed
 	DailyLimit
 	TooManyRefunds
+	FrozenByOperator
 )
 
 // KeyInDoubt is the Invalid answer to a Cancel whose key may have paid before a restore lost it. The key is used up all the same.

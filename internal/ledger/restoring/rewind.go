@@ -125,7 +125,7 @@ type suffix struct {
 	money.Dropped
 	cash    banking.Sums
 	choices int  // how many are of that kind
-	manages bool // some entry closes, renames or limits an account
+	manages bool // some entry closes, renames, limits or freezes an account
 }
 
 func (rc *Restorer) prepareRewind(to RewindTo) (r rewinding, err error) {
@@ -189,7 +189,7 @@ func (rc *Restorer) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, e
 			case entry.Close, entry.Rename, entry.Limit:
 				x.manages = true
 			case entry.Freeze, entry.Unfreeze:
-				x.Frozen[e.From] = false
+				x.Frozen[e.From], x.manages = false, true
 			}
 		}
 	})
