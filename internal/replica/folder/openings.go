@@ -20,9 +20,16 @@ import (
 
 const openingsFile = "genesis"
 
-// CollectOpenings sorts and checks the accounts of a new network.
+// CollectOpenings sorts and checks the accounts of a new network. It goes through the source twice,
+// since counting millions of accounts is much quicker than growing a list of them.
 func CollectOpenings(n *network.Network, source iter.Seq2[network.Opening, error]) ([]network.Opening, error) {
-	var openings []network.Opening
+	count := 0
+	for _, err := range source {
+		if count++; err != nil {
+			break
+		}
+	}
+	openings := make([]network.Opening, 0, count)
 	var funded [entry.MaxOutposts]entry.Amount
 	for o, err := range source {
 		if err != nil {
@@ -40,9 +47,6 @@ func CollectOpenings(n *network.Network, source iter.Seq2[network.Opening, error
 			return nil, fmt.Errorf("the name of %s must be UTF-8 text of at most %d characters", n.FormatAccount(o.Account), entry.MaxMemoRunes)
 		}
 		funded[home] += o.Balance
-		if len(openings) == cap(openings) {
-			openings = slices.Grow(openings, len(openings)+1) // append would grow it by only a quarter
-		}
 		openings = append(openings, o)
 	}
 	slices.SortFunc(openings, func(a, b network.Opening) int { return cmp.Compare(a.Account, b.Account) })
