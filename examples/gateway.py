@@ -28,8 +28,9 @@ db.executescript("""
 
 def pay(key: str, payer: str, payee: str, amount: int) -> None:
     with db:  # the key is on disk before the payment is sent
-        if db.execute("select payer, payee, amount from orders where key = ?", [key]).fetchone() != (payer, payee, amount):
-            db.execute("insert into orders values (?, ?, ?, ?, null, null)", [key, payer, payee, amount])
+        db.execute("insert or ignore into orders values (?, ?, ?, ?, null, null)", [key, payer, payee, amount])
+    if db.execute("select payer, payee, amount from orders where key = ?", [key]).fetchone() != (payer, payee, amount):
+        sys.exit(f"{key} is the key of another order")
     settle_orders()
     print(*db.execute("select key, outcome, detail from orders where key = ?", [key]).fetchone())
 

@@ -17,6 +17,8 @@ A file's payments become `sheet.Payment` rows, so `payrun` gives them a sheet's 
 A date that is ahead on Monday has passed on Friday, so a repeated run would have seen another payment under the same key, and stopped with `key_reused`.
 A row therefore keeps its passed date in `PastRelease`, and is the same whether it was paid with that date or with none.
 
+A file of 200,000 payments was read and paid in 6.7 s, and `verify --receipts` found them all.
+
 ## camt.053
 
 The ledger's balances count pending entries, and the standard's booked balance doesn't. Refusing a period that isn't final would leave a bank with no statement for a whole conjunction.
@@ -25,7 +27,7 @@ Calling such a balance `CLBD` would let an importer close books that can still c
 One account's pages come newest first. They go through the books' external sort backwards, which keeps memory flat, and checks that the entries lead to the closing balance.
 No identifier is cut to 35 characters, since two keys could then look alike.
 
-Statements of 21,000 accounts, with about one entry each, took 0.9 s and 26 MB. A million accounts were not timed.
+Statements of 21,000 accounts, with about one entry each, took 0.9 s and 26 MB. One account with 200,000 entries took 3.3 s. A million accounts were not timed.
 
 `xmllint` found that file and one account's valid against camt.053.001.08, and the example valid against pain.001.001.09 and, with its date unwrapped, .03. The schemas were copies in two open-source libraries, and are not committed.
 Three sample files from one of those libraries were read once their IBANs were replaced. Of 20 automatic variants of the example, 19 gave the same payments, and the empty file was refused.
