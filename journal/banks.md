@@ -33,5 +33,16 @@ The bank travels in the batch, so applying a batch needs no look-up of its token
 An operator's opening took the number after the highest, which lay in a bank's range as soon as the bank had opened an account. The first test even expected that.
 Automatic numbers now pass over banks.
 
-After a restore, a bank's automatic numbers go on from a random place. In a small range that can meet an opening that was lost and that no peer had heard of.
-A bank that names its own numbers is not affected.
+## What a second model found
+
+| Found | Now |
+|---|---|
+| A bank could lift an operator's freeze, or close the account, which pays its money on | A bank's own freeze has a flag in its entry, so the difference outlasts any restore. A table follows the flag, since searching a busy account's entries would hold up the log |
+| When a payee ended a hold, the payer's bank saw that key, and the payee's did not | The key log says which side sent it |
+| After a restore, numbers went on from a random place. Any place among the used ones led straight to the first lost one, so half-full ranges met it every second time | They count down from the top quarter. Nothing says how many openings were lost, so full ranges must still come to them |
+| A copy from before the bank left its next token with no limit | That token must name a limit, and issuing one waits for the vault |
+
+The books added up on real processes with holds, refunds, closed accounts and dated payments. Two banks that raced for one range while the leader was killed never both got it.
+
+Two things were left. The feed gives a dated payment once, marked `unreleased`, since giving it again at its release would break "exactly once as final".
+By reading the code, an opening with no number can be a `possible_duplicate` of another bank's with the same name and balance, which shows that entry's id.

@@ -29,3 +29,12 @@ There is no forward secrecy: a replica keeps the secrets of earlier generations.
 - Notices first rested in a planned gap, like calls. One storm seed of 30 (22) had a wrong plan and `--now` together. The probes that would have shown the link to be lit could not be opened, so it stayed shut for the plan's month. Notices now go in gaps too.
 - An admin folder from the fourth release that had missed the first rotation could no longer call the outpost at all, not even to rotate. It now tries the admin key's signature.
 - A reply over the opposite link is not enough, since a network may be a ring of one-way links. Notices are relayed there.
+
+## What a second model found
+
+- A token was checked against a rotation only as its call's headers came. A payment whose body was held back until after `--now` was accepted. It is now checked wherever a restore's ending of tokens is.
+- After `--now`, `token list` showed ended tokens as good, and an ended bank's token kept its ranges from being drawn anew.
+- `payment` and `pay --wait` failed with an outpost's own admin folder if the payee was elsewhere.
+
+These held on real processes: eight rotations that were killed part of the way and run again, in a blackout and with payments at both ends; two admin folders at once; a paused replica; a rebuilt one;
+and after an upgrade, `--now` twice in a blackout and at both ends, then a restore from the earlier release's backup without `known-keys`.

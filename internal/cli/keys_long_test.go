@@ -5,6 +5,7 @@ package cli_test
 import (
 	"bytes"
 	"encoding/hex"
+	"bytes"
 	"encoding/json"
 	"io/fs"
 	"os"
@@ -117,6 +118,7 @@ func TestRunbookChangeKeys(t *testing.T) {
 		o.run(readWith+"forged.token", 1, endedByRotation)
 	}
 	o.run("fault restore mars", 0, "")
+	o.run("pay mars:1 earth:1 2.00 --wait final --dir mars-admin", 0, "It is final")
 	o.awaitKeys()
 	for _, r := range o.lab().Replicas() {
 		if s, err := o.lab().Status(t.Context(), r); err != nil || s.Keys.RefusedDatagrams > 0 {
@@ -129,8 +131,11 @@ func TestRunbookChangeKeys(t *testing.T) {
 	o.run("fault blackout mars", 0, "")
 	o.run("keys rotate mars --now", 0, "tokens have ended")
 	o.run("keys rotate earth --now", 0, "tokens have ended")
+	if list := o.run("token list --at earth --json", 0, ""); bytes.Count(list, []byte(`"revoked":false`)) != 1 {
+		t.Errorf("only the admin folder's new token is good, and the list is %s", list)
+	}
 	o.run("fault restore mars", 0, "")
-	entries := openings + stop()
+	entries := openings + 1 + stop()
 	o.awaitHealth(entries)
 	for _, name := range []string{".meridian/mars-vault", "monday", ".meridian/mars-1/data", ".meridian/mars-1/log"} {
 		o.requireNoSecretsIn(name)

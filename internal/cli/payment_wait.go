@@ -99,7 +99,11 @@ func newWatcher(ctx context.Context, env *Env, at string, request *api.GetPaymen
 	if err != nil {
 		return nil, err
 	}
-	w.both = at == "" && !env.Remote() && env.TokenFile == ""
+	usable, err := env.usable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w.both = at == "" && len(usable) > 1
 	w.client, w.at, err = env.ask(ctx, at, w.home)
 	return w, err
 }

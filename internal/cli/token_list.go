@@ -95,7 +95,7 @@ func (env *Env) adminTokens(ctx context.Context, outpost string, life entry.Inca
 	add := func(t folder.AdminToken, label string) {
 		tokens = append(tokens, tokenReport{
 			ID: t.ID.String(), Outpost: outpost, Role: api.RoleOperator, Label: label, ExpiresAt: t.Expires.UTC(),
-			Revoked: token.Outlived(t.Life, life), inFolder: admin != nil,
+			Revoked: t.Ended || token.Outlived(t.Life, life), inFolder: admin != nil,
 		})
 	}
 	if admin == nil {

@@ -125,7 +125,7 @@ func (s *service) checkRivals(l *ledger.Ledger, rivals []banking.Bank) error {
 		return nil
 	}
 	for t := range l.Tokens(0) {
-		if t.Accounts.Empty() || t.Revoked || !s.node.TokenTime().Before(t.Expires) {
+		if t.Accounts.Empty() || s.hasEnded(&t) || !s.node.TokenTime().Before(t.Expires) {
 			continue
 		}
 		if i := slices.IndexFunc(rivals, func(b banking.Bank) bool { return b.Accounts.Overlaps(t.Accounts) }); i >= 0 {

@@ -108,8 +108,8 @@ func (s *service) commitTokens(ctx context.Context, procedure string, logged *le
 		return nil, err
 	}
 	l, err := s.readBack(ctx)
-	if err == nil && endedByRestore(callerOf(ctx).Claims, s.node) { // just ahead of the command; a record is of no use without its secret
-		return nil, errEndedByRestore
+	if err == nil { // the caller may have been ended just ahead of the command; a record is of no use without its secret
+		err = s.endedMeanwhile(callerOf(ctx).Claims, s.node)
 	}
 	return l, err
 }

@@ -32,6 +32,31 @@ func (s *service) RotateKeys(ctx context.Context, in *api.RotateKeysRequest) (*a
 
 var errNotOnRecord = rpc.Problemf(api.ReasonTokenRevoked, "%v", token.ErrEnded)
 
+// endedMeanwhile gives an error if a restore or a rotation has ended a token since its call was let in. The ledger itself checks only revocations.
+func (s *service) endedMeanwhile(c *token.Claims, known revocations) error {
+	switch {
+	case endedByRestore(c, known):
+		return errEndedByRestore
+	case s.tokens.Ended(c):
+		return errNotOnRecord
+	case s.tokens.Superseded(c):
+		if problem := s.onRecord.check(c, known); problem != nil {
+			return problem
+		}
+	}
+	return nil
+}
+
+// issuedHere reports whether the outpost signed a record's token. The others' records don't have their generation.
+func issuedHere(t *ledger.Token) bool {
+	return t.Label != token.AdminLabel && t.Label != token.RestoreLabel
+}
+
+// hasEnded reports whether a record's token has been revoked, or ended with its keys.
+func (s *service) hasEnded(t *ledger.Token) bool {
+	return t.Revoked || issuedHere(t) && s.tokens.Ended(&token.Claims{Generation: t.Generation})
+}
+
 // onRecord remembers some tokens of earlier generations that match their records, since records are on disk.
 // The authority gives the same pointer for the same token, as long as it has the token in its own cache.
 type onRecord [1 << 12]atomic.Pointer[token.Claims]
@@ -46,7 +71,7 @@ func (o *onRecord) check(c *token.Claims, known revocations) *rpc.Problem {
 	if known.TokensErr() != nil {
 		return errNoLeader
 	}
-	issued := found && r.Generation <= c.Generation && r.Label != token.AdminLabel && r.Label != token.RestoreLabel && !c.Direct
+	issued := found && r.Generation <= c.Generation && issuedHere(&r) && !c.Direct
 	if !issued || r.Role != string(c.Role) || r.Account != c.Account || r.ReadOnly != c.ReadOnly || !r.Expires.Equal(c.Expires) ||
 		(token.Share{Burst: r.Burst, PerSecond: r.PerSecond}) != c.Share || r.Accounts.String() != c.Bank.Accounts.String() {
 		return errNotOnRecord

@@ -63,8 +63,8 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 	if l.Revoked(ledger.TokenID(callerOf(ctx).ID)) {
 		return none, unlessUnread(l, errRevoked)
 	}
-	if endedByRestore(callerOf(ctx).Claims, l) {
-		return none, unlessUnread(l, errEndedByRestore)
+	if ended := s.endedMeanwhile(callerOf(ctx).Claims, l); ended != nil {
+		return none, unlessUnread(l, ended)
 	}
 	return result, err
 }

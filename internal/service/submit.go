@@ -20,8 +20,8 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Rec
 	if err := s.node.TakesPayments(); err != nil {
 		return nil, err
 	}
-	if endedByRestore(who.Claims, s.node) {
-		return nil, errEndedByRestore
+	if err := s.endedMeanwhile(who.Claims, s.node); err != nil {
+		return nil, err
 	}
 	sh, rows := who.share, len(batch.Requests)
 	if who.class == classUrgent {

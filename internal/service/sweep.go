@@ -71,6 +71,8 @@ func (s *service) sweep(ctx context.Context) {
 			for _, w := range lobby.all() {
 				if why := s.endOf(w.claims.ID, w.claims.Expires, wall); why != nil {
 					w.end(why)
+				} else if s.tokens.Ended(w.claims) {
+					w.end(errNotOnRecord)
 				}
 			}
 		}

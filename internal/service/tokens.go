@@ -53,14 +53,14 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		if err != nil {
 			return nil, err
 		}
-		if claims.Role == token.Bank { // only a copy of the outpost's own can bring a bank's limit back
-			s.node.AwaitVault(ctx)
-		}
 		// After a repeat, the record and its expiry are those of the first attempt.
 		if first, found := l.Token(record.ID); found {
 			record, claims.Expires = &first, first.Expires
 		}
 		secret, _, err := s.tokens.Issue(claims)
+		if claims.Role == token.Bank { // only a copy of the outpost's own can bring a bank's limit back
+			s.node.AwaitVault(ctx)
+		}
 		return &api.IssueTokenResponse{Secret: secret, Token: withDeposits(s.tokenMessage(record), record, new(l.Banks()))}, err
 	})
 }
@@ -189,7 +189,7 @@ func unlessUnread(l *ledger.Ledger, verdict error) error {
 func (s *service) tokenMessage(t *ledger.Token) *api.Token {
 	out := &api.Token{
 		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net.FormatAccount(t.Account), ReadOnly: t.ReadOnly, Accounts: t.Accounts.String(),
-		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: t.Revoked,
+		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: s.hasEnded(t),
 	}
 	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}
 	if share := claims.Answers(); share != (token.Share{}) {

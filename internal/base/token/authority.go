@@ -162,13 +162,18 @@ func (a *Authority) Verify(text string, now time.Time) (*Claims, error) {
 		}
 		a.cache.Store(strings.Clone(text), c)
 	}
-	if c.Generation < a.keys.View().Oldest && (!c.ByAdmin || !c.Direct) {
+	if a.Ended(c) {
 		return nil, ErrEnded
 	}
 	if !now.Before(c.Expires) {
 		return nil, fmt.Errorf("%w, at %s; ask an operator for a new one", ErrExpired, c.Expires.UTC().Format(time.RFC3339))
 	}
 	return c, nil
+}
+
+// Ended reports whether a rotation has ended all the tokens of this one's generation.
+func (a *Authority) Ended(c *Claims) bool {
+	return c.Generation < a.keys.View().Oldest && (!c.ByAdmin || !c.Direct)
 }
 
 // Superseded reports whether a token was signed with a key that the outpost no longer signs with. An old

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/token"
 )
 
@@ -24,10 +25,11 @@ type replacedTokens struct {
 }
 
 type replacedToken struct {
-	ID      string    `toml:"id"`
-	Outpost string    `toml:"outpost"`
-	Expires time.Time `toml:"expires"`
-	Life    string    `toml:"life,omitempty"` // in hexadecimal, since a TOML integer has only 63 bits
+	ID         string             `toml:"id"`
+	Outpost    string             `toml:"outpost"`
+	Expires    time.Time          `toml:"expires"`
+	Life       string             `toml:"life,omitempty"` // in hexadecimal, since a TOML integer has only 63 bits
+	Generation keyring.Generation `toml:"generation,omitempty"`
 }
 
 // AdminToken describes an operator token that the admin folder holds or once held.
@@ -36,6 +38,8 @@ type AdminToken struct {
 	Expires time.Time
 	Life    entry.Incarnation
 	Current bool
+	// Ended says that a rotation by this folder has ended it.
+	Ended bool
 }
 
 // Tokens lists an outpost's tokens of the admin folder, oldest first.
@@ -45,6 +49,10 @@ func (a *Admin) Tokens(home entry.Outpost) ([]AdminToken, error) {
 		return nil, err
 	}
 	current, err := a.currentToken(home)
+	if err != nil {
+		return nil, err
+	}
+	last, err := a.LastRotation(home)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +67,7 @@ func (a *Admin) Tokens(home entry.Outpost) ([]AdminToken, error) {
 			return nil, fmt.Errorf("%s: %w", replacedFile, err)
 		}
 		if t.Outpost == a.Network.Name(home) && (current == nil || id != current.ID) {
-			tokens = append(tokens, AdminToken{ID: id, Expires: t.Expires, Life: entry.Incarnation(life)})
+			tokens = append(tokens, AdminToken{ID: id, Expires: t.Expires, Life: entry.Incarnation(life), Ended: t.Generation < last.Oldest})
 		}
 	}
 	if current != nil {
@@ -213,7 +221,7 @@ func (r *Replica) issueToken(claims token.Claims) (string, error) {
 }
 
 func (a *Admin) recordReplaced(home entry.Outpost, old *token.Claims) error {
-	t := replacedToken{ID: old.ID.String(), Outpost: a.Network.Name(home), Expires: old.Expires.UTC()}
+	t := replacedToken{ID: old.ID.String(), Outpost: a.Network.Name(home), Expires: old.Expires.UTC(), Generation: old.Generation}
 	if old.Life != 0 {
 		t.Life = strconv.FormatUint(uint64(old.Life), 16)
 	}
