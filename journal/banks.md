@@ -41,8 +41,8 @@ Automatic numbers now pass over banks.
 | When a payee ended a hold, the payer's bank saw that key, and the payee's did not | The key log says which side sent it |
 | After a restore, numbers went on from a random place. Any place among the used ones led straight to the first lost one, so half-full ranges met it every second time | They count down from the top quarter. Nothing says how many openings were lost, so full ranges must still come to them |
 | A copy from before the bank left its next token with no limit | That token must name a limit, and issuing one waits for the vault |
+| After a restore, an opening was a `possible_duplicate` of another bank's with the same name and balance | It passes if all its matches are listed, and none is in the bank's ranges. Otherwise the answer can still list another bank's entry ids |
 
 The books added up on real processes with holds, refunds, closed accounts and dated payments. Two banks that raced for one range while the leader was killed never both got it.
 
-Two things were left. The feed gives a dated payment once, marked `unreleased`, since giving it again at its release would break "exactly once as final".
-By reading the code, an opening with no number can be a `possible_duplicate` of another bank's with the same name and balance, which shows that entry's id.
+The feed still gives a dated payment once, marked `unreleased`, since giving it again at its release would break "exactly once as final".

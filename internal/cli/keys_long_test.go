@@ -5,7 +5,6 @@ package cli_test
 import (
 	"bytes"
 	"encoding/hex"
-	"bytes"
 	"encoding/json"
 	"io/fs"
 	"os"

@@ -194,3 +194,17 @@ func TestKnownIssueAnOldCopyBringsBackAnEarlierLimit(t *testing.T) {
 	Want(t, "the net deposits", bank.Net, 100)
 	knowntest.ExpectFailure(t, *bank.Limit == 100, "with every entry back, the limit is %d", *bank.Limit)
 }
+
+func TestAnOpeningThatLostItsKeyStopsOnlyItsOwnBank(t *testing.T) {
+	lost, o := NewOutpost(t, Mars), NewOutpost(t, Mars)
+	open := func(at *Outpost, bank entry.Bank) ledger.Answer {
+		return at.Submit(&ledger.Batch{Bank: bank, Requests: []ledger.Request{{Kind: entry.Open, To: Account(Mars, 0), Memo: "Bakery", Key: "k"}}})[0]
+	}
+	open(lost, lost.Charter("100-199"))
+	lost.Tick(time.Second)
+	same, other := o.Charter("100-199"), o.Charter("200-299")
+	Must(t, o.Hooks().ComeBack(lost.Entries(AccountsEach+1)))
+	o.Tick(time.Second)
+	Want(t, "its retry", open(o, same).Reason, ledger.PossibleDuplicate)
+	Want(t, "another bank's opening", open(o, other).Outcome, ledger.Accepted)
+}

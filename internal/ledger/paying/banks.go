@@ -24,6 +24,22 @@ func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request
 	}
 }
 
+// dropOthersMatches clears the answer to a bank's opening that is a possible duplicate only of openings outside its ranges.
+func (ba *Applier) dropOthersMatches(a *request.Answer, bank entry.Bank, r *request.Request) error {
+	matches, err := ba.Keys.Matches(r, ba.Stamps.Reading, request.MaxListedMatches)
+	if err != nil || matches.Count == 0 || matches.Count > len(matches.Newest) {
+		return err
+	}
+	for _, m := range matches.Newest {
+		*ba.Work += lookUpWork
+		if opening, found, err := ba.Streams.View.Get(ba.Streams.Home, m.ID.Number); err != nil || !found || bank.Accounts.Has(opening.To.Number()) {
+			return err
+		}
+	}
+	*a = request.Answer{}
+	return nil
+}
+
 // freezeForBank settles a bank's new freeze. On top of an operator's, it must not make the account the bank's to unfreeze.
 func (ba *Applier) freezeForBank(a *request.Answer, row *request.Logged) {
 	if a.Outcome, a.Reason = request.Refused, ba.admit(row, 0); a.Reason == 0 {

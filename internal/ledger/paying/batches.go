@@ -222,7 +222,9 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	case found:
 		*a, err = ba.Keys.Replay(key, record, o.Fields, row)
 	case guarding:
-		*a, err = ba.Keys.CheckDuplicate(&o.Request)
+		if *a, err = ba.Keys.CheckDuplicate(&o.Request); a.Outcome != 0 && b.Bank.ID != 0 && o.Kind == entry.Open {
+			err = ba.dropOthersMatches(a, b.Bank, &o.Request)
+		}
 	}
 	if err == nil {
 		err = ba.checkReference(b, i, a)
