@@ -354,7 +354,7 @@ func (h *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	}
 	h.uncovered++
 	h.streams[s.id], h.lastID = s, s.id
-	go s.start()
+	go s.run()
 	return nil
 }
 

@@ -78,21 +78,6 @@ func newStream(h *http2Conn, f *http2.MetaHeadersFrame) (*stream, error) {
 	return s, nil
 }
 
-// start runs the call on a new goroutine.
-func (s *stream) start() {
-	growStack(s.id)
-	s.run()
-}
-
-// growStack brings a new goroutine's stack to the 8 KiB that a payment needs, while it has few frames to move.
-// Growing it step by step was a tenth of a saturated leader's time (journal/shared-connections.md).
-//
-//go:noinline
-func growStack(anything uint32) byte {
-	var frame [4 << 10]byte
-	return frame[anything%uint32(len(frame))]
-}
-
 func (s *stream) errorOf(code http2.ErrCode) error {
 	return http2.StreamError{StreamID: s.id, Code: code}
 }

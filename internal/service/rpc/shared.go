@@ -13,7 +13,7 @@ import (
 var errNoSharing = errors.New("the connection can't be shared")
 
 // One goroutine reads each connection at either end, so another is opened once all have usualCalls. Beyond mostCalls, a call takes one of its own.
-const maxShared, usualCalls, mostCalls = 8, 64, 256
+const maxShared, usualCalls, mostCalls = 8, 200, 256
 
 // shared is a Peer's HTTP/2 connections, which carry payments that are made at the same time. Each is still a request of its own,
 // but many share a system call, and none waits for a TLS handshake of its own (journal/shared-connections.md).
