@@ -63,3 +63,13 @@ staff reserve four batches at a time, references are fetched with the keys, and 
 On three busy cores with one replica, reading took 14% of the time, checking 18%, reserving 37%, paying 23% and the results 6%. The command used 19 s of CPU.
 The cause is the protocol: a row costs four look-ups and three recorded keys, and batches are paid one after another since a row may fund the next.
 A call that signs a reservation and reads its two neighbours in one step would remove half of the look-ups.
+
+### Looking keys up together
+
+A look-up now searches all its keys in one pass outside the ledger's lock, and the command hashes and groups rows while they are being checked. These were not timed apart.
+In turns on a quiet machine, the sheet went from 10.3, 10.5 and 9.9 s to 8.8, 9.0 and 7.8 s at 314bd240. The target is still missed.
+
+The floor of this protocol is about 4.5 s. One batch of 9,000 random keys at a time takes 21 ms, which is 2.4 s for paying. A million reservations take 0.8 s at the outpost's best rate, and reading took 1.4 s of one thread on the busy host.
+That leaves almost nothing for four million look-ups. Paying several batches at once would need the outpost to keep their order.
+
+The first version passed the search empty keys, and so called every key unused. The sheet's tests caught it before it landed.

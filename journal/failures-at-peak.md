@@ -36,3 +36,12 @@ What is left is the window's own swing, since it opens until an attempt fails ag
 
 An earlier attempt gave a retry its first attempt's `final_position`, which a follower may have passed. The retry now takes it from a read. A batch with an invalid row, or an atomic one that was refused,
 may get another answer the second time, so its last retry goes to the log after all.
+
+## `bench failover` beside the fourth release
+
+A model ran `--outposts 3 --rate 320 --duration 15s` in turns on a quiet machine. Every run verified. The shared connection has [since been rebuilt](shared-connections.md).
+
+| | 6cd1a65 | d45797d6 |
+|---|---|---|
+| `kill_gap_ms` | 53, 61, 60 | 69, 58, 35 |
+| `pause_gap_ms` | 414, 544, 547 | 415, 439, 565 |

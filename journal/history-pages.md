@@ -27,3 +27,14 @@ The last option below was [built later](books.md#a-past-balance), with a change.
 | With each stored point, the balances of the accounts in the last sixty-fourth of its entries | The best so far. A query walks an account's entries backwards until a point has it, which takes about 64 of them however busy it is. About 0.2 bytes a payment |
 
 On a quiet machine of 32 cores the gain in wall time is smaller, since spare cores had hidden the waste: [1.8 times for `history`, and 1.3 for `verify`](costs-of-format-5.md). The aim was twice.
+
+## Several pages at once
+
+`history` waited for one page at a time, and a replica merges a page on one core. The Go client now asks for three more full pages ahead, and keeps its buffer between pages. The checker prefetches accounts with hints, which took 12% off its thread.
+
+| Seconds for 15 million entries, in turns on a quiet machine | 6cd1a65 | 314bd240 | Ratio |
+|---|---|---|---|
+| `history` | 4.35, 4.49, 4.21 | 1.26, 1.18, 1.20 | 3.6 |
+| `verify` of five outposts | 2.58, 2.61, 2.61 | 1.98, 1.92, 2.01 | **1.3** |
+
+`verify` already fetched in parallel. It is held by the checker's one thread for each history, which took 82 ns an entry on the busy host, or 1.2 s. The floor is the history's SHA-256, at 37 ns.

@@ -158,4 +158,41 @@ On a busy host the median of 15 replicas went from 3.3% and 1,870 switches a sec
 Most of the remaining wake-ups come from peers: Raft's heartbeat 20 times a second, each peer's own 10 times, keep-alives, and five commands a second for steps and the vault's marks.
 Fewer heartbeats would lengthen a failover. Sending the two kinds together, and marking the log only after a request, are left to try.
 
-The shared beat is commit 11fffabc, and was taken out again. It moves every timer, had not been through the long simulations, and gains too little to reach the target alone.
+The beat of 11fffabc was taken out, and is back with a change: a pause moves by a tenth at most, so timeouts that count ticks still stretch on a starved machine.
+On a quiet host the median of 15 replicas went from 5.1, 5.1 and 4.7% to 3.8, 3.8 and 3.6%, and from 1,430 switches a second to 790. On the busy host it went from 2.8% to 2.5%.
+There, three Go processes that only exchange the same heartbeats take 0.55% each, which is the floor. So 1% leaves little for the commands, TLS and health checks.
+
+## A command's stages at peak
+
+A model traced each command of the busiest outpost in `steady`, on a host that was withholding CPU. The acknowledgement's median was 4.3 ms, of which 1.1 lay outside the proposer and about 1.2 in waiting for the command before.
+
+| Median µs after the proposal | On the shared disk | In memory |
+|---|---|---|
+| The quick follower has it | 171 | 163 |
+| Its write begins; ends | 236; 1,161 | 203; 238 |
+| It knows of the commit; has applied | 1,538; 1,674 | 360; 437 |
+| The leader knows of the commit; has applied | 1,625; 1,797 | 490; 585 |
+| The digest confirms it | 2,009 | 680 |
+
+A payment crosses a socket five times in a row: to the leader, the append, the word of the leader's sync, the digest and the answer. We had blamed hops and wake-ups. But the digest costs 0.1 to 0.2 ms, and the proposer's hand-off 15 µs.
+**The disk's queue is the cause.** A write and flush take 140 µs alone and 900 here, since 15 replicas make 11,000 a second on one device. Each has a second block, for `state-of-log`, which the first release lacked.
+
+| The floor, on that host | Median, µs |
+|---|---|
+| A write and flush; a round trip on loopback | 137; 135 |
+| A lone payment through a skeleton of three replicas | 490 |
+| One such outpost at 8,400 a second, behind Connect and with a digest, alone on the disk | 1,209, and 2,080 at p99 |
+
+So the log is now written less often. A step goes in the same write as the payments before it. A spell of trailing lasts up to 20 ms while the quick follower keeps reporting, and still ends within 5 ms of a stall.
+These are `steady --duration 3s` on 32 cores, in turns, with the far links' minutes cut to seconds so that finality runs throughout. Other tenants slowed the first round. Every run verified.
+
+| | Median, ms | p99, ms | Thousands of the disk's writes |
+|---|---|---|---|
+| 858b617 | 4.07, 2.82, 2.63 | 9.0, 5.5, 5.1 | 55, 77, 84 |
+| Before | 4.73, 3.39, 3.20 | 11.6, 7.3, 6.7 | 81, 98, 102 |
+| 314bd240 with those two changes off. It has [shared connections](shared-connections.md), and steps' sums off the apply loop | 3.84, 3.09, 2.87 | 8.9, 7.3, 5.9 | 89, 102, 108 |
+| 314bd240 | 4.04, 2.94, 2.76 | 9.7, 6.3, 5.7 | 74, 90, 95 |
+
+That is 1.04 times the first release's median and 1.14 times its p99, so the target of 1 is missed. Noise hid what each of the two changes gains alone.
+
+In single runs, none of these stood clear of the noise: no wait for the digest, no second block, no hand-off from the proposer, two commands in flight, and four threads. With no trailing the median rose from 2.8 ms to 3.2.
