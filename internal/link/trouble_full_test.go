@@ -13,6 +13,8 @@ import (
 // TestFullTrouble holds catch-ups on links that are not as stated to their true floors. The network
 // file says 22 minutes, 2 Mbit/s and 2% loss.
 func TestFullTrouble(t *testing.T) {
+	t.Run("drawn", drawnTrouble)
+	t.Run("relay", relayTrouble)
 	const roundTrip = 2*marsLight + 2*time.Minute
 	slow := func(by int64) func(*world) { return marsLinksBecome(0, 2e6/by) }
 	dip := func(w *world) {
