@@ -66,10 +66,6 @@ Two small rules were added for tests that failed by a minute or less: the oldest
 Live entries get no stripes once they would not fit their lane beside a backlog. We did not keep stripes for the entries that touch the far end's accounts. A piece is a run of entries with a chained hash, so each of those would be a piece,
 and a gap in the far end's report, which lists 128. Advices already carry those credits.
 
-## Open
+## Afterwards
 
-- **Two links.** Each goes round the whole backlog while it is dark, and learns what the other sent 42 to 64 minutes after their return. Laps over a link's own half would end that waste, but would stall a link whose return path stays dark.
-- **An outage near the end** costs its length for each weave in flight. Parity across groups would cost it once.
-- **A small backlog on a bad link** is slower than before: 1.25 times the floor at half the rate, against 1.16, and 1.24 at 4 and 2, against 1.14. Two links took 1.35 against 1.29, and 1.27 at full size against 1.22. Repeats of live entries are the likely cause, and the phase of the laps.
-- **Darkness passes for a slow link.** A short link that has lost a whole group spreads its backlog over a round trip and its slack, and small backlogs are now groups too. With a delay of 20 s, 53 shards are spread over 160 s.
-  `sim.TestARestoreKeepsAnAtomicBatchWholeOrNotAtAll` counted on them leaving within 100 s, so its set-up now waits longer. A loss in known darkness should not count.
+This sender was slower than the one before on two links and on small backlogs, and took darkness for a slow link. [The next entry](two-links.md) has the causes, the fixes and what is still open.

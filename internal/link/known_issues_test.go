@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/knowntest"
 )
@@ -43,6 +44,23 @@ func TestKnownIssueALongOutageJustAfterTheFloorHoldsUpTheLastEntries(t *testing.
 
 func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
 	expectMiss(t, "TestFullTrouble/two-links/484-million")
+}
+
+// At 60x a link counts as dark only after 90 s, and the measure of loss leaves out long runs. So the sender never learns of these outages.
+func TestKnownIssueFrequentBriefOutagesHoldUpFinality(t *testing.T) {
+	t.Parallel()
+	r := rhythm{lit: 320 * time.Second, dark: 70 * time.Second, way: bothWays}
+	o := conjunction{shrink: 1, thin: 8, loss: 0.02, lightTimes: 1.3, farOnly: true, during: r.start}.run(t)
+	knowntest.ExpectFailure(t, o.standstill <= time.Hour, "no more of the backlog came in order for %v, want at most an hour", o.standstill)
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.35))
+}
+
+func TestKnownIssueASlowLinkIsFarFromItsFloor(t *testing.T) {
+	t.Parallel()
+	const thin = 8
+	o := conjunction{shrink: 1, thin: thin, loss: 0.02, payments: 134e6, lightTimes: 1.8, farOnly: true, inBlackout: marsLinksBecome(0, 750_000/thin)}.run(t)
+	knowntest.ExpectFailure(t, o.overFloor() <= 1.12, "it took %.2f times the floor, want at most 1.12", o.overFloor())
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.35))
 }
 
 func TestASmallBacklogIsNearItsFloorOnASlowLinkAndOnTwoLinks(t *testing.T) {

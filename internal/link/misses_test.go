@@ -11,15 +11,18 @@ import (
 // The README lists each kind under "Known issues". Most take minutes, so CI runs a quick one of each kind (known_issues_test.go).
 var knownMisses = map[string]float64{
 	"TestAnyLinkDeliversNearItsFloor/489":                    1.3,
-	"TestFullOutage/narrow/for=2m0s/forward/before=30m0s":    2,
-	"TestFullOutage/reference/for=2m0s/both/before=11m0s":    2,
-	"TestFullOutage/reference/for=2m0s/forward/before=11m0s": 2,
-	"TestFullOutage/reference/for=2m0s/forward/before=30m0s": 2,
-	"TestFullOutage/reference/for=30s/both/before=30m0s":     1.6,
-	"TestFullOutage/reference/for=30s/forward/before=30m0s":  1.6,
-	"TestFullOutage/reference/for=5s/both/before=1h0m0s":     1.6,
-	"TestFullOutage/reference/for=5s/both/before=30m0s":      1.6,
-	"TestFullOutage/reference/for=5s/forward/before=30m0s":   1.6,
+	"TestFullOutage/narrow/for=2m0s/forward/before=30m0s":    1.8,
+	"TestFullOutage/reference/for=2m0s/both/before=11m0s":    1.5,
+	"TestFullOutage/reference/for=2m0s/forward/before=11m0s": 1.5,
+	"TestFullOutage/reference/for=2m0s/forward/before=30m0s": 1.8,
+	"TestFullOutage/reference/for=30s/both/before=30m0s":     1.45,
+	"TestFullOutage/reference/for=30s/forward/before=30m0s":  1.45,
+	"TestFullOutage/reference/for=5s/both/before=30m0s":      1.45,
+	"TestFullOutage/reference/for=5s/forward/before=30m0s":   1.45,
+	"TestFullTrouble/drawn/3":                                1.06,
+	"TestFullTrouble/drawn/5":                                1.03,
+	"TestFullTrouble/relay/left=10h30m0s/planned=false":      1.02,
+	"TestFullTrouble/relay/left=10h30m0s/planned=true":       1.02,
 	"TestFullTrouble/two-links/484-million":                  1.04,
 }
 
