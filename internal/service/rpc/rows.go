@@ -38,6 +38,8 @@ func listOf(msg any) (_ list, has bool) {
 		return list{number: 1, mark: ',', most: api.MaxBatch, tooMany: ErrTooManyTokens}, true
 	case *api.LookUpKeysRequest: // its body is small
 		return list{number: 1, second: 2, mark: '{', most: math.MaxInt}, true
+	case *api.SetReplicasRequest: // its body is small
+		return list{number: 1, mark: '{', most: math.MaxInt}, true
 	case *api.LoadContactsRequest:
 		return list{number: 2, mark: ',', most: api.MaxBatch, tooMany: errTooManyNodes}, true
 	}
