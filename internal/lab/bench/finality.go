@@ -84,7 +84,7 @@ func (r *rig) highestAcknowledged() []entry.Number {
 func (r *rig) position(home entry.Outpost, number entry.Number) (position entry.Position, err error) {
 	id := r.id(home, number)
 	err = r.persist(func() error {
-		response, err := r.clients[home].GetPayment(r.ctx, &api.GetPaymentRequest{Id: id})
+		response, err := r.clients[home].GetPayment(r.ctx, &api.GetPaymentRequest{Id: id, Unreleased: true})
 		position = entry.Position(response.GetEntry().GetPosition())
 		return err
 	})
