@@ -65,6 +65,9 @@ func Prepare(b *Batch, home entry.Outpost, outposts int) (*Proposal, error) {
 // Size is the proposal's bytes in the log. It is 0 if every row is answered already.
 func (p *Proposal) Size() int { return len(p.encoded) }
 
+// NeedsV5 reports whether its command would raise the outpost's format to V5, which halts every replica of the previous release.
+func (p *Proposal) NeedsV5() bool { return p.needsV5 || p.encoded[p.flagsAt]&bankFlag != 0 }
+
 // Flags of an encoded batch.
 const (
 	atomicFlag = 1 << iota
@@ -210,7 +213,7 @@ func (ps Proposals) Fail(err error) {
 func (ps Proposals) Command(format formats.Format, reading entry.Time) []byte {
 	size := 0
 	for _, p := range ps {
-		if size += p.Size(); p.needsV5 || p.encoded[p.flagsAt]&bankFlag != 0 {
+		if size += p.Size(); p.NeedsV5() {
 			format = max(format, formats.V5)
 		}
 	}
