@@ -38,12 +38,12 @@ type Governor struct {
 
 	node atomic.Pointer[Node]
 	// These are shares of the node's budget, and are set before it.
-	accounts, uncounted *memory.Share
+	accounts, terms, uncounted *memory.Share
 }
 
 // Follow has n's budget grow with its accounts, and count any of the heap that no part has declared.
 func (g *Governor) Follow(n *Node) {
-	g.accounts, g.uncounted = n.memory.Share(memory.Accounts), n.memory.Share(memory.Uncounted)
+	g.accounts, g.terms, g.uncounted = n.memory.Share(memory.Accounts), n.memory.Share(memory.Terms), n.memory.Share(memory.Uncounted)
 	g.node.Store(n)
 }
 
@@ -70,6 +70,10 @@ func (g *Governor) summary() *ledger.Summary {
 }
 
 func beyondPromise(s *ledger.Summary) int64 {
+	return accountsBeyondPromise(s) + max(s.TermsBytes-memory.Terms.Most, 0)
+}
+
+func accountsBeyondPromise(s *ledger.Summary) int64 {
 	more := s.Accounts - promisedAccounts
 	bytes := more * int(memory.Accounts.Least)
 	if s.Format < ledger.Format5 {
@@ -118,7 +122,8 @@ func (g *Governor) Govern(ctx context.Context) {
 func (g *Governor) count(budget *memory.Budget, heap int64, pastCeiling bool) {
 	s, size := g.summary(), memory.ForParts+g.extra()
 	budget.Resize(size)
-	g.accounts.Hold(int64(min(s.Accounts, promisedAccounts))*memory.Accounts.Least + beyondPromise(s))
+	g.accounts.Hold(int64(min(s.Accounts, promisedAccounts))*memory.Accounts.Least + accountsBeyondPromise(s))
+	g.terms.Hold(s.TermsBytes)
 	if pastCeiling {
 		heap = max(heap, size+ceilingSlack)
 	}

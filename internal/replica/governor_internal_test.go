@@ -34,3 +34,11 @@ func TestLongNamesAreNotTakenFromTheCallersBudget(t *testing.T) {
 		t.Errorf("%d MiB more of names, and their snapshot, add %d to the budget", names>>20, got>>20)
 	}
 }
+
+func TestMillionsOfLimitsAreNotTakenFromTheCallersBudget(t *testing.T) {
+	for rows, want := range map[int64]int64{8 << 20: 0, 108 << 20: 100 << 20} {
+		if got := beyondPromise(&ledger.Summary{Format: ledger.Format5, TermsBytes: rows}); got != want {
+			t.Errorf("%d MiB of rows add %d to the budget", rows>>20, got>>20)
+		}
+	}
+}

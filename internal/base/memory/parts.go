@@ -70,6 +70,9 @@ var (
 	Accounts = declare(Part{Name: "accounts", Each: Account, Least: 76})
 	// Sums is a row and a flow for each half of a step, with the slack of their slices. A step touches at most mostSummed accounts.
 	Sums = declare(Part{Name: "sums", Each: Account, Least: 220})
+	// Terms is the rows of the accounts that have had a hold, a freeze, a closing or a limit. Its most has room for all four for 60,000 accounts.
+	// No row is refused: up to that most they cost the other parts loans, and beyond it they count like accounts past the promise.
+	Terms = declare(Part{Name: "terms", Most: 8 * MiB, Rank: Urgent})
 	// Merge is the entries that the final history has decoded ahead, or has yet to hash.
 	Merge = declare(Part{Name: "merge", Least: 20 * MiB})
 	// Deliveries is the pieces of a step, with those that were delivered for it.

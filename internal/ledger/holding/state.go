@@ -40,6 +40,9 @@ func (sum) Read(in *wire.Reader) sum   { return sum(in.Int()) }
 // Held is the money of an account that its open holds reserve.
 func (s *State) Held(id entry.Account) entry.Amount { return entry.Amount(s.held.Get(id)) }
 
+// Bytes is the memory that the sums take.
+func (s *State) Bytes() int64 { return s.held.Bytes() }
+
 func (s *State) unused() bool { return len(s.held.Accounts()) == 0 }
 
 // Apply implements part.State.

@@ -105,6 +105,9 @@ func (s *State) AllowanceOf(id entry.Account, now entry.Time) Allowance {
 // Stuck lists some of the own closed accounts whose money can't go on, since the account that they forward to is closed or unknown.
 func (s *State) Stuck() []entry.Account { return s.stuck }
 
+// Bytes is the memory that the rows take.
+func (s *State) Bytes() int64 { return s.closed.Bytes() + s.limits.Bytes() + s.freezes.Bytes() }
+
 // Used reports whether any account was ever closed or limited.
 func (s *State) Used() bool { return len(s.closed.Accounts())+len(s.limits.Accounts()) > 0 }
 

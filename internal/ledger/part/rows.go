@@ -2,6 +2,7 @@ package part
 
 import (
 	"iter"
+	"reflect"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -47,6 +48,12 @@ func (t *Rows[R]) Set(id entry.Account, row R) {
 func (t *Rows[R]) hash(id entry.Account, row R) uint64 {
 	t.scratch = row.Append(t.scratch[:0])
 	return xxh3.HashSeed(t.scratch, uint64(id))
+}
+
+// Bytes is the memory that the rows take.
+func (t *Rows[R]) Bytes() int64 {
+	const indexBytes = 14 // an account in a list and a row in the index, with the slack of their slices
+	return int64(t.table.Len()) * int64(reflect.TypeFor[R]().Size()+indexBytes)
 }
 
 // Hash stands for all the rows.

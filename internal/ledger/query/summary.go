@@ -50,6 +50,8 @@ type Summary struct {
 	Contacts *contacts.Plan
 	// Accounts counts the accounts of all outposts, and NameBytes is the length of all their names.
 	Accounts, NameBytes int
+	// TermsBytes is the memory of the held sums, and of the closed and limited accounts.
+	TermsBytes int64
 	advising.Summary
 	// Credit has each outpost's choice of when credits can be spent, and what has cleared here on arrival.
 	Credit arriving.State
