@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"meridian.example/meridian/internal/base/token"
 )
 
@@ -23,6 +25,8 @@ type share struct {
 	impatientUntil atomic.Int64
 	// scans and submissions have a slot for each that may be in progress. lateScan has one, for a scan that waits its turn.
 	scans, submissions, lateScan chan struct{}
+	// lookUps bounds its requests in progress that name an earlier entry.
+	lookUps *semaphore.Weighted
 	// turns spreads out the token's work while it yields. It is guarded by the one slot of firstInQueue.
 	turns        meter
 	firstInQueue chan struct{}
@@ -71,6 +75,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 			}
 			sh.answers, sh.expires, sh.scans = claims.Answers(), claims.Expires, make(chan struct{}, sh.limits.scans)
 			sh.promised, sh.firstInQueue = map[int]float64{}, make(chan struct{}, 1)
+			sh.lookUps = semaphore.NewWeighted(int64(lookUpsInProgress))
 			sh.speed = max(float64(sh.answers.PerSecond)/float64(token.HolderShare.PerSecond), 1)
 			sh.submissions, sh.lateScan = make(chan struct{}, int(pacedSubmissions*sh.speed)), make(chan struct{}, 1)
 			if !sh.limits.public {

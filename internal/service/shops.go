@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -56,16 +55,16 @@ func (s *service) CaptureHold(ctx context.Context, in *api.CaptureHoldRequest) (
 	}
 	r.Kind, r.Key, r.AllowDuplicate = request.Capture, in.Key, in.AllowDuplicate
 	r.Amount, r.Memo = cmp.Or(entry.Amount(in.GetAmountMinor()), hold.Reserves()), cmp.Or(in.Memo, hold.Memo)
-	return s.submitStrictly(ctx, apiconnect.LedgerCaptureHoldProcedure, in, r)
+	return s.submitSequel(ctx, apiconnect.LedgerCaptureHoldProcedure, in, hold.took, r)
 }
 
 func (s *service) ReleaseHold(ctx context.Context, in *api.ReleaseHoldRequest) (*api.Answer, error) {
-	_, r, err := s.ending(ctx, in.Id)
+	hold, r, err := s.ending(ctx, in.Id)
 	if err != nil {
 		return nil, err
 	}
 	r.Kind, r.Key, r.AllowDuplicate = entry.Void, in.Key, in.AllowDuplicate
-	return s.submitStrictly(ctx, apiconnect.LedgerReleaseHoldProcedure, in, r)
+	return s.submitSequel(ctx, apiconnect.LedgerReleaseHoldProcedure, in, hold.took, r)
 }
 
 // checkPart keeps an amount that a till has worked out as 0 from meaning all.
@@ -77,7 +76,7 @@ func checkPart(amount *int64) error {
 }
 
 // ending finds a hold that the caller may end, and begins the request to do so.
-func (s *service) ending(ctx context.Context, id string) (hold ledger.Row, r ledger.Request, err error) {
+func (s *service) ending(ctx context.Context, id string) (hold namedEntry, r ledger.Request, err error) {
 	hold, err = s.named(ctx, id)
 	who := callerOf(ctx)
 	byPayee := !who.May(token.Pay, hold.From)
@@ -103,26 +102,10 @@ func (s *service) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answe
 	case !callerOf(ctx).May(token.Pay, paid.To):
 		return nil, rpc.Problemf(api.ReasonForbidden, "only a token that may pay from %s can refund %s", s.net.FormatAccount(paid.To), in.Id)
 	}
-	return s.submitStrictly(ctx, apiconnect.LedgerRefundProcedure, in, ledger.Request{
+	return s.submitSequel(ctx, apiconnect.LedgerRefundProcedure, in, paid.took, ledger.Request{
 		Kind: request.Refund, From: paid.To, To: paid.From, Of: new(paid.ID()), Amount: entry.Amount(in.GetAmountMinor()),
 		Key: in.Key, Memo: cmp.Or(in.Memo, paid.Memo), AllowDuplicate: in.AllowDuplicate,
 	})
-}
-
-// named finds the entry that a request names, if the caller may see it. An entry never changes, so every retry gets the same fields from it.
-func (s *service) named(ctx context.Context, id string) (ledger.Row, error) {
-	if id == "" {
-		return ledger.Row{}, malformed("give the id of the hold or the payment")
-	}
-	find, err := s.finder(ctx, &api.GetPaymentRequest{Id: id})
-	if err != nil {
-		return ledger.Row{}, err
-	}
-	found, err := scan(ctx, s, find)
-	if errors.Is(err, ledger.ErrNotFound) {
-		err = rpc.Problemf(api.ReasonNotFound, "%s knows of no entry %s that this token may see; one from another outpost takes light time to arrive", s.net.Name(s.home), id)
-	}
-	return found.Row, err
 }
 
 // describeTerms adds what an entry says of a hold, a refund or a limit.

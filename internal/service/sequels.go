@@ -1,0 +1,60 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// Every replica looks up the entry that a capture, a release or a refund names, while all other payments wait. For an old
+// entry that takes as long as a thousand payments. So a token may have only this much of it in the log at once (journal/holds.md).
+const (
+	lookUpsInProgress = 2 * time.Millisecond
+	// leastLookUp allows for an entry that only this replica has read lately.
+	leastLookUp = lookUpsInProgress / 16
+)
+
+// namedEntry is the entry that a request names, and how long it took to find with its sequels.
+type namedEntry struct {
+	ledger.Row
+	took time.Duration
+}
+
+// named finds that entry, if the caller may see it. An entry never changes, so every retry gets the same fields from it.
+func (s *service) named(ctx context.Context, id string) (e namedEntry, _ error) {
+	if id == "" {
+		return e, malformed("give the id of the hold or the payment")
+	}
+	find, err := s.finder(ctx, &api.GetPaymentRequest{Id: id})
+	if err != nil {
+		return e, err
+	}
+	e, err = scan(ctx, s, func(l *ledger.Queries) (namedEntry, error) {
+		began := time.Now()
+		found, err := find(l)
+		if err == nil {
+			_, err = l.SequelsOf(found.Row.ID())
+		}
+		return namedEntry{found.Row, time.Since(began)}, err
+	})
+	if errors.Is(err, ledger.ErrNotFound) {
+		err = rpc.Problemf(api.ReasonNotFound, "%s knows of no entry %s that this token may see; one from another outpost takes light time to arrive", s.net.Name(s.home), id)
+	}
+	return e, err
+}
+
+// submitSequel is submitStrictly for a request whose look-up took so long.
+func (s *service) submitSequel(ctx context.Context, procedure string, in proto.Message, took time.Duration, r ledger.Request) (*api.Answer, error) {
+	room, need := callerOf(ctx).share.lookUps, int64(min(max(took, leastLookUp), lookUpsInProgress))
+	if err := room.Acquire(ctx, need); err != nil {
+		return nil, err
+	}
+	defer room.Release(need)
+	return s.submitStrictly(ctx, procedure, in, r)
+}
