@@ -57,6 +57,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	if err != nil {
 		return nil, err
 	}
+	page.Rows = slices.DeleteFunc(page.Rows, func(row ledger.Row) bool { return !who.Reads(row.From) && s.unreleased(&row) })
 	return &api.FoundPayments{Entries: s.entries(page.Rows), NextPage: next, FinalPosition: uint64(page.FinalPosition)}, nil
 }
 

@@ -42,3 +42,18 @@ func TestAHolderFindsItsOwnPaymentsWithAFullListOfDigests(t *testing.T) {
 	_, err := operator.FindPayments(rig.Context(t), request)
 	wantReason(t, err, api.ReasonMalformed)
 }
+
+func TestAPayeesSearchLeavesOutADatedPayment(t *testing.T) {
+	n := rig.Start(t, rig.Options{Node: rig.Real})
+	holder := func(number uint32) *client.Client {
+		return n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, number)})})
+	}
+	payment := &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5}
+	rig.Must(holder(1).PayDated(rig.Context(t), &api.DatedPayment{Payment: payment, ReleaseAfter: durationpb.New(1000 * time.Hour)}))(t)
+	request := &api.FindPaymentsRequest{Outpost: "earth-1", Within: durationpb.New(1000 * time.Hour), Digests: []uint32{ledger.PaymentDigest(entry.NewAccount(0, 2), 5, "")}}
+	for number, want := range map[uint32]int{1: 1, 2: 0} {
+		if found := rig.Must(holder(number).FindPayments(rig.Context(t), request))(t).Entries; len(found) != want {
+			t.Errorf("holder %d found %v", number, found)
+		}
+	}
+}
