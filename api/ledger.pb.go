@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xe3\x1d\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xab\x1e\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
@@ -37,7 +37,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x02\x12?\n" +
 	"\tPlaceHold\x12\x1d.meridian.v1.PlaceHoldRequest\x1a\x13.meridian.v1.Answer\x12C\n" +
 	"\vCaptureHold\x12\x1f.meridian.v1.CaptureHoldRequest\x1a\x13.meridian.v1.Answer\x12C\n" +
-	"\vReleaseHold\x12\x1f.meridian.v1.ReleaseHoldRequest\x1a\x13.meridian.v1.Answer\x129\n" +
+	"\vReleaseHold\x12\x1f.meridian.v1.ReleaseHoldRequest\x1a\x13.meridian.v1.Answer\x12F\n" +
+	"\tListHolds\x12\x1d.meridian.v1.ListHoldsRequest\x1a\x15.meridian.v1.HoldList\"\x03\x90\x02\x02\x129\n" +
 	"\x06Refund\x12\x1a.meridian.v1.RefundRequest\x1a\x13.meridian.v1.Answer\x12V\n" +
 	"\rCancelPayment\x12!.meridian.v1.CancelPaymentRequest\x1a\".meridian.v1.CancelPaymentResponse\x12G\n" +
 	"\n" +
@@ -97,72 +98,74 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*PlaceHoldRequest)(nil),         // 7: meridian.v1.PlaceHoldRequest
 	(*CaptureHoldRequest)(nil),       // 8: meridian.v1.CaptureHoldRequest
 	(*ReleaseHoldRequest)(nil),       // 9: meridian.v1.ReleaseHoldRequest
-	(*RefundRequest)(nil),            // 10: meridian.v1.RefundRequest
-	(*CancelPaymentRequest)(nil),     // 11: meridian.v1.CancelPaymentRequest
-	(*GetBalanceRequest)(nil),        // 12: meridian.v1.GetBalanceRequest
-	(*GetStatementRequest)(nil),      // 13: meridian.v1.GetStatementRequest
-	(*ListAccountsRequest)(nil),      // 14: meridian.v1.ListAccountsRequest
-	(*GetBooksRequest)(nil),          // 15: meridian.v1.GetBooksRequest
-	(*AccountFeedRequest)(nil),       // 16: meridian.v1.AccountFeedRequest
-	(*HistoryRequest)(nil),           // 17: meridian.v1.HistoryRequest
-	(*GetHashRequest)(nil),           // 18: meridian.v1.GetHashRequest
-	(*GetSettlementRequest)(nil),     // 19: meridian.v1.GetSettlementRequest
-	(*OpenAccountRequest)(nil),       // 20: meridian.v1.OpenAccountRequest
-	(*OpenAccountsRequest)(nil),      // 21: meridian.v1.OpenAccountsRequest
-	(*CashRequest)(nil),              // 22: meridian.v1.CashRequest
-	(*FreezeRequest)(nil),            // 23: meridian.v1.FreezeRequest
-	(*CloseAccountRequest)(nil),      // 24: meridian.v1.CloseAccountRequest
-	(*RenameAccountRequest)(nil),     // 25: meridian.v1.RenameAccountRequest
-	(*LimitAccountRequest)(nil),      // 26: meridian.v1.LimitAccountRequest
-	(*IssueTokenRequest)(nil),        // 27: meridian.v1.IssueTokenRequest
-	(*IssueTokensRequest)(nil),       // 28: meridian.v1.IssueTokensRequest
-	(*ListTokensRequest)(nil),        // 29: meridian.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 30: meridian.v1.RevokeTokenRequest
-	(*SignInRequest)(nil),            // 31: meridian.v1.SignInRequest
-	(*PlanConjunctionRequest)(nil),   // 32: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 33: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 34: meridian.v1.CancelConjunctionRequest
-	(*LoadContactsRequest)(nil),      // 35: meridian.v1.LoadContactsRequest
-	(*ClearContactsRequest)(nil),     // 36: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),       // 37: meridian.v1.GetContactsRequest
-	(*SetLeadRequest)(nil),           // 38: meridian.v1.SetLeadRequest
-	(*SetCreditRequest)(nil),         // 39: meridian.v1.SetCreditRequest
-	(*GetCreditRequest)(nil),         // 40: meridian.v1.GetCreditRequest
-	(*AcceptClockRequest)(nil),       // 41: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 42: meridian.v1.VouchRequest
-	(*RotateKeysRequest)(nil),        // 43: meridian.v1.RotateKeysRequest
-	(*SetReplicasRequest)(nil),       // 44: meridian.v1.SetReplicasRequest
-	(*GetStatusRequest)(nil),         // 45: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 46: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 47: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 48: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 49: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 50: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 51: meridian.v1.FoundPayments
-	(*CancelPaymentResponse)(nil),    // 52: meridian.v1.CancelPaymentResponse
-	(*Balance)(nil),                  // 53: meridian.v1.Balance
-	(*Statement)(nil),                // 54: meridian.v1.Statement
-	(*AccountList)(nil),              // 55: meridian.v1.AccountList
-	(*Books)(nil),                    // 56: meridian.v1.Books
-	(*AccountFeedPage)(nil),          // 57: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 58: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 59: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 60: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 61: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 62: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 63: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 64: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 65: meridian.v1.Done
-	(*SignInResponse)(nil),           // 66: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 67: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 68: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 69: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 70: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 71: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 72: meridian.v1.AcceptClockResponse
-	(*Keys)(nil),                     // 73: meridian.v1.Keys
-	(*Status)(nil),                   // 74: meridian.v1.Status
-	(*Location)(nil),                 // 75: meridian.v1.Location
+	(*ListHoldsRequest)(nil),         // 10: meridian.v1.ListHoldsRequest
+	(*RefundRequest)(nil),            // 11: meridian.v1.RefundRequest
+	(*CancelPaymentRequest)(nil),     // 12: meridian.v1.CancelPaymentRequest
+	(*GetBalanceRequest)(nil),        // 13: meridian.v1.GetBalanceRequest
+	(*GetStatementRequest)(nil),      // 14: meridian.v1.GetStatementRequest
+	(*ListAccountsRequest)(nil),      // 15: meridian.v1.ListAccountsRequest
+	(*GetBooksRequest)(nil),          // 16: meridian.v1.GetBooksRequest
+	(*AccountFeedRequest)(nil),       // 17: meridian.v1.AccountFeedRequest
+	(*HistoryRequest)(nil),           // 18: meridian.v1.HistoryRequest
+	(*GetHashRequest)(nil),           // 19: meridian.v1.GetHashRequest
+	(*GetSettlementRequest)(nil),     // 20: meridian.v1.GetSettlementRequest
+	(*OpenAccountRequest)(nil),       // 21: meridian.v1.OpenAccountRequest
+	(*OpenAccountsRequest)(nil),      // 22: meridian.v1.OpenAccountsRequest
+	(*CashRequest)(nil),              // 23: meridian.v1.CashRequest
+	(*FreezeRequest)(nil),            // 24: meridian.v1.FreezeRequest
+	(*CloseAccountRequest)(nil),      // 25: meridian.v1.CloseAccountRequest
+	(*RenameAccountRequest)(nil),     // 26: meridian.v1.RenameAccountRequest
+	(*LimitAccountRequest)(nil),      // 27: meridian.v1.LimitAccountRequest
+	(*IssueTokenRequest)(nil),        // 28: meridian.v1.IssueTokenRequest
+	(*IssueTokensRequest)(nil),       // 29: meridian.v1.IssueTokensRequest
+	(*ListTokensRequest)(nil),        // 30: meridian.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 31: meridian.v1.RevokeTokenRequest
+	(*SignInRequest)(nil),            // 32: meridian.v1.SignInRequest
+	(*PlanConjunctionRequest)(nil),   // 33: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 34: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 35: meridian.v1.CancelConjunctionRequest
+	(*LoadContactsRequest)(nil),      // 36: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 37: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 38: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 39: meridian.v1.SetLeadRequest
+	(*SetCreditRequest)(nil),         // 40: meridian.v1.SetCreditRequest
+	(*GetCreditRequest)(nil),         // 41: meridian.v1.GetCreditRequest
+	(*AcceptClockRequest)(nil),       // 42: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 43: meridian.v1.VouchRequest
+	(*RotateKeysRequest)(nil),        // 44: meridian.v1.RotateKeysRequest
+	(*SetReplicasRequest)(nil),       // 45: meridian.v1.SetReplicasRequest
+	(*GetStatusRequest)(nil),         // 46: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 47: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 48: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 49: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 50: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 51: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 52: meridian.v1.FoundPayments
+	(*HoldList)(nil),                 // 53: meridian.v1.HoldList
+	(*CancelPaymentResponse)(nil),    // 54: meridian.v1.CancelPaymentResponse
+	(*Balance)(nil),                  // 55: meridian.v1.Balance
+	(*Statement)(nil),                // 56: meridian.v1.Statement
+	(*AccountList)(nil),              // 57: meridian.v1.AccountList
+	(*Books)(nil),                    // 58: meridian.v1.Books
+	(*AccountFeedPage)(nil),          // 59: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 60: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 61: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 62: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 63: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 64: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 65: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 66: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 67: meridian.v1.Done
+	(*SignInResponse)(nil),           // 68: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 69: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 70: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 71: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 72: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 73: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 74: meridian.v1.AcceptClockResponse
+	(*Keys)(nil),                     // 75: meridian.v1.Keys
+	(*Status)(nil),                   // 76: meridian.v1.Status
+	(*Location)(nil),                 // 77: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -175,102 +178,104 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	7,  // 7: meridian.v1.Ledger.PlaceHold:input_type -> meridian.v1.PlaceHoldRequest
 	8,  // 8: meridian.v1.Ledger.CaptureHold:input_type -> meridian.v1.CaptureHoldRequest
 	9,  // 9: meridian.v1.Ledger.ReleaseHold:input_type -> meridian.v1.ReleaseHoldRequest
-	10, // 10: meridian.v1.Ledger.Refund:input_type -> meridian.v1.RefundRequest
-	11, // 11: meridian.v1.Ledger.CancelPayment:input_type -> meridian.v1.CancelPaymentRequest
-	12, // 12: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
-	13, // 13: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
-	14, // 14: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
-	15, // 15: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
-	16, // 16: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
-	16, // 17: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
-	17, // 18: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
-	17, // 19: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
-	18, // 20: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
-	19, // 21: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
-	20, // 22: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
-	21, // 23: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
-	22, // 24: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
-	22, // 25: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
-	23, // 26: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
-	23, // 27: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
-	24, // 28: meridian.v1.Ledger.CloseAccount:input_type -> meridian.v1.CloseAccountRequest
-	25, // 29: meridian.v1.Ledger.RenameAccount:input_type -> meridian.v1.RenameAccountRequest
-	26, // 30: meridian.v1.Ledger.LimitAccount:input_type -> meridian.v1.LimitAccountRequest
-	27, // 31: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	28, // 32: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
-	29, // 33: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	30, // 34: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	31, // 35: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
-	32, // 36: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	33, // 37: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	34, // 38: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	35, // 39: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	35, // 40: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
-	36, // 41: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	37, // 42: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	38, // 43: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	39, // 44: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
-	40, // 45: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
-	41, // 46: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	42, // 47: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	43, // 48: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
-	44, // 49: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
-	45, // 50: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	46, // 51: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	47, // 52: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	48, // 53: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	47, // 54: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	48, // 55: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	49, // 56: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	50, // 57: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	51, // 58: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	47, // 59: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
-	47, // 60: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
-	47, // 61: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
-	47, // 62: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
-	52, // 63: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
-	53, // 64: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	54, // 65: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	55, // 66: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
-	56, // 67: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
-	57, // 68: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	57, // 69: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	58, // 70: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	58, // 71: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	59, // 72: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	60, // 73: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	47, // 74: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	61, // 75: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	47, // 76: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	47, // 77: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	47, // 78: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	47, // 79: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	47, // 80: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
-	47, // 81: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
-	47, // 82: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
-	62, // 83: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	63, // 84: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	64, // 85: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	65, // 86: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	66, // 87: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	67, // 88: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	68, // 89: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	65, // 90: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	69, // 91: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	69, // 92: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	65, // 93: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	70, // 94: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	65, // 95: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	71, // 96: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	71, // 97: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	72, // 98: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	65, // 99: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	73, // 100: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
-	65, // 101: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
-	74, // 102: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	75, // 103: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	52, // [52:104] is the sub-list for method output_type
-	0,  // [0:52] is the sub-list for method input_type
+	10, // 10: meridian.v1.Ledger.ListHolds:input_type -> meridian.v1.ListHoldsRequest
+	11, // 11: meridian.v1.Ledger.Refund:input_type -> meridian.v1.RefundRequest
+	12, // 12: meridian.v1.Ledger.CancelPayment:input_type -> meridian.v1.CancelPaymentRequest
+	13, // 13: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
+	14, // 14: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
+	15, // 15: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
+	16, // 16: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
+	17, // 17: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
+	17, // 18: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
+	18, // 19: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
+	18, // 20: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
+	19, // 21: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
+	20, // 22: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
+	21, // 23: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
+	22, // 24: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
+	23, // 25: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
+	23, // 26: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
+	24, // 27: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
+	24, // 28: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
+	25, // 29: meridian.v1.Ledger.CloseAccount:input_type -> meridian.v1.CloseAccountRequest
+	26, // 30: meridian.v1.Ledger.RenameAccount:input_type -> meridian.v1.RenameAccountRequest
+	27, // 31: meridian.v1.Ledger.LimitAccount:input_type -> meridian.v1.LimitAccountRequest
+	28, // 32: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	29, // 33: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
+	30, // 34: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	31, // 35: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	32, // 36: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
+	33, // 37: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	34, // 38: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	35, // 39: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	36, // 40: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	36, // 41: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	37, // 42: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	38, // 43: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	39, // 44: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	40, // 45: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
+	41, // 46: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
+	42, // 47: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	43, // 48: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	44, // 49: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
+	45, // 50: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
+	46, // 51: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	47, // 52: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	48, // 53: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	49, // 54: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	48, // 55: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	49, // 56: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	50, // 57: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	51, // 58: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	52, // 59: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	48, // 60: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
+	48, // 61: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
+	48, // 62: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
+	53, // 63: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
+	48, // 64: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
+	54, // 65: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
+	55, // 66: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	56, // 67: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	57, // 68: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
+	58, // 69: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
+	59, // 70: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	59, // 71: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	60, // 72: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	60, // 73: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	61, // 74: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	62, // 75: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	48, // 76: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	63, // 77: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	48, // 78: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	48, // 79: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	48, // 80: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	48, // 81: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	48, // 82: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
+	48, // 83: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
+	48, // 84: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
+	64, // 85: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	65, // 86: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	66, // 87: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	67, // 88: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	68, // 89: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	69, // 90: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	70, // 91: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	67, // 92: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	71, // 93: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	71, // 94: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	67, // 95: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	72, // 96: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	67, // 97: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	73, // 98: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	73, // 99: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	74, // 100: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	67, // 101: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	75, // 102: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
+	67, // 103: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
+	76, // 104: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	77, // 105: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	53, // [53:106] is the sub-list for method output_type
+	0,  // [0:53] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

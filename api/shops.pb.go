@@ -218,6 +218,130 @@ func (x *ReleaseHoldRequest) GetAllowDuplicate() bool {
 	return false
 }
 
+type ListHoldsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// 50 by default, and at most 1,000.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The last page's next_page.
+	Page          string `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsRequest) Reset() {
+	*x = ListHoldsRequest{}
+	mi := &file_meridian_v1_shops_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsRequest) ProtoMessage() {}
+
+func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_shops_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListHoldsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListHoldsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListHoldsRequest) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+type HoldList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The holds on the account's money, and those for it from the same outpost. The first to expire comes first.
+	Holds []*Entry `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Empty on the last page. An earlier page can be short, or have no holds.
+	NextPage      string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	FinalPosition uint64 `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldList) Reset() {
+	*x = HoldList{}
+	mi := &file_meridian_v1_shops_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldList) ProtoMessage() {}
+
+func (x *HoldList) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_shops_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldList.ProtoReflect.Descriptor instead.
+func (*HoldList) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HoldList) GetHolds() []*Entry {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *HoldList) GetNextPage() string {
+	if x != nil {
+		return x.NextPage
+	}
+	return ""
+}
+
+func (x *HoldList) GetFinalPosition() uint64 {
+	if x != nil {
+		return x.FinalPosition
+	}
+	return 0
+}
+
 type RefundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of the keys of the account that pays back.
@@ -235,7 +359,7 @@ type RefundRequest struct {
 
 func (x *RefundRequest) Reset() {
 	*x = RefundRequest{}
-	mi := &file_meridian_v1_shops_proto_msgTypes[3]
+	mi := &file_meridian_v1_shops_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +371,7 @@ func (x *RefundRequest) String() string {
 func (*RefundRequest) ProtoMessage() {}
 
 func (x *RefundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_shops_proto_msgTypes[3]
+	mi := &file_meridian_v1_shops_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +384,7 @@ func (x *RefundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundRequest.ProtoReflect.Descriptor instead.
 func (*RefundRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RefundRequest) GetKey() string {
@@ -309,7 +433,7 @@ type CancelPaymentRequest struct {
 
 func (x *CancelPaymentRequest) Reset() {
 	*x = CancelPaymentRequest{}
-	mi := &file_meridian_v1_shops_proto_msgTypes[4]
+	mi := &file_meridian_v1_shops_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +445,7 @@ func (x *CancelPaymentRequest) String() string {
 func (*CancelPaymentRequest) ProtoMessage() {}
 
 func (x *CancelPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_shops_proto_msgTypes[4]
+	mi := &file_meridian_v1_shops_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +458,7 @@ func (x *CancelPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPaymentRequest.ProtoReflect.Descriptor instead.
 func (*CancelPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CancelPaymentRequest) GetPayer() string {
@@ -371,7 +495,7 @@ type CancelPaymentResponse struct {
 
 func (x *CancelPaymentResponse) Reset() {
 	*x = CancelPaymentResponse{}
-	mi := &file_meridian_v1_shops_proto_msgTypes[5]
+	mi := &file_meridian_v1_shops_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +507,7 @@ func (x *CancelPaymentResponse) String() string {
 func (*CancelPaymentResponse) ProtoMessage() {}
 
 func (x *CancelPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_shops_proto_msgTypes[5]
+	mi := &file_meridian_v1_shops_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +520,7 @@ func (x *CancelPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPaymentResponse.ProtoReflect.Descriptor instead.
 func (*CancelPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CancelPaymentResponse) GetOutcome() string {
@@ -457,7 +581,7 @@ type CloseAccountRequest struct {
 
 func (x *CloseAccountRequest) Reset() {
 	*x = CloseAccountRequest{}
-	mi := &file_meridian_v1_shops_proto_msgTypes[6]
+	mi := &file_meridian_v1_shops_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +593,7 @@ func (x *CloseAccountRequest) String() string {
 func (*CloseAccountRequest) ProtoMessage() {}
 
 func (x *CloseAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_shops_proto_msgTypes[6]
+	mi := &file_meridian_v1_shops_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +606,7 @@ func (x *CloseAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseAccountRequest.ProtoReflect.Descriptor instead.
 func (*CloseAccountRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CloseAccountRequest) GetKey() string {
@@ -539,7 +663,7 @@ type RenameAccountRequest struct {
 
 func (x *RenameAccountRequest) Reset() {
 	*x = RenameAccountRequest{}
-	mi := &file_meridian_v1_shops_proto_msgTypes[7]
+	mi := &file_meridian_v1_shops_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +675,7 @@ func (x *RenameAccountRequest) String() string {
 func (*RenameAccountRequest) ProtoMessage() {}
 
 func (x *RenameAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_shops_proto_msgTypes[7]
+	mi := &file_meridian_v1_shops_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +688,7 @@ func (x *RenameAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameAccountRequest.ProtoReflect.Descriptor instead.
 func (*RenameAccountRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenameAccountRequest) GetKey() string {
@@ -611,7 +735,7 @@ type LimitAccountRequest struct {
 
 func (x *LimitAccountRequest) Reset() {
 	*x = LimitAccountRequest{}
-	mi := &file_meridian_v1_shops_proto_msgTypes[8]
+	mi := &file_meridian_v1_shops_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +747,7 @@ func (x *LimitAccountRequest) String() string {
 func (*LimitAccountRequest) ProtoMessage() {}
 
 func (x *LimitAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_shops_proto_msgTypes[8]
+	mi := &file_meridian_v1_shops_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +760,7 @@ func (x *LimitAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitAccountRequest.ProtoReflect.Descriptor instead.
 func (*LimitAccountRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_shops_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LimitAccountRequest) GetKey() string {
@@ -707,7 +831,7 @@ var File_meridian_v1_shops_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_shops_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/shops.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\x82\x01\n" +
+	"\x17meridian/v1/shops.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\"\x82\x01\n" +
 	"\x10PlaceHoldRequest\x12.\n" +
 	"\apayment\x18\x01 \x01(\v2\x14.meridian.v1.PaymentR\apayment\x12>\n" +
 	"\rexpires_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fexpiresAfter\"\xac\x01\n" +
@@ -721,7 +845,15 @@ const file_meridian_v1_shops_proto_rawDesc = "" +
 	"\x12ReleaseHoldRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
-	"\x0fallow_duplicate\x18\x03 \x01(\bR\x0eallowDuplicate\"\xa7\x01\n" +
+	"\x0fallow_duplicate\x18\x03 \x01(\bR\x0eallowDuplicate\"V\n" +
+	"\x10ListHoldsRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\tR\x04page\"x\n" +
+	"\bHoldList\x12(\n" +
+	"\x05holds\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\x05holds\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
+	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"\xa7\x01\n" +
 	"\rRefundRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
@@ -773,30 +905,34 @@ func file_meridian_v1_shops_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_shops_proto_rawDescData
 }
 
-var file_meridian_v1_shops_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_meridian_v1_shops_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meridian_v1_shops_proto_goTypes = []any{
 	(*PlaceHoldRequest)(nil),      // 0: meridian.v1.PlaceHoldRequest
 	(*CaptureHoldRequest)(nil),    // 1: meridian.v1.CaptureHoldRequest
 	(*ReleaseHoldRequest)(nil),    // 2: meridian.v1.ReleaseHoldRequest
-	(*RefundRequest)(nil),         // 3: meridian.v1.RefundRequest
-	(*CancelPaymentRequest)(nil),  // 4: meridian.v1.CancelPaymentRequest
-	(*CancelPaymentResponse)(nil), // 5: meridian.v1.CancelPaymentResponse
-	(*CloseAccountRequest)(nil),   // 6: meridian.v1.CloseAccountRequest
-	(*RenameAccountRequest)(nil),  // 7: meridian.v1.RenameAccountRequest
-	(*LimitAccountRequest)(nil),   // 8: meridian.v1.LimitAccountRequest
-	(*Payment)(nil),               // 9: meridian.v1.Payment
-	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*ListHoldsRequest)(nil),      // 3: meridian.v1.ListHoldsRequest
+	(*HoldList)(nil),              // 4: meridian.v1.HoldList
+	(*RefundRequest)(nil),         // 5: meridian.v1.RefundRequest
+	(*CancelPaymentRequest)(nil),  // 6: meridian.v1.CancelPaymentRequest
+	(*CancelPaymentResponse)(nil), // 7: meridian.v1.CancelPaymentResponse
+	(*CloseAccountRequest)(nil),   // 8: meridian.v1.CloseAccountRequest
+	(*RenameAccountRequest)(nil),  // 9: meridian.v1.RenameAccountRequest
+	(*LimitAccountRequest)(nil),   // 10: meridian.v1.LimitAccountRequest
+	(*Payment)(nil),               // 11: meridian.v1.Payment
+	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*Entry)(nil),                 // 13: meridian.v1.Entry
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 }
 var file_meridian_v1_shops_proto_depIdxs = []int32{
-	9,  // 0: meridian.v1.PlaceHoldRequest.payment:type_name -> meridian.v1.Payment
-	10, // 1: meridian.v1.PlaceHoldRequest.expires_after:type_name -> google.protobuf.Duration
-	11, // 2: meridian.v1.CancelPaymentResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	11, // 0: meridian.v1.PlaceHoldRequest.payment:type_name -> meridian.v1.Payment
+	12, // 1: meridian.v1.PlaceHoldRequest.expires_after:type_name -> google.protobuf.Duration
+	13, // 2: meridian.v1.HoldList.holds:type_name -> meridian.v1.Entry
+	14, // 3: meridian.v1.CancelPaymentResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_shops_proto_init() }
@@ -805,9 +941,10 @@ func file_meridian_v1_shops_proto_init() {
 		return
 	}
 	file_meridian_v1_payments_proto_init()
+	file_meridian_v1_reads_proto_init()
 	file_meridian_v1_shops_proto_msgTypes[1].OneofWrappers = []any{}
-	file_meridian_v1_shops_proto_msgTypes[3].OneofWrappers = []any{}
-	file_meridian_v1_shops_proto_msgTypes[8].OneofWrappers = []any{
+	file_meridian_v1_shops_proto_msgTypes[5].OneofWrappers = []any{}
+	file_meridian_v1_shops_proto_msgTypes[10].OneofWrappers = []any{
 		(*LimitAccountRequest_PerDayMinor)(nil),
 		(*LimitAccountRequest_None)(nil),
 	}
@@ -817,7 +954,7 @@ func file_meridian_v1_shops_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_shops_proto_rawDesc), len(file_meridian_v1_shops_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,8 @@ const (
 	LedgerCaptureHoldProcedure = "/meridian.v1.Ledger/CaptureHold"
 	// LedgerReleaseHoldProcedure is the procedure name of the Ledger's ReleaseHold RPC.
 	LedgerReleaseHoldProcedure = "/meridian.v1.Ledger/ReleaseHold"
+	// LedgerListHoldsProcedure is the procedure name of the Ledger's ListHolds RPC.
+	LedgerListHoldsProcedure = "/meridian.v1.Ledger/ListHolds"
 	// LedgerRefundProcedure is the procedure name of the Ledger's Refund RPC.
 	LedgerRefundProcedure = "/meridian.v1.Ledger/Refund"
 	// LedgerCancelPaymentProcedure is the procedure name of the Ledger's CancelPayment RPC.
@@ -202,6 +204,14 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ReleaseHold"),
 			Procedure:  LedgerReleaseHoldProcedure,
+		}
+	})
+	ledgerListHoldsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListHolds"),
+			Procedure:        LedgerListHoldsProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerRefundSpec = sync.OnceValue(func() connect.Spec {
@@ -539,6 +549,8 @@ type LedgerClient interface {
 	CaptureHold(context.Context, *api.CaptureHoldRequest) (*api.Answer, error)
 	// ReleaseHold frees all of a hold.
 	ReleaseHold(context.Context, *api.ReleaseHoldRequest) (*api.Answer, error)
+	// ListHolds gives a page of an account's open holds. Call it at the account's home.
+	ListHolds(context.Context, *api.ListHoldsRequest) (*api.HoldList, error)
 	// Refund pays back some or all of a payment. Call it at the home of that payment's payee.
 	Refund(context.Context, *api.RefundRequest) (*api.Answer, error)
 	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
@@ -699,6 +711,8 @@ type LedgerHandler interface {
 	CaptureHold(context.Context, *api.CaptureHoldRequest) (*api.Answer, error)
 	// ReleaseHold frees all of a hold.
 	ReleaseHold(context.Context, *api.ReleaseHoldRequest) (*api.Answer, error)
+	// ListHolds gives a page of an account's open holds. Call it at the account's home.
+	ListHolds(context.Context, *api.ListHoldsRequest) (*api.HoldList, error)
 	// Refund pays back some or all of a payment. Call it at the home of that payment's payee.
 	Refund(context.Context, *api.RefundRequest) (*api.Answer, error)
 	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
@@ -802,6 +816,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerPlaceHoldSpec(), Handler: adapter.placeHold},
 		connect.Method{Spec: ledgerCaptureHoldSpec(), Handler: adapter.captureHold},
 		connect.Method{Spec: ledgerReleaseHoldSpec(), Handler: adapter.releaseHold},
+		connect.Method{Spec: ledgerListHoldsSpec(), Handler: adapter.listHolds},
 		connect.Method{Spec: ledgerRefundSpec(), Handler: adapter.refund},
 		connect.Method{Spec: ledgerCancelPaymentSpec(), Handler: adapter.cancelPayment},
 		connect.Method{Spec: ledgerGetBalanceSpec(), Handler: adapter.getBalance},
@@ -918,6 +933,10 @@ func (UnimplementedLedgerHandler) CaptureHold(context.Context, *api.CaptureHoldR
 
 func (UnimplementedLedgerHandler) ReleaseHold(context.Context, *api.ReleaseHoldRequest) (*api.Answer, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ReleaseHold is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ListHolds(context.Context, *api.ListHoldsRequest) (*api.HoldList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ListHolds is not implemented")
 }
 
 func (UnimplementedLedgerHandler) Refund(context.Context, *api.RefundRequest) (*api.Answer, error) {
@@ -1167,6 +1186,14 @@ func (c *ledgerClient) CaptureHold(ctx context.Context, req *api.CaptureHoldRequ
 func (c *ledgerClient) ReleaseHold(ctx context.Context, req *api.ReleaseHoldRequest) (*api.Answer, error) {
 	var res api.Answer
 	if err := c.client.CallUnary(ctx, ledgerReleaseHoldSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.HoldList, error) {
+	var res api.HoldList
+	if err := c.client.CallUnary(ctx, ledgerListHoldsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1624,6 +1651,18 @@ func (h ledgerHandler) releaseHold(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.ReleaseHold(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) listHolds(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ListHoldsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListHolds(ctx, &req)
 	if err != nil {
 		return err
 	}

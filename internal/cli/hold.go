@@ -47,9 +47,10 @@ func (r *receipt) paid() string {
 }
 
 type holdCommand struct {
-	Place   placeCommand   `cmd:"" help:"Reserve money for a payment."`
-	Capture captureCommand `cmd:"" help:"Pay some or all of a hold, and free the rest."`
-	Release releaseCommand `cmd:"" help:"Free all of a hold."`
+	Place   placeCommand    `cmd:"" help:"Reserve money for a payment."`
+	Capture captureCommand  `cmd:"" help:"Pay some or all of a hold, and free the rest."`
+	Release releaseCommand  `cmd:"" help:"Free all of a hold."`
+	List    holdListCommand `cmd:"" help:"List an account's open holds."`
 	timeoutFlag
 }
 

@@ -78,6 +78,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerLookUpKeysProcedure:        reader,
 	apiconnect.LedgerFindPaymentsProcedure:      reader,
 	apiconnect.LedgerGetBalanceProcedure:        reader,
+	apiconnect.LedgerListHoldsProcedure:         reader,
 	apiconnect.LedgerGetStatementProcedure:      reader,
 	apiconnect.LedgerListAccountsProcedure:      reader,
 	apiconnect.LedgerGetBooksProcedure:          reader,

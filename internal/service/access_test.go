@@ -116,6 +116,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"FindPayments":      {everyone, `{"outpost":"earth-1","within":"60s"}`},
 		"GetBalance":        {readers, account},
 		"GetStatement":      {readers, account},
+		"ListHolds":         {readers, account},
 		"ListAccounts":      {everyone, `{}`},
 		"GetBooks":          {everyone, `{}`},
 		"GetAccountFeed":    {readers, account},

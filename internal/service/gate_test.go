@@ -44,7 +44,7 @@ func TestEveryCallGoesThroughTheGate(t *testing.T) {
 		"GetPayment":   `{"id":"earth-1-1"}`,
 		"FindPayments": `{"outpost":"earth-1","within":"60s"}`,
 		"GetBalance":   `{"account":"earth-1:1","as_of":{"position":"1"}}`,
-		"GetStatement": account, "GetAccountFeed": account, "FollowAccount": account,
+		"GetStatement": account, "ListHolds": account, "GetAccountFeed": account, "FollowAccount": account,
 	}
 	c, methods, reads := grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods(), 0
 	for i := range methods.Len() {

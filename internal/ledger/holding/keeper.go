@@ -27,6 +27,12 @@ func (k *Keeper) Book(n entry.Number, e *entry.Entry) {
 		at := calendar.Place{At: int64(x.Until), Stamp: e.Stamp}
 		k.Dated.File(calendar.Record{List: expiries, Place: at, Stream: k.Home, Time: x.Until, Account: e.To, Amount: entry.Amount(n)})
 		k.Dated.File(calendar.Record{List: expiringSums, Place: at, Stream: k.Home, Time: x.Until, Account: e.From, Amount: x.Sum})
+		for i, id := range [...]entry.Account{e.From, e.To} {
+			if i == 0 || id.Home() == k.Home && id != e.From {
+				at.At = placeOf(id, x.Until)
+				k.Dated.File(calendar.Record{List: byAccount, Place: at, Stream: k.Home, Time: x.Until, Amount: entry.Amount(n)})
+			}
+		}
 		k.expireAgain(x.Until)
 	case x.Other != entry.ID{}:
 		k.Dated.File(calendar.Record{List: sequels, Place: calendar.Place{At: sequelsOf(x.Other), Stamp: e.Stamp}, Stream: k.Home, Time: entry.Time(x.Other.Incarnation), Amount: e.Amount})

@@ -15,6 +15,8 @@ const (
 	expiringSums
 	// sequels lists the own entries that name another, by that one's stream and number. A record's Time holds its incarnation.
 	sequels
+	// byAccount lists the own holds by their payers, and by their payees at this outpost. See placeOf.
+	byAccount
 )
 
 func sequelsOf(id entry.ID) int64 { return int64(id.Stream)<<56 | int64(id.Number) }

@@ -32,10 +32,14 @@ type Sequels struct {
 // SequelsOf finds those of an entry. Only a hold's home knows them, and a payment's payee's home.
 func (qs *Queries) SequelsOf(id entry.ID) (Sequels, error) {
 	at := qs.current()
-	found, err := holding.Records{Calendar: at.calendar, Held: at.view, Closings: at.closings}.SequelsOf(id)
+	found, err := at.records().SequelsOf(id)
 	if found.Last == 0 {
 		return Sequels{}, err
 	}
 	last, rowErr := at.rowStamped(at.home, found.Last)
 	return Sequels{last, found.Amount}, errors.Join(err, rowErr)
+}
+
+func (m moment) records() holding.Records {
+	return holding.Records{Calendar: m.calendar, Held: m.view, Closings: m.closings}
 }

@@ -58,6 +58,10 @@ class Calls(ABC):
         """ReleaseHold frees all of a hold."""
         return self._call("ReleaseHold", "write", request, m.Answer)
 
+    def list_holds(self, request: m.ListHoldsRequest) -> m.HoldList:
+        """ListHolds gives a page of an account's open holds. Call it at the account's home."""
+        return self._call("ListHolds", "read", request, m.HoldList)
+
     def refund(self, request: m.RefundRequest) -> m.Answer:
         """Refund pays back some or all of a payment. Call it at the home of that payment's payee."""
         return self._call("Refund", "write", request, m.Answer)

@@ -629,6 +629,15 @@ class HistoryRequest:
 
 
 @dataclass(kw_only=True, slots=True)
+class HoldList:
+    holds: list[Entry] = field(default_factory=list)
+    """The holds on the account's money, and those for it from the same outpost. The first to expire comes first."""
+    next_page: str = ""
+    """Empty on the last page. An earlier page can be short, or have no holds."""
+    final_position: int = 0
+
+
+@dataclass(kw_only=True, slots=True)
 class IssueTokenRequest:
     role: str = ""
     account: str = ""
@@ -778,6 +787,15 @@ class ListConjunctionsResponse:
     final_position: int = 0
     cut_off: list[str] = field(default_factory=list)
     """The outposts that reach the rest only through this one, and so are dark whenever it is."""
+
+
+@dataclass(kw_only=True, slots=True)
+class ListHoldsRequest:
+    account: str = ""
+    limit: int = 0
+    """50 by default, and at most 1,000."""
+    page: str = ""
+    """The last page's next_page."""
 
 
 @dataclass(kw_only=True, slots=True)
