@@ -228,14 +228,11 @@ func (s *service) awaitCatchUp(ctx context.Context) {
 	}
 }
 
-// recheck verifies a token again before a write, since the ledger itself checks only revocations. A restore may have
+// recheck verifies a token again before a write, since the ledger itself checks only revocations. A restore or a rotation may have
 // ended it while its request was on the way. If it was let in while the replica was starting, that may not have been applied yet.
 func (s *service) recheck(ctx context.Context, who *caller) error {
 	if !who.early {
-		if endedByRestore(who.Claims, s.node) {
-			return errEndedByRestore
-		}
-		return nil
+		return s.endedMeanwhile(who.Claims, s.node)
 	}
 	if _, err := s.node.Inspect(ctx); err != nil {
 		return replica.ErrNoMajority

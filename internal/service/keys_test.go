@@ -7,9 +7,9 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
@@ -31,30 +31,38 @@ func rotate(t *testing.T, n *rig.Network, next folder.Rotated) {
 	rig.Must(c.RotateKeys(rig.Context(t), &api.RotateKeysRequest{Delivery: rig.Must(rotation.For(0))(t)}))(t)
 }
 
-// Whoever has an old disk can always have calls open whose bodies are yet to come.
-func TestACallThatBeganUnderEndedKeysPaysNothing(t *testing.T) {
+// callAcross sends a call's headers with a token that an old disk has signed, then rotates the keys, and then sends the body. It gives an operator's client.
+func callAcross(t *testing.T, next folder.Rotated, procedure, body string) *client.Client {
+	node := new(admitting)
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: node.over})
+	eventually(t, "the replica to apply its log", node.caughtUp.Load)
+	rig.Must(n.Client(0, 0, client.Config{}).Pay(rig.Context(t), payment("first")))(t)
+	disk := rig.Must(folder.Load(folder.ReplicaDir(n.Root(), n.Network, 0, 0)))(t)
+	forged, _, err := token.NewAuthority(n.Network, 0, disk.Keys).Issue(token.Claims{Role: token.Operator, ID: watchedID, Expires: time.Now().Add(time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn := rig.Must(net.Dial("tcp", n.Address(0, 0)))(t)
+	defer conn.Close()
+	rig.Must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n",
+		procedure, n.Address(0, 0), forged, len(body)))(t)
+	eventually(t, "the token to be checked", node.checked.Load)
+	rotate(t, n, next)
+	_, _ = io.WriteString(conn, body) // the replica may have ended the call already
+	if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+		response.Body.Close()
+	}
+	return n.Client(0, 0, client.Config{})
+}
+
+func TestACallThatBeganUnderEndedKeysDoesNothing(t *testing.T) {
 	t.Parallel()
 	for _, next := range []folder.Rotated{{Generation: 1}, {Generation: 1, Oldest: 1}} {
-		node := new(admitting)
-		n := rig.Start(t, rig.Options{Replicas: 1, Node: node.over})
-		eventually(t, "the replica to apply its log", node.caughtUp.Load)
-		rig.Must(n.Client(0, 0, client.Config{}).Pay(rig.Context(t), payment("first")))(t)
-		conn := rig.Must(net.Dial("tcp", n.Address(0, 0)))(t)
-		defer conn.Close()
-		const body = `{"key":"late","from":"earth-1:1","to":"earth-1:2","amount_minor":"1"}`
-		rig.Must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n",
-			apiconnect.LedgerPayProcedure, n.Address(0, 0), n.Mint(token.Claims{Role: token.Gateway, ID: watchedID}), len(body)))(t)
-		eventually(t, "the token to be checked", node.checked.Load)
-		rotate(t, n, next)
-		_, _ = io.WriteString(conn, body) // the replica may have ended the call already
-		if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
-			answer, _ := io.ReadAll(response.Body)
-			if response.Body.Close(); strings.Contains(string(answer), `"accepted"`) {
-				t.Errorf("after %+v, the old disk's token got %s", next, answer)
-			}
-		}
-		_, err := n.Client(0, 0, client.Config{}).GetPayment(rig.Context(t), &api.GetPaymentRequest{Payer: "earth-1:1", Key: "late"})
+		c := callAcross(t, next, apiconnect.LedgerPayProcedure, `{"key":"late","from":"earth-1:1","to":"earth-1:2","amount_minor":"1"}`)
+		_, err := c.GetPayment(rig.Context(t), &api.GetPaymentRequest{Payer: "earth-1:1", Key: "late"})
 		wantReason(t, err, api.ReasonNotFound)
+		c = callAcross(t, next, apiconnect.LedgerRevokeTokenProcedure, `{"id":"0000000000000003"}`)
+		equal(t, "revocations", len(rig.Must(c.ListTokens(rig.Context(t), &api.ListTokensRequest{}))(t).Tokens), 0)
 	}
 }
 
