@@ -77,8 +77,20 @@ One run each, on four cores of a busy host, at an eighth of the rate and with on
 | Lit for 7 and dark for 4 | | 1.30 |
 | One link, 20 million; the same with 125,000 wages | | 1.19; 1.18 |
 
+Eight more ran side by side on a 32-core machine, which they kept about 70% busy. All verified.
+
+| Case | The fourth release | Now |
+|---|---|---|
+| Two links, 7.5 million, twice | 1.82, 1.66 | 1.45, 1.58 |
+| Two links, 30 million | 1.54 | 1.49 |
+| Lit for 7 and dark for 4 | 1.38 | 1.25 |
+
+So real processes miss their targets of 1.15 and 1.2, and two links gain far less than in the simulation. That was not traced. Their time includes making the backlog final. Two senders' shards also add up only
+if both cut the same cells from the same bytes. The simulation's backlog appears at once and is cut alike, while the benchmark's is cut as it grows.
+
 In production mode, 90,000 payments with long memos crossed a link behind an nftables rate limit. At the stated 2 Mbit/s they took 55 s, as with the release, and the limit dropped nothing and was 95% used. At half of it they took 117 s, against 122.
 This sender to the release's receiver took 59 s, and the reverse 62.
 
 **With a million accounts at the full rate** the catch-up took 2.7 to 3.1 times its floor. By minute 42 Mars had 115 MiB of whole groups on its disk, which is about the backlog, and it needed until minute 79 or later to take them in.
-So that time goes after the link, and `wire_over_coded` counts the spare shards that are sent meanwhile.
+Its inbox was full all that time. So most of the time goes after the link, and `wire_over_coded` counts the spare shards that are sent meanwhile. The link itself was 12 to 16 minutes over its floor of 30. Advices take up to a quarter of it,
+and the benchmark restarts a lone sender just before the return, which probably then joins its small groups.
