@@ -41,7 +41,7 @@ All figures are single runs of `trial.BenchmarkAMillionHolds`, with three replic
 The second row also stopped interning a whole block's extra fields to read one entry. That was not timed by itself.
 
 With a million holds among 60,000 accounts, the largest replica reached 434 MiB. Holds were placed at 15,000 a second, and the 950,000 that were left expired in 19 s, with acknowledgements at 40 ms at p99 and 60 at worst.
-Captures in random order ran at 570 to 1,100 a second in these runs, and no change moved that beyond the noise. A profile gave 62% of a replica's CPU to decoding the calendar's pages, though that replica was idle two thirds of the time. What the callers waited for was not found.
+Captures in random order ran at 570 to 1,100 a second in these runs, and no change moved that beyond the noise. A profile gave 62% of a replica's CPU to decoding the calendar's pages, though that replica was idle two thirds of the time. The next section but one has the cause.
 
 ## Checks
 
@@ -56,9 +56,42 @@ Those runs came before the change to expiry above.
 | A lost key is called cancelled | 1 of 6 |
 | A tail's entries keep the old ids that they name | The directed test |
 
+## A second model's tests
+
+Another model then tested this on real processes.
+
+**One request could halt the old replicas in a rolling upgrade.** A hold, or any other new request or dated payment, was proposed in format 5 and rejected only as it was applied. By then it had raised the outpost's format. The leader now turns it away before the log.
+
+**Captures were slow because the benchmark had 16 callers for them,** and 256 for holds. Both took about 17 ms a call on that machine.
+
+**A flood of refunds did hold up other payments.** Each old payment costs every replica a block to decode, but a token was charged as for a payment. The service now times its own look-up, and lets a token have 2 ms of those in the log.
+These are single runs of `trial.BenchmarkAHolderBesideAFloodOfSequels`, with 256 callers and everything on three cores of a busy machine.
+
+| Flood | A holder's median wait before, ms | After | The flood's rate before, a second | After |
+|---|---|---|---|---|
+| Payments | 3.3 | 3.0 | 38,600 | 39,500 |
+| Captures | 17 | 3.8 | 3,970 | 2,040 |
+| Refunds among a million payments | 20 | 6.1 | 480 | 260 |
+| Refunds of one payment | 33 | 5.0 | 2,840 | 1,060 |
+
+A higher cost in the tokens' turns was weighed on paper. Heavy tokens don't yield to each other, so it would not have protected a busy gateway.
+
+**`FindPayments` showed a dated credit to its payee** before the release. It now leaves that out.
+
+**Open holds have a list in the calendar,** by account and then expiry, so a listing never reads those that have expired.
+
+**Three of the checker's excuses were too wide.** After a restore it skipped expiry times for ever, and limits for a day. It now skips only the entries that were made again, or one day in `verify`, which can't tell those.
+A refund could name any lost id, and a hold any account that was never opened. Both must now be another outpost's.
+
+These held:
+
+- Restores from the vault, a last disk and an old backup, and racing tills through failovers. Both are tests in `internal/cli`.
+- Twelve kinds of token on one hold, and a limit against holds, withdrawals, dated payments, an atomic sheet and a closing.
+- Closing under advices, credit on arrival and dated credits, and three accounts closed in a ring during a blackout.
+- A feed of one entry a page, across releases and a restore that lost some of them. It gave each credit once.
+
 ## Left to do
 
 - A snapshot rewrites every held sum, closed account and limit, and a row stays in memory once an account has had one.
-- No call lists an account's open holds. Its statement shows them.
-- The storm on real processes sends none of these requests.
-- After a restore the checker doesn't test an outpost's expiry times, nor its limits for a day.
+- Those rows are counted in the memory budget, but the other parts' leasts leave no room to reserve them any.
+- The checker doesn't add a refund that names another outpost's lost id to the refunds of the payment that was made again from it.

@@ -325,7 +325,9 @@ func (lr *lossReview) checkPayees() {
 		open[f.To] = open[f.To] || f.Kind == entry.Open
 	}
 	for _, f := range all {
-		if !f.To.None() && !open[f.To] && f.Kind < entry.Hold {
+		// An entry that moves no money may name an account whose opening another outpost has lost.
+		excused := f.Kind >= entry.Hold && f.To.Home() != f.From.Home() && len(lr.lives[f.To.Home()]) > 1
+		if !f.To.None() && !open[f.To] && !excused {
 			lr.checker.Fail(RuleAuthority, "%q was paid, and is not open at the end", lr.checker.network.FormatAccount(f.To))
 		}
 	}

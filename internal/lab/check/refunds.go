@@ -59,8 +59,9 @@ func (r *replay) checkRefunds(ctx context.Context) error {
 		}
 	}
 	for id, sum := range left {
-		// A restore may have lost the payment. If every outpost was lost, no closing may name its incarnation any more.
-		if len(r.Closings) == 0 || r.Closings.Name(id.Stream, id.Number) == id {
+		// A restore may have lost the payment, but not one from earlier in the refund's own stream.
+		// If every outpost was lost, no closing may name its incarnation any more.
+		if len(r.Closings) == 0 || sum.payee.Home() == id.Stream || sum.payer.Home() != id.Stream || r.Closings.Name(id.Stream, id.Number) == id {
 			r.fail(RuleRefund, "the entry at position %d refunds %s, which is not in the history", sum.first, r.network.FormatID(id))
 		}
 	}

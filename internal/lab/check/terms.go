@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -12,12 +13,17 @@ type terms struct {
 	held    map[entry.Account]entry.Amount
 	refunds map[entry.ID]refunded
 	managed map[entry.Account]*managedAccount
-	// reopened is the date of each incarnation's first entry that a limit applies to.
+	// covers counts those of each incarnation so far.
+	covers map[entry.ID]entry.Number
+	// reopened is the date of each incarnation's first entry that ends a hold, or that a limit applies to.
 	reopened map[entry.ID]entry.Time
 }
 
 func newTerms() terms {
-	return terms{map[entry.ID]openHold{}, map[entry.Account]entry.Amount{}, map[entry.ID]refunded{}, map[entry.Account]*managedAccount{}, map[entry.ID]entry.Time{}}
+	return terms{
+		holds: map[entry.ID]openHold{}, held: map[entry.Account]entry.Amount{}, refunds: map[entry.ID]refunded{},
+		managed: map[entry.Account]*managedAccount{}, covers: map[entry.ID]entry.Number{}, reopened: map[entry.ID]entry.Time{},
+	}
 }
 
 type openHold struct {
@@ -56,8 +62,32 @@ func (r *replay) unasked(e *record) bool {
 	return e.kind == entry.Unfreeze || e.kind == entry.Payment && e.extras.Fields().Other == entry.ID{}
 }
 
+// life names the incarnation of the entry that is being replayed.
+func (r *replay) life(e *record) entry.ID {
+	return entry.ID{Stream: e.stream, Incarnation: r.Closings.Incarnation(e.stream, r.streams[e.stream].count)}
+}
+
+// redated reports whether a restore may have made that entry again from a last disk, and so under a later date.
+func (r *replay) redated(e *record) bool {
+	life := r.life(e)
+	for i := range r.Closings {
+		switch cut, found := r.Closings[i].Cut(e.stream); {
+		case !found || cut.Opens != life.Incarnation:
+		case r.Closings[i].ID != 0:
+			return r.streams[e.stream].count <= cut.Count+cut.Remade+r.terms.covers[life]
+		default: // a client knows only where an incarnation begins
+			r.terms.reopened[life] = cmp.Or(r.terms.reopened[life], e.accepted)
+			return e.accepted <= r.terms.reopened[life]+day
+		}
+	}
+	return false
+}
+
 // followTerms comes before an entry moves any money.
 func (r *replay) followTerms(e *record) {
+	if e.kind == entry.Cover {
+		r.terms.covers[r.life(e)]++
+	}
 	if e.kind < entry.Hold && e.extras.None() && len(r.terms.managed) == 0 {
 		return
 	}
@@ -86,7 +116,7 @@ func (r *replay) followTerms(e *record) {
 	}
 	if e.kind < entry.Close && len(r.terms.managed) > 0 {
 		r.checkClosed(e, x)
-		r.checkLimit(e, id, pays)
+		r.checkLimit(e, pays)
 	}
 }
 
@@ -103,7 +133,7 @@ func (r *replay) reserve(e *record, more entry.Amount) {
 // endHold gives the hold that a capture or a void ends.
 func (r *replay) endHold(e *record, x entry.Extra) openHold {
 	hold, open := r.terms.holds[x.Other]
-	redated := r.Closings.Incarnation(e.stream, r.streams[e.stream].count) != 0 // a restore may have made the entry again
+	redated := r.redated(e)
 	switch {
 	case !open:
 		r.fail(RuleHold, "%s ends %s, which is not an open hold", r.id(e), r.network.FormatID(x.Other))
@@ -153,7 +183,7 @@ func (r *replay) checkClosed(e *record, x entry.Extra) {
 	}
 }
 
-func (r *replay) checkLimit(e *record, id entry.ID, pays entry.Amount) {
+func (r *replay) checkLimit(e *record, pays entry.Amount) {
 	if !r.accounts.at(e.from).managed {
 		return
 	}
@@ -161,11 +191,8 @@ func (r *replay) checkLimit(e *record, id entry.ID, pays entry.Amount) {
 	if e.accepted/day != m.day {
 		m.day, m.paid = e.accepted/day, 0
 	}
-	// A restore may make the entries of two days again under one date, so the limit is not checked for a day after it.
-	if id.Number = 0; id.Incarnation != 0 && r.terms.reopened[id] == 0 {
-		r.terms.reopened[id] = e.accepted
-	}
-	if m.paid += pays; pays > 0 && m.limited && m.paid > m.limit && m.closedInto.None() && e.accepted > r.terms.reopened[id]+day {
+	// A restore may make the entries of two days again under one date.
+	if m.paid += pays; pays > 0 && m.limited && m.paid > m.limit && m.closedInto.None() && !r.redated(e) {
 		r.fail(RuleLimit, "%s takes what %s has paid that day to %d, and its limit is %d", r.id(e), r.network.FormatAccount(e.from), m.paid, m.limit)
 	}
 }

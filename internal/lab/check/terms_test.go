@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // shopRun is a correct run in which Bob captures 45 of a hold of 60, and refunds 30. Ann then closes her account into Cy's.
@@ -29,6 +30,10 @@ func shopRun() *run {
 	return r
 }
 
+func restoreAfter(r *run, kept entry.Number) {
+	r.Closings = closing.Closings{{ID: 7, Cuts: []closing.Cut{{Count: kept, Opens: reborn}}}}
+}
+
 func TestHoldsRefundsAndChangedAccounts(t *testing.T) {
 	for name, c := range map[string]struct {
 		spoil func(*run)
@@ -48,6 +53,10 @@ func TestHoldsRefundsAndChangedAccounts(t *testing.T) {
 		"a closed account pays another":  {func(r *run) { r.rows[9].To = bob }, RuleClosed, "is closed"},
 		"a closed account is paid":       {func(r *run) { r.rows[9].From, r.rows[9].To, r.rows[9].Amount = bob, ann, 1 }, RuleClosed, "had closed"},
 		"a cancelled key pays":           {func(r *run) { r.attempts[0].Key = "6" }, RuleCancel, "key 6"},
+
+		"a capture comes too late after a restore":      {func(r *run) { restoreAfter(r, 4); r.rows[5].AcceptedAt = 3 * day }, RuleHold, "expires"},
+		"a limit is passed after a restore":             {func(r *run) { restoreAfter(r, 5); r.rows[6].Amount = 16 }, RuleLimit, "to 61"},
+		"a refund names a lost entry of its own stream": {func(r *run) { restoreAfter(r, 4) }, RuleRefund, "not in the history"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := shopRun()
