@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 )
 
@@ -43,7 +44,10 @@ func TestKnownIssueALongOutageJustAfterTheFloorHoldsUpTheLastEntries(t *testing.
 }
 
 func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
-	expectMiss(t, "TestFullTrouble/two-links/484-million")
+	t.Parallel() // TestFullTrouble has the full rate, which takes ten minutes
+	o := conjunction{shrink: 1, thin: 8, loss: 0.02, lightTimes: 1.3, farOnly: true, returning: []entry.Outpost{earth1, ceres}}.run(t)
+	knowntest.ExpectFailure(t, o.overFloor() <= 1.08, "it took %.2f times the floor, want at most 1.08", o.overFloor())
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.25))
 }
 
 // At 60x a link counts as dark only after 90 s, and the measure of loss leaves out long runs. So the sender never learns of these outages.
