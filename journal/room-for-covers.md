@@ -85,3 +85,17 @@ on 1,000 random losses of four outposts. It requires that no balance is negative
 `sim.TestTailsUnderDifferentLeadsOpenInTurn` has three closings in a row. The checker no longer excuses a negative balance by date after a tail was made in place.
 
 If no layout has room by dates, the closer still goes without them. That takes debits from before format 5, or over a million covers, and `late_credit` stays for those.
+
+## Debits inside tails
+
+Another model wrote this section. The random test above had only the survivor spend. With debits in the tails too, and a promise that several outposts share, it found five faults.
+
+| Fault | Fix |
+|---|---|
+| A host left its own tail's debit without a cover, if no host had a free stamp before it. The debit then overdrew, which stops finality | It covers that debit itself, as other streams did |
+| A tail's debit was left to a host that had a few nanoseconds before it. The closer keeps no room for such covers, so the next closing could not finish | It goes only to a host that has the millisecond which the credit needed |
+| A cover moved a tail's debit past an unrelated credit, and so seemed needless. The attempts never settled, and the tail was not made in place | The tail's own needs are those under its first stamps |
+| A cover moved a tail's credit past a debit, with the same result. Credits were then both covered and made again | An attempt stands if no entry comes later than it was rehearsed |
+| Crowded covers took more stamps than they needed, and dated a tail's entry back | They take exactly the first ones |
+
+48,000 seeds now pass. One try at the first fault in the simulator did not reach it. There, a debit in a tail passed under all six orders of three leads, with each set of other tails.

@@ -167,9 +167,10 @@ func (l *Leader) openInPlace(c *Closing, cut Cut, r history.Rehearsal, host int)
 		return nil, Wait{}, err
 	}
 	var covers []entry.Entry
+	var own []history.Shortfall
 	for attempt := 0; ; attempt++ {
 		if attempt == maxLayouts {
-			tail = nil // it is then made again later, like any other
+			tail, own = nil, nil // it is then made again later, like any other
 		}
 		r.Tail = cut.restamp(tail, covers)
 		short, err := l.Rehearse(r)
@@ -178,13 +179,22 @@ func (l *Leader) openInPlace(c *Closing, cut Cut, r history.Rehearsal, host int)
 		}
 		// The closer has counted those that no host can take, unless the tail itself needs them.
 		short = slices.DeleteFunc(short, func(s history.Shortfall) bool {
-			return r.Hosts.Of(&s) != host || host < 0 && s.InTail == 0
+			if of := r.Hosts.Of(&s); of >= 0 {
+				return of != host
+			}
+			return s.InTail == 0
 		})
+		// A debit that a cover has moved past some credit did not spend it. Dropping the cover would only move the debit back.
+		if attempt == 0 {
+			own = slices.DeleteFunc(slices.Clone(short), func(s history.Shortfall) bool { return s.InTail == 0 })
+		}
+		short = append(slices.DeleteFunc(short, func(s history.Shortfall) bool { return s.InTail != 0 }), own...)
 		var ok bool
 		if covers, ok = cut.coverAround(tail, short); !ok {
 			return l.disputed()
 		}
-		if slices.Equal(cut.restamp(tail, covers), r.Tail) {
+		// These covers are enough unless a credit of the tail now comes later than was rehearsed.
+		if slices.EqualFunc(cut.restamp(tail, covers), r.Tail, func(made, rehearsed entry.Entry) bool { return made.Stamp <= rehearsed.Stamp }) {
 			return &Move{Learn: c, Covers: covers, Tail: len(tail)}, Wait{}, nil
 		}
 	}
@@ -197,14 +207,11 @@ func (cut Cut) coverAround(tail []entry.Entry, short []history.Shortfall) ([]ent
 	for _, s := range short {
 		if s.InTail != 0 {
 			needs[s.InTail-1] = &s
-			continue
+		} else {
+			others = append(others, s)
 		}
-		// Dates never fall within a stream, so a cover that came after a later entry would date that one back.
-		if later := sort.Search(len(tail), func(i int) bool { return tail[i].AcceptedAt > s.Spent }); later < len(tail) {
-			s.By = min(s.By, max(tail[later].Stamp-1, cut.OpensAfter+entry.Stamp(len(short))))
-		}
-		others = append(others, s)
 	}
+	cut.keepTailDates(tail, others)
 	placed, ok := place(others, []Cut{cut}, []entry.Stamp{cut.OpensAfter})
 	if !ok {
 		return nil, false
@@ -217,6 +224,26 @@ func (cut Cut) coverAround(tail []entry.Entry, short []history.Shortfall) ([]ent
 		free.from(tail[i].Stamp)
 	}
 	return byStamp(covers), true
+}
+
+// keepTailDates has each shortfall covered before the tail's entries that are dated later. Dates never fall within a stream,
+// so they would otherwise be dated back. The covers that this leaves no room take the stream's first stamps, and the tail moves up.
+func (cut Cut) keepTailDates(tail []entry.Entry, short []history.Shortfall) {
+	wanted, crowded := make([]entry.Stamp, len(short)), cut.OpensAfter
+	for i, s := range short {
+		wanted[i] = s.By
+		if later := sort.Search(len(tail), func(j int) bool { return tail[j].AcceptedAt > s.Spent }); later < len(tail) {
+			wanted[i] = min(s.By, tail[later].Stamp-1)
+		}
+	}
+	for i, by := range slices.Sorted(slices.Values(wanted)) {
+		if least := cut.OpensAfter + entry.Stamp(i+1); by < least {
+			crowded = least
+		}
+	}
+	for i := range short {
+		short[i].By = min(short[i].By, max(wanted[i], crowded))
+	}
 }
 
 // restamp moves each entry of a tail on to the first stamp that is free, if its own is not.

@@ -14,7 +14,7 @@ type Hosts []Host
 // Of gives the first host that can cover a shortfall in time, or -1. Only such a stream can have had the missing credit.
 func (h Hosts) Of(s *Shortfall) int {
 	for i, host := range h {
-		if s.By > host.After && s.Spent >= host.Dated {
+		if s.By-s.tooLate > host.After && s.Spent >= host.Dated {
 			return i
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -18,6 +19,9 @@ type Shortfall struct {
 	// Spent is when the first entry that needs it was accepted. InTail is that entry's place in the Tail, from 1, or 0.
 	Spent  entry.Time
 	InTail int
+	// tooLate counts the stamps up to By that are too close to a tail's debit for its credit to have had. The closer keeps no
+	// room for such a debit's cover, so it must not go to a host that has only those stamps.
+	tooLate entry.Stamp
 }
 
 // Rehearsal is a history that is yet to be made final.
@@ -102,6 +106,9 @@ func (p *play) apply(e *entry.Entry, stream entry.Outpost, inTail int) {
 	payer := p.accounts.At(e.From)
 	if payer.money -= e.Amount + e.Reserves(); payer.money < 0 && !e.From.None() {
 		s := Shortfall{Account: e.From, By: min(e.Stamp-1, p.Spendable[stream]), Spent: e.AcceptedAt, InTail: inTail}
+		if inTail != 0 && p.ByDate != 0 {
+			s.tooLate = max(s.By-order.SpendableUpTo(e.Stamp-1), 0)
+		}
 		if i := payer.short - 1; i < 0 || p.Hosts.Of(&p.short[i]) != p.Hosts.Of(&s) || p.short[i].InTail == 0 && inTail != 0 {
 			p.short = append(p.short, s)
 			payer.short = len(p.short)
