@@ -349,7 +349,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 			return nil, err
 		}
 	}
-	l.observe(c.reading)
+	l.observeCommand(c.reading)
 	l.work += commandWork
 	if err := l.keepUp(c.kind, len(data)); err != nil {
 		return nil, err

@@ -4,7 +4,16 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// observe takes in a clock reading. Readers don't look at what it changes.
+// observeCommand is observe for a caller without the lock. Few commands move the reading, so the rest don't wait for readers.
+func (l *Ledger) observeCommand(reading entry.Time) {
+	if reading > l.order.Reading {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+	}
+	l.observe(reading)
+}
+
+// observe takes in a clock reading. It needs the lock if that is a later one.
 func (l *Ledger) observe(reading entry.Time) {
 	last := l.order.Reading
 	l.order.Observe(reading)

@@ -44,7 +44,11 @@ type Stamps struct {
 }
 
 // Observe takes in the clock reading of a command.
-func (s *Stamps) Observe(reading entry.Time) { s.Reading = max(s.Reading, reading) }
+func (s *Stamps) Observe(reading entry.Time) {
+	if reading > s.Reading { // any other is taken in without the lock
+		s.Reading = reading
+	}
+}
 
 // NextStamp is the stamp of the next entry (R1). It depends on no clock but the
 // committed one, so no leader can stamp at or below a watermark that was ever advertised.
