@@ -43,3 +43,8 @@ In seed 115 both of two outposts were lost with no backup. The checker saw a fin
 ## What is left
 
 Choosing `final` again still takes back unspent credits, as a restore does. Stopping the cursors where they are would keep the promise whole, but an operator who ends the choice wants the risk to end too.
+
+## What a second model tried
+
+In 18 simulated runs an account had advised and arrived credits behind a stalled stream, and in half of them had spent some of each kind. Then a payer or the payee's home got old disks or
+was restored, or the choice was switched to and fro, while the payers retried. No credit was counted twice. With no vault, the home's own old disks forget the spending, which is a fork.

@@ -26,3 +26,13 @@ A replica compares outlines before it installs a snapshot or empties its folder,
 - A folder whose snapshot file is itself damaged has no outline, and is rebuilt as before.
 - Until an outpost is in format 5, its snapshots have no outline, since the previous release must read them. They show only their last term.
 - Outlines keep every term that a replica of the group may need, and 256 more. A disk that was replaced longer ago than that is not judged.
+
+## What a second model tried
+
+All four cases let old disks overwrite an acknowledged payment, so they now have rows in the README, and marked tests. To exit whenever a vouched leader would replace
+a tail would end the first, but also stop a replica after most right vouches. We did not build that.
+
+On real processes, two old disks were vouched for and took 2.7 million payments, past a snapshot and the log that they keep. The fuller replica then began a fetch, and exited with its snapshot untouched.
+The restore refused to pick a side, and with the old disks' side discarded it replayed the fuller one's payments. That held with no vault, and with one that was unmounted meanwhile.
+
+In the simulator, the replica that pruned earlier lineages was killed at seven points. The vault restored each time, at once or after a failover, and a later round finished the pruning.

@@ -3,11 +3,13 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/copies"
@@ -110,6 +112,51 @@ func (c fullerCase) run(t *testing.T) (_ *World, _, _ ledger.Answer) {
 	w.Blackout(Far, false)
 	w.awaitServing(Far)
 	return w, first, w.payUnchecked(Far, b)
+}
+
+func TestKnownIssueOldDisksOverwriteAReplicaThatCannotShowItsCommits(t *testing.T) {
+	for name, pay := range map[string]func(*World, *ledger.Batch) (fuller *Machine){
+		"it stopped before it recorded the commit": func(w *World, b *ledger.Batch) *Machine {
+			fuller, answered := w.Leader(Far), false
+			fuller.Replica.SubmitAsync(b, func(_ ledger.Receipt, err error) { answered = err == nil })
+			w.Require(w.Sim.RunUntil(time.Second, func() bool { return answered }), "it is not acknowledged")
+			fuller.CutPower()
+			return fuller
+		},
+		"its disk is damaged": func(w *World, b *ledger.Batch) *Machine {
+			w.payUnchecked(Far, b)
+			w.Sim.Run(time.Second)
+			fuller := w.Leader(Far)
+			fuller.CutPower()
+			fuller.flipBit(dataDir+"/snapshot", 12)
+			return fuller
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := CalmWorld(t)
+			w.planted, w.opened = true, nil
+			w.Blackout(Far, true)
+			putBack, b := w.imageDisks(), w.fromFar(31)
+			fuller := pay(w, b)
+			full := fuller.disk
+			putBack()
+			others := slices.DeleteFunc(slices.Clone(w.Outposts[Far]), func(m *Machine) bool { return m == fuller })
+			for _, m := range others {
+				m.Start()
+			}
+			w.Sim.Run(time.Second)
+			w.Must(errors.Join(w.vouchFor(others[0]), w.vouchFor(others[1])))
+			w.Sim.Run(time.Second)
+			fuller.disk = full
+			fuller.Start()
+			w.Sim.Run(10 * time.Second)
+
+			follows := false
+			fuller.Receive(0, func(r *replica.Replica) { r.ReadAsync(func(_ *ledger.Ledger, err error) { follows = err == nil }) })
+			w.Sim.Run(time.Second)
+			knowntest.ExpectFailure(t, !follows, "the only replica with the payment follows the old disks")
+		})
+	}
 }
 
 // A restore moves a disk's tail up by one entry. If the vault has that tail as committed, the two lineages differ from there on.

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
@@ -73,5 +74,20 @@ func TestAnOutlineKeepsWhatAnAbsentPeerNeeds(t *testing.T) {
 		if _, differ := all.from(2995).Parting(Terms{{Term: 300, Last: last}}); differ != forked {
 			t.Errorf("a log that ends at %d differs: %t", last, differ)
 		}
+	}
+}
+
+// Old disks went on from entry 3, and the fuller one has committed a fourth.
+func TestKnownIssueAShortOutlineHidesAFork(t *testing.T) {
+	fuller, old := outlineOf(t, "1abc"), outlineOf(t, "1ab2d")
+	for range spareSpans + 1 {
+		old = append(old, Span{Term: old[len(old)-1].Term + 1, Last: old.end() + 10})
+	}
+	for name, short := range map[string]Terms{
+		"a snapshot from before format 5": termsAt(raftlog.Point{Term: 2, Index: 5}),
+		"one long after a replacement":    old.from(old.end()),
+	} {
+		_, differ := fuller.Parting(short)
+		knowntest.ExpectFailure(t, differ, "%s may replace the fuller disk's data", name)
 	}
 }
