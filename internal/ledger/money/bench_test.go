@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/internal/ledger/money"
 )
 
-// BenchmarkStep times what one step of a catch-up holds the lock for, by the number of accounts.
+// BenchmarkStep times installing one step of a catch-up on one thread, by the number of accounts.
 func BenchmarkStep(b *testing.B) {
 	const outposts, entries = 5, 1 << 18
 	for _, count := range []uint32{60_000, 6_000_000} {
@@ -34,6 +34,7 @@ func BenchmarkStep(b *testing.B) {
 				}
 				steps[i] = flows(paid...)
 			}
+			as.PendAll(steps[0])
 			for i := 0; b.Loop(); i++ {
 				as.PendAll(steps[(i+1)%len(steps)])
 				as.Settle(steps[i%len(steps)])
