@@ -77,7 +77,7 @@ func New(home entry.Outpost) *Accounts {
 			f(i)
 		}
 	}}
-	as.table.parallel = func(n int, f func(int)) { as.Parallel(n, f) }
+	as.table.home, as.table.parallel = home, func(n int, f func(int)) { as.Parallel(n, f) }
 	return as
 }
 

@@ -103,6 +103,7 @@ func (as *Accounts) FinalCredit(id entry.Account) entry.Total {
 
 // News removes the credits that have cleared, and gives the rest.
 func (as *Accounts) News(credits []advice.Credit) []advice.Credit {
+	as.table.expectOwn(len(credits))
 	for _, credit := range credits {
 		as.warmRow(credit.Account)
 		as.cleared.warm(credit.Account, credit.Account)
@@ -234,6 +235,7 @@ func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advic
 // endConfirmed ends those advices of some distinct accounts that the final history has passed and borne out. It gives the
 // accounts whose advices it has passed and not borne out, in the order given. One step can pass a million, so threads share them.
 func (as *Accounts) endConfirmed(ids []entry.Account, reached entry.Stamp) []entry.Account {
+	as.table.expectOwn(len(ids))
 	var ended atomic.Uint64
 	short := make([][]entry.Account, len(ids)/shareFlows+1)
 	as.Parallel(len(short), func(share int) {

@@ -14,6 +14,7 @@ import (
 type currentTable struct {
 	// stored may lack the flows of due.
 	stored table.Table[Account]
+	home   entry.Outpost
 	due    atomic.Pointer[installation]
 
 	// growing is held while an account is added. Background work goes without the caller's lock,
@@ -25,7 +26,7 @@ type currentTable struct {
 // update brings one account's row up to date.
 func (t *currentTable) update(id entry.Account) {
 	if due := t.due.Load(); due != nil {
-		due.install(history.ShardOf(id))
+		due.install(history.ShardOf(id), id.Home() == t.home)
 	}
 }
 
@@ -37,13 +38,27 @@ func (t *currentTable) finishBy(flowsPerThread int) {
 	if due == nil {
 		return
 	}
-	var next atomic.Int32
-	t.parallel(max(due.flows/flowsPerThread, 1), func(int) {
-		for shard := next.Add(1) - 1; shard < history.Shards; shard = next.Add(1) - 1 {
-			due.install(uint8(shard))
-		}
+	t.eachShard(due.flows/flowsPerThread, func(shard uint8) {
+		due.install(shard, true)
+		due.install(shard, false)
 	})
 	t.due.CompareAndSwap(due, nil)
+}
+
+// expectOwn says that so many own accounts are about to be used. Unless they are few, it brings all of those up to date on several threads.
+func (t *currentTable) expectOwn(accounts int) {
+	if due := t.due.Load(); due != nil && accounts >= history.Shards/8 && !due.ownFinished.Swap(true) {
+		t.eachShard(due.flows/(4*shareFlows), func(shard uint8) { due.install(shard, true) })
+	}
+}
+
+func (t *currentTable) eachShard(threads int, do func(shard uint8)) {
+	var next atomic.Int32
+	t.parallel(max(threads, 1), func(int) {
+		for shard := next.Add(1) - 1; shard < history.Shards; shard = next.Add(1) - 1 {
+			do(uint8(shard))
+		}
+	})
 }
 
 func (t *currentTable) Len() int { return t.stored.Len() }
@@ -66,7 +81,7 @@ func (t *currentTable) All() iter.Seq2[entry.Account, *Account] {
 // read visits those of some accounts that have rows, sooner than Find would. It has the terms of All.
 func (t *currentTable) read(ids []entry.Account, visit func(i int, a *Account)) {
 	for i := 0; i < len(ids) && t.due.Load() != nil; i++ {
-		if i == 0 || history.ShardOf(ids[i]) != history.ShardOf(ids[i-1]) {
+		if i == 0 || history.ShardOf(ids[i]) != history.ShardOf(ids[i-1]) || ids[i].Home() != ids[i-1].Home() {
 			t.update(ids[i])
 		}
 	}

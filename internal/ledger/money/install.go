@@ -98,7 +98,7 @@ func (as *Accounts) Install(pending, final Prepared) {
 	as.unshown = hashes{as.Hash(), as.creditsSum}.minus(shown)
 	as.sum, as.creditsSum = shown.accounts, shown.credits
 
-	as.installing = newInstallation(pending, final, func(r *run) hashes { return as.post(r, advised) })
+	as.installing = newInstallation(pending, final, func(r *run, own bool) hashes { return as.post(r, own, advised) })
 	as.table.due.Store(as.installing)
 }
 
@@ -162,13 +162,17 @@ func (as *Accounts) Settle(flows []history.Flow) {
 	as.Complete()
 }
 
-// post changes the rows of a run, and gives what that adds to the hashes. It may run beside anything that doesn't use those rows.
-func (as *Accounts) post(r *run, advised []entry.Total) (change hashes) {
+// post changes the rows of the own or the other accounts in a run, and gives what that adds to the hashes.
+// It may run beside anything that doesn't use those rows.
+func (as *Accounts) post(r *run, own bool, advised []entry.Total) (change hashes) {
 	final, credit := r.final, r.firstCredit
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
 	var rows [warmAtOnce]int
-	for some := range slices.Chunk(r.flows, len(rows)) {
+	var picked [warmAtOnce]*history.Flow
+	for rest := r.flows; len(rest) > 0; {
+		var some []*history.Flow
+		some, rest = as.pick(&picked, rest, own)
 		for i := range some {
 			as.table.stored.WarmIndex(some[i].Account)
 		}
@@ -180,7 +184,7 @@ func (as *Accounts) post(r *run, advised []entry.Total) (change hashes) {
 			as.unsaved.Set(rows[i])
 		}
 		for i := range some {
-			f, a := &some[i], as.table.stored.Values().Edit(rows[i])
+			f, a := some[i], as.table.stored.Values().Edit(rows[i])
 			id := f.Account
 			s := as.high.sums(id, a)
 			before := a.hashes(id, &s)
@@ -190,7 +194,7 @@ func (as *Accounts) post(r *run, advised []entry.Total) (change hashes) {
 			} else {
 				s.in, s.out = s.in.Plus(f.In), s.out.Plus(f.Out)
 			}
-			if final && id.Home() != as.home {
+			if final && !own {
 				s.credits = s.credits.Plus(f.RemoteIn)
 			} else if final && advised != nil && as.isOwnCredit(f) {
 				a.Available += newlySpendable(s.credits, s.credits.Plus(f.RemoteIn), advised[credit])
@@ -204,4 +208,15 @@ func (as *Accounts) post(r *run, advised []entry.Total) (change hashes) {
 		}
 	}
 	return change
+}
+
+// pick fills a space with the first flows of own accounts, or of others, and gives the flows after those.
+func (as *Accounts) pick(space *[warmAtOnce]*history.Flow, flows []history.Flow, own bool) (picked []*history.Flow, rest []history.Flow) {
+	i, n := 0, 0
+	for ; i < len(flows) && n < len(space); i++ {
+		if space[n] = &flows[i]; (flows[i].Account.Home() == as.home) == own {
+			n++
+		}
+	}
+	return space[:n], flows[i:]
 }

@@ -1,7 +1,9 @@
 package money
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -43,6 +45,18 @@ func playInstalls(b *bank, lock sync.Locker, begun func(step int)) (digests []ha
 			b.Install(pending, final)
 			begun(step)
 		})
+		var ids []entry.Account // as a step reads them: shard by shard, whatever their homes
+		for n, shard := 0, history.ShardOf(account(random.IntN(accounts))); n < accounts; n++ {
+			if history.ShardOf(account(n))/8 == shard/8 {
+				ids = append(ids, account(n))
+			}
+		}
+		slices.SortStableFunc(ids, func(a, b entry.Account) int { return cmp.Compare(history.ShardOf(a), history.ShardOf(b)) })
+		finals := make([]entry.Amount, len(ids))
+		b.ReadFinal(ids, finals)
+		for _, final := range finals {
+			reads = append(reads, seen{final: final})
+		}
 		for range 30 {
 			from, to := account(2*random.IntN(accounts/2)), account(random.IntN(2*accounts))
 			command(func() {

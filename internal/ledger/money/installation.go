@@ -9,13 +9,15 @@ import (
 )
 
 // installation is one step's flows on their way to the rows. Any goroutine may install any shard, and each is installed once.
+// The outpost's own accounts are installed apart from the others, since one advice names some in every shard.
 type installation struct {
-	post  func(*run) hashes
+	post  func(r *run, own bool) hashes
 	flows int
 	// runs has a linked list for each shard, which begins at first. Places in it count from 1.
-	runs  []run
-	first [history.Shards]int32
-	once  [history.Shards]sync.Once
+	runs                []run
+	first               [history.Shards]int32
+	ownOnce, othersOnce [history.Shards]sync.Once
+	ownFinished         atomic.Bool
 	// These sum what the installed shards have added to the hashes.
 	accounts, credits atomic.Uint64
 }
@@ -29,7 +31,7 @@ type run struct {
 	next        int32
 }
 
-func newInstallation(pending, final Prepared, post func(*run) hashes) *installation {
+func newInstallation(pending, final Prepared, post func(*run, bool) hashes) *installation {
 	in := &installation{post: post, flows: pending.count + final.count, runs: slices.Concat(final.runs, pending.runs)}
 	for i := range in.runs { // each goes to the front of its list, so pending flows come first
 		first := &in.first[history.ShardOf(in.runs[i].flows[0].Account)]
@@ -38,15 +40,19 @@ func newInstallation(pending, final Prepared, post func(*run) hashes) *installat
 	return in
 }
 
-// install returns once a shard has been installed, by this goroutine or another.
-func (in *installation) install(shard uint8) {
+// install returns once the own or the other accounts of a shard have been installed, by this goroutine or another.
+func (in *installation) install(shard uint8, own bool) {
 	if in.first[shard] == 0 {
 		return
 	}
-	in.once[shard].Do(func() {
+	once := &in.othersOnce[shard]
+	if own {
+		once = &in.ownOnce[shard]
+	}
+	once.Do(func() {
 		var change hashes
 		for next := in.first[shard]; next != 0; next = in.runs[next-1].next {
-			change = change.plus(in.post(&in.runs[next-1]))
+			change = change.plus(in.post(&in.runs[next-1], own))
 		}
 		in.accounts.Add(change.accounts)
 		in.credits.Add(change.credits)
