@@ -19,19 +19,7 @@ With 20 million accounts a replica took 5.4 GiB, a restart 35 s, and a catch-up 
 **The index.** A page of 64 numbers is a bitmap and its first row, as long as its accounts came in order. The index of 20 million dense accounts is then 5 MB.
 A leaf of 1,024 numbers would need no fallback to a map, but by arithmetic it takes 192 bytes for a lone account. It was not built.
 
-**Summing a step.** Dense rows stay for up to 262,144 accounts, with their loop in assembly. That bound was chosen for its 8 MiB, and the point at which sorting wins was not measured.
-Beyond it a step lists its debits and credits, and sorts them by radix in 32 shards. The check for overdrafts reads the ledger's own final balances, which nothing changes during a step.
-The result is in order of account, which is also the order in which rows are best fetched.
-
-**Installing a step.** The design was to take this off the apply loop. We first measured its floor: 400,000 sorted updates among 20 million rows, each hashed twice.
-
-| Busy, ms | One thread | Six |
-|---|---|---|
-| Ordinary pages | 10.0, 10.4 | 3.9, 5.2 |
-| Huge pages | 7.1, 7.1 | 1.4, 2.5 |
-
-That is well within the 25 ms that a payment may wait. A lazy install would have needed a second definition of the digest, and a second path for advised and arrived credits.
-So the install stays on the loop and is shared among threads, and steps no longer shrink. It works in format 4 too. The lazy one was not built.
+**Summing and installing a step** are in [their own entry](installing.md). At 723d8dca a step sorted its debits and credits by radix, and installed its sums on the apply loop, on several threads.
 
 **Checkpoints.** The design said changed pages. Payments touch accounts at random, so nearly every page changes between two snapshots. A checkpoint therefore has changed rows.
 Each also sweeps as many other rows, in place of a compaction that would rewrite everything at once. The files never change, so rebuilds, backups and the vault needed no new code.
@@ -51,18 +39,50 @@ The changes were measured together, and not one by one.
 | Acknowledgement, p99 and worst, ms | 83, 286 | **90, 198** | 25, 100 |
 | `up`, s | 263 | **52** | 30 |
 
-## The misses
+[Installing](installing.md) has the later work on the catch-up and the acknowledgements.
 
-**The catch-up.** Mars finished within 55 wall seconds, which is its floor. Ceres can begin only then, and made 3.2 million entries final a second. The target needs 9 million. A ledger that did nothing else made 4.6 million (busy).
-Ceres used under two cores, so the limit is the chain of one step: merge, sort, install, commit. In its profile, writing advices for Mars took about half of the merging thread, and it was saving a checkpoint nearly all the time.
+## Rebuilding and restoring
 
-**Acknowledgements.** The cause was not measured. The likeliest is that a draft of advices reads the final credits of a million accounts on the apply loop, whenever it skips to the final history.
+These ran on real processes: an outpost of three replicas and 19 million accounts, a neighbour with one million, and a million payments. One replica was wiped, and then all three were, and the outpost was restored from its vault.
+Nothing was lost, the payments were all replayed, and the histories verified. On 5 busy cores the rebuild took 29 s, and the restore under a minute.
 
-Three changes followed, and have not been timed. Advices are written beside the merge. Those credits are fetched ahead, on several threads. Final entries count a quarter towards the next snapshot.
-Next to try are a merge that runs on while the last step is installed, huge pages, and moving `listAll` off the apply loop.
+The wiped replica peaked at 2.02 GiB. We guessed that a closed ledger was still in memory beside the new one, and forced a collection between them, which changed nothing. A trace of the collector showed the peak in the first second:
+the check of an unmarked folder's owner held every opening as an entry. It now reads them only if the folder has data, and keeps them coded. The rebuilt replica takes 1.43 GiB, and the restored one 1.86.
 
-**`up`.** Reading the sheet took 27 s, and the replicas' genesis 25 s, with 37 s of CPU each. Every replica encodes and hashes the same openings. Fifteen of them on 32 cores can't take under 17 s that way,
-so the next steps are to derive the genesis once for each machine, and to check a sheet's rows on several threads.
+## `up`: a miss
+
+It takes 43 s, against 52 before and a target of 30. Of that, 20 s went on reading the sheet and writing the genesis, and 23 on starting the replicas.
+Each replica used 35 s of CPU, so 15 of them on 32 cores need at least 16 s. The sheet is split on one thread, at 0.5 µs a row (busy), which is 10 s. That floor of 26 s leaves too little for the rest.
+Going below it takes deriving the genesis once for each machine, which only an emulated network would gain from, or splitting a CSV file on several threads. Neither was built. Counting the accounts before collecting them came after that run.
+
+`account open --file` opened a million accounts in 2.9 s, in one run. That is 344,000 a second, against a target of 300,000.
+
+## Random keys
+
+`go test ./internal/storage/keys -run - -bench RandomKeysWith4GiB -benchtime 200000000x -v`, once, busy:
+
+| Million keys | 20 | 40 | 60 | 80 | 100 | 120 | 140 | 160 | 180 | 200 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| µs a key | 1.0 | 1.3 | 1.3 | 1.0 | 1.0 | 1.1 | 0.9 | 1.1 | 1.2 | 2.2 |
+| Reads of the disk a key | 0.08 | 0.11 | 0.10 | 0.10 | 0.11 | 0.11 | 0.12 | 0.14 | 0.14 | 0.13 |
+
+Builds and another benchmark shared the cores during the last column, so go by its reads. The cost is flat while the filters fit, at 1.8 bytes a key. No code had to change.
+
+## Bytes: two misses
+
+`BenchmarkBytesAmong20MillionAccounts` in `storage/streamstore` stores 35 million payments of earth-1.
+
+| Bytes a payment | Today | Floor | How the floor was found |
+|---|---|---|---|
+| Stamp, amount and memo | 2.04 | 2.04 | Taken as it is. At the brief's size the whole codec is within 3% of the entropy |
+| The two accounts | 3.67 | 3.56 | A counting model outside the repository, which names each account among those about as busy and remembers every payer's payees: 15.1 and 13.4 bits |
+| On a link | 5.72 | 5.60 | The target is 5.4 |
+| The index of statements, with models | 2.60 | 1.15 | The bits that say which blocks name each account, given how many do |
+| The openings, shared among 100 million payments | 1.0 | 1.0 | Taken as it is |
+| On disk | 9.3 | 7.75 | The target is 7.5 |
+
+Over all five streams the conjunction gave 5.62 and 8.76. Better naming of accounts would take 2% off the link's figure, which leaves it above the target.
+The index has real room. Most of it is the gaps between accounts that are named once in 262,144 entries, in Elias gamma codes. By arithmetic, Rice codes would save 0.5 bytes. That needs a new version of the segments, still misses the target, and was not built.
 
 ## What failed
 
