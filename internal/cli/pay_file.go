@@ -29,6 +29,7 @@ type sheetFlags struct {
 	File              string       `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo, payee_name and release_at. Or an ISO 20022 file, pain.001. - is standard input."`
 	Worksheet         string       `placeholder:"NAME" help:"Which of a workbook's worksheets to pay, if several have those columns."`
 	Currency          currencyCode `placeholder:"CODE" help:"Go on only if a pain.001 file is in this currency."`
+	DebitNow          bool         `help:"Go on although a pain.001 file has an execution date that is still ahead. The payer is debited now, and the payee can spend from that date."`
 	RunName           string       `name:"run" placeholder:"NAME" help:"Names this set of payments, such as payroll-2027-03. Within a run, a reference is paid at most once."`
 	DryRun            bool         `help:"Check the sheet, its payers' funds and its payees, and show what would be paid, without paying."`
 	Atomic            bool         `help:"Pay every row or none: up to 10,000, with payers at one outpost."`
@@ -40,12 +41,12 @@ type sheetFlags struct {
 }
 
 func (f *sheetFlags) given() bool {
-	return f.File != "" || f.Worksheet != "" || f.Currency != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.AllowDuplicateRef != nil || f.sheetChecks.given()
+	return f.File != "" || f.Worksheet != "" || f.Currency != "" || f.DebitNow || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.AllowDuplicateRef != nil || f.sheetChecks.given()
 }
 
 func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, release ledger.ReleaseTime) (err error) {
 	if f.File == "" {
-		return usagef("--run, --worksheet, --currency, --total, --ignore-column, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref and --results are for a sheet; name it with --file")
+		return usagef("--run, --worksheet, --currency, --debit-now, --total, --ignore-column, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref and --results are for a sheet; name it with --file")
 	}
 	if sheet.Identity(f.RunName) == "" {
 		return usagef("name the run, such as --run payroll-2027-03; a sheet that is run again under the same name pays only what is left")
@@ -54,7 +55,7 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 	if err != nil {
 		return err
 	}
-	options.Release, options.Currency = release, string(f.Currency)
+	options.Release, options.Currency, options.DebitNow = release, string(f.Currency), f.DebitNow
 	bar := env.progress()
 	defer bar.clear()
 	run := &payrun.Run{Name: f.RunName, Atomic: f.Atomic, RetryRefused: f.RetryRefused, AllowDuplicate: allowDuplicate, AllowedReferences: f.AllowDuplicateRef}

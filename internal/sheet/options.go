@@ -21,6 +21,8 @@ type Options struct {
 	Release ledger.ReleaseTime
 	// Currency, if set, is the only one that a pain.001 file may be in.
 	Currency string
+	// DebitNow lets a pain.001 file have execution dates that are still ahead. They become release times.
+	DebitNow bool
 	// Now is called at most once, if the sheet has dates to pay. The default is time.Now.
 	Now func() time.Time
 }

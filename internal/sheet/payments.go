@@ -41,8 +41,8 @@ func Payments(source io.Reader, n *network.Network, o Options) (payments []Payme
 	} else if pain.IsXML(start) {
 		return readTransfers(buffered, n, o)
 	}
-	if o.Currency != "" {
-		return nil, nil, errors.New("--currency checks only a pain.001 file, and this is not one")
+	if o.Currency != "" || o.DebitNow {
+		return nil, nil, errors.New("--currency and --debit-now are only for a pain.001 file, and this is not one")
 	}
 	t, notes, err := openTable(buffered, paymentLayout, o)
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/sheet/pain"
 )
 
@@ -28,7 +29,11 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 		}
 		p, err := transferRow(n, t, now)
 		if p.Release != 0 {
-			dated++
+			// A bank would debit on that date, and take a recall until then. The ledger can do neither.
+			if dated++; dated == 1 && !o.DebitNow {
+				err = cmp.Or(err, fmt.Errorf("its execution date, %s, is still ahead; run the file then, or add --debit-now to debit the payer at once, "+
+					"with no recall, for payments that can be spent from their dates", words.Time(t.Execution)))
+			}
 		}
 		payments, sums.tally = append(payments, p), sums.plus(p.Amount)
 		return err

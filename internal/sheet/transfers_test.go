@@ -78,6 +78,7 @@ func TestABadPain001GetsItsLineAndCause(t *testing.T) {
 		{"</PmtMtd>", "</PmtMtd><NbOfTxs>1</NbOfTxs>", "line 13: NbOfTxs"},
 		{"TRF", "CHK", "line 13: PmtMtd"},
 		{"1999-01-01", "01/02/2027", "line 14: ReqdExctnDt"},
+		{"1999-01-01", "2199-01-01", "line 18: payment 1: its execution date, 2199-01-01T00:00:00Z, is still ahead"},
 		{"12.50", "12,50", "line 20: payment 1: InstdAmt"},
 		{"12.50", "12.501", "line 20: payment 1: InstdAmt"},
 		{"12.50", "-12.50", "line 20: payment 1: InstdAmt"},
@@ -122,7 +123,7 @@ func TestABadPain001GetsItsLineAndCause(t *testing.T) {
 func TestAnExecutionDateHoldsMoneyBackOnlyWhileItIsAhead(t *testing.T) {
 	due := time.Date(2031, 3, 30, 22, 0, 0, 0, time.UTC)
 	for now, want := range map[time.Time]Payment{due.Add(-time.Second): {Release: releaseAt(due)}, due: {PastRelease: releaseAt(due)}} {
-		got, _, err := Payments(strings.NewReader(painFile(t, "1999-01-01", "2031-03-31+02:00")), network.Reference(), Options{Now: func() time.Time { return now }})
+		got, _, err := Payments(strings.NewReader(painFile(t, "1999-01-01", "2031-03-31+02:00")), network.Reference(), Options{DebitNow: true, Now: func() time.Time { return now }})
 		if err != nil || got[0].Release != want.Release || got[0].PastRelease != want.PastRelease {
 			t.Errorf("at %v: got %+v, %v", now, got, err)
 		}

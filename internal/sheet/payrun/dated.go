@@ -1,6 +1,7 @@
 package payrun
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,6 +22,9 @@ func (s *sender) payRows(ctx context.Context, rows []*Row) (*api.PayBatchRespons
 		p.ReleaseAt, p.ReleaseAfter = rows[i].Release.Fields()
 	}))
 }
+
+// date is the row's release time or execution date. Its passing is no edit, so it must not have a refusal tried again.
+func (r *Row) date() ledger.ReleaseTime { return cmp.Or(r.Release, r.PastRelease) }
 
 // otherRelease says how the release time of the entry that paid a row is not the row's, or gives "".
 func otherRelease(row *Row, e *api.Entry) string {

@@ -75,7 +75,7 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 				row.attempt, row.cancelled = row.attempt+1, row.cancelled+1
 				next = append(next, row)
 			case isRefused(earlier[i]):
-				row.Reason, row.edited = refusalReason(earlier[i]), earlier[i].Fingerprint != row.fingerprint()
+				row.Reason, row.edited = refusalReason(earlier[i]), !row.wasSentAs(earlier[i].Fingerprint)
 				row.attempt, row.cancelled = row.attempt+1, 0
 				next = append(next, row)
 			case earlier[i].Outcome == api.OutcomeAccepted:
@@ -142,6 +142,13 @@ func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
 func (r *Row) fingerprint() uint64 {
 	request := ledger.Request{Kind: entry.Payment, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, PayeeName: r.PayeeName, Release: r.Release}
 	return request.Fingerprint()
+}
+
+// wasSentAs reports whether a fingerprint is of the row as it stands, or as it was while its execution date was ahead.
+func (r *Row) wasSentAs(fingerprint uint64) bool {
+	ahead := Row{Payment: r.Payment}
+	ahead.Release = r.date()
+	return fingerprint == r.fingerprint() || fingerprint == ahead.fingerprint()
 }
 
 // lookUp gives the recorded answer to each row's attempt, or to one that is ahead of it. The rows are of one outpost.

@@ -62,6 +62,9 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 			return errStale
 		case err != nil:
 			return err
+		case s.atomic && s.retry && response.Reason == api.ReasonKeyReused: // it was refused before an execution date had come
+			s.batchAttempt++
+			continue
 		}
 		if len(response.Answers) != len(rows) {
 			return errShort
@@ -99,7 +102,7 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 		digest := sha256.New()
 		for i, p := range request.Payments {
 			fmt.Fprintf(digest, "%s %s %s %d %q %q\n", p.Key, p.From, p.To, p.AmountMinor, p.Memo, p.PayeeName)
-			if release := rows[i].Release; release != 0 {
+			if release := rows[i].date(); release != 0 {
 				fmt.Fprintln(digest, int64(release))
 			}
 		}
