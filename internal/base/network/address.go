@@ -3,6 +3,8 @@ package network
 import (
 	"fmt"
 	"net"
+	"net/netip"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -37,6 +39,8 @@ func (n *Network) Endpoints() []Endpoint {
 	return append(apis, rest...)
 }
 
+var hostName = regexp.MustCompile(`^[\w.-]+$`)
+
 // CheckAddresses reports an address that is missing, malformed or used twice.
 func (n *Network) CheckAddresses() error {
 	users := map[string]string{}
@@ -57,6 +61,9 @@ func (n *Network) CheckAddresses() error {
 		}
 		if i < apis && strings.Contains(host, "%") {
 			return fmt.Errorf("%s is %q; no certificate can name a zone, so use a host name or an address that needs none", e.What, *e.Address)
+		}
+		if _, err := netip.ParseAddr(host); err != nil && !hostName.MatchString(host) {
+			return fmt.Errorf("%s is %q; a host's name has only ASCII letters, digits, dots, hyphens and underscores", e.What, *e.Address)
 		}
 		key := e.Protocol + *e.Address
 		if other, used := users[key]; used {

@@ -74,6 +74,7 @@ func TestCheckAddresses(t *testing.T) {
 	for address, want := range map[string]string{
 		"a.example:3": "", "[2001:db8::1]:3": "", "a.example:2": "",
 		"": "is missing", "a.example": "host:port", "a.example:70000": "host:port", "0.0.0.0:3": "name the machine",
+		"a.example :3": "only ASCII", "a.example/:3": "only ASCII", "root@a.example:3": "only ASCII", "my_host-1.:3": "", "[fe80::1%eth0]:3": "",
 		"a.example:1": "is both the api address of earth-1/1 and the raft address",
 	} {
 		n := Scaled(1, 1)
