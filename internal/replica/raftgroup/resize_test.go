@@ -3,6 +3,7 @@ package raftgroup_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,4 +107,17 @@ func (z *resizing) settle() bool {
 		}
 	}
 	return z.changing == nil
+}
+
+func TestARemovedReplicaSaysSo(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	z := &resizing{faultRun: &faultRun{cluster: c}, file: c.nodes[0].file}
+	c.start(c.nodes...)
+	gone := c.nodes[1-c.awaitLeader().slot]
+	z.list(gone, networkFile{z.file.listed.Without(gone.slot), z.file.removed.With(gone.slot)})
+	c.await(time.Minute, "the removal", z.settle)
+	c.sim.Run(5 * time.Second)
+	if why := gone.group.Status().Why; !strings.Contains(why, "has been removed") {
+		t.Errorf("it says %q", why)
+	}
 }

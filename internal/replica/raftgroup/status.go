@@ -146,8 +146,8 @@ func (g *Group) why(s *Status) string {
 		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well; if they wait for it and the errors don't pass, vouch for them", g.unreadable)
 	case r == nil:
 		return "installing a snapshot"
-	case !s.Members.Has(g.config.Slot):
-		return "it has been removed from its outpost; stop it"
+	case !s.Members.Has(g.config.Slot) || r.members().hasRemoved(r.identity.id): // it is never sent the entry that clears its mark
+		return "it has been removed from its outpost; stop it once `meridian replica remove` has finished"
 	case r.node == nil && r.witnessed:
 		return noMajority
 	case r.node == nil:
