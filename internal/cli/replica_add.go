@@ -57,7 +57,7 @@ func (c *addReplicaCommand) Run(ctx context.Context, env *Env) error {
 		}
 	}
 	result := z.result(added, done)
-	return env.Print(result, func(w io.Writer) {
+	err = env.Print(result, func(w io.Writer) {
 		if done {
 			fmt.Fprintf(w, "%s votes at %s. %s has %d replicas.\n", added.Name, added.API, c.Outpost, result.Replicas)
 		} else {
@@ -65,6 +65,15 @@ func (c *addReplicaCommand) Run(ctx context.Context, env *Env) error {
 		}
 		z.advise(w, result)
 	})
+	if err != nil {
+		return err
+	}
+	last, err := z.Admin.LastAdded(z.home)
+	if err != nil {
+		return err
+	}
+	last.Unreported = false
+	return z.Admin.NoteAdded(z.home, last)
 }
 
 // choose prefers a number that has never been used, so that no old network file marks the new replica as removed.
@@ -75,7 +84,7 @@ func (c *addReplicaCommand) choose(z *resize) (slot int, _ error) {
 		return 0, err
 	case c.Key != "" && c.Key == last.Key && o.Removed().Has(last.Number-1):
 		return 0, fmt.Errorf("this key added %s/%d, which has since been removed; use another key", c.Outpost, last.Number)
-	case c.Key != "" && c.Key == last.Key && o.Listed().Has(last.Number-1):
+	case o.Listed().Has(last.Number-1) && c.repeats(last, o.Replicas[last.Number-1]):
 		return last.Number - 1, nil
 	case o.Listed()&^z.settled != 0:
 		return (o.Listed() &^ z.settled).End() - 1, nil
@@ -87,7 +96,18 @@ func (c *addReplicaCommand) choose(z *resize) (slot int, _ error) {
 	return 0, fmt.Errorf("%s has %d replicas, which is the most", c.Outpost, network.MaxReplicas)
 }
 
-// prepare puts the new replica in the admin folder's file first, so that `up` would start it with the others.
+// repeats reports whether this is the command of the last addition again. A replica joins by itself, even if its command is cut off.
+func (c *addReplicaCommand) repeats(last folder.Added, at network.Replica) bool {
+	switch {
+	case c.Key != "":
+		return c.Key == last.Key
+	case c.addressFlags != addressFlags{}:
+		return c.addresses(at) == at
+	}
+	return last.Unreported
+}
+
+// prepare writes the new replica's folder, then the admin folder's file, and then tells the others. Wherever it is cut off, `up` can start all that they need.
 func (c *addReplicaCommand) prepare(ctx context.Context, z *resize, slot int) error {
 	if err := z.requireVoters(ctx, slot); err != nil {
 		return err
@@ -96,22 +116,17 @@ func (c *addReplicaCommand) prepare(ctx context.Context, z *resize, slot int) er
 	if err != nil {
 		return usagef("%w", err)
 	}
-	if err := errors.Join(z.Admin.SetNetwork(n), z.Admin.NoteAdded(z.home, folder.Added{Key: c.Key, Number: slot + 1})); err != nil {
-		return err
-	}
-	z.Network = n
-	dir := folder.ReplicaDir(z.Dir(), n, z.home, slot)
-	if folder.Holder(dir) != 0 && z.Supervised() { // it may be one whose removal was cut off
-		if _, err := z.Fault(ctx, "stop", n.ReplicaName(z.home, slot), ""); err != nil {
-			return err
-		}
-	}
-	if folder.Holder(dir) == 0 {
+	dir, begun := folder.ReplicaDir(z.Dir(), n, z.home, slot), z.outpost().Listed().Has(slot)
+	if !begun && folder.Holder(dir) == 0 { // a replica that is listed may get its vote at any moment, and must keep its data
 		if _, err := folder.SetDataAside(dir); err != nil {
 			return err
 		}
 	}
-	if err := z.Admin.WriteReplica(dir, z.home, slot); err != nil {
+	z.Network, z.Admin.Network = n, n
+	if err := errors.Join(z.Admin.WriteReplica(dir, z.home, slot), folder.WriteNetwork(dir, n)); err != nil {
+		return err
+	}
+	if err := errors.Join(z.Admin.SetNetwork(n), z.Admin.NoteAdded(z.home, folder.Added{Key: c.Key, Number: slot + 1, Unreported: true})); err != nil {
 		return err
 	}
 	if err := z.tell(ctx, n, slot); err != nil {

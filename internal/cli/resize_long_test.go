@@ -3,7 +3,9 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,11 +23,25 @@ func (o *operator) requireReplicas(outpost int, want ...string) {
 	}
 }
 
+// addUnheard adds a replica, from a terminal that is gone before the command can say so.
+func (o *operator) addUnheard(outpost string) {
+	gone, terminal, err := os.Pipe()
+	o.check(errors.Join(err, gone.Close()))
+	defer terminal.Close()
+	add := o.command("replica add " + outpost)
+	add.Stdout = terminal
+	_ = add.Run()
+}
+
 func TestRunbookAddAndRemoveReplicas(t *testing.T) {
 	o := newRunbookOn(t, threeOutposts)
 	o.run("keys rotate mars", 0, "")
 	o.run("fault blackout mars", 0, "")
 	stop := o.keepPaying()
+	o.write(".meridian/mars-4", "in the way of the new folder")
+	o.run("replica add mars --key fourth", 1, "mars-4")
+	o.run("fault restart mars", 0, "")
+	o.check(os.Remove(o.path(".meridian/mars-4")))
 	o.run("replica add mars --key fourth", 0, "mars has 4 replicas")
 	o.run("replica add mars --key fourth --json", 0, `"done":true,"replicas":4`)
 	_ = o.command("replica add mars --key fifth --timeout 300ms").Run() // wherever this is cut off
@@ -39,6 +55,7 @@ func TestRunbookAddAndRemoveReplicas(t *testing.T) {
 	o.run("replica remove mars/9", 2, "not a replica")
 	o.run("fault restart mars/1", 2, "removed")
 	o.run("replica remove earth/1", 1, "only replica")
+	o.addUnheard("earth")
 	o.run("replica add earth", 0, "earth has 2 replicas")
 	o.run("replica remove earth/1", 0, "which leaves 1")
 	o.run("fault restore mars", 0, "")
@@ -70,6 +87,7 @@ func TestProductionAddAndRemoveReplicas(t *testing.T) {
 	o.serve("mars-4")
 	o.awaitVoters()
 	o.awaitOutput("replica add mars --key k", 0, "mars has 4 replicas")
+	o.run("replica add mars --new-api "+at.API, 0, "mars has 4 replicas")
 	o.run("replica remove mars/1", 0, "which leaves 3")
 	stops["mars-1"]()
 	stops["mars-2"]()

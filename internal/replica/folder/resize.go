@@ -38,6 +38,8 @@ func (r *Replica) SetReplicas(replicas []network.Replica) error {
 type Added struct {
 	Key    string `toml:"key"`
 	Number int    `toml:"replica"`
+	// Unreported says that no command has yet got as far as telling the operator of it.
+	Unreported bool `toml:"unreported"`
 }
 
 func (a *Admin) addedPath(home entry.Outpost) string {
