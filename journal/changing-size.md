@@ -40,3 +40,21 @@ The vote changes only when every replica that stays is current, and has the mark
 | The first form of that cure dropped Raft's probes too (4 of 3,000) | Appends are trimmed, and never dropped |
 | The last replica lost power just after it had said that the other was gone (1 of 3,000) | It says so only once that is on disk |
 | Every replica saved a snapshot past the last change, and lost power before it had stored the seats (4 of 3,000) | A start takes the seats from a newer snapshot |
+
+## A second model's test
+
+It read the arguments against the code, and found no gap. For odd sizes the storms' allowance of (n-1)/2 harmed disks equals the earlier n/2.
+
+On real processes it made 42 changes between 1 and 2 replicas, and 39 between 2 and 5. In each it killed or rebooted one replica or all, killed the command, and ran it again. All 14,665 acknowledged payments were there once.
+Removed replicas that were started again with an old file gave no balance. These held too: an old disk from when its replica was alone, restores into four replicas with other slots than the copy's,
+production with TLS beside an outpost of the fourth release, the refusal to change a half-upgraded outpost, and the console with vacant slots.
+
+| Found | Cure |
+|---|---|
+| With no key, a command that was cut off after its replica had joined added another when repeated | The admin folder notes whether an addition was reported |
+| A cut left a replica listed with half a folder, which `fault restart` failed on | The folder is written first |
+| The command set data aside under a listed replica that was starting | A listed replica's data is left alone. A removed one's rejoins by itself |
+| `--host "bad host"` reached every file, and then no command could pay there | The network file checks host names |
+| A removed replica said "no majority; start or reconnect the other replicas" | It says that it is removed |
+
+A removed replica that still runs keeps the next holder of its slot from joining until it is stopped. Payments go on, and the runbook says so.

@@ -11,7 +11,7 @@ A file's payments become `sheet.Payment` rows, so `payrun` gives them a sheet's 
 | Parsing | A walk over `encoding/xml`'s tokens | `Unmarshal` has no lines, and keeps the last of two amounts without a word |
 | `NOTPROVIDED` | `InstrId`, or else refuse | The place in the file moves when a file is mended. A hash of the fields changes when a row is. Either can pay twice |
 | The run's name | `--run`, as for a sheet | `MsgId` is new each time that a program exports the same payments |
-| A date ahead | A dated payment, with a note | Paying at once ignores the payer. Refusing turns away most payrolls. The standard debits on the date, which the ledger can't, so the manual says in bold that it debits now |
+| A date ahead | A dated payment, at first with only a note (see the last section) | Paying at once ignores the payer. Refusing turns away most payrolls. The standard debits on the date, which the ledger can't, so the manual says in bold that it debits now |
 | Currency | One to a file, as for a sheet's column, and `--currency` checks it | A code in the network's file would change a format for one label |
 
 A date that is ahead on Monday has passed on Friday, so a repeated run would have seen another payment under the same key, and stopped with `key_reused`.
@@ -39,3 +39,15 @@ since protobuf's own needs a runtime library, and with this one the test that th
 TypeScript's messages are generated at each build and not committed, since Go alone could not test that they are current.
 
 Neither package surveys the replicas during a slow call, as the Go client does after 80 ms. That would take threads in Python. They give up an attempt after 2 s instead, so a paused leader costs them 2 s.
+
+## A second model's test
+
+On real processes, a file with a date ahead debited its payer beyond recall, and the note came too late to stop it. Such a file now stops until the clerk gives `--debit-now`.
+A refused row of 200,000.00 was then paid by a plain rerun after its date, since the date's passing changed its fingerprint. A row is now the same with or without that date, and so is an atomic batch's key.
+
+These held:
+
+- Next month's file with the same references and fields is replayed under the old run's name, and says that it needs a new one. Under a new name within five days, it is a possible duplicate. A sheet does the same.
+- Opening balance plus entries gave the closing balance, for one account and for all, in a blackout with holds, a capture, a refund and dated credits. The period became `CLBD`, with its late credit, once the link was back.
+- Markup in memos stayed text. Characters that XML can't hold became U+FFFD.
+- Both packages' feeds followed a restore that lost two pending payments, and gave `taken_back`. A restore that changes the final history was not tried.

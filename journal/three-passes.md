@@ -29,3 +29,8 @@ In a profile from that earlier pair, the leader's apply loop was 82% busy, at 59
 The load is a closed loop of eight batches, and 1.5 times needs each back within 13.5 ms. A batch spends about 5 ms in the load's own generator and checker, and 3 in the leader's handler. So a quicker loop alone would not do.
 
 Recording keys on a second thread was rejected by arithmetic: it saves a tenth of the loop, and waking that thread costs about half as much. The prototype had gained nothing from three threads.
+
+## A second model's test
+
+Three clients sent the same 30,000 keys in different orders, with a tenth doubled and a fiftieth refused, while two commands paid one sheet at once. They did so again after a restore from an older backup. No key paid twice.
+That restore had lost keys, so its guards kept those requests off the three passes.
