@@ -173,6 +173,20 @@ func TestEntriesThatComeBackWithoutTheirKeysStillCount(t *testing.T) {
 	wantMoney(mars, customer, 975, 0)
 }
 
+func TestTheEndOfANewHoldIsNoDuplicateOfAnOldOnes(t *testing.T) {
+	mars := NewFoundedOutposts(t)[Mars]
+	place := func() entry.ID { return mars.Request(hold(customer, shop, 60, Day)).ID(Mars) }
+	captured, released := place(), place()
+	mars.Request(capture(captured, 45))
+	mars.Request(void(released))
+	loseKeys(mars)
+	place = func() entry.ID { return mars.Request(hold(customer, shop, 70, Day)).ID(Mars) }
+	Want(t, "a new hold's release", mars.Request(void(place())).Outcome, ledger.Accepted)
+	Want(t, "a new hold's capture", mars.Request(capture(place(), 45)).Outcome, ledger.Accepted)
+	Want(t, "a retry", mars.Request(void(released)).Reason, ledger.PossibleDuplicate)
+	wantMoney(mars, customer, 910, 0)
+}
+
 func TestHeldMoneyHidesNoLostCredit(t *testing.T) {
 	for _, holdIsFinal := range []bool{false, true} {
 		all := NewFoundedOutposts(t)

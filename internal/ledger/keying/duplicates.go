@@ -133,10 +133,15 @@ func (ix *Index) CheckDuplicate(r *request.Request) (request.Answer, error) {
 		return request.Answer{}, nil
 	}
 	guard, found, err := ix.Get(new(ix.Keyless.seriesOf(r).key(0)))
-	if err != nil || !found || !ix.stillGuards(guard, ix.Stamps.Reading) {
+	if err != nil || !found || !ix.stillGuards(guard, ix.Stamps.Reading) || endsALaterHold(r, guard) {
 		return request.Answer{}, err
 	}
 	return request.Answer{Outcome: request.Invalid, Reason: request.PossibleDuplicate, Number: entry.Number(guard.Number)}, nil
+}
+
+// endsALaterHold reports whether r ends a hold that was placed after a guard's entry, which r therefore can't have made.
+func endsALaterHold(r *request.Request, guard keys.Record) bool {
+	return (r.Kind == entry.Void || r.Kind == request.Capture) && r.Of.Number > entry.Number(guard.Number)
 }
 
 func (ix *Index) frozen(id entry.Account) bool {
