@@ -33,4 +33,4 @@ Recording keys on a second thread was rejected by arithmetic: it saves a tenth o
 ## A second model's test
 
 Three clients sent the same 30,000 keys in different orders, with a tenth doubled and a fiftieth refused, while two commands paid one sheet at once. They did so again after a restore from an older backup. No key paid twice.
-That restore had lost keys, so its guards kept those requests off the three passes.
+That restore had lost keys, so its guards kept those requests off the three passes. A run of 25,000 keys across a restore from a last disk paid each once too.
