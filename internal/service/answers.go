@@ -56,6 +56,10 @@ func (s *service) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledge
 		out.Matches, receipt.Matches = new(api.Matches), receipt.Matches[1:]
 		out.Message = "the outpost was restored from its last disk, which had refused this request, but the other replicas may have answered otherwise. " +
 			"It is not paid now, and nothing was done. To have it decided afresh, send it again with allow_duplicate"
+	case a.Reason == ledger.PossibleDuplicate && len(receipt.Matches[0].Newest) == 0:
+		out.Matches, receipt.Matches = new(api.Matches), receipt.Matches[1:]
+		out.Message = "a restore has lost the keys of many openings like this one, and this bank's may be among them, so nothing was done. " +
+			"Look in the list of its accounts. If this one is new, send it again with allow_duplicate"
 	case a.Reason == ledger.PossibleDuplicate:
 		out.DuplicateOf, out.Matches = s.matches(receipt.Matches[0])
 		out.Message = out.Matches.Describe() + ". Whether this request is among them is not known, so nothing was done. If it is new, send it again with allow_duplicate"

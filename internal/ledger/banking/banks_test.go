@@ -1,6 +1,7 @@
 package banking_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"testing"
@@ -207,4 +208,26 @@ func TestAnOpeningThatLostItsKeyStopsOnlyItsOwnBank(t *testing.T) {
 	o.Tick(time.Second)
 	Want(t, "its retry", open(o, same).Reason, ledger.PossibleDuplicate)
 	Want(t, "another bank's opening", open(o, other).Outcome, ledger.Accepted)
+}
+
+func TestAPossibleDuplicateListsNoOtherBanksOpenings(t *testing.T) {
+	opening := func(bank entry.Bank, key int) *ledger.Batch {
+		return &ledger.Batch{Bank: bank, Requests: []ledger.Request{{Kind: entry.Open, To: Account(Mars, 0), Memo: "Bakery", Key: fmt.Sprint(key)}}}
+	}
+	for others, want := range map[int]struct{ listed, count int }{1: {1, 1}, ledger.MaxListedMatches - 1: {1, 1}, ledger.MaxListedMatches: {0, 0}} {
+		lost, o := NewOutpost(t, Mars), NewOutpost(t, Mars)
+		own, other := lost.Submit(opening(lost.Charter("100-199"), 0))[0], lost.Charter("200-299")
+		for key := range others {
+			lost.Submit(opening(other, key))
+		}
+		lost.Tick(time.Second)
+		same := o.Charter("100-199")
+		Must(t, o.Hooks().ComeBack(lost.Entries(AccountsEach+1)))
+		o.Tick(time.Second)
+		retry := o.Receipt(opening(same, 0))
+		Want(t, "its retry", retry.Answers[0].Reason, ledger.PossibleDuplicate)
+		if m := retry.Matches[0]; m.Count != want.count || len(m.Newest) != want.listed || want.listed > 0 && m.Newest[0].ID.Number != own.Number {
+			t.Errorf("its opening was entry %d, and after %d of another bank's it is shown %+v", own.Number, others, m)
+		}
+	}
 }

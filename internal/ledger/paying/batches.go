@@ -133,7 +133,7 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 			if len(p.Receipt.Matches) >= request.FullyListedRows {
 				most = 1
 			}
-			matches, err := ba.Keys.Matches(&t.batch.Rows[row].Request, ba.Stamps.Reading, most)
+			matches, _, err := ba.matchesFor(t.batch.Bank, &t.batch.Rows[row].Request, most)
 			if err != nil {
 				return err
 			}
