@@ -38,7 +38,7 @@ A trace gave, for each minute, how much of what reached Mars was new. The links 
 | The silence before a network's start and one blackout passed for a rhythm. The link then idled through a forecast outage | That silence doesn't count, one cycle must repeat within 1%, and what is known to be lost is sent in any case | 1.27 to 1.08, and 1.57 to 1.17. Only a drawn case showed the second |
 | Two links disagreed on the backlog's head, and each left one group to the other | The head ends once reports must have shown it | The relay's standstill fell from 350 minutes to 26 |
 
-**The costs.** Parity takes about ten times the CPU of data, which matters only at 60x. If Mars can send nothing at all and only the lesser link is lit, a large backlog now takes about seven times as long to cross. That is calculated.
+**The costs.** Parity takes about ten times the CPU of data, which matters only at 60x. If Mars can send nothing at all and only the lesser link is lit, a large backlog takes [far longer](#only-the-lesser-link) to cross.
 
 **Tried and dropped.** Not sending again what only the opposite link's outage has put in doubt gained 1.7 minutes with a dark return path. On a flapping link it cut the share in order from 42% to 24%. It was three lines, and was not committed.
 
@@ -85,8 +85,7 @@ Eight more ran side by side on a 32-core machine, which they kept about 70% busy
 | Two links, 30 million | 1.54 | 1.49 |
 | Lit for 7 and dark for 4 | 1.38 | 1.25 |
 
-So real processes miss their targets of 1.15 and 1.2, and two links gain far less than in the simulation. That was not traced. Their time includes making the backlog final. Two senders' shards also add up only
-if both cut the same cells from the same bytes. The simulation's backlog appears at once and is cut alike, while the benchmark's is cut as it grows.
+So real processes miss their targets of 1.15 and 1.2, and two links gain far less than in the simulation. [A trace](#why-real-processes-are-slower) shows why.
 
 In production mode, 90,000 payments with long memos crossed a link behind an nftables rate limit. At the stated 2 Mbit/s they took 55 s, as with the release, and the limit dropped nothing and was 95% used. At half of it they took 117 s, against 122.
 This sender to the release's receiver took 59 s, and the reverse 62.
@@ -94,3 +93,49 @@ This sender to the release's receiver took 59 s, and the reverse 62.
 **With a million accounts at the full rate** the catch-up took 2.7 to 3.1 times its floor. By minute 42 Mars had 115 MiB of whole groups on its disk, which is about the backlog, and it needed until minute 79 or later to take them in.
 Its inbox was full all that time. So most of the time goes after the link, and `wire_over_coded` counts the spare shards that are sent meanwhile. The link itself was 12 to 16 minutes over its floor of 30. Advices take up to a quarter of it,
 and the benchmark restarts a lone sender just before the return, which probably then joins its small groups.
+
+## A second model's check
+
+### Why real processes are slower
+
+A scratch build logged every shard that reached Mars in `bench conjunction --payments 7500000 --link-rate 0.25 --rate 50 --accounts 7500 --both-links`.
+It ran on four cores of a busy host, and the last two runs shared them. All verified. The floor is 28 minutes, of which 20 to 22 are light time.
+
+| Run | The large groups are whole, at minute | Committed | Final everywhere | Times the floor |
+|---|---|---|---|---|
+| One replica | 34 | 36 | 38 | 1.36 |
+| One replica, again | 36 | 39 | 40 | 1.45 |
+| One replica, short of CPU | 32 | About 63 | 80 | 2.82 |
+| Three replicas, short of CPU, and Earth's leader killed at minute 16 | 30 | Over 70 | 77 | 2.75 |
+
+- **The simulation stops its clock earlier.** It ends when Mars holds the entries, which costs it no CPU. A backlog this small is woven whole, so it is all complete at about one time, and committing and finalizing can't overlap the link.
+  That took 4 minutes, or 0.14 of the floor, and 47 when Mars was short of CPU. The link alone took 1.07 to 1.30.
+- **Both senders are blind throughout,** and the group that gets least from them decides. In the first run Earth had just restarted, and gave the older groups 23% of their shards and the newer ones 60%. Why was not traced.
+  Groups were whole between minutes 26 and 34, and over half of what came in that time was for groups that were already whole.
+- **They sometimes cut differently.** Ceres cuts the backlog as it arrives, and joins groups only when a lap begins. In the second run it sent half cells for 8 minutes, where Earth sent whole ones. That wasted over a fifth of its link meanwhile.
+  Earth alone then finished four groups, 2.3 minutes after the rest. In the first run only small groups differed, and cost no time.
+
+No large cell had two hashes, and hardly any position came twice. The killed leader's successor took over its groups, but by then the shards that were needed had left. An earlier failover was not tried.
+
+### Only the lesser link
+
+These are full conjunctions, with light times and rates divided by the scale. Earth's channel with Mars stays dark.
+
+| Case | Scale | The fourth release | The rest once in 16 laps | In 4 | In 2 | In every lap |
+|---|---|---|---|---|---|---|
+| Ceres's channel returns both ways | 8 | 1.21, 1.21, 1.20 | 1.19, 1.19, 1.19 | | | |
+| The same | 4 | 1.10, 1.10 | 1.11, 1.13 | | | |
+| Mars can send nothing | 8 | 2.3, 1.9, 1.7 | 11.8, 11.2, 11.1 | 3.9 | 2.8 | 2.4 |
+| The same | 16 | 2.9 | 35.7 | 8.6 | 4.2 | 4.6 |
+| For the price: both channels return, mean of four | 4 | | 1.22 | 1.23 | 1.25 | 1.27 |
+
+The common case is within 3% of the release, either way. A mute Mars is much worse off, and no number of laps ends that without giving up what two links gained. The sender uses 16.
+
+### The changed tests
+
+- A third of the link for each lane can't hold once traffic outruns it, since the backlog must then advance in order. But new entries stop altogether beside a backlog, from a load of 0.55, and so do those that touch the far end's accounts.
+  At 0.73, none of 1.7 million arrived in ten minutes. Watermarks and advices do get through.
+- The test of a slow link's first reports lost its assertion with the field that it read. What was left watched a count that the sender no longer lowers. It should check that flights still count until a report can have shown them.
+- The 12 cases that were dropped from `TestFullHealthy` had no limit of their own, but did check that the catch-up ends and that no queue overflows. They pass.
+- The two known issues at an eighth of the rate have stricter targets than before, and their old cases must now pass. The pinned 457 is still exact, and follows from the wider margin for extras.
+  The four new misses are new cases, and are bounded on both sides. Drawn cases are held to 1.2, which is looser than the targets.
