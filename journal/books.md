@@ -54,3 +54,11 @@ That gave 393,000 to 610,000 a second, around the target of 500,000. Converting 
 The gains from fewer allocations, from writing JSON field by field, and from finding a cut without its hash were not timed by themselves.
 
 Other reads by staff get 40,000 entries a second while others call. These get a twenty-fifth of that charge. Beside 100 such readers on one gateway's token, another's payments went from 2.5 to 6.4 ms at p99, in one run.
+
+## A review of the rules for freezes and restores
+
+Another model wrote this. On real processes an operator's freeze outlasted the bank's own on top of it, and a restart of every replica.
+The checker now has the rule, and simulated banks and operators freeze and unfreeze through faults. A ledger that marked every bank's freeze as its own failed that test.
+
+An opening with no number matches every bank's, so `possible_duplicate` listed other banks' ids. It now lists the bank's own among the newest ten.
+Reading them all would cost a batch its rows times its matches. So with more than ten it gives no count, and refuses even if it lists none, which tells the bank that such openings exist.

@@ -11,7 +11,9 @@ type account struct {
 	// dated is the part of balance that waits for a release, or is on hold.
 	dated        entry.Amount
 	open, frozen bool
-	watched      bool
+	// byOperator says that its freeze is not its bank's.
+	byOperator bool
+	watched    bool
 	// managed says that it has been closed or limited.
 	managed bool
 }

@@ -25,6 +25,8 @@ type Bank struct {
 	// fed is by id, with no incarnation.
 	fed  map[entry.ID]FeedEntry
 	sent map[string]Fields
+	// locked has the accounts that an operator has frozen.
+	locked map[entry.Account]bool
 	// last is the latest final entry, and firstKeyed the first own entry that had a key.
 	last       FeedEntry
 	firstKeyed entry.Number
@@ -33,7 +35,7 @@ type Bank struct {
 
 // NewBank returns a Bank that has read nothing. Its feed must begin at the genesis.
 func (c *Checker) NewBank(home entry.Outpost, accounts entry.AccountRanges, limit entry.Amount) *Bank {
-	return &Bank{Home: home, Accounts: accounts, Limit: limit, checker: c, fed: map[entry.ID]FeedEntry{}, sent: map[string]Fields{}}
+	return &Bank{Home: home, Accounts: accounts, Limit: limit, checker: c, fed: map[entry.ID]FeedEntry{}, sent: map[string]Fields{}, locked: map[entry.Account]bool{}}
 }
 
 // Has reports whether an account is the bank's.
@@ -43,6 +45,17 @@ func (b *Bank) Has(a entry.Account) bool { return a.Home() == b.Home && b.Accoun
 func (b *Bank) Sent(key string, f Fields) {
 	if b.Has(f.From) {
 		b.sent[key] = f
+	}
+}
+
+// Managed takes the answer to a freeze, an unfreeze or a closing, which the bank or else an operator has sent. An account's calls must not overlap.
+func (b *Bank) Managed(account entry.Account, kind entry.Kind, byBank bool, a Answer) {
+	barred := byBank && kind != entry.Freeze && b.locked[account]
+	if barred != (a.Reason == "frozen_by_operator") {
+		b.checker.Fail(RuleFreeze, "the %s of %s got %+v; sent by its bank: %t, frozen by an operator: %t", kind, b.checker.network.FormatAccount(account), a, byBank, b.locked[account])
+	}
+	if a.Number != 0 && !byBank {
+		b.locked[account] = kind == entry.Freeze
 	}
 }
 

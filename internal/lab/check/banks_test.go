@@ -41,3 +41,21 @@ func TestABanksFeedIsJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestWhoMayLiftAFreezeIsJudged(t *testing.T) {
+	own, accepted := entry.NewAccount(0, 1), Answer{Number: 1}
+	for _, kind := range []entry.Kind{entry.Unfreeze, entry.Close} {
+		for _, firstByBank := range []bool{false, true} {
+			for _, answer := range []Answer{accepted, {Reason: "frozen_by_operator"}} {
+				checker := New(network.Scaled(1, 1))
+				b := checker.NewBank(0, entry.RangesOf(entry.AccountRange{First: 1, Last: 1}), 0)
+				b.Managed(own, entry.Freeze, firstByBank, accepted)
+				b.Managed(own, entry.Freeze, true, accepted)
+				b.Managed(own, kind, true, answer)
+				if right := firstByBank == (answer.Number != 0); right != (len(checker.Findings()) == 0) {
+					t.Errorf("%v, first frozen by the bank: %t, answer %+v: found %v", kind, firstByBank, answer, checker.Findings())
+				}
+			}
+		}
+	}
+}

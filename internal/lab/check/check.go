@@ -40,6 +40,7 @@ const (
 	RuleDates        Rule = "dates"           // a restore dates nothing in a period that was final, no cover after its spending, and leaves no balance by date negative
 	RuleFeed         Rule = "feed"            // a bank's feed has each entry of its accounts once as final, at most once before, with its key, and no other that it doesn't take back
 	RuleDeposits     Rule = "deposits"        // a bank's net deposits are what the history adds up to, and within its limit
+	RuleFreeze       Rule = "freeze"          // a bank can lift its own freeze, and can neither lift an operator's nor make it its own
 	RuleLinearizable Rule = "linearizable"    // calls at an outpost take effect in one order that agrees with time
 	RuleHold         Rule = "hold"            // held money is not spent, and a hold ends once: by its expiry, and for no more than its sum
 	RuleRefund       Rule = "refund"          // refunds go back to their payment's payer, and together don't pass it

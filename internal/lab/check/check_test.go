@@ -222,6 +222,12 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"debit from abroad", RuleAuthority, "earth-1:1", func(r *run) { r.rows[4].From = ann }},
 		{"unknown payee", RuleAuthority, "earth-2:2", func(r *run) { r.rows[3].To = cy + 1 }},
 		{"opened twice", RuleAuthority, "opens", func(r *run) { r.rows[2].To = ann }},
+		{"a bank takes over a freeze", RuleFreeze, "to its bank", func(r *run) {
+			r.rows[3].Entry = entry.Entry{Stamp: 10, Kind: entry.Freeze, From: bob}
+			again := r.rows[3]
+			again.Stamp, again.Extras = 11, entry.Extra{OfBank: true}.Pack()
+			r.rows = slices.Insert(r.rows, 4, again)
+		}},
 		{"frozen payer", RuleAuthority, "frozen", func(r *run) { r.rows[3].Entry = entry.Entry{Stamp: 10, Kind: entry.Freeze, From: bob} }},
 		{"overdraft", RuleOverdraft, "earth-1:2 with -1", func(r *run) { r.rows[5].Amount = 81 }},
 		{"wrong balance", RuleConservation, "showed 81", func(r *run) { r.SawBalance(0, 5, bob, 81) }},

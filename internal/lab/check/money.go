@@ -50,7 +50,11 @@ func (r *replay) apply(ctx context.Context, e *record) error {
 		r.summary.Money -= e.amount
 		return r.debit(ctx, e)
 	case entry.Freeze, entry.Unfreeze:
-		r.own(e, e.from).frozen = e.kind == entry.Freeze
+		a, ofBank := r.own(e, e.from), e.extras.Fields().OfBank
+		if ofBank && a.byOperator {
+			r.fail(RuleFreeze, "%s gives an operator's freeze of %s to its bank", r.id(e), r.network.FormatAccount(e.from))
+		}
+		a.frozen, a.byOperator = e.kind == entry.Freeze, e.kind == entry.Freeze && !ofBank
 	case entry.Choice:
 		r.choose(e)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -23,6 +24,8 @@ type bankClient struct {
 	shown    *banking.Bank
 	// listing is the cursor of a trial balance that is being read.
 	listing []byte
+	// freezing is the last freeze or unfreeze of one of its accounts.
+	freezing *Call
 }
 
 // AddBanks gives every outpost a bank.
@@ -107,6 +110,16 @@ func (b *bankClient) list(l *ledger.Ledger) (err error) {
 	}
 	b.listing = page.Next
 	return nil
+}
+
+// freeze has the bank or an operator freeze or unfreeze the first account that the bank has opened, unless such a call is on its way.
+func (b *bankClient) freeze() {
+	i := slices.IndexFunc(b.opened, b.Has)
+	if i < 0 || b.restores || b.freezing != nil && b.freezing.Answers == nil {
+		return
+	}
+	r := ledger.Request{Kind: pick(b.Sim, entry.Freeze, entry.Unfreeze), From: b.opened[i], Key: b.newKey()}
+	b.freezing = b.Submit(&ledger.Batch{Bank: b.someBank(b.Home), Requests: []ledger.Request{r}})
 }
 
 // someBank is the sender of half the openings at an outpost, once that has set the bank's limit.

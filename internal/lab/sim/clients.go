@@ -125,7 +125,7 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 	c.Answers = receipt.Answers
 	for i, a := range receipt.Answers {
 		r := &c.batch.Requests[i]
-		fields := fieldsOf(r)
+		fields, freezes := fieldsOf(r), r.Kind == entry.Freeze || r.Kind == entry.Unfreeze
 		answer := check.Answer{Reason: a.Reason.String(), Replayed: a.Replayed, Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}
 		if r.Kind == entry.Open {
 			fields.To = a.Account
@@ -143,9 +143,14 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 				attempt.Reference = r.Key[:len(r.Key)-8] // the rest counts the row's attempts
 			}
 			w.Must(w.attempts.Add(&attempt))
-		} else if first && a.Reason != ledger.DepositLimit {
+		} else if first && a.Reason != ledger.DepositLimit && a.Reason != request.FrozenByOperator {
 			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}, w.accepted[home])
-			w.opened = append(w.opened, a.Account)
+			if !freezes {
+				w.opened = append(w.opened, a.Account)
+			}
+		}
+		if first && freezes && w.banks != nil {
+			w.banks[home].Managed(r.From, r.Kind, c.batch.Bank.ID != 0, answer)
 		}
 	}
 }
@@ -302,6 +307,9 @@ func (w *World) Load(bulkRows int) (stop func()) {
 			return
 		}
 		home := w.anyOutpost()
+		if w.banks != nil && w.rand.IntN(4) == 0 {
+			w.banks[home].freeze()
+		}
 		switch dice := w.rand.IntN(100); {
 		case dice < 45 || w.unsettled > 24:
 			machines := w.Outposts[home]
