@@ -81,3 +81,28 @@ That took out about as much as the budget and the lane for scans put in: admissi
 | Revocations, and the log of trouble | 145 | |
 
 So the plain design would still have 2,200 lines, and we found no way to 950 that keeps what the tests ask for.
+
+## A second model's tests
+
+The host's load was 150 to 450, so no time here says much.
+
+**The largest batch could starve for ever.** Waiting reads are lent memory before other calls, and nothing took it back for one. Its test had been given a budget with room for it.
+The test now also runs with no margin, and with holders who take every free byte at once. That needed three changes.
+
+- **One slot of a lane may call loans back.** It counts its memory first, and allocates once the budget is whole again. It doesn't try if the loans could not be enough.
+  The old code simply went over the budget, which would undo the sum. The price in that test is half of 7,000 waiting reads, and the replica's own queues have only their leasts meanwhile. So a holder's batch may not do it, and is still refused while memory is that short.
+- **The line was not in order.** A call that was growing woke every 5 ms, and so went to the back of a channel's queue. Under a flood it never reached the front. The line is now a list.
+- **The half second before reads are ended** was waited three times by a call that doubles, which used up its 3 s.
+
+Three other tests are as strict as they were, or stricter: the lanes' property test shrinks the budget, shedding must stop near the least, and a busy connection may not grow by a byte.
+The changed tests of the links, the store and the ledger were no weaker. The sum of bounds is now a sum of leasts, so it rests on loans coming back.
+
+| On real processes | Result |
+|---|---|
+| 360 uploads that Node cancelled midway, and some by curl and grpcurl | No connection broke, and no share stayed taken |
+| Three killed leaders, two isolated ones and a wiped disk, under batches | All three replicas then held the same shares, but for caches and `uncounted` |
+| 2,000 and 15,000 silent connections to a TLS port | A new caller's health check took 55 to 80 ms, against 50. The first after the 15,000 took 2 s |
+| Eight outposts of one replica, through a conjunction of 600,000 payments | It verified, with a peak of 440 MiB |
+| 13,000 holders, with the benchmark and its replicas on three busy cores | Payments' p99 went from 10 ms to 54, and 1.7 s while they reconnected. The leader used 0.74 of a core with no payments, while 2,100 kept asking again. **The target is not shown** |
+
+Those runs came before the three changes. Shares were not watched through a restore.

@@ -90,7 +90,7 @@ func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 	if shed(1); len(gateways) != 2880 || len(holders) != 3000 {
 		t.Errorf("one sweep left %d of the gateway's, and %d of the holders'", len(gateways), len(holders))
 	}
-	if shed(300); len(gateways) > fewPlaces || len(holders) == 0 || ss.room.lobby.share.Held() > memory.Waiting.Least {
+	if shed(300); len(gateways) > fewPlaces || ss.room.lobby.share.Held() < memory.Waiting.Least*49/50 || ss.room.lobby.share.Held() > memory.Waiting.Least {
 		t.Errorf("in the end %d of the gateway's are left, and %d of the holders'", len(gateways), len(holders))
 	}
 }

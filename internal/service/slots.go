@@ -73,8 +73,7 @@ func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem
 		if !c.own.raise(charged, sh.limits.inProgress[c.class.kind()]) {
 			return sh.limits.overShare()
 		}
-		// A request that must wait asks for twice what it has, so that it waits only a few times.
-		return c.await(ctx, &c.slot, c.shares.room.general, bytes, min(2*bytes, max(c.own.bytes, c.largest)))
+		return c.await(ctx, &c.slot, c.shares.room.general, bytes, max(c.own.bytes, c.largest))
 	}
 	problem := c.takeShort(charged)
 	if problem == nil || sh.limits.public || problem == errStaffBusy && c.hasLongCalls() {
@@ -141,13 +140,15 @@ func (c *caller) takePage(ctx context.Context, bytes int64) *rpc.Problem {
 	return c.await(ctx, &c.page, room.pages, min(bytes, largestPage), 0)
 }
 
-// await takes a slot of so many bytes, or else waits in line for one of at least atOnce.
-func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, bytes, atOnce int64) *rpc.Problem {
+// await takes a slot of so many bytes, for a call that may come to need most. If it must wait, it asks for twice as many, so that it waits only a few times.
+func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, bytes, most int64) *rpc.Problem {
 	defer c.noteSlots()
 	if slot.Take(lane, bytes) {
 		return nil
 	}
-	if atOnce = gate.SlotFor(max(bytes, min(atOnce, largestCall, lane.Limit()-gate.Large))); !c.slow() { // two slow calls would displace each other for ever
+	ample := max(bytes, min(2*bytes, most, largestCall))
+	atOnce := gate.SlotFor(max(bytes, min(ample, lane.Limit()-gate.Large)))
+	if !c.slow() { // two slow calls would displace each other for ever
 		lane.Want(atOnce)
 	}
 	defer c.share.inLine.Add(-1)
@@ -158,6 +159,9 @@ func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, by
 	ctx, cancel := context.WithTimeout(ctx, c.mayHold(maxLineWait-c.inLineFor))
 	defer cancel()
 	granted := slot.Await(ctx, lane, atOnce) || atOnce > lane.Limit() && slot.Await(ctx, lane, bytes) // the lane may have shrunk meanwhile
+	if !granted && gate.SlotFor(max(bytes, most)) > lane.Limit() && !c.share.limits.public {          // no holder may end the waits of others
+		granted = slot.Claim(ctx, lane, ample)
+	}
 	if c.inLineFor += time.Since(start); !granted {
 		return errOverloaded
 	}

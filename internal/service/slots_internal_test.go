@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -101,11 +102,11 @@ func enterOn(ss *shares, on *gate.Connection, id token.ID, role token.Role, kind
 	return who
 }
 
-// sweeping has slow calls give way until the test ends.
+// sweeping gives memory back until the test ends.
 func sweeping(t *testing.T, ss *shares) {
 	go func() {
-		for rpc.Pause(t.Context(), sweepEvery) {
-			ss.giveWay()
+		for over := time.Duration(0); rpc.Pause(t.Context(), sweepEvery); {
+			ss.giveBack(&over)
 		}
 	}()
 }
@@ -244,16 +245,54 @@ func sendBatch(ctx context.Context, ss *shares, id token.ID, declared, bytes int
 	return true
 }
 
+// fullHouse has holders wait in all the memory that the budget lends. One whose wait is ended leaves, and others take any room at once.
+func fullHouse(ctx context.Context, ss *shares) {
+	var holders []*caller
+	for id := token.ID(1000); ctx.Err() == nil || len(holders) > 0; time.Sleep(sweepEvery / 2) {
+		for room := true; room; id++ {
+			who := enterOn(ss, ss.connect(), id, token.Holder, classStream)
+			if room = waits(who); room {
+				holders = append(holders, who)
+			} else {
+				who.leave()
+				who.connection.Closed()
+			}
+		}
+		holders = slices.DeleteFunc(holders, func(who *caller) bool {
+			ended := ctx.Err() != nil || who.waiter.ended.Load() != nil
+			if ended {
+				who.leave()
+			}
+			return ended
+		})
+	}
+}
+
+func TestAHoldersLargestBatchEndsNoOthersWait(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		ss := newShares()
+		ss.room.budget.Resize(memory.ForParts / 3)
+		(&crowd{ss, 1}).fill(token.Holder, classStream, waits)
+		start := time.Now()
+		if enterAs(ss, 1, token.Holder).take(t.Context(), 0, bodyCopies*api.MaxBatchBytes) != errOverloaded || time.Since(start) > 0 {
+			t.Error("it was not refused at once")
+		}
+	})
+}
+
 func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 	for name, declared := range map[string]int64{"of a known length": api.MaxBatchBytes, "of an unknown length": -1} {
-		for _, short := range []bool{false, true} {
+		const justThatCall, allLent = largestCall + 41*secureBytes, memory.ForParts / 3
+		for _, budget := range []int64{memory.ForParts, justThatCall + int64(memory.Caller), justThatCall, allLent} {
 			inFakeTime(t, func(t *testing.T) {
 				ss := newShares()
-				if sweeping(t, ss); short {
-					ss.room.budget.Resize(int64(memory.Caller) + largestCall + 41*secureBytes) // that call, and every caller's connection
-				}
+				sweeping(t, ss)
+				ss.room.budget.Resize(budget)
 				others, stop := context.WithCancel(t.Context())
 				var busy sync.WaitGroup
+				if budget == allLent {
+					busy.Go(func() { fullHouse(others, ss) })
+				}
 				for id := range token.ID(40) {
 					busy.Go(func() {
 						for others.Err() == nil {
@@ -262,12 +301,12 @@ func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 					})
 				}
 				time.Sleep(time.Second)
-				if used := ss.room.general.Held(); short && used > ss.room.general.Most()*5/8 {
+				if used := ss.room.general.Held(); budget < memory.ForParts && used > ss.room.general.Most()*5/8 {
 					t.Errorf("calls have %d MiB while memory is short", used>>20)
 				}
 				for try := range 5 {
 					if !sendBatch(t.Context(), ss, 1, declared, api.MaxBatchBytes, api.MaxBatch, time.Millisecond) {
-						t.Errorf("try %d %s was turned away; memory is short: %v", try, name, short)
+						t.Errorf("try %d %s was turned away; the budget is %d MiB", try, name, budget>>20)
 					}
 					time.Sleep(77 * time.Millisecond)
 				}

@@ -47,13 +47,8 @@ func (s *service) sweep(ctx context.Context) {
 	var controlled atomic.Bool
 	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
 	controls.Wake()
-	for kept := time.Now(); rpc.Pause(ctx, loop.OnBeat(sweepEvery)); {
-		if ss.giveWay(); ss.room.budget.Spare() >= 0 {
-			kept = time.Now()
-		} else if time.Since(kept) > shedAfter {
-			lobby.shed()
-		}
-		closed, wall := ss.room.connections.Trim(), s.node.TokenTime()
+	for over := time.Duration(0); rpc.Pause(ctx, loop.OnBeat(sweepEvery)); {
+		closed, wall := ss.giveBack(&over), s.node.TokenTime()
 		ss.mu.Lock()
 		for _, id := range closed {
 			if sh := ss.byToken[token.ID(id)]; sh != nil && id != 0 {
@@ -77,6 +72,17 @@ func (s *service) sweep(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// giveBack frees the memory that others need, and lists the owners of the surplus connections that it closed.
+// over is how long the budget has lately been overdrawn. It runs down slowly, so a call that grows in steps waits for the caches only once.
+func (ss *shares) giveBack(over *time.Duration) (closed []uint64) {
+	if ss.giveWay(); ss.room.budget.Spare() >= 0 {
+		*over = max(*over-sweepEvery, 0)
+	} else if *over = min(*over+sweepEvery, 2*shedAfter); *over > shedAfter {
+		ss.room.lobby.shed()
+	}
+	return ss.room.connections.Trim()
 }
 
 // endOf says why a token has ended, if it has.

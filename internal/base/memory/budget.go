@@ -105,6 +105,24 @@ func (s *Share) Take(bytes int64) bool {
 	return true
 }
 
+// Recall adds so many bytes beyond the share's limit, if caches and callers have borrowed that much, and reports whether it did.
+// They then give their loans back. The owner may allocate only once the share is Backed.
+func (s *Share) Recall(bytes int64) bool {
+	lacks := bytes - s.budget.Spare()
+	for _, p := range Parts {
+		if lacks > 0 && p != s.part && (p.Rank > Urgent || p == Connections) {
+			lacks -= max(s.budget.HeldBy(p)-p.Least, 0)
+		}
+	}
+	if lacks <= 0 {
+		s.Add(bytes)
+	}
+	return lacks <= 0
+}
+
+// Backed reports whether the budget has room for all that the share holds.
+func (s *Share) Backed() bool { return s.budget.Spare() >= 0 && s.Held() <= s.most }
+
 // Fit makes the share hold as much of what is wanted as its limit allows, and gives that amount.
 func (s *Share) Fit(wanted int64) int64 {
 	wanted = min(wanted, s.Limit())

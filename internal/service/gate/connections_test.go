@@ -64,7 +64,7 @@ func TestBusyConnectionsLeaveRoomForEveryOtherUse(t *testing.T) {
 	h, busy := newHall(100), Use(0)
 	for _, use := range []Use{Reading, Writing, Locating, Commanding} {
 		for ; busy < use; busy++ {
-			if c := h.open(""); !c.Begin(use) || c.Wait() != (busy < waiting) || busy >= growing && c.Grow(3*h.least) {
+			if c := h.open(""); !c.Begin(use) || c.Wait() != (busy < waiting) || busy >= growing && c.Grow(h.least) {
 				t.Fatalf("use %d has too little room, or call %d may wait or grow wrongly", use, busy)
 			}
 		}

@@ -5,7 +5,9 @@
 package gate
 
 import (
+	"container/list"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,17 +42,21 @@ const linePoll = 5 * time.Millisecond
 type Lane struct {
 	*memory.Share
 	places int64
-	// first is held by the first call in line, which freed wakes.
-	first, freed chan struct{}
+	// line has a channel for each call that waits, which is closed once the call is the first. freed wakes that one.
+	mu    sync.Mutex
+	line  list.List
+	freed chan struct{}
 	// Calls in line keep what they have. Those that need over an eighth of the lane count what they need as long, and the others what they have as short.
 	inLine, long, short atomic.Int64
 	// wanted is the largest slot that a call has lately lacked.
 	wanted atomic.Int64
+	// claim is held by the one slot that may take the lane past its limit.
+	claim chan struct{}
 }
 
 // NewLane makes a lane in which so many calls may wait.
 func NewLane(share *memory.Share, places int64) *Lane {
-	return &Lane{Share: share, places: places, first: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
+	return &Lane{Share: share, places: places, claim: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
 }
 
 // Below reports whether less than a fraction of the lane is taken. A call that must leave room for others asks this first.
@@ -71,10 +77,30 @@ func (l *Lane) Wanted() int64 {
 	return l.wanted.Swap(0)
 }
 
+// join takes a place at the end of the line, which a call keeps however often it wakes.
+func (l *Lane) join() (first chan struct{}, leave func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	first = make(chan struct{})
+	place := l.line.PushBack(first)
+	if l.line.Len() == 1 {
+		close(first)
+	}
+	return first, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if place.Prev() == nil && place.Next() != nil {
+			close(place.Next().Value.(chan struct{}))
+		}
+		l.line.Remove(place)
+	}
+}
+
 // Slot is one call's part of a lane. The zero value is empty. One goroutine may use it at a time.
 type Slot struct {
-	lane  *Lane
-	bytes int64
+	lane   *Lane
+	bytes  int64
+	claims bool
 }
 
 // In reports whether the slot is in a lane.
@@ -127,11 +153,12 @@ func (s *Slot) Await(ctx context.Context, l *Lane, bytes int64) bool {
 	if had > 0 { // thousands may wait that keep nothing
 		poll = time.Tick(linePoll)
 	}
-	for first, freed := l.first, (chan struct{})(nil); fits() && ctx.Err() == nil; {
+	first, leave := l.join()
+	defer leave()
+	for freed := (chan struct{})(nil); fits() && ctx.Err() == nil; {
 		select {
-		case first <- struct{}{}:
+		case <-first:
 			first, freed, poll = nil, l.freed, time.Tick(linePoll)
-			defer func() { <-l.first }()
 		case <-freed:
 		case <-poll:
 		case <-ctx.Done():
@@ -140,6 +167,42 @@ func (s *Slot) Await(ctx context.Context, l *Lane, bytes int64) bool {
 			s.grow(l, more)
 			return true
 		}
+	}
+	return false
+}
+
+// Claim is Await for a call that may be larger than the whole lane, because others have borrowed its memory. They might keep that for ever,
+// so it calls their loans back. Only one slot of a lane may do so at a time.
+func (s *Slot) Claim(ctx context.Context, l *Lane, bytes int64) (granted bool) {
+	if !s.claims || s.lane != l {
+		select {
+		case l.claim <- struct{}{}:
+		case <-ctx.Done():
+			return false
+		}
+		defer func() {
+			if !granted {
+				<-l.claim
+			}
+		}()
+	}
+	more := max(SlotFor(bytes)-s.heldIn(l), 0)
+	l.long.Add(bytes) // the calls in line make way
+	defer l.long.Add(-bytes)
+	l.inLine.Add(1)
+	defer l.inLine.Add(-1)
+	recalled := false
+	for ; ctx.Err() == nil; time.Sleep(linePoll) {
+		if recalled = recalled || l.Recall(more); recalled && l.Backed() {
+			s.grow(l, more)
+			s.claims = true
+			return true
+		} else if !recalled && l.Held() == s.heldIn(l) {
+			break
+		}
+	}
+	if recalled {
+		l.Add(-more)
 	}
 	return false
 }
@@ -155,7 +218,10 @@ func (s *Slot) grow(l *Lane, more int64) {
 func (s *Slot) ShrinkTo(bytes int64) {
 	if spare := s.bytes - bytes; spare > 0 {
 		s.lane.Add(-spare)
-		s.bytes = bytes
+		if s.claims {
+			<-s.lane.claim
+		}
+		s.bytes, s.claims = bytes, false
 		select {
 		case s.lane.freed <- struct{}{}:
 		default:

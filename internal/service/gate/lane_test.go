@@ -16,26 +16,32 @@ func TestNothingOverdrawsALaneOrIsLostToIt(t *testing.T) {
 	cancel()
 	rapid.Check(t, func(t *rapid.T) {
 		const size = 8 * Large
-		lanes, slots := []*Lane{laneOf(size, 2), laneOf(size, 0)}, make([]Slot, 6)
+		budget := memory.New(0)
+		budget.Resize(int64(memory.Buffers.Rank) + size)
+		lanes, slots := []*Lane{NewLane(budget.Share(memory.Buffers), 2), laneOf(size, 0)}, make([]Slot, 6)
 		for range 50 {
 			lane, slot, bytes := rapid.SampledFrom(lanes).Draw(t, "lane"), &slots[rapid.IntRange(0, 5).Draw(t, "slot")], rapid.Int64Range(0, size).Draw(t, "bytes")
-			switch was := *slot; rapid.IntRange(0, 2).Draw(t, "step") {
+			allowed := max(lane.Held(), lane.Limit())
+			switch was := *slot; rapid.IntRange(0, 3).Draw(t, "step") {
 			case 0:
 				if got := slot.Take(lane, bytes); got && (slot.Bytes() < bytes || !slot.In(lane)) || !got && *slot != was {
 					t.Fatalf("the slot is %v after Take gave %v", slot, got)
 				}
 			case 1:
 				slot.Await(gone, lane, bytes)
-			default:
+			case 2:
 				slot.ShrinkTo(bytes)
+			default:
+				budget.Resize(int64(memory.Buffers.Rank) + bytes)
 			}
-			if lane.Held() > size {
+			if lane.Held() > min(size, allowed) {
 				t.Fatalf("%d bytes are taken", lane.Held())
 			}
 		}
 		for i := range slots {
 			slots[i].Release()
 		}
+		budget.Resize(int64(memory.Buffers.Rank) + size)
 		for _, lane := range lanes {
 			if !new(Slot).Take(lane, size) {
 				t.Fatal("the lane is not whole again")
@@ -86,6 +92,56 @@ func TestACallThatTheBudgetHasNoRoomForHoldsUpNoOther(t *testing.T) {
 		lane := NewLane(budget.Share(memory.General), 1)
 		if budget.Resize(0); new(Slot).Await(t.Context(), lane, lane.Most()) || time.Since(start) > 0 || !new(Slot).Take(lane, memory.General.Least) {
 			t.Error("it was let in, or waited, or the lane has lost its least")
+		}
+	})
+}
+
+func TestAClaimIsGrantedOnlyOnceTheLoansAreBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytes = 32 * memory.MiB
+		budget := memory.New(0)
+		lane, cache := NewLane(budget.Share(memory.General), 1), budget.Share(memory.Blocks)
+		budget.Resize(cache.Fit(cache.Most()))
+		claim := func(s *Slot, bytes int64) (granted, waited bool) {
+			start := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return s.Claim(ctx, lane, bytes), time.Since(start) > 0
+		}
+		var first, second Slot
+		if granted, waited := claim(&first, 2*bytes); granted || waited {
+			t.Error("it called loans back that could not be enough")
+		}
+		if granted, _ := claim(&first, bytes); granted || lane.Held() != 0 {
+			t.Error("it has memory that a cache still holds")
+		}
+		time.AfterFunc(time.Second/2, func() { cache.Fit(cache.Held()) })
+		if granted, _ := claim(&first, bytes); !granted || budget.Spare() < 0 {
+			t.Error("it was refused, or overdrew the budget")
+		}
+		if granted, _ := claim(&second, Large); granted {
+			t.Error("two slots have claims")
+		}
+		first.Release()
+		if granted, _ := claim(&second, bytes); !granted {
+			t.Error("a claim has outlasted its slot")
+		}
+	})
+}
+
+func TestACallThatGrowsKeepsItsPlaceInLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := laneOf(32*Large, 2)
+		var most, growing Slot
+		most.Take(lane, 31*Large)
+		growing.Take(lane, Large)
+		for _, slot := range []*Slot{&growing, new(Slot)} {
+			go slot.Await(t.Context(), lane, slot.Bytes()+Large)
+			time.Sleep(10 * linePoll)
+		}
+		most.ShrinkTo(30 * Large)
+		if synctest.Wait(); growing.Bytes() != 2*Large {
+			t.Error("a later call has passed it")
 		}
 	})
 }
