@@ -158,6 +158,13 @@ Three things turn a plain "unavailable" into "unknown", and each has a cure:
 - The last retry is held for an election and cut off by the caller's deadline. The client doesn't
   begin it.
 
+The client asks who leads once a call has taken 80 ms. It leaves an attempt in which no byte has moved for 5 s, and gives the next twice as long.
+A connection gets 2 s to open, doubling up to 8 s, since a far outpost looks like a dead one. Once `Locate` says that a replica is `crowded`, a call that waits
+for news stops asking who leads. Such a call leaves a paused replica only 5 s after its `wait`.
+
+A bad certificate, `bad_token`, or a response that no replica wrote may be the fault of one address. So the client tries all the others before it blames the request.
+Once the outpost has answered this client, every address must refuse, or the call is `unavailable`. Payments that the client gathered into a request that proves too large are sent again in halves.
+
 ## Feeds
 
 Feeds are calls that can be held, and the streams are loops over those calls. The Go client uses the

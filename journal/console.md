@@ -111,3 +111,22 @@ A payment that had been set aside was followed only until its key had an answer.
 lost its key, the page said "may or may not go through" for good. Such a payment is now followed for as long as it is shown, and is searched for once after each restore.
 
 After a sign-in with no replica answering, the warning gave the time at which the last person's page had been read.
+
+## Stale figures
+
+The page reads everything again every second, or every two for a holder. A part that can't be read, or is 2.5 seconds late, is greyed and
+says how old it is. A call is given up after 6 seconds. On a slow connection both limits grow by four round trips.
+
+## The page's own paths
+
+These are no part of the API, so that they can change between versions.
+
+| Path | Token | Gives |
+|---|---|---|
+| `/console/` | None | The page's files, from [internal/console/static](../internal/console/static) |
+| `/console/other-replicas` | None | Where else to sign in |
+| `/signed-in/chart` | Any | The network's links, the currency's decimals and the outpost's replicas |
+| `/operator/faults` | Operator | `GET` lists dark links and dead replicas. `POST` presses a button |
+
+The content security policy allows only the page's own files and calls to the outpost's replicas, and forbids turning any string into markup.
+A replica allows cross-origin calls only from its own outpost's pages.
