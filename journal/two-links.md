@@ -135,7 +135,7 @@ The common case is within 3% of the release, either way. A mute Mars is much wor
 
 - A third of the link for each lane can't hold once traffic outruns it, since the backlog must then advance in order. But new entries stop altogether beside a backlog, from a load of 0.55, and so do those that touch the far end's accounts.
   At 0.73, none of 1.7 million arrived in ten minutes. Watermarks and advices do get through.
-- The test of a slow link's first reports lost its assertion with the field that it read. What was left watched a count that the sender no longer lowers. It should check that flights still count until a report can have shown them.
-- The 12 cases that were dropped from `TestFullHealthy` had no limit of their own, but did check that the catch-up ends and that no queue overflows. They pass.
+- The test of a slow link's first reports lost its assertion with the field that it read. What was left watched a count that the sender no longer lowers. It now also checks that flights still count until a report can have shown them.
+- The 12 cases that were dropped from `TestFullHealthy` had no limit of their own, but did check that the catch-up ends and that no queue overflows. They pass, and are back.
 - The two known issues at an eighth of the rate have stricter targets than before, and their old cases must now pass. The pinned 457 is still exact, and follows from the wider margin for extras.
   The four new misses are new cases, and are bounded on both sides. Drawn cases are held to 1.2, which is looser than the targets.

@@ -14,9 +14,6 @@ func TestFullHealthy(t *testing.T) {
 	for _, shrink := range []float64{1, 4} {
 		for _, returning := range [][]entry.Outpost{{earth1}, {earth1, ceres}} {
 			for _, payments := range []float64{200e6, fullConjunction} {
-				if shrink > 1 && payments != fullConjunction {
-					continue // it has no limit, and only its figures at full size are quoted
-				}
 				for lightTimes := 1.3; lightTimes < 7; lightTimes++ {
 					t.Run(fmt.Sprintf("shrink=%v/links=%d/%.0f-million/dark=%.1f", shrink, len(returning), payments/1e6, lightTimes), func(t *testing.T) {
 						t.Parallel()

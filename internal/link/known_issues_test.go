@@ -80,3 +80,41 @@ func TestKnownIssueFinalityStandsStillUntilSendersKnowOfAReturn(t *testing.T) {
 	knowntest.ExpectFailure(t, longest <= standstillLimit, "no more of earth-1's entries came in order for %v, want at most %v", longest, standstillLimit)
 	atMost(t, "the longest standstill", longest, marsLight)
 }
+
+// onlyCeresReturns is a small conjunction after which Earth's channel with Mars stays dark.
+var onlyCeresReturns = conjunction{
+	shrink: 16, loss: 0.02, lightTimes: 1.3, farOnly: true, returning: []entry.Outpost{ceres},
+	options: Options{GroupBlocks: 1, Intake: Options{}.withDefaults().Intake / 16},
+}
+
+func TestALesserChannelAloneCarriesABacklogWithoutDelay(t *testing.T) {
+	t.Parallel()
+	o := onlyCeresReturns.run(t)
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.5)) // groups of one block need wide margins
+}
+
+// No report tells Ceres that Earth's link is dark, so it keeps to its own portion in most laps.
+func TestKnownIssueALesserLinkAloneIsSlowToReachAMuteOutpost(t *testing.T) {
+	t.Parallel()
+	c := onlyCeresReturns
+	c.during = func(w *world) { w.model(mars, ceres).Weather.Dark = true }
+	o := c.run(t)
+	knowntest.ExpectFailure(t, o.overFloor() <= 3, "it took %.2f times the floor, want at most 3", o.overFloor())
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 38))
+}
+
+// At the lower rate, live entries alone would take three quarters of the link. At the higher they outrun it, and
+// those that touch the far end's accounts should still get through.
+func TestKnownIssueHeavyLiveTrafficWaitsBehindABacklog(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []float64{8000, 30_000} {
+		w := newWorld(t, pair(2*time.Minute, 250_000), 1, 1, Options{})
+		w.rate = rate
+		w.grow(earth1, 5e6)
+		w.run(5 * time.Minute)
+		old := w.outposts[earth1].streams().Count(earth1)
+		w.run(10 * time.Minute)
+		arrived := w.outposts[earth2].streams()[earth1].After(old).Size()
+		knowntest.ExpectFailure(t, arrived > 0, "at %.0f payments a second, %d new entries arrived in ten minutes", rate, arrived)
+	}
+}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,11 +64,18 @@ func TestTheFirstReportsOfASlowLinkWriteOffNoShards(t *testing.T) {
 			w.grow(earth2, 1e7)
 			w.run(2 * delay)
 			w.setChannelDark(bothWays, false)
+			returned := w.now()
 			w.run(2*delay - 30*time.Second)
 			s := w.outposts[earth1].leader.out[0]
-			sent, atRisk := map[*policy.Flight]int{}, 0
+			sent, groupOf, atRisk := map[*policy.Flight]int{}, map[*policy.Flight]*sentGroup{}, 0
 			for end := w.now() + 2*delay; w.now() <= end; w.run(time.Second) {
 				for f, shards := range sent {
+					g := groupOf[f]
+					counts := slices.Contains(s.repair.backlog.groups, g) && slices.Contains(g.Flights, f) && s.outlook.Dark.Lit(f.Span) == 1
+					needless := g.Fresh || g.Lacks == 0 // copies of live entries are joined and sent again
+					if f.Start > returned+time.Minute && f.End > w.now()-2*delay && !counts && !needless {
+						t.Fatalf("at %v, %d shards that left at %v no longer count, though no report can have shown them", w.now(), shards, f.End)
+					}
 					if f.Shards < shards {
 						t.Fatalf("at %v, %d shards count as %d", w.now(), shards, f.Shards)
 					}
@@ -79,7 +87,7 @@ func TestTheFirstReportsOfASlowLinkWriteOffNoShards(t *testing.T) {
 							atRisk += sent[f]
 						}
 						if f.End != policy.Queued {
-							sent[f] = f.Shards
+							sent[f], groupOf[f] = f.Shards, g
 						}
 					}
 				}
