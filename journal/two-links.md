@@ -129,7 +129,7 @@ These are full conjunctions, with light times and rates divided by the scale. Ea
 | The same | 16 | 2.9 | 35.7 | 8.6 | 4.2 | 4.6 |
 | For the price: both channels return, mean of four | 4 | | 1.22 | 1.23 | 1.25 | 1.27 |
 
-The common case is within 3% of the release, either way. A mute Mars is much worse off, and no number of laps ends that without giving up what two links gained. The sender uses 16.
+The common case is within 3% of the release, either way. A mute Mars is much worse off, and no number of laps ends that without giving up what two links gained. The sender now uses 4, which costs two links about 1%. The figures in earlier sections are for 16.
 
 ### The changed tests
 
