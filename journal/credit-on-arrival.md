@@ -56,7 +56,7 @@ The benchmark also got the case that Earth meets after a conjunction: the backlo
 | The last stream arrives | 192 (181 to 214) | 196 (174 to 213) |
 
 These were taken in turns with 10 million entries, **on three cores of a very busy machine**. The held backlog's extra processor time fell from 58% to about 5%, and it ran at 10.0 million entries a second off and 11.2 on.
-The noise is larger than the 5% allowed, so a quiet machine has yet to confirm it.
+The noise is larger than the 5% allowed, and [a quieter machine](limits-kept.md#a-conjunction) did not confirm the first row: an arriving backlog cost 4.8 to 19% more.
 
 Entries are still read twice if they come due while another stream's cursor is ahead, or before they can be final. The end of a planned conjunction can do both, and its cost was not measured again.
 

@@ -31,7 +31,9 @@ A tail that is made again is checked only for its accounts and its money. Checki
 
 ## Speed
 
-All figures are single runs of `trial.BenchmarkAMillionHolds`, with three replicas and the client on three cores of a very busy machine.
+[Beside the fourth release](limits-kept.md#a-conjunction), an ordinary payment costs the same in a batch, and perhaps 2 to 12% more alone.
+
+The figures below are single runs of `trial.BenchmarkAMillionHolds`, with three replicas and the client on three cores of a very busy machine.
 
 | With 100,000 holds | All expire in, s | Acknowledgement meanwhile, p99 in ms |
 |---|---|---|
