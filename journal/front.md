@@ -141,3 +141,4 @@ With 13,000, which is more than fit, it was 2 to 3 s at loads of 70 to 90. We ma
 
 **Neither gain is shown.** Side by side, 13,000 holders gave 2.1 s before and 1.4 after. At a load of 130 and the lowest priority both versions gave about 20 s, and at 95 the new one gave 2.5 s with 10,000, and 1.0 with no TLS.
 The benchmark's payers share a process with its crowd, so it needs a quiet machine. Commit c295f128 is the last without the changes.
+[On a quiet one](limits-kept.md#waiting-holders), 10,000 over TLS gave 69 to 113 ms with them. They were not timed by themselves.

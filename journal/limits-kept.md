@@ -60,3 +60,24 @@ Then `trial.BenchmarkCarelessToken/(holder|gateway)/single-payments` had the who
 | Others' statement p99, alone / beside a gateway | 2.7 / 4.6*, 1.9 / 4.1, 2.4 / 3.6 | 2.2 / 6.0*, 2.2 / 6.3, 2.0 / 7.0 |
 
 Statements beside a gateway's flood became slower in every pair. The limit of three times is for payments only.
+
+## Waiting holders
+
+`bench holders --duration 4s` at a6da4d66 had the whole machine, plain and with `--tls` in turns. The fourth release has no such scenario.
+
+| Figure | Plain | `--tls` |
+|---|---|---|
+| `ack_p99_alone_ms` | 3.7, 3.6, 3.7 | 4.2, 4.1, 3.6 |
+| `ack_p99_at_follower_ms` | 4.8, 4.1, 3.9 | 4.8, 4.7, 3.8 |
+| `ack_p99_at_leader_ms` | 5.6, 5.0, 4.5 | 4.9, 4.6, **8.6** |
+| `ack_p99_reconnecting_ms` | 10.7, 7.1, 6.9 | 69, **101, 113** |
+| `news_p99_at_follower_ms` | 10.1, 10.8, 8.1 | 9.0, 9.0, 8.1 |
+| `news_p99_at_leader_ms` | 8.4, 8.0, 7.7 | 7.4, 7.6, 10.2 |
+| `news_p99_reconnecting_ms` | 722, 666, 664 | 1,388, 1,458, 1,315 |
+| `held_at_leader` | 10,000, 9,998, 9,998 | 10,000, 9,992, 10,000 |
+| `reconnect_s` | 0.93, 0.62, 0.63 | 1.53, 1.55, 1.37 |
+| `quiet_cores_alone` | 0.14, 0.14, 0.13 | 0.13, 0.12, 0.085 |
+| `quiet_cores_at_leader` | 0.15, 0.145, 0.15 | 0.15, 0.165, 0.145 |
+| Largest replica, MiB | 402, 397, 397 | 408, 421, 404 |
+
+At ff6c89b, on another such machine, `ack_p99_reconnecting_ms` was 80 to 88, and 132 to 276 with TLS.
