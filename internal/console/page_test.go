@@ -158,11 +158,17 @@ func (p *page) submit(form string, fields ...string) {
 	for i := 0; i < len(fields); i += 2 {
 		p.eval(`document.querySelector(%q).elements[%q].value = %q`, form, fields[i], fields[i+1])
 	}
-	// A click goes to a point, so it misses if news moves the button meanwhile. A person would press again.
+	p.press(form + " button")
+}
+
+// press clicks a button once. A click goes to a point, so it misses if news moves the button meanwhile. A person would then aim again.
+func (p *page) press(button string) {
+	p.t.Helper()
+	p.await(button, "")
 	const aim = `(b => { window.missed = !b.matches(":disabled"); b.addEventListener("click", () => { window.missed = false }, {once: true}) })(document.querySelector(%q))`
 	for range 3 {
-		p.eval(aim, form+" button")
-		if p.click(form + " button"); p.eval(`String(window.missed)`) != "true" {
+		p.eval(aim, button)
+		if p.click(button); p.eval(`String(window.missed)`) != "true" {
 			break
 		}
 	}
