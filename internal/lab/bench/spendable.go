@@ -104,7 +104,7 @@ func (r *rig) readCredit(s sample) bool {
 	}
 	read.ID = entry.ID{Stream: s.home, Incarnation: entry.Incarnation(r.sites[s.home].incarnation.Load()), Number: s.number}
 	read.Returned, read.Spendable = int64(time.Since(r.began)), api.StateRank(there.GetState()) >= api.StateRank(api.StateSpendable)
-	if read.Spendable {
+	if read.Unknown = err != nil; read.Spendable {
 		paid := audit.Fields(r.network, there.Entry)
 		read.Payee, read.Amount, read.By = paid.To, paid.Amount, entry.Time(stampOf(there.Entry.SpendableBy))
 	}
