@@ -1,7 +1,6 @@
 package service_test
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -29,9 +28,8 @@ func TestADisputedTokenIsUnavailableAndPaysNothing(t *testing.T) {
 	operator := n.Client(0, 0, client.Config{})
 	rig.Must(operator.Pay(rig.Context(t), payment("ready")))(t)
 	on.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := operator.Pay(ctx, payment("disputed"))
+	// A deadline could cut the last attempt short, and its outcome would rightly be unknown.
+	_, err := n.Client(0, 0, client.Config{MaxAttempts: 5}).Pay(rig.Context(t), payment("disputed"))
 	if e, ok := errors.AsType[*client.Error](err); !ok || !strings.Contains(e.Message, "machines disagree") {
 		t.Fatalf("got %v", err)
 	}
