@@ -49,7 +49,8 @@ Sampling four times as often should bring it near 5 ms, for 0.4 bytes more of th
 ## The feed's speed
 
 A reader can ask for a page only once it has the last. So the times add up, and on a busy host they were, in ns for each entry: 520 to sweep, 410 to convert, 320 to encode and 760 to receive and decode.
-That gave 393,000 to 610,000 a second, around the target of 500,000. Converting and decoding now run in four parts. That change, and quicker cells for `--by-account`, came after the timed runs.
+That gave 393,000 to 610,000 a second, around the target of 500,000. Converting and decoding now run in four parts. With that, in three runs each in turns, the feed went from 515, 516 and 502 thousand to 540, 523 and 579. On 16 cores beside another benchmark its median was 437, and its worst 370.
+Quicker cells took `--by-account` from 3.4, 2.5 and 2.6 s to 1.8, 1.8 and 1.7. Between the same two commits the 100th busiest account's past balance went from about 5.4 ms to 6.8, which we did not trace.
 
 The gains from fewer allocations, from writing JSON field by field, and from finding a cut without its hash were not timed by themselves.
 

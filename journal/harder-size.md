@@ -30,9 +30,10 @@ and their live payments shared requests (`--join`). Each column is one run.
 **The harder size did not verify, so its figures don't count, and stay out of the manual.** All eight histories of 1,750,833,970 entries agreed, and every rule held but `stays-spendable`.
 That rule found credits "incoming" after their `spendable_by`. The benchmark recorded `not_found` as incoming, and an advice clears a credit before its entry arrives.
 The ten findings that were printed all date from between Mars's first advice and its first entries, so we take them for false alarms. The checker now tells the two answers apart. The run has not been repeated.
+A second model agreed, and noted that a `spendable_by` which is too early now passes if only `not_found` came before it.
 
 In that run Mars could spend its credits after 24.4 minutes. **Over one new payment in a hundred showed at Mars only hours later** (p99 30,149 s, median 33).
-Our guess is that live stripes which are lost in a burst or a failover are repaired behind the whole backlog. A statement at full backlog took 75 ms at p99.
+From reading the code, repairs of new entries travel as coded blocks, which Mars can't read until the backlog before them has come. That is not confirmed, and has no test yet. A statement at full backlog took 75 ms at p99.
 
 Memory was flat: 1.61 GiB at 10 million pending, and 1.73 at full backlog. By the kernel's own mark, one replica of 24 touched 2.04 GiB as it ended its catch-up.
 

@@ -32,6 +32,10 @@ A tail that is made again is checked only for its accounts and its money. Checki
 ## Speed
 
 [Beside the fourth release](limits-kept.md#a-conjunction), an ordinary payment costs the same in a batch, and perhaps 2 to 12% more alone.
+This feature's commit by itself costs nothing that five runs in turns could show. A lone payment took 1,915 to 2,340 ns before it and 1,945 to 2,360 after, and one in a batch 853 to 991 and 870 to 1,004.
+
+In three runs of bf84ab4 on a quiet machine, a million holds were placed at 57,000 to 65,000 a second, and expired in 9 to 13 s. The slowest acknowledgement meanwhile took 24, 24 and 241 ms.
+Sixteen callers captured only 580 to 777 a second among them.
 
 The figures below are single runs of `trial.BenchmarkAMillionHolds`, with three replicas and the client on three cores of a very busy machine.
 

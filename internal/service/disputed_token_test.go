@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/replica/folder"
@@ -30,7 +31,7 @@ func TestADisputedTokenIsUnavailableAndPaysNothing(t *testing.T) {
 	on.Store(true)
 	// A deadline could cut the last attempt short, and its outcome would rightly be unknown.
 	_, err := n.Client(0, 0, client.Config{MaxAttempts: 5}).Pay(rig.Context(t), payment("disputed"))
-	if e, ok := errors.AsType[*client.Error](err); !ok || !strings.Contains(e.Message, "machines disagree") {
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Outcome != api.OutcomeUnavailable || !strings.Contains(e.Message, "machines disagree") {
 		t.Fatalf("got %v", err)
 	}
 	on.Store(false)
