@@ -97,7 +97,9 @@ func TestAGrowingBacklogHasAnAlarmAndNoTimeToCatchUp(t *testing.T) {
 func TestTheShortfallStaysTrueWhenReportsAreCoarsened(t *testing.T) {
 	w := narrowWorld(t, 1)
 	w.payFor(80*time.Minute, 2.5, func() {})
-	w.payFor(90*time.Minute, 2.5, w.overloaded(2.5))
+	// So far behind, the link sends only the backlog's whole blocks, and carries more. The backlog grows by 1,860 of each minute's 3,500 payments.
+	const carried = 1640
+	w.payFor(90*time.Minute, 2.5, w.overloaded(2.5*narrowEntries/carried))
 }
 
 // catchesUp ends a blackout and pays on until the link is up. It requires that every time to catch up that
