@@ -129,7 +129,7 @@ These are full conjunctions, with light times and rates divided by the scale. Ea
 | The same | 16 | 2.9 | 35.7 | 8.6 | 4.2 | 4.6 |
 | For the price: both channels return, mean of four | 4 | | 1.22 | 1.23 | 1.25 | 1.27 |
 
-The common case is within 3% of the release, either way. A mute Mars is much worse off, and no number of laps ends that without giving up what two links gained. The sender now uses 4, which costs two links about 1%. The figures in earlier sections are for 16.
+The common case is within 3% of the release, either way. A mute Mars is much worse off, and no number of laps ends that without giving up what two links gained. The sender uses 16.
 
 ### The changed tests
 
@@ -142,8 +142,8 @@ The common case is within 3% of the release, either way. A mute Mars is much wor
 
 ## What the whole suite then found
 
-A model wrote this. At full size, the link that flaps one way took 254 minutes, or 1.21 times its floor, and finality stood still for 155. Its test allows 1.15 and an hour.
-We have not found the cause. The test keeps its load and those limits, and is marked as a known issue.
+A model wrote this. We tried four laps (a6da4d66). At full size, the link that flaps one way then took 254 minutes in place of 225, and finality stood still for 155 in place of 42.
+That failed its test, so the sender uses 16 again. We don't know why the laps matter there, so the case may pass by a narrow margin.
 
 The overload alarm's test assumed that its narrow link carries 1,400 payments a minute. At 2.5 times that load it now carries 1,640, by the growth of its backlog over 80 minutes.
 The alarm's figure of 2.12 to 2.14 was therefore right, and the test now expects 2.13, with the same tolerance.

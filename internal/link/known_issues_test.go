@@ -100,7 +100,7 @@ func TestKnownIssueALesserLinkAloneIsSlowToReachAMuteOutpost(t *testing.T) {
 	c.during = func(w *world) { w.model(mars, ceres).Weather.Dark = true }
 	o := c.run(t)
 	knowntest.ExpectFailure(t, o.overFloor() <= 3, "it took %.2f times the floor, want at most 3", o.overFloor())
-	atMost(t, "catch-up", o.took, scale(o.trueFloor, 10))
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 38))
 }
 
 // At the lower rate, live entries alone would take three quarters of the link. At the higher they outrun it, and

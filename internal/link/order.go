@@ -15,7 +15,7 @@ import (
 
 // A lesser link sends the other portions once in lapsForAll laps, in case it alone is lit and no report can say so.
 // Fewer laps would speed that up, and waste more when both links return (journal/two-links.md).
-const lapsForAll = 4
+const lapsForAll = 16
 
 // order sorts a backlog by pass, and within one by age.
 type order struct {

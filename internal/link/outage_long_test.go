@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -91,13 +90,11 @@ func TestAFlappingLinkStaysNearItsFloor(t *testing.T) {
 
 // A round trip is four of these cycles, so a top-up that waits for a report falls into the dark again. The rhythm
 // shows after a round trip and nearly two cycles. An hour is what the alarm "stalled" allows.
-func TestKnownIssueALinkThatFlapsOneWayHoldsUpFinality(t *testing.T) {
+func TestALinkThatFlapsOneWayKeepsFinalityMoving(t *testing.T) {
 	t.Parallel()
 	r := rhythm{lit: 7 * time.Minute, dark: 4 * time.Minute, way: forwardOnly}
 	o := conjunction{shrink: 1, loss: 0.02, during: r.start}.run(t)
-	knowntest.ExpectFailure(t, o.took <= scale(o.trueFloor, 1.15) && o.standstill <= time.Hour,
-		"the catch-up took %v, with a floor of %v, and finality stood still for %v", o.took, o.trueFloor, o.standstill)
-	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.25))
-	atMost(t, "the longest standstill", o.standstill, 3*time.Hour)
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.15))
+	atMost(t, "the longest standstill", o.standstill, time.Hour)
 	atMost(t, "the live p99", o.live, r.dark+10*time.Minute)
 }

@@ -97,7 +97,7 @@ func TestAGrowingBacklogHasAnAlarmAndNoTimeToCatchUp(t *testing.T) {
 func TestTheShortfallStaysTrueWhenReportsAreCoarsened(t *testing.T) {
 	w := narrowWorld(t, 1)
 	w.payFor(80*time.Minute, 2.5, func() {})
-	// So far behind, the link sends only the backlog's whole blocks, and carries more. The backlog grows by 1,860 of each minute's 3,500 payments.
+	// So far behind, the link carries more than narrowEntries. The backlog grows by 1,860 of each minute's 3,500 payments.
 	const carried = 1640
 	w.payFor(90*time.Minute, 2.5, w.overloaded(2.5*narrowEntries/carried))
 }
