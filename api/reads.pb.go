@@ -35,6 +35,7 @@ type Entry struct {
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// "payment", "open", "deposit", "withdrawal", "freeze", "unfreeze" or "cover", which a restore makes in place of a lost credit that was spent.
 	// A "choice" names no account, and its memo says when its outpost lets credits be spent.
+	// A "roster" names no account either, and its memo says which outpost joins or leaves.
 	// A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
 	// A "hold" reserves money, a "void" ends one unpaid, and "close", "rename" and "limit" change the account `from`. None has an amount_minor.
 	Kind        string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`

@@ -248,8 +248,10 @@ type Status struct {
 	// Every link of the network that the contact plan speaks for now.
 	PlannedLinks []*PlannedLinkStatus `protobuf:"bytes,20,rep,name=planned_links,json=plannedLinks,proto3" json:"planned_links,omitempty"`
 	// Every link of the network, as far as this replica can tell. It is empty while the replica is starting.
-	LinkStates    []*LinkState `protobuf:"bytes,24,rep,name=link_states,json=linkStates,proto3" json:"link_states,omitempty"`
-	Keys          *Keys        `protobuf:"bytes,30,opt,name=keys,proto3" json:"keys,omitempty"`
+	LinkStates []*LinkState `protobuf:"bytes,24,rep,name=link_states,json=linkStates,proto3" json:"link_states,omitempty"`
+	Keys       *Keys        `protobuf:"bytes,30,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The outpost through which others join.
+	Sponsor       string `protobuf:"bytes,40,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,13 @@ func (x *Status) GetKeys() *Keys {
 	return nil
 }
 
+func (x *Status) GetSponsor() string {
+	if x != nil {
+		return x.Sponsor
+	}
+	return ""
+}
+
 // LinkState goes by what a link's receiver has seen. Its sender learns that a round trip later.
 type LinkState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -403,7 +412,9 @@ type LinkState struct {
 	// The receiver's last word is about what was sent at this time. Unset if there has been none.
 	AsOf *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// The booked time in which a planned link has gone unheard, if that is over five minutes.
-	Missed        *durationpb.Duration `protobuf:"bytes,5,opt,name=missed,proto3" json:"missed,omitempty"`
+	Missed *durationpb.Duration `protobuf:"bytes,5,opt,name=missed,proto3" json:"missed,omitempty"`
+	// The light time, as well as it is known.
+	Delay         *durationpb.Duration `protobuf:"bytes,20,opt,name=delay,proto3" json:"delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +480,13 @@ func (x *LinkState) GetAsOf() *timestamppb.Timestamp {
 func (x *LinkState) GetMissed() *durationpb.Duration {
 	if x != nil {
 		return x.Missed
+	}
+	return nil
+}
+
+func (x *LinkState) GetDelay() *durationpb.Duration {
+	if x != nil {
+		return x.Delay
 	}
 	return nil
 }
@@ -841,6 +859,7 @@ type OutpostStatus struct {
 	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,50,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
 	// Known only at the outpost itself.
 	Advices       []*OutpostStatus_Advice `protobuf:"bytes,51,rep,name=advices,proto3" json:"advices,omitempty"`
+	Membership    *Membership             `protobuf:"bytes,80,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1107,13 @@ func (x *OutpostStatus) GetClearedThrough() *timestamppb.Timestamp {
 func (x *OutpostStatus) GetAdvices() []*OutpostStatus_Advice {
 	if x != nil {
 		return x.Advices
+	}
+	return nil
+}
+
+func (x *OutpostStatus) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
 	}
 	return nil
 }
@@ -1660,7 +1686,7 @@ var File_meridian_v1_status_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\"\x0f\n" +
+	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x18meridian/v1/roster.proto\"\x0f\n" +
 	"\rLocateRequest\"\x92\x03\n" +
 	"\bLocation\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
@@ -1679,7 +1705,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x18\n" +
 	"\anumbers\x18\n" +
 	" \x03(\rR\anumbers\"\x12\n" +
-	"\x10GetStatusRequest\"\xf7\x05\n" +
+	"\x10GetStatusRequest\"\x91\x06\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1697,13 +1723,15 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\rplanned_links\x18\x14 \x03(\v2\x1e.meridian.v1.PlannedLinkStatusR\fplannedLinks\x127\n" +
 	"\vlink_states\x18\x18 \x03(\v2\x16.meridian.v1.LinkStateR\n" +
 	"linkStates\x12%\n" +
-	"\x04keys\x18\x1e \x01(\v2\x11.meridian.v1.KeysR\x04keys\"\xa9\x01\n" +
+	"\x04keys\x18\x1e \x01(\v2\x11.meridian.v1.KeysR\x04keys\x12\x18\n" +
+	"\asponsor\x18( \x01(\tR\asponsor\"\xda\x01\n" +
 	"\tLinkState\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12/\n" +
 	"\x05as_of\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x121\n" +
-	"\x06missed\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xa3\x01\n" +
+	"\x06missed\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x06missed\x12/\n" +
+	"\x05delay\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x05delay\"\xa3\x01\n" +
 	"\x11PlannedLinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
@@ -1739,7 +1767,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xf5\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xae\x0e\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1775,7 +1803,10 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"light_time\x18. \x01(\v2\x19.google.protobuf.DurationR\tlightTime\x12A\n" +
 	"\x0epromised_until\x18* \x01(\v2\x1a.google.protobuf.TimestampR\rpromisedUntil\x12C\n" +
 	"\x0fcleared_through\x182 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12;\n" +
-	"\aadvices\x183 \x03(\v2!.meridian.v1.OutpostStatus.AdviceR\aadvices\x1a\xb7\x01\n" +
+	"\aadvices\x183 \x03(\v2!.meridian.v1.OutpostStatus.AdviceR\aadvices\x127\n" +
+	"\n" +
+	"membership\x18P \x01(\v2\x17.meridian.v1.MembershipR\n" +
+	"membership\x1a\xb7\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x128\n" +
@@ -1859,6 +1890,7 @@ var file_meridian_v1_status_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
 	(*Keys)(nil),                  // 17: meridian.v1.Keys
 	(*Plan)(nil),                  // 18: meridian.v1.Plan
+	(*Membership)(nil),            // 19: meridian.v1.Membership
 }
 var file_meridian_v1_status_proto_depIdxs = []int32{
 	10, // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
@@ -1876,45 +1908,47 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	17, // 12: meridian.v1.Status.keys:type_name -> meridian.v1.Keys
 	15, // 13: meridian.v1.LinkState.as_of:type_name -> google.protobuf.Timestamp
 	16, // 14: meridian.v1.LinkState.missed:type_name -> google.protobuf.Duration
-	15, // 15: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
-	16, // 16: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
-	15, // 17: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	15, // 18: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	15, // 19: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
-	11, // 20: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
-	16, // 21: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
-	16, // 22: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
-	15, // 23: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	16, // 24: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	15, // 25: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	15, // 26: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
-	12, // 27: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	16, // 28: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	18, // 29: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	13, // 30: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	16, // 31: meridian.v1.OutpostStatus.vault_lag:type_name -> google.protobuf.Duration
-	15, // 32: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	8,  // 33: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	16, // 34: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	15, // 35: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	15, // 36: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
-	16, // 37: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
-	15, // 38: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	15, // 39: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	14, // 40: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	15, // 41: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	16, // 42: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	16, // 43: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	16, // 44: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	16, // 45: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	15, // 46: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	16, // 47: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	15, // 48: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	16, // 15: meridian.v1.LinkState.delay:type_name -> google.protobuf.Duration
+	15, // 16: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	16, // 17: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	15, // 18: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	15, // 19: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	15, // 20: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	11, // 21: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
+	16, // 22: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
+	16, // 23: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
+	15, // 24: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	16, // 25: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	15, // 26: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	15, // 27: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
+	12, // 28: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	16, // 29: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	18, // 30: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	13, // 31: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	16, // 32: meridian.v1.OutpostStatus.vault_lag:type_name -> google.protobuf.Duration
+	15, // 33: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	8,  // 34: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	16, // 35: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	15, // 36: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	15, // 37: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
+	16, // 38: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
+	15, // 39: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	15, // 40: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	14, // 41: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	19, // 42: meridian.v1.OutpostStatus.membership:type_name -> meridian.v1.Membership
+	15, // 43: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	16, // 44: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	16, // 45: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	16, // 46: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	16, // 47: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	15, // 48: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	16, // 49: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	15, // 50: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }
@@ -1924,6 +1958,7 @@ func file_meridian_v1_status_proto_init() {
 	}
 	file_meridian_v1_keys_proto_init()
 	file_meridian_v1_operations_proto_init()
+	file_meridian_v1_roster_proto_init()
 	file_meridian_v1_status_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

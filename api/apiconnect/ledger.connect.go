@@ -122,6 +122,14 @@ const (
 	LedgerAcceptClockProcedure = "/meridian.v1.Ledger/AcceptClock"
 	// LedgerVouchProcedure is the procedure name of the Ledger's Vouch RPC.
 	LedgerVouchProcedure = "/meridian.v1.Ledger/Vouch"
+	// LedgerGetRosterProcedure is the procedure name of the Ledger's GetRoster RPC.
+	LedgerGetRosterProcedure = "/meridian.v1.Ledger/GetRoster"
+	// LedgerAddOutpostProcedure is the procedure name of the Ledger's AddOutpost RPC.
+	LedgerAddOutpostProcedure = "/meridian.v1.Ledger/AddOutpost"
+	// LedgerMoveOutpostProcedure is the procedure name of the Ledger's MoveOutpost RPC.
+	LedgerMoveOutpostProcedure = "/meridian.v1.Ledger/MoveOutpost"
+	// LedgerRetireOutpostProcedure is the procedure name of the Ledger's RetireOutpost RPC.
+	LedgerRetireOutpostProcedure = "/meridian.v1.Ledger/RetireOutpost"
 	// LedgerRotateKeysProcedure is the procedure name of the Ledger's RotateKeys RPC.
 	LedgerRotateKeysProcedure = "/meridian.v1.Ledger/RotateKeys"
 	// LedgerSetReplicasProcedure is the procedure name of the Ledger's SetReplicas RPC.
@@ -492,6 +500,35 @@ var (
 			Procedure:  LedgerVouchProcedure,
 		}
 	})
+	ledgerGetRosterSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetRoster"),
+			Procedure:        LedgerGetRosterProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerAddOutpostSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("AddOutpost"),
+			Procedure:  LedgerAddOutpostProcedure,
+		}
+	})
+	ledgerMoveOutpostSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("MoveOutpost"),
+			Procedure:  LedgerMoveOutpostProcedure,
+		}
+	})
+	ledgerRetireOutpostSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("RetireOutpost"),
+			Procedure:  LedgerRetireOutpostProcedure,
+		}
+	})
 	ledgerRotateKeysSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -629,6 +666,14 @@ type LedgerClient interface {
 	// Vouch tells the replica that takes the call that its disk is current. One that has no
 	// majority takes it only from `meridian replica vouch`, run on a folder that has the outpost's key.
 	Vouch(context.Context, *api.VouchRequest) (*api.Done, error)
+	// GetRoster lists the outposts, and says which are joining or leaving.
+	GetRoster(context.Context, *api.GetRosterRequest) (*api.Roster, error)
+	// AddOutpost gives a newcomer its slot, at the sponsor. It joins by itself once it runs. A repeat changes nothing.
+	AddOutpost(context.Context, *api.AddOutpostRequest) (*api.Roster, error)
+	// MoveOutpost gives an outpost other addresses and links, so that it can be restored at another site. A repeat changes nothing.
+	MoveOutpost(context.Context, *api.MoveOutpostRequest) (*api.Roster, error)
+	// RetireOutpost has an outpost leave for good. A repeat changes nothing.
+	RetireOutpost(context.Context, *api.RetireOutpostRequest) (*api.Roster, error)
 	// RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing.
 	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
 	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
@@ -791,6 +836,14 @@ type LedgerHandler interface {
 	// Vouch tells the replica that takes the call that its disk is current. One that has no
 	// majority takes it only from `meridian replica vouch`, run on a folder that has the outpost's key.
 	Vouch(context.Context, *api.VouchRequest) (*api.Done, error)
+	// GetRoster lists the outposts, and says which are joining or leaving.
+	GetRoster(context.Context, *api.GetRosterRequest) (*api.Roster, error)
+	// AddOutpost gives a newcomer its slot, at the sponsor. It joins by itself once it runs. A repeat changes nothing.
+	AddOutpost(context.Context, *api.AddOutpostRequest) (*api.Roster, error)
+	// MoveOutpost gives an outpost other addresses and links, so that it can be restored at another site. A repeat changes nothing.
+	MoveOutpost(context.Context, *api.MoveOutpostRequest) (*api.Roster, error)
+	// RetireOutpost has an outpost leave for good. A repeat changes nothing.
+	RetireOutpost(context.Context, *api.RetireOutpostRequest) (*api.Roster, error)
 	// RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing.
 	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
 	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
@@ -855,6 +908,10 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerGetCreditSpec(), Handler: adapter.getCredit},
 		connect.Method{Spec: ledgerAcceptClockSpec(), Handler: adapter.acceptClock},
 		connect.Method{Spec: ledgerVouchSpec(), Handler: adapter.vouch},
+		connect.Method{Spec: ledgerGetRosterSpec(), Handler: adapter.getRoster},
+		connect.Method{Spec: ledgerAddOutpostSpec(), Handler: adapter.addOutpost},
+		connect.Method{Spec: ledgerMoveOutpostSpec(), Handler: adapter.moveOutpost},
+		connect.Method{Spec: ledgerRetireOutpostSpec(), Handler: adapter.retireOutpost},
 		connect.Method{Spec: ledgerRotateKeysSpec(), Handler: adapter.rotateKeys},
 		connect.Method{Spec: ledgerSetReplicasSpec(), Handler: adapter.setReplicas},
 		connect.Method{Spec: ledgerGetStatusSpec(), Handler: adapter.getStatus},
@@ -1089,6 +1146,22 @@ func (UnimplementedLedgerHandler) AcceptClock(context.Context, *api.AcceptClockR
 
 func (UnimplementedLedgerHandler) Vouch(context.Context, *api.VouchRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.Vouch is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetRoster(context.Context, *api.GetRosterRequest) (*api.Roster, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetRoster is not implemented")
+}
+
+func (UnimplementedLedgerHandler) AddOutpost(context.Context, *api.AddOutpostRequest) (*api.Roster, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.AddOutpost is not implemented")
+}
+
+func (UnimplementedLedgerHandler) MoveOutpost(context.Context, *api.MoveOutpostRequest) (*api.Roster, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.MoveOutpost is not implemented")
+}
+
+func (UnimplementedLedgerHandler) RetireOutpost(context.Context, *api.RetireOutpostRequest) (*api.Roster, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.RetireOutpost is not implemented")
 }
 
 func (UnimplementedLedgerHandler) RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error) {
@@ -1498,6 +1571,38 @@ func (c *ledgerClient) AcceptClock(ctx context.Context, req *api.AcceptClockRequ
 func (c *ledgerClient) Vouch(ctx context.Context, req *api.VouchRequest) (*api.Done, error) {
 	var res api.Done
 	if err := c.client.CallUnary(ctx, ledgerVouchSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetRoster(ctx context.Context, req *api.GetRosterRequest) (*api.Roster, error) {
+	var res api.Roster
+	if err := c.client.CallUnary(ctx, ledgerGetRosterSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) AddOutpost(ctx context.Context, req *api.AddOutpostRequest) (*api.Roster, error) {
+	var res api.Roster
+	if err := c.client.CallUnary(ctx, ledgerAddOutpostSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) MoveOutpost(ctx context.Context, req *api.MoveOutpostRequest) (*api.Roster, error) {
+	var res api.Roster
+	if err := c.client.CallUnary(ctx, ledgerMoveOutpostSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) RetireOutpost(ctx context.Context, req *api.RetireOutpostRequest) (*api.Roster, error) {
+	var res api.Roster
+	if err := c.client.CallUnary(ctx, ledgerRetireOutpostSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2111,6 +2216,54 @@ func (h ledgerHandler) vouch(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.Vouch(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getRoster(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.GetRosterRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetRoster(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) addOutpost(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.AddOutpostRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AddOutpost(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) moveOutpost(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.MoveOutpostRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.MoveOutpost(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) retireOutpost(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.RetireOutpostRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RetireOutpost(ctx, &req)
 	if err != nil {
 		return err
 	}

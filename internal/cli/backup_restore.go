@@ -123,37 +123,49 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if len(c.Copies) == 0 && !c.FromVault && !c.FromPeers {
 		return usagef("give --from-vault, or name a backup, or give --from-peers")
 	}
-	command, operator, err := c.firstCommand()
-	if err != nil {
+	if _, _, err := c.firstCommand(); err != nil { // a wrong flag is reported first
 		return err
 	}
 	r, err := c.load(ctx, env)
 	if err != nil {
 		return err
 	}
+	report, err := c.restore(ctx, env, r)
+	if err != nil {
+		return err
+	}
+	return env.Print(report, func(w io.Writer) { c.write(w, r, report) })
+}
+
+// restore gives a stopped replica the data that its outpost starts again from.
+func (c *restoreBackupCommand) restore(ctx context.Context, env *Env, r *folder.Replica) (*restoreReport, error) {
+	command, operator, err := c.firstCommand()
+	if err != nil {
+		return nil, err
+	}
 	outpost := r.Network.Name(r.Home)
 	if c.FromVault && !r.Network.Outposts[r.Home].HasVault() {
-		return fmt.Errorf("the network file gives %s no vault; name a backup, or give --from-peers", outpost)
+		return nil, fmt.Errorf("the network file gives %s no vault; name a backup, or give --from-peers", outpost)
 	}
 	unlock, err := folder.Lock(r.Dir)
 	if err != nil {
-		return fmt.Errorf("%w; stop every replica of %s first", err, outpost)
+		return nil, fmt.Errorf("%w; stop every replica of %s first", err, outpost)
 	}
 	defer unlock()
 	if name, err := servingReplica(ctx, r); err != nil {
-		return err
+		return nil, err
 	} else if name != "" {
-		return fmt.Errorf("%s is serving with a majority, so %s needs no restore; start %s with an empty data folder, and it rejoins by itself", name, outpost, r.Name())
+		return nil, fmt.Errorf("%s is serving with a majority, so %s needs no restore; start %s with an empty data folder, and it rejoins by itself", name, outpost, r.Name())
 	}
 	scratch, done, err := r.RestoreScratch()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer done()
 	set := r.NewCopies(ctx, scratch, c.Discard)
 	choice, err := c.choose(ctx, r, set)
 	if err != nil {
-		return c.advise(ctx, err)
+		return nil, c.advise(ctx, err)
 	}
 	for _, name := range set.Unproven {
 		fmt.Fprintf(env.Stderr, "An earlier release wrote %s, and nothing in it proves that it is that of %s. Only the folder that it came from says so.\n", name, outpost)
@@ -165,25 +177,26 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 		tokens = "A token that was revoked meanwhile may work again, unless --revoke names it."
 	}
 	if err := c.confirm(ctx, env, fmt.Sprintf(restoreQuestion, outpost, report.source, report.others(), tokens)); err != nil {
-		return err
+		return nil, err
 	}
 	if report.OldData, err = set.Restore(ctx, choice, command); err != nil {
-		return c.advise(ctx, err)
+		return nil, c.advise(ctx, err)
 	}
 	operator.Home = r.Home
 	if report.restoredTokens, err = replaceOperatorToken(env, r, operator); err != nil {
-		return err
+		return nil, err
 	}
 	report.kept = command.KeepTokens
-	return env.Print(report, func(w io.Writer) { c.write(w, r, report) })
+	return report, nil
 }
 
 func (c *restoreBackupCommand) choose(ctx context.Context, r *folder.Replica, set *folder.Copies) (copies.Choice, error) {
 	set.Count = func(data string) (counts []entry.Number, err error) {
 		err = replica.Inspect(ctx, r, data, set.Scratch, func(l *ledger.Ledger) error {
-			for o := range entry.Outpost(len(r.Network.Outposts)) {
+			for o := range entry.Outpost(l.Summary().View.Streams()) {
 				counts = append(counts, l.Count(o))
 			}
+			counts = entry.Fit(counts, entry.MaxOutposts) // copies from before a join have fewer streams
 			return nil
 		})
 		return counts, err

@@ -74,7 +74,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			key, keyed := keys[row.Number]
 			var why string
 			switch {
-			case row.Kind == entry.Release: // the outpost makes another by itself
+			case row.Kind == entry.Release, row.Kind == entry.Roster: // the outpost makes another by itself
 				continue
 			case row.Kind != entry.Payment:
 				why = "it is not a payment"

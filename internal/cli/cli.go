@@ -68,6 +68,7 @@ type commands struct {
 	Backup  backupCommand  `cmd:"" group:"upkeep" help:"Back an outpost up, and restore it."`
 	Vault   vaultCommand   `cmd:"" group:"upkeep" help:"Make an outpost's vault."`
 	Certs   certsCommand   `cmd:"" group:"upkeep" help:"Renew certificates."`
+	Outpost outpostCommand `cmd:"" group:"upkeep" help:"Add an outpost, retire one, or restore a destroyed one at another site."`
 	Keys    keysCommand    `cmd:"" group:"upkeep" help:"Change an outpost's keys, or give it an admin folder of its own."`
 	Clock   clockCommand   `cmd:"" group:"upkeep" help:"Clear a clock alarm."`
 	Version versionCommand `cmd:"" group:"upkeep" help:"Print this program's version."`

@@ -88,6 +88,13 @@ func (c *listPlansCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	var names []string
+	for _, o := range answers[0].Outposts {
+		names = append(names, o.Name)
+	}
+	for _, s := range answers {
+		addUnheard(s, names)
+	}
 	r := &plansReport{Plans: []planReport{}}
 	for i, o := range answers[0].Outposts {
 		if cmp.Or(c.Outpost, o.Name) == o.Name {

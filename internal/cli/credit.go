@@ -93,6 +93,9 @@ func (*showCreditCommand) Run(ctx context.Context, env *Env) error {
 	r := new(creditsReport)
 	for i, newest := range answers[0].Outposts {
 		for _, a := range answers {
+			if i >= len(a.Outposts) { // it has yet to hear of that outpost
+				continue
+			}
 			if choice := a.Outposts[i]; a.from == choice.Outpost {
 				newest = choice
 				break

@@ -36,6 +36,7 @@ type statusReport struct {
 
 type outpostReport struct {
 	Name string `json:"name"`
+	membershipReport
 	// Reached says that a replica answered. If none did, the other fields come from the last announcement
 	// that the outpost ReportedBy received, if there is one.
 	Reached         bool                `json:"reached"`
@@ -160,7 +161,8 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 	said := map[string][]*api.Status{}
 	var all []*api.Status
 	for _, a := range answers {
-		if a.err == nil && a.status.GetLocation().GetNetwork() == n.ID && len(a.status.Outposts) == len(n.Outposts) {
+		if a.err == nil && a.status.GetLocation().GetNetwork() == n.ID {
+			addUnheard(a.status, n.Names())
 			said[a.status.Location.Outpost] = append(said[a.status.Location.Outpost], a.status)
 			all = append(all, a.status)
 		}
@@ -190,6 +192,7 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 				out.Replicas[slot].Why = a.err.Error()
 			}
 		}
+		out.membershipReport = membershipIn(all, i)
 		report.Outposts = append(report.Outposts, out)
 	}
 	report.settleLinks()

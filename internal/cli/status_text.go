@@ -18,7 +18,7 @@ func (r *statusReport) write(w io.Writer) {
 	r.writeOutposts(w)
 	r.writeReplicas(w)
 	r.writeLinks(w)
-	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.linkNotes(), r.gapNotes(), r.adviceNotes(), r.keyNotes(), r.resizeNotes()); len(warnings) > 0 {
+	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.linkNotes(), r.gapNotes(), r.adviceNotes(), r.keyNotes(), r.rosterNotes(), r.resizeNotes()); len(warnings) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(warnings, "\n"))
 	}
 }
@@ -28,6 +28,10 @@ func (r *statusReport) writeOutposts(w io.Writer) {
 	defer rows.Flush()
 	fmt.Fprintln(rows, "OUTPOST\tLEADER\tFINAL\tHASH\tPENDING\tHELD BACK BY\tDISK\tCERTS\tVAULT\tNEWS")
 	for _, o := range r.Outposts {
+		if o.Membership == api.MemberRetired {
+			fmt.Fprintf(rows, "%s\t%sretired\n", o.Name, strings.Repeat(nothing+"\t", 8))
+			continue
+		}
 		if !o.Reached && o.ReportedBy == "" {
 			fmt.Fprintf(rows, "%s\t%snone\n", o.Name, strings.Repeat(nothing+"\t", 8))
 			continue

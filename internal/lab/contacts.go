@@ -93,7 +93,7 @@ func (l *Lab) loadPlanned(ctx context.Context, path string, options contacts.Opt
 	if err != nil {
 		return nil, err
 	}
-	for home := range entry.Outpost(len(l.Network.Outposts)) {
+	for home := range l.Network.Active().All() {
 		c, err := l.ownClient(home)
 		if err != nil {
 			return nil, err

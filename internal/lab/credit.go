@@ -15,7 +15,7 @@ func (l *Lab) SetCredit(ctx context.Context, rule string, outposts ...entry.Outp
 		return nil, nil
 	}
 	if outposts == nil {
-		for o := range entry.Outpost(len(l.Network.Outposts)) {
+		for o := range l.Network.Active().All() {
 			outposts = append(outposts, o)
 		}
 	}

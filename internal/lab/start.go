@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -134,8 +133,8 @@ func (l *Lab) startOutposts(ctx context.Context, current run) error {
 	defer cancel()
 	stalled := make([]error, len(l.Network.Outposts))
 	var waits sync.WaitGroup
-	for i := range stalled {
-		waits.Go(func() { stalled[i] = l.AwaitServing(waiting, entry.Outpost(i)) })
+	for home := range l.Network.Active().All() {
+		waits.Go(func() { stalled[home] = l.AwaitServing(waiting, home) })
 	}
 	waits.Wait()
 	if !l.Resumed {

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/revoking"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
@@ -50,6 +51,8 @@ type Control struct {
 	V1Update *V1RestoreUpdate `json:"Era,omitempty"`
 	// IssueTokens needs Format5.
 	IssueTokens tokens.Batch `json:",omitempty"`
+	// Roster needs Format5.
+	Roster *roster.Command `json:",omitempty"`
 	// Part is a command of one of the ledger's parts, from Format5 on.
 	Part *part.Command `json:",omitempty"`
 
@@ -73,6 +76,8 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 		})
 	case c.Credit != "" && l.recovery.Unfit(): // it makes an entry, so like a payment it gets no answer that would settle its key
 		return ErrHalted, nil
+	case c.Roster != nil:
+		return l.changeRoster(index, c)
 	case c.Move != nil:
 		return nil, l.betweenSteps(index, func() error {
 			defer l.recordRise(l.order.Reading) // a closing may pull the clock

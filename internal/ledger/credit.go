@@ -15,6 +15,8 @@ func (l *Ledger) chooseCredit(rule string) (refusal error) {
 		return fmt.Errorf("credit is either %s or %s", entry.OnArrival, entry.OnceFinal)
 	case onArrival == l.clearer.State.OnArrival(l.Home):
 		return nil
+	case l.Roster.Left.Has(l.Home):
+		return errors.New("this outpost has left the network")
 	case l.streams.CommonFormat < Format5:
 		return errors.New("credit on arrival needs every outpost to run this release, and this one has yet to hear that they all do")
 	}

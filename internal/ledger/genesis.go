@@ -38,7 +38,11 @@ func (l *Ledger) applyGenesis() error {
 		more = final.More
 	}
 	l.ingester.Arrivals.Begin(l.accounts, l.config.Runtime.Parallel)
-	if founded := l.config.Founded; founded != 0 {
+	founded := l.config.Founded
+	if l.config.Joined != nil { // no outpost joins until all read that format
+		founded = max(founded, Format5)
+	}
+	if founded != 0 {
 		if _, err := formats.Read("the network", byte(founded)); err != nil {
 			return err
 		}

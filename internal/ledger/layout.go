@@ -17,7 +17,7 @@ func (c *Config) Layout(file string) disk.Layout {
 	case banksDir:
 		return pagelog.Layout
 	case historyDir:
-		return history.Layout(name, c.Options.History, len(c.Names))
+		return history.Layout(name, c.Options.History, len(c.firstNames()))
 	}
 	return nil
 }

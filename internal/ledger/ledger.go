@@ -24,6 +24,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
+	"meridian.example/meridian/internal/ledger/enrolling"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/holding"
@@ -38,6 +39,7 @@ import (
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/restoring"
 	"meridian.example/meridian/internal/ledger/revoking"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/ledger/spendable"
 	"meridian.example/meridian/internal/ledger/streams"
@@ -62,9 +64,10 @@ const (
 type Config struct {
 	FS  vfs.FS
 	Dir string
-	// Names lists the outposts, and Home is this one.
-	Names []string
-	Home  entry.Outpost
+	// Names lists the outposts that founded the network. If Home is none of them, Joined lists the later slots up to its own.
+	Names  []string
+	Joined []roster.Member
+	Home   entry.Outpost
 	// Genesis and Openings make the first entries, if there is no snapshot. Openings must be in order of account.
 	Genesis  entry.Time
 	Openings network.Openings
@@ -143,6 +146,7 @@ type Ledger struct {
 	clearer  *arriving.Clearer
 	releaser *dating.Releaser
 	keeper   *revoking.Keeper
+	clerk    *enrolling.Clerk
 	upkeep   upkeep
 	debts    paying.Debts
 
@@ -166,11 +170,12 @@ type Ledger struct {
 }
 
 // newLedger makes each package's type, with no state, and gives it the others that it uses.
-func newLedger(c Config, table *tokens.Table) *Ledger {
-	m, format := streams.Membership{Home: c.Home, Outposts: len(c.Names), Names: c.Names, Genesis: c.Genesis}, new(formats.Current)
+func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
+	set, format := part.NewSet(parts), new(formats.Current)
+	m := streams.Membership{Home: c.Home, Outposts: len(names), Names: names, Genesis: c.Genesis, Founders: len(c.Names), Roster: roster.Part.In(set)}
 	l := &Ledger{
 		Membership: m, config: c, log: c.Log, fs: disk.Record(c.FS), format: format,
-		order: new(order.State), accounts: money.New(c.Home), tokens: table, parts: part.NewSet(parts),
+		order: new(order.State), accounts: money.New(c.Home), tokens: table, parts: set,
 		recovery: recovery.NewState(m, format),
 		streams:  &streams.Held{Membership: m},
 		ingester: &intake.Ingester{Membership: m, Format: format},
@@ -189,7 +194,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	l.own.Banks = banking.Part.In(l.parts)
 	l.accounts.Unreserved = l.own.Banks.Unreserved
 	l.own.Holds = &holding.Keeper{State: holding.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Dated: l.releaser.State}
-	l.own.Manager = &managing.Manager{State: managing.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
+	l.own.Manager = &managing.Manager{State: managing.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Standing: &m.Roster.Standing}
 	l.own.Holds.Lock, l.own.Manager.Lock = l.mu.RLocker(), l.mu.RLocker()
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.clearer = &arriving.Clearer{
@@ -201,10 +206,11 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		Stamps: stamps, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Recovery: l.recovery,
 	}
 	l.batches.KeyLog = banking.KeysPart.In(l.parts)
+	l.clerk = &enrolling.Clerk{Home: c.Home, Roster: m.Roster, Applier: l.batches, Admitted: func() { l.restorer.ReopenUnclaimed() }}
 	l.adviser = &advising.Adviser{
 		Membership: m, Format: format, Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
-		Adder:  advising.Adder{Home: c.Home, Credit: l.clearer.State, Accounts: l.accounts, Lock: l.mu.RLocker()},
-		Author: advising.Author{Home: c.Home, Final: l.accounts},
+		Adder:  advising.Adder{Founders: m.Founders, Home: c.Home, Credit: l.clearer.State, Accounts: l.accounts, Lock: l.mu.RLocker()},
+		Author: advising.Author{Home: c.Home, Grown: m.Outposts > m.Founders, Final: l.accounts},
 	}
 	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
 	l.restorer = &restoring.Restorer{
@@ -221,11 +227,11 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 // discards whatever the folder holds from later.
 func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 	c.Options.SnapshotWork = cmp.Or(c.Options.SnapshotWork, 6_000_000)
-	saved := &savedState{Tip: history.Tip{Point: history.Origin(len(c.Names))}}
+	saved := &savedState{Tip: history.Tip{Point: history.Origin(len(c.firstNames()))}}
 	var l *Ledger
 	var err error
 	if snapshot == nil {
-		l = newLedger(c, new(tokens.Table))
+		l = newLedger(c, c.firstNames(), new(tokens.Table))
 	} else if l, saved, err = load(c, snapshot.State); err != nil {
 		return nil, err
 	}
@@ -251,7 +257,7 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	storeOptions.Streams, storeOptions.Home, storeOptions.Parallel = l.Outposts, l.Home, c.Runtime.Parallel
 	keyOptions.Parallel, keyOptions.Seed = c.Runtime.Parallel, c.Runtime.Uint64()
 	l.accounts.Parallel = c.Runtime.Parallel
-	if l.accountFiles, err = money.OpenFolder(l.accounts, l.fs, l.fs.PathJoin(c.Dir, accountsDir), c.Runtime.Uint64(), l.Outposts, saved.accounts); err != nil {
+	if l.accountFiles, err = money.OpenFolder(l.accounts, l.fs, l.fs.PathJoin(c.Dir, accountsDir), c.Runtime.Uint64(), l.Founders, saved.accounts); err != nil {
 		return err
 	}
 	if l.streams.Store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), storeOptions, saved.Streams); err != nil {
@@ -276,7 +282,7 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if err := l.batches.KeyLog.Open(l.fs, l.fs.PathJoin(c.Dir, banksDir)); err != nil {
 		return err
 	}
-	l.streams.Backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), l.Outposts, cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
+	l.streams.Backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
 	l.streams.View, l.streams.Tip = l.streams.Store.View(), saved.Tip
 	l.streams.StartFinalizer(l.accounts)
 	l.ingester.Store = l.streams.Store

@@ -30,12 +30,6 @@ var parts = []part.Kind{
 	spendable.Part,
 }
 
-// foundRoster lists the outposts that the genesis was made for, as format 5 begins.
-func (l *Ledger) foundRoster() (err error) {
-	*roster.Part.In(l.parts), err = roster.Of(l.Names)
-	return err
-}
-
 // partEnv is what a part knows while the command at index is applied.
 func (l *Ledger) partEnv(index uint64) part.Env {
 	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.Home, Outposts: l.Outposts, Own: l.streams.OwnCount(), InTail: l.recovery.Marked}

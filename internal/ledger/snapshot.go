@@ -41,9 +41,11 @@ type Snapshot struct {
 // savedState is a snapshot's state, but for the accounts.
 type savedState struct {
 	Names []string
-	Home  entry.Outpost
-	State smallState
-	Tip   history.Tip
+	// Joined is how many of those are not founders.
+	Joined int `json:",omitempty"`
+	Home   entry.Outpost
+	State  smallState
+	Tip    history.Tip
 	// Digest is from just before the state at the step was hashed. Opening the snapshot
 	// hashes that state, so a damaged one gives a digest that other replicas reject.
 	Digest uint64 `json:",omitempty"`
@@ -73,7 +75,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		return
 	}
 	l.work = 0
-	saved := savedState{Names: l.Names, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest, Step: step.Append(nil)}
+	saved := savedState{Names: l.Names, Joined: l.Outposts - l.Founders, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest, Step: step.Append(nil)}
 	saved.Contacts, saved.Debts = l.contacts.Encoded(), l.debts.Save()
 	format, table, archive := l.format.Get(), l.tokens.Checkpoint(), l.streams.Archive
 	drafts := l.adviser.Author.Copy()
@@ -181,7 +183,7 @@ func readSaved(r *wire.Reader) (Format, *savedState, error) {
 
 // checkHome comes before the rest of a snapshot is read, which takes the number of outposts. Names is the roster's, in any format.
 func (s *savedState) checkHome(c *Config) error {
-	members, err := roster.Of(s.Names)
+	members, err := roster.Of(s.Names[:len(s.Names)-s.Joined])
 	if err == nil {
 		err = members.Check(c.Names)
 	}
@@ -210,7 +212,7 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	} else if table == nil {
 		r.Fail()
 	}
-	l := newLedger(c, table)
+	l := newLedger(c, saved.Names, table)
 	if format >= Format3 {
 		l.adviser.Author.Read(saved.State.Drafts, &r)
 	}

@@ -55,9 +55,9 @@ func (l *Ledger) readAccounts(r *wire.Reader, format Format) (manifest []byte) {
 			r.Fail()
 		}
 	case format >= Format3:
-		l.accounts.Read(r, r.Bytes(), l.Outposts)
+		l.accounts.Read(r, r.Bytes(), l.Founders)
 	default:
-		l.accounts.Read(r, nil, l.Outposts)
+		l.accounts.Read(r, nil, l.Founders)
 	}
 	return manifest
 }

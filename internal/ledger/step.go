@@ -73,6 +73,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	if err := l.install(); err != nil {
 		return err
 	}
+	next.Confirmed = entry.Fit(next.Confirmed, l.Outposts)
 	l.mu.Lock()
 	if err = l.restorer.ClearStreams(); err == nil {
 		l.recovery.ForkIfSuspected()
@@ -294,7 +295,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 		l.recordRise(last)
 	}
 	l.work += (final.summed.Entries + final.summed.Listed) / summedPerWork
-	if final.reached >= l.recovery.Shown {
+	if final.reached >= l.recovery.Shown || l.Roster.First(entry.Last, l.Home).Within(final.Tip.Counts) {
 		l.recovery.Shown = 0
 	}
 	// Format 1 reported only the last conflict, so we take that one first in order to agree with its replicas.
@@ -317,6 +318,7 @@ func (l *Ledger) screen(next *Step) {
 	if next.LastClosing != l.recovery.Closings.ID() { // a closing has been committed since the leader gathered it
 		next.Pieces, next.Watermarks = nil, nil
 	}
+	next.Watermarks = slices.DeleteFunc(next.Watermarks, func(m StreamWatermark) bool { return int(m.Stream) >= l.Outposts })
 	next.Pieces = slices.DeleteFunc(next.Pieces, func(p block.Piece) bool {
 		return int(p.Stream) >= l.Outposts || p.Stream == l.Home && !l.recovery.Recovering()
 	})

@@ -46,7 +46,7 @@ func (g *GenesisCheck) readGenesis() error {
 	if g.genesis != nil {
 		return nil
 	}
-	store, err := streamstore.Open(vfs.NewMem(), "", g.storeOptions(), nil)
+	store, err := streamstore.Open(vfs.NewMem(), "", g.storeOptions(g.config.firstNames()), nil)
 	if err != nil {
 		return err
 	}
@@ -60,8 +60,8 @@ func (g *GenesisCheck) readGenesis() error {
 	return nil
 }
 
-func (g *GenesisCheck) storeOptions() streamstore.Options {
-	return streamstore.Options{Streams: len(g.config.Names), Home: g.config.Home}
+func (g *GenesisCheck) storeOptions(names []string) streamstore.Options {
+	return streamstore.Options{Streams: len(names), Home: g.config.Home}
 }
 
 func (g *GenesisCheck) otherGenesis(s entry.Outpost) error {
@@ -84,7 +84,7 @@ func (g *GenesisCheck) Snapshot(dir string, snapshot *Snapshot) (err error) {
 	if err != nil {
 		return err
 	}
-	store, err := streamstore.Inspect(c.FS, c.FS.PathJoin(dir, streamsDir), g.storeOptions(), saved.Streams)
+	store, err := streamstore.Inspect(c.FS, c.FS.PathJoin(dir, streamsDir), g.storeOptions(saved.Names), saved.Streams)
 	if err != nil {
 		return err
 	}
@@ -143,8 +143,8 @@ func (g *GenesisCheck) watermarks(marks []StreamWatermark) error {
 	for _, m := range marks {
 		switch {
 		case m.Stream == g.config.Home && !g.restored: // only a restore of format 1 took in its own
-			return fmt.Errorf("%w: it heard from %s over a link, so it is another outpost's", ErrForeign, g.config.Names[m.Stream])
-		case first && m.Time != 0 && m.Time < entry.OpeningsEnd(g.config.Genesis):
+			return fmt.Errorf("%w: it heard from %s over a link, so it is another outpost's", ErrForeign, g.config.firstNames()[m.Stream])
+		case first && int(m.Stream) < len(g.config.Names) && m.Time != 0 && m.Time < entry.OpeningsEnd(g.config.Genesis):
 			return g.otherGenesis(m.Stream)
 		}
 		g.heard = true

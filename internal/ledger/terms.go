@@ -2,23 +2,27 @@ package ledger
 
 import "meridian.example/meridian/internal/ledger/intake"
 
-// followTerms takes in other outposts' holds, and the changes to their accounts. It needs the lock.
+// followTerms takes in other outposts' holds, and their changes to accounts and to the roster. It needs the lock.
 func (l *Ledger) followTerms(in *intake.Result) {
 	for id, more := range in.Reserved.All() {
 		l.own.Holds.Reserve(id, *more)
+	}
+	for _, e := range in.Events {
+		l.Roster.Note(e)
 	}
 	for i := range in.Changes {
 		l.own.Manager.Book(in.Changes[i].From.Home(), 0, &in.Changes[i])
 	}
 }
 
-// attend ends the holds that have expired, and forwards the money in closed accounts (R24, R25). It needs the lock.
+// attend ends the holds that have expired, and forwards the money in closed accounts (R24, R25), after whatever the roster asks (R22). It needs the lock.
 func (l *Ledger) attend() error {
-	if l.recovery.Unfit() {
-		return nil
+	windingUp, err := l.clerk.Attend()
+	if err != nil || l.recovery.Unfit() || l.Roster.Left.Has(l.Home) {
+		return err
 	}
 	more, err := l.batches.Attend()
-	if more {
+	if more || windingUp {
 		l.moreDue.Store(true)
 	}
 	return err

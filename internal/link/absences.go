@@ -3,8 +3,10 @@ package link
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -25,7 +27,7 @@ const absencesPerCall = 8
 
 // absences has the newest absence on each link. It is safe for concurrent use.
 type absences struct {
-	outposts int
+	outposts atomic.Int32
 
 	mu    sync.Mutex
 	known []absence
@@ -57,7 +59,7 @@ func (t *absences) append(call []byte, since, now time.Duration) []byte {
 	defer t.mu.Unlock()
 	room := absencesPerCall
 	for _, a := range t.known {
-		if a.heard >= since && a.hops < t.outposts-1 && room > 0 {
+		if a.heard >= since && a.hops < int(t.outposts.Load())-1 && room > 0 {
 			call = appendAge(append(call, byte(a.missed), byte(a.link.From), byte(a.link.To), byte(a.hops+1)), now-a.lastCall)
 			room--
 		}
@@ -68,7 +70,7 @@ func (t *absences) append(call []byte, since, now time.Duration) []byte {
 // read takes the absences that end a call.
 func (t *absences) read(r *wire.Reader, sent, now time.Duration) {
 	for len(r.Rest) > 1 && r.Err() == nil { // a last byte is padding
-		a := absence{missed: slots(r.Byte()), link: network.LinkID{From: readOutpost(r, t.outposts), To: readOutpost(r, t.outposts)}, heard: now}
+		a := absence{missed: slots(r.Byte()), link: network.LinkID{From: readOutpost(r, entry.MaxOutposts), To: readOutpost(r, entry.MaxOutposts)}, heard: now}
 		if a.hops, a.lastCall = int(r.Byte()), sent-readAge(r); r.Err() == nil {
 			t.add(a)
 		}

@@ -13,7 +13,11 @@ import (
 func (l *Links) accept(p payload, lane frame.Lane) {
 	h, now := l.Ledger.Holdings(), l.now()
 	recovering := h != nil && h.Recovering
+	l.followNetwork(h)
 	l.followIncarnations(h)
+	if p.fit(len(l.in)); !l.agreesWith(p.roster) {
+		return
+	}
 	for _, piece := range p.pieces {
 		if !l.incarnations.admits(p.labels, piece.Stream) {
 			continue

@@ -59,7 +59,7 @@ func (s *channel) startAiming() {
 // outpost is as the network file has it now.
 func (l *Links) outpost(o entry.Outpost) *network.Outpost {
 	if l.Addresses == nil {
-		return &l.Network.Outposts[o]
+		return &l.net().Outposts[o]
 	}
 	return &l.Addresses().Outposts[o]
 }
@@ -165,7 +165,7 @@ func (s *channel) judgeAddress(inTouch bool, now time.Duration) {
 	s.searching = s.searching || unheard >= leastBeacons
 	if unheard >= beacons {
 		if s.givenUp, s.doubtedSince = s.givenUp+1, now; s.leading {
-			s.Log.Warn("an outpost is not reached at the address in use, so the next is tried; check the network file and the firewall", "to", s.Network.Name(s.link.To))
+			s.Log.Warn("an outpost is not reached at the address in use, so the next is tried; check the network file and the firewall", "to", s.net().Name(s.link.To))
 		}
 	}
 }

@@ -50,6 +50,7 @@ func (s *liveLane) relayStretch() int {
 // paths to the far end, and occasionally on every link, so that they arrive even when beliefs
 // about the links are wrong.
 func (s *liveLane) appendAnnouncements(payload []byte, now time.Duration) []byte {
+	payload = s.appendRoster(payload)
 	// These are the least roles for which watermarks and reports go.
 	watermarks, reports, stretch := standby, quickest+1, s.relayStretch()
 	if s.crowded(now) { // a watermark is of no use without its entries

@@ -49,7 +49,7 @@ func (l *Links) deliveredRate(link network.Link, now time.Duration) int64 {
 
 // knownNetwork is the network file with every link's conditions in place of its own figures.
 func (l *Links) knownNetwork(now time.Duration) *network.Network {
-	known := l.Network.Clone()
+	known := l.net().Clone()
 	for i, link := range known.Links {
 		known.Links[i].Delay, known.Links[i].Rate = l.conditions(link, now).delay, l.deliveredRate(link, now)
 	}

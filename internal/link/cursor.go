@@ -15,6 +15,8 @@ import (
 
 const (
 	cursorVersion = 3
+	// grownCursor and the number of streams come before the version, once an outpost has been added.
+	grownCursor = 0xff
 	// To stay small, a cursor merges a link's flights into cursorSteps for each light time.
 	cursorSteps = 12
 	// maxCursorRanges bounds each set in a cursor. A coarsened set claims entries that were not
@@ -26,8 +28,9 @@ const (
 // round trip of data that no report shows yet. It is only a hint: a wrong or missing cursor costs
 // time and nothing else.
 type cursor struct {
-	live  entry.Number // own entries up to here have left by the live lane
-	links []linkCursor
+	live    entry.Number // own entries up to here have left by the live lane
+	links   []linkCursor
+	grownTo int // the number of streams, or 0 if those are the founders'
 }
 
 type linkCursor struct {
@@ -55,6 +58,9 @@ func (l *Links) publishCursor() {
 		return
 	}
 	c := &cursor{live: l.aged[l.Home].Prefix()}
+	if len(l.in) > l.founders {
+		c.grownTo = len(l.in)
+	}
 	for _, s := range l.out {
 		c.links = append(c.links, s.cursor())
 	}
@@ -83,6 +89,9 @@ func (s *sender) cursor() linkCursor {
 }
 
 func (c *cursor) append(dst []byte, now time.Duration) []byte {
+	if c.grownTo != 0 {
+		dst = append(dst, grownCursor, byte(c.grownTo))
+	}
 	dst = wire.Uint(wire.Uint(append(dst, cursorVersion), c.live), len(c.links))
 	for _, link := range c.links {
 		if dst = wire.Bool(wire.Uint(dst, link.to), link.far != nil); link.far != nil {
@@ -98,6 +107,9 @@ func (c *cursor) append(dst []byte, now time.Duration) []byte {
 }
 
 func readCursor(data []byte, outposts int, written time.Duration) (*cursor, error) {
+	if len(data) > 1 && data[0] == grownCursor {
+		outposts, data = int(data[1]), data[2:]
+	}
 	if len(data) == 0 || data[0] < cursorVersion { // it is only a hint, so an older one is not read
 		return &cursor{}, nil
 	}
@@ -139,7 +151,7 @@ func (c *seenCursor) observe(data []byte, now time.Duration) {
 
 // resume restores the previous leader's sending state from the committed cursor.
 func (l *Links) resume(h *Holdings, now time.Duration) {
-	c, err := readCursor(l.committed.data, len(l.in), l.committed.at)
+	c, err := readCursor(l.committed.data, l.founders, l.committed.at)
 	if err != nil {
 		l.Log.Warn("ignoring the send cursor, so some data will be sent twice", "err", err)
 		c = &cursor{}
@@ -152,12 +164,13 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 			if link.to != s.link.To {
 				continue
 			}
-			if link.far != nil && link.far.from != l.Home && l.announcer.hearReport(link.far, now) {
+			if link.far = link.far.fit(len(l.in)); link.far != nil && link.far.from != l.Home && l.announcer.hearReport(link.far, now) {
 				l.inbox.addStatus(link.far.asPeerStatus())
 			}
 			s.recall(link.memory, now)
 			s.repair.backlog.groups, s.repair.backlog.labels = link.groups, h.Incarnations.appendLabels(nil, len(l.in))
 			for i := range link.flights {
+				link.flights[i].entries = entry.Fit(link.flights[i].entries, len(l.in))
 				s.live.flights.add(&link.flights[i])
 			}
 		}

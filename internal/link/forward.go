@@ -54,11 +54,12 @@ func (l *Links) AcceptForwarded(data []byte) {
 		if !l.leading || l.held == nil {
 			return
 		}
-		p, err := readPayload(data, len(l.in), l.now())
+		p, err := readPayload(data, l.founders, l.now())
 		if err != nil {
 			l.refuse(err)
 			return
 		}
+		p.fit(len(l.in))
 		missed := payload{labels: p.labels}
 		for _, piece := range p.pieces {
 			if !l.held[piece.Stream].Covers(piece.Range()) && !l.inbox.has(piece) {

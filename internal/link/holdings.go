@@ -4,6 +4,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
@@ -18,6 +19,8 @@ type Ledger interface {
 // Holdings is a snapshot of an outpost's committed state. It must not change once it is returned.
 type Holdings struct {
 	Streams Streams
+	// Network, if set, has an outpost for each stream. It never has fewer than before.
+	Network *network.Network
 	// Watermarks has the outpost's own watermark, and its promise if it has made one. It has other
 	// streams' watermarks too, so that relaying them resumes after a restart.
 	Watermarks   []StreamWatermark

@@ -22,11 +22,9 @@ type Incarnations struct {
 // labels is the incarnation that a payload gives for each stream, or nil if it has no label.
 type labels []entry.Incarnation
 
-func (l *labels) read(r *wire.Reader, outposts int) {
-	if *l == nil {
-		*l = make(labels, outposts)
-	}
-	stream := readOutpost(r, outposts)
+func (l *labels) read(r *wire.Reader) {
+	stream := readOutpost(r, entry.MaxOutposts)
+	*l = append(*l, make(labels, max(int(stream)+1-len(*l), 0))...)
 	(*l)[stream] = entry.Incarnation(r.Uint())
 }
 
@@ -52,6 +50,9 @@ func (n *Incarnations) appendLabels(dst []byte, outposts int) []byte {
 func (n *Incarnations) admits(l labels, s entry.Outpost) bool {
 	if l == nil {
 		return len(n.Closings) == 0 && !n.Recovering
+	}
+	if int(s) >= len(l) {
+		return n.Closings.Current(s) == 0
 	}
 	return l[s] == n.Closings.Current(s)
 }

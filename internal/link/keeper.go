@@ -211,11 +211,11 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 	g := ready[i]
 	data, err := k.store.Rebuild(g)
 	if err != nil {
-		k.warn("a group's kept shards were damaged, so more must be sent", "stream", k.Network.Name(g.Stream), "first", g.Entries().First)
+		k.warn("a group's kept shards were damaged, so more must be sent", "stream", k.net().Name(g.Stream), "first", g.Entries().First)
 		return
 	}
 	g.Handed, g.HandedAt = g.Handed+1, now
-	p, err := readPayload(data, len(k.in), now)
+	p, err := readPayload(data, k.founders, now)
 	if err != nil {
 		k.refuse(err)
 		return

@@ -24,7 +24,7 @@ type learned struct{ delay, delayAt time.Duration }
 // learn collects the measurements in reports, beacons and our own receivers, and applies them to
 // this outpost's links.
 func (l *Links) learn(now time.Duration) {
-	for _, link := range l.Network.Links {
+	for _, link := range l.net().Links {
 		if in := l.in[link.From]; link.To == l.Home && in != nil {
 			l.learnFrom(link, in.inboundState(now).measurement, now)
 			in.lightTime.Store(int64(l.conditions(link, now).delay))
@@ -57,7 +57,7 @@ func (l *Links) learnFrom(link network.Link, m measurement, at time.Duration) {
 	if made := at - m.delayAge; m.delay > 0 && made > k.delayAt {
 		k.delay, k.delayAt = m.delay, made
 		// Light takes the same way in both directions, and we hear of one of them sooner.
-		if opposite, ok := l.Network.Link(network.LinkID{From: link.To, To: link.From}); ok {
+		if opposite, ok := l.net().Link(network.LinkID{From: link.To, To: link.From}); ok {
 			if o := l.learnedOf(opposite.ID()); made > o.delayAt {
 				o.delay, o.delayAt = max(m.delay+opposite.Delay-link.Delay, time.Millisecond), made
 			}

@@ -21,6 +21,7 @@ import (
 // Config is what Start needs.
 type Config struct {
 	Runtime loop.Runtime
+	// Network is as it is at the start. Holdings bring any change to its outposts and links.
 	Network *network.Network
 	// Addresses, if set, gives the network file as it is now. Only its addresses may have changed.
 	Addresses func() *network.Network
@@ -65,7 +66,8 @@ type Links struct {
 	// pacing datagrams each have a loop of their own, so that neither delays it.
 	control, building loop.Loop
 	pacer             *pace.Pacer
-	in                []*receiver // by the far outpost; nil where there is no link
+	founders          int
+	ends              atomic.Pointer[ends]
 	inbox             *inbox
 	keeper            *keeper
 	groupBuffer       []byte // the build loop owns it
@@ -80,6 +82,7 @@ type Links struct {
 	status            atomic.Pointer[Status]
 	hint              atomic.Pointer[cursor]
 
+	in           []*receiver // by the far outpost; nil where there is no link
 	out          []*sender
 	announcer    *announcer
 	routes       *routes
@@ -97,6 +100,7 @@ type Links struct {
 	aged, aging  []spans.Set       // what was held two rounds and one round ago
 	incarnations Incarnations      // as of the last call of followIncarnations
 	leading      bool
+	ticking      bool
 	started      time.Duration
 	nextReport   time.Duration
 	nextRound    time.Duration
@@ -118,25 +122,14 @@ func Start(c Config) *Links {
 	l := &Links{
 		Config: c, timing: newTiming(c.Network),
 		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"),
-		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes, c.Options.Memory),
+		founders: c.Network.Founders(), inbox: newInbox(n, c.Options.InboxBytes, c.Options.Memory),
 		unpacking: c.Options.Memory.Share(memory.Repairs), surveying: c.Options.Memory.Share(memory.Surveying),
 		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
-	l.absences.outposts = n
 	l.started, l.keeper = l.now(), l.newKeeper()
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
-	for _, link := range c.Network.Links {
-		switch c.Home {
-		case link.To:
-			l.in[link.From] = l.newReceiver(link, l.keyOf(link))
-		case link.From:
-			l.out = append(l.out, l.newSender(link, l.keyOf(link)))
-		}
-	}
 	l.status.Store(&Status{Network: c.Network})
-	if len(c.Network.Links) > 0 {
-		l.control.Post(l.tick)
-	}
+	l.openLinks(c.Network)
 	return l
 }
 

@@ -165,7 +165,7 @@ func (s *liveLane) land(now time.Duration) {
 		}
 		for stream, sent := range f.entries {
 			if missing := sent.Minus(far.held[stream]).Size(); missing > 0 && s.long() {
-				s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To), "entries", missing)
+				s.warn("sending again what a report shows missing", "to", s.net().Name(s.link.To), "entries", missing)
 			}
 		}
 		return true

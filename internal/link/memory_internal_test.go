@@ -59,6 +59,7 @@ func TestEveryQueueBeforeTheInboxShrinksWhileMemoryIsShort(t *testing.T) {
 				Runtime: loop.NewReal(), Network: network.Scaled(2, 1), Log: slog.New(slog.DiscardHandler),
 				Options: Options{Memory: budget},
 			}}
+			l.ends.Store(&ends{net: l.Network})
 			return kept(l, l.newReceiver(l.Network.Links[0], frame.Key{}))
 		}
 		if usual, short := with(memory.ForParts), with(0); usual < 24 || short > usual/4 || short != int(part.Least>>20) {

@@ -33,7 +33,7 @@ const (
 
 // keyOf follows the ring's keys for a link to or from this outpost.
 func (l *Links) keyOf(link network.Link) frame.Key {
-	key, from, to := frame.Key{Network: l.Network.ID, Link: link.ID()}, l.Network.Name(link.From), l.Network.Name(link.To)
+	key, from, to := frame.Key{Network: l.Network.ID, Link: link.ID()}, l.net().Name(link.From), l.net().Name(link.To)
 	if link.From == l.Home {
 		key.Secrets = func() []keyring.Secret { return l.Keys.View().Link(to).Sealing }
 	} else {
@@ -57,8 +57,8 @@ func (l *Links) sendNotices(now time.Duration) {
 	if l.Keys.View().Sum == 0 {
 		return
 	}
-	for _, far := range l.Network.Neighbours(l.Home) {
-		body, urgent := l.Keys.Notice(l.Network.Name(far))
+	for _, far := range l.net().Neighbours(l.Home) {
+		body, urgent := l.Keys.Notice(l.net().Name(far))
 		ways, hops := l.out, len(l.in)-2
 		if i := slices.IndexFunc(ways, func(s *sender) bool { return s.link.To == far }); i >= 0 {
 			ways, hops = ways[i:i+1], 0
@@ -95,17 +95,17 @@ func isNotice(datagram []byte) bool {
 // hearNotice reports whether a notice was authentic and new. It lights no link, since anyone can repeat one.
 func (l *Links) hearNotice(datagram []byte) bool {
 	from, to := entry.Outpost(datagram[noticeFromAt]), entry.Outpost(datagram[noticeToAt])
-	if int(max(from, to)) >= len(l.in) || from == to {
+	if int(max(from, to)) >= len(l.net().Outposts) || from == to {
 		l.refuse(wire.ErrMalformed)
 		return false
 	}
 	if to == l.Home {
-		return l.Keys.Hear(l.Network.Name(from), datagram[noticeHeader:])
+		return l.Keys.Hear(l.net().Name(from), datagram[noticeHeader:])
 	}
-	_, direct := l.Network.Link(network.LinkID{From: from, To: to})
-	if _, back := l.Network.Link(network.LinkID{From: to, To: from}); back && !direct && datagram[noticeHopsAt] > 0 {
+	_, direct := l.net().Link(network.LinkID{From: from, To: to})
+	if _, back := l.net().Link(network.LinkID{From: to, To: from}); back && !direct && datagram[noticeHopsAt] > 0 {
 		onward := slices.Clone(datagram)
-		onward[noticeHopsAt] = min(onward[noticeHopsAt], byte(len(l.in))) - 1
+		onward[noticeHopsAt] = min(onward[noticeHopsAt], byte(len(l.net().Outposts))) - 1
 		l.relayed.add(onward)
 	}
 	return false

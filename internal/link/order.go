@@ -83,7 +83,7 @@ func (p portion) passOf(cell, passes int) int {
 func (r *repairLane) portionOf(stream entry.Outpost) (p portion) {
 	var before, total int64 = 0, r.link.Rate
 	p.bestRate = total
-	for i, other := range r.Network.Links {
+	for i, other := range r.net().Links {
 		b := r.routes.beliefs[i]
 		mayBeLit := b.lit || !r.belief.lit || b.asOf < r.belief.since+r.timing.slack
 		if i == r.index || !mayBeLit || b.gap {
@@ -107,7 +107,7 @@ func (r *repairLane) portionOf(stream entry.Outpost) (p portion) {
 
 // sendsTheSame reports whether another link would bring a stream's backlog to this one's far end.
 func (r *repairLane) sendsTheSame(link int, stream entry.Outpost) bool {
-	other, middle := r.Network.Links[link], r.farHolds(stream).Prefix()/2+r.aged[stream].Prefix()/2
+	other, middle := r.net().Links[link], r.farHolds(stream).Prefix()/2+r.aged[stream].Prefix()/2
 	// A rival is another outpost that has the backlog and sends to the same far end.
 	rival := other.To == r.link.To && (other.From == stream || r.announcer.reports[other.From].holds(stream).Prefix() > middle)
 	// A sibling is another outpost that we send the backlog to, and that can pass it on to the far end.

@@ -36,7 +36,7 @@ func (s *channel) drivenRate(backlog int, now time.Duration) int64 {
 	planned := s.current.rate
 	if next := s.nextDrive(planned, backlog, now); next != s.drive {
 		if s.drive, s.driveAt = next, now; next == overruling {
-			s.Log.Warn("a link carries more than its contact plan says, so it is sent the network file's rate", "to", s.Network.Name(s.link.To))
+			s.Log.Warn("a link carries more than its contact plan says, so it is sent the network file's rate", "to", s.net().Name(s.link.To))
 		}
 	}
 	switch s.drive {

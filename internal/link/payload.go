@@ -32,6 +32,7 @@ const (
 	tagContactsChunk
 	tagAdviceChunk
 	tagTally
+	tagRoster
 )
 
 type payload struct {
@@ -41,6 +42,7 @@ type payload struct {
 	chunks     []chunk
 	advices    []advice.Chunk
 	labels     labels
+	roster     rosterMark
 }
 
 func (m StreamWatermark) newerThan(old StreamWatermark) bool {
@@ -118,16 +120,16 @@ func readSets(r *wire.Reader, outposts int) []spans.Set {
 
 // readPayload decodes a payload. It copies the pieces, so that one piece can't keep a whole
 // stripe in memory.
-func readPayload(data []byte, outposts int, written time.Duration) (payload, error) {
+func readPayload(data []byte, founders int, written time.Duration) (payload, error) {
 	var p payload
-	r := &wire.Reader{Rest: data}
+	r, outposts := &wire.Reader{Rest: data}, founders
 	for len(r.Rest) > 0 {
 		switch r.Byte() {
 		case tagEnd:
 			return p, nil
 		case tagPiece:
 			piece, rest, err := block.ReadPiece(r.Rest)
-			if err != nil || int(piece.Stream) >= outposts {
+			if err != nil {
 				return payload{}, wire.ErrMalformed
 			}
 			piece.Data, r.Rest = slices.Clone(piece.Data), rest
@@ -155,7 +157,10 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 		case tagStage:
 			_, _ = r.Uint(), r.Uint()
 		case tagIncarnation:
-			p.labels.read(r, outposts)
+			p.labels.read(r)
+		case tagRoster:
+			p.roster = readRosterMark(r)
+			outposts = p.roster.slots
 		default:
 			r.Fail()
 		}

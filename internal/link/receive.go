@@ -53,7 +53,7 @@ func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	r.assembler.Share = l.Options.Memory.Share(memory.Stripes)
 	r.followPace(link.Rate)
 	r.lightTime.Store(int64(link.Delay))
-	if opposite, ok := l.Network.Link(network.LinkID{From: link.To, To: link.From}); ok {
+	if opposite, ok := l.net().Link(network.LinkID{From: link.To, To: link.From}); ok {
 		r.longerBy = link.Delay - opposite.Delay
 	}
 	return r
@@ -120,14 +120,14 @@ func (l *Links) Deliver(datagram []byte) (fresh bool) {
 		return l.hearNotice(datagram)
 	}
 	from, err := frame.Sender(datagram)
-	if err == nil && (int(from) >= len(l.in) || l.in[from] == nil) {
+	r := l.receiverFrom(from)
+	if err == nil && r == nil {
 		err = frame.ErrForged
 	}
 	if err != nil {
 		l.refuse(err)
 		return false
 	}
-	r := l.in[from]
 	stripe, err := r.receive(datagram, l.now())
 	if err != nil {
 		l.refuse(err)
@@ -171,12 +171,12 @@ func (l *Links) unpack(r *receiver, a *stripes.Assembly) {
 	if all := waiting.Add(bytes); all > bytes && waiting.Over() {
 		waiting.Add(-bytes)
 		l.refused.overflow.Add(1)
-		l.warn("dropping a stripe, since repair has fallen behind", "from", l.Network.Name(r.link.From))
+		l.warn("dropping a stripe, since repair has fallen behind", "from", l.net().Name(r.link.From))
 		return
 	}
 	l.control.Post(func() {
 		defer waiting.Add(-bytes)
-		if p, err := readPayload(a.Payload(), len(l.in), r.sentAt(a.Began)); err != nil {
+		if p, err := readPayload(a.Payload(), l.founders, r.sentAt(a.Began)); err != nil {
 			l.refuse(err)
 		} else {
 			l.accept(p, a.Lane())

@@ -21,7 +21,7 @@ type timedRoute struct {
 
 // timedRoutes is indexed like Network.Links. It is nil if the plan speaks for no link now.
 func (l *Links) timedRoutes(r *routes, now time.Duration) []timedRoute {
-	links := l.Network.Links
+	links := l.net().Links
 	if !slices.ContainsFunc(links, func(link network.Link) bool { return l.schedule.covers(link.ID(), now) }) {
 		return nil
 	}

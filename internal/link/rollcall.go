@@ -77,7 +77,7 @@ func (r *receiver) hearCall(call []byte, now time.Duration) error {
 	if loss := r.opener.Loss().Rate; now-r.lastHeard > r.silence {
 		a.missed = r.rollInTheDark.missed(r.callers(), loss)
 	} else if now-r.litSince > r.silence { // only a follower can be missed, which stops nothing, so no outpost relays that
-		a.missed, a.hops = r.roll.missed(r.callers(), loss), r.absences.outposts-2
+		a.missed, a.hops = r.roll.missed(r.callers(), loss), int(r.absences.outposts.Load())-2
 	}
 	if a.missed != 0 {
 		r.rollInTheDark = roll{}
@@ -130,7 +130,7 @@ func (s *channel) call(now time.Duration) {
 // Unanswered is the mission time for which an outpost has said that it misses this replica's calls, or 0 if its
 // newest word did not. This outpost must have a link to that one. Any goroutine may call it.
 func (l *Links) Unanswered(to entry.Outpost) time.Duration {
-	for _, s := range l.out {
+	for _, s := range l.ends.Load().out {
 		if since := s.missedAt.Load(); s.link.To == to && since != 0 {
 			return l.now() - time.Duration(since)
 		}

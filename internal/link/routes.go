@@ -28,7 +28,7 @@ func (l *Links) lastObserved(id network.LinkID, now time.Duration) (b belief, ok
 
 // lastState is the newest word of a link's receiver, and when what was then arriving had been sent.
 func (l *Links) lastState(id network.LinkID, now time.Duration) (h inboundState, at time.Duration, ok bool) {
-	link, ok := l.Network.Link(id)
+	link, ok := l.net().Link(id)
 	if !ok {
 		return h, 0, false
 	}
@@ -56,7 +56,7 @@ func (l *Links) believe(id network.LinkID, now time.Duration) belief {
 func (l *Links) weighEvidence(id network.LinkID, now time.Duration) belief {
 	own, haveOwn := l.evidence(id, now)
 	opposite, haveOpposite := l.evidence(network.LinkID{From: id.To, To: id.From}, now)
-	link, _ := l.Network.Link(id)
+	link, _ := l.net().Link(id)
 	switch {
 	case !haveOpposite && !haveOwn:
 		return belief{lit: true}
@@ -89,7 +89,7 @@ type routes struct {
 type distances [][]time.Duration
 
 func (l *Links) newRoutes(now time.Duration) *routes {
-	r := &routes{links: l.Network.Links}
+	r := &routes{links: l.net().Links}
 	for _, link := range r.links {
 		r.beliefs = append(r.beliefs, l.believe(link.ID(), now))
 		r.delays = append(r.delays, l.conditions(link, now).delay)

@@ -48,12 +48,8 @@ type channel struct {
 }
 
 func (l *Links) newSender(link network.Link, key frame.Key) *sender {
-	s := &sender{channel: &channel{Links: l, Size: stripes.SizeOn(link), link: link, index: slices.Index(l.Network.Links, link)}}
-	for _, other := range l.Network.Links[:s.index] {
-		if other.To == link.To {
-			s.part++
-		}
-	}
+	s := &sender{channel: &channel{Links: l, Size: stripes.SizeOn(link), link: link}}
+	s.findPlace()
 	s.liveShare, s.weaveShare = l.Options.Memory.Share(memory.Live), l.Options.Memory.Share(memory.Weave)
 	s.belief.lit, s.paced = true, l.pacer.NewLink(key)
 	s.openLanes()
@@ -114,4 +110,15 @@ func (s *channel) maySend(stream entry.Outpost) bool {
 // airtime is how long the link takes to send this many full datagrams.
 func (s *channel) airtime(shards int) time.Duration {
 	return pace.Transmission(shards*s.WireBytes(), s.paced.Rate())
+}
+
+// findPlace notes where the link stands among the network's.
+func (s *channel) findPlace() {
+	links := s.net().Links
+	s.index, s.part = slices.Index(links, s.link), 0
+	for _, other := range links[:s.index] {
+		if other.To == s.link.To {
+			s.part++
+		}
+	}
 }

@@ -67,7 +67,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 		s.doubt(missed)
 	}
 	if was.outage() != s.belief.outage() && s.leading {
-		s.Log.Info("link changed", "to", s.Network.Name(s.link.To), "dark", s.belief.outage())
+		s.Log.Info("link changed", "to", s.net().Name(s.link.To), "dark", s.belief.outage())
 	}
 	if next := s.nextState(now); next != s.state {
 		if next == resting || s.state == resting {

@@ -86,7 +86,7 @@ func (l *Links) publishStatus(now time.Duration) {
 	for _, s := range l.out {
 		status.Links = append(status.Links, s.describe(now))
 	}
-	for _, link := range l.Network.Links {
+	for _, link := range l.net().Links {
 		status.Sightings = append(status.Sightings, l.sighting(link.ID(), now))
 	}
 	for _, r := range l.announcer.reports {

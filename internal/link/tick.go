@@ -55,7 +55,7 @@ func (l *Links) tick() {
 	if h == nil {
 		return
 	}
-	if l.openings == nil {
+	if l.followNetwork(h); l.openings == nil {
 		l.findOpenings(h.Streams)
 	}
 	l.committed.observe(h.Cursor, now)

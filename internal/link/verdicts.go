@@ -41,7 +41,7 @@ func (l *Links) judgePlan(now time.Duration) {
 	if plan.ignored = nil; plan.contacts == nil {
 		return
 	}
-	for _, link := range l.Network.Links {
+	for _, link := range l.net().Links {
 		id := link.ID()
 		h, at, _ := l.lastState(id, now)
 		if sent := l.sentInGap(plan, link, h); sent > v.since {
@@ -93,7 +93,7 @@ func (l *Links) ignoreGaps(link network.Link, lit entry.Time, now time.Duration)
 	v.litInGap[link.ID()] = lit
 	if _, known := v.misplanned[link.ID()]; !known {
 		if link.To == l.Home {
-			l.Log.Warn("a link is lit in a planned gap, so its gaps are ignored until the plan is right again", "from", l.Network.Name(link.From))
+			l.Log.Warn("a link is lit in a planned gap, so its gaps are ignored until the plan is right again", "from", l.net().Name(link.From))
 		}
 		for _, s := range l.out { // the link's sender may hear of this only by way of other links that rest
 			s.live.nextFlood = now + l.timing.report

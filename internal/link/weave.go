@@ -26,7 +26,7 @@ const (
 func (l *Links) groupBlocksTo(far entry.Outpost) int {
 	const bytesPerBlock = 4.2 * block.Size // journal/catch-up.md
 	var fastest int64
-	for _, link := range l.Network.Links {
+	for _, link := range l.net().Links {
 		if link.To == far {
 			fastest = max(fastest, link.Rate)
 		}

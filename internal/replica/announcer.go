@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/link"
 )
 
@@ -23,6 +25,9 @@ type announcer struct {
 	// describe and answer give the two parts of the outpost's status.
 	describe func(*ledger.Summary) OutpostStatus
 	answer   func(*ledger.Summary) closing.Answer
+	// sites gives those of the roster that a neighbour lacks. onNetwork is called when the holdings bring another network.
+	sites     func(*roster.Roster) []roster.Site
+	onNetwork func()
 	// onFrozen is called for each summary in which finality waits for a closing.
 	onFrozen func()
 	check    func(error) error
@@ -34,6 +39,8 @@ type announcer struct {
 	status   []byte
 	statusAt time.Duration
 	statusOf *ledger.Summary
+	// shown is the network that the links were last given. It belongs to the apply loop too.
+	shown *network.Network
 
 	mu      sync.Mutex
 	waiting []awaitedSummary
@@ -53,17 +60,28 @@ func (a *announcer) summary() *ledger.Summary { return a.latest.Load() }
 
 // publish shows the links a new committed state.
 func (a *announcer) publish(s *ledger.Summary) {
+	net := a.Network()
+	changed := a.shown != nil && net != a.shown && len(net.Outposts) == len(s.Usable)
+	if changed {
+		a.shown = net
+	}
 	a.latest.Store(s)
 	if now := a.now(); !a.leading() {
 		a.status = nil
-	} else if a.status == nil || now-a.statusAt >= a.net.Wall(statusEvery) || len(s.Closings) != len(a.statusOf.Closings) || s.Revoked != a.statusOf.Revoked {
+	} else if a.status == nil || changed || now-a.statusAt >= a.net.Wall(statusEvery) || len(s.Closings) != len(a.statusOf.Closings) || s.Revoked != a.statusOf.Revoked {
 		a.status, a.statusAt, a.statusOf = a.encodeStatus(s), now, s
 	}
-	a.holdings.Store(&link.Holdings{
+	holdings := &link.Holdings{
 		Streams: s.View, Watermarks: a.watermarks(s), Seq: s.Index, Status: a.status, Cursor: s.LinkCursor,
 		Incarnations: incarnations(s), Withheld: withheld(s), Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
-		Format5: s.EveryOutpostReads(ledger.Format5),
-	})
+		Format5: s.EveryOutpostReads(ledger.Format5), Network: a.shown,
+	}
+	if a.shown != nil && len(s.Usable) != len(a.shown.Outposts) { // the replica is replaying its log, and has yet to come to the last join
+		holdings = nil
+	}
+	if a.holdings.Store(holdings); changed {
+		a.onNetwork()
+	}
 	if s.Answer.Frozen() {
 		a.onFrozen()
 	}
@@ -120,7 +138,11 @@ func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 		}
 		own.chains = append(own.chains, chain)
 	}
-	return own.encode()
+	if !s.Roster.Changed() {
+		return own.encode()
+	}
+	news := newsOf(s, a.sites(&s.Roster))
+	return append(news.append(nil), own.encode()...)
 }
 
 // incarnations tells the links which incarnations to carry.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,8 +23,10 @@ type auditor struct {
 	loop   loop.Loop
 	now    func() time.Duration
 	closer closingListener
-	commit func(ledger.Control, func(error))
-	check  func(error) error
+	// onStatus sees each status, even one that can't be read yet.
+	onStatus func(link.PeerStatus)
+	commit   func(ledger.Control, func(error))
+	check    func(error) error
 
 	// claims is by outpost, and is used only on loop.
 	claims []claim
@@ -31,6 +34,7 @@ type auditor struct {
 
 // closingListener takes the parts of other outposts' statuses that are about restores (R14).
 type closingListener interface {
+	widen(outposts int)
 	hearRank(link.PeerStatus)
 	hearEchoes(*closing.Answer)
 	hear(link.PeerStatus, *peerStatus)
@@ -47,7 +51,7 @@ type claim struct {
 
 // newAuditor completes a, whose dependencies are set.
 func newAuditor(a *auditor) *auditor {
-	a.claims = make([]claim, len(a.net.Outposts))
+	a.claims = make([]claim, len(a.Network().Outposts))
 	return a
 }
 
@@ -57,14 +61,20 @@ func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
 		return
 	}
 	a.loop.Post(func() {
+		a.claims = entry.Fit(a.claims, len(a.Network().Outposts))
+		a.closer.widen(len(a.claims))
 		for _, heard := range outranked {
-			if peer, err := decodePeerStatus(heard.Data, len(a.claims)); err == nil {
+			if peer, err := a.readStatus(heard.Data, len(a.claims)); err == nil || errors.Is(err, errWiderRoster) {
 				a.closer.hearEchoes(&peer.answer)
 			}
 		}
 		for _, heard := range statuses {
 			a.closer.hearRank(heard)
-			peer, err := decodePeerStatus(heard.Data, len(a.claims))
+			a.onStatus(heard)
+			peer, err := a.readStatus(heard.Data, len(a.claims))
+			if errors.Is(err, errWiderRoster) {
+				a.closer.hearEchoes(&peer.answer)
+			}
 			l := a.state.ledger.Load()
 			if err != nil || l == nil || heard.From == a.home {
 				continue
@@ -89,7 +99,8 @@ func (a *auditor) compare(l *ledger.Ledger, heard link.PeerStatus, peer *peerSta
 	own := l.Summary()
 	// What an outpost holds may yet be cut, while it recovers or lacks a closing.
 	lacks := peer.answer.LastClosing != own.Closings.ID() && peer.answer.Closings <= len(own.Closings)
-	if own.Recovering || heard.Recovering || lacks || peer.answer.Root != own.Answer.Root {
+	left := own.Roster.Left.Has(a.home) || own.Roster.Left.Has(heard.From) // closings go on without such an outpost
+	if own.Recovering || heard.Recovering || left || lacks || peer.answer.Root != own.Answer.Root {
 		return nil
 	}
 	fork := a.difference(l, own, heard, peer)
@@ -100,7 +111,7 @@ func (a *auditor) compare(l *ledger.Ledger, heard link.PeerStatus, peer *peerSta
 }
 
 func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.PeerStatus, peer *peerStatus) *ledger.Fork {
-	name := a.net.Name(heard.From)
+	name := a.Network().Name(heard.From)
 	// Only committed state leaves an outpost, so no peer can know more of it than its leader.
 	if held := (entry.Watermark{Count: peer.Held[a.home], Time: peer.Watermarks[a.home]}); held.Count > own.Watermark.Count || held.Time > own.Watermark.Time {
 		return &ledger.Fork{Own: true, PeerHolds: &held, Why: name + " holds more of this outpost's stream than it does itself, so its disks are from the past"}

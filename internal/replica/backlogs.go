@@ -64,15 +64,18 @@ func (b *backlogs) look() {
 		return
 	}
 	own, links := l.Summary(), b.links()
-	v := &backlogView{lastClosing: own.Closings.ID(), confirmed: make([]entry.Stamp, len(b.net.Outposts))}
+	if len(own.Usable) != len(links.Network.Outposts) { // the roster is growing
+		return
+	}
+	v := &backlogView{lastClosing: own.Closings.ID(), confirmed: make([]entry.Stamp, len(own.Usable))}
 	for _, heard := range links.Outposts {
 		from := heard.Peer.From
-		if v.heard |= 1 << from; heard.Peer.Recovering {
+		if v.heard |= 1 << from; heard.Peer.Recovering || (own.Roster.Vacant | own.Roster.Left).Has(from) {
 			continue
 		}
 		// A report that has outlasted a restart has no status. It may be the last before weeks of darkness.
-		if peer, err := decodePeerStatus(heard.Peer.Data, len(b.net.Outposts)); err == nil {
-			if peer.answer.Halted || peer.answer.LastClosing != v.lastClosing {
+		if peer, err := b.readStatus(heard.Peer.Data, len(own.Usable)); err == nil {
+			if peer.answer.Halted || peer.Roster.Aside || peer.answer.LastClosing != v.lastClosing {
 				continue
 			}
 			v.confirmed[from] = max(peer.Cleared, peer.FinalThrough, 1)
@@ -91,8 +94,8 @@ func (b *backlogs) look() {
 			v.behind |= 1 << from
 		}
 	}
-	for o := range entry.Outpost(len(b.net.Outposts)) {
-		if o != b.home && v.heard&(1<<o) == 0 && b.neverHeard(own, o) {
+	for o := range entry.Outpost(len(own.Usable)) {
+		if o != b.home && v.heard&(1<<o) == 0 && !own.Roster.Vacant.Has(o) && b.neverHeard(own, o) {
 			if far, err := b.darkSinceGenesis(own, o, links.Network); b.check(err) == nil && far {
 				v.behind |= 1 << o
 			}
@@ -114,7 +117,7 @@ func (b *backlogs) darkSinceGenesis(own *ledger.Summary, o entry.Outpost, known 
 
 // farBehind reports whether an advice would be smaller than the overdue entries that it could sum up.
 func farBehind(own *ledger.Summary, to entry.Outpost, held []entry.Number, onTheirWay time.Duration) (bool, error) {
-	due := min(entry.Stamp(own.Reading.Add(-onTheirWay-reportSlack)), slices.Min(slices.Delete(slices.Clone(own.Usable), int(to), int(to)+1)))
+	due := min(entry.Stamp(own.Reading.Add(-onTheirWay-reportSlack)), slices.Min(slices.Delete(own.Roster.Bounds(slices.Clone(own.Usable)), int(to), int(to)+1)))
 	var overdue entry.Number
 	for s := range entry.Outpost(len(held)) {
 		if s == to || held[s] >= own.View.Count(s) || own.View.StampNear(s, held[s]+1) > due {
@@ -138,7 +141,7 @@ func farBehind(own *ledger.Summary, to entry.Outpost, held []entry.Number, onThe
 func (b *backlogs) nearest(behind uint64) (reached uint64) {
 	for before := ^reached; reached != before; {
 		before = reached
-		for _, l := range b.net.Links {
+		for _, l := range b.Network().Links {
 			if (reached|1<<b.home)&(1<<l.From) != 0 {
 				reached |= behind & (1 << l.To)
 			}

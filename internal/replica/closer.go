@@ -38,9 +38,36 @@ type closer struct {
 
 // newCloser completes c, whose dependencies are set. It looks for moves on l.
 func newCloser(l loop.Loop, c *closer) *closer {
-	c.peers, c.ranks = make([]*closing.Peer, len(c.net.Outposts)), make([]uint64, len(c.net.Outposts))
+	c.peers, c.ranks = make([]*closing.Peer, len(c.Network().Outposts)), make([]uint64, len(c.Network().Outposts))
 	c.wake = loop.Trigger(l, c.move)
 	return c
+}
+
+// widen follows a roster that has grown.
+func (c *closer) widen(outposts int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	was := len(c.peers)
+	if outposts <= was {
+		return
+	}
+	c.peers, c.ranks = entry.Fit(c.peers, outposts), entry.Fit(c.ranks, outposts)
+	for o, p := range c.peers {
+		if p != nil {
+			c.peers[o] = p.Wider(was, outposts)
+		}
+	}
+}
+
+// current lists the peers that have been heard, but for those that have retired. The caller has the lock.
+func (c *closer) current(own *ledger.Summary) (peers []*closing.Peer) {
+	retired := own.Roster.Retired()
+	for o, p := range c.peers {
+		if p != nil && !retired.Has(entry.Outpost(o)) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
 }
 
 // hearRank takes in the rank of a peer's report. It must be echoed even if the report has no status, since the links ignore lower ones.
@@ -76,8 +103,8 @@ func (c *closer) idle(own *ledger.Summary) bool {
 	if own.Answer.Frozen() || c.wait.Reason != 0 || c.ranks[c.home] > own.Rank || slices.Contains(own.Unchecked, true) {
 		return false
 	}
-	return !slices.ContainsFunc(c.peers, func(p *closing.Peer) bool {
-		return p != nil && (p.Frozen() || p.LastClosing != own.Closings.ID())
+	return !slices.ContainsFunc(c.current(own), func(p *closing.Peer) bool {
+		return p.Frozen() || p.LastClosing != own.Closings.ID()
 	})
 }
 
@@ -89,9 +116,10 @@ func (c *closer) hear(heard link.PeerStatus, n *peerStatus) {
 	}
 	peer := &closing.Peer{Answer: n.answer, Outdated: ledger.Format(n.ReadsFormat) < least}
 	peer.Stamping, peer.Reads5 = entry.Stamp(n.Clock.Add(n.Lead)), ledger.Format(n.ReadsFormat) >= ledger.Format5
+	holds := entry.Fit(heard.Holds, len(n.Held))
 	for s, count := range n.Held {
 		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.chains[s][:]})
-		peer.Holds = append(peer.Holds, heard.Holds[s])
+		peer.Holds = append(peer.Holds, holds[s])
 	}
 	c.mu.Lock()
 	c.peers[heard.From] = peer
@@ -104,10 +132,8 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, known := s.Answer, len(s.Closings)
-	for _, peer := range c.peers {
-		if peer != nil {
-			known = min(known, peer.Knows(s.Closings))
-		}
+	for _, peer := range c.current(s) {
+		known = min(known, peer.Knows(s.Closings))
 	}
 	for stream, unchecked := range s.Unchecked {
 		if unchecked {
@@ -118,7 +144,7 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 		a.After, a.Teaches = s.Closings[:known].ID(), s.Closings[known:]
 	}
 	if c.restored || len(s.Closings) > 0 {
-		a.Ranks = slices.Clone(c.ranks)
+		a.Ranks = slices.Clone(entry.Fit(c.ranks, len(s.Usable)))
 	}
 	return a
 }
@@ -126,13 +152,20 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 // move commits the next move of a closing, if this replica is the leader and there is one.
 func (c *closer) move() {
 	l := c.state.ledger.Load()
+	if l == nil {
+		return
+	}
+	c.widen(len(l.Summary().Usable))
 	c.mu.Lock()
 	peers, ranks, moving := slices.Clone(c.peers), slices.Clone(c.ranks), c.moving
 	c.mu.Unlock()
-	if moving || l == nil || !c.state.leading.Load() || l.Format() < oldestFormat {
+	s := l.Summary()
+	if moving || len(peers) != len(s.Usable) || !c.state.leading.Load() || l.Format() < oldestFormat {
 		return
 	}
-	s := l.Summary()
+	if s.Recovering && len(peers) < len(c.net.Outposts) { // it adopts the newcomers in its network file before it bids
+		return
+	}
 	peers[c.home] = &closing.Peer{Answer: s.Answer, Reads5: s.Format >= ledger.Format5, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}
 	peers[c.home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
@@ -142,6 +175,9 @@ func (c *closer) move() {
 		Home: c.home, Closings: s.Closings, Rank: s.Rank, Peers: peers,
 		Streams: s.View, Unchecked: s.Unchecked, HeldAtPromise: s.HeldAtPromise, Refuted: s.Refuted, Random: c.random, Wall: c.wall(),
 		Rehearse: l.Rehearse, TailAfter: l.TailAfter, AwaitsRuling: s.AwaitsRuling,
+	}
+	for stream := range entry.Outpost(len(peers)) {
+		leader.Starts = append(leader.Starts, s.Roster.Start(stream))
 	}
 	move, wait, err := leader.Next()
 	if c.check(err) != nil {
@@ -192,11 +228,11 @@ func (c *closer) progress() string {
 	}
 	var names []string
 	for _, o := range wait.Outposts {
-		names = append(names, c.net.Name(o))
+		names = append(names, c.Network().Name(o))
 	}
 	args := []any{strings.Join(names, ", ")}
 	if wait.Reason == closing.Contradicted {
-		args = append(args, c.net.Name(wait.Stream))
+		args = append(args, c.Network().Name(wait.Stream))
 	}
 	return "; " + fmt.Sprintf(awaited[wait.Reason], args...)
 }
@@ -204,6 +240,8 @@ func (c *closer) progress() string {
 // alarm describes the outpost's part in a restore, if it has one.
 func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 	switch {
+	case s.Recovering && s.Roster.Left.Has(c.home):
+		return Alarm{AlarmRecovering, "restored after its last entry; it can be stopped once the other outposts show it as retired" + c.progress()}, true
 	case s.Recovering:
 		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away" + c.progress()}, true
 	case s.CatchingUp:
@@ -212,7 +250,7 @@ func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 		var lost []string
 		for o, life := range s.Answer.Promised.Lives {
 			if life != 0 {
-				lost = append(lost, c.net.Name(entry.Outpost(o)))
+				lost = append(lost, c.Network().Name(entry.Outpost(o)))
 			}
 		}
 		return Alarm{AlarmClosing, "finality waits for the restore of " + strings.Join(lost, ", ") + c.progress()}, true
@@ -229,7 +267,7 @@ func (c *closer) steppedBack() (names []string) {
 	defer c.mu.Unlock()
 	for o, p := range c.peers {
 		if p != nil && p.Recovering && p.Outdated && c.state.leading.Load() {
-			names = append(names, c.net.Name(entry.Outpost(o)))
+			names = append(names, c.Network().Name(entry.Outpost(o)))
 		}
 	}
 	return names

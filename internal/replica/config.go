@@ -54,6 +54,8 @@ type Config struct {
 	// Addresses is link.Config's.
 	Addresses func() *network.Network
 
+	// OnAddresses, if set, is given the network whenever the file or the roster changes an address.
+	OnAddresses func(*network.Network)
 	// Vault is the store of the outpost's vault, or nil. NeedsVault makes it an alarm to have none.
 	Vault      vault.Store
 	NeedsVault bool

@@ -21,7 +21,7 @@ const leadSlack = time.Minute
 // Status is what this replica knows of itself, its outpost and the network. It needs no majority, so it may be stale.
 // The API, the metrics and the commands all read this one message. The caller adds the addresses.
 func (r *Replica) Status() *api.Status {
-	g, outposts, links := r.group.status(), r.Outposts(), r.links.Status()
+	g, links, outposts := r.group.status(), r.links.Status(), r.Outposts()
 	here, gaps := &outposts[r.home], r.Gaps(outposts)
 	s := &api.Status{HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock), Keys: r.keys.describe(links.Refused.Forged)}
 	var life entry.Incarnation
@@ -50,7 +50,7 @@ func (r *Replica) Status() *api.Status {
 		o.Overdue, o.GapUntil = durationpb.New(news.Missed), entry.Timestamp(news.Until)
 		o.News, o.DueAt, o.LightTime = news.State, entry.Timestamp(news.Due), durationpb.New(news.Light)
 		if news.State == api.NewsConjunction {
-			o.ConjunctionOf = r.net.Name(news.Of)
+			o.ConjunctionOf = r.Network().Name(news.Of)
 		}
 		s.Outposts = append(s.Outposts, o)
 	}
@@ -63,9 +63,10 @@ func (r *Replica) Status() *api.Status {
 	}
 	for _, l := range gaps.Links {
 		s.PlannedLinks = append(s.PlannedLinks, &api.PlannedLinkStatus{
-			From: r.net.Name(l.ID.From), To: r.net.Name(l.ID.To), GapUntil: entry.Timestamp(l.GapUntil), Missed: durationpb.New(l.Missed),
+			From: r.Network().Name(l.ID.From), To: r.Network().Name(l.ID.To), GapUntil: entry.Timestamp(l.GapUntil), Missed: durationpb.New(l.Missed),
 		})
 	}
+	r.describeRoster(s, outposts)
 	r.describeLinks(s, r.outlook(outposts), links, gaps.Outposts, r.leading.Load() && g.Role == raftgroup.RoleLeader)
 	return s
 }
@@ -97,19 +98,19 @@ func (r *Replica) describeReplica(m *MemberStatus, v *health.Verdict, apart uint
 
 func (r *Replica) describeOutpost(outpost entry.Outpost, o *OutpostStatus, now entry.Time) *api.OutpostStatus {
 	if !o.Heard {
-		return &api.OutpostStatus{Name: r.net.Name(outpost)}
+		return &api.OutpostStatus{Name: r.Network().Name(outpost)}
 	}
 	out := &api.OutpostStatus{
-		Name: r.net.Name(outpost), Heard: true, Clock: entry.Timestamp(o.Clock), Age: durationpb.New(o.Age),
+		Name: r.Network().Name(outpost), Heard: true, Clock: entry.Timestamp(o.Clock), Age: durationpb.New(o.Age),
 		Leader: uint32(o.Leader + 1), Roles: o.Roles, Version: o.Version, ReadsFormat: uint32(o.ReadsFormat),
 		FinalPosition: uint64(o.FinalPosition), Pending: o.Pending(), ClearedThrough: entry.Timestamp(o.Cleared),
 		Frontier: entry.Timestamp(o.Frontier), FinalThrough: entry.Timestamp(o.FinalThrough), Lead: durationpb.New(o.Lead), CertificatesExpireAt: entry.WallTimestamp(o.CertsExpire),
 	}
 	if o.Held != nil { // or else this replica has yet to open its ledger
-		out.FinalHash, out.HeldBackBy = o.FinalHash.String(), r.net.Name(o.HeldBackBy)
+		out.FinalHash, out.HeldBackBy = o.FinalHash.String(), r.Network().Name(o.HeldBackBy)
 	}
 	for _, chunks := range o.Advices {
-		a := &api.OutpostStatus_Advice{To: r.net.Name(chunks[0].Receiver), Through: entry.Timestamp(chunks[0].Through)}
+		a := &api.OutpostStatus_Advice{To: r.Network().Name(chunks[0].Receiver), Through: entry.Timestamp(chunks[0].Through)}
 		for _, c := range chunks {
 			a.Bytes += uint64(len(c.Encoded))
 		}
@@ -130,7 +131,7 @@ func (r *Replica) describeOutpost(outpost entry.Outpost, o *OutpostStatus, now e
 	}
 	for i := range min(len(o.Held), len(o.Watermarks)) {
 		out.Streams = append(out.Streams, &api.OutpostStatus_Stream{
-			Name: r.net.Name(entry.Outpost(i)), Held: uint64(o.Held[i]), Watermark: entry.Timestamp(o.Watermarks[i]), Behind: i < len(o.Behind) && o.Behind[i],
+			Name: r.Network().Name(entry.Outpost(i)), Held: uint64(o.Held[i]), Watermark: entry.Timestamp(o.Watermarks[i]), Behind: i < len(o.Behind) && o.Behind[i],
 		})
 	}
 	if o.VaultLag != nil {

@@ -52,7 +52,15 @@ func (r *Replica) Estimate(row ledger.Row, at entry.Outpost) Estimate {
 }
 
 func (r *Replica) outlook(statuses []OutpostStatus) *outlook {
-	return &outlook{r.forecast(statuses[r.home].Clock), r.net, r.home, statuses}
+	o := &outlook{Forecast: r.forecast(statuses[r.home].Clock), net: r.Network(), home: r.home, statuses: statuses}
+	if len(o.net.Outposts) > len(statuses) { // the roster has just grown
+		o.net = o.net.UpTo(len(statuses))
+		o.Links = o.net.Links
+	}
+	if s := r.announcer.summary(); s != nil && s.Roster.Changed() {
+		o.least = entry.Fit(s.Roster.Bounds(make([]entry.Stamp, len(s.Usable))), len(statuses))
+	}
+	return o
 }
 
 // outlook is what one outpost knows of the network, from statuses of different ages.
@@ -61,6 +69,8 @@ type outlook struct {
 	net      *network.Network
 	home     entry.Outpost
 	statuses []OutpostStatus
+	// least is by stream, or nil: the watermark that the roster gives it, whatever has been heard.
+	least []entry.Stamp
 }
 
 // estimate finds when the last thing that the entry needs will reach at: the
@@ -207,11 +217,14 @@ func (o *outlook) withBlackouts() contacts.Forecast {
 }
 
 // watermark is stream s's usable watermark at an outpost, or 0 if that is not known.
-func (o *outlook) watermark(s, at entry.Outpost) entry.Stamp {
-	if watermarks := o.statuses[at].Watermarks; len(watermarks) > 0 {
-		return watermarks[s]
+func (o *outlook) watermark(s, at entry.Outpost) (least entry.Stamp) {
+	if o.least != nil {
+		least = o.least[s]
 	}
-	return 0
+	if watermarks := o.statuses[at].Watermarks; len(watermarks) > 0 {
+		return max(least, watermarks[s])
+	}
+	return least
 }
 
 // passes is when s first has a watermark past the entry.

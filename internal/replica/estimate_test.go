@@ -153,7 +153,7 @@ func steady(net *network.Network) []OutpostStatus {
 
 // estimateAt asks earth-1 about a payment of its own.
 func estimateAt(net *network.Network, statuses []OutpostStatus, age time.Duration, at entry.Outpost) Estimate {
-	o := outlook{contacts.Forecast{Links: net.Links, Now: noon}, net, network.Earth1, statuses}
+	o := outlook{Forecast: contacts.Forecast{Links: net.Links, Now: noon}, net: net, home: network.Earth1, statuses: statuses}
 	return o.estimate(ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon.Add(-age)), AcceptedAt: noon.Add(-age)}}, at)
 }
 
@@ -170,7 +170,7 @@ func TestABlackoutThatEndsOnTimeStillExplainsFartherOutposts(t *testing.T) {
 	statuses, fromCeres := steady(net), net.LightTime(network.Ceres, network.Mars)
 	p := hourDark(statuses, fromCeres+time.Minute)
 	statuses[network.Mars].Clock, statuses[network.Ceres].Clock, statuses[network.Earth1].Clock = noon, noon.Add(-fromCeres), p.Start
-	o := outlook{contacts.Forecast{Links: net.Links, Now: noon}, net, network.Mars, statuses}
+	o := outlook{Forecast: contacts.Forecast{Links: net.Links, Now: noon}, net: net, home: network.Mars, statuses: statuses}
 	if o.overdue(network.Earth1) {
 		t.Error("Earth is overdue before light from the blackout's end can have come")
 	}

@@ -25,7 +25,7 @@ type peerFormats struct {
 
 // reads gives, by outpost, the newest format that it is known to read, or 0 if that is not known.
 func (f *peerFormats) reads(s *ledger.Summary) []ledger.Format {
-	reads := make([]ledger.Format, len(f.net.Outposts))
+	reads := make([]ledger.Format, len(s.Usable))
 	for o := range reads {
 		// An outpost that was never heard has reported no older format, so a network that starts in the dark doesn't wait.
 		if s.EveryOutpostReads(oldestFormat) || f.neverHeard(s, entry.Outpost(o)) {
@@ -33,7 +33,7 @@ func (f *peerFormats) reads(s *ledger.Summary) []ledger.Format {
 		}
 	}
 	for _, heard := range f.reports() {
-		if peer, err := decodePeerStatus(heard.Peer.Data, len(reads)); err == nil {
+		if peer, err := f.readStatus(heard.Peer.Data, len(reads)); err == nil && int(heard.Peer.From) < len(reads) {
 			reads[heard.Peer.From] = ledger.Format(peer.ReadsFormat)
 		}
 	}
@@ -64,7 +64,7 @@ func (f *peerFormats) alarm(s *ledger.Summary) string {
 	}
 	var outdated, awaited []string
 	for o, reads := range f.reads(s) {
-		if name := f.net.Name(entry.Outpost(o)); reads == 0 {
+		if name := f.Network().Name(entry.Outpost(o)); reads == 0 {
 			awaited = append(awaited, name)
 		} else if reads < oldestFormat {
 			outdated = append(outdated, name)

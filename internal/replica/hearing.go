@@ -48,11 +48,12 @@ func (h Hearing) unheard(from entry.Outpost, now entry.Time) time.Duration {
 
 // heard adds what this replica's links have heard to what the others have told it.
 func (r *Replica) heard(now entry.Time) Hearing {
-	own := Hearing{Last: make([]entry.Time, len(r.net.Outposts))}
+	net := r.Network()
+	own := Hearing{Last: make([]entry.Time, len(net.Outposts))}
 	if now == 0 {
 		return own
 	}
-	for _, l := range r.net.Links {
+	for _, l := range net.Links {
 		if l.To != r.home {
 			continue
 		}
@@ -71,9 +72,9 @@ func (r *Replica) tellHearing() Hearing {
 	if s := r.announcer.summary(); s == nil || s.Contacts.Len() == 0 {
 		return Hearing{}
 	}
-	now := r.time.now()
+	net, now := r.Network(), r.time.now()
 	h := r.heard(now)
-	for _, l := range r.net.Links {
+	for _, l := range net.Links {
 		if l.To == r.home {
 			r.links.Recall(l.From, h.unheard(l.From, now))
 		}

@@ -98,7 +98,7 @@ func (k *keyKeeper) share(v *keyring.View, members []MemberStatus) {
 func (k *keyKeeper) grace() time.Duration {
 	const reordering, stall = 30 * time.Second, time.Second
 	var jitter time.Duration
-	for _, l := range k.net.Links {
+	for _, l := range k.Network().Links {
 		jitter = max(jitter, l.Jitter)
 	}
 	return k.net.Wall(2*jitter+reordering) + stall
@@ -107,8 +107,8 @@ func (k *keyKeeper) grace() time.Duration {
 func (k *keyKeeper) describe(refused uint64) *api.Keys {
 	v := k.ring.View()
 	out := &api.Keys{Generation: uint32(v.InUse), Held: uint32(v.Held), OldestTokens: uint32(v.Oldest), RefusedDatagrams: refused}
-	for _, far := range k.net.Neighbours(k.home) {
-		if name := k.net.Name(far); v.Awaits(name) {
+	for _, far := range k.Network().Neighbours(k.home) {
+		if name := k.Network().Name(far); v.Awaits(name) {
 			out.WaitingFor = append(out.WaitingFor, name)
 		}
 	}

@@ -77,9 +77,13 @@ func (r *Replica) watchLoads() {
 		r.loads.gauges = map[entry.Outpost]*loadGauge{}
 	}
 	for _, sender := range links.Links {
-		i := slices.IndexFunc(o.Links, func(l network.Link) bool { return l.ID() == sender.ID })
-		if r.loads.gauges[sender.ID.To] == nil {
-			r.loads.gauges[sender.ID.To] = &loadGauge{link: r.net.Links[i]}
+		i := slices.IndexFunc(links.Network.Links, func(l network.Link) bool { return l.ID() == sender.ID })
+		stated, linked := o.net.Link(sender.ID)
+		if !linked || view.Streams() != len(o.statuses) { // the roster is changing
+			return
+		}
+		if gauge := r.loads.gauges[sender.ID.To]; gauge == nil || gauge.link != stated {
+			r.loads.gauges[sender.ID.To] = &loadGauge{link: stated}
 		}
 		load, err := r.loads.gauges[sender.ID.To].look(o, view, sender, links.Sightings[i])
 		if r.Check(err) != nil {

@@ -107,7 +107,8 @@ func (r *Replica) describeLinks(s *api.Status, o *outlook, links link.Status, ne
 			}
 		}
 		s.LinkStates = append(s.LinkStates, &api.LinkState{
-			From: r.net.Name(l.From), To: r.net.Name(l.To), State: v.state, AsOf: entry.Timestamp(v.asOf), Missed: durationpb.New(v.missed),
+			From: r.Network().Name(l.From), To: r.Network().Name(l.To), State: v.state, AsOf: entry.Timestamp(v.asOf), Missed: durationpb.New(v.missed),
+			Delay: durationpb.New(l.Delay),
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 // machine is the ledger as the Raft group drives it, on the apply loop.
 type machine struct {
 	state *state
+	atlas *atlas
 	apply loop.Loop
 	log   *slog.Logger
 	// config opens the ledger, once Open has added the folder and its callbacks.
@@ -84,6 +85,7 @@ func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	m.atlas.follow(&l.Summary().Roster)
 	m.clock.recall(dir)
 	m.vault.follow(l, true)
 	m.state.ledger.Store(l)
@@ -169,6 +171,7 @@ func (m *machine) publish(l *ledger.Ledger) {
 	if s == m.announcer.summary() {
 		return
 	}
+	m.atlas.follow(&s.Roster)
 	m.clock.follow(s)
 	if m.publishing != nil {
 		return

@@ -84,7 +84,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	n.Replica, err = start(Config{
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, Keys: f.Keys, SaveKeys: f.SaveKnown, AllUpgraded: f.AllUpgraded,
-		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, Addresses: socket.Addresses,
+		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, Addresses: socket.Addresses, OnAddresses: socket.SetAddresses,
 		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, Options: Options{Memory: n.memory},
 	}, n.givingUp)
 	if err != nil {
@@ -124,7 +124,7 @@ func (n *Node) SetAddresses(moved *network.Network) error {
 	if err := moved.CheckSlotsOf(n.host.socket.Addresses()); err != nil {
 		return err
 	}
-	n.host.socket.SetAddresses(moved)
+	n.atlas.setFile(moved)
 	n.dialMembers()
 	return nil
 }
@@ -143,7 +143,7 @@ func (n *Node) dialMembers() {
 func (n *Node) Status() *api.Status {
 	s := n.Replica.Status()
 	for _, l := range s.Links {
-		to, _ := n.net.Outpost(l.To)
+		to, _ := n.Network().Outpost(l.To)
 		sent := n.host.socket.Traffic(to)
 		l.SentBytes, l.SendErrors, l.SendError = sent.Bytes, sent.Errors, sent.Error
 	}

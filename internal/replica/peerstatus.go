@@ -102,7 +102,9 @@ func (o *peerStatus) encode() []byte {
 
 // entrance reads from another outpost's encoded status where datagrams can reach it.
 func (p place) entrance(status []byte) link.Entrance {
-	o, err := decodePeerStatus(status, len(p.net.Outposts))
+	r := wire.Reader{Rest: status}
+	slots := len(readRosterNews(&r, p.net.Founders()).editions)
+	o, err := decodePeerStatus(r.Rest, slots)
 	if err != nil {
 		return link.Entrance{Leader: -1}
 	}

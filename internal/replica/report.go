@@ -23,6 +23,7 @@ func (r *Replica) Outposts() []OutpostStatus {
 	// No majority can confirm a waiting replica's state, so its last published summary is stale.
 	if l := r.ledger.Load(); l != nil && r.group.status().Role == raftgroup.RoleWaiting {
 		all[r.home] = r.ownStatus(l.Summary())
+		all[r.home].fit(len(all))
 	}
 	explainProgress(r.links.Status().Network, all)
 	return all
@@ -30,10 +31,11 @@ func (r *Replica) Outposts() []OutpostStatus {
 
 // outposts gives the newest status of every outpost.
 func (r *Replica) outposts() []OutpostStatus {
-	all := make([]OutpostStatus, len(r.net.Outposts))
-	own := r.ownStatus(r.announcer.summary())
-	for _, heard := range r.links.Status().Outposts {
-		if o, err := decodePeerStatus(heard.Peer.Data, len(all)); err == nil {
+	own, reports := r.ownStatus(r.announcer.summary()), r.links.Status().Outposts
+	all := make([]OutpostStatus, len(r.Network().Outposts)) // this is read last, so it has the most slots
+	own.fit(len(all))
+	for _, heard := range reports {
+		if o, err := r.readStatus(heard.Peer.Data, len(all)); err == nil {
 			o.Age, o.Arrived = max(own.Clock.Sub(o.Clock), 0), own.Clock.Add(-heard.Quiet)
 			all[heard.Peer.From] = o.OutpostStatus
 		}
@@ -68,6 +70,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		o.Watermarks, o.Lead, o.Plans = s.Usable, s.Lead, s.Plans
 		o.FinalThrough, o.Cleared, o.Advices = s.FinalThrough, s.Cleared, s.Advices
 		o.OnArrival = s.Credit.Through
+		o.Roster, o.LastClosing, o.Frozen = s.Answer.Roster, s.Closings.ID(), s.Answer.Frozen()
 		for stream := range s.Usable {
 			o.Held = append(o.Held, s.View.Count(entry.Outpost(stream)))
 		}
@@ -84,7 +87,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		if detail := r.formats.alarm(s); detail != "" {
 			alarm(AlarmUpgrade, "%s", detail)
 		}
-		if detail := cmp.Or(r.favor.alarm(s.Contacts, r.net, r.home, o.Clock), runningOut(s.Contacts, o.Clock)); detail != "" {
+		if detail := cmp.Or(r.favor.alarm(s.Contacts, r.Network(), r.home, o.Clock), runningOut(s.Contacts, o.Clock)); detail != "" {
 			alarm(AlarmContacts, "%s", detail)
 		}
 		if s.Owed > 0 {
@@ -94,14 +97,14 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		if len(s.Stuck) > 0 {
 			var names []string
 			for _, id := range s.Stuck {
-				names = append(names, r.net.FormatAccount(id))
+				names = append(names, r.Network().FormatAccount(id))
 			}
 			alarm(AlarmUnforwarded, "closed accounts have money, and forward to an account that is closed or lost; name another with `meridian account close`, starting with %s", strings.Join(names, ", "))
 		}
 		if n := len(s.Unclaimed); n > 0 {
 			var names []string
 			for _, id := range s.Unclaimed[:min(n, unclaimedListed)] {
-				names = append(names, r.net.FormatAccount(id))
+				names = append(names, r.Network().FormatAccount(id))
 			}
 			if n > len(names) {
 				names = append(names, fmt.Sprintf("and %d more", n-len(names)))
@@ -128,7 +131,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if !g.HasMajority {
 		alarm(AlarmNoMajority, "this replica is in touch with no majority")
 	}
-	o.Alarms = append(o.Alarms, r.loads.alarms(r.net)...)
+	o.Alarms = append(o.Alarms, r.loads.alarms(r.Network())...)
 	if detail := r.stalled(&o); detail != "" {
 		alarm(AlarmStalled, "%s", detail)
 	}

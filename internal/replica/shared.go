@@ -12,9 +12,11 @@ import (
 
 // place says which replica of which outpost this is.
 type place struct {
-	net  *network.Network
-	home entry.Outpost
-	slot int
+	// net is the network at the start. Network has its outposts and links as they are now.
+	net   *network.Network
+	atlas *atlas
+	home  entry.Outpost
+	slot  int
 }
 
 // neverHeard reports whether nothing of an outpost's stream has come since the genesis.

@@ -22,9 +22,10 @@ type linkWatch struct {
 
 // look counts what has been heard since the last call.
 func (w *linkWatch) look(now time.Duration) health.Links {
-	seen := health.Links{Looks: w.last.Looks + 1, Heard: make([]uint64, len(w.net.Outposts))}
+	net := w.Network()
+	seen := health.Links{Looks: w.last.Looks + 1, Heard: make([]uint64, len(net.Outposts))}
 	copy(seen.Heard, w.last.Heard)
-	for _, l := range w.net.Links {
+	for _, l := range net.Links {
 		if l.To == w.home {
 			if unheard, _ := w.links.Unheard(l.From); unheard < w.net.Mission(now-w.at) {
 				seen.Heard[l.From]++
@@ -81,12 +82,12 @@ func (r *Replica) describeSickness(m *MemberStatus, v *health.Verdict, apart uin
 	if v.Has(health.Undelivered) {
 		reasons = append(reasons, "when it led, its heartbeats reached the other replicas and its entries did not")
 	}
-	for _, l := range p.net.Links {
+	for _, l := range p.Network().Links {
 		if l.To == p.home && slices.Contains(v.Deaf, l.From) {
-			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.net.Name(l.From))
+			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.Network().Name(l.From))
 		}
 		if l.From == p.home && v.Figures != nil && slices.Contains(v.Figures.Links.Unanswered, l.To) {
-			reasons = append(reasons, "unlike other replicas, it isn't heard by "+p.net.Name(l.To))
+			reasons = append(reasons, "unlike other replicas, it isn't heard by "+p.Network().Name(l.To))
 		}
 	}
 	if v.Slow {

@@ -51,7 +51,7 @@ func (s *standstill) add(news Standstill) {
 // The time is judged as it passes, since a plan that explains it may be replaced before a backlog has begun to arrive.
 func (r *Replica) watchFinality(passed time.Duration) {
 	s := r.announcer.summary()
-	if s == nil || !r.leading.Load() {
+	if s == nil || !r.leading.Load() || s.Answer.Roster.Aside {
 		return
 	}
 	still := r.standstill.get()
@@ -80,8 +80,8 @@ func (o *outlook) finalityDue() (limit time.Duration, due bool) {
 // waitsFor is the stream that holds back finality at the outpost home, and the stamp that it has to pass.
 // That is the outpost's own if it has all that it needs.
 func (o *OutpostStatus) waitsFor(home entry.Outpost) (entry.Outpost, entry.Stamp) {
-	if lowest := slices.Min(o.Watermarks); lowest <= o.FinalThrough {
-		return entry.Outpost(slices.Index(o.Watermarks, lowest)), lowest
+	if lowest := o.Watermarks[o.HeldBackBy]; lowest <= o.FinalThrough {
+		return o.HeldBackBy, lowest
 	}
 	return home, o.FinalThrough
 }
@@ -94,7 +94,7 @@ func (r *Replica) stalled(o *OutpostStatus) string {
 	}
 	const stands = "finality has stood still for over an hour longer than light times and plans explain; "
 	if s, _ := o.waitsFor(r.home); s != r.home {
-		return stands + "it waits for " + r.net.Name(s) + "; " + r.creditsMeanwhile()
+		return stands + "it waits for " + r.Network().Name(s) + "; " + r.creditsMeanwhile()
 	}
 	return stands + "the cause is at this outpost"
 }
@@ -104,5 +104,5 @@ func (r *Replica) creditsMeanwhile() string {
 	if l := r.ledger.Load(); l != nil && l.Summary().Credit.OnArrival(r.home) {
 		return "credit is on-arrival here, so money that arrives can still be spent"
 	}
-	return "money from all other outposts waits too, unless you run `meridian credit set " + r.net.Name(r.home) + " on-arrival`"
+	return "money from all other outposts waits too, unless you run `meridian credit set " + r.Network().Name(r.home) + " on-arrival`"
 }

@@ -24,7 +24,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	c.Options.Ledger.Keys.Reserve = reserveOf(c.Options.LowDisk)
 	c.shareMemory()
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
-	here := place{net: c.Network, home: c.Home, slot: c.Slot}
+	here := place{net: c.Network, atlas: newAtlas(&c), home: c.Home, slot: c.Slot}
 	// The stepper is filled in last, but the parts that it uses must be able to wake it.
 	r := &Replica{place: here, onFatal: c.OnFatal, givingUp: givingUp, stepper: new(stepper), monitor: health.NewMonitor(c.Runtime)}
 	state, group, now := &r.state, &r.group, c.Runtime.Now
@@ -66,13 +66,15 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		place: here, state: state, random: c.Runtime.Uint64, wall: r.time.wall,
 		commit: r.controller.commit, check: r.Check,
 	})
+	registrar := &registrar{place: here, state: state, reports: r.formats.reports, statuses: r.outposts, commit: r.controller.commit}
 	r.announcer = &announcer{
+		shown: here.Network(), sites: registrar.lacked, onNetwork: func() { r.links.FollowNetwork() },
 		place: here, leading: state.leading.Load, now: now,
 		describe: r.ownStatus, answer: r.closer.answer, onFrozen: r.closer.wake, check: r.Check,
 	}
 	auditor := newAuditor(&auditor{
 		place: here, state: state, loop: chores, now: now,
-		closer: r.closer, commit: r.controller.commit, check: r.Check,
+		closer: r.closer, onStatus: registrar.hear, commit: r.controller.commit, check: r.Check,
 	})
 	backlogs := &backlogs{
 		place: here, state: state, links: func() link.Status { return r.links.Status() }, check: r.Check,
@@ -84,7 +86,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
 	r.links = link.Start(link.Config{
-		Runtime: r.monitor.Watching(health.Background), Network: c.Network, Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.now,
+		Runtime: r.monitor.Watching(health.Background), Network: here.Network(), Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.now,
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
 		Addresses: c.Addresses, Send: r.vault.muffle(c.SendDatagram), Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
 		Entrance: here.entrance, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
@@ -95,10 +97,11 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 
 	// The group may call the machine at once, so the apply loop is paused until the parts can reach the group.
 	apply := &pausedLoop{Loop: c.Runtime.NewLoop("apply")}
+	founders, joined := ledger.Founding(c.Network, c.Home)
 	machine := &machine{
-		state: state, apply: apply, log: c.Log,
+		state: state, atlas: here.atlas, apply: apply, log: c.Log,
 		config: ledger.Config{
-			FS: c.FS, Names: c.Network.Names(), Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
+			FS: c.FS, Names: founders, Joined: joined, Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
 			Founded: ledger.Format(c.Network.Format), Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
 		clock: r.time, digests: r.digests, announcer: r.announcer, vault: r.vault,
@@ -130,6 +133,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	loop.Every(chores, raftgroup.AboutEvery, func() {
 		self := r.gossip.survey()
 		r.keys.keep(now(), r.gossip.all(), r.controller.commit)
+		registrar.attend()
 		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults|r.reachFault())
 		r.watchFinality(c.Network.Mission(raftgroup.AboutEvery))
 	})

@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/vault"
@@ -59,6 +60,11 @@ type MemberStatus struct {
 
 // OutpostStatus is the newest status that an outpost has announced on its links.
 type OutpostStatus struct {
+	// Roster, LastClosing and Frozen are from its part in closings, and say whether it holds a join for good (R22).
+	Roster      closing.Roster
+	LastClosing uint64
+	Frozen      bool
+
 	// Heard is false if no status has arrived yet.
 	Heard bool
 	// Clock is the outpost's clock when the status left it, and Age is the mission time since.

@@ -229,7 +229,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	if common < oldestFormat { // the links offer them again
 		in.Watermarks, in.Advices = nil, nil
 	}
-	step := &ledger.Step{Limit: limit, FileLead: s.net.Outposts[s.home].Lead, LastClosing: in.LastClosing, CommonFormat: common}
+	step := &ledger.Step{Limit: limit, FileLead: s.Network().Outposts[s.home].Lead, LastClosing: in.LastClosing, CommonFormat: common}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}
@@ -251,7 +251,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		step.Watermarks = append(step.Watermarks, heard)
 	}
 	s.clock.confirm(s.outposts)
-	step.PlannedLead, step.Promise = followFavor(s.forecast(s.clock.reading()), s.net, s.home, summary)
+	step.PlannedLead, step.Promise = followFavor(s.forecast(s.clock.reading()), s.Network(), s.home, summary)
 	s.advise(step, &in, summary)
 	s.audit(in.Statuses, in.Outranked)
 	if now-s.cursorAt >= s.net.Wall(cursorEvery) {

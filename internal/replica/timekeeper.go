@@ -148,7 +148,7 @@ func (t *timekeeper) confirm(outposts func() []OutpostStatus) {
 	var peers []entry.Time
 	for i, o := range outposts() {
 		if from := entry.Outpost(i); from != t.home {
-			peers = append(peers, o.Clock.Add(t.net.LightTime(from, t.home)))
+			peers = append(peers, o.Clock.Add(min(t.Network().LightTime(from, t.home), network.MaxDelay)))
 		}
 	}
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Confirm(peers, uptime) })
@@ -190,7 +190,7 @@ func (t *timekeeper) follow(s *ledger.Summary) {
 	}
 	t.update(func(c *clock.Clock, uptime time.Duration) {
 		t.doubted = s.Doubts.Lasts(t.home)
-		if c.Reach(max(s.Reading, s.ControlReading), uptime); len(t.net.Outposts) > 1 {
+		if c.Reach(max(s.Reading, s.ControlReading), uptime); len(t.Network().Outposts) > 1 {
 			c.HeardOthers(others, uptime)
 		}
 	})

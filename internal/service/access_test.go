@@ -148,11 +148,17 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"SetLead":           {operators, `{"lead":"0s"}`},
 		"AcceptClock":       {operators, `{}`},
 		"RotateKeys":        {operators, `{}`},
+		"GetRoster":         {operators, `{}`},
+		"AddOutpost":        {operators, `{}`},
+		"MoveOutpost":       {operators, `{}`},
+		"RetireOutpost":     {operators, `{}`},
 		"SetReplicas":       {operators, `{}`},
 		"Vouch":             {operators, `{}`},
 		"GetStatus":         {everyone, `{}`},
 		"Locate":            {everyone, `{}`},
 	}
+	// These are sent empty, since they would change the network under the other calls.
+	onceAllowed := map[protoreflect.Name]string{"AddOutpost": api.ReasonMalformed, "MoveOutpost": api.ReasonMalformed, "RetireOutpost": api.ReasonMalformed}
 	// A read makes sure that the replica has applied the revocation.
 	rig.Must(n.Client(0, 1, client.Config{Pinned: true}).GetHash(rig.Context(t), &api.GetHashRequest{}))(t)
 	c := grpcClient(t, n.Address(0, 1))
@@ -166,7 +172,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		for _, caller := range callers {
 			want := caller.denial
 			if slices.Contains(strings.Fields(call.allowed), caller.name) {
-				want = ""
+				want = onceAllowed[method.Name()]
 			}
 			body := strings.ReplaceAll(call.body, "KEY", fmt.Sprint(method.Name(), caller.name))
 			if got := try(t, c, method, caller.secret, body); got != want {

@@ -20,7 +20,7 @@ func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 	n := len(receipt.Answers)
 	slab, answers := make([]api.Answer, n), make([]*api.Answer, n)
 	var ids strings.Builder
-	ids.Grow(n * (len(s.net.Name(s.home)) + idDigits))
+	ids.Grow(n * (len(s.net().Name(s.home)) + idDigits))
 	var id [72]byte
 	cleared := stamp(receipt.Cleared)
 	var counts [len(outcomes)]int
@@ -29,10 +29,10 @@ func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 		out.Outcome, out.Replayed, out.FinalPosition = outcomes[a.Outcome], a.Replayed, uint64(receipt.FinalPosition)
 		if out.ClearedThrough = cleared; a.Outcome == ledger.Accepted {
 			start := ids.Len()
-			ids.Write(s.net.AppendID(id[:0], a.ID(s.home)))
+			ids.Write(s.net().AppendID(id[:0], a.ID(s.home)))
 			out.Id = ids.String()[start:]
 			if !a.Account.None() {
-				out.Account = s.net.FormatAccount(a.Account)
+				out.Account = s.net().FormatAccount(a.Account)
 			}
 		} else {
 			s.explainAnswer(out, a, &receipt)
@@ -65,12 +65,12 @@ func (s *service) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledge
 		out.Message = out.Matches.Describe() + ". Whether this request is among them is not known, so nothing was done. If it is new, send it again with allow_duplicate"
 		receipt.Matches = receipt.Matches[1:]
 	case a.Reason == request.PayeeClosed && !a.Account.None():
-		out.ForwardTo = s.net.FormatAccount(a.Account)
+		out.ForwardTo = s.net().FormatAccount(a.Account)
 		out.Message = advice[a.Reason] + ", and its money went to " + out.ForwardTo
 	case a.Reason != ledger.KeyReused:
 		out.Message = advice[a.Reason]
 	case a.Number != 0:
-		out.FirstAnswer = &api.FirstAnswer{Outcome: api.OutcomeAccepted, Id: s.net.FormatID(a.ID(s.home))}
+		out.FirstAnswer = &api.FirstAnswer{Outcome: api.OutcomeAccepted, Id: s.net().FormatID(a.ID(s.home))}
 		out.Message = fmt.Sprintf(reused+"its first request was accepted as %s, and a new key would carry this one out as well", out.FirstAnswer.Id)
 	case a.FirstRefusal != 0:
 		out.FirstAnswer = &api.FirstAnswer{Outcome: api.OutcomeRefused, Reason: a.FirstRefusal.String()}
@@ -86,7 +86,7 @@ func (s *service) matches(m ledger.Matches) (newest string, _ *api.Matches) {
 		return "", nil
 	}
 	listed := each(m.Newest, func(e *ledger.Match) *api.Matches_Match {
-		return &api.Matches_Match{Id: s.net.FormatID(e.ID), AcceptedAt: stamp(e.AcceptedAt)}
+		return &api.Matches_Match{Id: s.net().FormatID(e.ID), AcceptedAt: stamp(e.AcceptedAt)}
 	})
 	return listed[0].Id, &api.Matches{Count: uint32(m.Count), Newest: listed}
 }

@@ -76,7 +76,7 @@ func (s *service) auditPayments(who *caller, procedure string, batch *ledger.Bat
 		payers := map[string]bool{}
 		for i := range batch.Requests {
 			if from := batch.Requests[i].From; !from.None() {
-				payers[s.net.FormatAccount(from)] = true
+				payers[s.net().FormatAccount(from)] = true
 			}
 		}
 		s.log.Info("operator call", append(call, "error", err, "may_have_paid_from", strings.Join(slices.Sorted(maps.Keys(payers)), " "))...)
@@ -99,8 +99,8 @@ func (s *service) paidIDs(parts []ledger.Receipt) string {
 	}
 	return strings.Join(each(runs, func(run *[2]entry.ID) string {
 		if run[0] == run[1] {
-			return s.net.FormatID(run[0])
+			return s.net().FormatID(run[0])
 		}
-		return s.net.FormatID(run[0]) + ".." + s.net.FormatID(run[1])
+		return s.net().FormatID(run[0]) + ".." + s.net().FormatID(run[1])
 	}), " ")
 }

@@ -47,7 +47,7 @@ func (s *service) readBooks(ctx context.Context, in booksRequest, kind string, w
 		}
 		for _, a := range page.Accounts {
 			if err := l.CheckEnds(at.period, a.Ends); err != nil {
-				return page, fmt.Errorf("%s: %w", s.net.FormatAccount(a.ID), err)
+				return page, fmt.Errorf("%s: %w", s.net().FormatAccount(a.ID), err)
 			}
 		}
 		return page, nil
@@ -77,7 +77,7 @@ func (s *service) ListAccounts(ctx context.Context, in *api.ListAccountsRequest)
 		out.AsOfPosition = new(uint64(page.Position))
 	}
 	out.Accounts = each(page.Accounts, func(a *ledger.BookedAccount) *api.AccountList_Account {
-		return &api.AccountList_Account{Account: s.net.FormatAccount(a.ID), Name: a.Name, FinalMinor: int64(a.Closing)}
+		return &api.AccountList_Account{Account: s.net().FormatAccount(a.ID), Name: a.Name, FinalMinor: int64(a.Closing)}
 	})
 	return out, nil
 }
@@ -99,7 +99,7 @@ func (s *service) GetBooks(ctx context.Context, in *api.GetBooksRequest) (*api.B
 	}
 	out.Entries, out.NextPage, out.FinalPosition, out.Progress = s.entries(page.Rows), next, uint64(page.FinalPosition), page.Progress
 	out.Accounts = each(page.Accounts, func(a *ledger.BookedAccount) *api.Books_Account {
-		return &api.Books_Account{Account: s.net.FormatAccount(a.ID), Name: a.Name, OpeningMinor: int64(a.Opening), ClosingMinor: int64(a.Closing)}
+		return &api.Books_Account{Account: s.net().FormatAccount(a.ID), Name: a.Name, OpeningMinor: int64(a.Opening), ClosingMinor: int64(a.Closing)}
 	})
 	return out, nil
 }

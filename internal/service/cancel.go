@@ -23,7 +23,7 @@ func (s *service) CancelPayment(ctx context.Context, in *api.CancelPaymentReques
 	// Only a look-up finds the key of an atomic batch that format 2 recorded.
 	found, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) { return l.PaymentByKey(payer, in.Key) })
 	if err == nil && found.Refusal == 0 {
-		return tooLateToCancel(s.net.FormatID(found.Row.ID()), uint64(found.FinalPosition)), nil
+		return tooLateToCancel(s.net().FormatID(found.Row.ID()), uint64(found.FinalPosition)), nil
 	} else if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func tooLateToCancel(id string, finalPosition uint64) *api.CancelPaymentResponse
 func (s *service) cancellation(ctx context.Context, receipt *ledger.Receipt) (*api.CancelPaymentResponse, error) {
 	answer := receipt.Answers[0]
 	if answer.Outcome == ledger.Accepted {
-		return tooLateToCancel(s.net.FormatID(answer.ID(s.home)), uint64(receipt.FinalPosition)), nil
+		return tooLateToCancel(s.net().FormatID(answer.ID(s.home)), uint64(receipt.FinalPosition)), nil
 	}
 	out := &api.CancelPaymentResponse{Vault: s.node.AwaitVault(ctx), FinalPosition: uint64(receipt.FinalPosition)}
 	if answer.Reason == request.Cancelled {

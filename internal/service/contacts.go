@@ -70,7 +70,7 @@ func (s *service) readContacts(ctx context.Context, in *api.LoadContactsRequest)
 	if in.Start != nil {
 		options.Start = missionTime(in.Start)
 	}
-	plan, notes, err := contacts.Read(in.File, s.net, options)
+	plan, notes, err := contacts.Read(in.File, s.net(), options)
 	if err != nil {
 		return nil, nil, malformed("%v", err)
 	}
@@ -104,7 +104,7 @@ func (s *service) drops(ctx context.Context, next *contacts.Plan) ([]string, err
 		}
 		if was, ok := old.Favor(); ok && old.Lasts(now) {
 			if is, ok := next.Favor(); !ok || is.Outpost != was.Outpost {
-				drops = append(drops, fmt.Sprintf("It drops the present plan's favor, so %s will wait through the others' gaps again.", s.net.Name(was.Outpost)))
+				drops = append(drops, fmt.Sprintf("It drops the present plan's favor, so %s will wait through the others' gaps again.", s.net().Name(was.Outpost)))
 			}
 		}
 		return drops, nil
@@ -119,7 +119,7 @@ func (s *service) describeDropped(list []contacts.Contact) string {
 		until = "to " + words.Time(last.End.UTC())
 	}
 	return fmt.Sprintf("It drops %d of the present plan's contacts on %s>%s, from %s %s.",
-		len(list), s.net.Name(first.Link.From), s.net.Name(first.Link.To), words.Time(first.Start.UTC()), until)
+		len(list), s.net().Name(first.Link.From), s.net().Name(first.Link.To), words.Time(first.Start.UTC()), until)
 }
 
 // ClearContacts loads a plan with no contacts, so that the clearing spreads as any plan does.
@@ -172,15 +172,15 @@ func (s *service) describeContacts(plan *contacts.Plan) *api.ContactPlan {
 	out.Favor = s.favorMessage(plan)
 	version := plan.Version()
 	from, until := plan.Period()
-	out.LoadedAt, out.LoadedBy, out.Start, out.End = stamp(version.Loaded), s.net.Name(version.By), stamp(from), stamp(until)
+	out.LoadedAt, out.LoadedBy, out.Start, out.End = stamp(version.Loaded), s.net().Name(version.By), stamp(from), stamp(until)
 	if from == 0 && until > 0 { // it counts from 1970
 		out.Start = timestamppb.New(from.UTC())
 	}
 	for _, o := range s.node.LackingContacts(version) {
-		out.Unconfirmed = append(out.Unconfirmed, s.net.Name(o))
+		out.Unconfirmed = append(out.Unconfirmed, s.net().Name(o))
 	}
 	for _, id := range plan.Links() {
-		link := &api.PlannedLink{From: s.net.Name(id.From), To: s.net.Name(id.To), Booked: 1}
+		link := &api.PlannedLink{From: s.net().Name(id.From), To: s.net().Name(id.To), Booked: 1}
 		var booked entry.Time
 		for c := range plan.Contacts(id, 0) {
 			link.Contacts++
@@ -199,6 +199,6 @@ func (s *service) describeContacts(plan *contacts.Plan) *api.ContactPlan {
 
 func (s *service) contactMessage(c *contacts.Contact) *api.Contact {
 	return &api.Contact{
-		From: s.net.Name(c.Link.From), To: s.net.Name(c.Link.To), Start: stamp(c.Start), End: stamp(c.End), Rate: c.Rate, Delay: durationpb.New(c.Delay),
+		From: s.net().Name(c.Link.From), To: s.net().Name(c.Link.To), Start: stamp(c.Start), End: stamp(c.End), Rate: c.Rate, Delay: durationpb.New(c.Delay),
 	}
 }

@@ -72,7 +72,7 @@ func once[Response any](ctx context.Context, s *service, procedure string, in ke
 func (s *service) readBack(ctx context.Context) (*ledger.Ledger, error) {
 	l, err := s.node.Inspect(ctx)
 	if err != nil {
-		return nil, rpc.Problemf(api.ReasonUnknown, "the change was made but could not be read back; repeat the call")
+		return nil, errNotReadBack()
 	}
 	return l, nil
 }
@@ -111,8 +111,8 @@ func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRe
 
 func (s *service) ListConjunctions(ctx context.Context, _ *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error) {
 	var cutOff []string
-	for _, o := range contacts.CutOffBy(s.net, s.home) {
-		cutOff = append(cutOff, s.net.Name(o))
+	for _, o := range contacts.CutOffBy(s.net(), s.home) {
+		cutOff = append(cutOff, s.net().Name(o))
 	}
 	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
 		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), replica.DescribePlan), CutOff: cutOff}, nil
@@ -163,4 +163,8 @@ func (s *service) Vouch(ctx context.Context, in *api.VouchRequest) (*api.Done, e
 		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)
 	}
 	return &api.Done{}, err
+}
+
+func errNotReadBack() error {
+	return rpc.Problemf(api.ReasonUnknown, "the change was made but could not be read back; repeat the call")
 }

@@ -17,7 +17,7 @@ import (
 const maxAccountText = 80
 
 func (s *service) account(text string) (entry.Account, *rpc.Problem) {
-	account, err := s.net.ParseAccount(text[:min(len(text), maxAccountText)])
+	account, err := s.net().ParseAccount(text[:min(len(text), maxAccountText)])
 	if err != nil {
 		return 0, rpc.Problemf(ledger.InvalidAccount.String(), "%v", err)
 	}
@@ -123,17 +123,17 @@ func (s *service) fillEntry(e *entrySpace, row *ledger.Row, names *strings.Build
 	e.Entry = api.Entry{
 		Position:    uint64(row.Position),
 		Stamp:       at(&e.stamp, int64(row.Stamp)),
-		Outpost:     s.net.Name(row.Outpost),
+		Outpost:     s.net().Name(row.Outpost),
 		Number:      uint64(row.Number),
 		Kind:        row.Kind.String(),
-		From:        keep(s.net.AppendAccount(space[:0], row.From)),
-		To:          keep(s.net.AppendAccount(space[:0], row.To)),
+		From:        keep(s.net().AppendAccount(space[:0], row.From)),
+		To:          keep(s.net().AppendAccount(space[:0], row.To)),
 		AmountMinor: int64(row.Amount),
 		Memo:        row.Memo,
 		AcceptedAt:  at(&e.acceptedAt, int64(row.AcceptedAt)),
-		Id:          keep(s.net.AppendID(space[:0], row.ID())),
+		Id:          keep(s.net().AppendID(space[:0], row.ID())),
 		State:       row.State.String(),
-		DateInDoubt: row.DateInDoubt(entry.TimeOf(s.net.Genesis)),
+		DateInDoubt: row.DateInDoubt(entry.TimeOf(s.net().Genesis)),
 		ReleaseAt:   stamp(row.ReleaseAt()),
 		Unreleased:  row.Unreleased,
 		Extra:       row.Extras.String(),

@@ -10,9 +10,9 @@ import (
 )
 
 func TestAnEntryThatIsDatedAtTheGenesisIsInDoubt(t *testing.T) {
-	s := &service{net: network.Reference()}
-	s.net.Genesis = time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
-	genesis := entry.TimeOf(s.net.Genesis)
+	s := &service{net: fixed(network.Reference())}
+	s.net().Genesis = time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
+	genesis := entry.TimeOf(s.net().Genesis)
 	first := entry.OpeningsEnd(genesis) + 1
 	for e, want := range map[entry.Entry]bool{
 		{Kind: entry.Payment, AcceptedAt: genesis, Stamp: first}:                  true,

@@ -40,13 +40,13 @@ func (s *service) acceptedCoverage(l *ledger.Queries, last entry.Time) (*api.Cov
 func (s *service) coverage(c ledger.Coverage, spans []doubts.Span) *api.Coverage {
 	return &api.Coverage{
 		Complete: len(c.Awaited) == 0, Final: c.Final, CompleteBefore: stamp(c.CompleteBefore),
-		Awaited:      each(c.Awaited, func(o *entry.Outpost) string { return s.net.Name(*o) }),
+		Awaited:      each(c.Awaited, func(o *entry.Outpost) string { return s.net().Name(*o) }),
 		DatesInDoubt: s.doubtSpans(spans),
 	}
 }
 
 func (s *service) doubtSpans(spans []doubts.Span) []*api.DoubtSpan {
 	return each(spans, func(d *doubts.Span) *api.DoubtSpan {
-		return &api.DoubtSpan{Outpost: s.net.Name(d.Stream), From: stamp(d.From), Until: stamp(d.Until)}
+		return &api.DoubtSpan{Outpost: s.net().Name(d.Stream), From: stamp(d.From), Until: stamp(d.Until)}
 	})
 }

@@ -33,13 +33,13 @@ func (s *service) GetCredit(ctx context.Context, _ *api.GetCreditRequest) (*api.
 func (s *service) credit(l *ledger.Ledger) *api.Credit {
 	summary := l.Summary()
 	out := &api.Credit{FinalPosition: uint64(l.FinalPosition())}
-	for o := range entry.Outpost(len(s.net.Outposts)) {
-		choice, last := &api.Credit_Choice{Outpost: s.net.Name(o), Credit: api.CreditFinal}, summary.Credit.Last(o)
+	for o := range entry.Outpost(len(s.net().Outposts)) {
+		choice, last := &api.Credit_Choice{Outpost: s.net().Name(o), Credit: api.CreditFinal}, summary.Credit.Last(o)
 		if last.OnArrival {
 			choice.Credit = api.CreditOnArrival
 		}
 		if last.Number != 0 {
-			choice.Id, choice.Since = s.net.FormatID(summary.Closings.Name(o, last.Number)), stamp(last.Date)
+			choice.Id, choice.Since = s.net().FormatID(summary.Closings.Name(o, last.Number)), stamp(last.Date)
 		}
 		out.Outposts = append(out.Outposts, choice)
 	}

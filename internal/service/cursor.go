@@ -38,7 +38,7 @@ type label struct {
 }
 
 func (s *service) feedLabel(account entry.Account) label {
-	return label{network: xxh3.HashString(s.net.ID), account: account}
+	return label{network: xxh3.HashString(s.net().ID), account: account}
 }
 
 func (s *service) pageLabel(account entry.Account) label {

@@ -70,7 +70,7 @@ func (s *service) hides(who *caller, in *api.GetPaymentRequest, row *ledger.Row)
 
 func (s *service) notReleased(row *ledger.Row) error {
 	return rpc.Problemf(api.ReasonNotFound, "%s has not paid its payee yet: it is dated %s, and waits for its release. Ask for unreleased payments to see it",
-		s.net.FormatID(row.ID()), words.Time(row.ReleaseAt().UTC()))
+		s.net().FormatID(row.ID()), words.Time(row.ReleaseAt().UTC()))
 }
 
 // hasReached reports whether a row has come as far as the state of that rank. A dated payment can be final before it is spendable.

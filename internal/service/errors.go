@@ -115,6 +115,7 @@ var advice = map[ledger.Reason]string{
 	request.TooManyRefunds:   "a payment can have at most 1,000 refunds",
 	request.AccountClosed:    "the account is closed",
 	request.PayeeClosed:      "the payee's account is closed",
+	request.OutpostLeaving:   "this outpost is leaving the network, so it opens no more accounts",
 	request.DailyLimit:       "this would pass the account's daily limit, which starts afresh at midnight UTC",
 	request.FrozenByOperator: "an operator has frozen the account, so only an operator can unfreeze or close it",
 	ledger.WrongOutpost:      "the account's home is another outpost; send the request there",

@@ -18,7 +18,7 @@ func (s *service) withFavor(plan *contacts.Plan, in *api.Favor) (*contacts.Plan,
 	if in == nil {
 		return plan, nil
 	}
-	outpost, err := s.net.Outpost(in.Outpost)
+	outpost, err := s.net().Outpost(in.Outpost)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func (s *service) favorMessage(plan *contacts.Plan) *api.Favor {
 	if !ok {
 		return nil
 	}
-	return &api.Favor{Outpost: s.net.Name(favor.Outpost), Notice: durationpb.New(favor.Notice), Drain: durationpb.New(favor.Drain)}
+	return &api.Favor{Outpost: s.net().Name(favor.Outpost), Notice: durationpb.New(favor.Notice), Drain: durationpb.New(favor.Drain)}
 }
 
 // longestPromise refuses a plan that would promise further ahead than the operator allows. No replica
@@ -50,7 +50,7 @@ func (s *service) longestPromise(plan *contacts.Plan, in *api.LoadContactsReques
 	case allowed <= 0 || allowed > ledger.MaxPromise:
 		return nil, malformed("the longest promise must be above 0, and at most %s", days(ledger.MaxPromise))
 	}
-	p := plan.LongestPromise(s.net, now)
+	p := plan.LongestPromise(s.net(), now)
 	if p.Reach() == 0 {
 		return nil, nil
 	}
@@ -58,9 +58,9 @@ func (s *service) longestPromise(plan *contacts.Plan, in *api.LoadContactsReques
 	if p.Reach() > allowed {
 		const day = 24 * time.Hour
 		return nil, malformed("the favor would hold %s's payments from %s until %s, which is more than the %s allowed, and can't be undone. Check the contacts around that gap. If it is meant, add --longest-promise %dd",
-			s.net.Name(p.Of), words.Time(p.At.UTC()), words.Time(p.Until.UTC()), days(allowed), (p.Reach()+day-1)/day)
+			s.net().Name(p.Of), words.Time(p.At.UTC()), words.Time(p.Until.UTC()), days(allowed), (p.Reach()+day-1)/day)
 	}
-	return &api.PlannedPromise{Outpost: s.net.Name(p.Of), PromiseAt: stamp(p.At), Until: stamp(p.Until)}, nil
+	return &api.PlannedPromise{Outpost: s.net().Name(p.Of), PromiseAt: stamp(p.At), Until: stamp(p.Until)}, nil
 }
 
 // allowLong writes the operator's consent into a plan that needs a promise of over two days. No replica makes one without it.

@@ -79,7 +79,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 	return &api.AccountFeedPage{
 		Entries: s.entries(page.Rows), Cursor: in.Cursor, StartCursor: *start, FinalPosition: uint64(page.FinalPosition),
 		TakenBack: each(page.TakenBack, func(id *entry.ID) *api.TakenBack {
-			return &api.TakenBack{Outpost: s.net.Name(id.Stream), Number: uint64(id.Number)}
+			return &api.TakenBack{Outpost: s.net().Name(id.Stream), Number: uint64(id.Number)}
 		}),
 	}, nil
 }
@@ -155,7 +155,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 		Entries: s.entries(page.Rows), Packed: page.Packed, Count: uint32(page.Count),
 		LastPosition: max(uint64(page.First)+uint64(page.Count), 1) - 1, Complete: page.Done, FinalPosition: uint64(page.FinalPosition),
 		MarkBefore: page.Before, MarkAfter: page.After, DatesInDoubt: inDoubt,
-		Incarnations: each(page.Closings.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),
+		Incarnations: each(page.Closings.FirstIDs(), func(id *entry.ID) string { return s.net().FormatID(*id) }),
 	}, nil
 }
 

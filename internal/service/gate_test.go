@@ -39,7 +39,7 @@ func TestEveryCallGoesThroughTheGate(t *testing.T) {
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Replicas: 1, Node: func(t testing.TB, r *folder.Replica) service.Node { return pagesFull{rig.Real(t, r)} }})
 	const account = `{"account":"earth-1:1"}`
-	small := map[protoreflect.Name]bool{"GetStatus": true, "Locate": true, "ListConjunctions": true, "GetCredit": true, "PreviewContacts": true} // the last is charged by its request
+	small := map[protoreflect.Name]bool{"GetStatus": true, "Locate": true, "ListConjunctions": true, "GetCredit": true, "GetRoster": true, "PreviewContacts": true} // the last is charged by its request
 	bodies := map[protoreflect.Name]string{
 		"GetPayment":   `{"id":"earth-1-1"}`,
 		"FindPayments": `{"outpost":"earth-1","within":"60s"}`,

@@ -25,7 +25,7 @@ func (s *service) ListHolds(ctx context.Context, in *api.ListHoldsRequest) (*api
 		return nil, err
 	}
 	if account.Home() != s.home {
-		return nil, rpc.Problemf(api.ReasonWrongOutpost, "only its home, %s, lists an account's holds", s.net.Name(account.Home()))
+		return nil, rpc.Problemf(api.ReasonWrongOutpost, "only its home, %s, lists an account's holds", s.net().Name(account.Home()))
 	}
 	page, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Page, error) { return l.OpenHolds(account, at.place, limit) })
 	if err != nil {

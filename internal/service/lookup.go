@@ -55,7 +55,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	case !visible && in.Key != "":
 		return nil, s.keyNotFound(ctx)
 	case !visible:
-		return nil, rpc.Problemf(api.ReasonNotFound, "%s knows of no such payment that this token may see; one from another outpost takes light time to arrive", s.net.Name(s.home))
+		return nil, rpc.Problemf(api.ReasonNotFound, "%s knows of no such payment that this token may see; one from another outpost takes light time to arrive", s.net().Name(s.home))
 	case s.hides(callerOf(ctx), in, &found.Row):
 		return nil, s.notReleased(&found.Row)
 	case found.Refusal != 0:
@@ -76,13 +76,13 @@ func (s *service) keyNotFound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	problem := rpc.Problemf(api.ReasonNotFound, "%s has no answer under that key so far. A request that was sent with it may still be paid, and only sending it again with the same key settles it", s.net.Name(s.home))
+	problem := rpc.Problemf(api.ReasonNotFound, "%s has no answer under that key so far. A request that was sent with it may still be paid, and only sending it again with the same key settles it", s.net().Name(s.home))
 	// No restore can know that its copies had the outpost's last answers.
 	switch problem.KeyMayBeLost = paidUntil != 0 || len(restores) > 0; {
 	case paidUntil != 0:
-		problem.Message += fmt.Sprintf(". %s also lost keys in a restore, so a request sent up to %s may have been paid; look in the payer's statement", s.net.Name(s.home), paidUntil.UTC().Format(time.RFC3339Nano))
+		problem.Message += fmt.Sprintf(". %s also lost keys in a restore, so a request sent up to %s may have been paid; look in the payer's statement", s.net().Name(s.home), paidUntil.UTC().Format(time.RFC3339Nano))
 	case problem.KeyMayBeLost:
-		problem.Message += fmt.Sprintf(". %s was also restored, so an answer that it gave up to %s may be lost; such a request has moved no money", s.net.Name(s.home), restores[len(restores)-1].Ended.UTC().Format(time.RFC3339Nano))
+		problem.Message += fmt.Sprintf(". %s was also restored, so an answer that it gave up to %s may be lost; such a request has moved no money", s.net().Name(s.home), restores[len(restores)-1].Ended.UTC().Format(time.RFC3339Nano))
 	}
 	return problem
 }
@@ -92,7 +92,7 @@ func (s *service) keyNotFound(ctx context.Context) error {
 func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*ledger.Queries) (ledger.Found, error), error) {
 	switch {
 	case in.Id != "" && in.Payer == "" && in.Key == "":
-		id, err := s.net.ParseID(in.Id)
+		id, err := s.net().ParseID(in.Id)
 		if err != nil {
 			return nil, malformed("%v", err)
 		}
@@ -122,10 +122,10 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 func (s *service) endedID(id entry.ID, err error) error {
 	if errors.Is(err, ledger.ErrRemade) {
 		return rpc.Problemf(api.ReasonRemade, "%s was ended when %s was restored from its last disk, and its payment may have been kept under a new id; "+
-			"look it up by its key, or send it again with that key, which pays at most once", s.net.FormatID(id), s.net.Name(id.Stream))
+			"look it up by its key, or send it again with that key, which pays at most once", s.net().FormatID(id), s.net().Name(id.Stream))
 	}
 	return rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; that id is in no history, but its payment may have been kept under a new id; "+
-		"send it again with its key, which pays at most once", s.net.FormatID(id), s.net.Name(id.Stream))
+		"send it again with its key, which pays at most once", s.net().FormatID(id), s.net().Name(id.Stream))
 }
 
 // keyScope checks that the caller may look a payer's key up here.
@@ -135,7 +135,7 @@ func (s *service) keyScope(ctx context.Context, account, key string) (entry.Acco
 	case err != nil:
 		return 0, err
 	case payer.Home() != s.home:
-		return 0, rpc.Problemf(api.ReasonWrongOutpost, "keys are kept only at the payer's home, %s", s.net.Name(payer.Home()))
+		return 0, rpc.Problemf(api.ReasonWrongOutpost, "keys are kept only at the payer's home, %s", s.net().Name(payer.Home()))
 	case !ledger.ValidKey(key):
 		return 0, rpc.Problemf(ledger.InvalidKey.String(), "%s", advice[ledger.InvalidKey])
 	}
@@ -229,6 +229,6 @@ func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
 	}
 	s.expectRelease(&row, out)
 	slices.Sort(silent)
-	out.Silent = each(slices.Compact(silent), func(o *entry.Outpost) string { return s.net.Name(*o) })
+	out.Silent = each(slices.Compact(silent), func(o *entry.Outpost) string { return s.net().Name(*o) })
 	return out
 }

@@ -32,7 +32,7 @@ type metrics struct {
 func newMetrics(s *service, version string) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	ours := prometheus.WrapRegistererWith(prometheus.Labels{"outpost": s.net.Name(s.home)}, prometheus.WrapRegistererWithPrefix("meridian_", m.registry))
+	ours := prometheus.WrapRegistererWith(prometheus.Labels{"outpost": s.net().Name(s.home)}, prometheus.WrapRegistererWithPrefix("meridian_", m.registry))
 	ours.MustRegister(statusCollector{s, version})
 	auto := promauto.With(ours)
 	m.seconds = auto.NewHistogramVec(prometheus.HistogramOpts{
@@ -175,7 +175,7 @@ func (statusCollector) history(g gauges, here *api.OutpostStatus, now time.Time)
 // health reports on every replica of the outpost, since a sick one may not be able to answer a scrape.
 func (c statusCollector) health(g gauges, status *api.Status) {
 	for _, r := range status.Replicas {
-		g.flag("replica_sick", "Whether a replica of this outpost is alive but makes others wait.", r.Sick != "", "replica", c.s.net.ReplicaName(c.s.home, int(r.Number)-1))
+		g.flag("replica_sick", "Whether a replica of this outpost is alive but makes others wait.", r.Sick != "", "replica", c.s.net().ReplicaName(c.s.home, int(r.Number)-1))
 	}
 	g.seconds("stalled_seconds", "Wall time for which one of this replica's loops has been at one task.", status.Replica.Stalled)
 	for cause, wait := range status.Replica.Waits {
@@ -187,6 +187,9 @@ func (c statusCollector) health(g gauges, status *api.Status) {
 func (c statusCollector) streams(g gauges, status *api.Status) {
 	for i, stream := range status.Outposts[c.s.home].Streams {
 		from := status.Outposts[i]
+		if from.Membership.GetState() == api.MemberRetired {
+			continue
+		}
 		if from.Heard {
 			g.seconds("news_age_seconds", "Mission time since the newest news of an outpost left it.", from.Age, "stream", stream.Name)
 		}
@@ -202,8 +205,8 @@ func (c statusCollector) plannedLinks(g gauges, status *api.Status) {
 	for _, l := range status.PlannedLinks {
 		planned[[2]string{l.From, l.To}] = l
 	}
-	for _, l := range c.s.net.Links {
-		from, to := c.s.net.Name(l.From), c.s.net.Name(l.To)
+	for _, l := range c.s.net().Links {
+		from, to := c.s.net().Name(l.From), c.s.net().Name(l.To)
 		switch p := planned[[2]string{from, to}]; c.s.home {
 		case l.From:
 			g.flag("link_planned_gap", "Whether the contact plan has the link in a gap.", p.GetGapUntil() != nil, "to", to)

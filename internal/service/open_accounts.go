@@ -57,7 +57,7 @@ func (s *service) openingRequest(who *caller, in *api.OpenAccountRequest) (_ led
 			return ledger.Request{}, problem
 		}
 		if !who.May(token.Manage, account) {
-			return ledger.Request{}, rpc.Problemf(api.ReasonForbidden, "this token may open only the accounts %v at %s", who.Bank.Accounts, s.net.Name(s.home))
+			return ledger.Request{}, rpc.Problemf(api.ReasonForbidden, "this token may open only the accounts %v at %s", who.Bank.Accounts, s.net().Name(s.home))
 		}
 	}
 	return ledger.Request{Kind: entry.Open, To: account, Amount: entry.Amount(in.BalanceMinor), Key: in.Key, Memo: in.Name, AllowDuplicate: in.AllowDuplicate}, nil

@@ -73,9 +73,9 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 		"with a turn that comes too late":   {turn: patience * 2 / 3},
 	} {
 		inFakeTime(t, func(t *testing.T) {
-			s := &service{shares: newShares(), node: lenient{}, net: network.Scaled(1, 1), errors: connecthttp.NewErrorWriter()}
+			s := &service{shares: newShares(), node: lenient{}, net: fixed(network.Scaled(1, 1)), errors: connecthttp.NewErrorWriter()}
 			s.metrics = newMetrics(s, "")
-			s.tokens = token.NewAuthority(s.net, 0, keyringtest.Ring(s.net, 0, nil))
+			s.tokens = token.NewAuthority(s.net(), 0, keyringtest.Ring(s.net(), 0, nil))
 			secret, claims, err := s.tokens.Issue(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Expires: time.Now().Add(time.Hour)})
 			if err != nil {
 				t.Fatal(err)

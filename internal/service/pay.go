@@ -164,7 +164,7 @@ func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *
 // requestedPayment undoes paymentRequest.
 func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
 	return &api.Payment{
-		From: s.net.FormatAccount(r.From), To: s.net.FormatAccount(r.To), AmountMinor: int64(r.Amount),
+		From: s.net().FormatAccount(r.From), To: s.net().FormatAccount(r.To), AmountMinor: int64(r.Amount),
 		Key: r.Key, Memo: r.Memo, PayeeName: r.PayeeName, AllowDuplicate: r.AllowDuplicate,
 	}
 }

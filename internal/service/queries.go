@@ -18,7 +18,7 @@ const statementPage = 50
 // aboutAccount names the account in an error that says it is unknown.
 func (s *service) aboutAccount(account string, err error) error {
 	if errors.Is(err, ledger.ErrNotFound) {
-		return rpc.Problemf(api.ReasonNotFound, "%s knows of no account %s", s.net.Name(s.home), account)
+		return rpc.Problemf(api.ReasonNotFound, "%s knows of no account %s", s.net().Name(s.home), account)
 	}
 	return err
 }
@@ -42,7 +42,7 @@ func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*a
 	if b.Allowance.Limited {
 		out.PerDayMinor, out.PaidTodayMinor = new(int64(b.Allowance.PerDay)), int64(b.Allowance.Paid)
 	}
-	if out.ForwardTo = s.net.FormatAccount(b.ClosedInto); b.AtHome {
+	if out.ForwardTo = s.net().FormatAccount(b.ClosedInto); b.AtHome {
 		out.HeldMinor = int64(b.Held)
 		out.AvailableMinor, out.DatedInMinor = new(int64(b.Available)), int64(b.DatedIn)
 		out.ClearedAheadMinor, out.SpentAheadMinor, out.ClearedThrough = int64(b.Ahead.Unspent), sumOrEmpty(b.Ahead.Spent), stamp(b.Ahead.Through)
@@ -183,7 +183,7 @@ func (s *service) GetSettlement(ctx context.Context, in *api.GetSettlementReques
 		for to, gross := range row {
 			if from != to {
 				out.Flows = append(out.Flows, &api.Settlement_Flow{
-					From: s.net.Name(entry.Outpost(from)), To: s.net.Name(entry.Outpost(to)),
+					From: s.net().Name(entry.Outpost(from)), To: s.net().Name(entry.Outpost(to)),
 					GrossMinor: gross.String(), NetMinor: new(big.Int).Sub(gross.Big(), sums.Gross[to][from].Big()).String(),
 				})
 			}

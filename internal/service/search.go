@@ -16,7 +16,7 @@ import (
 )
 
 func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest) (*api.FoundPayments, error) {
-	stream, badOutpost := s.net.Outpost(in.Outpost[:min(len(in.Outpost), maxAccountText)])
+	stream, badOutpost := s.net().Outpost(in.Outpost[:min(len(in.Outpost), maxAccountText)])
 	switch {
 	case badOutpost != nil:
 		return nil, malformed("%v", badOutpost)

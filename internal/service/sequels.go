@@ -44,7 +44,7 @@ func (s *service) named(ctx context.Context, id string) (e namedEntry, _ error) 
 		return namedEntry{found.Row, time.Since(began)}, err
 	})
 	if errors.Is(err, ledger.ErrNotFound) {
-		err = rpc.Problemf(api.ReasonNotFound, "%s knows of no entry %s that this token may see; one from another outpost takes light time to arrive", s.net.Name(s.home), id)
+		err = rpc.Problemf(api.ReasonNotFound, "%s knows of no entry %s that this token may see; one from another outpost takes light time to arrive", s.net().Name(s.home), id)
 	}
 	return e, err
 }

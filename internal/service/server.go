@@ -46,6 +46,9 @@ import (
 
 // Node is the replica that the server speaks for. *replica.Node documents the methods.
 type Node interface {
+	Network() *network.Network
+	Addresses() *network.Network
+	Roster() (*api.Roster, error)
 	Submit(context.Context, *ledger.Batch) (ledger.Receipt, error)
 	Control(context.Context, ledger.Control) error
 	AcceptClock(context.Context, ledger.Control) (entry.Time, error)
@@ -107,7 +110,7 @@ const (
 // service implements the API.
 type service struct {
 	node     Node
-	net      *network.Network
+	net      func() *network.Network // as the roster now has it
 	home     entry.Outpost
 	slot     int
 	log      *slog.Logger
@@ -170,7 +173,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	}
 	room := newRoom(config.Memory, files, r.Outpost().Listed().Count())
 	s := &service{
-		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: token.NewAuthority(r.Network, r.Home, r.Keys), folder: r,
+		node: config.Node, net: config.Node.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: token.NewAuthority(r.Network, r.Home, r.Keys), folder: r,
 		errors:   connecthttp.NewErrorWriter(),
 		shares:   sharesOf(room),
 		forwards: newForwards(room.forwards),

@@ -85,7 +85,7 @@ func (s *service) ending(ctx context.Context, id string) (hold namedEntry, r led
 	case hold.Kind != entry.Hold:
 		err = rpc.Problemf(request.UnknownHold.String(), "%s is an entry of the kind %q, and not a hold", id, hold.Kind)
 	case hold.Outpost != s.home:
-		err = rpc.Problemf(api.ReasonWrongOutpost, "only its payer's home, %s, can end that hold", s.net.Name(hold.Outpost))
+		err = rpc.Problemf(api.ReasonWrongOutpost, "only its payer's home, %s, can end that hold", s.net().Name(hold.Outpost))
 	case byPayee && !who.May(token.Pay, hold.To):
 		err = errNotYours
 	}
@@ -100,7 +100,7 @@ func (s *service) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answe
 	case paid.Kind != entry.Payment:
 		return nil, rpc.Problemf(request.NotRefundable.String(), "%s is an entry of the kind %q, and only a payment or a hold's capture can be refunded", in.Id, paid.Kind)
 	case !callerOf(ctx).May(token.Pay, paid.To):
-		return nil, rpc.Problemf(api.ReasonForbidden, "only a token that may pay from %s can refund %s", s.net.FormatAccount(paid.To), in.Id)
+		return nil, rpc.Problemf(api.ReasonForbidden, "only a token that may pay from %s can refund %s", s.net().FormatAccount(paid.To), in.Id)
 	}
 	return s.submitSequel(ctx, apiconnect.LedgerRefundProcedure, in, paid.took, ledger.Request{
 		Kind: request.Refund, From: paid.To, To: paid.From, Of: new(paid.ID()), Amount: entry.Amount(in.GetAmountMinor()),
@@ -118,10 +118,10 @@ func (s *service) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
 		out.PerDayMinor = new(int64(x.Sum))
 	case row.Reserves() != 0:
 		if out.HeldMinor, out.ExpiresAt = new(int64(x.Sum)), stamp(x.Until); row.Kind != entry.Hold {
-			out.Hold = s.net.FormatID(x.Other)
+			out.Hold = s.net().FormatID(x.Other)
 		}
 	case row.RefundOf() != entry.ID{}:
-		out.RefundOf = s.net.FormatID(x.Other)
+		out.RefundOf = s.net().FormatID(x.Other)
 	}
 	return out
 }
@@ -144,7 +144,7 @@ func (s *service) addSequels(row *ledger.Row, later ledger.Sequels, out *api.Get
 		out.HoldState = api.HoldOpen
 		return
 	}
-	out.EndedBy = s.net.FormatID(later.Last.ID())
+	out.EndedBy = s.net().FormatID(later.Last.ID())
 }
 
 func (s *service) knowsSequels(row *ledger.Row) bool {

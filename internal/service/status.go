@@ -16,9 +16,9 @@ func (s *service) Locate(context.Context, *api.LocateRequest) (*api.Location, er
 // location reads the leader after the term was read, so it never pairs a new term with an old leader.
 func (s *service) location(term uint64) *api.Location {
 	out := &api.Location{
-		Network: s.net.ID, Outpost: s.net.Name(s.home), Term: term, Speed: s.net.Speed, Emulated: s.net.Emulator != nil, Decimals: api.Decimals,
-		Genesis: timestamppb.New(s.net.Genesis), Crowded: s.shares.room.lobby.hasManyTokens(),
-		Outposts: each(s.sites.Load().outposts, func(o *network.Outpost) *api.Location_Site {
+		Network: s.net().ID, Outpost: s.net().Name(s.home), Term: term, Speed: s.net().Speed, Emulated: s.net().Emulator != nil, Decimals: api.Decimals,
+		Genesis: timestamppb.New(s.net().Genesis), Crowded: s.shares.room.lobby.hasManyTokens(),
+		Outposts: each(s.node.Addresses().Outposts, func(o *network.Outpost) *api.Location_Site {
 			site := &api.Location_Site{Name: o.Name}
 			for slot := range o.Listed().All() {
 				if site.Replicas = append(site.Replicas, o.Replicas[slot].API); o.Removed() != 0 {

@@ -173,7 +173,7 @@ func (s *service) checkOpen(ctx context.Context, accounts []entry.Account) error
 	}
 	missing, err := read(ctx, s, func(l *ledger.Ledger) (entry.Account, error) { return l.FirstUnopened(accounts), nil })
 	if err == nil && !missing.None() {
-		return rpc.Problemf(api.ReasonNotFound, "there is no account %s; check the number, or open the account first", s.net.FormatAccount(missing))
+		return rpc.Problemf(api.ReasonNotFound, "there is no account %s; check the number, or open the account first", s.net().FormatAccount(missing))
 	}
 	return err
 }
@@ -188,7 +188,7 @@ func unlessUnread(l *ledger.Ledger, verdict error) error {
 
 func (s *service) tokenMessage(t *ledger.Token) *api.Token {
 	out := &api.Token{
-		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net.FormatAccount(t.Account), ReadOnly: t.ReadOnly, Accounts: t.Accounts.String(),
+		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net().FormatAccount(t.Account), ReadOnly: t.ReadOnly, Accounts: t.Accounts.String(),
 		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: s.hasEnded(t),
 	}
 	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}

@@ -27,6 +27,9 @@ const baseMark = entry.MaxOutposts
 // chainsMark likewise begins a header that has chains.
 const chainsMark = baseMark + 1
 
+// grownMark begins a header that states its number of outposts.
+const grownMark = chainsMark + 1
+
 // Chain is the start of a stream's chained hash. It only has to tell apart branches that arose by accident, and every chunk repeats it.
 type Chain [4]byte
 
@@ -41,10 +44,23 @@ type Header struct {
 	Counts []entry.Number
 	// Chains is by stream too: its chain after those entries. It must be nil until every outpost reads format 5.
 	Chains []Chain `json:",omitempty"`
+	// Grown says that Counts has more outposts than founded the network.
+	Grown bool `json:",omitempty"`
+}
+
+// Count is that of a stream. An outpost that the author didn't know of has no entry up to Through (R22).
+func (h *Header) Count(s entry.Outpost) entry.Number {
+	if int(s) >= len(h.Counts) {
+		return 0
+	}
+	return h.Counts[s]
 }
 
 // Append encodes the header.
 func (h *Header) Append(dst []byte) []byte {
+	if h.Grown {
+		dst = append(dst, grownMark, byte(len(h.Counts)))
+	}
 	if h.Chains != nil {
 		dst = append(dst, chainsMark)
 	}
@@ -58,8 +74,11 @@ func (h *Header) Append(dst []byte) []byte {
 }
 
 // ReadHeader decodes a header. The caller checks r for errors.
-func ReadHeader(r *wire.Reader, outposts int) *Header {
-	h := new(Header)
+func ReadHeader(r *wire.Reader, founders int) *Header {
+	h, outposts := new(Header), founders
+	if h.Grown = skipMark(r, grownMark); h.Grown {
+		outposts = int(r.Below(entry.MaxOutposts + 1))
+	}
 	if skipMark(r, chainsMark) {
 		h.Chains = make([]Chain, outposts)
 	}
@@ -151,23 +170,23 @@ func appendCredits(dst []byte, last uint32, credits []Credit) []byte {
 }
 
 // HeaderOf decodes only the header of a chunk.
-func HeaderOf(data []byte, outposts int) (*Header, error) {
+func HeaderOf(data []byte, founders int) (*Header, error) {
 	r := wire.Reader{Rest: data}
-	_, h := readStart(&r, outposts)
+	_, h := readStart(&r, founders)
 	return h, r.Err()
 }
 
-func readStart(r *wire.Reader, outposts int) (base entry.Stamp, _ *Header) {
+func readStart(r *wire.Reader, founders int) (base entry.Stamp, _ *Header) {
 	if skipMark(r, baseMark) {
 		base = entry.Stamp(r.Int())
 	}
-	return base, ReadHeader(r, outposts)
+	return base, ReadHeader(r, founders)
 }
 
 // Read decodes a chunk, which keeps data. It is safe on any input.
-func Read(data []byte, outposts int) (Chunk, []Credit, error) {
+func Read(data []byte, founders int) (Chunk, []Credit, error) {
 	r := wire.Reader{Rest: data}
-	base, h := readStart(&r, outposts)
+	base, h := readStart(&r, founders)
 	c := Chunk{Header: h, Base: base, Index: int(r.Below(maxChunks)), After: uint32(r.Below(entry.MaxAccountNumber)), Encoded: data}
 	c.UpTo = c.After + uint32(r.Below(uint64(entry.MaxAccountNumber-c.After)+1))
 	credits := make([]Credit, 0, ChunkAccounts)

@@ -89,9 +89,10 @@ const (
 	Close                  // closes From, whose money then goes on to To
 	Rename                 // gives From the name in Memo
 	Limit                  // lets From pay no more than its Sum in a day, unless Memo is NoLimit
+	Roster                 // an outpost joins or leaves; Memo is a Motion
 )
 
-var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice", "hold", "void", "close", "rename", "limit"}
+var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice", "hold", "void", "close", "rename", "limit", "roster"}
 
 // The memos of a Choice.
 const (

@@ -10,6 +10,9 @@ const (
 	ExpiryMemo = "Expired"
 )
 
+// LeavingMemo is that of the entries by which an outpost that leaves frees its holds and closes its accounts.
+const LeavingMemo = "The outpost is leaving"
+
 // Reserves is what e adds to the money that is held in From. It is negative if e ends a hold.
 func (e *Entry) Reserves() Amount {
 	if !e.Extras.hasShared() {

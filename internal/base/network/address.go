@@ -21,6 +21,9 @@ type Endpoint struct {
 func (n *Network) Endpoints() []Endpoint {
 	var apis, rest []Endpoint
 	for i, o := range n.Outposts {
+		if o.Edition == Retired { // its addresses are free again
+			continue
+		}
 		for slot := range o.Listed().All() {
 			r, name := &o.Replicas[slot], fmt.Sprintf("%s/%d", o.Name, slot+1)
 			apis = append(apis, Endpoint{"the api address of " + name, "tcp", &r.API})

@@ -40,23 +40,25 @@ func (n *Network) Check() error {
 		if first, _ := n.Outpost(o.Name); int(first) != i {
 			return fmt.Errorf("outpost %q is listed twice", o.Name)
 		}
+		if founder := i == 0 || i < n.Founders(); founder != (o.Incarnation == 0) {
+			return fmt.Errorf("outpost %q: the founders come first and have no incarnation; `meridian outpost add` adds any other", o.Name)
+		}
 	}
 	seen := map[LinkID]bool{}
 	for _, l := range n.Links {
 		if err := l.check(len(n.Outposts)); err != nil {
 			return fmt.Errorf("link %s: %w", n.FormatLink(l.ID()), err)
 		}
+		if active := n.Active(); !active.Has(l.From) || !active.Has(l.To) {
+			return fmt.Errorf("link %s: a retired outpost has no links", n.FormatLink(l.ID()))
+		}
 		if seen[l.ID()] {
 			return fmt.Errorf("link %s is listed twice", n.FormatLink(l.ID()))
 		}
 		seen[l.ID()] = true
 	}
-	for i := range n.Outposts {
-		for _, path := range []LinkID{{0, entry.Outpost(i)}, {entry.Outpost(i), 0}} {
-			if n.LightTime(path.From, path.To) == Unreachable {
-				return fmt.Errorf("no path of links leads from %s to %s, so nothing would ever be final; each direction is its own link", n.Name(path.From), n.Name(path.To))
-			}
-		}
+	if path, found := n.Gap(n.Active()); found {
+		return fmt.Errorf("no path of links leads from %s to %s, so nothing would ever be final; each direction is its own link", n.Name(path.From), n.Name(path.To))
 	}
 	return nil
 }

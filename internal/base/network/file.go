@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // fileVersion is the version of the network file. A file without one has version 1.
@@ -29,13 +31,16 @@ type emulatorFile struct {
 }
 
 type outpostFile struct {
-	Name     string        `toml:"name"`
-	Lead     duration      `toml:"lead"`
-	Count    *int          `toml:"replicas,omitempty"`
-	Receiver string        `toml:"receiver,omitempty"`
-	Vault    string        `toml:"vault,omitempty"`
-	Memory   *size         `toml:"memory,omitempty"`
-	Replicas []replicaFile `toml:"replica,omitempty"`
+	Name        string            `toml:"name"`
+	Lead        duration          `toml:"lead"`
+	Count       *int              `toml:"replicas,omitempty"`
+	Receiver    string            `toml:"receiver,omitempty"`
+	Vault       string            `toml:"vault,omitempty"`
+	Memory      *size             `toml:"memory,omitempty"`
+	Incarnation entry.Incarnation `toml:"incarnation,omitempty"`
+	Edition     Edition           `toml:"edition,omitempty"`
+	Retired     bool              `toml:"retired,omitempty"`
+	Replicas    []replicaFile     `toml:"replica,omitempty"`
 }
 
 type replicaFile struct {
@@ -113,7 +118,13 @@ func (f *networkFile) network() (*Network, error) {
 		if err != nil {
 			return nil, fmt.Errorf("outpost %q: %w", o.Name, err)
 		}
-		n.Outposts = append(n.Outposts, Outpost{Name: o.Name, Lead: o.Lead.v, Replicas: replicas, Receiver: o.Receiver, Vault: o.Vault, Memory: o.Memory.bytes()})
+		if o.Retired {
+			o.Edition = Retired
+		}
+		n.Outposts = append(n.Outposts, Outpost{
+			Name: o.Name, Lead: o.Lead.v, Replicas: replicas, Receiver: o.Receiver, Vault: o.Vault, Memory: o.Memory.bytes(),
+			Incarnation: o.Incarnation, Edition: o.Edition,
+		})
 	}
 	for i, l := range f.Links {
 		links, err := l.links(n)
@@ -196,7 +207,10 @@ func (n *Network) Marshal() ([]byte, error) {
 		f.Emulator = &emulatorFile{Control: n.Emulator.Control}
 	}
 	for _, o := range n.Outposts {
-		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, Receiver: o.Receiver, Vault: o.Vault, Memory: sizeOf(o.Memory)}
+		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, Receiver: o.Receiver, Vault: o.Vault, Memory: sizeOf(o.Memory), Incarnation: o.Incarnation}
+		if out.Retired = o.Edition == Retired; !out.Retired {
+			out.Edition = o.Edition
+		}
 		for _, r := range o.Replicas {
 			out.Replicas = append(out.Replicas, replicaFile(r))
 		}

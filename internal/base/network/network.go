@@ -57,6 +57,10 @@ type Outpost struct {
 	Vault string
 	// Memory is each replica's bound in bytes, read as it starts. 0 stands for LeastMemory, plus what the accounts need beyond that.
 	Memory int64
+	// Incarnation is random for an outpost that has joined (R22), and 0 for a founder.
+	Incarnation entry.Incarnation
+	// Edition is that of the last join or move which gave the outpost its addresses and links, or Retired.
+	Edition Edition
 }
 
 // LeastMemory is the least that an outpost's Memory can be set to.
@@ -192,6 +196,9 @@ func (n *Network) Names() []string {
 func (n *Network) Slots() iter.Seq2[entry.Outpost, int] {
 	return func(yield func(entry.Outpost, int) bool) {
 		for i, o := range n.Outposts {
+			if o.Edition == Retired {
+				continue
+			}
 			for slot := range o.Listed().All() {
 				if !yield(entry.Outpost(i), slot) {
 					return
@@ -242,7 +249,9 @@ func (n *Network) LightTime(a, b entry.Outpost) time.Duration {
 // at.
 func (n *Network) FinalityFloor(payer, at entry.Outpost) (floor time.Duration) {
 	for i, other := range n.Outposts {
-		floor = max(floor, n.Outposts[payer].Lead-other.Lead+n.LightTime(entry.Outpost(i), at))
+		if light := n.LightTime(entry.Outpost(i), at); light != Unreachable { // or else one of the two has retired
+			floor = max(floor, n.Outposts[payer].Lead-other.Lead+light)
+		}
 	}
 	return floor
 }

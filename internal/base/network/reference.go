@@ -62,7 +62,7 @@ func Scaled(outposts, replicas int) *Network {
 // LeadByLightTime gives every outpost its light time to the hub as its lead,
 // so that its watermark reaches the hub just in time.
 func (n *Network) LeadByLightTime(hub entry.Outpost) {
-	for i := range n.Outposts {
-		n.Outposts[i].Lead = n.LightTime(entry.Outpost(i), hub)
+	for o := range n.Active().All() {
+		n.Outposts[o].Lead = n.LightTime(o, hub)
 	}
 }

@@ -62,7 +62,7 @@ func (o Outpost) Present() (present []Replica) {
 // CheckSlotsOf fails if n has dropped a slot that an earlier file had. A removed replica stays in the file, so that the others keep their numbers.
 func (n *Network) CheckSlotsOf(earlier *Network) error {
 	for i, was := range earlier.Outposts[:min(len(earlier.Outposts), len(n.Outposts))] {
-		if has := len(n.Outposts[i].Replicas); has < len(was.Replicas) {
+		if has := len(n.Outposts[i].Replicas); has < len(was.Replicas) && n.Outposts[i].Edition == was.Edition {
 			return fmt.Errorf("the network file gives %s %d replicas, and it has %d; use `meridian replica remove`", was.Name, has, len(was.Replicas))
 		}
 	}

@@ -50,7 +50,12 @@ function outpostOf(reported, status, faults) {
   else if (news === "dark") [tone, state] = ["bad", `dark · ${reported.heard ? state : "never heard"}`];
   else if (!reported.heard) [tone, state] = ["", "no news yet"];
   if (reported.alarms.length) tone = "bad";
-  const brief = silent && news === "dark" ? "dark" : state.replace(/^news /, "");
+  let brief = silent && news === "dark" ? "dark" : state.replace(/^news /, "");
+  const change = reported.membership;
+  if (change?.step) {
+    const waits = change.waiting_for?.length ? `, waits for ${change.waiting_for.join(", ")}` : "";
+    [state, brief] = [`${change.state}${waits} · ${state}`, change.state];
+  }
   return { ...reported, due: reported.due_at ?? reported.gap_until, age, here, silent, numbers, roles, tone, state, brief };
 }
 
@@ -128,9 +133,12 @@ function blame(holder, home) {
 
 // faults is what the emulator itself reports, or undefined.
 export function pictureOf(status, chart, faults) {
-  const outposts = status.outposts.map((reported) => outpostOf(reported, status, faults));
+  const outposts = status.outposts.filter((o) => o.membership?.state !== "retired" || o.name === status.location.outpost).map((reported) => outpostOf(reported, status, faults));
   const named = new Map(outposts.map((o) => [o.name, o]));
-  const links = chart.links.map((link) => linkOf(link, status, faults));
+  // The chart has the links as the replica's file had them. The status has any that a join or a move has changed since.
+  const stated = (l) => chart.links.find((c) => c.from === l.from && c.to === l.to) ?? { from: l.from, to: l.to, delay_s: seconds(l.delay) };
+  const current = status.link_states?.length ? status.link_states.map(stated) : chart.links;
+  const links = current.filter((l) => named.has(l.from) && named.has(l.to)).map((link) => linkOf(link, status, faults));
   const home = named.get(status.location.outpost), holder = named.get(home.held_back_by), now = instant(status.clock);
   // A cause that lies with this outpost stands for the silence of all the others.
   const unheard = home.news === "current" ? outposts.filter((o) => o.news !== "current") : [home];

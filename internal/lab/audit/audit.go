@@ -107,7 +107,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 			longest = &s
 		}
 	}
-	result.Complete = checked == len(a.Clients)
+	result.Complete = checked+a.excuseRetired(ctx, histories, result) == len(a.Clients)
 	for _, o := range result.Outposts {
 		if o.Err != nil {
 			result.Unfinished = append(result.Unfinished, o.Name+" could not be checked")
@@ -302,4 +302,21 @@ func (a *Audit) reportEnded(ctx context.Context, checker *check.Checker, id entr
 		}
 	}
 	checker.Fail(check.RuleExactlyOnce, "%s was acknowledged, and that id was lost when %s was restored", text, home)
+}
+
+// excuseRetired counts the outposts that were not checked, and that the network file or a checked one knows to have retired.
+func (a *Audit) excuseRetired(ctx context.Context, histories []check.History, result *Result) (excused int) {
+	if len(histories) == 0 || len(histories) == len(a.Clients) {
+		return 0
+	}
+	status, _ := a.Clients[histories[0].Outpost].GetStatus(ctx, &api.GetStatusRequest{}) // with no answer, none is excused
+	reported := make([]*api.OutpostStatus, len(a.Clients))
+	copy(reported, status.GetOutposts())
+	for i := range a.Clients {
+		retired := !a.Network.Active().Has(entry.Outpost(i)) || reported[i].GetMembership().GetState() == api.MemberRetired
+		if o := &result.Outposts[i]; !o.Checked && retired {
+			o.Err, o.Why, excused = nil, "it has retired", excused+1
+		}
+	}
+	return excused
 }

@@ -16,7 +16,7 @@ func (b Branch) extends(prefix Branch) bool {
 // checkOverruling requires that no outpost outlasted a life whose restore was undone.
 func (lr *lossReview) checkOverruling(l *Life) {
 	for home, lives := range lr.lives {
-		if l.overruled && lr.tookPart(lives[len(lives)-1], l) {
+		if last := lives[len(lives)-1]; l.overruled && !last.retired && lr.tookPart(last, l) {
 			lr.checker.Fail(RuleLoss, "a restore of %s was undone, though %s survived", lr.checker.network.Name(l.home), lr.checker.network.Name(entry.Outpost(home)))
 		}
 	}
@@ -57,3 +57,6 @@ func (l *Life) Knew(closings ...uint64) {
 // Overruled records that the final history does not descend from the restore that opened the life.
 // That takes the loss of every outpost, and then backups that all lack it, or an operator who chooses another branch.
 func (l *Life) Overruled() { l.overruled = true }
+
+// Retired records that an outpost has left the network. Its links are closed, so it can remind nobody of a restore.
+func (r *Restores) Retired(home entry.Outpost) { r.lives[home][len(r.lives[home])-1].retired = true }

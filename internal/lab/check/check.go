@@ -46,6 +46,7 @@ const (
 	RuleRefund       Rule = "refund"          // refunds go back to their payment's payer, and together don't pass it
 	RuleClosed       Rule = "closed"          // a closed account only forwards its money, and its home takes no new payment to it
 	RuleLimit        Rule = "limit"           // no account pays more in a day than its limit
+	RuleRoster       Rule = "roster"          // an outpost has entries only between its join and its last, is not paid after a farewell, and leaves no money behind
 	RuleCancel       Rule = "cancel"          // a key that was called cancelled has not paid, and never does
 )
 

@@ -65,7 +65,8 @@ func (r *replay) release(e *record) {
 	switch {
 	case !e.from.None() || !e.to.None() || e.amount != 0:
 		r.fail(RuleFormat, "%s is a %s", r.id(e), r.describe(e.fields()))
-	case reach.Release > e.accepted && !r.Closings.BeginsWithTail(e.stream, r.streams[e.stream].count): // a restore may date a tail back
+	case reach.Release > e.accepted && !r.roster.windingUp.Has(e.stream) &&
+		!r.Closings.BeginsWithTail(e.stream, r.streams[e.stream].count): // a restore may date a tail back
 		r.fail(RuleRelease, "%s releases payments up to the time %d, when its outpost's clock showed %d", r.id(e), reach.Release, e.accepted)
 	case reach.Final >= e.stamp:
 		r.fail(RuleRelease, "%s has the stamp %d, and takes all up to %d for final", r.id(e), e.stamp, reach.Final)
@@ -93,6 +94,9 @@ func (r *replay) release(e *record) {
 func (r *replay) free(by *record, c datedCredit, freed map[entry.Account]entry.Amount) {
 	a := r.accounts.at(c.to)
 	a.dated -= c.amount
+	if c.release > by.accepted && r.roster.windingUp.Has(by.stream) {
+		r.roster.early[earlyCredit{c.to, c.amount, c.release}]++
+	}
 	if a.watched {
 		freed[c.to] += c.amount
 	}

@@ -63,6 +63,7 @@ func (c *Checker) Histories(ctx context.Context, histories []History) ([]Summary
 
 // replay is one pass over one history.
 type replay struct {
+	roster rosterReplay
 	*Checker
 	history   History
 	reader    *packedReader
@@ -95,6 +96,7 @@ func (c *Checker) newReplay(h History) *replay {
 		spending:  newSpending(c.outposts[h.Outpost].acceptedBy),
 		arrivals:  arrivals{unarrived: map[entry.Account]entry.Amount{}},
 		terms:     newTerms(),
+		roster:    newRosterReplay(c.network),
 		unreached: c.sightings,
 		lastStamp: math.MinInt64,
 	}
@@ -136,6 +138,7 @@ func (r *replay) run(ctx context.Context) error {
 		}
 		r.checkOrder(&e)
 		r.checkBatch(&e)
+		r.followRoster(&e)
 		r.matchAnswers(&e)
 		if err := r.apply(ctx, &e); err != nil {
 			return err

@@ -38,6 +38,7 @@ type Life struct {
 	openedBy          uint64
 	knew              map[uint64]bool // by closing
 	opened, overruled bool
+	retired           bool
 	backup            Backup
 	copies            []Copy // of its stream, as it ended
 	parts             []part // likewise

@@ -54,6 +54,8 @@ func (r *record) held() entry.Amount {
 // unasked reports whether an outpost made an entry by itself, as it ended an expired hold or emptied a closed account.
 func (r *replay) unasked(e *record) bool {
 	switch {
+	case e.kind == entry.Roster, r.roster.windingUp.Has(e.stream) && e.kind != entry.Payment && string(e.memo) == entry.LeavingMemo:
+		return true
 	case e.kind == entry.Void:
 		return string(e.memo) == entry.ExpiryMemo
 	case len(r.terms.managed) == 0 || !r.accounts.at(e.from).managed || r.terms.managed[e.from].closedInto.None():
@@ -88,7 +90,7 @@ func (r *replay) followTerms(e *record) {
 	if e.kind == entry.Cover {
 		r.terms.covers[r.life(e)]++
 	}
-	if e.kind < entry.Hold && e.extras.None() && len(r.terms.managed) == 0 {
+	if e.kind == entry.Roster || e.kind < entry.Hold && e.extras.None() && len(r.terms.managed) == 0 {
 		return
 	}
 	x, id, pays := e.extras.Fields(), r.Closings.Name(e.stream, r.streams[e.stream].count), e.amount
@@ -140,7 +142,7 @@ func (r *replay) endHold(e *record, x entry.Extra) openHold {
 		return hold
 	case hold.from != e.from || hold.to != e.to || hold.sum != x.Sum || e.amount > hold.sum || e.kind == entry.Void && e.amount != 0:
 		r.fail(RuleHold, "%s is a %s, and frees %d, which doesn't fit its hold of %d", r.id(e), r.describe(e.fields()), x.Sum, hold.sum)
-	case !redated && e.kind == entry.Payment && e.accepted >= hold.until, !redated && r.unasked(e) && e.accepted < hold.until:
+	case !redated && e.kind == entry.Payment && e.accepted >= hold.until, !redated && r.unasked(e) && !r.roster.windingUp.Has(e.stream) && e.accepted < hold.until:
 		r.fail(RuleHold, "%s is a %s at the time %d, and its hold expires at %d", r.id(e), r.describe(e.fields()), e.accepted, hold.until)
 	}
 	delete(r.terms.holds, x.Other)

@@ -63,7 +63,7 @@ func (c Change) applyTo(w *Weather) {
 }
 
 func (e *emulator) change(c Change) error {
-	links, err := e.folder.Network.SelectLinks(c.Target)
+	links, err := e.network.Load().SelectLinks(c.Target)
 	if err != nil {
 		return err
 	}
@@ -93,9 +93,11 @@ func (e *emulator) change(c Change) error {
 
 func (e *emulator) reportLinks(w http.ResponseWriter, _ *http.Request) {
 	states := []LinkState{}
+	e.changing.Lock()
 	for _, r := range e.relays {
 		states = append(states, r.state())
 	}
+	e.changing.Unlock()
 	answer(w, states)
 }
 

@@ -9,7 +9,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,20 +27,26 @@ import (
 // resolveEvery is how soon a replica that has moved gets its datagrams again.
 const resolveEvery = 5 * time.Second
 
+// watchFileEvery is how soon a change to the network file is noticed.
+const watchFileEvery = 100 * time.Millisecond
+
 type emulator struct {
+	seed      uint64
+	network   atomic.Pointer[network.Network]
 	folder    *folder.Emulator
 	log       *slog.Logger
 	relays    []*relay
 	receivers receivers
 
-	changing sync.Mutex // orders changes and their saving, and guards actual
+	changing sync.Mutex // orders changes and their saving, and guards actual and relays
 	actual   actualContacts
 }
 
 // Run emulates every link of a network until ctx ends. It then saves what is
 // in flight in its folder, and the next Run carries on with it.
 func Run(ctx context.Context, f *folder.Emulator, seed uint64, log *slog.Logger) error {
-	e := &emulator{folder: f, log: log, receivers: receivers{log, map[entry.Outpost]*udp.Receiver{}}}
+	e := &emulator{seed: seed, folder: f, log: log, receivers: receivers{log, map[entry.Outpost]*udp.Receiver{}}}
+	e.network.Store(f.Network)
 	defer e.closeSockets()
 	control, err := e.open(seed)
 	if err != nil {
@@ -52,11 +62,14 @@ func Run(ctx context.Context, f *folder.Emulator, seed uint64, log *slog.Logger)
 		}
 		return nil
 	})
-	for _, r := range e.relays {
+	start := func(r *relay) {
 		workers.Go(func() error { r.socket.Serve(r.launch); return nil })
 		workers.Go(func() error { r.deliver(ctx); return nil })
 	}
-	e.followReplicas(ctx)
+	for _, r := range e.relays {
+		start(r)
+	}
+	e.followReplicas(ctx, start)
 	server.Close()
 	e.closeSockets()
 	err = workers.Wait()
@@ -85,7 +98,7 @@ func (e *emulator) open(seed uint64) (net.Listener, error) {
 	if !network.IsLoopback(n.Emulator.Control) {
 		control = tls.NewListener(control, e.folder.TLS.Server())
 	}
-	if err := e.resolve(n); err != nil {
+	if err := e.resolve(n, e.relays...); err != nil {
 		return nil, errors.Join(err, control.Close())
 	}
 	for _, r := range e.relays {
@@ -105,16 +118,25 @@ func (e *emulator) closeSockets() {
 
 // followReplicas rereads the replicas' addresses until ctx ends, so that a replica can move
 // without a restart of the emulator.
-func (e *emulator) followReplicas(ctx context.Context) {
-	for {
+func (e *emulator) followReplicas(ctx context.Context, start func(*relay)) {
+	var written time.Time
+	for resolved := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(resolveEvery):
+		case <-time.After(watchFileEvery):
+		}
+		if file, err := os.Stat(filepath.Join(e.folder.Dir, folder.NetworkFile)); err == nil && !file.ModTime().Equal(written) {
+			written = file.ModTime()
+		} else if time.Since(resolved) < resolveEvery {
+			continue
 		}
 		fresh, err := folder.LoadEmulator(e.folder.Dir)
+		if resolved = time.Now(); err == nil {
+			err = e.followLinks(fresh.Network, start)
+		}
 		if err == nil {
-			err = e.resolve(fresh.Network)
+			err = e.resolve(fresh.Network, e.relays...)
 		}
 		if err != nil {
 			e.log.Warn("keeping the replicas' addresses", "err", err)
@@ -122,8 +144,8 @@ func (e *emulator) followReplicas(ctx context.Context) {
 	}
 }
 
-func (e *emulator) resolve(n *network.Network) error {
-	for _, r := range e.relays {
+func (e *emulator) resolve(n *network.Network, relays ...*relay) error {
+	for _, r := range relays {
 		detour, err := e.receivers.addressOf(n, r.link.To)
 		if err != nil {
 			return err
@@ -134,4 +156,39 @@ func (e *emulator) resolve(n *network.Network) error {
 		r.target.Store(&target)
 	}
 	return nil
+}
+
+// followLinks opens the links that a join or a move has added, and closes those that are gone. Only followReplicas changes the relays.
+func (e *emulator) followLinks(n *network.Network, start func(*relay)) (failure error) {
+	e.changing.Lock()
+	defer e.changing.Unlock()
+	was := e.network.Swap(n)
+	sameSite := func(a, b network.Outpost) bool { return a.Edition == b.Edition }
+	if slices.EqualFunc(was.Outposts, n.Outposts, sameSite) && len(e.relays) == len(was.Links) {
+		return nil
+	}
+	kept := map[network.Link]*relay{}
+	for _, r := range e.relays {
+		if kept[r.link] = r; !slices.Contains(n.Links, r.link) {
+			r.socket.Close()
+		}
+	}
+	e.relays = nil
+	for _, link := range n.Links {
+		if kept[link] == nil {
+			r, err := newRelay(n, link, e.seed, e.log)
+			if err != nil {
+				failure = errors.Join(failure, err)
+				continue
+			}
+			if err := e.resolve(n, r); err != nil {
+				failure = errors.Join(failure, err, r.socket.Close())
+				continue
+			}
+			start(r)
+			kept[link] = r
+		}
+		e.relays = append(e.relays, kept[link])
+	}
+	return failure
 }

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
@@ -43,14 +44,18 @@ func (s *Script) Accepted() uint64 { return s.accepted.Load() }
 
 // Node is for Options.Node.
 func (s *Script) Node(_ testing.TB, r *folder.Replica) service.Node {
-	return &scripted{script: s, slot: r.Slot}
+	return &scripted{script: s, slot: r.Slot, net: r.Network}
 }
 
 type scripted struct {
 	service.Node
 	script *Script
 	slot   int
+	net    *network.Network
 }
+
+func (n *scripted) Network() *network.Network   { return n.net }
+func (n *scripted) Addresses() *network.Network { return n.net }
 
 func (n *scripted) Revoked(ledger.TokenID) bool       { return false }
 func (n *scripted) Debt(ledger.TokenID) time.Duration { return 0 }

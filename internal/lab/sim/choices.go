@@ -14,6 +14,7 @@ func (w *World) ChooseCredit(home entry.Outpost, rule string) {
 			process := m.process
 			r.ControlAsync(control, func(err error) {
 				if m.process != process || err != nil {
+					answered = answered || w.left.Has(home) // it writes nothing after its last entry
 					done()
 					return
 				}

@@ -52,7 +52,7 @@ func (w *World) startClients() {
 	})
 	w.accepted, w.count = make([]check.Receipt, len(w.Outposts)), make([]entry.Number, len(w.Outposts))
 	for home := range w.count {
-		w.count[home] = accountsEach
+		w.count[home] = w.openingsAt(entry.Outpost(home))
 	}
 }
 
@@ -143,10 +143,10 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 				attempt.Reference = r.Key[:len(r.Key)-8] // the rest counts the row's attempts
 			}
 			w.Must(w.attempts.Add(&attempt))
-		} else if first && a.Reason != ledger.DepositLimit && a.Reason != request.FrozenByOperator {
+		} else if first && a.Reason != ledger.DepositLimit && a.Reason != request.FrozenByOperator && a.Reason != request.OutpostLeaving {
 			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}, w.accepted[home])
 			if !freezes {
-				w.opened = append(w.opened, a.Account)
+				w.noteOpened(a.Account)
 			}
 		}
 		if first && freezes && w.banks != nil {
@@ -168,7 +168,7 @@ func (w *World) persist(home entry.Outpost, answered func() bool, attempt func(m
 	w.waiting[home]++
 	var try func()
 	try = func() {
-		if answered() {
+		if answered() || (w.left & w.recovering).Has(home) { // an outpost that is lost after its last entry serves no more
 			w.unsettled--
 			w.waiting[home]--
 			return
@@ -209,7 +209,14 @@ func (w *World) Pay(from, to entry.Account, amount entry.Amount) *Call {
 	return w.Submit(&ledger.Batch{Requests: []ledger.Request{w.Payment(from, to, amount)}})
 }
 
-func (w *World) anyOutpost() entry.Outpost { return entry.Outpost(w.rand.IntN(len(w.Outposts))) }
+// anyOutpost draws one that has, or had, accounts.
+func (w *World) anyOutpost() entry.Outpost {
+	for {
+		if o := entry.Outpost(w.rand.IntN(len(w.Outposts))); int(o) < w.Net.Founders() || w.furnished.Has(o) {
+			return o
+		}
+	}
+}
 
 // PoorAccount draws one of the accounts whose payments race for their money.
 func (w *World) PoorAccount(home entry.Outpost) entry.Account {

@@ -242,7 +242,7 @@ func TestALastDiskThatTurnsUpAfterItsCreditWasCoveredPaysNothing(t *testing.T) {
 // requireSettled requires that each outpost's accounts hold what it has brought in, and what the settlement says that the others owe it.
 func (w *World) requireSettled() {
 	w.t.Helper()
-	m := w.Leader(Near)
+	m := w.Leader(w.staying()[0].Home)
 	sums, err := w.ledgerOf(m).Settlement(ledger.Period{})
 	w.Must(err)
 	unexplained := make([]entry.Amount, len(w.Outposts))

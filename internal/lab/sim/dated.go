@@ -39,7 +39,7 @@ func (w *World) awaitReleases() {
 	if w.lastRelease == 0 && !w.shopping {
 		return
 	}
-	for _, m := range w.Machines() {
+	for _, m := range w.staying() {
 		settled := false
 		w.Await(2*time.Minute, m.String()+" to release every dated payment", func() bool {
 			m.Receive(0, func(r *replica.Replica) {
@@ -60,6 +60,11 @@ func (w *World) allAvailable(l *ledger.Ledger) bool {
 	accounts := append([]entry.Account(nil), w.opened...)
 	for _, o := range w.openings {
 		accounts = append(accounts, o.Account)
+	}
+	for newcomer := range w.furnished.All() {
+		for number := range uint32(accountsEach) {
+			accounts = append(accounts, entry.NewAccount(newcomer, number+1))
+		}
 	}
 	for _, id := range accounts {
 		if b, err := l.Balance(id); err == nil && b.AtHome && (b.DatedIn != 0 || b.Available != b.Final) {

@@ -58,7 +58,7 @@ type scan struct {
 func (s *lossStorm) noteReleases(m *Machine, now *ledger.Summary) {
 	life := s.users.lives[m]
 	last := s.scanned[life]
-	if s.datedOneIn == 0 && !s.shopping && now.Credit.Choices == nil || now.Index <= last.index {
+	if s.datedOneIn == 0 && !s.shopping && now.Credit.Choices == nil && !now.Roster.Changed() || now.Index <= last.index {
 		return
 	}
 	n := last.count

@@ -78,7 +78,7 @@ func (c *lossClients) record(m *Machine, b *ledger.Batch, receipt ledger.Receipt
 			reply.Batch = entry.Range{First: receipt.Answers[0].Number, Last: receipt.Answers[len(receipt.Answers)-1].Number}
 		}
 		if a.Outcome == ledger.Accepted && !a.Replayed && b.Requests[i].Kind == entry.Open {
-			c.opened = append(c.opened, a.Account)
+			c.noteOpened(a.Account)
 		}
 		c.evidence.Answered(c.lives[m], b.Requests[i].Key, reply)
 	}

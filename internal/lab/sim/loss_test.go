@@ -93,6 +93,10 @@ func beginLosses(t *testing.T, v Variant, prepare ...func(*World)) (_ *lossStorm
 		return pick(sim, 1300*ms, 1300*ms, 20*time.Second, 70*time.Second)
 	})
 	// A recovery takes several round trips and its limit is in wall time, so at speed 1 all links are near ones.
+	return beginLossesOn(t, v, sim, net, prepare...)
+}
+
+func beginLossesOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, prepare ...func(*World)) (_ *lossStorm, stop func()) {
 	if net.Speed = v.Speed; net.Speed == 1 {
 		for i, l := range net.Links {
 			net.Links[i].Delay = min(l.Delay, 1300*ms)
@@ -219,7 +223,7 @@ func (s *lossStorm) observe() {
 		if site.known == nil || now.Index > site.known.Index {
 			site.known = now
 		}
-		for stream := range entry.Outpost(len(s.sites)) {
+		for stream := range entry.Outpost(now.View.Streams()) {
 			s.users.lives[m].Holds(stream, now.View.Count(stream))
 		}
 		s.noteReleases(m, now)
@@ -236,9 +240,18 @@ func (s *lossStorm) observe() {
 
 // atRest reports whether every outpost serves and makes entries final.
 func (s *lossStorm) atRest() bool {
-	return !slices.ContainsFunc(s.sites, func(site *site) bool {
-		return site.known == nil || !site.known.Serves() || site.known.Answer.Frozen()
-	})
+	var gone entry.Outposts // no closing waits for these, or opens them again
+	for home, site := range s.sites {
+		if site.known != nil && site.known.Serves() {
+			gone |= site.known.Answer.Roster.Gone &^ (1 << home)
+		}
+	}
+	for home, site := range s.sites {
+		if !gone.Has(entry.Outpost(home)) && (site.known == nil || !site.known.Serves() || site.known.Answer.Frozen()) {
+			return false
+		}
+	}
+	return true
 }
 
 func branchOf(closings closing.Closings) (b check.Branch) {
@@ -265,7 +278,7 @@ func (s *lossStorm) serves(m *Machine, closings closing.Closings) {
 
 // shared is how much of a lost outpost's stream another state holds under the same ids.
 func (site *site) shared(stream entry.Outpost, state *ledger.Summary) entry.Number {
-	if state == nil || state.Recovering {
+	if state == nil || state.Recovering || int(stream) >= state.View.Streams() {
 		return 0
 	}
 	n := state.View.Count(stream)
@@ -277,7 +290,7 @@ func (site *site) shared(stream entry.Outpost, state *ledger.Summary) entry.Numb
 
 // heldIn is shared, with the ranges that the state holds behind a gap.
 func (site *site) heldIn(stream entry.Outpost, state *ledger.Summary) []entry.Range {
-	if state == nil || state.Recovering {
+	if state == nil || state.Recovering || int(stream) >= state.View.Streams() {
 		return nil
 	}
 	held := []entry.Range{{First: 1, Last: site.shared(stream, state)}}
@@ -602,6 +615,7 @@ func (s *lossStorm) judge() check.Outcome {
 	s.thawAll()
 	s.Sim.Run(10 * time.Second) // planned blackouts end
 	s.Heal()
+	s.awaitRoster()
 	s.users.repeatAll()
 	s.Await(time.Minute, "every call to be answered", func() bool { return s.unsettled == 0 })
 	s.Sim.Run(time.Second)
@@ -609,14 +623,17 @@ func (s *lossStorm) judge() check.Outcome {
 		s.count[home] = site.known.Watermark.Count
 	}
 	s.Converge()
-	closings := s.sites[0].known.Closings
+	closings := s.sites[s.staying()[0].Home].known.Closings
 	for _, lost := range s.lostOutposts {
 		if _, stands := closings.Since(lost.closings.ID()); lost.open && !stands {
 			lost.life.Overruled()
 		}
 	}
+	for home := range s.left.All() {
+		s.users.evidence.Retired(home)
+	}
 	s.Checker.Closings = closings
-	outcome, err := s.users.evidence.Settle(s.export(s.Outposts[0][0]), closings.Name)
+	outcome, err := s.users.evidence.Settle(s.export(s.staying()[0]), closings.Name)
 	s.Must(err)
 	s.Finish()
 	owed := outcome.Covered

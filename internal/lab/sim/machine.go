@@ -110,7 +110,7 @@ func (m *Machine) loopName(kind string) string {
 
 // Start starts the replica unless it is running. An injected disk error may stop it.
 func (m *Machine) Start() {
-	if m.process != nil || m.w.machine(m.Home, m.Slot) != m {
+	if m.process != nil || m.w.stopped.Has(m.Home) || m.w.machine(m.Home, m.Slot) != m {
 		return
 	}
 	w, process := m.w, m.w.Sim.NewProcess()
@@ -139,7 +139,7 @@ func (m *Machine) Start() {
 			}
 			return hook(op)
 		})),
-		Network: w.Net, Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), Keys: m.keys.open(m), SaveKeys: m.keys.save, Addresses: m.networkFile, AllUpgraded: w.allUpgraded,
+		Network: w.fileAt(m.Home), Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), Keys: m.keys.open(m), SaveKeys: m.keys.save, Addresses: m.networkFile, AllUpgraded: w.allUpgraded,
 		Transport: port{m, process}.transport(), Witness: m.witness, Vault: m.mountVault(process), SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.Options,
 	})

@@ -98,8 +98,9 @@ func (w *World) replay(fs vfs.FS, dir string, home entry.Outpost, digests map[ui
 	process, options := sim.NewProcess(), w.Options.Ledger
 	options.SnapshotWork = math.MaxInt / 2
 	err := raftgroup.Scan(fs, dir, func(dir string, s *raftgroup.Snapshot) (err error) {
+		founders, joined := ledger.Founding(w.Net, home)
 		l, err = ledger.Open(ledger.Config{
-			FS: fs, Dir: dir, Names: w.Net.Names(), Home: home, Genesis: entry.TimeOf(w.Net.Genesis), Openings: network.Listed(w.openings),
+			FS: fs, Dir: dir, Names: founders, Joined: joined, Home: home, Genesis: entry.TimeOf(w.Net.Genesis), Openings: network.Listed(w.openings),
 			Founded: ledger.Format(w.Net.Format), Speed: w.Net.Speed, Loops: ledger.NewLoops(process), Runtime: process,
 			Log: slog.New(slog.DiscardHandler), Options: options, OnReady: func() {}, OnError: w.Must,
 		}, (*ledger.Snapshot)(s))

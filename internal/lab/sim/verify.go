@@ -69,13 +69,14 @@ func (w *World) total() (total entry.Position) {
 func (w *World) Converge() {
 	w.t.Helper()
 	w.Await(time.Minute, "every call to be settled", func() bool { return w.unsettled == 0 })
+	w.awaitRoster()
 	w.awaitReleases()
 	w.awaitForwards()
 	var farthest time.Duration
 	for _, l := range w.Net.Links {
 		farthest = max(farthest, w.Net.Wall(l.Delay))
 	}
-	for _, m := range w.Machines() {
+	for _, m := range w.staying() {
 		w.Await(time.Minute+10*farthest, m.String()+" to converge", func() bool {
 			w.Sim.Run(20 * ms)
 			return m.votes() && m.Own().FinalPosition >= w.total()
@@ -121,11 +122,13 @@ func (w *World) Finish() entry.Hash {
 	w.Sim.After(time.Second, func() { w.supervised = false })
 	w.Converge()
 	for home := range w.Vaults {
-		w.AwaitVault(entry.Outpost(home))
+		if !w.stopped.Has(entry.Outpost(home)) {
+			w.AwaitVault(entry.Outpost(home))
+		}
 		w.CheckVault(entry.Outpost(home))
 	}
 	var first []byte
-	for _, m := range w.Machines() {
+	for _, m := range w.staying() {
 		packed := w.export(m)
 		if first == nil {
 			first = packed

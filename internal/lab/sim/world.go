@@ -76,6 +76,7 @@ type World struct {
 	// a moment to halt, so one that was hit just before the end would stay down.
 	supervised bool
 
+	rosterState
 	clients
 }
 
@@ -132,7 +133,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 	}
 	w.Checker = check.New(net)
 	for home := range entry.Outpost(len(net.Outposts)) {
-		for number := uint32(1); number <= accountsEach; number++ {
+		for number := uint32(1); number <= accountsEach && int(home) < net.Founders(); number++ {
 			o := network.Opening{Account: entry.NewAccount(home, number), Name: fmt.Sprint("Holder ", number), Balance: rich}
 			if number <= watchedAccounts {
 				o.Balance = poor
@@ -140,7 +141,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 			}
 			w.openings = append(w.openings, o)
 		}
-		w.Checker.SoleClient(home, accountsEach+1)
+		w.Checker.SoleClient(home, w.openingsAt(home)+1)
 		net.Outposts[home].Receiver = "simulated"
 		var machines []*Machine
 		for slot := range net.Outposts[home].Replicas {
@@ -170,6 +171,7 @@ func (w *World) Require(ok bool, format string, args ...any) {
 			s, own := m.Replica.Standing(), m.Own()
 			w.t.Logf("%v: %s %s applied %d of %d, final %d of %v, held back by %d, %v", m, s.Role, s.Why,
 				s.Applied, s.Commit, own.FinalPosition, own.Held, own.HeldBackBy, own.Alarms)
+			w.logRoster(m)
 		}
 	}
 	w.t.Fatalf("at %v: %s", w.Sim.Now(), fmt.Sprintf(format, args...))

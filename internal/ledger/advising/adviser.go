@@ -46,7 +46,7 @@ type Summed struct {
 // sound reports whether the outpost's state is fit to write advices from, or to spend by them.
 func (ad *Adviser) sound() bool {
 	s := ad.Recovery
-	return ad.Format.Get() >= formats.V3 && ad.Recount == nil && s.Fork == "" && s.Suspects == 0 && !s.Closing.Frozen() && !s.Unfit()
+	return ad.Format.Get() >= formats.V3 && ad.Recount == nil && s.Fork == "" && s.Suspects == 0 && !s.Closing.Frozen() && !s.Unfit() && !ad.Roster.Left.Has(ad.Home)
 }
 
 // Follow takes in a step, before its work begins.
@@ -56,7 +56,7 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 		return ad.draft(&intake.Step{})
 	}
 	for _, chunk := range next.Advices {
-		c, credits, err := advice.Read(chunk, ad.Outposts)
+		c, credits, err := advice.Read(chunk, ad.Founders)
 		if err == nil && ad.accepts(c.Header) && !ad.Adder.hasOvertaken(c.Header) {
 			ad.clear(c, credits)
 		}
@@ -69,7 +69,8 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 
 // accepts reports whether the outpost may spend by an advice. A debit must sort after the credits that it spends, so the own watermark must have passed them.
 func (ad *Adviser) accepts(h *advice.Header) bool {
-	return h.Receiver == ad.Home && h.LastClosing == ad.Recovery.Closings.ID() && h.Through <= ad.Order.Watermark && h.Through >= ad.Streams.Tip.Stamp
+	return h.Receiver == ad.Home && len(h.Counts) <= ad.Outposts &&
+		h.LastClosing == ad.Recovery.Closings.ID() && h.Through <= ad.Order.Watermark && h.Through >= ad.Streams.Tip.Stamp
 }
 
 // clear makes a chunk's credits spendable.
@@ -103,7 +104,7 @@ func (ad *Adviser) draft(next *intake.Step) error {
 	view := ad.Streams.View
 	return ad.Author.Schedule(&Outlook{
 		Based: ad.Streams.CommonFormat >= formats.V5, Confirmed: next.Confirmed,
-		Behind: next.Behind, Usable: ad.Order.Usable(ad.Home), Now: ad.Order.Reading, StepEntries: next.Limit,
+		Behind: next.Behind, Usable: ad.Roster.Bounds(ad.Order.Usable(ad.Home)), Now: ad.Order.Reading, StepEntries: next.Limit,
 		Streams: view, Final: ad.Streams.Tip.Point, Accounts: ad.Accounts,
 		// Promises put watermarks weeks ahead, where the receiver's own would not be. And money
 		// that only this outpost knows of would be lost with it.
@@ -184,7 +185,7 @@ func (ad *Adviser) ReliedOn() (counts []entry.Number, stamp entry.Stamp) {
 		return tip.Counts, tip.Stamp
 	}
 	for s, count := range tip.Counts {
-		counts = append(counts, max(count, relied.Counts[s]))
+		counts = append(counts, max(count, relied.Count(entry.Outpost(s))))
 	}
 	return counts, max(tip.Stamp, relied.Through)
 }
@@ -196,7 +197,7 @@ func (ad *Adviser) FollowCovers(c *closing.Closing) {
 		return
 	}
 	h := *ad.Accounts.Relied
-	h.Counts, h.Chains = slices.Clone(h.Counts), nil
+	h.Counts, h.Chains, h.Grown = slices.Clone(entry.Fit(h.Counts, ad.Outposts)), nil, ad.Outposts > ad.Founders
 	for _, cut := range c.Cuts {
 		h.Counts[cut.Stream] = cut.Count + cut.Covers
 	}

@@ -63,6 +63,8 @@ type Draft struct {
 // Author is an outpost's drafts.
 type Author struct {
 	Home entry.Outpost
+	// Grown says that the roster has more than the founders.
+	Grown bool
 	// Final is read by the background work, which holds no lock.
 	Final Accounts
 	// Drafts is replaced and never changed in place.
@@ -233,4 +235,15 @@ func (a *Author) Advices() (all [][]advice.Chunk) {
 }
 
 // Forget drops every draft.
-func (a *Author) Forget() { *a = Author{Home: a.Home, Final: a.Final} }
+func (a *Author) Forget() { *a = Author{Home: a.Home, Grown: a.Grown, Final: a.Final} }
+
+// Widen follows a roster that has grown.
+func (a *Author) Widen(outposts int) {
+	a.Drafts, a.Grown = slices.Clone(a.Drafts), true
+	for i := range a.Drafts {
+		d := &a.Drafts[i]
+		if d.Goal, d.Summed = entry.Fit(d.Goal, outposts), entry.Fit(d.Summed, outposts); d.Earlier != nil {
+			d.Earlier = &Recount{entry.Fit(d.Earlier.Done, outposts), entry.Fit(d.Earlier.End, outposts)}
+		}
+	}
+}

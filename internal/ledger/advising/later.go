@@ -17,6 +17,7 @@ import (
 
 // Adder finds the later credits, in a step's background work.
 type Adder struct {
+	Founders int
 	Home     entry.Outpost
 	Credit   *arriving.State
 	Accounts *money.Accounts
@@ -70,7 +71,7 @@ type laterCredits struct {
 // hasOvertaken reports whether entries beyond an advice have cleared on arrival.
 func (a *Adder) hasOvertaken(h *advice.Header) bool {
 	for s, count := range a.Credit.Counts {
-		if count > h.Counts[s] {
+		if count > h.Count(entry.Outpost(s)) {
 			return true
 		}
 	}
@@ -83,7 +84,8 @@ func (a *Adder) Begin(chunks [][]byte, lastClosing uint64) func(streams Streams,
 	before, oldest := a.Credit.Counts, a.Accounts.OldestAdvice()
 	var overtaken [][]byte
 	for i := 0; before != nil && i < len(chunks); i++ {
-		if h, err := advice.HeaderOf(chunks[i], len(before)); err == nil && h.Receiver == a.Home && h.LastClosing == lastClosing && a.hasOvertaken(h) {
+		if h, err := advice.HeaderOf(chunks[i], a.Founders); err == nil && len(h.Counts) <= len(before) &&
+			h.Receiver == a.Home && h.LastClosing == lastClosing && a.hasOvertaken(h) {
 			overtaken = append(overtaken, chunks[i])
 		}
 	}
@@ -143,7 +145,7 @@ func (w *addition) addToStanding(before []entry.Number, oldest entry.Stamp) erro
 func (w *addition) addToOvertaken(chunks [][]byte) error {
 	news, after := map[entry.Account][]*advice.Header{}, slices.Clone(w.cleared)
 	for _, chunk := range chunks {
-		c, listed, err := advice.Read(chunk, len(w.cleared))
+		c, listed, err := advice.Read(chunk, w.Founders)
 		if err != nil {
 			continue
 		}
@@ -155,7 +157,7 @@ func (w *addition) addToOvertaken(chunks [][]byte) error {
 			news[credit.Account] = append(news[credit.Account], c.Header)
 		}
 		for s := 0; s < len(after) && len(fresh) > 0; s++ {
-			after[s] = min(after[s], c.Counts[s])
+			after[s] = min(after[s], c.Count(entry.Outpost(s)))
 		}
 	}
 	for s := range entry.Outpost(len(after)) {
@@ -209,8 +211,8 @@ func (w *addition) add(to advisedAccount, amount entry.Amount) {
 // compare notes an advice that was not summed from the entries of a stream that are held here. Old disks can
 // make a payment again under another number, and adding that one to the advice would count it twice.
 func (w *addition) compare(h *advice.Header, s entry.Outpost) error {
-	theirs := streamPoint{lastClosing: h.LastClosing, stream: s, through: h.Through, count: h.Counts[s]}
-	if h.Chains != nil { // an author that has yet to hear of everyone's upgrade gives only counts
+	theirs := streamPoint{lastClosing: h.LastClosing, stream: s, through: h.Through, count: h.Count(s)}
+	if int(s) < len(h.Chains) { // an author that has yet to hear of everyone's upgrade gives only counts
 		theirs.chain = h.Chains[s]
 	}
 	if w.agreed[theirs] {
@@ -218,7 +220,7 @@ func (w *addition) compare(h *advice.Header, s entry.Outpost) error {
 	}
 	ours := theirs
 	count, err := w.streams.CountAt(s, h.Through)
-	if ours.count = count; err == nil && h.Chains != nil {
+	if ours.count = count; err == nil && int(s) < len(h.Chains) {
 		ours.chain, err = chainAt(w.streams, s, count)
 	}
 	if w.agreed[theirs] = err == nil && ours == theirs; ours != theirs {

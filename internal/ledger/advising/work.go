@@ -88,7 +88,7 @@ func (a *Author) sum(d *Draft, streams Streams, limit int) (read int, err error)
 
 // write ends a round.
 func (a *Author) write(d *Draft, streams Streams, lastClosing uint64) ([]advice.Chunk, error) {
-	h := &advice.Header{Author: a.Home, Receiver: d.Receiver, LastClosing: lastClosing, Through: d.Through, Counts: d.Goal}
+	h := &advice.Header{Author: a.Home, Receiver: d.Receiver, LastClosing: lastClosing, Through: d.Through, Counts: d.Goal, Grown: a.Grown}
 	for s := 0; d.Base != 0 && s < len(h.Counts); s++ {
 		chain, err := chainAt(streams, entry.Outpost(s), h.Counts[s])
 		if h.Chains = append(h.Chains, chain); err != nil {

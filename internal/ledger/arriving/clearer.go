@@ -52,8 +52,12 @@ func (c *Clearer) Begin(limit, further int) Work {
 			counts: s.Counts, through: s.Through, held: c.Streams.Counts(), final: c.Streams.Tip.Counts,
 			own: order.SpendableUpTo(c.Order.Watermark), limit: entry.Number(limit), finalLimit: entry.Number(limit + further),
 		}
-		if p.frontier, _ = c.Order.Frontier(c.Streams.Home); c.tally == nil {
+		if p.frontier, _ = c.Recovery.Frontier(c.Order); c.tally == nil {
 			c.tally = &tally{home: c.Streams.Home}
+		}
+		p.bounds = c.Streams.Roster.Bounds(c.Order.Usable(c.Streams.Home))
+		for vacant := range c.Streams.Roster.Vacant.All() { // its join may come at any stamp that is not final
+			p.bounds[vacant] = p.frontier
 		}
 	}
 	credits := c.tally
@@ -131,7 +135,7 @@ func (c *Clearer) EndSumming() {
 		return
 	}
 	for stream := range entry.Outpost(r.Outposts) {
-		if stream != r.Home && c.Order.Heard[stream].Usable < r.Closings.Floor(stream) {
+		if stream != r.Home && !(r.Roster.Vacant | r.Roster.Left).Has(stream) && c.Order.Heard[stream].Usable < r.Closings.Floor(stream) {
 			return
 		}
 	}

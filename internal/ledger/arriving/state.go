@@ -115,3 +115,8 @@ func (s *State) split(stream entry.Outpost) (own, others []Choice) {
 	}
 	return own, others
 }
+
+// Widen follows a roster that has grown.
+func (s *State) Widen(outposts int) {
+	s.Counts, s.Through, s.Reached = entry.Fit(s.Counts, outposts), entry.Fit(s.Through, outposts), entry.Fit(s.Reached, outposts)
+}

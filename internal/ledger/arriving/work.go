@@ -91,7 +91,7 @@ func (c *cursor) reread(view *streamstore.View, last entry.Number) (atGoal bool,
 type plan struct {
 	// counts and through are the State's. held and final are by stream too: the entries that are held, and those that are final.
 	counts, held, final []entry.Number
-	through             []entry.Stamp
+	through, bounds     []entry.Stamp
 	// own is the highest stamp that the outpost's next entry may spend.
 	own entry.Stamp
 	// The step rereads up to limit entries of a stream. It may make up to finalLimit final, as far as frontier.
@@ -109,7 +109,7 @@ func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
 		if stream == s.credits.home {
 			continue
 		}
-		c := cursor{s.credits, stream, p.counts[stream], p.through[stream], min(in.Heard[stream].Usable, p.own)}
+		c := cursor{s.credits, stream, p.counts[stream], p.through[stream], min(max(in.Heard[stream].Usable, p.bounds[stream]), p.own)}
 		last, err := p.rereadTo(view, stream)
 		if err != nil {
 			return err

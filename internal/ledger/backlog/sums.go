@@ -47,7 +47,7 @@ type Sums struct {
 	dir   string
 	least entry.Number
 	// spans has each stream's, in order. They all belong to the stream as it was when its last span was made.
-	spans []atomic.Pointer[[]span]
+	spans [entry.MaxOutposts]atomic.Pointer[[]span]
 
 	// The rest belongs to Work.
 	job         *job
@@ -89,9 +89,9 @@ func (j *job) add(id entry.Account, amount entry.Amount) {
 }
 
 // Open empties dir, and makes spans of at least so many entries there.
-func Open(fs vfs.FS, dir string, streams int, least entry.Number) *Sums {
+func Open(fs vfs.FS, dir string, least entry.Number) *Sums {
 	_ = fs.RemoveAll(dir) // whatever is left is written over, and never read
-	return &Sums{fs: fs, dir: dir, least: least, spans: make([]atomic.Pointer[[]span], streams)}
+	return &Sums{fs: fs, dir: dir, least: least}
 }
 
 func (ss *Sums) of(s entry.Outpost) []span {
@@ -141,7 +141,7 @@ func (ss *Sums) spent(now State, s entry.Outpost) (n int) {
 
 // Due reports whether Work has anything to do. It does no I/O.
 func (ss *Sums) Due(now State) bool {
-	for s := range entry.Outpost(len(ss.spans)) {
+	for s := range entry.Outpost(len(now.Final)) {
 		if _, due := ss.next(now, s); due || ss.spent(now, s) > 0 {
 			return true
 		}
@@ -151,7 +151,7 @@ func (ss *Sums) Due(now State) bool {
 
 // Work deletes the spans that are spent, and sums part of the next. It reports whether to call it again at once.
 func (ss *Sums) Work(now State) (more bool) {
-	for s := range entry.Outpost(len(ss.spans)) {
+	for s := range entry.Outpost(len(now.Final)) {
 		ss.drop(s, ss.spent(now, s))
 	}
 	if ss.rest > 0 {
@@ -162,7 +162,7 @@ func (ss *Sums) Work(now State) (more bool) {
 		ss.job = nil
 	}
 	for s := entry.Outpost(0); ss.job == nil; s++ {
-		if int(s) == len(ss.spans) {
+		if int(s) == len(now.Final) {
 			return false
 		}
 		if r, due := ss.next(now, s); due {

@@ -21,7 +21,7 @@ func TestASpanLeavesTheAccountsBeyondItsBoundToTheirEntries(t *testing.T) {
 		sweep[i] = entry.Entry{Stamp: entry.Stamp(i + 1), From: 1, To: entry.Account(2 + i*7919%count), Amount: 1}
 	}
 	store.Append(0, sweep)
-	sums, now := Open(fs, "/backlog", 1, count), State{View: store.View(), Final: []entry.Number{0}}
+	sums, now := Open(fs, "/backlog", count), State{View: store.View(), Final: []entry.Number{0}}
 	for sums.Work(now) {
 		continue
 	}

@@ -10,6 +10,7 @@ import (
 // of it is safe to act on, however late it comes.
 type Answer struct {
 	State
+	Roster Roster
 	// Closings counts the closings that it knows to be decided, and LastClosing is their ID.
 	Closings    int
 	LastClosing uint64
@@ -110,7 +111,7 @@ func (a *Answer) appendFormat5(dst []byte) []byte {
 	for _, c := range a.closings() {
 		dst = wire.Int(dst, c.ByDate)
 	}
-	return a.appendArrivals(dst)
+	return a.appendAbsences(a.appendArrivals(dst))
 }
 
 // appendFormat4 appends what format 4 has added. Earlier releases stop reading before it.
@@ -216,6 +217,9 @@ func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
 	}
 	if len(r.Rest) > 0 {
 		a.readArrivals(r, outposts)
+	}
+	if len(r.Rest) > 0 {
+		a.readAbsences(r)
 	}
 	return a
 }

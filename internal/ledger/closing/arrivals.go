@@ -24,7 +24,7 @@ func (l *Leader) spendOnArrival(c *Closing, spendable, after []entry.Stamp) erro
 	for _, earlier := range l.Closings { // the choice may have been lost with a tail, after a closing had gone by it
 		c.OnArrival |= earlier.OnArrival
 	}
-	for _, p := range l.Peers {
+	for _, p := range l.participants() {
 		c.OnArrival |= p.OnArrival
 	}
 	if c.OnArrival == 0 {
@@ -40,7 +40,7 @@ func (l *Leader) spendOnArrival(c *Closing, spendable, after []entry.Stamp) erro
 	for i, cut := range c.Cuts {
 		newest[cut.Stream] = after[i]
 	}
-	for o, p := range l.Peers {
+	for o, p := range l.participants() {
 		for s, stamp := range newest {
 			if stamp += order.RoomForCovers; !p.Recovering { // a survivor has cleared nothing above its own watermark
 				stamp = min(stamp, p.AtPromise.Time)

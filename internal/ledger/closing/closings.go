@@ -2,6 +2,7 @@ package closing
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -69,6 +70,8 @@ type Closing struct {
 	ByDate entry.Stamp `json:",omitempty"`
 	// OnArrival has a bit for each outpost whose kept entries may have spent credits on arrival.
 	OnArrival uint64 `json:",omitempty"`
+	// Absent is that of the ballot which first proposed it.
+	Absent entry.Outposts `json:",omitempty"`
 }
 
 // KnowsTails reports whether the lives that c opens make again no more than their cuts say. It is false if one of them ran an
@@ -107,7 +110,7 @@ func (l Closings) Extended() entry.Time {
 // closing, which no survivor took part in, can begin a second branch.
 func (l Closings) Root() uint64 {
 	for _, c := range slices.Backward(l) {
-		if len(c.Cuts) == len(c.Needs) {
+		if len(c.Cuts)+bits.OnesCount64(uint64(c.Absent)) == len(c.Needs) {
 			return c.ID
 		}
 	}

@@ -20,7 +20,7 @@ func (l *Leader) current(p *Peer) bool {
 // compareCopies lists the peers whose copy of a stream differs from the one here, and those that
 // hold more of it, so that only their next piece can tell. A halted outpost's copy doesn't count.
 func (l *Leader) compareCopies(s entry.Outpost) (differing, longer []entry.Outpost, err error) {
-	for o, p := range l.Peers {
+	for o, p := range l.participants() {
 		if p == l.self() || !l.sameClosings(p) || !l.current(p) || p.Halted {
 			continue
 		}
@@ -38,7 +38,7 @@ func (l *Leader) compareCopies(s entry.Outpost) (differing, longer []entry.Outpo
 
 // checkBackup gives a Trust move for the streams of the backup that every peer confirms, if there are any.
 func (l *Leader) checkBackup() (*Move, error) {
-	if slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p != l.self() && (!l.sameClosings(p) || !l.current(p)) }) {
+	if l.await(Unheard, func(_ entry.Outpost, p *Peer) bool { return p != l.self() && (!l.sameClosings(p) || !l.current(p)) }).Reason != 0 {
 		return nil, nil
 	}
 	var trusted []entry.Outpost
@@ -93,13 +93,19 @@ func (l *Leader) diverged(p *Peer) bool {
 
 // contested reports whether a peer knows of another closing in c's place, or may do so.
 func (l *Leader) contested(c *Closing) bool {
-	return slices.ContainsFunc(l.Peers, func(p *Peer) bool {
-		if p == nil || p.Halted || p.Closings <= len(l.Closings) {
-			return p == nil
+	unneeded := c.Absent
+	for o, p := range l.Peers { // an outpost may have left after c, and been switched off
+		if p != nil {
+			unneeded |= p.Roster.Gone &^ (1 << o)
+		}
+	}
+	return l.await(Diverged, func(o entry.Outpost, p *Peer) bool {
+		if p == nil || unneeded.Has(o) || p.Halted || p.Closings <= len(l.Closings) {
+			return p == nil && !unneeded.Has(o)
 		}
 		rival := l.taughtBy(p)
 		return rival == nil || rival.ID != c.ID
-	})
+	}).Reason != 0
 }
 
 // Knows is how many of some closings need not be sent to the outpost that gave this answer.

@@ -71,8 +71,8 @@ func (cut Cut) fitness(s *history.Shortfall) (score int) {
 // It counts credits by their dates too, beyond all that is final anywhere, from where each outpost rehearses. Only
 // a debit from before format 5 can be dated before a credit that it spent, and no restore may stop for such a one.
 func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
-	if !slices.ContainsFunc(l.Peers, func(p *Peer) bool { return !p.Reads5 }) {
-		for _, p := range l.Peers {
+	if l.await(Outdated, func(_ entry.Outpost, p *Peer) bool { return !p.Reads5 }).Reason == 0 {
+		for _, p := range l.participants() {
 			c.ByDate = max(c.ByDate, p.Frontier, 1)
 		}
 	}
@@ -90,12 +90,16 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 	var frontier entry.Stamp
 	spendable, relies := make([]entry.Stamp, len(l.Peers)), false
-	for o, p := range l.Peers {
+	for o, p := range l.participants() {
 		if spendable[o] = c.Shown; !p.Recovering {
 			spendable[o], frontier = cmp.Or(p.Spendable, history.Endless), max(frontier, p.Frontier)
 			relies = relies || slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return p.Final[cut.Stream] > cut.Count })
 		}
 	}
+	for o := range l.absent.All() {
+		spendable[o] = history.Endless
+	}
+	var ended []int
 	after := make([]entry.Stamp, len(c.Cuts))
 	for i, cut := range c.Cuts {
 		last, _, err := l.Streams.Get(cut.Stream, cut.Count)
@@ -103,9 +107,19 @@ func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 			return nil, Wait{}, err
 		}
 		after[i] = max(frontier, last.Stamp, entry.Stamp(cut.Dated)-1)
+		// Nobody waits for an outpost before its first watermark or after its last entry, so no cover may lie there.
+		if l.Starts != nil {
+			after[i] = max(after[i], l.Starts[cut.Stream])
+		}
+		if m, _ := entry.ParseMotion(last.Memo); last.Kind == entry.Roster && m.Act == entry.Last || l.self().Roster.Vacant.Has(cut.Stream) && cut.Remade == 0 {
+			ended = append(ended, i)
+		}
 	}
 	if err := l.spendOnArrival(c, spendable, after); err != nil {
 		return nil, Wait{}, err
+	}
+	for _, i := range ended {
+		after[i] = history.Endless
 	}
 	way, err := l.layOut(c, spendable, after)
 	if err == nil && way == nil {
@@ -142,7 +156,7 @@ func (l *Leader) follow(c *Closing, way *layout, after []entry.Stamp) (*Move, Wa
 		} else if slices.Contains(way.cuts, i) {
 			cut.InPlace, cut.OpensAfter = true, after[i]
 			for o, stamp := range c.Spendable { // only the grace for covers, and credit on arrival, can reach above the floor
-				if l.Peers[o].spentAhead() || c.OnArrival&(1<<o) != 0 {
+				if !l.absent.Has(entry.Outpost(o)) && (l.Peers[o].spentAhead() || c.OnArrival&(1<<o) != 0) {
 					cut.Floor = max(cut.Floor, stamp)
 				}
 			}

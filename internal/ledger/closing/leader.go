@@ -55,6 +55,11 @@ type Leader struct {
 	Rehearse func(history.Rehearsal) ([]history.Shortfall, error)
 	// TailAfter gives the entries of this outpost's tail that follow its cut in a closing, as far as they are sure to be made again.
 	TailAfter func(*Closing) ([]entry.Entry, error)
+	// Starts is by stream, or nil: the first watermark of an outpost that has joined.
+	Starts []entry.Stamp
+
+	// absent has the outposts that the move which is being chosen leaves out.
+	absent entry.Outposts
 }
 
 // Reason says what a closing is waiting for.
@@ -92,7 +97,7 @@ func (l *Leader) sameClosings(p *Peer) bool { return p != nil && p.LastClosing =
 
 // await gives a Wait that lists the outposts for which lacking returns true.
 func (l *Leader) await(reason Reason, lacking func(o entry.Outpost, p *Peer) bool) (w Wait) {
-	for o, p := range l.Peers {
+	for o, p := range l.participants() {
 		if lacking(entry.Outpost(o), p) {
 			w = Wait{Reason: reason, Outposts: append(w.Outposts, entry.Outpost(o))}
 		}
@@ -119,16 +124,20 @@ func (l *Leader) Next() (*Move, Wait, error) {
 
 func (l *Leader) next() (*Move, Wait, error) {
 	self := l.self()
+	l.absent = l.unneeded(nil)
 	if c := l.decided(); c != nil {
 		return l.learn(c)
 	}
 	for _, p := range l.Peers {
-		if p != nil && !p.Recovering && p.Root == self.Root && self.missed(p.Closings, l.Closings) {
+		if p != nil && !p.Recovering && !self.Roster.Aside && p.Root == self.Root && self.missed(p.Closings, l.Closings) {
 			return &Move{Missed: p.Closings}, Wait{}, nil
 		}
 	}
 	call := l.highestCall()
 	highest, named := call.Ballot, call.Lives[l.Home]
+	if l.gone().Has(l.Home) && (highest == Ballot{} || highest.Absent.Has(l.Home)) {
+		return nil, Wait{}, nil
+	}
 	if named != 0 && !self.Recovering {
 		return &Move{Superseded: true}, Wait{}, nil
 	}
@@ -139,12 +148,21 @@ func (l *Leader) next() (*Move, Wait, error) {
 	if move, err := l.checkBackup(); move != nil || err != nil {
 		return move, Wait{}, err
 	}
-	switch {
-	case self.Recovering && named != self.Life:
+	if self.Recovering && named != self.Life {
 		if wait := l.awaitUpgrades(); wait.Reason != 0 {
 			return nil, wait, nil
 		}
 		return &Move{Promise: l.outbid(call)}, Wait{}, nil
+	}
+	return l.answer(call)
+}
+
+// answer gives this outpost's next move under the highest ballot.
+func (l *Leader) answer(call Call) (*Move, Wait, error) {
+	self, highest := l.self(), call.Ballot
+	switch l.absent = highest.Absent; {
+	case l.absent.Has(l.Home):
+		return nil, Wait{}, nil
 	case highest.Above(self.Promised.Ballot):
 		return &Move{Promise: &call}, Wait{}, nil
 	case highest == Ballot{}:
@@ -165,8 +183,8 @@ func (l *Leader) next() (*Move, Wait, error) {
 // decided gives the next closing, if a peer knows it or every outpost has accepted it.
 func (l *Leader) decided() *Closing {
 	accepted := l.self().Accepted
-	for _, p := range l.Peers {
-		if !l.sameClosings(p) || accepted != nil && !p.hasAccepted(accepted.Ballot) {
+	for o, p := range l.Peers {
+		if accepted != nil && !accepted.Ballot.Absent.Has(entry.Outpost(o)) && (!l.sameClosings(p) || !p.hasAccepted(accepted.Ballot)) {
 			accepted = nil
 		}
 		if p == nil {
@@ -197,8 +215,9 @@ func (l *Leader) taughtBy(p *Peer) *Closing {
 
 func (l *Leader) highestCall() Call {
 	highest := Call{Lives: make([]entry.Incarnation, len(l.Peers))}
-	for _, p := range l.Peers {
-		if l.sameClosings(p) && p.Promised.Above(highest.Ballot) {
+	ignored := l.gone() &^ (1 << l.Home)
+	for o, p := range l.Peers {
+		if !ignored.Has(entry.Outpost(o)) && l.sameClosings(p) && p.Promised.Above(highest.Ballot) {
 			highest = p.Promised
 		}
 	}
@@ -212,6 +231,10 @@ func (l *Leader) outbid(highest Call) *Call {
 		if l.sameClosings(p) && p.Recovering && (call.Lives[o] == 0 || p == l.self()) {
 			call.Lives[o] = p.Life
 		}
+	}
+	call.Absent = l.unneeded(call.Lives)
+	for o := range call.Absent.All() {
+		call.Lives[o] = 0
 	}
 	return call
 }
@@ -264,7 +287,7 @@ func (l *Leader) accept(p *Proposal) (*Move, Wait, error) {
 	var lacking []entry.Outpost
 	for i, need := range p.Needs {
 		s := entry.Outpost(i)
-		if _, cut := p.Cut(s); !cut && !opening {
+		if _, cut := p.Cut(s); !cut && !opening || need.Count == 0 && p.Absent.Has(s) {
 			continue
 		}
 		switch held, same, err := l.compare(Evidence{s, need.Count, need.Chain[:]}); {

@@ -43,7 +43,7 @@ func short(list ...history.Shortfall) func(history.Rehearsal) ([]history.Shortfa
 }
 
 func marsCall(round uint64) Call {
-	return Call{Ballot{round, marsLife, mars}, []entry.Incarnation{mars: marsLife, ceres: 0}}
+	return Call{Ballot{Round: round, Life: marsLife, Closer: mars}, []entry.Incarnation{mars: marsLife, ceres: 0}}
 }
 
 func marsClosing(id uint64) Closing {
@@ -107,9 +107,9 @@ func TestTheLeadersNextMove(t *testing.T) {
 		{"not before it has heard from all", atRest(mars), func(l *Leader) { l.Peers[ceres] = nil }, nil, waitFor(Unheard, ceres)},
 		{"nor before all are upgraded", atRest(mars), func(l *Leader) { l.Peers[earth].Outdated = true }, nil, waitFor(Outdated, earth)},
 		{"it outbids its predecessor, and names others that wait", atRest(mars), func(l *Leader) {
-			l.Peers[earth].Promised = Call{Ballot{4, 99, mars}, []entry.Incarnation{0, 99, 0}}
+			l.Peers[earth].Promised = Call{Ballot{Round: 4, Life: 99, Closer: mars}, []entry.Incarnation{0, 99, 0}}
 			l.Peers[ceres].State = State{Life: 8, Recovering: true}
-		}, &Move{Promise: &Call{Ballot{5, marsLife, mars}, []entry.Incarnation{0, marsLife, 8}}}, Wait{}},
+		}, &Move{Promise: &Call{Ballot{Round: 5, Life: marsLife, Closer: mars}, []entry.Incarnation{0, marsLife, 8}}}, Wait{}},
 		{"it raises its rank above a predecessor's", atRest(mars), func(l *Leader) {
 			l.Rank, l.Peers[earth].Ranks = 3, []uint64{0, 50, 0}
 		}, &Move{Rank: 1051}, Wait{}},

@@ -10,6 +10,9 @@ import (
 // propose is the closer's move, once every outpost has promised its ballot.
 func (l *Leader) propose() (*Move, Wait, error) {
 	ballot := l.self().Promised.Ballot
+	if l.unneeded(l.self().Promised.Lives) != ballot.Absent { // an answer has told of a join or a last entry
+		return &Move{Promise: l.outbid(l.self().Promised)}, Wait{}, nil
+	}
 	for _, wait := range []Wait{
 		l.await(Halted, func(_ entry.Outpost, p *Peer) bool { return p != nil && p.Halted }),
 		l.await(Unanswered, func(_ entry.Outpost, p *Peer) bool { return !l.sameClosings(p) || p.Promised.Ballot != ballot }),
@@ -23,6 +26,11 @@ func (l *Leader) propose() (*Move, Wait, error) {
 	}
 	if wait := l.await(Gathering, l.incomplete); wait.Reason != 0 {
 		return nil, wait, nil
+	}
+	for s := range l.absent.All() { // the others serve its stream
+		if l.unchecked(s) || l.Streams.Count(s) < l.seen(s) {
+			return nil, Wait{Reason: Gathering, Outposts: []entry.Outpost{s}}, nil
+		}
 	}
 	c, wait, err := l.choose()
 	if c == nil {
@@ -39,7 +47,7 @@ func (l *Leader) propose() (*Move, Wait, error) {
 // closing, it was not decided.
 func (l *Leader) mayBeDecided() *Closing {
 	var latest *Proposal
-	for _, p := range l.Peers {
+	for _, p := range l.participants() {
 		if p.Accepted != nil && (latest == nil || p.Accepted.Ballot.Above(latest.Ballot)) {
 			latest = p.Accepted
 		}
@@ -47,12 +55,12 @@ func (l *Leader) mayBeDecided() *Closing {
 	if latest == nil {
 		return nil
 	}
-	for o, p := range l.Peers {
+	for o, p := range l.participants() {
 		// An outpost that the closing cuts, and that isn't recovering, is an old copy that still
 		// runs. It proves nothing.
 		_, cut := latest.Cut(entry.Outpost(o))
 		remembers := !p.Recovering && !cut || p.Opens(&latest.Closing, entry.Outpost(o))
-		if remembers && (p.Accepted == nil || p.Accepted.ID != latest.ID) {
+		if remembers && !(latest.Ballot.Absent | latest.Absent).Has(entry.Outpost(o)) && (p.Accepted == nil || p.Accepted.ID != latest.ID) {
 			return nil
 		}
 	}
@@ -63,9 +71,14 @@ func (l *Leader) mayBeDecided() *Closing {
 // stream's length when the survivor promised, or more if an old copy of an outpost has since made
 // more of it final, or an outpost that promised later has cleared more of it on arrival.
 func (l *Leader) seen(s entry.Outpost) entry.Number {
-	count := l.Peers[s].AtPromise.Count
-	for _, p := range l.Peers {
-		if !p.Recovering {
+	var count entry.Number
+	if !l.absent.Has(s) {
+		count = l.Peers[s].AtPromise.Count
+	}
+	for _, p := range l.participants() {
+		if l.absent.Has(s) && p.Roster.Gone.Has(s) {
+			count = max(count, p.Heard[s].Count)
+		} else if !p.Recovering {
 			count = max(count, p.Final[s], p.arrived(s))
 		}
 	}
@@ -79,7 +92,7 @@ func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
 	if l.unchecked(s) || !home.Recovering {
 		return l.unchecked(s) || count < l.seen(s)
 	}
-	for _, p := range l.Peers {
+	for _, p := range l.participants() {
 		if p.Holds != nil && slices.ContainsFunc(p.Holds[s], func(r entry.Range) bool {
 			return r.First <= count+1 && count < r.Last || home.Tail.Bridges(count, r.First)
 		}) {
@@ -93,10 +106,15 @@ func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
 func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	var lost []entry.Outpost
 	counts := make([]entry.Number, len(l.Peers))
-	c := &Closing{ID: l.newID(), Proposed: l.Wall, Shown: math.MaxInt64}
-	for i, p := range l.Peers {
+	c := &Closing{ID: l.newID(), Proposed: l.Wall, Shown: math.MaxInt64, Absent: l.absent}
+	for s := range l.absent.All() {
+		counts[s] = l.seen(s)
+	}
+	for i, p := range l.participants() {
 		if s := entry.Outpost(i); !p.Recovering {
-			counts[s], c.Shown = l.seen(s), min(c.Shown, p.AtPromise.Time)
+			if counts[s] = l.seen(s); p.anchors() {
+				c.Shown = min(c.Shown, p.AtPromise.Time)
+			}
 		} else if counts[s], err = l.consistentCount(s); err != nil {
 			return nil, Wait{}, err
 		} else if counts[s], _, err = l.Streams.Whole(s, counts[s]); err != nil {
@@ -118,8 +136,10 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		}
 		c.Cuts, newest = append(c.Cuts, l.cut(s, counts[s], &last)), max(newest, last.Stamp, l.Peers[s].Tail.Advised)
 	}
-	if len(lost) == len(l.Peers) { // nobody remembers, so any kept entry may have been final, and any advice spent
-		c.Shown = newest
+	if c.Shown == math.MaxInt64 { // nobody remembers, so any kept entry may have been final, and any advice spent
+		if c.Shown, err = l.newestOf(counts, newest); err != nil {
+			return nil, Wait{}, err
+		}
 	}
 	c.Shown = min(c.Shown, l.lostWatermark(c.Cuts))
 	for i := range c.Cuts { // no new entry may sort among those that a lost outpost showed as final
@@ -135,6 +155,18 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	return c, Wait{}, nil
 }
 
+// newestOf raises a stamp to the highest among so many entries of each stream.
+func (l *Leader) newestOf(counts []entry.Number, newest entry.Stamp) (entry.Stamp, error) {
+	for s, count := range counts {
+		last, _, err := l.Streams.Get(entry.Outpost(s), count)
+		if err != nil {
+			return 0, err
+		}
+		newest = max(newest, last.Stamp)
+	}
+	return newest, nil
+}
+
 // newID draws the ID of a closing, by the rule of KnowsTails.
 func (l *Leader) newID() uint64 {
 	return max(l.Random()&^1, 2)
@@ -143,7 +175,7 @@ func (l *Leader) newID() uint64 {
 // lostWatermark bounds the lost outposts' own watermarks, and so their frontiers, unless one had made a
 // promise that nobody heard. Without it they would take on the survivors' promises, and finality would wait for those.
 func (l *Leader) lostWatermark(cuts []Cut) (bound entry.Stamp) {
-	for _, p := range l.Peers {
+	for _, p := range l.participants() {
 		bound = max(bound, p.Stamping)
 	}
 	for _, cut := range cuts {
@@ -155,14 +187,17 @@ func (l *Leader) lostWatermark(cuts []Cut) (bound entry.Stamp) {
 // consistentCount is how much of a lost stream fits every survivor's final history and
 // watermarks. It falls short of what is held if the stream's home had forked.
 func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error) {
+	if l.self().Roster.Vacant.Has(s) { // its join is lost, so the others have gone on without its entries
+		return 0, nil
+	}
 	var final entry.Number
-	for _, p := range l.Peers {
+	for _, p := range l.participants() {
 		if !p.Recovering {
 			final = max(final, p.Final[s], p.arrived(s))
 		}
 	}
 	count = l.Streams.Count(s)
-	for _, p := range l.Peers {
+	for _, p := range l.participants() {
 		if p.Recovering {
 			continue
 		}
@@ -191,11 +226,11 @@ func (l *Leader) cut(s entry.Outpost, count entry.Number, last *entry.Entry) Cut
 	if before.InPlace { // its floor gave no watermark
 		cut.Floor = max(cut.Floor, before.Floor)
 	}
-	for _, p := range l.Peers {
+	for _, p := range l.participants() {
 		cut.Floor, cut.Issued = max(cut.Floor, p.Heard[s].Time, p.FinalStamp), max(cut.Issued, p.Heard[s].Count)
 	}
 	cut.Keyless, cut.Dated = min(l.Peers[s].Keyed, count)+1, max(last.AcceptedAt, before.Dated)
-	for _, p := range l.Peers {
+	for _, p := range l.participants() {
 		if int(s) < len(p.Clocks) {
 			cut.Dated, cut.Revoked = max(cut.Dated, p.Clocks[s]), p.Revoked[s].Merge(cut.Revoked)
 		}

@@ -12,6 +12,8 @@ type Ballot struct {
 	// Life is the closer's. It is random, so a closer that loses its disks never repeats a ballot.
 	Life   entry.Incarnation
 	Closer entry.Outpost
+	// Absent has the outposts that take no part, since they have yet to join or have left.
+	Absent entry.Outposts `json:",omitempty"`
 }
 
 // Above reports whether b outranks other.

@@ -148,7 +148,7 @@ func (p *Peer) spentAhead() bool {
 // withGrace moves on the stamps of the survivors that have spent ahead.
 func (l *Leader) withGrace(spendable []entry.Stamp) []entry.Stamp {
 	spendable = slices.Clone(spendable)
-	for o, p := range l.Peers {
+	for o, p := range l.participants() {
 		if p.spentAhead() {
 			spendable[o] += order.RoomForCovers
 		}

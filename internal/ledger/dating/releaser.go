@@ -2,6 +2,7 @@ package dating
 
 import (
 	"cmp"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -133,6 +134,28 @@ func (r *Releaser) between(from, to entry.Reach) (late, due calendar.Query) {
 
 // Due gives the Reach of the Release that is due at a clock reading, or the zero Reach. more says that it had to stop short.
 func (r *Releaser) Due(now entry.Time) (to entry.Reach, more bool, err error) {
+	return r.due(now, r.perStep)
+}
+
+// Ahead gives a Reach that releases the next few waiting payments whatever their times, and those payments. It is for an outpost that leaves.
+func (r *Releaser) Ahead(most int) (to entry.Reach, payments []calendar.Record, err error) {
+	if to, _, err = r.due(math.MaxInt64, most); err != nil || to == (entry.Reach{}) {
+		return to, nil, err
+	}
+	late, due := r.between(r.reach, to)
+	to.Time, to.Last = r.reach.Time, r.reach.Last
+	err = each(r.calendar.View, func(payment *calendar.Record) {
+		if payment.List != overdue {
+			to.Time, to.Last = entry.Time(payment.At), payment.Stamp
+		}
+		if (payment.List != overdue || isOverdue(r.reach, payment)) && releases(to, payment) {
+			payments = append(payments, *payment)
+		}
+	}, late, due)
+	return to, payments, err
+}
+
+func (r *Releaser) due(now entry.Time, most int) (to entry.Reach, more bool, err error) {
 	if r.unused() {
 		return to, false, nil
 	}
@@ -141,11 +164,11 @@ func (r *Releaser) Due(now entry.Time) (to entry.Reach, more bool, err error) {
 	}
 	to.Final = max(to.Final, r.final)
 	late, due := r.between(r.reach, to)
-	lastLate, moreLate, err := r.firstOf(late)
+	lastLate, moreLate, err := r.firstOf(late, most)
 	if err != nil {
 		return to, false, err
 	}
-	lastDue, moreDue, err := r.firstOf(due)
+	lastDue, moreDue, err := r.firstOf(due, most)
 	if err != nil || lastLate.Stamp == 0 && lastDue.Stamp == 0 {
 		return entry.Reach{}, false, err
 	}
@@ -159,10 +182,10 @@ func (r *Releaser) Due(now entry.Time) (to entry.Reach, more bool, err error) {
 }
 
 // firstOf gives the place where one step's share of a query ends, which is zero if there are no records.
-func (r *Releaser) firstOf(q calendar.Query) (last calendar.Place, more bool, _ error) {
+func (r *Releaser) firstOf(q calendar.Query, most int) (last calendar.Place, more bool, _ error) {
 	n := 0
 	for payment, err := range r.calendar.Scan(q) {
-		if err != nil || n == r.perStep {
+		if err != nil || n == most {
 			return last, true, err
 		}
 		last, n = payment.Place, n+1

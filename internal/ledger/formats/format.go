@@ -58,7 +58,7 @@ func (f Format) LastKind() entry.Kind {
 	case f < V5:
 		return entry.Cover
 	}
-	return entry.Limit
+	return entry.Roster
 }
 
 // Blocks is the newest version of blocks that an outpost of this format knows.

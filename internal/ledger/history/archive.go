@@ -52,10 +52,13 @@ func Layout(name string, o Options, streams int) disk.Layout {
 	} else if !strings.HasPrefix(name, pointsFile) {
 		return nil
 	}
-	size, every := (&Archive{streams: streams}).recordSize(), o.withDefaults(streams).PointEvery
+	size, every := recordSize(streams), o.withDefaults(streams).PointEvery
 	return func(offset int64, head uint64) int64 {
 		if entry.Position(head) == entry.Position(offset/size+1)*every {
 			return size
+		}
+		if grown := int(head >> widthShift); grown > streams && grown <= entry.MaxOutposts && entry.Position(head%(1<<widthShift))%every == 0 {
+			return recordSize(grown)
 		}
 		return 0
 	}
@@ -77,6 +80,7 @@ type Archive struct {
 	dir              string
 	rewinds          uint64
 	streams          int
+	narrower         []Width
 	options          Options
 	points, balances vfs.File
 	samples          pagelog.Log
@@ -86,8 +90,8 @@ type Archive struct {
 // OpenArchive opens or creates the archive in dir, which must reach as far as tip.
 // It deletes the files of any earlier or later rewind.
 func OpenArchive(fs vfs.FS, dir string, o Options, tip Tip) (*Archive, error) {
-	streams := len(tip.Counts)
-	a := &Archive{fs: fs, dir: dir, rewinds: tip.Rewinds, streams: streams, options: o.withDefaults(streams), waypoints: new(waypoints)}
+	a := &Archive{fs: fs, dir: dir, rewinds: tip.Rewinds, streams: len(tip.Counts), narrower: tip.Narrower, waypoints: new(waypoints)}
+	a.options = o.withDefaults(a.firstWidth())
 	err := disk.MakeDir(fs, dir)
 	if err == nil {
 		err = a.open()
@@ -144,8 +148,9 @@ func (a *Archive) Sync(tip Tip) ([]disk.File, error) {
 
 // Files lists what the archive holds up to tip.
 func (a *Archive) Files(tip Tip) []disk.File {
+	points, _ := a.locate(tip.Position/a.options.PointEvery + 1)
 	files := []disk.File{
-		{Name: disk.Rewritten(pointsFile, a.rewinds), Size: int64(tip.Position/a.options.PointEvery) * a.recordSize()},
+		{Name: disk.Rewritten(pointsFile, a.rewinds), Size: points},
 		{Name: disk.Rewritten(balancesFile, a.rewinds), Size: tip.Balances.Offset + tip.Balances.Size},
 	}
 	if tip.SamplePages > 0 { // a replica of the previous release must get no such file
@@ -158,13 +163,17 @@ func (a *Archive) samplesUpTo(tip Tip) disk.File {
 	return disk.File{Name: disk.Rewritten(samplesFile, a.rewinds), Size: tip.SamplePages * pagelog.PageSize}
 }
 
-func (a *Archive) recordSize() int64 {
-	return int64(pointSize(a.streams) + balanceSetSize + disk.SumSize)
+func recordSize(streams int) int64 {
+	return int64(pointSize(streams) + balanceSetSize + disk.SumSize)
 }
 
 func (a *Archive) putPoint(p Point, latest BalanceSet) error {
+	offset, streams := a.locate(p.Position / a.options.PointEvery)
+	if streams != a.firstWidth() {
+		p.Position |= entry.Position(streams) << widthShift
+	}
 	record, _ := binary.Append(p.append(nil), binary.LittleEndian, latest) // has a fixed size
-	_, err := a.points.WriteAt(disk.Seal(record, 0), int64(p.Position/a.options.PointEvery-1)*a.recordSize())
+	_, err := a.points.WriteAt(disk.Seal(record, 0), offset)
 	return err
 }
 
@@ -173,14 +182,16 @@ func (a *Archive) stored(i entry.Position) (p Point, latest BalanceSet, err erro
 	if i == 0 {
 		return Origin(a.streams), BalanceSet{}, nil
 	}
-	record, err := disk.ReadSealed(a.points, "a point of the history", make([]byte, a.recordSize()), int64(i-1)*a.recordSize())
+	offset, streams := a.locate(i)
+	record, err := disk.ReadSealed(a.points, "a point of the history", make([]byte, recordSize(streams)), offset)
 	if err != nil {
 		return p, latest, err
 	}
-	if p = readPoint(record, a.streams); p.Position != i*a.options.PointEvery {
+	p = readPoint(record, streams).Fit(a.streams)
+	if p.Position %= 1 << widthShift; p.Position != i*a.options.PointEvery {
 		return p, latest, disk.Corruptf("the history's point %d is out of place", i)
 	}
-	_, err = binary.Decode(record[pointSize(a.streams):], binary.LittleEndian, &latest)
+	_, err = binary.Decode(record[pointSize(streams):], binary.LittleEndian, &latest)
 	return p, latest, err
 }
 

@@ -16,6 +16,8 @@ type Tip struct {
 	SamplePages int64 `json:",omitempty"`
 	// Rewinds counts the times that the history has moved back. It names the archive's files.
 	Rewinds uint64 `json:",omitempty"`
+	// Narrower has an item for each time that the roster has grown.
+	Narrower []Width `json:",omitempty"`
 }
 
 // Step is the result of extending the history.

@@ -25,8 +25,9 @@ func (a *Archive) Rewind(streams Streams, from Tip, position entry.Position) (_ 
 	if tip.SamplePages, err = a.searchSamples(from, func(counts []entry.Number) bool { return PositionOf(counts) > position }); err != nil {
 		return nil, tip, err
 	}
+	tip.Narrower = a.narrowerUpTo(tip)
 	next := *a
-	next.rewinds, next.waypoints = tip.Rewinds, new(waypoints)
+	next.rewinds, next.narrower, next.waypoints = tip.Rewinds, tip.Narrower, new(waypoints)
 	if err := next.open(); err != nil {
 		return nil, tip, err
 	}

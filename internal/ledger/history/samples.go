@@ -51,7 +51,7 @@ func PositionOf(counts []entry.Number) (position entry.Position) {
 func (a *Archive) cutSamplePage(page []byte) (counts []entry.Number, balances []byte) {
 	r := wire.Reader{Rest: page}
 	counts = make([]entry.Number, a.streams)
-	for s := range counts {
+	for s := range r.Below(uint64(a.streams) + 1) { // the roster may have grown since
 		counts[s] = entry.Number(r.Uint())
 	}
 	return counts, r.Rest
@@ -130,7 +130,7 @@ func (f *Finalizer) putSample(accounts []entry.Account) error {
 	balances := make([]entry.Amount, len(accounts))
 	f.before.ReadFinal(accounts, balances)
 	for i := 0; ; {
-		var page []byte
+		page := wire.Uint(nil, len(f.tip.Counts))
 		for _, count := range f.tip.Counts {
 			page = wire.Uint(page, count)
 		}

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -31,8 +32,10 @@ type Result struct {
 	SeenEntries int
 	Openings    []entry.Entry
 	// Reserved sums by account what their holds have changed, and Changes has their entries that close or rename an account.
-	Reserved  table.Table[entry.Amount]
-	Changes   []entry.Entry
+	Reserved table.Table[entry.Amount]
+	Changes  []entry.Entry
+	// Events are their entries that change the roster.
+	Events    []roster.Event
 	Heard     []order.Heard
 	Conflicts []Conflict
 	// Newest is the latest date of the entries that have come below a usable watermark, or 0.
@@ -77,11 +80,13 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 			others := func(e entry.Entry) bool { return e.Kind != entry.Open }
 			in.Openings = append(in.Openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
 		}
-		for rest := run.Entries; (run.Manages || run.Extended) && run.Stream != ig.Home && len(rest) > 0; rest = rest[rest.First().Size():] {
+		for rest, n := run.Entries, run.First; (run.Manages || run.Extended) && run.Stream != ig.Home && len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
 			if h, more := rest.First(), rest.FirstReserves(); more != 0 {
 				*in.Reserved.At(h.From()) += more
 			} else if h.Kind() == entry.Close || h.Kind() == entry.Rename {
 				in.Changes = rest[:h.Size()].Unpack(in.Changes)
+			} else if h.Kind() == entry.Roster {
+				in.Events = append(in.Events, roster.EventOf(run.Stream, n, &rest[:h.Size()].Unpack(nil)[0]))
 			}
 		}
 		if run.Entries.First().Stamp() <= known[run.Stream].Usable {

@@ -76,6 +76,7 @@ func (s *Step) Append(buf []byte) []byte {
 	buf = wire.Int(wire.Int(wire.Uint(buf, s.LastClosing), s.PlannedLead), s.Promise)
 	if buf = append(buf, byte(s.CommonFormat)); s.Confirmed != nil {
 		buf[len(buf)-1] |= hasConfirmed
+		buf = wire.Uint(buf, len(s.Confirmed))
 	}
 	for _, stamp := range s.Confirmed {
 		buf = wire.Int(buf, stamp)
@@ -97,6 +98,9 @@ func (s *Step) Append(buf []byte) []byte {
 
 // ReadStep reads a step's or a delivery's body. The result shares its bytes.
 func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
+	if format >= formats.V5 { // the roster may have grown by the time that the step is applied
+		outposts = entry.MaxOutposts
+	}
 	r := wire.Reader{Rest: body}
 	s := &Step{Limit: int(r.Below(1 << 30)), FileLead: time.Duration(r.Int()), LinkCursor: r.Bytes()}
 	if format >= formats.V2 {
@@ -105,7 +109,7 @@ func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
 	if format >= formats.V3 {
 		if s.CommonFormat = formats.Format(r.Byte()); format >= formats.V5 && s.CommonFormat&hasConfirmed != 0 {
 			s.CommonFormat &^= hasConfirmed
-			for range outposts {
+			for range r.Below(uint64(outposts) + 1) {
 				s.Confirmed = append(s.Confirmed, entry.Stamp(r.Int()))
 			}
 		}

@@ -38,16 +38,27 @@ func (m *Manager) Forward(id entry.Account, outpost string, mayPay func(payee en
 		m.setStuck(id, false)
 		return nil
 	}
-	// An account that was opened after the Close has got the number of one that a restore lost.
-	stuck := !mayPay(c.into) || m.Accounts.Known(c.into).Opened > c.stamp || !m.ClosedInto(c.into).None()
+	stuck := !m.Forwards(id, mayPay)
 	if m.setStuck(id, stuck); stuck {
 		return nil
 	}
 	if a.Frozen {
 		entries = append(entries, entry.Entry{Kind: entry.Unfreeze, From: id, Memo: "To forward its money"})
 	}
-	memo := fmt.Sprintf("%.*s", entry.MaxMemoRunes, fmt.Sprintf("From closed account %s:%d %s", outpost, id.Number(), m.Accounts.Name(a)))
-	return append(entries, entry.Entry{From: id, To: c.into, Amount: a.Available, Memo: memo})
+	return append(entries, m.Forwarding(id, outpost, a.Available))
+}
+
+// Forwards reports whether a closed account's payee can be paid.
+func (m *Manager) Forwards(id entry.Account, mayPay func(payee entry.Account) bool) bool {
+	// An account that was opened after the Close has got the number of one that a restore lost.
+	c := m.closed.Get(id)
+	return mayPay(c.into) && m.Accounts.Known(c.into).Opened <= c.stamp && m.Receives(c.into)
+}
+
+// Forwarding drafts a payment from a closed account to its payee.
+func (m *Manager) Forwarding(id entry.Account, outpost string, amount entry.Amount) entry.Entry {
+	memo := fmt.Sprintf("%.*s", entry.MaxMemoRunes, fmt.Sprintf("From closed account %s:%d %s", outpost, id.Number(), m.Accounts.Name(m.Accounts.Known(id))))
+	return entry.Entry{From: id, To: m.ClosedInto(id), Amount: amount, Memo: memo}
 }
 
 func (m *Manager) setStuck(id entry.Account, stuck bool) {

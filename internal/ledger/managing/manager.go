@@ -4,6 +4,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/ledger/roster"
 )
 
 // Manager gives those settings their effect.
@@ -11,6 +12,16 @@ type Manager struct {
 	*State
 	Home     entry.Outpost
 	Accounts *money.Accounts
+	// Standing says which outposts are leaving.
+	Standing *roster.Standing
+}
+
+// Used reports whether Refuse can refuse anything.
+func (m *Manager) Used() bool { return m.State.Used() || m.Standing.Leaving != 0 }
+
+// Receives reports whether an account is neither closed, nor at another outpost that is leaving (R22).
+func (m *Manager) Receives(id entry.Account) bool {
+	return m.ClosedInto(id).None() && (id.None() || id.Home() == m.Home || !m.Standing.Leaving.Has(id.Home()))
 }
 
 // Refuse gives the reason, if any, why a closed account or a limit forbids a new entry. tried is what its payer pays earlier in the same atomic batch.
@@ -19,9 +30,11 @@ func (m *Manager) Refuse(e *entry.Entry, tried entry.Amount, now entry.Time) req
 	outlivesClosing := e.Reserves() < 0 || e.Kind == entry.Close || e.Kind == entry.Rename
 	closed := func(id entry.Account) bool { return !m.ClosedInto(id).None() }
 	switch a, pays := m.AllowanceOf(e.From, now), e.Amount+e.Reserves(); {
-	case closed(e.From) && !outlivesClosing, closed(e.To) && e.Kind == entry.Deposit:
+	case e.Kind == entry.Open && m.Standing.Leaving.Has(m.Home):
+		return request.OutpostLeaving
+	case m.Standing.Left.Has(m.Home), closed(e.From) && !outlivesClosing, closed(e.To) && e.Kind == entry.Deposit:
 		return request.AccountClosed
-	case closed(e.To) && e.Kind != entry.Void && e.Kind != entry.Open:
+	case !m.Receives(e.To) && e.Kind != entry.Void && e.Kind != entry.Open:
 		return request.PayeeClosed
 	case a.Limited && pays > max(a.PerDay-a.Paid-tried, 0):
 		return request.DailyLimit

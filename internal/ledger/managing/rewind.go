@@ -19,7 +19,7 @@ func (m *Manager) Rewind(held *streamstore.View, stream entry.Outpost, kept entr
 	err := held.Scan(stream, entry.Range{First: kept + 1, Last: held.Count(stream)}, func(entries []entry.Entry) {
 		for i := range entries {
 			e := &entries[i]
-			if n++; e.Kind >= entry.Close || e.Kind == entry.Freeze && stream == m.Home {
+			if n++; e.Kind >= entry.Close && e.Kind != entry.Roster || e.Kind == entry.Freeze && stream == m.Home {
 				changed = append(changed, setting{e.From, e.Kind})
 			} else if l := m.limits.Get(e.From); l.first != 0 {
 				l.paid -= l.counts(n, e)

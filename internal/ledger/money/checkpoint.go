@@ -29,7 +29,7 @@ type Folder struct {
 
 // OpenFolder loads the checkpoint of a manifest into new accounts. With no manifest
 // the accounts stay as they are. It deletes whatever else the folder holds.
-func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, outposts int, manifest []byte) (_ *Folder, err error) {
+func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, founders int, manifest []byte) (_ *Folder, err error) {
 	f := &Folder{accounts: as, fs: fs, dir: dir, serial: random}
 	var names, rows, advised []byte
 	if r := (wire.Reader{Rest: manifest}); len(manifest) > 0 {
@@ -45,7 +45,7 @@ func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, outposts int
 		return nil, err
 	}
 	if len(manifest) > 0 {
-		if err := cmp.Or(f.loadRows(), as.readAdvised(advised, outposts)); err != nil {
+		if err := cmp.Or(f.loadRows(), as.readAdvised(advised, founders)); err != nil {
 			return nil, err
 		}
 	}

@@ -46,7 +46,7 @@ func appendTotal(buf []byte, t entry.Total) []byte { return wire.Uint(wire.Uint(
 func readTotal(r *wire.Reader) entry.Total { return entry.Total{Hi: r.Uint(), Lo: r.Uint()} }
 
 // Read adds the accounts that Append wrote, up to the end of r. credits is what it wrote before them, or nil before format 3.
-func (as *Accounts) Read(r *wire.Reader, credits []byte, outposts int) {
+func (as *Accounts) Read(r *wire.Reader, credits []byte, founders int) {
 	var p previousRow
 	var credited uint64
 	c := wire.Reader{Rest: credits}
@@ -68,7 +68,7 @@ func (as *Accounts) Read(r *wire.Reader, credits []byte, outposts int) {
 		}
 		as.Hash() // so that the list of changed accounts stays short
 	}
-	if credited > 0 || c.Err() != nil || as.readAdvised(c.Rest, outposts) != nil {
+	if credited > 0 || c.Err() != nil || as.readAdvised(c.Rest, founders) != nil {
 		r.Fail()
 	}
 }
@@ -98,7 +98,7 @@ func (c Copy) appendAdvised(part []byte) ([]byte, error) {
 	return part, nil
 }
 
-func (as *Accounts) readAdvised(data []byte, outposts int) error {
+func (as *Accounts) readAdvised(data []byte, founders int) error {
 	r := wire.Reader{Rest: data}
 	var last *advice.Header
 	for len(r.Rest) > 0 {
@@ -109,7 +109,7 @@ func (as *Accounts) readAdvised(data []byte, outposts int) error {
 		}
 		id, a := entry.Account(r.Uint()), advised{total: readTotal(&r), later: later, withdrawn: r.Bool()}
 		if r.Bool() {
-			last = advice.ReadHeader(&r, outposts)
+			last = advice.ReadHeader(&r, founders)
 		}
 		if a.advice = last; last == nil || as.table.Find(id) == nil {
 			r.Fail()

@@ -18,8 +18,7 @@ func (s *State) Usable(home entry.Outpost) []entry.Stamp {
 
 // Frontier gives the lowest usable watermark, and whose it is. Entries at or below
 // it are final. Every outpost counts, however long it has been silent (R3).
-func (s *State) Frontier(home entry.Outpost) (entry.Stamp, entry.Outpost) {
-	usable := s.Usable(home)
+func Frontier(usable []entry.Stamp) (entry.Stamp, entry.Outpost) {
 	lowest := slices.Min(usable)
 	return lowest, entry.Outpost(slices.Index(usable, lowest))
 }

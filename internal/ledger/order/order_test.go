@@ -103,12 +103,12 @@ func TestTheFrontierWaitsForEveryOutpost(t *testing.T) {
 	s := order.State{Heard: []order.Heard{{}, {Usable: 50}, {Usable: 20}}}
 	s.Heard[2] = s.Heard[2].With(entry.Watermark{Count: 9, Time: 900})
 	s.Pass(10)
-	if frontier, by := s.Frontier(0); frontier != 10 || by != 0 {
+	if frontier, by := order.Frontier(s.Usable(0)); frontier != 10 || by != 0 {
 		t.Errorf("the frontier is %d at outpost %d, want the own watermark", frontier, by)
 	}
 	s.Observe(noon)
 	s.Advance(0)
-	if frontier, by := s.Frontier(0); frontier != 20 || by != 2 {
+	if frontier, by := order.Frontier(s.Usable(0)); frontier != 20 || by != 2 {
 		t.Errorf("the frontier is %d at outpost %d, want 20 at the silent one", frontier, by)
 	}
 }

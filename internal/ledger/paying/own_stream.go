@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/streams"
 )
 
@@ -91,6 +92,9 @@ func (own *OwnStream) hasTerms(e *entry.Entry) bool {
 func (own *OwnStream) bookTerms(n entry.Number, e *entry.Entry) {
 	if e.Kind == entry.Hold { // it shows that every outpost reads format 5, which one that was restored from an old copy may not have heard yet
 		own.Streams.CommonFormat = max(own.Streams.CommonFormat, formats.V5)
+	}
+	if e.Kind == entry.Roster {
+		own.Streams.Roster.Note(roster.EventOf(own.Streams.Home, n, e))
 	}
 	own.Holds.Book(n, e)
 	own.Manager.Book(own.Streams.Home, n, e)

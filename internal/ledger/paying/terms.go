@@ -36,7 +36,7 @@ func (ba *Applier) decideTerms(r *request.Logged) (request.Answer, error) {
 	}
 	answer := request.Answer{Outcome: request.Accepted, Number: ba.Own.appendDraft(&e)}
 	if ba.scratch.operated = ba.scratch.operated || e.Kind >= entry.Close; e.Kind == entry.Close {
-		ba.forward(e.From)
+		ba.Forward(e.From)
 	}
 	return answer, nil
 }
@@ -89,12 +89,9 @@ const lookUpWork = 256
 // Attend makes a step's share of the entries that nobody asks for: it ends the holds that have
 // expired, and forwards the money in closed accounts. more says that holds are left to end.
 func (ba *Applier) Attend() (more bool, err error) {
-	voids, more, err := ba.Own.Holds.Expire(ba.records(), ba.Stamps.Reading)
-	for i := range voids {
-		ba.Own.appendDraft(&voids[i])
-	}
+	more, err = ba.EndHolds(ba.Stamps.Reading, entry.ExpiryMemo)
 	for id := range ba.Own.Manager.Sweep() {
-		ba.forward(id)
+		ba.Forward(id)
 	}
 	if ba.Own.Flush(); more {
 		*ba.Work += lookUpWork * lookUpWork
@@ -102,13 +99,37 @@ func (ba *Applier) Attend() (more bool, err error) {
 	return more, err
 }
 
-func (ba *Applier) forward(closed entry.Account) {
-	mayPay := func(payee entry.Account) bool {
-		return ba.checkPayee(request.Logged{Request: request.Request{From: closed, To: payee}}) == 0
+// EndHolds ends a step's share of the holds that expire by some time. more says that some are left.
+func (ba *Applier) EndHolds(by entry.Time, memo string) (more bool, err error) {
+	voids, more, err := ba.Own.Holds.Expire(ba.records(), by)
+	for i := range voids {
+		voids[i].Memo = memo
+		ba.Own.appendDraft(&voids[i])
 	}
-	for _, e := range ba.Own.Manager.Forward(closed, ba.Streams.Names[ba.Streams.Home], mayPay) {
+	return more, err
+}
+
+// Forward pays on what is available in a closed account, if it may go.
+func (ba *Applier) Forward(closed entry.Account) {
+	for _, e := range ba.Own.Manager.Forward(closed, ba.Streams.Names[ba.Streams.Home], ba.knownForGood) {
 		ba.Own.appendDraft(&e)
 	}
+}
+
+// Forwards reports whether a closed account's money can go on.
+func (ba *Applier) Forwards(closed entry.Account) bool {
+	return ba.Own.Manager.Forwards(closed, ba.knownForGood)
+}
+
+// MayForwardTo reports whether an account could be closed into another now.
+func (ba *Applier) MayForwardTo(payee entry.Account) bool {
+	return ba.knownForGood(payee) && ba.Own.Manager.Receives(payee)
+}
+
+// knownForGood reports whether the next entry may pay an account, whose opening no closing under way can drop.
+func (ba *Applier) knownForGood(payee entry.Account) bool {
+	a := ba.Accounts.Known(payee)
+	return a != nil && a.Opened < ba.Stamps.NextStamp() && !ba.Recovery.MayCut(payee.Home(), a.Opened, ba.Streams.Tip.Stamp)
 }
 
 func (own *OwnStream) appendDraft(e *entry.Entry) entry.Number {

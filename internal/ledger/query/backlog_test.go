@@ -82,7 +82,7 @@ func TestAPastBalanceDecodesOnlyTheEndsOfTheBacklog(t *testing.T) {
 // A restore can put other entries in the place of those that were summed.
 func TestSumsOfOtherEntriesAreNotUsed(t *testing.T) {
 	t.Parallel()
-	sums := spans.Open(vfs.NewMem(), "sums", 3, 500)
+	sums := spans.Open(vfs.NewMem(), "sums", 500)
 	for i, gain := range []entry.Amount{1, 5} {
 		o := NewOutpost(t, Mars)
 		payInTheDark(o, 1+i, gain)

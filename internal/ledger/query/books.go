@@ -55,7 +55,7 @@ func (m moment) encodeBooks(p *booksPlace) []byte {
 
 func (m moment) resumeBooks(cursor []byte) (*booksPlace, error) {
 	n := len(m.tip.Counts)
-	numbers, cuts, err := m.decodeCursor(booksCursor, cursor, 3*n+4)
+	numbers, cuts, err := m.decodeCursor(booksCursor, cursor, 3, 4)
 	if err != nil {
 		return nil, err
 	}

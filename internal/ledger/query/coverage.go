@@ -39,8 +39,8 @@ func heldUpTo(last entry.Time, heldBefore []entry.Time) Coverage {
 // StampCoverage judges the entries stamped up to and including last. It holds for every read made after it.
 func (qs *Queries) StampCoverage(last entry.Stamp) (_ Coverage, err error) {
 	p := qs.past(qs.current())
-	heldBefore := make([]entry.Time, qs.Outposts)
-	for s, usable := range p.summary.Usable {
+	heldBefore := make([]entry.Time, len(p.summary.Usable))
+	for s, usable := range p.summary.Roster.Bounds(slices.Clone(p.summary.Usable)) {
 		heldBefore[s] = entry.Time(max(usable+1, p.tip.Stamp))                   // a restore forgets watermarks, and keeps what is final
 		if a := &p.summary.Answer; a.HasPromised() && a.Promised.Lives[s] != 0 { // the closing may cut it, or put covers or a tail in it
 			heldBefore[s] = entry.Time(max(min(usable, p.summary.Frontier)+1, p.tip.Stamp))
@@ -62,8 +62,8 @@ func (qs *Queries) StampCoverage(last entry.Stamp) (_ Coverage, err error) {
 func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
 	summary := qs.Summary()
 	view := summary.View
-	heldBefore := make([]entry.Time, qs.Outposts)
-	for s := range entry.Outpost(qs.Outposts) {
+	heldBefore := make([]entry.Time, view.Streams())
+	for s := range entry.Outpost(view.Streams()) {
 		if s == qs.Home {
 			heldBefore[s] = summary.Reading
 			continue
@@ -80,11 +80,11 @@ func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
 			heldBefore[span.Stream] = min(heldBefore[span.Stream], span.From)
 		}
 	}
-	c := heldUpTo(last, heldBefore)
+	c := heldUpTo(last, summary.Roster.DateBounds(heldBefore))
 	if len(c.Awaited) > 0 {
 		return c, nil
 	}
-	for s := range entry.Outpost(qs.Outposts) {
+	for s := range entry.Outpost(view.Streams()) {
 		if count, err := countAccepted(view, s, last); err != nil || count > summary.Final.Counts[s] {
 			return c, err
 		}

@@ -21,13 +21,15 @@ const (
 	// These have a time of acceptance in place of the stamp.
 	acceptedStatementCursor = 't'
 	acceptedFeedCursor      = 'g'
+	// grownCursor and the number of streams come first, once outposts have joined.
+	grownCursor = '+'
 )
 
 // unbounded is above every number.
 const unbounded entry.Number = math.MaxInt64
 
 func (m moment) encodeCursor(tag byte, numbers ...[]entry.Number) []byte {
-	buf := []byte{tag}
+	buf := append(m.appendWidth(nil), tag)
 	for _, n := range slices.Concat(numbers...) {
 		buf = wire.Uint(buf, n)
 	}
@@ -59,11 +61,18 @@ func readCuts(r *wire.Reader) (closings closing.Closings) {
 var errUnknownRestore = fmt.Errorf("%w: it was made after a restore that this outpost doesn't know of; if this outpost doesn't learn of it, start again with `since`", ErrBadCursor)
 
 // decodeCursor gives a cursor's numbers, and the closings that may have given them to other entries.
-func (m moment) decodeCursor(tag byte, cursor []byte, count int) ([]entry.Number, closing.Closings, error) {
-	r := wire.Reader{Rest: cursor}
-	numbers, found := make([]entry.Number, count), r.Byte()
+// The numbers are some lists by stream, and then some more.
+func (m moment) decodeCursor(tag byte, cursor []byte, lists, more int) ([]entry.Number, closing.Closings, error) {
+	was, cursor := m.cutWidth(cursor)
+	r, streams := wire.Reader{Rest: cursor}, len(m.tip.Counts)
+	if was > streams {
+		return nil, nil, errUnknownOutpost
+	}
+	numbers, found := make([]entry.Number, lists*streams+more), r.Byte()
 	for i := range numbers {
-		numbers[i] = entry.Number(r.Below(uint64(unbounded) + 1))
+		if i >= lists*streams || i%streams < was { // it has seen nothing of an outpost that joined later
+			numbers[i] = entry.Number(r.Below(uint64(unbounded) + 1))
+		}
 	}
 	var id uint64
 	if len(r.Rest) > 0 {
@@ -92,4 +101,21 @@ func clampToCuts(counts []entry.Number, closings closing.Closings) {
 	for s := range counts {
 		counts[s] = min(counts[s], closings.Kept(entry.Outpost(s)))
 	}
+}
+
+var errUnknownOutpost = fmt.Errorf("%w: it was made where more outposts had joined than this one has heard of; try again later", ErrBadCursor)
+
+func (m moment) appendWidth(buf []byte) []byte {
+	if streams := len(m.tip.Counts); streams != m.founders {
+		return append(buf, grownCursor, byte(streams))
+	}
+	return buf
+}
+
+// cutWidth gives the number of streams that a cursor was made for.
+func (m moment) cutWidth(cursor []byte) (streams int, rest []byte) {
+	if len(cursor) < 2 || cursor[0] != grownCursor {
+		return m.founders, cursor
+	}
+	return int(cursor[1]), cursor[2:]
 }

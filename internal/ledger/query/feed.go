@@ -74,7 +74,7 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	}
 	// drain reports the entries after done, up to top, and moves done past them.
 	drain := func(done []entry.Number, top func(s entry.Outpost) (scan, reached entry.Number)) error {
-		ranges := make([]entry.Range, qs.Outposts)
+		ranges := make([]entry.Range, at.view.Streams())
 		for s := range ranges {
 			ranges[s].First = done[s] + 1
 			ranges[s].Last, _ = top(entry.Outpost(s))

@@ -117,7 +117,7 @@ func appendEarlyRuns(buf []byte, streams []earlyRuns) []byte {
 	if !slices.ContainsFunc(streams, func(rs earlyRuns) bool { return len(rs) > 0 }) {
 		return buf
 	}
-	buf = append(buf, earlyCursor)
+	buf = append(buf, earlyCursor, byte(len(streams)))
 	for _, runs := range streams {
 		buf = wire.Uint(buf, len(runs))
 		var last entry.Number
@@ -135,7 +135,7 @@ func cutEarlyRuns(cursor []byte, outposts int) (streams []earlyRuns, rest []byte
 		return streams, cursor
 	}
 	r := wire.Reader{Rest: cursor[1:]}
-	for s := range streams {
+	for s := range r.Below(uint64(outposts) + 1) {
 		var last entry.Number
 		for range r.Below(mostEarlyRuns + 1) {
 			first := last + 1 + entry.Number(r.Below(1<<56))

@@ -20,7 +20,7 @@ func (m moment) resumeFeed(cursor []byte, page *Page) (*feedPlace, error) {
 	if len(cursor) > 0 && cursor[0] == acceptedFeedCursor {
 		tag = acceptedFeedCursor
 	}
-	numbers, cuts, err := m.decodeCursor(tag, cursor, 2*n+1)
+	numbers, cuts, err := m.decodeCursor(tag, cursor, 2, 1)
 	if err != nil {
 		return nil, err
 	}

@@ -155,7 +155,7 @@ func (qs *Queries) Settlement(period Period) (Settlement, error) {
 		}
 	}
 	var before entry.Position
-	for s := range entry.Outpost(qs.Outposts) {
+	for s := range entry.Outpost(p.view.Streams()) {
 		before += entry.Position(after[s])
 		if err := p.addStream(&result, s, entry.Range{First: after[s] + 1, Last: upTo[s]}); err != nil {
 			return result, err

@@ -28,7 +28,7 @@ import (
 // Queries answers reads. They are safe beside Apply, and change nothing. Most hold
 // the read lock just long enough to take a moment, and then work from that.
 type Queries struct {
-	streams.Membership
+	origin
 	Tallies *Tallies
 	mu      *sync.RWMutex
 	format  *formats.Current
@@ -56,7 +56,7 @@ func New(
 	order *order.State, accounts *money.Accounts, tokens *tokens.Table, keys *keying.Index, held *streams.Held, recovery *recovery.State, parts *part.Set,
 ) *Queries {
 	return &Queries{
-		Membership: held.Membership, Tallies: new(Tallies), mu: mu, format: format, summary: summary, closed: closed,
+		origin: origin{held.Home, held.Genesis}, Tallies: new(Tallies), mu: mu, format: format, summary: summary, closed: closed,
 		order: order, accounts: accounts, tokens: tokens, keys: keys, streams: held, recovery: recovery, parts: parts,
 		credit:  arriving.Part.In(parts),
 		dated:   dating.Part.In(parts),
@@ -76,6 +76,7 @@ func (qs *Queries) For(c streamstore.Caller) *Queries {
 // moment is one consistent state, which a read can use without a lock.
 type moment struct {
 	home     entry.Outpost
+	founders int
 	view     *streamstore.View
 	tip      history.Tip
 	archive  *history.Archive
@@ -107,7 +108,7 @@ func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 // moment needs the lock.
 func (qs *Queries) moment() moment {
 	ss := qs.streams
-	m := moment{home: ss.Home, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
+	m := moment{home: ss.Home, founders: ss.Founders, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
 	m.released, m.calendar, m.anyDated, m.reading = qs.dated.Reach(), qs.dated.Calendar(), qs.dated.Used(), qs.order.Reading
 	m.parallel, m.caller = qs.accounts.Parallel, qs.caller
 	m.keyLog, m.drops = *qs.keyLog, qs.keys.Drops
@@ -159,6 +160,7 @@ func (qs *Queries) Rehearse(r history.Rehearsal) ([]history.Shortfall, error) {
 		qs.mu.Lock()
 		defer qs.mu.Unlock()
 		at := qs.moment()
+		at.tip.Point = at.tip.Fit(len(r.Counts)) // the roster may have grown since, by outposts that have no entries
 		return dating.Stage{
 			Held: at.view, Final: at.tip.Point, Balances: qs.accounts.OpenBalances(qs.mu.RLocker()), Calendar: qs.dated.Calendar(),
 			OnHold: qs.holds.HeldAfter(at.view, at.tip.Counts),
@@ -174,4 +176,10 @@ func (qs *Queries) ReadParts(read func(*part.Set)) {
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
 	read(qs.parts)
+}
+
+// origin is the part of the membership that never changes. A read takes the number of outposts from its moment.
+type origin struct {
+	Home    entry.Outpost
+	Genesis entry.Time
 }

@@ -148,7 +148,7 @@ func (q *Search) remaining(at moment, cursor []byte) (done, end entry.Number, er
 		done, err = view.CountAt(q.Stream, entry.Stamp(q.Since)-1)
 		return done, view.Count(q.Stream), err
 	}
-	numbers, cuts, err := at.decodeCursor(searchCursor, cursor, 2)
+	numbers, cuts, err := at.decodeCursor(searchCursor, cursor, 0, 2)
 	if err != nil {
 		return 0, 0, err
 	}

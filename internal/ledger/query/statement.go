@@ -96,8 +96,8 @@ func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, 
 	if err != nil {
 		return page, err
 	}
-	ranges := make([]entry.Range, qs.Outposts)
-	for s := range entry.Outpost(qs.Outposts) {
+	ranges := make([]entry.Range, at.view.Streams())
+	for s := range entry.Outpost(at.view.Streams()) {
 		if s == qs.Home {
 			ranges[s] = entry.Range{First: 1}
 			continue
@@ -139,7 +139,7 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 	if err != nil {
 		return page, err
 	}
-	upTo := slices.Repeat([]entry.Number{unbounded}, qs.Outposts)
+	upTo := slices.Repeat([]entry.Number{unbounded}, at.view.Streams())
 	last, ends := period.last()
 	tag, timeOf := byte(statementCursor), stampOf
 	if period.ByAcceptance() {
@@ -150,8 +150,8 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 	shown := []entry.Number{unbounded, 0}
 	if len(cursor) > 0 {
 		var cuts closing.Closings
-		if upTo, cuts, err = at.decodeCursor(tag, cursor, qs.Outposts+len(shown)); err == nil {
-			upTo, shown = upTo[:qs.Outposts], upTo[qs.Outposts:]
+		if upTo, cuts, err = at.decodeCursor(tag, cursor, 1, len(shown)); err == nil {
+			upTo, shown = upTo[:at.view.Streams()], upTo[at.view.Streams():]
 			clampToCuts(upTo, cuts)
 		}
 	} else if ends {
@@ -160,8 +160,8 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 	if err != nil {
 		return page, err
 	}
-	ranges := make([]entry.Range, qs.Outposts)
-	for s := range entry.Outpost(qs.Outposts) {
+	ranges := make([]entry.Range, at.view.Streams())
+	for s := range entry.Outpost(at.view.Streams()) {
 		// Pin the top, so that later pages don't take in what arrives meanwhile.
 		top := at.view.Count(s)
 		if ahead := at.view.Ahead(s); len(ahead) > 0 {

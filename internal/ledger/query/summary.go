@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/revoking"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -89,6 +90,7 @@ type Summary struct {
 	Tallies []token.Tally
 	Running order.Running
 	Doubts  doubts.State
+	Roster  roster.Roster
 	Fit     bool
 }
 

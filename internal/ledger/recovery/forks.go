@@ -94,4 +94,4 @@ type Fork struct {
 }
 
 // ErrHalted is the error of a call at an outpost whose state can't be trusted yet, or any longer.
-var ErrHalted = errors.New("this outpost is recovering from a backup, or has found a fork; see the alarms in `meridian status`")
+var ErrHalted = errors.New("this outpost is recovering from a backup, is still joining, or has found a fork; see the alarms in `meridian status`")

@@ -84,7 +84,9 @@ func (s *State) Recovering() bool {
 }
 
 // Unfit reports whether an answer from this outpost could leave out what it has acknowledged or shown.
-func (s *State) Unfit() bool { return s.Recovering() || s.CatchingUp() || s.Halted }
+func (s *State) Unfit() bool {
+	return s.Recovering() || s.CatchingUp() || s.Halted || s.Roster.Joining()
+}
 
 // CatchingUp reports whether the outpost has yet to show again all that it may have shown before its restore.
 func (s *State) CatchingUp() bool { return s.Shown != 0 || s.Summing || s.Tail != nil }
@@ -94,7 +96,10 @@ func (s *State) CurrentRank() uint64 { return max(s.Rank, s.V1Restore(s.Home).ID
 
 // Frontier is the order's frontier, except that a closing holds it still.
 func (s *State) Frontier(o *order.State) (entry.Stamp, entry.Outpost) {
-	lowest, by := o.Frontier(s.Home)
+	lowest, by := order.Frontier(s.Roster.Bounds(o.Usable(s.Home)))
+	if ceiling := s.Roster.Ceiling(s.Home, s.Genesis); ceiling < lowest {
+		lowest, by = ceiling, s.Home
+	}
 	if s.Closing.Frozen() {
 		return s.Pinned, by
 	}
@@ -156,4 +161,11 @@ type Standing struct {
 // RankAfter gives a life at least the rank that it asks for, and more than the last life's. Two restores at one instant must not have one rank.
 func RankAfter(last uint64, life entry.Incarnation, asked uint64) uint64 {
 	return max(asked, last+1) + uint64(life)%(1<<20)
+}
+
+// Widen follows a roster that has grown.
+func (s *State) Widen(outposts int) {
+	s.Closings, s.Closing = s.Closings.Widened(outposts), s.Closing.Widened(outposts)
+	s.V1Restores, s.RevokedAt = entry.Fit(s.V1Restores, outposts), entry.Fit(s.RevokedAt, outposts)
+	s.HeldAtPromise, s.Unchecked = entry.Fit(s.HeldAtPromise, outposts), entry.Fit(s.Unchecked, outposts)
 }

@@ -129,6 +129,7 @@ var reasonNames = map[Reason]string{
 	AccountClosed:     "account_closed",
 	PayeeClosed:       "payee_closed",
 	DailyLimit:        "daily_limit",
+	OutpostLeaving:    "outpost_leaving",
 	TooManyRefunds:    "too_many_refunds",
 	FrozenByOperator:  "frozen_by_operator",
 	KeyInDoubt:        "key_in_doubt",

@@ -31,6 +31,7 @@ const (
 	DailyLimit
 	TooManyRefunds
 	FrozenByOperator
+	OutpostLeaving
 )
 
 // KeyInDoubt is the Invalid answer to a Cancel whose key may have paid before a restore lost it. The key is used up all the same.

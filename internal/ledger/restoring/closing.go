@@ -16,7 +16,7 @@ import (
 
 // Move applies a step of the closing protocol, unless it is out of date.
 func (rc *Restorer) Move(m *closing.Move) error {
-	s := rc.State
+	s, m := rc.State, m.Widened(rc.Outposts)
 	switch {
 	case s.Halted || !s.Closing.Allows(m, s.Closings):
 		return nil
@@ -128,10 +128,8 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		if err := rc.openWith(m); err != nil {
 			return err
 		}
-		rc.leaveRoom()     // or all that it must show again might not become final before its clock has passed the floor
-		if s.Tail == nil { // or else its entries come first
-			rc.reopenUnclaimed()
-		}
+		rc.leaveRoom() // or all that it must show again might not become final before its clock has passed the floor
+		rc.ReopenUnclaimed()
 	}
 	rc.Adviser.FollowCovers(c)
 	s.Closing.Learn(c, rc.Home)
@@ -214,6 +212,7 @@ func (rc *Restorer) Answer() closing.Answer {
 		State: s.Closing, Halted: s.Halted,
 		Closings: len(s.Closings), LastClosing: s.Closings.ID(), Root: s.Closings.Root(), Extended: s.Closings.Extended(),
 	}
+	a.Roster = closing.Roster{Vacant: rc.Roster.Vacant, Gone: rc.Roster.Gone(rc.Streams.Tip.Counts), Aside: rc.Roster.Joining() || rc.Roster.Left.Has(rc.Home)}
 	if s.Closing.Recovering {
 		a.Keyed, a.Keeps = s.KeysUpTo, rc.Keeper.KeepsAll()
 	}

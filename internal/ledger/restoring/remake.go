@@ -107,7 +107,7 @@ func (rc *Restorer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) 
 	if err != nil || !p.goesOn(count) {
 		return nil, err
 	}
-	kept := make([]entry.Stamp, rc.Outposts) // an opening beyond these may yet be dropped
+	kept := make([]entry.Stamp, len(c.Needs)) // an opening beyond these may yet be dropped
 	for s := range kept {
 		last, _, err := rc.Streams.View.Get(entry.Outpost(s), c.Needs[s].Count)
 		if kept[s] = last.Stamp; err != nil {
@@ -159,7 +159,7 @@ func (rc *Restorer) renumberTail(n int, c *closing.Closing) (entries []entry.Ent
 // waits until the credits that the tail spends are final, or have cleared on arrival. It needs the lock, and authorize is that of new requests.
 func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) error {
 	s, t := rc.State, rc.State.Tail
-	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Summing || s.Halted {
+	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Summing || s.Halted || rc.Roster.Joining() {
 		return nil
 	}
 	p, err := rc.place(t, rc.Streams.OwnCount())
@@ -187,7 +187,7 @@ func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) erro
 	}
 	rc.Log.Warn("the last disk's newest entries are settled", "entries", len(t.Entries), "kept", p.held, "made_again", r.Remade)
 	s.Tail = nil
-	rc.reopenUnclaimed()
+	rc.ReopenUnclaimed()
 	return nil
 }
 
@@ -206,7 +206,7 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 		again, extras := request.For(&e), e.Extras
 		backing := request.Backing(&e)
 		var reason request.Reason
-		if e.Kind != entry.Cover && e.Kind != entry.Release && e.Kind != entry.Choice {
+		if e.Kind != entry.Cover && e.Kind != entry.Release && e.Kind != entry.Choice && e.Kind != entry.Roster {
 			reason = authorize(&backing)
 		}
 		if reason == request.InsufficientFunds && rc.Format.Get() >= formats.V4 { // it spent a credit that another outpost has lost

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -224,6 +225,9 @@ func (rc *Restorer) drop(s entry.Outpost, x *suffix) error {
 	rc.Log.Warn("entries are dropped", "stream", rc.Names[s], "first", x.kept+1, "last", count)
 	rc.Accounts.Drop(s, &x.Dropped)
 	rc.Streams.Doubts.Cut(s, x.kept)
+	if rc.Roster.Cut(s, x.kept); rc.Roster.Vacant.Has(rc.Home) { // nobody waits for it, so it must not serve
+		rc.Roster.Stage = roster.Knocking
+	}
 	rc.Clearer.State.Cut(s, x.kept, x.choices)
 	if s == rc.Home {
 		rc.Keys.Rewind(x.kept, count)

@@ -10,9 +10,14 @@ import (
 // account again before it serves, so that its number can go to nobody else and
 // its money shows in balances and statements.
 
-// reopenUnclaimed opens each of this outpost's accounts that has been paid and
+// ReopenUnclaimed opens each of this outpost's accounts that has been paid and
 // has no opening. The outpost must hold all that its closing needs. It needs the lock.
-func (rc *Restorer) reopenUnclaimed() {
+//
+// It waits for a tail, whose entries come first, and for a join, before which nobody waits for this outpost's entries.
+func (rc *Restorer) ReopenUnclaimed() {
+	if rc.State.Tail != nil || rc.Roster.Joining() {
+		return
+	}
 	for _, id := range rc.Accounts.PaidButNotOpen() {
 		rc.Own.Append(&request.Request{Kind: entry.Open, To: id, Memo: entry.UnclaimedName}, entry.Extras{})
 		rc.Log.Warn("an account that was paid has lost its opening, and is opened again", "account", id.Number())

@@ -239,3 +239,6 @@ func (k *Keeper) forgetExpired(wall time.Time, now entry.Time) {
 	k.TokenFloor, k.TokensSinceFloor = max(k.TokenFloor, min(entry.TimeOf(wall), now)), 0
 	k.table.ForgetBefore(k.TokenFloor)
 }
+
+// Widen follows a roster that has grown.
+func (k *Keeper) Widen(outposts int) { k.outposts = outposts }

@@ -46,7 +46,7 @@ type Config struct {
 type Pacer struct {
 	config   Config
 	loop     loop.Loop
-	outbound []*Link
+	outbound atomic.Pointer[[]*Link]
 	alarm    time.Duration // when a timer will fire, if that is in the future
 }
 
@@ -101,7 +101,7 @@ func (p *Pacer) NewLink(key frame.Key) *Link {
 	o := &Link{
 		pacer: p, id: key.Link, shuffle: rand.New(new(rand.PCG)), sealer: frame.NewSealer(key, l.Runtime), callSealer: frame.NewSealer(key, l.Runtime),
 	}
-	p.outbound = append(p.outbound, o)
+	p.outbound.Store(new(append(slices.Clip(p.links()), o)))
 	return o
 }
 
@@ -189,7 +189,7 @@ func (p *Pacer) run() {
 		return
 	}
 	now, next := p.now(), policy.Queued
-	for _, o := range p.outbound {
+	for _, o := range p.links() {
 		o.clock = max(o.clock, now-l.Network.Mission(maxCatch))
 		for o.clock <= now {
 			st := o.choose(now)
@@ -296,4 +296,12 @@ func (p *Pacer) send(o *Link, st *Job, now time.Duration) {
 	if st.next == st.Shards() {
 		p.finish(o, st, now)
 	}
+}
+
+// links lists those that have been added, which may happen while the pacer runs.
+func (p *Pacer) links() []*Link {
+	if all := p.outbound.Load(); all != nil {
+		return *all
+	}
+	return nil
 }

@@ -36,7 +36,7 @@ func (a *Admin) Whole() bool { return a.only == nil }
 
 // Held lists the outposts whose admin keys the folder has.
 func (a *Admin) Held() (held []entry.Outpost) {
-	for home := range entry.Outpost(len(a.Network.Outposts)) {
+	for home := range a.Network.Active().All() {
 		if a.Holds(home) {
 			held = append(held, home)
 		}
@@ -84,7 +84,7 @@ func (a *Admin) secretsAt(home entry.Outpost) *outpostSecrets {
 	own := &outpostSecrets{Outpost: keys.Outpost, AdminKey: keys.Key, TokenKey: keys.First, LinkKeys: map[string]keyring.Secret{}, Founders: keys.Founders}
 	for far := range entry.Outpost(len(a.Network.Outposts)) {
 		for _, id := range []network.LinkID{{From: home, To: far}, {From: far, To: home}} {
-			if name := a.Network.FormatLink(id); far != home {
+			if name := a.Network.FormatLink(id); far != home && int(max(far, home)) < a.Network.Founders() { // a newcomer's keys come from cards
 				own.LinkKeys[name] = a.derive("link " + name)
 			}
 		}

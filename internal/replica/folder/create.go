@@ -37,6 +37,12 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 			return nil, fmt.Errorf("found %s with an odd number of replicas, of which none is removed", o.Name)
 		}
 	}
+	if n.Active() != entry.FirstOutposts(len(n.Outposts)) {
+		return nil, errors.New("a new network has no retired outpost; take it out of the network file")
+	}
+	for i := range n.Outposts { // the file may come from a network that has grown
+		n.Outposts[i].Incarnation, n.Outposts[i].Edition = 0, 0
+	}
 	openings, err := CollectOpenings(n, accounts)
 	if err != nil {
 		return nil, err
@@ -98,13 +104,7 @@ func (a *Admin) found(openings []network.Opening) error {
 	}
 	var formats errgroup.Group
 	for home, slot := range n.Slots() {
-		formats.Go(func() error {
-			data, lineage := filepath.Join(ReplicaDir(a.Root(), n, home, slot), DataFolder), a.derive("lineage "+n.Name(home))
-			if err := raftgroup.Format(vfs.Default, data, binary.LittleEndian.Uint64(lineage[:]), slot, len(n.Outposts[home].Replicas)); err != nil {
-				return err
-			}
-			return ownerOf(n, home).mark(data)
-		})
+		formats.Go(func() error { return a.format(home, slot) })
 	}
 	if err := formats.Wait(); err != nil {
 		return err
@@ -119,13 +119,8 @@ func (a *Admin) WriteAll() error {
 	if a.Network.Emulator != nil {
 		writes.Go(func() error { return a.WriteEmulator(EmulatorDir(a.Root())) })
 	}
-	for home, slot := range a.Network.Slots() {
-		writes.Go(func() error { return a.WriteReplica(ReplicaDir(a.Root(), a.Network, home, slot), home, slot) })
-	}
-	for _, o := range a.Network.Outposts {
-		if dir := ReceiverDir(a.Root(), o); o.Receiver != "" {
-			writes.Go(func() error { return errors.Join(a.makeFolder(dir), WriteNetwork(dir, a.Network)) })
-		}
+	for home := range a.Network.Active().All() {
+		writes.Go(func() error { return a.WriteOutpost(home) })
 	}
 	return writes.Wait()
 }
@@ -133,3 +128,13 @@ func (a *Admin) WriteAll() error {
 func makeDir(dir string) error { return disk.MakeDir(vfs.Default, dir) }
 
 func syncDir(dir string) error { return disk.SyncDir(vfs.Default, dir) }
+
+// format makes the data with which a replica founds its outpost's Raft group.
+func (a *Admin) format(home entry.Outpost, slot int) error {
+	n := a.Network
+	data, lineage := filepath.Join(ReplicaDir(a.Root(), n, home, slot), DataFolder), a.derive("lineage "+n.Name(home))
+	if err := raftgroup.Format(vfs.Default, data, binary.LittleEndian.Uint64(lineage[:]), slot, len(n.Outposts[home].Replicas)); err != nil {
+		return err
+	}
+	return ownerOf(n, home).mark(data)
+}

@@ -77,10 +77,10 @@ func (m MadeFor) check(n *network.Network) error {
 	if err != nil {
 		return fmt.Errorf("the roster in %s: %w", secretsFile, err)
 	}
-	if err := members.Check(n.Names()); err != nil {
+	if err := members.Check(n.Names()[:n.Founders()]); err != nil {
 		return err
 	}
-	for slot, o := range n.Outposts {
+	for slot, o := range n.Outposts[:n.Founders()] {
 		if founded, _ := strconv.Atoi(replicas[slot]); len(o.Replicas) < founded {
 			return fmt.Errorf("the network file gives %s %d replicas, and it has %s; use `meridian replica remove`", o.Name, len(o.Replicas), replicas[slot])
 		}

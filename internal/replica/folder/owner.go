@@ -88,7 +88,8 @@ func (r *Replica) checkGenesis(data string) error {
 
 // LedgerConfig has what the folder says of the replica's ledger.
 func (r *Replica) LedgerConfig() ledger.Config {
-	return ledger.Config{FS: vfs.Default, Names: r.Network.Names(), Home: r.Home, Genesis: entry.TimeOf(r.Network.Genesis), Openings: r.Openings}
+	founders, joined := ledger.Founding(r.Network, r.Home)
+	return ledger.Config{FS: vfs.Default, Names: founders, Joined: joined, Home: r.Home, Genesis: entry.TimeOf(r.Network.Genesis), Openings: r.Openings}
 }
 
 // surveyor reads a ledger's stored data without opening it.

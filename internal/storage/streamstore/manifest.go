@@ -22,7 +22,7 @@ const (
 )
 
 func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
-	out := []byte{manifestVersion, byte(len(s.streams)), byte(s.home), byte(s.layout.runBlocks), byte(s.layout.segmentRuns)}
+	out := []byte{manifestVersion, byte(len(v.streams)), byte(s.home), byte(s.layout.runBlocks), byte(s.layout.segmentRuns)}
 	if v.Rewinds() > 0 {
 		out[0] = rewoundVersion
 	}

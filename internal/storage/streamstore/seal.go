@@ -23,7 +23,7 @@ func (s *Store) Maintain() (more bool, err error) {
 	s.decoded.giveBack()
 	s.storedModels.giveBack()
 	var busy []*stream
-	for _, st := range s.streams {
+	for _, st := range s.all() {
 		if len(st.now.Load().full) > 0 {
 			busy = append(busy, st)
 		}
@@ -34,7 +34,7 @@ func (s *Store) Maintain() (more bool, err error) {
 	if more, err = s.trainAhead(); err != nil {
 		return false, err
 	}
-	return more || slices.ContainsFunc(s.streams, func(st *stream) bool { return len(st.now.Load().full) > 0 }), nil
+	return more || slices.ContainsFunc(s.all(), func(st *stream) bool { return len(st.now.Load().full) > 0 }), nil
 }
 
 // UnsealedBytes is the memory of Home's full blocks that wait for Maintain. Other streams are

@@ -173,11 +173,7 @@ func newStore(files *directory, o Options) *Store {
 	for kind := range s.parkedFiles {
 		s.parkedFiles[kind] = &parkedFiles{dir: files, prefix: parkedPrefixes[kind], fileBytes: cmp.Or(o.ParkFileBytes, 32<<20)}
 	}
-	for id := range o.Streams {
-		st := &stream{store: s, id: entry.Outpost(id)}
-		st.now.Store(&state{stream: st, sealed: new(sealed)})
-		s.streams = append(s.streams, st)
-	}
+	s.Widen(o.Streams)
 	return s
 }
 
@@ -203,4 +199,22 @@ func (s *Store) each(n int, job func(i int) error) error {
 	errs := make([]error, n)
 	s.parallel(n, func(i int) { errs[i] = job(i) })
 	return errors.Join(errs...)
+}
+
+// Widen adds empty streams until there are so many. No Offer may be running.
+func (s *Store) Widen(streams int) {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	for id := len(s.streams); id < streams; id++ {
+		st := &stream{store: s, id: entry.Outpost(id)}
+		st.now.Store(&state{stream: st, sealed: new(sealed)})
+		s.streams = append(s.streams, st)
+	}
+}
+
+// all lists the streams for Maintain, which runs beside Widen.
+func (s *Store) all() []*stream {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	return s.streams
 }

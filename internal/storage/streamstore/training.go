@@ -139,7 +139,7 @@ func (s *Store) mostUrgent() *trainingJob {
 	var best *state
 	var epoch block.Epoch
 	waiting := 0
-	for _, st := range s.streams {
+	for _, st := range s.all() {
 		v := st.now.Load()
 		e := block.EpochOf(block.EpochOf(v.wholeBlocks()).End)
 		bytes, begun := st.models.survey(e.ID)
@@ -161,7 +161,7 @@ func (s *Store) mostUrgent() *trainingJob {
 // and each outpost takes them in a different order.
 func (s *Store) trainAt(stream entry.Outpost, e block.Epoch) entry.Number {
 	const youngBlocks = 256
-	at, streams := e.TrainTo*block.Size, uint64(len(s.streams))
+	at, streams := e.TrainTo*block.Size, uint64(len(s.all()))
 	if e.First <= youngBlocks {
 		at += (e.First - e.TrainTo) * block.Size / 2 * (uint64(stream+s.home) % streams) / streams
 	}

@@ -49,6 +49,9 @@ func (v *View) Extend(s entry.Outpost) *View {
 	return next
 }
 
+// Streams is how many streams there are.
+func (v *View) Streams() int { return len(v.streams) }
+
 // Count is how many entries of a stream are held without a gap.
 func (v *View) Count(s entry.Outpost) entry.Number { return v.streams[s].count }
 

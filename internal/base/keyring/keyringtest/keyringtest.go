@@ -30,7 +30,7 @@ func Admin(n *network.Network, home entry.Outpost) *keyring.Admin {
 // Ring is a replica's as it starts. With no grant, it is that of a folder from before format 5.
 func Ring(n *network.Network, home entry.Outpost, grant *keyring.Grant) *keyring.Ring {
 	s := keyring.Secrets{Network: n.ID, Outpost: n.Name(home), First: signer(n, home).First, Links: map[string]keyring.LinkSecrets{}, Grant: grant}
-	for _, far := range n.Neighbours(home) {
+	for far := range (entry.FirstOutposts(len(n.Outposts)) &^ (1 << home)).All() {
 		s.Links[n.Name(far)] = keyring.LinkSecrets{To: LinkSecret(network.LinkID{From: home, To: far}), From: LinkSecret(network.LinkID{From: far, To: home})}
 	}
 	ring, err := keyring.New(s)

@@ -208,6 +208,22 @@ class Calls(ABC):
         majority takes it only from `meridian replica vouch`, run on a folder that has the outpost's key."""
         return self._call("Vouch", "write", request, m.Done)
 
+    def get_roster(self, request: m.GetRosterRequest) -> m.Roster:
+        """GetRoster lists the outposts, and says which are joining or leaving."""
+        return self._call("GetRoster", "read", request, m.Roster)
+
+    def add_outpost(self, request: m.AddOutpostRequest) -> m.Roster:
+        """AddOutpost gives a newcomer its slot, at the sponsor. It joins by itself once it runs. A repeat changes nothing."""
+        return self._call("AddOutpost", "write", request, m.Roster)
+
+    def move_outpost(self, request: m.MoveOutpostRequest) -> m.Roster:
+        """MoveOutpost gives an outpost other addresses and links, so that it can be restored at another site. A repeat changes nothing."""
+        return self._call("MoveOutpost", "write", request, m.Roster)
+
+    def retire_outpost(self, request: m.RetireOutpostRequest) -> m.Roster:
+        """RetireOutpost has an outpost leave for good. A repeat changes nothing."""
+        return self._call("RetireOutpost", "write", request, m.Roster)
+
     def rotate_keys(self, request: m.RotateKeysRequest) -> m.Keys:
         """RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing."""
         return self._call("RotateKeys", "write", request, m.Keys)

@@ -78,6 +78,12 @@ class AccountListAccount:
 
 
 @dataclass(kw_only=True, slots=True)
+class AddOutpostRequest:
+    site: Site | None = None
+    """Its slot must be the next one. `meridian outpost add` makes it."""
+
+
+@dataclass(kw_only=True, slots=True)
 class Answer:
     """Answer is what became of one request."""
     outcome: str = ""
@@ -367,6 +373,7 @@ class Entry:
     kind: str = ""
     """"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze" or "cover", which a restore makes in place of a lost credit that was spent.
     A "choice" names no account, and its memo says when its outpost lets credits be spent.
+    A "roster" names no account either, and its memo says which outpost joins or leaves.
     A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
     A "hold" reserves money, a "void" ends one unpaid, and "close", "rename" and "limit" change the account `from`. None has an amount_minor."""
     from_: str = ""
@@ -561,6 +568,11 @@ class GetPaymentResponse:
 
 
 @dataclass(kw_only=True, slots=True)
+class GetRosterRequest:
+    pass
+
+
+@dataclass(kw_only=True, slots=True)
 class GetSettlementRequest:
     since: Bound | None = None
     until: Bound | None = None
@@ -729,6 +741,8 @@ class LinkState:
     """The receiver's last word is about what was sent at this time. Unset if there has been none."""
     missed: Duration | None = None
     """The booked time in which a planned link has gone unheard, if that is over five minutes."""
+    delay: Duration | None = None
+    """The light time, as well as it is known."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -964,6 +978,21 @@ class MatchesMatch:
 
 
 @dataclass(kw_only=True, slots=True)
+class Membership:
+    """Membership says how far an outpost has come in joining or leaving."""
+    state: str = ""
+    """"member", "joining", "leaving" or "retired"."""
+    step: str = ""
+    """What has to happen next, in words."""
+    waiting_for: list[str] = field(default_factory=list)
+
+
+@dataclass(kw_only=True, slots=True)
+class MoveOutpostRequest:
+    site: Site | None = None
+
+
+@dataclass(kw_only=True, slots=True)
 class OpenAccountRequest:
     key: str = ""
     account: str = ""
@@ -1052,6 +1081,7 @@ class OutpostStatus:
     """Set while advices let all its accounts spend the credits that are stamped up to then, ahead of their entries."""
     advices: list[OutpostStatusAdvice] = field(default_factory=list)
     """Known only at the outpost itself."""
+    membership: Membership | None = None
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1323,8 +1353,31 @@ class Restoration:
 
 
 @dataclass(kw_only=True, slots=True)
+class RetireOutpostRequest:
+    """Give one of the two fields."""
+    forward_to: str = ""
+    """The outpost that takes the call leaves, and its money goes to this account. A later call can name another."""
+    withdraw: str = ""
+    """The name of an outpost that was added and has not joined. The sponsor turns it away for good."""
+
+
+@dataclass(kw_only=True, slots=True)
 class RevokeTokenRequest:
     id: str = ""
+
+
+@dataclass(kw_only=True, slots=True)
+class Roster:
+    """Roster is the network's outposts, as one of them knows it."""
+    sponsor: str = ""
+    """The outpost through which others join."""
+    members: list[RosterMember] = field(default_factory=list)
+
+
+@dataclass(kw_only=True, slots=True)
+class RosterMember:
+    site: Site | None = None
+    membership: Membership | None = None
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1409,6 +1462,47 @@ class SignInResponse:
 
 
 @dataclass(kw_only=True, slots=True)
+class Site:
+    """Site is where an outpost is. It holds no secret."""
+    name: str = ""
+    slot: int = 0
+    """The outpost's place in the roster, from 0."""
+    incarnation: int = 0
+    """Random for an outpost that has joined, and 0 for a founder."""
+    edition: int = 0
+    """Rises with each change. The outpost that takes the change sets it. A founder that has never moved has 0, and no replicas or links here."""
+    replicas: list[SiteReplica] = field(default_factory=list)
+    receiver: str = ""
+    links: list[SiteLink] = field(default_factory=list)
+    """These replace all earlier links to and from the outpost."""
+    card: str = ""
+    """The public key of an outpost that has joined. The admin folder makes it."""
+
+
+@dataclass(kw_only=True, slots=True)
+class SiteLink:
+    """One direction between this outpost and another. The fields are those of the network file."""
+    from_: str = ""
+    to: str = ""
+    delay: Duration | None = None
+    jitter: Duration | None = None
+    rate: int = 0
+    """In bits a second."""
+    loss: float = 0.0
+    via: str = ""
+    mtu: int = 0
+
+
+@dataclass(kw_only=True, slots=True)
+class SiteReplica:
+    """Where one replica listens, each as host:port."""
+    api: str = ""
+    raft: str = ""
+    link: str = ""
+    removed: bool = False
+
+
+@dataclass(kw_only=True, slots=True)
 class Statement:
     entries: list[Entry] = field(default_factory=list)
     """Pending and final entries, newest first: by acceptance time if either bound is one, and else by stamp."""
@@ -1460,6 +1554,8 @@ class Status:
     link_states: list[LinkState] = field(default_factory=list)
     """Every link of the network, as far as this replica can tell. It is empty while the replica is starting."""
     keys: Keys | None = None
+    sponsor: str = ""
+    """The outpost through which others join."""
 
 
 @dataclass(kw_only=True, slots=True)

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+type addOutpostCommand struct {
+	Name     string   `arg:"" help:"Such as vesta. No outpost may ever have had it."`
+	Link     []string `required:"" placeholder:"OTHER" help:"An outpost that it has a channel to. Repeat it for more."`
+	Delay    []span   `required:"" placeholder:"D" help:"The light time, such as 20m. Give one for all links, or one for each."`
+	Rate     []string `required:"" placeholder:"R" help:"Such as 2Mbit/s. Give one for all links, or one for each."`
+	Replicas int      `default:"3" help:"How many replicas 'up' runs for it."`
+	siteFlags
+	Wait bool `help:"Return only once it takes payments."`
+	timeoutFlag
+}
+
+func (*addOutpostCommand) Help() string {
+	return `Gives the outpost a slot, and writes its folders beside the admin folder. In a network that 'up' runs, it starts them too. No other outpost needs a file or a restart. The newcomer takes payments once every outpost has heard of it and it has caught up. If the command is cut off, run it again.
+
+Examples:
+	meridian outpost add vesta --link ceres --delay 9m --rate 2Mbit/s
+	meridian outpost add vesta --link ceres --delay 9m --rate 2Mbit/s --vault /mnt/vault --replica v1:7400,v1:7401,v1:7402`
+}
+
+func (c *addOutpostCommand) Run(ctx context.Context, env *Env) error {
+	a, err := env.rosterAdmin(ctx)
+	if err != nil {
+		return err
+	}
+	defer a.unlock()
+	if !a.Admin.Whole() {
+		return usagef("only the network's admin folder can make the keys of a new outpost, and %s is one outpost's own", a.Admin.Dir)
+	}
+	sponsor, home, err := c.seat(ctx, a)
+	if err != nil {
+		return err
+	}
+	result := rosterResult{Outpost: c.Name}
+	roster, err := a.rosterAt(ctx, sponsor)
+	if err != nil {
+		return err
+	}
+	if roster.Members[home].Membership.State == api.MemberJoining {
+		if err := c.start(ctx, a, home); err != nil {
+			return err
+		}
+		result.Folders = a.toCopy(home)
+	}
+	if c.Wait {
+		if roster, err = a.await(ctx, home, home, api.MemberActive); err != nil {
+			return err
+		}
+	}
+	result.membershipReport = newMembershipReport(roster.Members[home].Membership)
+	return env.Print(result, result.write)
+}
+
+// seat has the sponsor give the newcomer its slot, unless the same command has done so before.
+func (c *addOutpostCommand) seat(ctx context.Context, a *rosterAdmin) (sponsor, home entry.Outpost, _ error) {
+	sponsor, roster, err := a.findSponsor(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	n, home, err := c.plan(a, roster)
+	switch {
+	case err != nil:
+		return 0, 0, err
+	case int(home) < len(roster.Members): // an earlier attempt may have got no further than the sponsor
+		return sponsor, home, a.SetSites(ctx, n)
+	}
+	return sponsor, home, a.publish(ctx, sponsor, n, home, func(at *client.Client, site *api.Site) (*api.Roster, error) {
+		return at.AddOutpost(ctx, &api.AddOutpostRequest{Site: site})
+	})
+}
+
+// plan gives the network with the newcomer.
+func (c *addOutpostCommand) plan(a *rosterAdmin, roster *api.Roster) (*network.Network, entry.Outpost, error) {
+	o := network.Outpost{Name: c.Name, Incarnation: a.Admin.IncarnationOf(c.Name)}
+	switch {
+	case c.Replicas < 1 || c.Replicas > network.MaxReplicas || c.Replicas%2 == 0:
+		return nil, 0, usagef("--replicas must be an odd number up to %d", network.MaxReplicas)
+	case a.Supervised() == (len(c.Replica) > 0):
+		return nil, 0, usagef("give --replica for each of its machines, unless `up` runs the network")
+	}
+	o.Replicas = make([]network.Replica, c.Replicas)
+	if err := c.apply(&o); err != nil {
+		return nil, 0, err
+	}
+	home, unknown := a.Network.Outpost(c.Name)
+	if unknown != nil {
+		home = entry.Outpost(len(a.Network.Outposts))
+	}
+	taken := usagef("the name %s has been used for another outpost, and a name is never used again", c.Name)
+	if unknown == nil && (a.Network.Outposts[home].Incarnation != o.Incarnation || !a.Network.Active().Has(home)) {
+		return nil, 0, taken
+	}
+	n := a.Network.UpTo(int(home)).Clone()
+	n.Outposts = append(n.Outposts, o)
+	if err := c.addLinks(n, home, roster); err != nil || unknown != nil {
+		return n, home, err
+	}
+	for _, l := range n.Links[len(n.Links)-2*len(c.Link):] {
+		if has, _ := a.Network.Link(l.ID()); has.Delay != l.Delay || has.Rate != l.Rate {
+			return nil, 0, taken
+		}
+	}
+	n = a.Network.Clone()
+	n.Outposts[home].Vault = cmp.Or(n.Outposts[home].Vault, o.Vault)
+	return n, home, nil
+}
+
+func (c *addOutpostCommand) addLinks(n *network.Network, home entry.Outpost, roster *api.Roster) error {
+	for _, given := range []int{len(c.Delay), len(c.Rate)} {
+		if given != 1 && given != len(c.Link) {
+			return usagef("give --delay and --rate once, or once for each --link")
+		}
+	}
+	for i, name := range c.Link {
+		far, err := n.Outpost(name)
+		if err != nil {
+			return usagef("--link: %w", err)
+		}
+		if int(far) < len(roster.Members) && roster.Members[far].Membership.State == api.MemberLeaving {
+			return usagef("%s is leaving; link to an outpost that stays", name)
+		}
+		if err := addChannel(n, home, far, time.Duration(c.Delay[i%len(c.Delay)]), c.Rate[i%len(c.Rate)]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// start writes the newcomer's folders if that has not been done, and starts them if `up` runs the network.
+func (c *addOutpostCommand) start(ctx context.Context, a *rosterAdmin, home entry.Outpost) error {
+	if a.Admin.Furnished(home) {
+		return a.StartOutpost(ctx, home)
+	}
+	if a.Supervised() { // anywhere else the vault is made at its own site, with `meridian vault create`
+		if err := a.EnsureVault(ctx, home); err != nil {
+			return err
+		}
+	}
+	if err := a.Admin.Furnish(home); err != nil {
+		return err
+	}
+	return a.StartOutpost(ctx, home)
+}

@@ -1,0 +1,42 @@
+//go:build long
+
+package cli_test
+
+import (
+	"fmt"
+	"testing"
+
+	"meridian.example/meridian/internal/lab/labtest"
+)
+
+// In production an outpost joins, moves and retires while Mars takes payments. No running replica gets a file or a restart.
+func TestAnOutpostJoinsMovesAndRetiresInProduction(t *testing.T) {
+	o, _ := newProduction(t)
+	stopPaying := o.keepPaying()
+	machine := func() string {
+		at := freeAddresses(o).Outposts[0].Replicas[0]
+		return fmt.Sprintf(" --replica %s,%s,%s", at.API, at.Raft, at.Link)
+	}
+	add := "outpost add vesta --link mars --delay 10ms --rate 10Mbit/s"
+	o.run(add, 2, "give --replica")
+	add += machine()
+	o.run(add, 0, "Copy each of these folders")
+	o.ship("vesta-1")
+	destroy := o.serve("vesta-1")
+	o.run(add+" --wait", 0, "vesta is a member")
+	o.run("account open vesta --name Ada --balance 50.00", 0, "vesta:1")
+	o.run("pay vesta:1 earth:1 8.00 --wait final", 0, "")
+
+	destroy()
+	o.run("outpost move vesta --beside earth --delay 10ms --yes"+machine(), 0, "Copy each of these folders")
+	o.ship("vesta-1")
+	switchOff := o.serve("vesta-1")
+	labtest.Await(t, "Vesta to serve", func() bool { return o.command("balance vesta:1").Run() == nil })
+	o.run("balance vesta:1", 0, "42.00")
+
+	o.run("outpost retire vesta --forward-to earth:1 --yes --wait", 0, "vesta has retired")
+	switchOff()
+	stopPaying()
+	o.run("pay earth:1 mars:1 42.00 --wait final", 0, "")
+	o.run("verify", 0, "it has retired")
+}

@@ -1,0 +1,92 @@
+package enrolling
+
+import (
+	"math"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/ledger/roster"
+)
+
+// These decide entries, so they are part of the format. Each keeps a step to a few milliseconds.
+const (
+	closedPerStep  = 1024
+	numbersPerStep = 1 << 18
+	datedPerStep   = 256
+)
+
+// windUp goes through the outpost's accounts, closes them and forwards their money. Holds and dated credits
+// come after a pass, when nobody can make new ones. The last entry follows a pass that has met no money at all.
+func (c *Clerk) windUp() (more bool, err error) {
+	defer c.Own.Flush()
+	sweep, into := &c.Roster.Sweep, c.Roster.Into(c.Home)
+	if !c.MayForwardTo(into) { // an operator must name another account
+		return false, nil
+	}
+	end := min(sweep.After+numbersPerStep, c.Accounts.HighestAccount)
+	for closed := 0; sweep.After < end && closed < closedPerStep; {
+		if sweep.After++; c.empty(entry.NewAccount(c.Home, sweep.After), into) {
+			sweep.Again, closed = true, closed+1
+		}
+	}
+	if sweep.After < c.Accounts.HighestAccount {
+		return true, nil
+	}
+	if more, err = c.EndHolds(math.MaxInt64, entry.LeavingMemo); more || err != nil {
+		return more, err
+	}
+	if more, err = c.forwardDated(into); more || err != nil {
+		return more, err
+	}
+	again := sweep.Again
+	*sweep = roster.Sweep{}
+	// A span of doubt that never ended would keep every later period from being complete.
+	if sponsor, _ := c.Roster.Sponsor(); !again && sponsor != c.Home && !c.Own.InDoubt {
+		c.write(entry.Motion{Act: entry.Last, Of: c.Home})
+	}
+	return false, nil
+}
+
+// empty closes an account and forwards what is available in it. It reports whether the account was open or had any money.
+// One that was closed before keeps its own payee, if that can still be paid.
+func (c *Clerk) empty(id, into entry.Account) bool {
+	a := c.Accounts.Known(id)
+	if a == nil {
+		return false
+	}
+	open := c.Own.Manager.ClosedInto(id).None()
+	if !open && a.Available == 0 && c.Own.Releaser.Waiting(id) == 0 && c.Own.Holds.Held(id) == 0 {
+		return false
+	}
+	if open || !c.Forwards(id) || c.Own.Manager.ClosedInto(id).Home() == c.Home {
+		c.Own.Append(&request.Request{Kind: entry.Close, From: id, To: into, Memo: entry.LeavingMemo}, entry.Extras{})
+	}
+	c.Forward(id)
+	return true
+}
+
+// forwardDated releases some dated credits ahead of their time, and pays each on with its date. It does so in
+// one atomic batch, since a restore that kept only the release would forward the money with no date.
+func (c *Clerk) forwardDated(into entry.Account) (more bool, _ error) {
+	reach, credits, err := c.Own.Releaser.Ahead(datedPerStep)
+	if err != nil || len(credits) == 0 {
+		return false, err
+	}
+	for _, credit := range credits {
+		if !c.Forwards(credit.Account) {
+			c.empty(credit.Account, into)
+		}
+		if c.Accounts.Known(credit.Account).Frozen {
+			c.Own.Append(&request.Request{Kind: entry.Unfreeze, From: credit.Account, Memo: entry.LeavingMemo}, entry.Extras{})
+		}
+	}
+	c.Own.Append(&request.Request{Kind: entry.Release}, reach.Extras().WithMore(true))
+	if err := c.Own.Releaser.CatchUp(); err != nil {
+		return false, err
+	}
+	for i, credit := range credits {
+		e := c.Own.Manager.Forwarding(credit.Account, c.Roster.Members[c.Home].Name, credit.Amount)
+		c.Own.Append(new(request.For(&e)), entry.Extra{Release: credit.Time, More: i+1 < len(credits)}.Pack())
+	}
+	return true, nil
+}

@@ -1,0 +1,83 @@
+package folder
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/roster"
+)
+
+// firstGeneration is that of a newcomer's keys. Generation 0 is the founders', whose link keys were handed out together.
+const firstGeneration keyring.Generation = 1
+
+// IncarnationOf is that of a newcomer. It comes from the seed, so that a command which is run again names the same outpost.
+func (a *Admin) IncarnationOf(name string) entry.Incarnation {
+	random := a.derive("incarnation " + name)
+	return closing.NewLife(binary.LittleEndian.Uint64(random[:]))
+}
+
+// SiteIn is the site of an outpost of n, for the roster to give an edition. n may have outposts that this folder has yet to list.
+func (a *Admin) SiteIn(n *network.Network, home entry.Outpost) roster.Site {
+	site, next := roster.SiteIn(n, home), *a
+	if next.Network, site.Edition = n, 0; site.Incarnation != 0 {
+		site.Card = new(next.signerAt(home).Card(firstGeneration, firstGeneration))
+	}
+	return site
+}
+
+// Furnished reports whether Furnish has been completed for a newcomer.
+func (a *Admin) Furnished(home entry.Outpost) bool {
+	_, err := os.Stat(a.TokenPath(home))
+	return err == nil
+}
+
+// Furnish writes the folders and the first data of a newcomer that has never run.
+func (a *Admin) Furnish(home entry.Outpost) error {
+	if err := a.noteRotation(home, Rotated{Generation: firstGeneration, Oldest: firstGeneration}); err != nil {
+		return err
+	}
+	if err := a.WriteOutpost(home); err != nil {
+		return err
+	}
+	for slot := range a.Network.Outposts[home].Listed().All() {
+		data := filepath.Join(ReplicaDir(a.Root(), a.Network, home, slot), DataFolder)
+		if _, err := SetAside(data); err != nil { // an earlier attempt may have been cut off
+			return err
+		}
+		if err := a.format(home, slot); err != nil {
+			return err
+		}
+	}
+	return a.RenewToken(home) // this comes last, because Furnished looks for it
+}
+
+// WriteOutpost writes or rewrites the folders of an outpost's replicas and receiver. Data is kept.
+func (a *Admin) WriteOutpost(home entry.Outpost) error {
+	o := a.Network.Outposts[home]
+	var writes errgroup.Group
+	for slot := range o.Listed().All() {
+		writes.Go(func() error { return a.WriteReplica(ReplicaDir(a.Root(), a.Network, home, slot), home, slot) })
+	}
+	if dir := ReceiverDir(a.Root(), o); o.Receiver != "" {
+		writes.Go(func() error { return errors.Join(a.makeFolder(dir), WriteNetwork(dir, a.Network)) })
+	}
+	return writes.Wait()
+}
+
+// SetAside gives a data folder another name beside it, and returns that. It returns "" if the folder is empty or missing.
+func SetAside(data string) (string, error) {
+	if files, _ := os.ReadDir(data); len(files) == 0 {
+		return "", nil
+	}
+	aside := data + ".before-" + time.Now().UTC().Format("20060102T150405.000")
+	return aside, errors.Join(os.Rename(data, aside), syncDir(filepath.Dir(data)))
+}

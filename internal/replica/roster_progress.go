@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// rosterProgress says whom each join and leave is waiting for, as far as one outpost has heard.
+type rosterProgress struct {
+	net  *network.Network
+	home entry.Outpost
+	*ledger.Summary
+	statuses []OutpostStatus
+}
+
+// keepsTime reports whether a newcomer's watermarks are usable here, and its clock has been set.
+func (p *rosterProgress) keepsTime(newcomer entry.Outpost) bool {
+	light := p.net.LightTime(newcomer, p.home)
+	return light != network.Unreachable && p.Usable[newcomer] > max(entry.OpeningsEnd(entry.TimeOf(p.net.Genesis)), entry.Stamp(p.Reading.Add(-2*light-2*heardWithin)))
+}
+
+// longestRoundTrip is the least time for a join to reach every member, and for their reports to reach the newcomer.
+// A start that far ahead costs the newcomer nothing, and its watermarks have reached everyone by then.
+func (p *rosterProgress) longestRoundTrip(newcomer entry.Outpost) (longest time.Duration) {
+	for o := range p.Roster.Current().All() {
+		if there, back := p.net.LightTime(p.home, o), p.net.LightTime(o, newcomer); max(there, back) != network.Unreachable {
+			longest = max(longest, there+back)
+		}
+	}
+	return longest
+}
+
+// unaware has the members that have yet to report holding a newcomer's join, with no ballot promised.
+// It includes any member that only another has told of.
+func (p *rosterProgress) unaware(newcomer entry.Outpost) (unaware entry.Outposts) {
+	members := p.Roster.Current()
+	for o := range members.All() {
+		if heard := &p.statuses[o]; heard.Heard {
+			members |= entry.FirstOutposts(len(p.statuses)) &^ heard.Roster.Vacant &^ p.Roster.Left
+		}
+	}
+	for o := range members.All() {
+		if heard := &p.statuses[o]; o != newcomer && (!heard.Heard || heard.Frozen || heard.LastClosing != p.Closings.ID() || heard.Roster.Vacant.Has(newcomer)) {
+			unaware |= 1 << o
+		}
+	}
+	return unaware
+}
+
+func (p *rosterProgress) latestClock() (latest entry.Time) {
+	for o := range p.Roster.Current().All() {
+		if heard := &p.statuses[o]; o != p.home {
+			latest = max(latest, min(heard.Clock, entry.Time(heard.Watermarks[o])))
+		}
+	}
+	return latest
+}
+
+// payers has the outposts that a leaver may still get payments from.
+func (p *rosterProgress) payers(leaver entry.Outpost) entry.Outposts {
+	return p.Roster.Payers(p.Closings.Name(leaver, p.Roster.First(entry.Leave, leaver).Number), p.Final.Counts)
+}
+
+// cutOff has two outposts that would have no path without a leaver. That is so once the earlier leavers have gone, or until they have.
+func (p *rosterProgress) cutOff(leaver entry.Outpost) entry.Outposts {
+	rest := p.net.Active() &^ (1 << leaver)
+	for _, some := range []entry.Outposts{rest &^ p.Roster.LeavingBefore(leaver), rest} {
+		if gap, found := p.net.Gap(some); found {
+			return 1<<gap.From | 1<<gap.To
+		}
+	}
+	return 0
+}
+
+// unfinished has the members that have yet to report a leaver's last entry as final.
+func (p *rosterProgress) unfinished(leaver entry.Outpost) (unfinished entry.Outposts) {
+	for o := range p.Roster.Current().All() {
+		if heard := &p.statuses[o]; !heard.Roster.Gone.Has(leaver) || heard.Frozen {
+			unfinished |= 1 << o
+		}
+	}
+	return unfinished
+}
+
+// standingOf gives an outpost's state, and the outposts that it waits for.
+func (p *rosterProgress) standingOf(o entry.Outpost) (state, step string, awaited entry.Outposts) {
+	r := &p.Roster
+	sponsor, _ := r.Sponsor()
+	switch heard := &p.statuses[o]; {
+	case r.Retired().Has(o):
+		return api.MemberRetired, "", 0
+	case r.Left.Has(o):
+		return api.MemberLeaving, "its last entry must be final everywhere", p.unfinished(o)
+	case r.Leaving.Has(o) && p.payers(o) != 0:
+		return api.MemberLeaving, "every payment to it must be final", p.payers(o)
+	case r.Leaving.Has(o) && r.First(entry.WindUp, o) == nil && p.cutOff(o) != 0:
+		return api.MemberLeaving, "the outposts that stay need another path between them", p.cutOff(o)
+	case r.Leaving.Has(o):
+		return api.MemberLeaving, fmt.Sprintf("it closes its accounts into %s, which must be open at an outpost that stays", p.net.FormatAccount(r.Into(o))), 0
+	case r.Vacant.Has(o):
+		return api.MemberJoining, "the sponsor must hear it, and write its join", 1 << sponsor
+	case r.First(entry.Join, o) == nil || heard.Heard && !heard.Roster.Aside || p.View.Count(o) > 0:
+		return api.MemberActive, "", 0
+	case p.unaware(o) != 0:
+		return api.MemberJoining, "every outpost must report its join", p.unaware(o)
+	}
+	return api.MemberJoining, "it catches up with the history", 0
+}
+
+// rosterProgress is nil before format 5, and for a moment as the roster grows.
+func (r *Replica) rosterProgress(statuses []OutpostStatus) *rosterProgress {
+	s := r.announcer.summary()
+	if s == nil || len(s.Roster.Members) != len(statuses) {
+		return nil
+	}
+	return &rosterProgress{r.Network().UpTo(len(statuses)), r.home, s, statuses}
+}
+
+// describeRoster adds to a status which outposts are joining or leaving.
+func (r *Replica) describeRoster(s *api.Status, statuses []OutpostStatus) {
+	p := r.rosterProgress(statuses)
+	if p == nil {
+		return
+	}
+	sponsor, _ := p.Roster.Sponsor()
+	s.Sponsor = p.net.Name(sponsor)
+	for o, out := range s.Outposts {
+		if out.Membership = p.membership(entry.Outpost(o)); out.Membership.State == api.MemberRetired && entry.Outpost(o) != r.home {
+			out.News, out.Overdue, out.DueAt, out.Alarms = api.NewsCurrent, nil, nil, nil // none is expected
+		}
+	}
+	for o, stream := range s.Outposts[r.home].Streams {
+		if !p.Roster.Current().Has(entry.Outpost(o)) {
+			stream.Overdue = nil
+		}
+	}
+}
+
+func (p *rosterProgress) membership(o entry.Outpost) *api.Membership {
+	state, step, awaited := p.standingOf(o)
+	out := &api.Membership{State: state, Step: step}
+	for other := range awaited.All() {
+		out.WaitingFor = append(out.WaitingFor, p.net.Name(other))
+	}
+	return out
+}
+
+// mayLeave fails if the other outposts would not stay connected without this one.
+func (r *Replica) mayLeave() error {
+	p := r.rosterProgress(r.outposts())
+	if p == nil {
+		return ErrUnavailable
+	}
+	if apart := slices.Collect(p.cutOff(r.home).All()); len(apart) > 0 && !p.Roster.Leaving.Has(r.home) {
+		return fmt.Errorf("%w: without %s, no path of links would join %s and %s", ledger.ErrControl, p.net.Name(r.home), p.net.Name(apart[0]), p.net.Name(apart[1]))
+	}
+	return nil
+}
