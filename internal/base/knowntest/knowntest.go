@@ -1,4 +1,5 @@
-// Package knowntest marks a test of one of the README's known issues as expected to fail.
+// Package knowntest marks the test of a known issue as expected to fail. The README lists the issues that
+// lose data or give a wrong answer, and docs/known-issues.md lists the others.
 package knowntest
 
 import "testing"
@@ -9,6 +10,6 @@ func ExpectFailure(t testing.TB, held bool, format string, args ...any) {
 	t.Helper()
 	t.Logf("known issue: "+format, args...)
 	if held {
-		t.Error("this is expected to fail; if it is fixed, remove the mark and the README's line")
+		t.Error("this is expected to fail; if it is fixed, remove the mark and its line in README.md or docs/known-issues.md")
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-func TestTheREADMEListsEveryKnownIssueAndNoOther(t *testing.T) {
+func TestTheManualListsEveryKnownIssueAndNoOther(t *testing.T) {
 	root := os.DirFS("../../..")
 	found := func(pattern *regexp.Regexp, path string, names map[string]bool) error {
 		text, err := fs.ReadFile(root, path)
@@ -20,8 +20,10 @@ func TestTheREADMEListsEveryKnownIssueAndNoOther(t *testing.T) {
 		return err
 	}
 	listed, marked := map[string]bool{}, map[string]bool{}
-	if err := found(regexp.MustCompile(`\.(TestKnownIssue\w+)`), "README.md", listed); err != nil {
-		t.Fatal(err)
+	for _, page := range []string{"README.md", "docs/known-issues.md"} {
+		if err := found(regexp.MustCompile(`\.(TestKnownIssue\w+)`), page, listed); err != nil {
+			t.Fatal(err)
+		}
 	}
 	test := regexp.MustCompile(`(?m)^func (TestKnownIssue\w+)`)
 	if err := fs.WalkDir(root, "internal", func(path string, _ fs.DirEntry, err error) error {
@@ -34,11 +36,11 @@ func TestTheREADMEListsEveryKnownIssueAndNoOther(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(marked)) {
 		if !listed[name] {
-			t.Errorf("%s has no line under the README's Known issues", name)
+			t.Errorf("%s has no line in README.md (for lost data and wrong answers) or docs/known-issues.md", name)
 		}
 		delete(listed, name)
 	}
 	for name := range listed {
-		t.Errorf("the README names %s, which doesn't exist", name)
+		t.Errorf("the manual names %s, which doesn't exist", name)
 	}
 }
