@@ -1,5 +1,5 @@
-// Describe writes what follows from the schema besides Go: the OpenAPI description, and the Python package's
-// messages and calls. `go generate ./api` runs it.
+// Describe writes what follows from the schema besides Go: the OpenAPI description, the manual's reference, and the
+// Python package's messages and calls. `go generate ./api` runs it.
 package main
 
 import (
@@ -35,7 +35,12 @@ func generate(ctx context.Context, folder string) (map[string][]byte, error) {
 	}
 	description, err := openAPI(s)
 	const python = "../sdk/python/src/meridian_ledger/"
-	return map[string][]byte{"openapi.json": description, python + "messages.py": pythonMessages(s), python + "_calls.py": pythonCalls(s)}, err
+	return map[string][]byte{
+		"openapi.json":               description,
+		"../docs/reference/calls.md": reference(s),
+		python + "messages.py":       pythonMessages(s),
+		python + "_calls.py":         pythonCalls(s),
+	}, err
 }
 
 // schema is the service, and every message that its calls and errors can hold.
