@@ -82,3 +82,8 @@ channel with earth-1 returns, under peak load. Each column is one run, and both 
   took 2.82 hours, and earlier builds of the third 2.57 to 2.87. The [link simulation](../docs/performance.md#links-that-are-not-ideal) gives 2.51.
 - The benchmark sends the dark phase's payments as fast as it can, so their stamps lie closer than in real traffic.
   The codec then takes 4.18 bytes a payment in place of 4.21. The catch-up includes 57 mission seconds, calculated, for that difference, and the second release's 21 minutes.
+
+## The question that is left
+
+Does the harder size verify, with the real leaders of both ends killed? Do new payments show at Mars within a light time once their repairs can be read at once?
+And what does the brief's conjunction take with the release's code? One machine still can't hold the first, so the test bed is the same.
