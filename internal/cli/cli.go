@@ -136,7 +136,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		kong.Name("meridian"), kong.Description("A payment ledger for outposts that are light minutes apart."),
 		kong.Writers(out, stderr), kong.Exit(func(int) { helped = true }),
 		kong.ExplicitGroups(groups), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.NamedMapper("text", kong.MapperFunc(freeText)),
+		kong.NamedMapper("text", kong.MapperFunc(freeText)), describeOutputs,
 	)
 	parsed, err := parser.Parse(shieldFaultValue(args))
 	env := &Env{Globals: all.Globals, Stdin: stdin, Stdout: out, Stderr: stderr, probes: map[string]context.CancelFunc{}}

@@ -19,7 +19,7 @@ func TestTheReferenceIsCurrent(t *testing.T) {
 	const path = "../../docs/reference/commands.md"
 	page := bytes.NewBufferString("# Commands and flags\n\n`go generate ./internal/cli` writes this page from the program's help. " +
 		"[The command line](../cli.md) has the rules that the commands share.\n")
-	root := kong.Must(&commands{}, kong.NamedMapper("text", kong.MapperFunc(freeText)), kong.NoDefaultHelp()).Model.Node
+	root := kong.Must(&commands{}, kong.NamedMapper("text", kong.MapperFunc(freeText)), describeOutputs, kong.NoDefaultHelp()).Model.Node
 	page.WriteString("\nEvery command takes these flags. A subcommand also takes the flags of the command above it.\n")
 	describeValues(page, root, map[string]bool{})
 	describeCommands(page, root)
