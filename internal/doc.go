@@ -12,5 +12,35 @@
 //	storage   streams and keys on disk, and the codec
 //	base      basic types and plumbing
 //
-// docs/architecture.md defines the design's words, and lists the rules that comments cite as R1, R2 and so on.
+// Read these packages to find where:
+//
+//   - a connection is served, and a request is admitted: service/front and service
+//   - a feed waits, and is woken: service/lobby.go and base/watch
+//   - a stamp is chosen, and the frontier is found: ledger/order
+//   - a batch is answered, and a key replays its first answer: ledger/paying and ledger/keying
+//   - a debit is authorized, and a credit becomes spendable: ledger/money
+//   - credits are summed for an outpost that is behind: ledger/advising
+//   - dated payments wait, and are released: ledger/dating and storage/calendar
+//   - holds end once, and refunds are added up: ledger/holding
+//   - accounts are closed, renamed and limited: ledger/managing
+//   - outposts join and leave: ledger/roster, ledger/enrolling and replica/registrar.go
+//   - credits clear on arrival: ledger/arriving
+//   - streams are merged into the final history: ledger/history
+//   - a restore is agreed, and applied: ledger/closing and ledger/restoring
+//   - a read is answered: ledger/query
+//   - a command is replicated: replica/raftgroup
+//   - the log and snapshots go to the vault: replica/vault and ledger/shipping
+//   - keys are changed: base/keyring, replica/keys.go and link/notices.go
+//   - a sick replica is found: replica/health
+//   - a lost datagram is repaired: link, link/erasure and link/kept. link/policy decides what a backlog sends
+//   - entries are compressed and stored: storage/block and storage/streamstore
+//   - the promises are checked: lab/check, which shares no logic with the ledger
+//
+// docs/architecture.md defines the design's words, and docs/formats/rules.md lists the rules that comments cite as
+// R1, R2 and so on.
+//
+// Five more words have one meaning each in the ledger. A cover is the entry that stands in for a lost credit. A tail
+// is the end of a last disk's log, which may not have been committed. A lineage is an outpost's Raft log between two
+// restores. A plan is a planned conjunction, and a group is a link's unit of repair. "Contact plan" and "Raft group"
+// are always written in full.
 package internal

@@ -4,6 +4,11 @@
 // The page loads only its own files and talks only to its outpost's replicas. The handler checks no
 // tokens, so the caller must mount it as service.Config.Console, where the service requires a token on
 // every path that reveals or changes anything.
+//
+// journal/console.md lists the page's own paths. To check a change to the files in static:
+//
+//	go test -tags long ./internal/console                   # needs chromium
+//	cd internal/console/_lint && npm ci && npm run check    # eslint and tsc
 package console
 
 import (

@@ -13,6 +13,9 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
+// GET on linksPath gives each link's LinkState, and POST takes a Change. GET and PUT on actualPath carry the encoded
+// actual plan and the network's anchor. A caller sends the control_token of the emulator's secrets.toml as a bearer
+// token, over TLS on any address but loopback.
 const (
 	linksPath      = "/v1/links"
 	actualPath     = "/v1/actual-contacts"

@@ -6,6 +6,20 @@
 //
 // Parts exist from format 5 on. A part that is empty is in no snapshot and no digest, so a release
 // can add one without changing what the logs of the release before it come to.
+//
+// For example:
+//
+//	type State struct{ Text string } // saved and hashed as JSON; large state implements Large
+//	type Command struct{ Set string }
+//
+//	func (s *State) Apply(env part.Env, c *Command) error { s.Text = c.Set; return nil } // an error is a refusal
+//	func (s *State) Restore(env part.Env)                 { s.Text = "" }                // the state may be an old copy's
+//
+//	var Part = part.Define[State, Command]("notice")
+//
+// Add notice.Part to the list in ledger/parts.go. Propose with node.Control(ctx, ledger.Control{Part: notice.Part.Command(c)}),
+// and read with notice.Part.Read. A replica exits at a part or a field that it doesn't know. So once a format
+// is released, propose anything new only in the next one.
 package part
 
 import (
