@@ -97,7 +97,7 @@ func (c *listPlansCommand) Run(ctx context.Context, env *Env) error {
 	}
 	r := &plansReport{Plans: []planReport{}}
 	for i, o := range answers[0].Outposts {
-		if cmp.Or(c.Outpost, o.Name) == o.Name {
+		if cmp.Or(c.Outpost, o.Name) == o.Name && o.Membership.GetState() != api.MemberRetired {
 			r.add(answers, i)
 		}
 	}

@@ -34,8 +34,16 @@ func (env *Env) Network(ctx context.Context) (*network.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &network.Network{ID: location.Network, Speed: location.Speed, Genesis: location.Genesis.AsTime()}
-	for _, site := range location.Outposts {
+	return withOutpostsOf(&network.Network{ID: location.Network, Speed: location.Speed, Genesis: location.Genesis.AsTime()}, location), nil
+}
+
+// withOutpostsOf gives n, or a copy with the further outposts that a replica of that network has listed.
+func withOutpostsOf(n *network.Network, location *api.Location) *network.Network {
+	if location.GetNetwork() != n.ID || len(location.Outposts) <= len(n.Outposts) {
+		return n
+	}
+	n = n.Clone()
+	for _, site := range location.Outposts[len(n.Outposts):] {
 		o := network.Outpost{Name: site.Name}
 		for i, address := range site.Replicas {
 			for i < len(site.Numbers) && len(o.Replicas)+1 < int(min(site.Numbers[i], network.MaxReplicas)) {
@@ -45,7 +53,20 @@ func (env *Env) Network(ctx context.Context) (*network.Network, error) {
 		}
 		n.Outposts = append(n.Outposts, o)
 	}
-	return n, nil
+	return n
+}
+
+// grownAt gives a function that asks an outpost for n as it is now. Others may join while a command runs, and an
+// admin folder may be out of date. A feed is patient, and asks through any outage.
+func grownAt(ctx context.Context, outpost *client.Client, n *network.Network, patient bool) func() (*network.Network, error) {
+	return func() (*network.Network, error) {
+		for {
+			location, err := outpost.Locate(ctx, &api.LocateRequest{})
+			if !patient || !client.Unsettled(err) || ctx.Err() != nil {
+				return withOutpostsOf(n, location), err
+			}
+		}
+	}
 }
 
 func (env *Env) locate(ctx context.Context) (*api.Location, error) {
@@ -111,11 +132,14 @@ func (env *Env) folderConfig(outpost string) (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	var home entry.Outpost
+	home := l.Network.First()
 	if outpost != "" {
 		if home, err = l.Network.Outpost(outpost); err != nil {
 			return client.Config{}, usagef("%w", err)
 		}
+	}
+	if err := l.Network.CheckActive(home); err != nil { // its addresses may be another outpost's by now
+		return client.Config{}, err
 	}
 	return l.ClientConfig(home)
 }

@@ -111,7 +111,7 @@ func (env *Env) stoppedAdvice() string {
 	if env.Remote() {
 		return ""
 	}
-	if l, err := lab.Attach(env.Dir); err != nil || l.Network.Emulator == nil || !l.ReplicasAt(0)[0].Here() || l.Running() {
+	if l, err := lab.Attach(env.Dir); err != nil || l.Network.Emulator == nil || !l.ReplicasAt(l.Network.First())[0].Here() || l.Running() {
 		return ""
 	}
 	return fmt.Sprintf("\nThe network in %s is stopped; `meridian up%s` resumes it", env.Dir, env.dirFlag())

@@ -61,7 +61,7 @@ func (c *historyCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	out, summary := env.newListing(export.Encoder{Network: n}, c.Format, c.Follow), &historySummary{At: at}
+	out, summary := env.newListing(export.Encoder{Network: n, Grown: grownAt(ctx, outpost, n, c.Follow)}, c.Format, c.Follow), &historySummary{At: at}
 	remote := env.Remote() || n.Outposts[home].Remote() // --api on loopback may be a tunnel
 	if err = c.export(ctx, env, outpost, remote, out, summary); c.Follow {
 		err = feedEnd(ctx, err)

@@ -10,7 +10,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -60,7 +59,7 @@ func currentLeads(ctx context.Context, env *Env, n *network.Network) ([]time.Dur
 		}
 	}
 	for i, o := range n.Outposts {
-		if err == nil && !known[i] {
+		if err == nil && !known[i] && o.Edition != network.Retired {
 			leads[i] = o.Lead
 			env.notef("There is no news of %s, so its lead may not be as shown.", o.Name)
 		}
@@ -74,12 +73,12 @@ func newLeadsReport(n *network.Network, leads []time.Duration) *leadsReport {
 		n.Outposts[i].Lead = lead
 	}
 	r := &leadsReport{}
-	for from, lead := range leads {
-		o := leadReport{Outpost: n.Name(entry.Outpost(from)), Lead: lead.Seconds()}
+	for from := range n.Active().All() {
+		o := leadReport{Outpost: n.Name(from), Lead: leads[from].Seconds()}
 		if len(n.Links) > 0 {
 			o.Waits = map[string]float64{}
-			for at := range entry.Outpost(len(leads)) {
-				o.Waits[n.Name(at)] = n.FinalityFloor(entry.Outpost(from), at).Seconds()
+			for at := range n.Active().All() {
+				o.Waits[n.Name(at)] = n.FinalityFloor(from, at).Seconds()
 			}
 		}
 		r.Outposts = append(r.Outposts, o)

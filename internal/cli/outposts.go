@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -61,18 +62,22 @@ func (env *Env) heldOutposts() (names []string, _ error) {
 	for _, home := range l.Admin.Held() {
 		names = append(names, l.Network.Name(home))
 	}
+	if names == nil {
+		return nil, fmt.Errorf("%s is the admin folder of an outpost that has retired", l.Admin.Dir)
+	}
 	return names, nil
 }
 
 // ask calls the outpost that was chosen, or else the only one that can be
 // called, or else the usual one. With none of the three, it asks for --at.
+// The first outpost stands in for a usual one that has retired.
 func (env *Env) ask(ctx context.Context, chosen, usual string) (*client.Client, string, error) {
 	names, err := env.usable(ctx)
 	switch {
 	case err != nil:
 		return nil, "", err
 	case chosen != "":
-	case len(names) == 1:
+	case len(names) == 1, env.hasRetired(ctx, usual):
 		chosen = names[0]
 	case usual != "":
 		chosen = usual
@@ -83,6 +88,11 @@ func (env *Env) ask(ctx context.Context, chosen, usual string) (*client.Client, 
 	return c, chosen, err
 }
 
+func (env *Env) hasRetired(ctx context.Context, name string) bool {
+	n, err := env.Network(ctx)
+	return err == nil && slices.ContainsFunc(n.Outposts, func(o network.Outpost) bool { return o.Name == name && o.Edition == network.Retired })
+}
+
 // home calls an account's home outpost, which alone can act on it.
 func (env *Env) home(ctx context.Context, account string) (*client.Client, error) {
 	n, id, err := env.account(ctx, account)
@@ -90,7 +100,7 @@ func (env *Env) home(ctx context.Context, account string) (*client.Client, error
 		return nil, err
 	}
 	names, err := env.usable(ctx)
-	if err != nil {
+	if err = cmp.Or(err, n.CheckActive(id.Home())); err != nil {
 		return nil, err
 	}
 	home := n.Name(id.Home())

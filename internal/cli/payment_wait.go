@@ -121,6 +121,9 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 		return r, nil
 	}
 	if w.payee == nil {
+		if w.both = !w.env.hasRetired(ctx, homeName(r.To)); !w.both {
+			return r, nil
+		}
 		if w.payee, err = w.env.Client(ctx, homeName(r.To)); err != nil {
 			return nil, err
 		}

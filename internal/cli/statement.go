@@ -119,6 +119,7 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	encoder.Grown = grownAt(ctx, outpost, encoder.Network, c.Follow)
 	out := &statementWriter{listing: env.newListing(encoder, c.Format, c.Follow)}
 	out.text = !env.JSON && !c.exporting()
 	if c.Follow {
@@ -318,18 +319,18 @@ func (w *statementWriter) write(entries []*api.Entry, before ...*api.TakenBack) 
 		w.begun, b = true, append(b, w.textHeader()...)
 	}
 	for _, void := range before {
-		stream, err := w.encoder.Network.Outpost(void.Outpost)
+		first, err := w.encoder.Row(&api.Entry{Id: fmt.Sprintf("%s-%d", void.Outpost, void.Number)})
 		if err != nil {
 			return err
 		}
 		if w.text {
 			b = fmt.Appendf(b, "A restore has taken back %s's entries above, from number %d on. Any that it kept come again, under new ids.\n", void.Outpost, void.Number)
 		} else {
-			b = w.encoder.Append(b, &export.Row{ID: entry.ID{Stream: stream, Number: entry.Number(void.Number)}, State: export.TakenBack})
+			b = w.encoder.Append(b, &export.Row{ID: first.ID, State: export.TakenBack})
 		}
 	}
 	for _, e := range entries {
-		row, err := export.RowOf(w.encoder.Network, e)
+		row, err := w.encoder.Row(e)
 		if err != nil {
 			return err
 		}

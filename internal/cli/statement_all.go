@@ -131,7 +131,7 @@ func (a *allAccounts) byAccount(ctx context.Context) error {
 		var row export.Row
 		if line.Entry != nil {
 			a.out.rows++
-			row, err = export.RowOf(statements.Network, line.Entry)
+			row, err = a.out.encoder.Row(line.Entry)
 		}
 		if err == nil {
 			_, err = w.Write(a.appendLine(w.AvailableBuffer(), line, &row))

@@ -120,6 +120,9 @@ func (c *statusCommand) gather(ctx context.Context, env *Env) (*statusReport, er
 	if err := onlyRefusals(answers); err != nil {
 		return nil, err
 	}
+	for _, a := range answers {
+		n = withOutpostsOf(n, a.status.GetLocation())
+	}
 	report := newStatusReport(n, answers)
 	if l, err := env.Lab(); err == nil && l.Network.ID == n.ID {
 		ctx, cancel := context.WithTimeout(ctx, c.Timeout)

@@ -192,7 +192,12 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 				out.Replicas[slot].Why = a.err.Error()
 			}
 		}
-		out.membershipReport = membershipIn(all, i)
+		if out.membershipReport = membershipIn(all, i); o.Edition == network.Retired { // the others hear of it later
+			out.membershipReport = membershipReport{Membership: api.MemberRetired}
+		}
+		if out.Membership == api.MemberRetired && !out.Reached { // its last news would stand for ever
+			out = outpostReport{Name: o.Name, membershipReport: out.membershipReport, Alarms: []alarmReport{}, Replicas: []replicaReport{}}
+		}
 		report.Outposts = append(report.Outposts, out)
 	}
 	report.settleLinks()
@@ -312,6 +317,9 @@ func freshestAbout(answers []*api.Status, i int) *api.Status {
 // addLocal adds what the network's folder and its emulator can tell.
 func (r *statusReport) addLocal(ctx context.Context, l *lab.Lab) {
 	for _, replica := range l.Replicas() {
+		if int(replica.Home) >= len(r.Outposts) { // it has been added since the command began
+			break
+		}
 		o := &r.Outposts[replica.Home]
 		out := o.replicaIn(replica.Slot)
 		if out == nil || !replica.Here() {

@@ -138,7 +138,7 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	code, err := l.Admin.LinkCode(0)
+	code, err := l.Admin.LinkCode(n.First())
 	if err != nil {
 		return nil, err
 	}
@@ -148,11 +148,11 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 	}
 	result := &upResult{
 		Dir: l.Dir(), Network: n.ID, Resumed: l.Resumed, Speed: n.Speed, genesisAccounts: opened,
-		Console: console.Link(l.ReplicasAt(0)[0].API, code), Curl: curlExample(l, l.Admin.EachOpening()), Faults: linkFaults(n, links),
+		Console: console.Link(l.ReplicasAt(n.First())[0].API, code), Curl: curlExample(l, l.Admin.EachOpening()), Faults: linkFaults(n, links),
 	}
-	for i, o := range n.Outposts {
-		out := outpostURL{Name: o.Name, TokenFile: l.Admin.TokenPath(entry.Outpost(i))}
-		for _, r := range o.Present() {
+	for home := range n.Active().All() {
+		out := outpostURL{Name: n.Name(home), TokenFile: l.Admin.TokenPath(home)}
+		for _, r := range n.Outposts[home].Present() {
 			out.API = append(out.API, r.API)
 		}
 		result.Outposts = append(result.Outposts, out)
@@ -165,14 +165,17 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 func curlExample(l *lab.Lab, openings network.Openings) string {
 	const amount = 12_50
 	var from, to entry.Account
+	home := l.Network.First()
 	mars, _ := l.Network.Outpost("mars")
 	for o, err := range openings {
 		if err != nil || !from.None() && !to.None() && to.Home() == mars {
 			break
 		}
-		if from.None() && o.Balance >= amount {
-			from = o.Account
-		} else if to.None() || o.Account.Home() == mars && to.Home() != mars {
+		switch {
+		case !l.Network.Active().Has(o.Account.Home()):
+		case from.None() && o.Balance >= amount:
+			from, home = o.Account, o.Account.Home()
+		case to.None() || o.Account.Home() == mars && to.Home() != mars:
 			to = o.Account
 		}
 	}
@@ -184,7 +187,7 @@ func curlExample(l *lab.Lab, openings network.Openings) string {
 	}
 	body, _ := json.Marshal(request) // plain strings can't fail
 	return fmt.Sprintf(`curl -sS http://%s%s -H "Authorization: Bearer $(cat %s)" -H 'Content-Type: application/json' -d '%s'`,
-		l.ReplicasAt(from.Home())[0].API, procedure, shellQuote(l.Admin.TokenPath(from.Home())), body)
+		l.ReplicasAt(home)[0].API, procedure, shellQuote(l.Admin.TokenPath(home)), body)
 }
 
 func (r *upResult) write(w io.Writer, env *Env, detached bool) {

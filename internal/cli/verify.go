@@ -65,7 +65,7 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 			}
 		}
 	}
-	result, err := a.Run(ctx)
+	result, err := runAudit(ctx, a)
 	if err != nil {
 		return err
 	}
@@ -82,6 +82,24 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 		}
 	}
 	return &exitError{exitUnsettled, errors.New("the check is not finished: " + strings.Join(result.Unfinished, "; "))}
+}
+
+// runAudit starts again if a history has turned out to have outposts that the audit didn't know of, since their entries look like breaches.
+func runAudit(ctx context.Context, a audit.Audit) (*audit.Result, error) {
+	result, err := a.Run(ctx)
+	if err != nil || result.Verified {
+		return result, err
+	}
+	for i, o := range result.Outposts {
+		if a.Clients[i] != nil && !client.Unsettled(o.Err) {
+			a.Network, _ = grownAt(ctx, a.Clients[i], a.Network, false)() // with no answer, the result stands
+		}
+	}
+	if len(a.Network.Outposts) == len(a.Clients) {
+		return result, nil
+	}
+	a.Clients = entry.Fit(a.Clients, len(a.Network.Outposts))
+	return runAudit(ctx, a)
 }
 
 // readReceipts rejects a file with no receipts, since every history would pass that check.

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 	"meridian.example/meridian/internal/service/rpc"
@@ -26,6 +27,8 @@ const (
 
 // Switchboard switches faults on in an emulated network.
 type Switchboard interface {
+	// Network has the outposts as they are now, which the replica's own file may not.
+	Network() *network.Network
 	// Dark names the links that are dark, and Down an outpost's replicas that are not running.
 	Dark(context.Context) ([]string, error)
 	Down(entry.Outpost) []string
@@ -56,8 +59,8 @@ func (s *switches) list(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	out := faults{Dark: append([]string{}, dark...), Down: []string{}}
-	for home := range s.self.Network.Outposts {
-		out.Down = append(out.Down, s.board.Down(entry.Outpost(home))...)
+	for home := range s.board.Network().Active().All() {
+		out.Down = append(out.Down, s.board.Down(home)...)
 	}
 	reply(w, http.StatusOK, out)
 }
@@ -83,7 +86,7 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 	if !rpc.Pause(r.Context(), noticeHangUp) {
 		return
 	}
-	home, err := s.self.Network.Outpost(request.Outpost)
+	home, err := s.board.Network().Outpost(request.Outpost)
 	if err != nil {
 		fail(w, http.StatusBadRequest, err.Error())
 		return

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -37,6 +38,7 @@ func (n staleNode) Inspect(ctx context.Context) (*ledger.Ledger, error) {
 // willingBoard does whatever it is asked.
 type willingBoard struct{ console.Switchboard }
 
+func (willingBoard) Network() *network.Network                               { return network.Reference() }
 func (willingBoard) NotVoting(context.Context, entry.Outpost) []string       { return nil }
 func (willingBoard) Leader(context.Context, entry.Outpost) (string, error)   { return "earth-1/2", nil }
 func (willingBoard) Fault(context.Context, string, string) ([]string, error) { return nil, nil }
@@ -72,7 +74,7 @@ func TestOnlyATokenThatIsKnownToBeGoodCausesAFault(t *testing.T) {
 }
 
 type countingBoard struct {
-	console.Switchboard
+	willingBoard
 	faults atomic.Int32
 }
 

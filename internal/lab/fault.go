@@ -123,7 +123,9 @@ func parseFault(n *network.Network, action, target, value string) (f fault, err 
 		f.begins, f.ends = "", f.begins
 	}
 	outpost, which, single := strings.Cut(target, "/")
-	f.home, err = n.Outpost(outpost)
+	if f.home, err = n.Outpost(outpost); err == nil {
+		err = n.CheckActive(f.home) // nothing would stop its replicas again
+	}
 	switch f.outpost = outpost; {
 	case err != nil || which == leaderWord:
 	case single:

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -22,6 +23,9 @@ func FindSwitchboard(replica *folder.Replica) (Switchboard, bool) {
 	l, err := Attach(filepath.Dir(replica.Dir))
 	return Switchboard{l}, err == nil && l.Network.ID == replica.Network.ID && l.Supervised()
 }
+
+// Network has the outposts as they are now.
+func (s Switchboard) Network() *network.Network { return s.lab.Reread().Network }
 
 // Dark names the links that are dark.
 func (s Switchboard) Dark(ctx context.Context) ([]string, error) {

@@ -1,6 +1,8 @@
 package network
 
 import (
+	"fmt"
+	"math/bits"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -28,6 +30,19 @@ func (n *Network) Active() (active entry.Outposts) {
 		}
 	}
 	return active
+}
+
+// First is the first outpost that is not retired.
+func (n *Network) First() entry.Outpost {
+	return entry.Outpost(bits.TrailingZeros64(uint64(n.Active())))
+}
+
+// CheckActive fails for an outpost that has retired.
+func (n *Network) CheckActive(o entry.Outpost) error {
+	if !n.Active().Has(o) {
+		return fmt.Errorf("%s has retired, and its accounts are closed; every other outpost has their history", n.Name(o))
+	}
+	return nil
 }
 
 // UpTo is the network of the first so many slots.

@@ -31,17 +31,25 @@ export class Faults {
   }
 
   // read gives the faults in force, or undefined. The buttons appear with the first answer.
-  async read({ location }) {
+  async read({ location, outposts }) {
     if (!this.#possible || !location.emulated) return undefined;
     try {
       const faults = await this.#session.faults();
-      if (this.#panel.hidden) show(this.#choice, location.outposts.map((o) => html("option", {}, o.name)));
+      this.#offer(outposts.filter((o) => o.membership?.state !== "retired").map((o) => o.name));
       this.#panel.hidden = false;
       return faults;
     } catch (failure) {
       this.#possible = failure.status !== 404;
       return undefined;
     }
+  }
+
+  // The list is rebuilt only when an outpost has joined or retired, since that closes it.
+  #offer(names) {
+    const { options, value } = this.#choice;
+    if (names.join() === [...options].map((o) => o.value).join()) return;
+    show(this.#choice, names.map((name) => html("option", {}, name)));
+    if (names.includes(value)) this.#choice.value = value;
   }
 
   async #press(request) {

@@ -42,11 +42,11 @@ func (r *HistoryReader) follow(p past) error {
 		if p.tip.Rewinds != r.at.tip.Rewinds {
 			return ErrClosed // what it has read may be history no longer
 		}
-		if p.view.Rewinds() == r.at.view.Rewinds() {
+		if p.view.Rewinds() == r.at.view.Rewinds() && p.view.Streams() == r.at.view.Streams() {
 			r.at = p.moment
 			return nil
 		}
-		from = Bound{Position: r.position} // the merge has read ahead, perhaps into entries that are gone
+		from = Bound{Position: r.position} // the merge lacks a newcomer's stream, or may have read ahead into entries that are gone
 	}
 	if final, err := p.final(from); err != nil || !final {
 		return err
@@ -125,9 +125,14 @@ func (r *HistoryReader) next(limit, bytesEach int, add func(frontier entry.Stamp
 
 // mark stands for the history that has been merged. It hashes the last id of each stream, which names all
 // the entries before it (R14). The history's own hash would do, but takes a replay to find in the past.
+// A newcomer counts only from its first entry on, so that its join changes no earlier mark.
 func (r *HistoryReader) mark() uint64 {
+	counts := r.merge.Counts()
+	for len(counts) > r.at.founders && counts[len(counts)-1] == 0 {
+		counts = counts[:len(counts)-1]
+	}
 	var ids []byte
-	for s, count := range r.merge.Counts() {
+	for s, count := range counts {
 		ids = wire.Words(ids, uint64(count), uint64(r.page.Closings.Incarnation(entry.Outpost(s), count)))
 	}
 	return xxh3.Hash(ids)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -64,13 +65,14 @@ func (s *Statements) Add(page *api.Books, home entry.Outpost) error {
 			return err
 		}
 	}
+	atHome := s.Network.Name(home) + ":"
 	for _, e := range page.Entries {
 		for _, account := range slices.Compact([]string{e.From, e.To}) {
-			if account == "" {
+			if !strings.HasPrefix(account, atHome) {
 				continue
 			}
 			id, err := s.Network.ParseAccount(account)
-			if err == nil && id.Home() == home {
+			if err == nil {
 				err = s.add(id, entryRecord, e)
 			}
 			if err != nil {

@@ -78,7 +78,9 @@ const (
 // Encoder writes rows. It is for one goroutine, and can be copied.
 type Encoder struct {
 	Network *network.Network
-	Format  Format
+	// Grown, if set, is asked for the network as it is now when a row names an outpost that has joined since.
+	Grown  func() (*network.Network, error)
+	Format Format
 	// Account makes the rows those of its statement, in place of the history's.
 	Account entry.Account
 	// ByID gives rows an id and a state in place of a position, as a statement's always have.
@@ -89,6 +91,28 @@ type Encoder struct {
 	Balances, Keys bool
 
 	stamps, acceptances, clearings, releases clock
+}
+
+// Row is RowOf for the encoder's network.
+func (e *Encoder) Row(in *api.Entry) (Row, error) {
+	if row, err := RowOf(e.Network, in); err == nil {
+		return row, nil
+	}
+	if err := e.grow(); err != nil {
+		return Row{}, err
+	}
+	return RowOf(e.Network, in)
+}
+
+func (e *Encoder) grow() error {
+	if e.Grown == nil {
+		return nil
+	}
+	n, err := e.Grown()
+	if err == nil {
+		e.Network = n
+	}
+	return err
 }
 
 func (e *Encoder) byPosition() bool { return e.Account.None() && !e.ByID }

@@ -58,8 +58,8 @@ func (h *History) Write(ctx context.Context, page *api.HistoryPage) error {
 		if err != nil {
 			return err
 		}
-		packed, after := rest[:size], position
-		formatting.Go(func() { h.buffers[i] = appendPacked(h.buffers[i][:0], h.Encoder, h.closings, packed, before, after) })
+		packed, after, encoder := rest[:size], position, h.Encoder
+		formatting.Go(func() { h.buffers[i] = appendPacked(h.buffers[i][:0], encoder, h.closings, packed, before, after) })
 		rest, position = rest[size:], position+entry.Position(rows)
 	}
 	formatting.Wait()
@@ -80,6 +80,9 @@ func (h *History) follow(incarnations []string) error {
 		return errRestored
 	}
 	firsts, err := h.Encoder.Network.ParseIDs(incarnations)
+	if err != nil && h.Encoder.grow() == nil {
+		firsts, err = h.Encoder.Network.ParseIDs(incarnations)
+	}
 	h.closings = closing.FromFirstIDs(firsts)
 	clear(h.last[:]) // the outpost that was restored may have shown entries that are gone
 	return err
@@ -91,8 +94,11 @@ func (h *History) count(ctx context.Context, packed []byte, rows int, after entr
 	before = h.last
 	for i := range rows {
 		record := packed[size:]
-		if len(record) < entry.CanonicalHeader || len(record) < recordSize(record) || int(record[32]) >= len(h.Encoder.Network.Outposts) {
+		if len(record) < entry.CanonicalHeader || len(record) < recordSize(record) {
 			return 0, before, errDamaged
+		}
+		if err := h.knowOutposts((*entry.Header)(record)); err != nil {
+			return 0, before, err
 		}
 		if _, _, ok := entry.Parts(record[:recordSize(record)]); !ok {
 			return 0, before, errDamaged
@@ -108,6 +114,18 @@ func (h *History) count(ctx context.Context, packed []byte, rows int, after entr
 		size += recordSize(record)
 	}
 	return size, before, nil
+}
+
+// knowOutposts makes sure that the encoder has a name for each outpost of an entry.
+func (h *History) knowOutposts(e *entry.Header) error {
+	highest := int(max(e.Stream(), e.From().Home(), e.To().Home()))
+	if highest < len(h.Encoder.Network.Outposts) {
+		return nil
+	}
+	if err := h.Encoder.grow(); err != nil || highest < len(h.Encoder.Network.Outposts) {
+		return err
+	}
+	return errDamaged
 }
 
 // numberBefore asks where a stream stands, since packed entries carry no numbers.
