@@ -19,7 +19,7 @@ import (
 
 // prepare judges a batch of one request now, for it to be committed later.
 func prepare(o *Outpost, r ledger.Request) *ledger.Proposal {
-	p, err := ledger.Prepare(&ledger.Batch{Requests: []ledger.Request{r}}, o.Self, 3)
+	p, err := ledger.Prepare(&ledger.Batch{Requests: []ledger.Request{r}}, o.Self)
 	Must(o.T, err)
 	p.Done = func() {}
 	o.JudgeNames(p)

@@ -25,7 +25,7 @@ func BenchmarkAtomicBatches(b *testing.B) {
 			for b.Loop() {
 				l.index++
 				batch.Key = strconv.FormatUint(l.index, 10)
-				p, err := ledger.Prepare(&batch, benchHome, people.Outposts())
+				p, err := ledger.Prepare(&batch, benchHome)
 				Must(b, err)
 				command := ledger.Proposals{p}.Command(ledger.NewestFormat, GenesisTime.Add(time.Hour))
 				start := time.Now()

@@ -34,7 +34,7 @@ func digests(t *testing.T, plantAfter int, plant func(*Ledger)) (all []uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, _ := Prepare(&Batch{Requests: []Request{{From: payer, To: payee, Amount: 5, Key: "k"}}}, 0, 2)
+	p, _ := Prepare(&Batch{Requests: []Request{{From: payer, To: payee, Amount: 5, Key: "k"}}}, 0)
 	now = now.Add(time.Second)
 	pay := oldtest.Command(Format2, Proposals{p}.Command(Format4, now))
 	step := oldtest.Command(Format2, (&Step{Limit: 10, Watermarks: []StreamWatermark{{Stream: 1, Watermark: entry.Watermark{Count: 1, Time: entry.Stamp(now.Add(time.Hour))}}}}).Command(Format4, now))

@@ -51,7 +51,7 @@ func BenchmarkGuards(b *testing.B) {
 					payer := Account(benchHome, uint32(1+paid%1000))
 					rows[i] = ledger.Request{From: payer, To: payer, Amount: 1, Key: fmt.Sprintf("%012d", paid), Memo: fmt.Sprint(paid)}
 				}
-				p, err := ledger.Prepare(&ledger.Batch{Requests: rows}, benchHome, people.Outposts())
+				p, err := ledger.Prepare(&ledger.Batch{Requests: rows}, benchHome)
 				Must(b, err)
 				command := ledger.Proposals{p}.Command(ledger.NewestFormat, now)
 				b.StartTimer()

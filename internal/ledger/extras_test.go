@@ -16,7 +16,7 @@ import (
 
 // payInDoubt has an atomic batch of two rows accepted at Earth, by a clock in doubt. It gives the rows' extra fields.
 func payInDoubt(o *Outpost) [2]entry.Extra {
-	p, err := ledger.Prepare(&ledger.Batch{Atomic: true, Key: o.NewKey(), Requests: []ledger.Request{RowFrom(1, 1), RowFrom(2, 1)}}, Earth, 3)
+	p, err := ledger.Prepare(&ledger.Batch{Atomic: true, Key: o.NewKey(), Requests: []ledger.Request{RowFrom(1, 1), RowFrom(2, 1)}}, Earth)
 	Must(o.T, err)
 	p.Done = func() { Must(o.T, p.Err) }
 	o.Commit(ledger.WithDoubt(ledger.Proposals{p}.Command(o.Writes, o.Clock), true), ledger.Proposals{p})

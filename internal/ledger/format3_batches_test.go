@@ -37,7 +37,7 @@ func TestAGatewaysBatchIsHeldUpOnlyByWhatMayBeABatchOfFormat3(t *testing.T) {
 			}
 			again := wages(RowFrom(3, 10))
 			again.AnyPayer = true
-			p, err := ledger.Prepare(again, Earth, 3)
+			p, err := ledger.Prepare(again, Earth)
 			Must(t, err)
 			p, err = o.StopOldBatch(again, p)
 			Must(t, err)

@@ -29,7 +29,7 @@ func BenchmarkPayments(b *testing.B) {
 					batch.Requests[i] = ledger.Request{Kind: entry.Payment, From: anyone(), To: anyone(), Amount: 1, Key: strconv.Itoa(paid)}
 					paid++
 				}
-				p, err := ledger.Prepare(&batch, benchHome, people.Outposts())
+				p, err := ledger.Prepare(&batch, benchHome)
 				Must(b, err)
 				command := ledger.Proposals{p}.Command(ledger.NewestFormat, GenesisTime.Add(time.Hour))
 				start := time.Now()

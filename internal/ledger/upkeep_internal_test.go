@@ -35,7 +35,7 @@ func TestFewerBlocksWaitToBeSealedWhileMemoryIsShort(t *testing.T) {
 		for i := range batch.Requests {
 			batch.Requests[i] = Request{From: payer, To: payee, Amount: 1, Key: strconv.Itoa(int(index)*block.Size + i), Memo: strings.Repeat("😀", 140)}
 		}
-		p, err := Prepare(batch, 0, 2)
+		p, err := Prepare(batch, 0)
 		if err == nil {
 			err = l.Apply(index, Proposals{p}.Command(NewestFormat, now.Add(time.Second)), nil)
 		}

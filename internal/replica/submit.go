@@ -16,7 +16,7 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 	err := cmp.Or(r.admit(isUrgent(b)), r.checkIncarnation(b.Incarnation))
 	var proposal *ledger.Proposal
 	if err == nil {
-		proposal, err = ledger.Prepare(b, r.home, len(r.Network().Outposts))
+		proposal, err = ledger.Prepare(b, r.home)
 	}
 	if l := r.ledger.Load(); err == nil && l != nil && proposal.Size() > 0 {
 		proposal, err = l.StopOldBatch(b, proposal)

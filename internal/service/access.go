@@ -276,7 +276,7 @@ func (s *service) readable(ctx context.Context, text string) (entry.Account, err
 
 // permitted parses an account on which the caller must be allowed an act.
 func (s *service) permitted(ctx context.Context, act token.Act, text string) (entry.Account, error) {
-	account, problem := s.account(text)
+	account, problem := s.account(ctx, text)
 	if problem != nil {
 		return 0, problem
 	}

@@ -34,7 +34,10 @@ func (s *service) Unfreeze(ctx context.Context, in *api.FreezeRequest) (*api.Ans
 }
 
 func (s *service) CloseAccount(ctx context.Context, in *api.CloseAccountRequest) (*api.Answer, error) {
-	into, problem := s.account(in.ForwardTo)
+	into, problem := s.account(ctx, in.ForwardTo)
+	if problem != nil && problem.Reason != invalidAccount {
+		return nil, problem
+	}
 	if problem != nil || in.ForwardTo == in.Account {
 		return nil, rpc.Problemf(ledger.InvalidAccount.String(), "forward_to must be another account, such as mars:42")
 	}

@@ -82,6 +82,9 @@ type caller struct {
 	sweeps bool
 	// reads counts the call's reads of the ledger.
 	reads int
+	// caughtUp says that the replica has all that was acknowledged before the call began. behind is why it failed to get there.
+	caughtUp bool
+	behind   *rpc.Problem
 
 	// rejected says that the call was turned away for its size or for lack of room.
 	rejected bool

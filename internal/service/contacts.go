@@ -57,10 +57,8 @@ func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest)
 
 // readContacts gives the plan that a request asks for, and all of its answer but the plan's description.
 func (s *service) readContacts(ctx context.Context, in *api.LoadContactsRequest) (*contacts.Plan, *api.LoadContactsResponse, error) {
-	if callerOf(ctx).early { // the clock is behind until the log is applied
-		if _, err := s.ledgerFrom(ctx, s.node.Inspect); err != nil {
-			return nil, nil, err
-		}
+	if _, err := s.ledgerFrom(ctx, s.node.Inspect); err != nil { // the clock and the roster are behind until the log is applied
+		return nil, nil, err
 	}
 	now := s.node.Now()
 	if now == 0 {

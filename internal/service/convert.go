@@ -13,17 +13,6 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// maxAccountText keeps an error from echoing a huge field back.
-const maxAccountText = 80
-
-func (s *service) account(text string) (entry.Account, *rpc.Problem) {
-	account, err := s.net().ParseAccount(text[:min(len(text), maxAccountText)])
-	if err != nil {
-		return 0, rpc.Problemf(ledger.InvalidAccount.String(), "%v", err)
-	}
-	return account, nil
-}
-
 // missionTime clamps t to what a stamp can hold. It is never 0, which the ledger reads as "no bound".
 func missionTime(t *timestamppb.Timestamp) entry.Time {
 	return entry.Time(max(t.AsTime().Sub(time.Unix(0, 0)), 1)) // Sub saturates

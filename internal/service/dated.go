@@ -25,11 +25,11 @@ func releaseOf(p *api.DatedPayment) (ledger.ReleaseTime, *rpc.Problem) {
 }
 
 // datedRequest is paymentRequest for a payment that may have a release time.
-func (s *service) datedRequest(who *caller, p *api.DatedPayment) (ledger.Request, *rpc.Problem) {
+func (s *service) datedRequest(ctx context.Context, who *caller, p *api.DatedPayment) (ledger.Request, *rpc.Problem) {
 	if p.Payment == nil {
 		return ledger.Request{}, malformed(`a dated payment has its key, accounts and amount in the field "payment"`)
 	}
-	request, problem := s.paymentRequest(who, p.Payment)
+	request, problem := s.paymentRequest(ctx, who, p.Payment)
 	if problem == nil && p.Dated() {
 		if request.Release, problem = releaseOf(p); problem != nil {
 			request.From, request.To = 0, 0
@@ -48,7 +48,7 @@ func (s *service) PayDated(ctx context.Context, in *api.DatedPayment) (*api.Answ
 	if !in.Dated() {
 		return nil, malformed("give release_at or release_after, or call Pay to pay at once")
 	}
-	request, problem := s.datedRequest(callerOf(ctx), in)
+	request, problem := s.datedRequest(ctx, callerOf(ctx), in)
 	return s.pay(ctx, apiconnect.LedgerPayDatedProcedure, in, request, problem)
 }
 

@@ -27,7 +27,7 @@ func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (
 	accounts := make([]entry.Account, len(in.Accounts))
 	for i, text := range in.Accounts {
 		var problem *rpc.Problem
-		if accounts[i], problem = s.account(text); problem != nil {
+		if accounts[i], problem = s.account(ctx, text); problem != nil {
 			return nil, problem
 		} else if accounts[i].Home() != s.home {
 			return nil, rpc.Problemf(api.ReasonWrongOutpost, "only the home of %s can issue its holder's token", text)

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -92,9 +93,9 @@ func (s *service) keyNotFound(ctx context.Context) error {
 func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*ledger.Queries) (ledger.Found, error), error) {
 	switch {
 	case in.Id != "" && in.Payer == "" && in.Key == "":
-		id, err := s.net().ParseID(in.Id)
-		if err != nil {
-			return nil, malformed("%v", err)
+		id, problem := parseName(ctx, s, (*network.Network).ParseID, in.Id, api.ReasonMalformed)
+		if problem != nil {
+			return nil, problem
 		}
 		who := callerOf(ctx)
 		return func(l *ledger.Queries) (ledger.Found, error) {
@@ -196,7 +197,7 @@ func (s *service) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Ke
 		return r, err
 	}
 	var problem *rpc.Problem
-	if r.To, problem = s.account(k.To); problem != nil {
+	if r.To, problem = s.account(ctx, k.To); problem != nil {
 		return r, problem
 	}
 	return r, nil

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *service) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (*api.Answer, error) {
-	request, problem := s.openingRequest(callerOf(ctx), in)
+	request, problem := s.openingRequest(ctx, callerOf(ctx), in)
 	if problem != nil {
 		return nil, problem
 	}
@@ -29,9 +29,12 @@ func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest)
 	batch, flaws := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, Requests: make([]ledger.Request, len(in.Accounts))}, map[int]*rpc.Problem{}
 	for i, opening := range in.Accounts {
 		var problem *rpc.Problem
-		if batch.Requests[i], problem = s.openingRequest(who, opening); problem != nil {
+		if batch.Requests[i], problem = s.openingRequest(ctx, who, opening); problem != nil {
 			flaws[i] = problem
 		}
+	}
+	if who.behind != nil {
+		return nil, who.behind
 	}
 	response, err := write(ctx, s, procedure, in, func() (*api.OpenAccountsResponse, error) {
 		parts, err := s.submit(ctx, batch)
@@ -50,10 +53,10 @@ func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest)
 }
 
 // openingRequest converts an opening. With a problem it gives an empty request, which the ledger answers as invalid.
-func (s *service) openingRequest(who *caller, in *api.OpenAccountRequest) (_ ledger.Request, problem *rpc.Problem) {
+func (s *service) openingRequest(ctx context.Context, who *caller, in *api.OpenAccountRequest) (_ ledger.Request, problem *rpc.Problem) {
 	account := entry.NewAccount(s.home, 0)
 	if in.Account != "" {
-		if account, problem = s.account(in.Account); problem != nil {
+		if account, problem = s.account(ctx, in.Account); problem != nil {
 			return ledger.Request{}, problem
 		}
 		if !who.May(token.Manage, account) {

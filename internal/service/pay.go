@@ -16,7 +16,7 @@ import (
 )
 
 func (s *service) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
-	request, problem := s.paymentRequest(callerOf(ctx), payment)
+	request, problem := s.paymentRequest(ctx, callerOf(ctx), payment)
 	return s.pay(ctx, apiconnect.LedgerPayProcedure, payment, request, problem)
 }
 
@@ -60,7 +60,7 @@ type batchTerms interface {
 // batchRows is a batch's field of rows, with their conversions to the ledger's requests and back.
 type batchRows[Row any] struct {
 	all     *[]Row
-	request func(*caller, Row) (ledger.Request, *rpc.Problem)
+	request func(context.Context, *caller, Row) (ledger.Request, *rpc.Problem)
 	row     func(*ledger.Request) Row
 }
 
@@ -88,11 +88,14 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 		// A flawed row goes to the ledger without its accounts. The ledger answers it
 		// as invalid, and applies its own rule to the rest of an atomic batch.
 		var problem *rpc.Problem
-		if batch.Requests[i], problem = rows.request(who, payment); problem != nil {
+		if batch.Requests[i], problem = rows.request(ctx, who, payment); problem != nil {
 			if flaws[i] = problem; problem.Reason == api.ReasonForbidden {
 				forbidden++
 			}
 		}
+	}
+	if who.behind != nil {
+		return nil, who.behind
 	}
 	if forbidden == len(*rows.all) {
 		return nil, flaws[0]
@@ -145,16 +148,16 @@ func (s *service) batchAnswers(ctx context.Context, parts []ledger.Receipt, flaw
 var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only from its own accounts")
 
 // paymentRequest converts a payment. With a problem, the request names no accounts.
-func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
+func (s *service) paymentRequest(ctx context.Context, who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
 	request := ledger.Request{Kind: entry.Payment, Amount: entry.Amount(p.AmountMinor), Key: p.Key, Memo: p.Memo, PayeeName: p.PayeeName, AllowDuplicate: p.AllowDuplicate}
-	from, problem := s.account(p.From)
+	from, problem := s.account(ctx, p.From)
 	if problem != nil {
 		return request, problem
 	}
 	if !who.May(token.Pay, from) {
 		return request, errNotYours
 	}
-	to, problem := s.account(p.To)
+	to, problem := s.account(ctx, p.To)
 	if problem == nil {
 		request.From, request.To = from, to
 	}

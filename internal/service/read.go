@@ -18,6 +18,7 @@ func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 	if err != nil {
 		return none, err
 	}
+	callerOf(ctx).caughtUp = true
 	return confirmed(ctx, s, l, f)
 }
 

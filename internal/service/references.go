@@ -20,7 +20,7 @@ func (s *service) paidReferences(ctx context.Context, l *ledger.Queries, referen
 	}
 	requests := make([]ledger.Request, len(references))
 	for i, r := range references {
-		payee, problem := s.account(r.To)
+		payee, problem := s.account(ctx, r.To)
 		if problem != nil {
 			return nil, problem
 		}

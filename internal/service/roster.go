@@ -22,7 +22,7 @@ func (s *service) GetRoster(ctx context.Context, _ *api.GetRosterRequest) (*api.
 }
 
 func (s *service) AddOutpost(ctx context.Context, in *api.AddOutpostRequest) (*api.Roster, error) {
-	site, err := s.readSite(in.Site)
+	site, err := s.readSite(ctx, in.Site)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func (s *service) AddOutpost(ctx context.Context, in *api.AddOutpostRequest) (*a
 }
 
 func (s *service) MoveOutpost(ctx context.Context, in *api.MoveOutpostRequest) (*api.Roster, error) {
-	site, err := s.readSite(in.Site)
+	site, err := s.readSite(ctx, in.Site)
 	if err != nil {
 		return nil, err
 	}
@@ -41,14 +41,17 @@ func (s *service) MoveOutpost(ctx context.Context, in *api.MoveOutpostRequest) (
 }
 
 func (s *service) RetireOutpost(ctx context.Context, in *api.RetireOutpostRequest) (_ *api.Roster, err error) {
-	var command roster.Command
-	switch {
-	case (in.ForwardTo == "") == (in.Withdraw == ""):
+	if (in.ForwardTo == "") == (in.Withdraw == "") {
 		return nil, malformed("give either forward_to or withdraw")
-	case in.Withdraw != "":
+	}
+	if _, err := s.node.Inspect(ctx); err != nil {
+		return nil, err
+	}
+	var command roster.Command
+	if in.Withdraw != "" {
 		command.Withdraw = new(entry.Outpost)
 		*command.Withdraw, err = s.net().Outpost(in.Withdraw)
-	default:
+	} else {
 		command.Leave, err = s.net().ParseAccount(in.ForwardTo)
 	}
 	if err != nil {
@@ -58,9 +61,12 @@ func (s *service) RetireOutpost(ctx context.Context, in *api.RetireOutpostReques
 }
 
 // readSite refuses a site with which the network would be unsound.
-func (s *service) readSite(in *api.Site) (*roster.Site, error) {
+func (s *service) readSite(ctx context.Context, in *api.Site) (*roster.Site, error) {
 	if in.GetEdition() != 0 || len(in.GetReplicas()) == 0 || (in.Incarnation == 0) != (in.Card == "") {
 		return nil, malformed("a site needs replicas and no edition, and a card unless it is a founder's")
+	}
+	if _, err := s.node.Inspect(ctx); err != nil {
+		return nil, err
 	}
 	site, with, err := replica.ReadSite(s.node.Addresses(), in)
 	if err == nil {

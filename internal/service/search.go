@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
@@ -16,10 +17,10 @@ import (
 )
 
 func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest) (*api.FoundPayments, error) {
-	stream, badOutpost := s.net().Outpost(in.Outpost[:min(len(in.Outpost), maxAccountText)])
+	stream, badOutpost := parseName(ctx, s, (*network.Network).Outpost, in.Outpost[:min(len(in.Outpost), maxAccountText)], api.ReasonMalformed)
 	switch {
 	case badOutpost != nil:
-		return nil, malformed("%v", badOutpost)
+		return nil, badOutpost
 	case in.Within.AsDuration() <= 0:
 		return nil, malformed(`within says how far back to look, such as "86400s"`)
 	case len(in.Digests) > api.MaxDigests:
@@ -70,7 +71,7 @@ func (s *service) searchLike(ctx context.Context, like *api.FindPaymentsRequest_
 	if err != nil {
 		return err
 	}
-	to, problem := s.account(like.To)
+	to, problem := s.account(ctx, like.To)
 	if problem != nil {
 		return problem
 	}

@@ -40,7 +40,7 @@ func (s *service) PlaceHold(ctx context.Context, in *api.PlaceHoldRequest) (*api
 	case wait <= 0 || wait > request.MaxReleaseAhead:
 		return nil, malformed("a hold must expire in the future, and within five years")
 	}
-	r, problem := s.paymentRequest(callerOf(ctx), in.Payment)
+	r, problem := s.paymentRequest(ctx, callerOf(ctx), in.Payment)
 	if problem != nil {
 		return nil, problem
 	}

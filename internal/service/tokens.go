@@ -82,7 +82,7 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life 
 	}
 	if in.Account != "" {
 		var problem *rpc.Problem
-		if claims.Account, problem = s.account(in.Account); problem != nil {
+		if claims.Account, problem = s.account(ctx, in.Account); problem != nil {
 			return none, nil, problem
 		}
 	}

@@ -8,6 +8,7 @@ package network
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -172,8 +173,11 @@ func (n *Network) Outpost(name string) (entry.Outpost, error) {
 			return entry.Outpost(i), nil
 		}
 	}
-	return 0, fmt.Errorf("there is no outpost %q; the network has %s", name, strings.Join(n.Names(), ", "))
+	return 0, fmt.Errorf("%w %q; the network has %s", ErrNoOutpost, name, strings.Join(n.Names(), ", "))
 }
+
+// ErrNoOutpost is in the error for a name that no outpost has.
+var ErrNoOutpost = errors.New("there is no outpost")
 
 // Name is an outpost's name, or a placeholder if the network has no such outpost.
 func (n *Network) Name(o entry.Outpost) string {

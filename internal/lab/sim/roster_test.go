@@ -34,7 +34,8 @@ func ringWorld(t *testing.T, founders, newcomers int) *World {
 // changeAt commits a command of the roster, and gives the outpost's refusal.
 func (w *World) changeAt(at entry.Outpost, c roster.Command) (err error) {
 	answered := false
-	w.Outposts[at][0].Receive(0, func(r *replica.Replica) {
+	leader, _, _ := w.Roles(at)
+	leader.Receive(0, func(r *replica.Replica) {
 		r.ControlAsync(ledger.Control{Roster: &c}, func(answer error) { answered, err = true, answer })
 	})
 	w.Await(5*time.Second, "an answer", func() bool { return answered })
@@ -320,5 +321,28 @@ func TestADestroyedOutpostMovesWhileAnotherIsDarkAndThenLeaves(t *testing.T) {
 	w.Checker.Closings = w.summaryAt(Third).Closings
 	w.requireFinality(Far)
 	w.Retire(Third, w.RichAccount(Far))
+	w.Finish()
+}
+
+// A copy of the request may still be on its way, and must not pay once the payee is known.
+func TestARefusalStandsOnceItsPayeesOutpostHasJoined(t *testing.T) {
+	w := ringWorld(t, 3, 1)
+	payer, payee := w.RichAccount(Far), w.RichAccount(newcomer)
+	b := &ledger.Batch{Requests: []ledger.Request{
+		w.Payment(payer, payee, 5),
+		{Kind: request.Refund, From: payer, To: payee, Of: &entry.ID{Stream: newcomer, Number: 1}, Key: w.newKey()},
+	}}
+	for _, again := range []bool{false, true} {
+		c := w.Submit(b)
+		w.Await(time.Minute, "an answer", func() bool { return c.Answers != nil })
+		for _, a := range c.Answers {
+			w.Require(a.Outcome == ledger.Refused && a.Replayed == again, "the answers are %+v", c.Answers)
+		}
+		if !again {
+			w.Restart(newcomer)
+			w.Add(newcomer)
+			w.Converge()
+		}
+	}
 	w.Finish()
 }

@@ -99,7 +99,7 @@ func TestALaterRowOfAnAtomicBatchCannotSpendADatedOne(t *testing.T) {
 
 func TestNoPaymentIsDatedUntilEveryOutpostCanReadIt(t *testing.T) {
 	earth := NewOutpost(t, Earth)
-	p, err := ledger.Prepare(&ledger.Batch{Requests: []ledger.Request{{From: employer, To: worker, Amount: 1, Key: "k", Release: ledger.ReleaseAfter(Day)}}}, Earth, 3)
+	p, err := ledger.Prepare(&ledger.Batch{Requests: []ledger.Request{{From: employer, To: worker, Amount: 1, Key: "k", Release: ledger.ReleaseAfter(Day)}}}, Earth)
 	Must(t, err)
 	p.Done = func() {}
 	earth.Commit(ledger.Proposals{p}.Command(earth.Writes, earth.Clock), ledger.Proposals{p})

@@ -201,7 +201,7 @@ func TestOnlyABatchsFirstDuplicatesListEveryMatch(t *testing.T) {
 	}
 	o := restoredFrom(lost)
 	o.Submit(&ledger.Batch{Requests: []ledger.Request{numbered(rows)}})
-	p, err := ledger.Prepare(wages(weeks-1), Mars, 3)
+	p, err := ledger.Prepare(wages(weeks-1), Mars)
 	Must(t, err)
 	p.Done = func() {}
 	o.Commit(ledger.Proposals{p}.Command(o.Writes, o.Clock), ledger.Proposals{p})

@@ -40,7 +40,7 @@ func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
 		lost.Submit(&ledger.Batch{Requests: some})
 	}
 	o := restoredFrom(lost)
-	p, err := ledger.Prepare(&ledger.Batch{Requests: rows[:1]}, Mars, 3)
+	p, err := ledger.Prepare(&ledger.Batch{Requests: rows[:1]}, Mars)
 	Must(t, err)
 	p.Done = func() {}
 	_, err = o.Matches(&rows[0])

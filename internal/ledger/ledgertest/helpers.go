@@ -34,7 +34,7 @@ func (o *Outpost) CutMars(count entry.Number, opens entry.Incarnation) {
 // Receipt submits one batch.
 func (o *Outpost) Receipt(b *ledger.Batch) ledger.Receipt {
 	o.T.Helper()
-	p, err := ledger.Prepare(b, o.Self, 3)
+	p, err := ledger.Prepare(b, o.Self)
 	Must(o.T, err)
 	if p.Done = func() { Must(o.T, p.Err) }; p.Size() > 0 {
 		o.Commit(ledger.Proposals{p}.Command(o.Writes, o.Clock), ledger.Proposals{p})

@@ -34,7 +34,7 @@ func TestRequestsAreJudged(t *testing.T) {
 		"memo too long":        {ledger.Request{From: e1, To: e2, Amount: 1, Memo: strings.Repeat("a", 141)}, ledger.Invalid, ledger.InvalidMemo},
 		"key too long":         {ledger.Request{From: e1, To: e2, Amount: 1, Key: strings.Repeat("k", 65)}, ledger.Invalid, ledger.InvalidKey},
 		"key not printable":    {ledger.Request{From: e1, To: e2, Amount: 1, Key: "a\n"}, ledger.Invalid, ledger.InvalidKey},
-		"no such outpost":      {ledger.Request{From: e1, To: Account(9, 1), Amount: 1}, ledger.Invalid, ledger.InvalidAccount},
+		"no such outpost":      {ledger.Request{From: e1, To: Account(9, 1), Amount: 1}, ledger.Refused, ledger.UnknownPayee},
 		"account opened twice": {ledger.Request{Kind: entry.Open, To: e1}, ledger.Refused, ledger.AccountExists},
 		"deposit over the cap": {ledger.Request{Kind: entry.Deposit, To: e1, Amount: entry.MaxAmount}, ledger.Refused, ledger.DepositLimit},
 	} {
@@ -167,7 +167,7 @@ func TestTurnoverBeyond64BitsStaysExact(t *testing.T) {
 
 func TestRevokedTokenIsRefusedAtApply(t *testing.T) {
 	o := NewOutpost(t, Earth)
-	p, err := ledger.Prepare(&ledger.Batch{Token: 7, Requests: []ledger.Request{{From: Account(Earth, 1), To: Account(Earth, 2), Amount: 1, Key: "k"}}}, Earth, 3)
+	p, err := ledger.Prepare(&ledger.Batch{Token: 7, Requests: []ledger.Request{{From: Account(Earth, 1), To: Account(Earth, 2), Amount: 1, Key: "k"}}}, Earth)
 	Must(t, err)
 	p.Done = func() {}
 	Must(t, o.Control(ledger.Control{RevokeToken: 7}))

@@ -48,7 +48,7 @@ func TestAReferenceIsPaidFromOneAccount(t *testing.T) {
 	Want(t, "the payer that is found", row.From, Account(Earth, 3))
 
 	atomic.Requests[0] = runRow(1, 1, 2, 2)
-	_, err = ledger.Prepare(atomic, Earth, 3)
+	_, err = ledger.Prepare(atomic, Earth)
 	Want(t, "one reference twice in an atomic batch is bad", errors.Is(err, ledger.ErrBadBatch), true)
 }
 

@@ -10,7 +10,7 @@ import (
 // Named gives the entry that a request names, or the zero Entry, and whether its payee here can spend it. The caller holds the lock.
 func (qs *Queries) Named(id entry.ID) (_ entry.Entry, spendable bool, _ error) {
 	at := qs.moment()
-	if at.closings.Name(id.Stream, id.Number) != id {
+	if int(id.Stream) >= at.view.Streams() || at.closings.Name(id.Stream, id.Number) != id {
 		return entry.Entry{}, false, nil
 	}
 	e, _, err := at.view.Get(id.Stream, id.Number)

@@ -31,14 +31,14 @@ type Proposal struct {
 
 // Prepare checks and encodes a batch, which needs no state, so that callers
 // can do it side by side. Invalid rows are answered at once.
-func Prepare(b *Batch, home entry.Outpost, outposts int) (*Proposal, error) {
+func Prepare(b *Batch, home entry.Outpost) (*Proposal, error) {
 	if err := b.check(); err != nil {
 		return nil, err
 	}
 	answers, valid := make([]Answer, len(b.Requests)), 0
 	for i := range b.Requests {
 		r := &b.Requests[i]
-		flaw := r.flaw(home, outposts)
+		flaw := r.flaw(home)
 		if flaw == 0 && !ValidKey(r.Key) && (!b.Atomic || r.Key != "") {
 			flaw = InvalidKey
 		}

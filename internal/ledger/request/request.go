@@ -203,7 +203,7 @@ func (r *Request) Scope() entry.Account {
 }
 
 // flaw finds what is wrong with a request whatever the state of the ledger.
-func (r *Request) flaw(home entry.Outpost, outposts int) Reason {
+func (r *Request) flaw(home entry.Outpost) Reason {
 	var accountsOK, amountOK bool
 	switch r.Kind {
 	case entry.Payment:
@@ -217,10 +217,10 @@ func (r *Request) flaw(home entry.Outpost, outposts int) Reason {
 	case entry.Freeze, entry.Unfreeze:
 		accountsOK, amountOK = !r.From.None() && r.To == 0, r.Amount == 0
 	default:
-		accountsOK, amountOK = r.termsOK(outposts)
+		accountsOK, amountOK = r.termsOK()
 	}
 	switch {
-	case !accountsOK || int(r.To.Home()) >= outposts:
+	case !accountsOK || r.To.Home() >= entry.MaxOutposts:
 		return InvalidAccount
 	case r.Scope().Home() != home:
 		return WrongOutpost

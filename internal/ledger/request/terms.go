@@ -45,8 +45,8 @@ func (r *Request) namesAnother() bool {
 }
 
 // termsOK is the part of flaw for a request that is not Plain.
-func (r *Request) termsOK(outposts int) (accounts, amount bool) {
-	if r.From.None() || r.namesAnother() && (r.Of == nil || int(r.Of.Stream) >= outposts) {
+func (r *Request) termsOK() (accounts, amount bool) {
+	if r.From.None() || r.namesAnother() && (r.Of == nil || r.Of.Stream >= entry.MaxOutposts) {
 		return false, false
 	}
 	if r.ByPayee && (r.From.Home() != r.To.Home() || r.Kind != Capture && r.Kind != entry.Void) {

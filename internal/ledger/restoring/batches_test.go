@@ -93,7 +93,7 @@ func TestATailThatPartOfABatchContradictedIsNotMadeAgain(t *testing.T) {
 func TestAFeedHasAPaymentInDoubtThatACoverFollows(t *testing.T) {
 	o := NewFoundedOutposts(t)[Mars]
 	began := o.Clock
-	p, err := ledger.Prepare(wages("a", 1, Account(Mars, 1)), Mars, 3)
+	p, err := ledger.Prepare(wages("a", 1, Account(Mars, 1)), Mars)
 	Must(t, err)
 	p.Done = func() { Must(t, p.Err) }
 	o.Commit(ledger.WithDoubt(ledger.Proposals{p}.Command(o.Writes, o.Clock), true), ledger.Proposals{p})

@@ -18,7 +18,7 @@ func TestOnlyARestoreOpensAnUnclaimedAccount(t *testing.T) {
 
 	// An earlier release took the name.
 	open.Key, open.Memo = "suspense", strings.ToUpper(entry.UnclaimedName)
-	p, err := ledger.Prepare(&ledger.Batch{Requests: []ledger.Request{open}}, Earth, 3)
+	p, err := ledger.Prepare(&ledger.Batch{Requests: []ledger.Request{open}}, Earth)
 	Must(t, err)
 	o.Commit(bytes.Replace(ledger.Proposals{p}.Command(o.Writes, o.Clock), []byte(open.Memo), []byte(entry.UnclaimedName), 1), nil)
 	o.Tick(time.Second)
