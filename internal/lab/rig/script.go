@@ -70,6 +70,8 @@ func (n *scripted) AdminLife() entry.Incarnation                          { retu
 // Inspect only says that the node is current. A script has no ledger to read.
 func (n *scripted) Inspect(context.Context) (*ledger.Ledger, error) { return nil, nil }
 
+func (n *scripted) Read(ctx context.Context) (*ledger.Ledger, error) { return n.Inspect(ctx) }
+
 func (n *scripted) AwaitVault(context.Context) string { return "" }
 
 func (n *scripted) TokenTime() time.Time { return time.Now().Add(n.script.Ahead) }
