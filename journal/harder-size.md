@@ -33,7 +33,7 @@ The ten findings that were printed all date from between Mars's first advice and
 A second model agreed, and noted that a `spendable_by` which is too early now passes if only `not_found` came before it.
 
 In that run Mars could spend its credits after 24.4 minutes. **Over one new payment in a hundred showed at Mars only hours later** (p99 30,149 s, median 33).
-From reading the code, repairs of new entries travel as coded blocks, which Mars can't read until the backlog before them has come. That is not confirmed, and has no test yet. A statement at full backlog took 75 ms at p99.
+Some new entries travelled as coded blocks, which Mars can't read until the backlog before them has come. [They now go plain](plain-blocks.md). A statement at full backlog took 75 ms at p99.
 
 Memory was flat: 1.61 GiB at 10 million pending, and 1.73 at full backlog. By the kernel's own mark, one replica of 24 touched 2.04 GiB as it ended its catch-up.
 

@@ -38,6 +38,7 @@ type sentGroup struct {
 	dataAt     time.Duration // when any of its data shards was last sent
 	parityOnly bool          // a better link may be sending its data shards
 	head       bool          // it was among the oldest while the link was silent
+	plain      bool          // its blocks go without a model
 	taken      bool          // this link has sent some of it, and so will see it through
 }
 

@@ -189,6 +189,7 @@ func (k *keeper) wanted(g *kept.Group, view *keeperView, now time.Duration) bool
 
 // handOn rebuilds one group. Woven groups finish at about the same time, and the store must park any
 // that comes early. So each of several blocks waits a little for earlier ones of its stream that are still arriving.
+// A small group behind large ones probably has live entries, and goes first.
 func (k *keeper) handOn(view *keeperView, now time.Duration) {
 	first := slices.Repeat([]*kept.Group{nil}, len(view.held))
 	var ready []*kept.Group
@@ -203,8 +204,13 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 		}
 	}
 	i := slices.IndexFunc(ready, func(g *kept.Group) bool {
-		return g == first[g.Stream] || g.Blocks() == 1 || first[g.Stream].Lacks > 0 && now-g.Touched > k.timing.flood
+		return g.Blocks() <= freshBlocks && first[g.Stream].Blocks() > freshBlocks
 	})
+	if i < 0 {
+		i = slices.IndexFunc(ready, func(g *kept.Group) bool {
+			return g == first[g.Stream] || g.Blocks() == 1 || first[g.Stream].Lacks > 0 && now-g.Touched > k.timing.flood
+		})
+	}
 	if i < 0 {
 		return
 	}

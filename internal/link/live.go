@@ -22,8 +22,9 @@ const (
 	announcementRisk = 0.05
 	// A stream that fills a block in every tick is sent in whole blocks, which take fewer bytes and need
 	// no encoding. A slower one would wait too long for them (journal/lanes.md). Its rate is smoothed
-	// over smoothTicks.
-	smoothTicks = 4
+	// over smoothTicks. Its blocks keep their model only once half of that rate has lasted for lastingTicks,
+	// so the burst that follows a stall can be read behind a gap.
+	smoothTicks, lastingTicks = 4, 60
 	// If more than maxBlocksPerTick are new, the live lane skips them and leaves them to the
 	// repair lane.
 	maxBlocksPerTick = 64
@@ -45,6 +46,7 @@ type liveSource struct {
 	floodedUpTo entry.Number // own entries up to here have been flooded or skipped
 	count       entry.Number // the own stream's length a tick ago
 	rate        float64      // own entries a tick, smoothed
+	lasting     float64      // the same, over lastingTicks
 	floodedAt   time.Duration
 	flooded     []spans.Set // by stream
 }
@@ -54,6 +56,7 @@ func (l *Links) floodOwnEntries(h *Holdings, now time.Duration) {
 	v, count := &l.source, h.Streams.Count(l.Home)
 	before := min(v.count, count)
 	v.rate += (float64(count-before) - v.rate) / smoothTicks
+	v.lasting += (float64(min(count-before, 2*block.Size)) - v.lasting) / lastingTicks
 	v.count = count
 	if h.Recovering || count > v.floodedUpTo+maxBlocksPerTick*block.Size {
 		v.floodedUpTo = count
@@ -63,7 +66,7 @@ func (l *Links) floodOwnEntries(h *Holdings, now time.Duration) {
 		upTo = before / block.Size * block.Size // a tick's wait lets the store seal the block
 	}
 	for v.floodedUpTo < upTo {
-		p, err := h.Streams.Piece(l.Home, v.floodedUpTo+1, upTo, false)
+		p, err := h.Streams.Piece(l.Home, v.floodedUpTo+1, upTo, v.lasting < block.Size/2)
 		if err != nil {
 			l.damaged(err)
 			v.floodedUpTo = upTo
@@ -101,6 +104,8 @@ type liveLane struct {
 	weighedAt    time.Duration
 	// While either is set, entries are left to the repair lane. An overloaded link sends them in order, and a starved one ahead of its backlog.
 	overloaded, starved bool
+	// backlogFrom is where each stream's backlog starts, or 0 if it has none.
+	backlogFrom [entry.MaxOutposts]entry.Number
 	passState
 }
 
@@ -209,7 +214,7 @@ func (s *liveLane) offerLive(p block.Piece) {
 		}
 	case quickest:
 	}
-	if s.offered += len(p.Data); s.overloaded || s.starved {
+	if s.offered += len(p.Data); s.overloaded || s.starved || s.wouldLieUnread(p) {
 		return
 	}
 	// An overflow drops the whole queue. That leaves a few long gaps, which are cheaper to report

@@ -84,6 +84,7 @@ func (r *repairLane) plan(now time.Duration) {
 		b.grid.Oversize, b.swamped = nil, false
 	}
 	b.count(1-r.loss().Rate, dark)
+	r.markPlain(wanted)
 	r.sortGroups()
 	r.policy.Look()
 	r.live.makeWayFor(b)

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"time"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
 	"meridian.example/meridian/internal/link/pace"
@@ -132,11 +131,8 @@ func (r *repairLane) runGap(link *policy.Link) time.Duration {
 
 // read runs work on the build loop, and then its result on the control loop, unless the lane has dropped its groups meanwhile.
 func (r *repairLane) read(g *sentGroup, work func(group.Source) (then func(), _ error)) {
-	streams, job := r.streams, new(int)
-	record := func(dst []byte, stream entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error) {
-		return streams.AppendPiece(append(dst, tagPiece), stream, first, last)
-	}
-	source := group.Source{Record: record, Trailer: r.labels, ShardSize: r.backlog.shardSize, Buffer: &r.groupBuffer}
+	job := new(int)
+	source := group.Source{Record: recordsOf(r.streams, g.plain), Trailer: r.labels, ShardSize: r.backlog.shardSize, Buffer: &r.groupBuffer}
 	r.job = job
 	r.building.Post(func() {
 		then, err := work(source)

@@ -10,12 +10,22 @@ import (
 )
 
 func fakePiece(s entry.Outpost, first, last entry.Number) block.Piece {
+	return fakeEncoding(s, first, last, false)
+}
+
+// fakeEncoding gives a whole block a model unless it must be plain, as a store does.
+func fakeEncoding(s entry.Outpost, first, last entry.Number, plain bool) block.Piece {
 	p := block.Piece{Stream: s, First: first, Count: int(last - first + 1), Chain: fakeChain(s, last)}
-	size := plainBytes
-	if p.Count == block.Size {
+	size, coded, at := plainBytes, p.Count == block.Size && !plain, (int(first)*31+int(s))%(1<<14)
+	if coded {
 		size = blockBytes
+	} else if p.Count == block.Size {
+		size = plainBlockBytes
 	}
-	p.Data = noise[(int(first)*31+int(s))%(1<<14):][:20+int(size*float64(p.Count))]
+	for block.NeedsModel(noise[at:]) != coded {
+		at++
+	}
+	p.Data = noise[at:][:20+int(size*float64(p.Count))]
 	return p
 }
 
@@ -49,8 +59,8 @@ func (f fakeStreams) AppendPiece(dst []byte, s entry.Outpost, first, last entry.
 	return p.Append(dst), p.Last(), err
 }
 
-func (f fakeStreams) Piece(s entry.Outpost, first, last entry.Number, _ bool) (block.Piece, error) {
-	p := fakePiece(s, first, min(last, entry.Number(block.Of(first)+1)*block.Size))
+func (f fakeStreams) Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error) {
+	p := fakeEncoding(s, first, min(last, entry.Number(block.Of(first)+1)*block.Size), plain)
 	if !f[s].Covers(p.Range()) {
 		return block.Piece{}, errors.New("not held")
 	}

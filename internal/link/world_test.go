@@ -18,16 +18,18 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // The reference network's outposts and their shares of the traffic.
 const (
 	earth1, earth2, luna, mars, ceres = network.Earth1, network.Earth2, network.Luna, network.Mars, network.Ceres
 
-	peakRate      = 400
-	blockBytes    = 4.2 // an entry in a whole block
-	plainBytes    = 8.0 // and in a shorter piece
-	commitLatency = time.Second
+	peakRate        = 400
+	blockBytes      = 4.2 // an entry in a whole block
+	plainBlockBytes = 5.0 // in one without a model
+	plainBytes      = 8.0 // and in a shorter piece
+	commitLatency   = time.Second
 	// clockOrigin is what the outposts' clocks read at the start.
 	clockOrigin entry.Time = 1e18
 )
@@ -74,7 +76,8 @@ type outpost struct {
 	skew       time.Duration // of its clock
 	stalled    bool          // it takes nothing in
 	births     []birth       // of its own entries
-	seen       []progress    // by stream: held at all
+	readable   []spans.Set   // by stream: all that is held, but for the blocks that wait behind a gap for their model
+	seen       []progress    // by stream: held and readable
 	usable     []progress    // by stream: held without a gap
 
 	mute         slots // the replicas whose datagrams are all lost
@@ -118,7 +121,7 @@ func newWorld(t testing.TB, net *network.Network, replicas int, seed uint64, opt
 		n := len(net.Outposts)
 		o := &outpost{
 			world: w, id: entry.Outpost(i), share: share(entry.Outpost(i)), holdings: Holdings{Streams: make(fakeStreams, n), Status: noise[:400]},
-			watermarks: map[int]StreamWatermark{}, relayed: map[StreamWatermark]bool{}, statuses: map[entry.Outpost]PeerStatus{}, seen: make([]progress, n), usable: make([]progress, n),
+			watermarks: map[int]StreamWatermark{}, relayed: map[StreamWatermark]bool{}, statuses: map[entry.Outpost]PeerStatus{}, seen: make([]progress, n), usable: make([]progress, n), readable: make([]spans.Set, n),
 		}
 		w.outposts = append(w.outposts, o)
 		for range replicas {
@@ -238,7 +241,8 @@ func (o *outpost) step() {
 func (o *outpost) commit(in Inbound) {
 	streams, now := slices.Clone(o.streams()), o.now()
 	for _, p := range in.Pieces {
-		want := fakePiece(p.Stream, p.First, p.Last())
+		plain := !block.NeedsModel(p.Data)
+		want := fakeEncoding(p.Stream, p.First, p.Last(), plain)
 		if !bytes.Equal(p.Data, bytes.Repeat(want.Data, max(o.wordy, 1))) {
 			o.t.Fatalf("%d got a damaged piece of stream %d", o.id, p.Stream)
 		}
@@ -246,7 +250,9 @@ func (o *outpost) commit(in Inbound) {
 			o.forks++
 			continue
 		}
-		streams[p.Stream] = streams[p.Stream].With(p.Range())
+		if streams[p.Stream] = streams[p.Stream].With(p.Range()); plain {
+			o.readable[p.Stream] = o.readable[p.Stream].With(p.Range())
+		}
 	}
 	for _, m := range in.Watermarks {
 		if o.watermarks[m.slot()] = m; m.Clock == 0 {
@@ -270,7 +276,8 @@ func (o *outpost) commit(in Inbound) {
 	for s, held := range streams {
 		if home := o.outposts[s]; home != o {
 			due := now - o.open.LightTime(home.id, o.id)
-			o.seen[s].advance(home.births, held, due)
+			o.readable[s] = o.readable[s].With(held.UpTo(held.Prefix())...)
+			o.seen[s].advance(home.births, o.readable[s], due)
 			o.usable[s].advance(home.births, held.UpTo(held.Prefix()), due)
 		}
 	}
