@@ -17,7 +17,7 @@ type feedPlace struct {
 // resumeFeed reads a cursor, and notes in the page what restores have taken back since it was made.
 func (m moment) resumeFeed(cursor []byte, page *Page) (*feedPlace, error) {
 	tag, n := byte(feedCursor), len(m.tip.Counts)
-	if len(cursor) > 0 && cursor[0] == acceptedFeedCursor {
+	if _, rest := m.cutWidth(cursor); len(rest) > 0 && rest[0] == acceptedFeedCursor {
 		tag = acceptedFeedCursor
 	}
 	numbers, cuts, err := m.decodeCursor(tag, cursor, 2, 1)
