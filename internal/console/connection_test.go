@@ -95,7 +95,7 @@ func TestAConnectionThatIsResetDuringPay(t *testing.T) {
 	h.await("#paid", inDoubt)
 	h.paid(0)
 	delivers.Store(true)
-	h.press("#retry")
+	h.click("#retry")
 	h.await("#paid", "Accepted. 10.00")
 	h.paid(1)
 

@@ -32,7 +32,7 @@ func (h holder) setAside(script string) {
 	h.intercept(script)
 	h.payTen("rent")
 	h.await("#paid", inDoubt)
-	h.press("#drop")
+	h.click("#drop")
 	h.await("#paid", "Set aside, and still not known.")
 }
 
@@ -95,7 +95,7 @@ func TestAPaymentInDoubtIsFollowedUntilItIsSettled(t *testing.T) {
 		second.payTen("rent")
 		second.await("#paid", inDoubt)
 		second.intercept("")
-		second.press("#retry")
+		second.click("#retry")
 		second.await("#paid", "Accepted. 10.00")
 		h.paid(1)
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -25,7 +26,7 @@ type page struct {
 
 func newPage(t *testing.T, more ...chromedp.ExecAllocatorOption) *page {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU, chromedp.WindowSize(1440, 900),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(2*time.Minute))
 	options = append(options, more...)
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium won't start as root otherwise
@@ -131,10 +132,27 @@ func (p *page) back() {
 	p.eval("setTimeout(() => history.back(), 100)")
 }
 
+// click presses an element once, with the mouse. The mouse goes to where the element was a moment before, and
+// news can move the element meanwhile. Such a press must do nothing to what it lands on, and is made again.
 func (p *page) click(selector string) {
 	p.t.Helper()
 	p.await(selector, "")
-	p.do(chromedp.Click(chromedp.CSS(selector)))
+	p.eval(`(selector => {
+		const aim = window.aim = new AbortController(), hit = ({ target }) => target.closest(selector);
+		const on = (kind, listener) => addEventListener(kind, listener, { capture: true, signal: aim.signal });
+		on("click", (event) => hit(event) ? aim.abort() : (event.preventDefault(), event.stopPropagation()));
+		on("pointerup", (event) => hit(event)?.matches(":disabled") && aim.abort()); // no click follows on a disabled button
+	})(%q)`, selector)
+	labtest.Await(p.t, "a press to land on "+selector, func() bool {
+		// An element that is redrawn under the mouse gives an error, and so does a script whose page is going away.
+		ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
+		defer cancel()
+		if err := chromedp.Do(ctx, chromedp.Click(chromedp.CSS(selector))); err != nil {
+			p.t.Logf("pressing %s: %v", selector, err)
+		}
+		missed, _ := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("window.aim?.signal.aborted === false"))
+		return !missed
+	})
 }
 
 // middleOf scrolls as little as it takes to show an element, and gives its middle on the screen.
@@ -158,20 +176,7 @@ func (p *page) submit(form string, fields ...string) {
 	for i := 0; i < len(fields); i += 2 {
 		p.eval(`document.querySelector(%q).elements[%q].value = %q`, form, fields[i], fields[i+1])
 	}
-	p.press(form + " button")
-}
-
-// press clicks a button once. A click goes to a point, so it misses if news moves the button meanwhile. A person would then aim again.
-func (p *page) press(button string) {
-	p.t.Helper()
-	p.await(button, "")
-	const aim = `(b => { window.missed = !b.matches(":disabled"); b.addEventListener("click", () => { window.missed = false }, {once: true}) })(document.querySelector(%q))`
-	for range 3 {
-		p.eval(aim, button)
-		if p.click(button); p.eval(`String(window.missed)`) != "true" {
-			break
-		}
-	}
+	p.click(form + " button")
 }
 
 func (p *page) fault(action, outpost string) {
