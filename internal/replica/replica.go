@@ -49,6 +49,9 @@ type Replica struct {
 // Group gives the Raft group, for delivering its messages and for upkeep.
 func (r *Replica) Group() *raftgroup.Group { return r.group.Load() }
 
+// Leading reports whether the replica believes that it leads its outpost.
+func (r *Replica) Leading() bool { return r.leading.Load() }
+
 // DeliverDatagram hands over a datagram from any link, and reports whether it was authentic and new.
 func (r *Replica) DeliverDatagram(datagram []byte) bool { return r.links.Deliver(datagram) }
 

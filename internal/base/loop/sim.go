@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -165,34 +164,35 @@ type event struct {
 	run    func()
 }
 
-// events is a heap. add and take use heap.Fix, since heap.Push and heap.Pop allocate for each event.
+func (e event) before(other event) bool {
+	return e.at < other.at || e.at == other.at && e.serial < other.serial
+}
+
+// events is a binary heap. It is written out because container/heap's calls through an interface took 4% of a simulation.
 type events []event
 
 func (h *events) add(e event) {
 	*h = append(*h, e)
-	heap.Fix(h, len(*h)-1)
+	all, i := *h, len(*h)-1
+	for ; i > 0 && e.before(all[(i-1)/2]); i = (i - 1) / 2 {
+		all[i] = all[(i-1)/2]
+	}
+	all[i] = e
 }
 
 func (h *events) take() event {
-	first, last := (*h)[0], len(*h)-1
-	(*h)[0], (*h)[last] = (*h)[last], event{}
-	if *h = (*h)[:last]; last > 0 {
-		heap.Fix(h, 0)
+	all, i, n := *h, 0, len(*h)-1
+	first, last := all[0], all[n]
+	for child := 1; child < n; child = 2*i + 1 {
+		if child+1 < n && all[child+1].before(all[child]) {
+			child++
+		}
+		if !all[child].before(last) {
+			break
+		}
+		all[i], i = all[child], child
 	}
+	all[i] = last
+	all[n], *h = event{}, all[:n]
 	return first
-}
-
-func (h events) Len() int      { return len(h) }
-func (h events) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *events) Push(x any)   { *h = append(*h, x.(event)) }
-
-func (h events) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].serial < h[j].serial
-}
-
-func (h *events) Pop() any {
-	last := len(*h) - 1
-	e := (*h)[last]
-	*h = (*h)[:last]
-	return e
 }

@@ -583,7 +583,10 @@ func (s *lossStorm) recover() {
 // chooseABranch is the operator's part once an alarm says that backups have been through different restores. A running
 // outpost's branch stands, or else any. The outposts on other branches are restored again, without the backups of those.
 func (s *lossStorm) chooseABranch() {
-	stopped := slices.ContainsFunc(s.Machines(), func(m *Machine) bool { return s.ledgers[m] != nil && m.process != nil && m.alarmSays(diverged) })
+	// Only a leader raises that alarm, and to ask every replica for its status took a quarter of a run.
+	stopped := slices.ContainsFunc(s.Machines(), func(m *Machine) bool {
+		return s.ledgers[m] != nil && m.process != nil && m.Replica.Leading() && m.alarmSays(diverged)
+	})
 	if !stopped || slices.ContainsFunc(s.sites, func(site *site) bool { return site.known == nil }) {
 		return
 	}

@@ -34,7 +34,8 @@ func (w *World) stir(rounds int) {
 // TestRestoreAtRandom loses an outpost in the middle of traffic on bad links, so
 // that its peers hold different parts of its stream, and hurts replicas during the recovery.
 func TestRestoreAtRandom(t *testing.T) {
-	for seed := range *restoreSeeds {
+	for i := range *restoreSeeds {
+		seed := *firstSeed - 1 + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			sim := loop.NewSim(seed)

@@ -1,0 +1,12 @@
+package link
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
+)
+
+func TestMain(m *testing.M) {
+	longtest.TuneHeap()
+	m.Run()
+}
