@@ -172,7 +172,7 @@ Otherwise the epochs are [today's](../docs/formats/blocks.md#models-and-epochs).
 ### The traffic
 
 Generated sets are 256 blocks of earth-1's stream, with 60,000 accounts unless stated. Each seed draws
-its own [parameters](../docs/benchmarks.md#traffic-with-habits).
+its own [parameters](../docs/benchmarks.md#the-workload).
 
 | Use | Sets |
 |---|---|

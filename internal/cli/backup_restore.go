@@ -34,7 +34,7 @@ type restoreBackupCommand struct {
 }
 
 func (*restoreBackupCommand) Help() string {
-	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. It reads the vault, each copy that you name, and the replica's own data, set aside or not. It keeps all that any of them shows to have been committed, or else refuses and says why. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost. docs/runbook.md has the whole procedure.
+	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. It reads the vault, each copy that you name, and the replica's own data, set aside or not. It keeps all that any of them shows to have been committed, or else refuses and says why. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost. docs/restore.md has the whole procedure.
 
 Examples:
 

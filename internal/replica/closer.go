@@ -200,7 +200,7 @@ func (c *closer) move() {
 }
 
 const chooseASide = "; restore the side whose payments are to be given up again, with `meridian backup restore`, " +
-	"and --discard its copies (docs/runbook.md, \"Copies that contradict each other\")"
+	"and --discard its copies (docs/restore.md, \"Copies that contradict each other\")"
 
 var awaited = map[closing.Reason]string{
 	closing.Unheard:      "waiting to hear from %s",
@@ -215,7 +215,7 @@ var awaited = map[closing.Reason]string{
 	closing.Disputed:     "stopped, since the final history at %s contradicts the others; restore that outpost too",
 	closing.Unfunded:     "stopped, since %s has spent money that the final history has no room for, which only a fork can cause; restore that outpost from its peers",
 	closing.Unruled: "stopped, since the last disk of %s has payments that a restore by the third release called lost; " +
-		"restore it again with --called-lost (docs/runbook.md, \"Payments that the third release called lost\")",
+		"restore it again with --called-lost (docs/restore.md, \"Payments that the third release called lost\")",
 }
 
 // progress says what a closing is waiting for. Only the leader reads statuses, so only the leader knows.

@@ -4,7 +4,7 @@
 
 **Cause.** Everything that watched the leader was content with heartbeats, which are small and have their own connection. Nothing watched the commit index.
 
-**Fix.** `watchdog.go` does. [The manual](../../docs/replicas.md#when-nothing-is-committed) has the rules. It keeps two questions apart:
+**Fix.** `watchdog.go` does. [The manual](../../docs/replicas.md#a-sick-replica) has the rules. It keeps two questions apart:
 
 - *May callers wait?* After 1.5 s with no progress the leader acts as if deposed. It tells the ledger that it no longer leads until all its entries are committed, since the stepper
   has never had to cope with a step that was given up and then commits under the same leader.
