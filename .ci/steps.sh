@@ -18,6 +18,14 @@ other_platforms() {
   done
 }
 
+# The two packages of simulations are left out, since their own step runs all their tests.
+plain_tests() {
+  local packages
+  packages=$(go list ./... | grep -vE '/internal/(lab/sim|link)$')
+  # shellcheck disable=SC2086 # it is a list of words
+  run_tests tests -tags slow $packages
+}
+
 # long_tests gives a pattern for the tests that only the tag "long" builds in a package. The others have run already.
 long_tests() {
   grep -l '^//go:build long' "$1"/*_test.go | xargs sed -nE 's/^func ((Test|Fuzz)\w+)\(\w+ \*testing\.[TF]\).*/^\1$/p' | paste -sd '|'
@@ -44,7 +52,7 @@ race_untimed() {
 race() {
   local packages
   mapfile -t packages
-  run_tests "$1" -race -short "${@:2}" "${packages[@]}"
+  run_tests "$1" -race -short -tags slow "${@:2}" "${packages[@]}"
 }
 
 # Each package's long tests run beside the others', since they mostly wait.

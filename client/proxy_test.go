@@ -18,6 +18,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -77,6 +78,7 @@ func TestACertificateForAnotherNameIsNotBlamedOnTheCA(t *testing.T) {
 }
 
 func TestAProxysRefusalIsNotInDoubt(t *testing.T) {
+	longtest.Slow(t)
 	n := rig.Start(t, rig.Options{Node: new(rig.Script).Node})
 	// More than sockets buffer, so that the refusal comes while it is being sent.
 	large := &api.PayBatchRequest{Key: strings.Repeat("x", 15<<20)}

@@ -20,6 +20,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -108,6 +109,7 @@ func TestWaitsForAnOnlyReplicaThatStalls(t *testing.T) {
 }
 
 func TestLeavesAnAddressThatIsNoLongerAReplicas(t *testing.T) {
+	longtest.Slow(t)
 	other := rig.Start(t, rig.Options{Replicas: 1, Node: new(rig.Script).Node})
 	missing, untrusted := httptest.NewServer(http.NotFoundHandler()), httptest.NewTLSServer(http.NotFoundHandler())
 	defer missing.Close()
@@ -146,6 +148,7 @@ func TestABadTokenIsNamedThoughAReplicaIsDown(t *testing.T) {
 
 // The answer takes longer than an attempt may be silent, so this test takes that long too.
 func TestASlowAnswerThatKeepsComingIsWaitedFor(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const length, pause = 60, 100 * time.Millisecond
 	n := rig.Start(t, rig.Options{Node: new(rig.Script).Node})

@@ -5,10 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
 func TestAPaymentThatWasMadeNeverExitsAsAFailure(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	o.run("fault blackout mars", 0, "")

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func TestCompareListsLostPaymentsWithTheLongestMemos(t *testing.T) {
+	longtest.Slow(t)
 	const lost = 200
 	o := newOperator(t)
 	o.write("accounts.csv", "account,name,balance\nearth:1,Depot,0\nmars:1,Greenhouse,100.00\n")
@@ -30,6 +33,7 @@ func TestCompareListsLostPaymentsWithTheLongestMemos(t *testing.T) {
 }
 
 func TestASheetOfLostPaymentsLeavesAnAtomicBatchToItsSender(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.run("fault blackout mars", 0, "")
 	o.write("both.csv", "reference,from,to,amount\na,mars:1,earth:1,1.00\nb,mars:1,earth:1,2.00\n")
@@ -50,6 +54,7 @@ func TestASheetOfLostPaymentsLeavesAnAtomicBatchToItsSender(t *testing.T) {
 }
 
 func TestCompareListsTheRevocationsThatARestoreLost(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.run("fault blackout mars", 0, "")
 	issue := func(label string) string {

@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func TestABackupAddsOnlyWhatIsNew(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.run("fault blackout mars", 0, "")
 	sheet := "reference,from,to,amount,memo\n"
@@ -66,6 +69,7 @@ func TestABackupLandsOnlyWhereItIsMeantTo(t *testing.T) {
 
 // A run writes its objects one by one and its description last, so these are the states in which it can be cut off.
 func TestABackupThatWasCutOffGoesOn(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.run("pay mars:1 earth:1 1 --timeout 2m", 0, "")
 	o.run("fault stop mars", 0, "")

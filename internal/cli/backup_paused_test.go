@@ -6,11 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
 // A paused replica has the leader answer its reads, so those say nothing of its own disk.
 func TestAPausedReplicaGivesNoBackupThatLacksAPayment(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")

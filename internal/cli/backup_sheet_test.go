@@ -7,9 +7,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func TestASheetOfLostPaymentsMovesNoOtherHoldersMoney(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.run("pay mars:1 earth:1 1 --timeout 2m", 0, "")
 	o.run("fault save mars", 0, "")
@@ -54,6 +57,7 @@ func TestASheetOfLostPaymentsMovesNoOtherHoldersMoney(t *testing.T) {
 }
 
 func TestEachLineageOfAVaultCanBeComparedAndDiscarded(t *testing.T) {
+	longtest.Slow(t)
 	o := newFork(t, false)
 	o.run(restoreMars+"--from-vault", 0, "")
 	first, err := filepath.Glob(o.path(".meridian/mars-vault/*/log/*"))

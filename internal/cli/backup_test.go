@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/folder"
@@ -79,6 +80,7 @@ func (o *operator) requireEveryHarmIsFound(backup, restore string) {
 }
 
 func TestABackupProvesThatItIsWhole(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
@@ -105,6 +107,7 @@ func TestABackupProvesThatItIsWhole(t *testing.T) {
 }
 
 func TestABackupHasAllThatWasCommittedOrSaysHowOldItIs(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
@@ -146,6 +149,7 @@ func (o *operator) writeOldBackup(to, replica, outpost string) uint64 {
 }
 
 func TestABackupOfAnEarlierReleaseStillRestores(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.run("fault blackout mars", 0, "")
 	o.run("pay mars:1 earth:1 1 --key kept --timeout 2m", 0, "")
@@ -184,6 +188,7 @@ func (o *operator) requireForeign(from, why string) {
 }
 
 func TestForeignDataIsRefused(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run(upSmall+" --detach --dir rehearsal", 0, "")
 	t.Cleanup(func() {

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func TestVerify(t *testing.T) {
@@ -19,6 +21,7 @@ func TestVerify(t *testing.T) {
 }
 
 func TestBenchCommands(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run("bench trace small --outposts 1 --accounts 20 --length 10s --fault-every 0", 0, "bench replay small")
 	o.run("bench replay small --outposts 1 --replicas 1 --json", 0, `"verified":true`)

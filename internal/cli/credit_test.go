@@ -1,8 +1,13 @@
 package cli_test
 
-import "testing"
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
+)
 
 func TestACreditIsSpentOnArrivalWhileAThirdOutpostIsDark(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.write("network.toml", twoOutposts+`
 [[outpost]]

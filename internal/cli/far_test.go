@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab"
 )
 
 func TestAFarOutpostIsNotSaidToBeSilent(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	l, err := lab.Attach(o.path(".meridian"))

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/cli"
 	"meridian.example/meridian/internal/lab/labtest"
 )
@@ -37,6 +38,7 @@ func (f *till) Sync() error {
 }
 
 func TestAFeedsCursorIsNeverAheadOfItsOutput(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	o.run("fault blackout mars", 0, "")
@@ -85,6 +87,7 @@ func TestAFeedsCursorIsNeverAheadOfItsOutput(t *testing.T) {
 }
 
 func TestAFeedThatResumesAfterATornRowBeginsANewLine(t *testing.T) {
+	longtest.Slow(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux lets a program read its own output")
 	}

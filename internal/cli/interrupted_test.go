@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/cli"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/folder"
@@ -44,6 +45,7 @@ func TestACommandWhoseCheckIsCutShortChangesNothing(t *testing.T) {
 }
 
 func TestAReplicaThatCannotBeAskedIsNotTakenToBeDown(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	// To the command, a certificate that it can't verify is the same as one that has expired.
 	stranger := httptest.NewTLSServer(http.NotFoundHandler())
@@ -62,6 +64,7 @@ replica = [{ api = "`+stranger.Listener.Addr().String()+`", raft = "127.0.0.1:1"
 }
 
 func TestNoBackupIsMadeDuringARestore(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	o.run("fault blackout mars", 0, "")

@@ -13,11 +13,13 @@ import (
 	"testing"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab"
 )
 
 // A proxy loses the answer to a write that took effect, so the command's own retry is answered with a replay.
 func TestACommandDoesNotCallItsOwnPaymentAnEarlierOne(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.write("accounts.csv", "account,name,balance\nearth:1,Depot,0\nmars:1,Greenhouse,100.00\n")
 	o.run(upSmall+" --detach", 0, "")

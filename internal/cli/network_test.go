@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/cli"
 	"meridian.example/meridian/internal/lab"
@@ -214,6 +215,7 @@ func anyAlive(pids []int) bool {
 }
 
 func TestNoChildOutlivesAForegroundUp(t *testing.T) {
+	longtest.Slow(t)
 	for name, end := range map[string]func(*operator, *os.Process){
 		"Ctrl-C":  func(o *operator, up *os.Process) { o.check(up.Signal(syscall.SIGINT)) },
 		"down":    func(o *operator, _ *os.Process) { o.run("down", 0, "Stopped") },

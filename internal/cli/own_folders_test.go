@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab"
 )
 
@@ -28,6 +29,7 @@ func TestANetworkTakesOverNoFolder(t *testing.T) {
 }
 
 func TestAFolderWithOnlyACertificateIsNoReplicas(t *testing.T) {
+	longtest.Slow(t)
 	o := newOperator(t)
 	o.run("init --network network.toml --accounts accounts.csv --base-port 0", 0, "")
 	o.check(os.Rename(o.path(".meridian/mars-1"), o.path("moved")))

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
@@ -26,6 +27,7 @@ func (o *operator) bringMarsBack() {
 }
 
 func TestARestoreKeepsWhatItsOwnDataHasBeyondTheBackup(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.awaitBackup("old", "mars/1")
 	o.run("fault blackout mars", 0, "")
@@ -42,6 +44,7 @@ func TestARestoreKeepsWhatItsOwnDataHasBeyondTheBackup(t *testing.T) {
 }
 
 func TestARestoreGoesOnWithoutACopyOnlyIfThatIsNamed(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.awaitBackup("old", "mars/1")
 	o.run("fault blackout mars", 0, "")
@@ -88,6 +91,7 @@ func newWaitingRestore(t *testing.T, meanwhile func(*operator)) *operator {
 }
 
 func TestAFullerCopyThatTurnsUpWhileARestoreWaitsIsUsed(t *testing.T) {
+	longtest.Slow(t)
 	o := newWaitingRestore(t, func(*operator) {})
 	o.run(strings.Replace(restoreMars, "--yes", "backup", 1), 1, "mars-1/data, which is in the middle of a restore")
 	o.run(restoreMars+"backup disk", 0, "Restored mars/1 from disk")
@@ -102,6 +106,7 @@ func TestAFullerCopyThatTurnsUpWhileARestoreWaitsIsUsed(t *testing.T) {
 
 // What a waiting restore takes in of another outpost's stream is the last copy, if that outpost is lost next.
 func TestAWaitingRestoreThatHasAPeersPaymentsIsNotReplacedUnasked(t *testing.T) {
+	longtest.Slow(t)
 	o := newWaitingRestore(t, func(o *operator) { o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "") })
 	o.run(restoreMars+"disk", 1, "has entries from other outposts that are not in disk")
 	o.run(restoreMars+"disk --discard data", 0, "Restored mars/1 from disk")

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
@@ -19,6 +20,7 @@ func (o *operator) destroyMars() {
 
 // Mars hears Earth and is not heard, so it makes entries final that only its vault has.
 func TestAnOutpostThatIsDestroyedInTheDarkComesBackWholeFromItsVault(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.run("account open mars:2 --name Bakery --timeout 2m", 0, "")
 	o.run("token issue --account mars:1 --out kept.token", 0, "")
@@ -47,6 +49,7 @@ func TestAnOutpostThatIsDestroyedInTheDarkComesBackWholeFromItsVault(t *testing.
 }
 
 func TestARestoreNeedsItsVaultUnlessThatIsDiscarded(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	o.run("pay mars:1 earth:1 1 --timeout 2m", 0, "")
 	o.awaitBackup("monday", "mars/1")
@@ -106,6 +109,7 @@ func (o *operator) payAgain(old string) {
 }
 
 func TestTheSideOfAForkThatIsGivenUpIsPaidAgainUnderItsKeys(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	t.Run("the disk's", func(t *testing.T) {
 		o := newFork(t, true)
@@ -124,6 +128,7 @@ func TestTheSideOfAForkThatIsGivenUpIsPaidAgainUnderItsKeys(t *testing.T) {
 
 // A large outpost serves for minutes after a restore before its vault has a snapshot of the new lineage.
 func TestASecondLossBeforeTheFirstSnapshotLosesNothing(t *testing.T) {
+	longtest.Slow(t)
 	o := newFundedMars(t)
 	snapshots := func() []string {
 		names, err := filepath.Glob(o.path(".meridian/mars-vault/*/snapshots/*"))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
@@ -24,8 +25,16 @@ func TestScripts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	scripts := "pay"
+	if longtest.SlowEnabled {
+		scripts = "*"
+	}
+	files, err := filepath.Glob("testdata/scripts/" + scripts + ".txt*")
+	if err != nil {
+		t.Fatal(err)
+	}
 	testscript.Run(t, testscript.Params{
-		Dir: "testdata/scripts",
+		Files: files,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("MERIDIAN", binary)
 			env.Setenv("EXAMPLES", examples)

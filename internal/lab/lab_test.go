@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
@@ -52,6 +53,7 @@ func awaitVoters(t *testing.T, l *lab.Lab) {
 }
 
 func TestAReplicaDoesNotCountAsAVoterFromTheMomentOfItsCut(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	l := labtest.Start(t, lab.Options{Outposts: 1})
 	board, _ := lab.FindSwitchboard(must(folder.Load(l.Replica(0, 0).Dir)))
@@ -64,6 +66,7 @@ func TestAReplicaDoesNotCountAsAVoterFromTheMomentOfItsCut(t *testing.T) {
 }
 
 func TestUndoingOnLeaderMeansTheReplicaThatWasHit(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	l := labtest.Start(t, lab.Options{Outposts: 1})
 	scripts := [][]string{
@@ -143,6 +146,7 @@ func TestDiskFaultsDoWhatTheySay(t *testing.T) {
 }
 
 func TestMissionTimeStandsStillWhileStopped(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	l := labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1})
 	pay(t, l, "kept")
@@ -171,6 +175,7 @@ func TestMissionTimeStandsStillWhileStopped(t *testing.T) {
 }
 
 func TestAFailedStartNamesTheCauseAndLeavesNothingRunning(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	l := labtest.Start(t, lab.Options{Outposts: 2})
 	again := lab.Options{Dir: l.Dir(), Binary: labtest.Binary(t)}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -15,6 +16,7 @@ import (
 
 // The network has too many accounts for a step to sum them in rows. Earth pays, Mars hears, and both restart from checkpoints.
 func TestALargePopulationKeepsEveryBalance(t *testing.T) {
+	longtest.Slow(t)
 	for _, scattered := range []bool{false, true} {
 		t.Run(fmt.Sprint("scattered is ", scattered), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -41,6 +42,7 @@ func (w *world) advised(chunks []advice.Chunk) func() bool {
 }
 
 func TestAnAdviceGoesThroughRelaysAndIsOnItsWayWhenALinkReturns(t *testing.T) {
+	longtest.Slow(t)
 	w := newWorld(t, nearby(), 1, 1, Options{})
 	w.rate = 4
 	w.run(10 * time.Minute)
@@ -106,6 +108,7 @@ func TestAChunkOutlastsTheLeaderThatHeardIt(t *testing.T) {
 }
 
 func TestABusyLinkSendsAnAdviceInEverySecondStripe(t *testing.T) {
+	longtest.Slow(t)
 	const delay, rounds = 5 * time.Minute, 15
 	w := newWorld(t, pair(delay, 2_000_000), 1, 1, Options{})
 	w.run(3 * delay)
@@ -133,6 +136,7 @@ func (w *world) covers(to entry.Outpost) func() bool {
 }
 
 func TestAMillionAccountsAreAdvisedInTwoMinutesOrAQuarterOfTheLink(t *testing.T) {
+	longtest.Slow(t)
 	const delay = time.Minute
 	for rate, round := range map[int64]time.Duration{2_000_000: 2 * time.Minute, 250_000: 9 * time.Minute} {
 		w := newWorld(t, pair(delay, rate), 1, 1, Options{})

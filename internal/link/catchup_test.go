@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // small is the reference conjunction at a size that takes a second or two. Its
@@ -22,6 +23,7 @@ func atMost(t *testing.T, what string, got, limit time.Duration) {
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
 func TestCatchUp(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	plain := small.run(t)
 	t.Log(plain)

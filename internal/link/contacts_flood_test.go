@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -46,6 +47,7 @@ func (w *world) bytesSent(link network.LinkID, d time.Duration) (bytes int) {
 }
 
 func TestAPlanSpreadsThroughRelaysAndAfterABlackout(t *testing.T) {
+	longtest.Slow(t)
 	w := newWorld(t, nearby(), 1, 1, Options{})
 	w.rate = 4
 	w.setDark(true, ceres, earth2, mars)

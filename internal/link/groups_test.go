@@ -202,6 +202,7 @@ func TestAGroupThatIsTooLargeForSmallDatagramsIsHalved(t *testing.T) {
 }
 
 func TestASlowLinkIsSentItsStatedRateAndShowsItsTrueOne(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const rate = 500_000
 	w := newWorld(t, pair(time.Minute, rate), 2, 1, Options{GroupBlocks: 32})

@@ -86,6 +86,7 @@ func TestDelayIsLearnedWhateverTheClocksSay(t *testing.T) {
 }
 
 func TestAWrongDelayCostsAFailoverNothing(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const truth = 4 * time.Minute
 	deliver := func(file time.Duration) time.Duration {
@@ -101,6 +102,7 @@ func TestAWrongDelayCostsAFailoverNothing(t *testing.T) {
 }
 
 func TestRoutesFollowTheLearnedDelay(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	w := newWorld(t, nearby(), 1, 1, Options{})
 	w.setDelay(9*time.Minute, mars) // the way through Ceres takes five and a half
@@ -114,6 +116,7 @@ func TestRoutesFollowTheLearnedDelay(t *testing.T) {
 }
 
 func TestASlowLinkIsFoundInOtherConditions(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		delay       time.Duration

@@ -43,6 +43,7 @@ func (w *world) outbound(from, to entry.Outpost) OutboundStatus {
 }
 
 func TestSteadyEntriesTakeLittleMoreThanLightTime(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	atSpeed1 := nearby()
 	atSpeed1.Speed = 1
@@ -118,6 +119,7 @@ func TestLeaderKillsDelayLittle(t *testing.T) {
 }
 
 func TestTrafficGoesThroughCeresWhileTheEarthLinkIsDark(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	w := newWorld(t, nearby(), 1, 1, Options{})
 	w.run(7 * time.Minute)
@@ -166,6 +168,7 @@ func TestEachLaneGetsAThird(t *testing.T) {
 // Live entries alone would fill this link, so a third of it would show only some of them, at the cost of a third of finality.
 // What must keep flowing beside the backlog is the money, which advices carry, and the watermarks.
 func TestNeitherLaneStarvesWhenLiveEntriesAloneWouldFillTheLink(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const delay, rate, minutes = 2 * time.Minute, 250_000, 10
 	w := newWorld(t, pair(delay, rate), 1, 1, Options{})
@@ -187,6 +190,7 @@ func TestNeitherLaneStarvesWhenLiveEntriesAloneWouldFillTheLink(t *testing.T) {
 }
 
 func TestTrafficThatOutrunsALinkArrivesInOrder(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const rate, span = 250_000, 10 * time.Minute
 	for _, delay := range []time.Duration{time.Second, 2 * time.Minute} {
@@ -210,6 +214,7 @@ func TestTrafficThatOutrunsALinkArrivesInOrder(t *testing.T) {
 }
 
 func TestConvergesWheneverPathsExist(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	flap := func(w *world, period time.Duration, inStep bool) {
 		var turn func()

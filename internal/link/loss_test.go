@@ -51,6 +51,7 @@ func TestLossIsRememberedThroughAnOutageButNotAConjunction(t *testing.T) {
 
 // The first reports make the link look healthy, so what was sent for its true loss would pass for too little.
 func TestTheFirstReportsOfASlowLinkWriteOffNoShards(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const delay, stated = 4 * time.Minute, 250_000
 	for _, rate := range []float64{0, 40} {

@@ -141,6 +141,7 @@ func TestPasses(t *testing.T) {
 // Mars's entries wait at Luna for a pass to Earth, and Earth's for one to Mars, although the direct
 // link is shorter and has a pass later on. No report can come back in time to ask for them.
 func TestRelayBetweenPassesThatNeverMeet(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	plan := slices.Concat(
 		every(60, pass(mars, luna, 5, 10), pass(luna, earth1, 20, 25), pass(earth1, luna, 30, 35), pass(luna, mars, 45, 50)),
@@ -150,6 +151,7 @@ func TestRelayBetweenPassesThatNeverMeet(t *testing.T) {
 }
 
 func TestWhatLeftBeforeAGapIsNotTakenForLost(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	plan := every(60, twoWay(earth1, mars, 0, 15))
 	w, _ := passWorld(t, plan, plan, earth1)
@@ -183,6 +185,7 @@ func TestBacklogFitsIntoShortPasses(t *testing.T) {
 }
 
 func TestLeadersChangeInGapsAndPasses(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	plan := every(30, twoWay(earth1, mars, 0, 10))
 	w, ideal := passWorld(t, plan, plan, earth1)

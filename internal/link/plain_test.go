@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/storage/block"
 )
 
 // The far end can't read a block that has a model until the backlog before it has come, which here takes an hour.
 func TestNewEntriesCanBeReadBehindABacklog(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const delay = 2 * time.Minute
 	for name, test := range map[string]struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -21,6 +22,7 @@ func (w *world) unanswered(since time.Duration) (slots []int) {
 }
 
 func TestAReplicaThatAloneIsCutOffFindsOut(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for delay, limit := range map[time.Duration]time.Duration{time.Second: 12 * time.Second, 3 * time.Minute: 7*time.Minute + 30*time.Second} {
 		for slot := range 2 { // the leader, and a follower
@@ -42,6 +44,7 @@ func TestAReplicaThatAloneIsCutOffFindsOut(t *testing.T) {
 }
 
 func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const delay = 3 * time.Minute
 	w := production(t, 2, delay, true, func(l *network.Link) {
@@ -64,6 +67,7 @@ func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
 
 // The far end's verdict on the replica is from before the outage. With the far leader cut off too, it comes in its followers' calls.
 func TestAReplicaThatWasDownAsALinkWentDarkIsNotUnanswered(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const outage = 15 * time.Minute
 	for delay, limit := range map[time.Duration]time.Duration{time.Second: 12 * time.Second, 3 * time.Minute: 7*time.Minute + 30*time.Second} {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/emulator"
 )
@@ -30,6 +31,7 @@ func (w *world) checkPace(rate int64, d time.Duration) {
 }
 
 func TestARightPlanStandsThoughTheFileOverstatesTheLoss(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const rate = 32_000
 	w := production(t, 2, hop, true, func(l *network.Link) { l.Loss = 0.15 })

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/service"
@@ -53,6 +54,7 @@ func sumOf(t *testing.T, n *rig.Network, pattern string) (sum int) {
 }
 
 func TestACrowdOfGoClientsMakesNoCallsWhileItWaits(t *testing.T) {
+	longtest.Slow(t)
 	const holders = 3*128 + 1 // so that a replica is crowded, wherever they wait
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	heard := followWithGoClients(t, n, holders)

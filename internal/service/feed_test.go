@@ -14,11 +14,13 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 )
 
 func TestFinalHistory(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
 	home, far, ctx := n.Client(0, 0, client.Config{}), n.Client(1, 0, client.Config{}), rig.Context(t)
@@ -165,6 +167,7 @@ func TestFeedsResume(t *testing.T) {
 }
 
 func TestTheFinalHashIsOfTheFinalPositionBesideIt(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	c, ctx := n.Client(0, 0, client.Config{}), rig.Context(t)

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/replica/folder"
@@ -209,6 +210,7 @@ func TestWrites(t *testing.T) {
 }
 
 func TestWhileAnOutpostIsDown(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Outposts: 3, Node: onlyFirst(2)})
 	home, far, ctx := n.Client(0, 0, client.Config{}), n.Client(1, 0, client.Config{}), rig.Context(t)

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -38,6 +39,7 @@ func post(t *testing.T, n *rig.Network, secret, procedure string, body []byte, e
 }
 
 func TestWastedBodiesArePacedForEveryRole(t *testing.T) {
+	longtest.Slow(t)
 	padding := strings.Repeat(" ", api.MaxSearchBytes-100)
 	for name, c := range map[string]struct {
 		role            token.Role

@@ -9,12 +9,14 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/service"
 )
 
 func TestALeaderWhoseAPICannotBeReachedHandsOver(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	leads := func(r *api.ReplicaStatus) bool { return r.Role == "leader" }
@@ -32,6 +34,7 @@ func TestALeaderWhoseAPICannotBeReachedHandsOver(t *testing.T) {
 
 // It has wrong addresses for the others' APIs, and the right ones for Raft.
 func TestAFollowerThatCannotReachTheLeadersAPISaysSo(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	var moves [3]chan *network.Network
 	n := rig.Start(t, rig.Options{Node: rig.Real, Configure: func(c *service.Config) {

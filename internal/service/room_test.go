@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
@@ -21,6 +22,7 @@ import (
 )
 
 func TestCallersGetHalfOfTheOpenFiles(t *testing.T) {
+	longtest.Slow(t)
 	const files = 100
 	service.LimitOpenFiles(t, files)
 	n := rig.Start(t, rig.Options{Replicas: 1, Node: new(rig.Script).Node})

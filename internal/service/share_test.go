@@ -24,6 +24,7 @@ import (
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -120,6 +121,7 @@ func (l *logText) has(text string) bool {
 }
 
 func TestStalledUploadsBlockOnlyTheirToken(t *testing.T) {
+	longtest.Slow(t)
 	for name, sent := range map[string]int{"at the start": 0, "at the end": api.MaxBatchBytes - 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

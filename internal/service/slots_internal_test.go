@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/service/front"
@@ -281,6 +282,7 @@ func TestAHoldersLargestBatchEndsNoOthersWait(t *testing.T) {
 }
 
 func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
+	longtest.Slow(t)
 	for name, declared := range map[string]int64{"of a known length": api.MaxBatchBytes, "of an unknown length": -1} {
 		const justThatCall, allLent = largestCall + 41*secureBytes, memory.ForParts / 3
 		for _, budget := range []int64{memory.ForParts, justThatCall + int64(memory.Caller), justThatCall, allLent} {

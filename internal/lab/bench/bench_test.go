@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/check"
@@ -62,6 +63,7 @@ func TestSteady(t *testing.T) {
 }
 
 func TestCreditsWaitForADarkOutpost(t *testing.T) {
+	longtest.Slow(t)
 	o := small(t, 3, 1)
 	o.Duration, o.Dark = 2*time.Second, "luna"
 	report, err := Steady(t.Context(), o)
@@ -91,6 +93,7 @@ func TestAPayrollPaysEachAccountOnce(t *testing.T) {
 }
 
 func TestFailover(t *testing.T) {
+	longtest.Slow(t)
 	o := small(t, 1, 3)
 	o.Payments = 10 // too few to last through a kill and a pause, so the load must be lengthened
 	report, err := Failover(t.Context(), o)
@@ -121,6 +124,7 @@ func TestAPaymentOfAnotherClientIsFound(t *testing.T) {
 }
 
 func TestReplay(t *testing.T) {
+	longtest.Slow(t)
 	o, dir := small(t, 2, 3), t.TempDir()
 	recipe := trace.Recipe{Network: o.Network, Seed: 1, Accounts: 50, Rate: 20, Length: 2 * time.Minute}
 	// The faults are left on, for the replay to undo.
@@ -186,6 +190,7 @@ func putOldDisksBack(t *testing.T, o Options, finding string) {
 }
 
 func TestConjunction(t *testing.T) {
+	longtest.Slow(t)
 	o := small(t, 4, 1)
 	o.Payments = 50_000
 	report, err := Conjunction(t.Context(), o, ConjunctionOptions{})

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -37,6 +38,7 @@ func (w *World) missAWage(earner entry.Account) {
 }
 
 func TestAnAdviceListsOnlyWhoWasPaidSinceTheReceiverConfirmed(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	first, second := w.behind(), entry.NewAccount(Far, 2)
@@ -55,6 +57,7 @@ func TestAnAdviceListsOnlyWhoWasPaidSinceTheReceiverConfirmed(t *testing.T) {
 // Far has confirmed a stamp past its first account's wages. A restore then takes them back,
 // while advices that leave the account out are still on their way.
 func TestARestoreTakesAnAdvicesBaseAway(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, lost := range []entry.Outpost{Near, Far, Third} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {

@@ -7,12 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
 // Near pays a wage, which an advice brings to Far. Near's old disks are then put back, and accept the wage's retry under the next
 // number. That entry reaches Far behind the backlog, where no chain can show that it belongs to another branch than the advice does.
 func TestAnEntryFromOldDisksIsNotAddedToAnAdvice(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, rule := range []string{entry.OnceFinal, entry.OnArrival} {
 		t.Run(rule, func(t *testing.T) {

@@ -71,6 +71,7 @@ func (w *World) spendAhead(earner entry.Account) entry.Number {
 }
 
 func TestTheLinkGoesDarkAgainStraightAfterAnAdvice(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	earner := w.behind()
@@ -85,6 +86,7 @@ func TestTheLinkGoesDarkAgainStraightAfterAnAdvice(t *testing.T) {
 }
 
 func TestASilentOutpostStopsAdvices(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	earner := w.behind()
@@ -133,6 +135,7 @@ func TestAdvicesPassARelayThatIsBehindToo(t *testing.T) {
 }
 
 func TestAdvicesWithLeadsAndPlans(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, prepare := range map[string]func(*World){
 		"leads": func(w *World) {

@@ -18,6 +18,7 @@ func (w *World) missOneStream(home, stream entry.Outpost, meanwhile func()) {
 }
 
 func TestAdvisedAndArrivedCreditsAddUpUnderLoad(t *testing.T) {
+	longtest.Slow(t)
 	w := arrivalWorld(t)
 	w.Watch()
 	w.missOneStream(Far, Third, func() {

@@ -27,6 +27,7 @@ func eachHundredthSeed(t *testing.T, run func(*testing.T, Variant)) {
 }
 
 func TestRandomFaultsWithCreditOnArrival(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachHundredthSeed(t, func(t *testing.T, v Variant) { RunStorm(t, v, (*Storm).creditFaults) })
 }
@@ -86,6 +87,7 @@ var arrivalConditions = []struct {
 // or any two are lost, at each moment from before the first credit until its last spending has arrived everywhere.
 // All 288 cases run with -seeds 1500, and a share of them with fewer.
 func TestOutpostsAreLostAtEveryMomentAroundACreditOnArrival(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	seed, oneIn := *firstSeed<<32, min(max(1500 / *seeds, 1), 29)
 	for _, condition := range arrivalConditions {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -127,6 +128,7 @@ func TestNothingClearsBehindAGap(t *testing.T) {
 }
 
 func TestACreditWaitsUntilTheOwnWatermarkHasPassedIt(t *testing.T) {
+	longtest.Slow(t)
 	w, lead := arrivalWorld(t), 5*time.Minute
 	w.Watch()
 	w.Blackout(Third, true)
@@ -143,6 +145,7 @@ func TestACreditWaitsUntilTheOwnWatermarkHasPassedIt(t *testing.T) {
 
 // A step makes more final than it would otherwise read again, so the sums must keep ahead of the history.
 func TestTheChoiceIsMadeAsABacklogBecomesFinal(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Blackout(Third, true)
 	for range 6 {
@@ -186,6 +189,7 @@ func TestChoosingToWaitTakesBackOnlyWhatIsUnspent(t *testing.T) {
 
 // An earlier design forked here: a lost outpost's late datagram was spent after the cut had been proposed.
 func TestNothingClearsDuringAClosing(t *testing.T) {
+	longtest.Slow(t)
 	w := arrivalWorld(t)
 	w.promiseTogether(Near, Far)
 	kept := w.payWage()
@@ -255,6 +259,7 @@ func TestACreditThatIsPaidDuringAClosingIsNotCovered(t *testing.T) {
 }
 
 func TestALostSpenderCountsItsCreditsAgainBeforeItServes(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, rule := range []string{entry.OnArrival, entry.OnceFinal} {
 		for _, backedUp := range []bool{false, true} {
@@ -291,6 +296,7 @@ func (w *World) requireFirstServed(available entry.Amount) {
 
 // Only third survives, and it holds the debit without the wage. The cover is stamped under the promises, and so is far from final.
 func TestASpentCreditThatIsLostWithBothItsHoldersIsCovered(t *testing.T) {
+	longtest.Slow(t)
 	w := arrivalWorld(t)
 	w.promiseTogether(Near, Far)
 	w.Settle(Near) // so that far can make all final that it had shown, without the cover
@@ -328,6 +334,7 @@ func TestASpentCreditThatIsLostWithBothItsHoldersIsCovered(t *testing.T) {
 
 // Far's last disk ends with the debit, which is made again once far has reopened. The wage is not final by then.
 func TestATailThatSpentOnArrivalIsMadeAgainWithNoCover(t *testing.T) {
+	longtest.Slow(t)
 	w := arrivalWorld(t)
 	w.promiseTogether(Near, Far)
 	w.payWage()
@@ -345,6 +352,7 @@ func TestATailThatSpentOnArrivalIsMadeAgainWithNoCover(t *testing.T) {
 
 // Far spends on an advice, and both payers are lost. With credit on arrival, their covers may be stamped after that advice.
 func TestAnAnswerReachesAsFarAsTheCoversOfAnAdviceThatWasSpent(t *testing.T) {
+	longtest.Slow(t)
 	s := arrivalWorld(t).payWages()
 	s.spend(false)
 	s.lose(payers...)

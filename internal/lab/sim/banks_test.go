@@ -1,9 +1,14 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
+)
 
 // TestRandomBanks has every kind of fault, while a bank at each outpost follows its feed, reads its books and spends its limit.
 func TestRandomBanks(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Banks = true
@@ -13,6 +18,7 @@ func TestRandomBanks(t *testing.T) {
 
 // TestRandomBanksThroughRestores loses whole outposts, so that feeds must take entries back.
 func TestRandomBanksThroughRestores(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) { runLosses(t, v, nil, func(w *World) { w.AddBanks(true) }) })
 }

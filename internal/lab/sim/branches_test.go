@@ -56,6 +56,7 @@ func twoBranches(t *testing.T) (w *World, older, newer branch) {
 const diverged = "has been through other restores than the one at "
 
 func TestBackupsOfTwoBranchesStopUntilTheOperatorChooses(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, choice := range []string{"the older", "the newer"} {
 		t.Run(choice, func(t *testing.T) {
@@ -79,6 +80,7 @@ func TestBackupsOfTwoBranchesStopUntilTheOperatorChooses(t *testing.T) {
 }
 
 func TestABackupOfAnotherBranchThanASurvivorsStops(t *testing.T) {
+	longtest.Slow(t)
 	w, older, newer := twoBranches(t)
 	w.restoreAgain(Far, older.backups[Far])
 	w.requireStopped(Far, diverged+"earth-1, luna;")
@@ -90,6 +92,7 @@ func TestABackupOfAnotherBranchThanASurvivorsStops(t *testing.T) {
 
 // No backup has the newer branch, but its last datagrams are still on their way.
 func TestABranchDoesNotGiveWayToOutpostsThatAreGone(t *testing.T) {
+	longtest.Slow(t)
 	w, older, _ := twoBranches(t)
 	late := map[entry.Outpost][][]byte{}
 	w.tap = func(id network.LinkID, datagram []byte) { late[id.To] = append(late[id.To], bytes.Clone(datagram)) }
@@ -159,6 +162,7 @@ func TestAnOutpostKeepsTheKeysThatBothBranchesShare(t *testing.T) {
 }
 
 func TestARefusalOnAnAbandonedBranchNeverAnswersForAPayment(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.opened = nil
 	before, payer := w.backUpAll(), entry.NewAccount(Far, 1)

@@ -84,6 +84,7 @@ func (w *World) timeToFinality(home entry.Outpost) time.Duration {
 }
 
 func TestClockCases(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const slack = 10 * time.Second
 	for name, c := range map[string]struct {
@@ -189,6 +190,7 @@ func TestClocksThatWereWronglyAcceptedComeBack(t *testing.T) {
 }
 
 func TestADarkOutpostWithClocksAYearBehindKeepsGoodTime(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	leader, _, _ := w.Roles(Far)
@@ -204,6 +206,7 @@ func TestADarkOutpostWithClocksAYearBehindKeepsGoodTime(t *testing.T) {
 }
 
 func TestADarkOutpostWithClocksADayBehindKeepsGoodTime(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	leader, _, _ := w.Roles(Far)
 	w.Blackout(Far, true)
@@ -214,6 +217,7 @@ func TestADarkOutpostWithClocksADayBehindKeepsGoodTime(t *testing.T) {
 }
 
 func TestSmallStepsOfOneOutpostsClocksPullTheOthersLessThanAnHour(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	_, second, last := w.Roles(Far)
 	for _, offset := range []time.Duration{32 * time.Minute, 64 * time.Minute, 96 * time.Minute, 0} {
@@ -230,6 +234,7 @@ func TestSmallStepsOfOneOutpostsClocksPullTheOthersLessThanAnHour(t *testing.T) 
 
 // Tokens expire by Wall. A leader that took them all for expired would stop its outpost's payments.
 func TestOneWrongClockDoesNotMoveTheTimeOfTokens(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	leader, second, last := w.Roles(Far)
 	check := func(when string, off time.Duration, machines ...*Machine) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -42,6 +43,7 @@ func (w *World) fromFar(amount entry.Amount) *ledger.Batch {
 }
 
 func TestANewerBackupAfterAnOlderOne(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.opened = nil
 	older, kept := w.backUp(Far), w.count[Far]
@@ -67,6 +69,7 @@ func TestANewerBackupAfterAnOlderOne(t *testing.T) {
 }
 
 func TestADarkOutpostKeepsAllThatIsInItsBackup(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	w.Blackout(Far, true)
@@ -80,6 +83,7 @@ func TestADarkOutpostKeepsAllThatIsInItsBackup(t *testing.T) {
 }
 
 func TestRestoreFromPeersShowsNothingFromThePast(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	w.Wait(w.Submit(w.Bulk(Far, 9000)))
@@ -113,6 +117,7 @@ func TestRestoreFromPeersShowsNothingFromThePast(t *testing.T) {
 }
 
 func TestARestoreThatIsItselfLost(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, reached := range map[string]func(*ledger.Summary) bool{
 		"once promised": func(s *ledger.Summary) bool { return s.Answer.HasPromised() },
@@ -190,6 +195,7 @@ func TestTheOnlyOutpostIsRestored(t *testing.T) {
 
 // An outpost whose machines all go back to old disk images reissues numbers. Rebuilding it ends the alarm everywhere.
 func TestAForkEndsWhenTheOddOutpostIsRebuilt(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, from := range []string{"its peers", "its forked disk, and then its peers"} {
 		t.Run(from, func(t *testing.T) {
@@ -296,6 +302,7 @@ func TestRestoresThatOutrankEachOther(t *testing.T) {
 
 // Near's backup has its backlog. Its next payment is only in the others' backups, behind the gap.
 func TestBackupsKeepWhatTheyHoldBehindAGap(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.opened = nil
 	w.Converge()

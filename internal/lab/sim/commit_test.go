@@ -3,11 +3,14 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // An early watermark seldom does harm that shows, since the next leader's
 // clock has usually passed it. So this looks at the watermark itself.
 func TestUncommittedWatermarkNeverLeaves(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	for range 10 {

@@ -167,6 +167,7 @@ func TestTailsUnderDifferentLeadsOpenInTurn(t *testing.T) {
 
 // Near's tail opens an account, which third pays, and then has the wage. Of all that, far holds only third's payment.
 func TestASpentCreditBehindTheOpeningOfAPaidAccountIsNotCovered(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	earner := entry.NewAccount(Far, 1)
 	w.Blackout(Far, true)
@@ -226,6 +227,7 @@ func TestATailInPlaceOutlastsARestoreThatIsStartedAgain(t *testing.T) {
 }
 
 func TestALastDiskThatTurnsUpAfterItsCreditWasCoveredPaysNothing(t *testing.T) {
+	longtest.Slow(t)
 	s := CalmWorld(t).payWages(Near)
 	s.spend(false)
 	s.lose(payers...)
@@ -270,6 +272,7 @@ func (w *World) requireSettled() {
 }
 
 func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ lead, clocks time.Duration }{
 		"the outposts have a lead":       {lead: 2 * time.Minute},
@@ -376,6 +379,7 @@ func (w *World) spendCrowdedWages() (s *wages, a, b entry.Account) {
 // A lead that is taken back leaves near's stamps a nanosecond apart. Its last entry is a wage in its
 // tail, and the advice ends there. So its stream has room for one cover, and third's wages need more.
 func TestATailIsNotCoveredWhenItsStreamHasNoRoomForTheOtherCovers(t *testing.T) {
+	longtest.Slow(t)
 	const earners = watchedAccounts
 	w := CalmWorld(t)
 	w.opened = nil
@@ -420,6 +424,7 @@ func TestATailIsNotCoveredWhenItsStreamHasNoRoomForTheOtherCovers(t *testing.T) 
 
 // Far has a lead, so a credit that third pays after far's loss sorts before the debit.
 func TestALaterCreditHidesNoLostOneFromABalanceByDate(t *testing.T) {
+	longtest.Slow(t)
 	w, earner, lead := CalmWorld(t), entry.NewAccount(Far, 1), 30*time.Minute
 	w.opened = nil
 	w.Must(w.command(Far, ledger.Control{Lead: &lead}))

@@ -12,6 +12,7 @@ import (
 
 // TestRandomDatedPayments has every kind of fault, while clients date some of their payments.
 func TestRandomDatedPayments(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Dated = true
@@ -21,6 +22,7 @@ func TestRandomDatedPayments(t *testing.T) {
 
 // TestRandomDatedRestores loses whole outposts too, and so releases, and payments that they released.
 func TestRandomDatedRestores(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Dated = true

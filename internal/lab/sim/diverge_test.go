@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
@@ -150,6 +151,7 @@ func TestARecordedAnswerThatDivergesIsNeverServed(t *testing.T) {
 }
 
 func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, thirdIs := range []string{"different too", "down"} {
 		t.Run("the third is "+thirdIs, func(t *testing.T) {

@@ -55,6 +55,7 @@ func TestNoOutpostVouchesForAnotherAfterAPowerCutOfAll(t *testing.T) {
 
 // A wrong time was once accepted, and the whole network restarts before its clocks have come back. No machine bears them out.
 func TestAnOperatorEndsTheDoubtOfAClockThatIsAhead(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Leader(Far).everywhere(func(m *Machine) { m.clockOffset = longCut })()
 	w.pass(time.Minute)

@@ -130,6 +130,7 @@ func TestAShortPowerCutLeavesNoDoubt(t *testing.T) {
 }
 
 func TestPeersVouchForAClockWhoseMachinesAreWrong(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Leader(Far).everywhere(func(m *Machine) { m.clockOffset = decade })()
 	w.pass(10 * time.Minute)

@@ -88,6 +88,7 @@ func (w *World) missed() time.Duration {
 }
 
 func TestWithNoFavorEveryoneWaitsForTheNextPassAsEstimated(t *testing.T) {
+	longtest.Slow(t)
 	w, p := passingWorld(t, 2, contacts.Favor{})
 	w.darken(Far, p.end(0).Add(-30*time.Second), p.start(1)) // the pass ends a little early
 	w.passUntil(p.start(1).Add(-time.Minute))
@@ -101,6 +102,7 @@ func TestWithNoFavorEveryoneWaitsForTheNextPassAsEstimated(t *testing.T) {
 }
 
 func TestAPassThatDoesNotComeIsAnOutage(t *testing.T) {
+	longtest.Slow(t)
 	w, p := passingWorld(t, 3, contacts.Favor{})
 	w.darken(Far, p.end(0), p.start(2))
 	w.passUntil(p.end(1).Add(3 * time.Minute))
@@ -118,6 +120,7 @@ func TestAPassThatDoesNotComeIsAnOutage(t *testing.T) {
 }
 
 func TestAMissedPassOutlastsARestartOfEveryReplicaInTurn(t *testing.T) {
+	longtest.Slow(t)
 	w, p := passingWorld(t, 3, contacts.Favor{})
 	w.darken(Far, p.end(0), p.start(2))
 	w.passUntil(p.end(1).Add(farAway + time.Minute))
@@ -133,6 +136,7 @@ func TestAMissedPassOutlastsARestartOfEveryReplicaInTurn(t *testing.T) {
 }
 
 func TestNoWatermarkIsOverdueInAnOutpostsOwnPlannedConjunction(t *testing.T) {
+	longtest.Slow(t)
 	w, p := plannedWorld(t, 0, 0)
 	w.passUntil(p.End)
 	leader, _, _ := w.Roles(Far)
@@ -142,6 +146,7 @@ func TestNoWatermarkIsOverdueInAnOutpostsOwnPlannedConjunction(t *testing.T) {
 }
 
 func TestEstimatesFollowContactsThatAreNeverUpTogether(t *testing.T) {
+	longtest.Slow(t)
 	w := distantWorld(t, fastLink)
 	at := func(start entry.Time) func(int) entry.Time {
 		return func(minutes int) entry.Time { return start.Add(time.Duration(minutes) * time.Minute) }
@@ -186,6 +191,7 @@ func TestTheFavoredOutpostNeverWaitsThroughMorePassesThanConjunctionsAllow(t *te
 }
 
 func TestAFavorCostsTheFarOutpostWhatIsEstimated(t *testing.T) {
+	longtest.Slow(t)
 	w, p := passingWorld(t, 3, favorNear)
 	w.darkenGaps(p)
 	w.passUntil(p.start(0).Add(3 * farAway))
@@ -277,6 +283,7 @@ func TestABacklogNeverTakesAPromiseBeyondTheLongestThatWasShown(t *testing.T) {
 
 // The second release put a plan straight into the log, as loadContacts does, with no check of its promises.
 func TestAFavorPromisesWeeksAheadOnlyIfItsPlanAllowsThat(t *testing.T) {
+	longtest.Slow(t)
 	const gap = 20 * 24 * time.Hour
 	t.Parallel()
 	for _, longest := range []time.Duration{0, gap + 24*time.Hour} {
@@ -297,6 +304,7 @@ func TestAFavorPromisesWeeksAheadOnlyIfItsPlanAllowsThat(t *testing.T) {
 
 // A promise also spans the notice, the drain and a backlog, so a gap of under two days can need one that is not allowed.
 func TestAFavorThatWillMakeNoPromiseHasAnAlarmUntilTheGap(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, c := range []struct{ gap, longest time.Duration }{{46 * time.Hour, 0}, {49 * time.Hour, 0}, {80 * time.Hour, 72 * time.Hour}} {
 		t.Run(c.gap.String(), func(t *testing.T) {

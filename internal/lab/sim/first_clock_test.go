@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -52,6 +53,7 @@ func (w *World) requireTime(offset time.Duration) {
 }
 
 func TestFirstStartWithWrongClocks(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, offsets := range map[string][]time.Duration{
 		"a decade ahead":                    {0, decade, 0},
@@ -79,6 +81,7 @@ func TestFirstStartWithWrongClocks(t *testing.T) {
 }
 
 func TestFirstStartLongAfterTheGenesis(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, offsets := range map[string][]time.Duration{
 		"one outpost": {quarter}, "two": {quarter, quarter}, "five": {decade, decade, decade, decade, decade},
@@ -96,6 +99,7 @@ func TestFirstStartLongAfterTheGenesis(t *testing.T) {
 }
 
 func TestFirstStartInTheDark(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, wall := range map[string]time.Duration{"with right clocks": quarter, "a decade ahead": decade} {
 		t.Run(name, func(t *testing.T) {
@@ -136,6 +140,7 @@ func TestOperatorAcceptsTheFirstClock(t *testing.T) {
 
 // An outpost that is restored from its peers starts from the genesis again, however old the network is.
 func TestRestoreFromPeersWithWrongClocks(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, wall := range map[string]time.Duration{"right": quarter, "a decade ahead": decade, "before the genesis": -decade} {
 		t.Run(name, func(t *testing.T) {

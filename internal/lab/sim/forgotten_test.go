@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -35,6 +36,7 @@ func TestANumberIsNotGivenAgainOnceTheHighestIsTaken(t *testing.T) {
 }
 
 func TestAFeedResumesAfterARestoreThatNobodyRemembers(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	shop := entry.NewAccount(Near, accountsEach)
 	var cursor []byte

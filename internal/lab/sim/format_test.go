@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -28,6 +29,7 @@ func foundedIn(t *testing.T, format ledger.Format) *World {
 }
 
 func TestTheCommonFormatWaitsForEveryOutpostAndOutlastsRestarts(t *testing.T) {
+	longtest.Slow(t)
 	w := foundedIn(t, 0)
 	common := func() ledger.Format {
 		w.Sim.Run(3 * time.Second)
@@ -46,6 +48,7 @@ func TestTheCommonFormatWaitsForEveryOutpostAndOutlastsRestarts(t *testing.T) {
 }
 
 func TestAnOutpostThatWasNeverHeardGetsAdvices(t *testing.T) {
+	longtest.Slow(t)
 	for _, format := range []ledger.Format{0, ledger.NewestFormat} {
 		t.Run(fmt.Sprint("founded in ", format), func(t *testing.T) {
 			w := foundedIn(t, format)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/copies"
@@ -17,6 +18,7 @@ import (
 
 // Two replicas come back on old disks, and go on without the third, which alone has a payment.
 func TestAFullerReplicaThatReturnsToOldDisksKeepsItsData(t *testing.T) {
+	longtest.Slow(t)
 	for _, c := range []fullerCase{
 		{halted: true}, {halted: true, restarted: true},
 		{halted: true, overtaken: true}, {halted: true, overtaken: true, restarted: true},

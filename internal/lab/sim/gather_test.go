@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -58,6 +59,7 @@ func (w *World) pace(disk, gap time.Duration) (mean, longest time.Duration, perC
 // A payment waits for the command before it and for its own, and for no timer: neither the proposer's nor a
 // spell of trailing. An append that overtakes another would cost a third round trip, so here none does.
 func TestNoTimerHoldsUpAQuickCommit(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for i := range uint64(16) {
 		seed := *firstSeed + i

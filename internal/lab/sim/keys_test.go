@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/keyring/keyringtest"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -77,6 +78,7 @@ func (a *admins) awaitOneKey() {
 
 // TestChangingKeys adds rotations to the storm: whole, cut off, and with --now.
 func TestChangingKeys(t *testing.T) {
+	longtest.Slow(t)
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		var a *admins
 		RunStorm(t, v, func(s *Storm, m *Machine) []Fault {
@@ -109,6 +111,7 @@ func keyWorld(t *testing.T, oneWay bool) *admins {
 }
 
 func TestRotationsLoseNoDatagram(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, oneWay := range []bool{false, true} {
 		a := keyWorld(t, oneWay)
@@ -133,6 +136,7 @@ func TestRotationsLoseNoDatagram(t *testing.T) {
 }
 
 func TestKeysThatEndAtOnceAreReplacedOverOneWayLinks(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	a := keyWorld(t, true)
 	a.Watch()
@@ -148,6 +152,7 @@ func TestKeysThatEndAtOnceAreReplacedOverOneWayLinks(t *testing.T) {
 }
 
 func TestKeysAreReplacedInAGapThatNeverCame(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	a := keyWorld(t, false)
 	leader, _, _ := a.Roles(Far)
@@ -164,6 +169,7 @@ func TestKeysAreReplacedInAGapThatNeverCame(t *testing.T) {
 
 // The outpost comes back on new machines, whose folders know nothing of the others' rotations.
 func TestARestoreBringsNoEndedKeyBack(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, old := range []bool{false, true} {
 		a := keyWorld(t, false)

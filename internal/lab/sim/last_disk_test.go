@@ -44,6 +44,7 @@ func TestTheLastDiskOfADarkOutpostKeepsItsLastPayment(t *testing.T) {
 // The last disk is that of a deposed leader. Its log ends with payments that were
 // never committed, under numbers and stamps that the other two went on to use.
 func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		tail, unheard, heard int
@@ -146,6 +147,7 @@ func (w *World) requireKeys(b *ledger.Batch, first entry.Number) ledger.Receipt 
 }
 
 func TestATailOutlastsARestoreThatIsStartedAgain(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		// reached is near's state when the first restore is lost.
@@ -244,6 +246,7 @@ func TestALastDiskIsRestoredWithinARoundTrip(t *testing.T) {
 }
 
 func TestAnUncommittedPaymentNeverTakesALostOnesID(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Blackout(Far, true)
 	lastDisk, uncommitted, _, id := w.replacedPayment(0)
@@ -268,6 +271,7 @@ func TestAnUncommittedPaymentNeverTakesALostOnesID(t *testing.T) {
 }
 
 func TestALaterRestoreReportsWhatAnEarlierOneLost(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, newerFirst := range map[string]bool{"from an older backup": true, "from a newer one": false} {
 		t.Run(name, func(t *testing.T) {
@@ -287,6 +291,7 @@ func TestALaterRestoreReportsWhatAnEarlierOneLost(t *testing.T) {
 
 // The deposed leader refused a payment that the other two then accepted.
 func TestARefusalInATailIsNotReplayed(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, atomic := range map[string]bool{"alone": false, "in an atomic batch": true} {
 		t.Run(name, func(t *testing.T) {
@@ -329,6 +334,7 @@ func TestARefusalInATailIsNotReplayed(t *testing.T) {
 
 // The deposed leader chose a number for Alice that the other two then gave to Bob.
 func TestARemadeOpeningTakesNoNumberThatMayBeAnothers(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.opened = nil
 	w.Blackout(Far, true)
@@ -351,6 +357,7 @@ func TestARemadeOpeningTakesNoNumberThatMayBeAnothers(t *testing.T) {
 
 // The disk doesn't know that its last batch was committed, so only the peers can vouch for its ids.
 func TestAnAcknowledgedTailKeepsItsKeys(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, heard := range map[string]bool{"they have it": true, "they don't": false} {
 		t.Run(name, func(t *testing.T) {

@@ -63,6 +63,7 @@ func TestLeadChangesOnARunningNetwork(t *testing.T) {
 }
 
 func TestLoweredLeadNeverStampsBelowItsWatermark(t *testing.T) {
+	longtest.Slow(t)
 	const lead = 5 * time.Minute
 	w := distantWorld(t, fastLink)
 	w.setLead(lead)
@@ -91,6 +92,7 @@ func TestLeadByCommandOutlivesRestarts(t *testing.T) {
 }
 
 func TestLeadAndPlanTogether(t *testing.T) {
+	longtest.Slow(t)
 	w, p := plannedWorld(t, 0, 0)
 	w.setLead(farAway)
 	w.passUntil(p.Start.Add(time.Minute))

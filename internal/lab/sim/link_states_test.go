@@ -66,6 +66,7 @@ func (w *World) goesThrough(id network.LinkID, also func(*api.LinkState, *api.Li
 }
 
 func TestALinkIsNotCalledDarkBecauseItsOppositeIs(t *testing.T) {
+	longtest.Slow(t)
 	w := remoteWorld(t, 3)
 	cut := w.missionTime()
 	w.links[downlink].Weather.Dark = true
@@ -78,6 +79,7 @@ func TestALinkIsNotCalledDarkBecauseItsOppositeIs(t *testing.T) {
 }
 
 func TestALinkIsDarkOnceItsReceiverSaysSo(t *testing.T) {
+	longtest.Slow(t)
 	w := remoteWorld(t, 2)
 	cut := w.missionTime()
 	w.links[uplink].Weather.Dark = true
@@ -87,6 +89,7 @@ func TestALinkIsDarkOnceItsReceiverSaysSo(t *testing.T) {
 }
 
 func TestInABlackoutOnlyTheWayBackIsKnownToBeDark(t *testing.T) {
+	longtest.Slow(t)
 	w := remoteWorld(t, 2)
 	cut := w.missionTime()
 	w.darken(Far, cut, cut.Add(4*wayOut))
@@ -119,6 +122,7 @@ func (w *World) bookPasses(count int, pass, gap time.Duration) (starts, ends []e
 }
 
 func TestABacklogCountsUntilItsPassIsConfirmed(t *testing.T) {
+	longtest.Slow(t)
 	w := remoteWorld(t, 2)
 	starts, ends := w.bookPasses(3, 4*wayOut, 2*wayOut)
 	w.passUntil(ends[0])
@@ -132,6 +136,7 @@ func TestABacklogCountsUntilItsPassIsConfirmed(t *testing.T) {
 }
 
 func TestAMissedUplinkStaysMissedUntilItIsHeardAgain(t *testing.T) {
+	longtest.Slow(t)
 	for name, pass := range map[string]time.Duration{"a long pass": 4 * wayOut, "a pass that ends before word of it can come": 2 * wayOut} {
 		t.Run(name, func(t *testing.T) {
 			w := remoteWorld(t, 2)
@@ -155,6 +160,7 @@ func TestAMissedUplinkStaysMissedUntilItIsHeardAgain(t *testing.T) {
 }
 
 func TestALinkThatOutlastsItsPassIsUpAndThenInAGap(t *testing.T) {
+	longtest.Slow(t)
 	w := remoteWorld(t, 2)
 	starts, ends := w.bookPasses(3, wayOut, 8*wayOut)
 	w.passUntil(ends[0].Add(time.Second))

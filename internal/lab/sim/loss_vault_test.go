@@ -29,6 +29,7 @@ func eachTenthSeed(t *testing.T, run func(*testing.T, Variant)) {
 // TestRandomRestoresFromVaults destroys whole outposts under load, in and out of blackouts, and restores them
 // from healthy vaults alone. Every answer that is a second old must stand: its id, its key or its refusal.
 func TestRandomRestoresFromVaults(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachTenthSeed(t, func(t *testing.T, v Variant) {
 		// A healthy vault needs its replicas to keep more log than they write between two shipments, as they do in production.
@@ -131,6 +132,7 @@ func vaultedWorld(t *testing.T) *World {
 }
 
 func TestAStaleDiskLosesNothingThatAnotherCopyHas(t *testing.T) {
+	longtest.Slow(t)
 	for _, other := range []string{"a backup", "the vault"} {
 		t.Run(other, func(t *testing.T) {
 			w := vaultedWorld(t)
@@ -181,6 +183,7 @@ func TestALastDisksTailFollowsItsVault(t *testing.T) {
 
 // The old disks go on while the vault is away, until they have a snapshot beyond its end. No entry of the two logs can then be compared.
 func TestARestoreRefusesOldDisksThatHaveOvertakenTheirVault(t *testing.T) {
+	longtest.Slow(t)
 	for _, putBack := range []bool{true, false} {
 		t.Run(fmt.Sprint("put back: ", putBack), func(t *testing.T) {
 			w := vaultedWorld(t)

@@ -5,11 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 )
 
 // TestMissedDatagrams adds replicas that miss datagrams which their outpost's other replicas receive.
-func TestMissedDatagrams(t *testing.T) { runSeeds(t, (*Storm).missedDatagrams) }
+func TestMissedDatagrams(t *testing.T) {
+	longtest.Slow(t)
+	runSeeds(t, (*Storm).missedDatagrams)
+}
 
 func (s *Storm) missedDatagrams(m *Machine) []Fault {
 	span := pick(s.Sim, 50*ms, time.Second, 5*time.Second)
@@ -17,6 +21,7 @@ func (s *Storm) missedDatagrams(m *Machine) []Fault {
 }
 
 func TestWhatOnlyTheLeaderMissedCostsNoRoundTrip(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const delay = 10 * time.Minute
 	w := NewWorld(t, loop.NewSim(1), SmallNetwork(2, 3, func() time.Duration { return delay }))

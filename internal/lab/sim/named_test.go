@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -43,6 +44,7 @@ func TestDeposedLeaderKeepsItsSpaceLinks(t *testing.T) {
 }
 
 func TestReplicaReturnsWithoutWhatItAcknowledged(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, name := range []string{"empty", "old", "empty after a reboot", "old after a reboot"} {
 		t.Run(name, func(t *testing.T) {
@@ -98,6 +100,7 @@ func TestTwoReplicasKilledAndOneRestarts(t *testing.T) {
 }
 
 func TestRetryRacesItsOriginalAcrossAFailover(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	replayed := 0
@@ -164,6 +167,7 @@ func TestOutpostThatReissuesNumbersIsCaught(t *testing.T) {
 }
 
 func TestForgedReplayedAndForeignDatagramsChangeNothing(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	var heard [][]byte

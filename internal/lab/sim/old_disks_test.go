@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -98,6 +99,7 @@ func TestDisksThatArePutBackServeAndSendNothing(t *testing.T) {
 
 // The old disks' log is by then longer than the vault's, and has marks of its own.
 func TestOldDisksThatOvertakeTheVaultWhileItIsDownAreCaught(t *testing.T) {
+	longtest.Slow(t)
 	w := vaultWorld(t)
 	w.Blackout(Far, true)
 	putBack := w.imageDisks()
@@ -140,6 +142,7 @@ func TestDisksFromBeforeARestoreAreCaught(t *testing.T) {
 
 // A restore that an operator made without the vault has discarded what only the vault had.
 func TestAHeadThatARestoreDiscardedHaltsNothing(t *testing.T) {
+	longtest.Slow(t)
 	for name, fault := range map[string]VaultFault{"in reach": VaultWell, "out of reach": VaultUnreachable} {
 		t.Run(name, func(t *testing.T) {
 			w := vaultWorld(t)
@@ -180,6 +183,7 @@ func TestALoneOutpostThatIsRestoredFromAnOldBackupIsNotTakenForOldDisks(t *testi
 }
 
 func TestAReplicaThatMerelyLagsIsNoOldDisk(t *testing.T) {
+	longtest.Slow(t)
 	w := vaultWorld(t)
 	w.Watch()
 	leader, second, _ := w.Roles(Far)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -55,6 +56,7 @@ func eachPeerSeed(t *testing.T, run func(*testing.T, Variant)) {
 // TestFaultsBetweenReplicas adds to the storm messages that are lost by size, narrow and slow connections, cuts between
 // followers, and files that can't be read after a reboot.
 func TestFaultsBetweenReplicas(t *testing.T) {
+	longtest.Slow(t)
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		var w *World
 		RunStorm(t, v, func(s *Storm, m *Machine) []Fault {
@@ -70,6 +72,7 @@ func TestFaultsBetweenReplicas(t *testing.T) {
 
 // TestAWellMajorityServes leaves each of the faults in place, under load, until the outpost has taken payments in spite of it.
 func TestAWellMajorityServes(t *testing.T) {
+	longtest.Slow(t)
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		sim := loop.NewSim(v.Seed)
 		w := NewWorld(t, sim, SmallNetwork(3, pick(sim, 3, 3, 5), func() time.Duration { return lightTime }))

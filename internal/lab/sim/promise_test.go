@@ -66,6 +66,7 @@ func (w *World) endsAsUsual() {
 }
 
 func TestUnplannedConjunctionStopsEveryone(t *testing.T) {
+	longtest.Slow(t)
 	w := distantWorld(t, fastLink)
 	back := w.missionTime().Add(darkFor)
 	w.darken(Far, w.missionTime(), back)
@@ -78,6 +79,7 @@ func TestUnplannedConjunctionStopsEveryone(t *testing.T) {
 }
 
 func TestPlannedConjunctionStopsOnlyTheDarkOutpost(t *testing.T) {
+	longtest.Slow(t)
 	w, p := plannedWorld(t, 0, 0)
 	w.passUntil(p.Start.Add(time.Minute))
 	var trips []*trip
@@ -120,6 +122,7 @@ func TestLinkGoesDarkEarly(t *testing.T) {
 }
 
 func TestLinkReturnsEarlyOrNeverGoesDark(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, dark := range map[string]time.Duration{"early": 3 * time.Minute, "never dark": time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
@@ -158,6 +161,7 @@ func TestLinkReturnsLate(t *testing.T) {
 
 // A promise is usable only with the entries before it, and no report can come back in time to ask for them again.
 func TestFirstCopiesOfAPromiseAndOfItsEntriesAreLost(t *testing.T) {
+	longtest.Slow(t)
 	const longNotice = 3 * time.Minute
 	w := distantWorld(t, fastLink)
 	p := ledger.NewPlan(w.missionTime().Add(longNotice+time.Minute), darkFor, longNotice, drainFor)
@@ -211,6 +215,7 @@ func TestPlansOfTwoOutpostsOverlap(t *testing.T) {
 }
 
 func TestLeaderFailsOverWithABadClockWhileItsPromiseIsOut(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, offset := range map[string]time.Duration{"behind": -40 * time.Minute, "a decade ahead": decade} {
 		t.Run(name, func(t *testing.T) {
@@ -233,6 +238,7 @@ func TestLeaderFailsOverWithABadClockWhileItsPromiseIsOut(t *testing.T) {
 }
 
 func TestPlanSurvivesFailoverAndSnapshots(t *testing.T) {
+	longtest.Slow(t)
 	w := distantWorld(t, fastLink)
 	p := w.plan(Far, 6*time.Minute)
 	w.darken(Far, p.Start, p.End)
@@ -276,6 +282,7 @@ func TestCancelledPlanMakesNoPromise(t *testing.T) {
 }
 
 func TestSameBlackoutWithALongerDrainExtendsThePromise(t *testing.T) {
+	longtest.Slow(t)
 	w, p := plannedWorld(t, 0, drainFor)
 	w.passUntil(p.PromiseAt.Add(10 * time.Second))
 	p.Until = p.Until.Add(drainFor)
@@ -286,6 +293,7 @@ func TestSameBlackoutWithALongerDrainExtendsThePromise(t *testing.T) {
 }
 
 func TestAccountOpenedWhileAPromiseIsOut(t *testing.T) {
+	longtest.Slow(t)
 	w, p := plannedWorld(t, 0, 0)
 	w.passUntil(p.Start.Add(time.Minute))
 	opening := w.Submit(&ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(Far, 0), Amount: 9, Memo: "Newcomer", Key: w.newKey()}}})
@@ -305,6 +313,7 @@ func TestAccountOpenedWhileAPromiseIsOut(t *testing.T) {
 }
 
 func TestStatementsAndExportsShowWhenAPaymentWasAccepted(t *testing.T) {
+	longtest.Slow(t)
 	w, p := plannedWorld(t, 0, 0)
 	w.passUntil(p.Start.Add(time.Minute))
 	_, paid := w.goesAsPlanned(p)
@@ -324,6 +333,7 @@ func TestStatementsAndExportsShowWhenAPaymentWasAccepted(t *testing.T) {
 }
 
 func TestEstimateAllowsForABacklog(t *testing.T) {
+	longtest.Slow(t)
 	const slowLink = 8_000
 	w := distantWorld(t, slowLink)
 	p := ledger.NewPlan(w.missionTime().Add(2*notice), darkFor, notice, time.Hour)

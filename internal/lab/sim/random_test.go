@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -16,6 +17,7 @@ func TestRandomFaults(t *testing.T) { runSeeds(t, nil) }
 
 // TestRandomFaultsWithoutVaults is for an upgraded production network, which has no vault until its operator makes one.
 func TestRandomFaultsWithoutVaults(t *testing.T) {
+	longtest.Slow(t)
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.NoVaults = true
 		RunStorm(t, v, nil)
@@ -23,20 +25,30 @@ func TestRandomFaultsWithoutVaults(t *testing.T) {
 }
 
 // TestRoughMachines adds stalled threads, late messages and damage under a running replica.
-func TestRoughMachines(t *testing.T) { runSeeds(t, (*Storm).roughFaults) }
+func TestRoughMachines(t *testing.T) {
+	longtest.Slow(t)
+	runSeeds(t, (*Storm).roughFaults)
+}
 
 // TestFailingDisks adds disks that have no room or can't be read, at every replica
 // of an outpost too. Their data is sound, so none may be taken for damaged.
-func TestFailingDisks(t *testing.T) { runSeeds(t, (*Storm).diskErrors) }
+func TestFailingDisks(t *testing.T) {
+	longtest.Slow(t)
+	runSeeds(t, (*Storm).diskErrors)
+}
 
 // TestFailingVaults adds vaults that are full, slow, out of reach, unmounted, another's or damaged, and replicas that die as they write to one.
-func TestFailingVaults(t *testing.T) { runSeeds(t, (*Storm).VaultFaults) }
+func TestFailingVaults(t *testing.T) {
+	longtest.Slow(t)
+	runSeeds(t, (*Storm).VaultFaults)
+}
 
 func runSeeds(t *testing.T, extra func(*Storm, *Machine) []Fault) {
 	EachSeed(t, func(t *testing.T, v Variant) { RunStorm(t, v, extra) })
 }
 
 func TestSameSeedSameRun(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	hash, end := RunStorm(t, Variant{Seed: 2, Speed: network.DefaultSpeed}, nil)
 	if again, endAgain := RunStorm(t, Variant{Seed: 2, Speed: network.DefaultSpeed}, nil); again != hash || endAgain != end {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -94,6 +95,7 @@ func (s *Storm) harmedAt(home entry.Outpost) (count int) {
 
 // TestChangingReplicas adds and removes replicas in the storm.
 func TestChangingReplicas(t *testing.T) {
+	longtest.Slow(t)
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		sim := loop.NewSim(v.Seed)
 		net := SmallNetwork(2, pick(sim, 1, 3, 3, 3, 5), func() time.Duration { return pick(sim, 1300*ms, 20*time.Second) })
@@ -122,6 +124,7 @@ func TestChangingReplicas(t *testing.T) {
 }
 
 func TestAnOutpostGrowsToSevenAndShrinksToOneInTheDark(t *testing.T) {
+	longtest.Slow(t)
 	z := CalmWorld(t).resizer()
 	z.Watch()
 	stop := z.Load(10)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -36,6 +37,7 @@ func (w *World) keepDecisionFromSurvivors() {
 }
 
 func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, way := range []string{"forwarded by a follower", "in late datagrams", "to peers that never saw the first end"} {
 		t.Run(way, func(t *testing.T) {
@@ -88,6 +90,7 @@ func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
 }
 
 func TestRestoreThroughARelayThatForgotTheLastOne(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	chain := SmallNetwork(3, 3, func() time.Duration { return lightTime })
 	chain.Links = slices.DeleteFunc(chain.Links, func(l network.Link) bool { return l.From != Near && l.To != Near })
@@ -115,6 +118,7 @@ func TestRestoreThroughARelayThatForgotTheLastOne(t *testing.T) {
 }
 
 func TestLostEntriesStayOutOfAPeerThatForgotTheRestore(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	backup := w.backUp(Far)
 	w.opened = nil

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
 func TestTheOutageBeforeARestoreFromPeersAgesNoPayment(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	paid := w.payLocally(Far).AcceptedAt
 	w.Converge()

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -46,12 +47,14 @@ func (w *World) dateAfterLosing(lost ...entry.Outpost) time.Duration {
 }
 
 func TestOneSurvivorKeepsNewPaymentsOutOfFinalPeriods(t *testing.T) {
+	longtest.Slow(t)
 	if after := CalmWorld(t).dateAfterLosing(Near, Far); after <= 0 {
 		t.Errorf("the payment is dated %v before the period's end", -after)
 	}
 }
 
 func TestVaultsKeepNewPaymentsOutOfPeriodsThatOnlyLostOutpostsKnewAsFinal(t *testing.T) {
+	longtest.Slow(t)
 	if after := vaultedWorld(t).dateAfterLosing(Near, Far, Third); after <= 0 {
 		t.Errorf("the payment is dated %v before the period's end", -after)
 	}

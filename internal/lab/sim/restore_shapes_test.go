@@ -247,6 +247,7 @@ func TestARestoreDoesNotWaitForASurvivorsDeadReplica(t *testing.T) {
 
 // After a restart, a peer knows the last life's rank only from its links' cursor, and must still tell the next life of it.
 func TestRestoreWithAClockThatWentBackAfterThePeersRestart(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.destroy(Far)
 	w.restore(Far, nil, ledger.Restore{Rank: 1 << 40})

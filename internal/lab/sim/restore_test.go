@@ -187,6 +187,7 @@ func TestRestoreBringsTheStreamBack(t *testing.T) {
 }
 
 func TestRestoreWithAGapThatNobodyCanFill(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	backup, kept := w.backUp(Far), w.count[Far]
 	frozen := entry.NewAccount(Far, 1)
@@ -241,6 +242,7 @@ func TestRestoreWithAGapThatNobodyCanFill(t *testing.T) {
 }
 
 func TestRestoreWaitsForADarkPeer(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	backup := w.backUp(Far)
@@ -266,6 +268,7 @@ func TestRestoreWaitsForADarkPeer(t *testing.T) {
 }
 
 func TestRestoreTwiceWithAClockThatWentBack(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Watch()
 	backup, kept := w.backUp(Far), w.count[Far]
@@ -299,6 +302,7 @@ func TestRestoreTwoOutpostsAtOnce(t *testing.T) {
 
 // A backup may hold entries behind a gap, whose numbers are given out again later.
 func TestRestoreFromABackupThatHoldsLostEntries(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, second := range map[string]entry.Outpost{"of another outpost": Near, "of its own": Far} {
 		t.Run(name, func(t *testing.T) {
@@ -367,6 +371,7 @@ func (w *World) spendALostCredit(payee entry.Account, beforeRestores func()) ent
 
 // Only its payer's and its payee's outposts need hold a credit for it to be spent.
 func TestTwoRestoresCoverAPaymentWhoseCreditIsLost(t *testing.T) {
+	longtest.Slow(t)
 	w, payee := CalmWorld(t), entry.NewAccount(Far, 1)
 	w.spendALostCredit(payee, func() {})
 	w.requireCovered(poor)

@@ -127,6 +127,7 @@ func TestACommandJustBehindTheEndOfItsTokenIsRefused(t *testing.T) {
 
 // The second backup has an account that the first restore went on without.
 func TestLostAccountsLeaveNoNumberOrTokenToOthers(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	open := func() entry.Account {
 		receipt, err := w.offer(Far, &ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(Far, 0), Key: "next"}}})
@@ -173,6 +174,7 @@ func TestTokensThatOneRestoreEndedAreNotKeptByTheNext(t *testing.T) {
 
 // No report leaves far once the first restore is agreed, so only its closing can tell the second what it did.
 func TestTokensThatARestoreEndedInTheDarkAreNotKeptByTheNext(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	const holder, leaked = 11, 13
 	for name, c := range map[string]struct {
@@ -212,6 +214,7 @@ func TestTokensThatARestoreEndedInTheDarkAreNotKeptByTheNext(t *testing.T) {
 }
 
 func TestANewerBackupRevivesNoTokenThatAnOlderOnesRestoreEnded(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	// With no times of issue, the ids are the only hint of which token came later.
 	for name, c := range map[string]struct {
@@ -235,6 +238,7 @@ func TestANewerBackupRevivesNoTokenThatAnOlderOnesRestoreEnded(t *testing.T) {
 
 // With two tails, one payer waits for a second closing. The first has restored nobody there, and ended no token.
 func TestARestoreThatTakesTwoClosingsKeepsItsTokens(t *testing.T) {
+	longtest.Slow(t)
 	const holder, leaked = 11, 13
 	w := CalmWorld(t)
 	for _, home := range payers {

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
 func TestTwoLeadersThatAreCutOffInAOneWayRingHandOver(t *testing.T) {
+	longtest.Slow(t)
 	net := SmallNetwork(3, 3, func() time.Duration { return time.Second })
 	link := net.Links[0]
 	net.Links = nil

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -47,6 +48,7 @@ func eachRivalry(t *testing.T, test func(w *World, tail, committed int)) {
 }
 
 func TestAnotherOutpostsBackupBeatsAnUncommittedTail(t *testing.T) {
+	longtest.Slow(t)
 	eachRivalry(t, func(w *World, tail, committed int) {
 		backups, lastDisk, reference := w.rivalBackups(tail, committed)
 		count := w.count[Far]
@@ -59,6 +61,7 @@ func TestAnotherOutpostsBackupBeatsAnUncommittedTail(t *testing.T) {
 
 // Once a closing has kept the tail, acknowledged payments follow it.
 func TestATailThatAClosingKeptBeatsAnOlderBackup(t *testing.T) {
+	longtest.Slow(t)
 	eachRivalry(t, func(w *World, tail, committed int) {
 		before, lastDisk, reference := w.rivalBackups(tail, committed)
 		backups := slices.Clone(before)
@@ -73,6 +76,7 @@ func TestATailThatAClosingKeptBeatsAnOlderBackup(t *testing.T) {
 }
 
 func TestABackupMadeInMidClosingDisplacesNoPayment(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	backups, lastDisk, reference := w.rivalBackups(40, 3)
 	count := w.count[Far]
@@ -115,6 +119,7 @@ func (w *World) requireStopped(home entry.Outpost, text string) {
 }
 
 func TestBackupsThatContradictEachOtherStopUntilTheOperatorChooses(t *testing.T) {
+	longtest.Slow(t)
 	eachRivalry(t, func(w *World, tail, committed int) {
 		backups, lastDisk, reference := w.rivalBackups(tail, committed)
 		count := w.count[Far]
@@ -135,6 +140,7 @@ func TestBackupsThatContradictEachOtherStopUntilTheOperatorChooses(t *testing.T)
 
 // The first reports that the restored outpost hears confirm its backup, since they predate the payment that contradicts it.
 func TestABackupThatSurvivorsContradictStopsHoweverSoonItIsRestored(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, more := range map[string]int{"they hold as much": 0, "they hold more": 5} {
 		t.Run(name, func(t *testing.T) {

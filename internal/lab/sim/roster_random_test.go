@@ -53,6 +53,7 @@ func (w *World) changeRoster(within time.Duration) {
 
 // Outposts join and leave amid every other fault, with leads, promises, holds and dated payments.
 func TestRandomJoinsAndLeaves(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachHundredthSeed(t, func(t *testing.T, v Variant) {
 		sim, begun := loop.NewSim(v.Seed), false
@@ -72,6 +73,7 @@ func TestRandomJoinsAndLeaves(t *testing.T) {
 
 // Outposts join and leave while others, and they themselves, are lost and restored.
 func TestRandomJoinsAndLeavesWithRestores(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachTenthSeed(t, func(t *testing.T, v Variant) {
 		sim := loop.NewSim(v.Seed)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -79,6 +80,7 @@ func (w *World) restoreFromPeers(home entry.Outpost) {
 }
 
 func TestNobodysFinalityWaitsForANewcomersBacklog(t *testing.T) {
+	longtest.Slow(t)
 	w := ringWorld(t, 3, 1)
 	for range 100 {
 		b := w.Bulk(Far, 500)
@@ -107,6 +109,7 @@ func TestNobodysFinalityWaitsForANewcomersBacklog(t *testing.T) {
 }
 
 func TestTheReferenceNetworkGrowsToEightUnderLoad(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	n := WithNewcomers(SmallNetwork(5, 3, func() time.Duration { return lightTime }), 3, func(slot entry.Outpost) network.Link {
 		return network.Link{To: []entry.Outpost{network.Luna, network.Ceres, 5}[slot-5], Delay: 5 * time.Second, Rate: 2_000_000, Loss: 0.02}
@@ -182,6 +185,7 @@ func TestNoJoinIsWrittenUnderABallot(t *testing.T) {
 
 // A newcomer that served on its sponsor's word alone would lose all that it had acknowledged with that sponsor.
 func TestANewcomerWaitsUntilEveryMemberHoldsItsJoin(t *testing.T) {
+	longtest.Slow(t)
 	w := ringWorld(t, 3, 1)
 	lead := time.Hour
 	for _, home := range []entry.Outpost{Far, Third} { // so the join becomes final while they are dark

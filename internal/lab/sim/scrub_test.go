@@ -11,11 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
 // No client and no peer reads these bytes, so only the scrub can find the damage.
 func TestScrubFindsDamageInEveryKindOfFile(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for _, kind := range []string{"identity", "snapshot", ".log", "streams/", "keys/", "history/points", "history/balances"} {
 		t.Run(kind, func(t *testing.T) {
@@ -26,6 +28,7 @@ func TestScrubFindsDamageInEveryKindOfFile(t *testing.T) {
 
 // A file's CRC-32C is the same with any sealed record in the place of another of its size.
 func TestScrubFindsARecordInAnothersPlace(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	t.Run("streams", func(t *testing.T) {
 		requireScrubFinds(t, "streams/", func(victim *Machine, paths []string) {

@@ -14,6 +14,7 @@ import (
 
 // TestRandomShops has every kind of fault, while captures race voids, refunds each other, and cancellations their payments.
 func TestRandomShops(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Shops, v.Dated = true, v.Seed%4 == 0
@@ -23,6 +24,7 @@ func TestRandomShops(t *testing.T) {
 
 // TestRandomShopRestores loses whole outposts too, and so keys, holds, and payments that were refunded.
 func TestRandomShopRestores(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Shops, v.Dated = true, v.Seed%5 == 0
@@ -71,6 +73,7 @@ func (c *lossClients) shop(home entry.Outpost) {
 }
 
 func TestHoldsAndRefundsInATailFollowTheirNewIDs(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	t.Run("made again later", func(t *testing.T) { sellInATail(t, false) })
 	t.Run("made again in place", func(t *testing.T) { sellInATail(t, true) })

@@ -64,7 +64,10 @@ func (m *Machine) stutter() {
 }
 
 // TestSickMachines adds replicas that are stuck, slow or out of touch.
-func TestSickMachines(t *testing.T) { runSeeds(t, (*Storm).sickFaults) }
+func TestSickMachines(t *testing.T) {
+	longtest.Slow(t)
+	runSeeds(t, (*Storm).sickFaults)
+}
 
 func (s *Storm) sickFaults(m *Machine) (faults []Fault) {
 	for _, sick := range append(slices.Clone(sicknesses), stuck("raft"), stuck("raft-files"), stuck("keys"), stuck("streams"), stuck("monitor")) {
@@ -148,6 +151,7 @@ func TestOneSickMachineIsNamedAndDoesNotLead(t *testing.T) {
 }
 
 func TestLeadersThatNoLinkHearsHandOverThoughNoReportCrosses(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	_, stop := w.payingAt(Far)
 	all := []entry.Outpost{Near, Far, Third}
@@ -204,6 +208,7 @@ func TestAStuckFollowerCampaignsLastButCanWin(t *testing.T) {
 }
 
 func TestTheLeadStaysWhenNoMachineIsSick(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	everywhere := func(w *World, do func(*Machine)) { w.Outposts[Far][0].everywhere(do)() }
 	for name, disturb := range map[string]func(w *World, leader, follower *Machine){
@@ -312,6 +317,7 @@ func TestABadSectorIsRebuilt(t *testing.T) {
 }
 
 func TestReadErrorsAtEveryReplicaDestroyNothing(t *testing.T) {
+	longtest.Slow(t)
 	w, find := storedWorld(t)
 	w.Sim.Run(5 * time.Second) // for a snapshot to list the key files, since opening deletes any other
 	ids, before := map[*Machine]uint64{}, map[*Machine]map[string]int64{}

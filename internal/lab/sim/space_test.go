@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
@@ -30,6 +31,7 @@ func (w *World) stopsFraud(leader *Machine) {
 }
 
 func TestMinorityOfFullDisksCostsNothing(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, free := range thresholds {
 		t.Run(name, func(t *testing.T) {
@@ -117,6 +119,7 @@ func TestMajorityOfFullDisksTurnsPaymentsAway(t *testing.T) {
 }
 
 func TestAFullDiskIsUsedWhileItsPeersAreCutFromEachOther(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	leader, other, short := w.Roles(Far)
 	short.diskFree = full

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -24,6 +25,7 @@ func TestALeaderThatLosesLongMessagesIsReplacedAndNamed(t *testing.T) {
 
 // The same leader gives up steps and payments, which are committed all the same once the disks wake.
 func TestALeaderCarriesOnAfterItsFollowersDisksHung(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	stop := w.Load(200)
 	for range 3 {

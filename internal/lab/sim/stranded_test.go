@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -16,6 +17,7 @@ func (w *World) openUnchecked(home entry.Outpost) entry.Account {
 }
 
 func TestRefusalInABackupGivesWayToALaterPayment(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, atomic := range map[string]bool{"alone": false, "in an atomic batch": true} {
 		t.Run(name, func(t *testing.T) {

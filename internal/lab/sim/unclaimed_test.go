@@ -62,6 +62,7 @@ func (w *World) loseAPaidOpening() entry.Account {
 
 // A survivor that pays an account holds its opening. That opening follows a payment whose credit is gone, and must be kept all the same.
 func TestASurvivorsPaymentKeepsItsPayeesOpening(t *testing.T) {
+	longtest.Slow(t)
 	w := CalmWorld(t)
 	for _, from := range []entry.Outpost{Near, Far} {
 		w.links[network.LinkID{From: from, To: Third}].Weather.Dark = true

@@ -78,6 +78,7 @@ func (w *World) failOver() {
 }
 
 func TestTheVaultHasEveryCommandWithinASecondThroughFailoversAndRebuilds(t *testing.T) {
+	longtest.Slow(t)
 	w := vaultWorld(t)
 	stop := w.Load(100)
 	for round := range 12 {
@@ -153,6 +154,7 @@ func TestAFollowerThatCantReachTheVaultIsNamed(t *testing.T) {
 }
 
 func TestALeaderThatAloneCantReachTheVaultGivesWay(t *testing.T) {
+	longtest.Slow(t)
 	w := vaultWorld(t)
 	leader, second, last := w.Roles(Far)
 	leader.VaultFault, second.VaultFault = VaultUnmounted, VaultUnreachable
@@ -182,6 +184,7 @@ func TestARollingRestartDoesNotWaitForAVaultThatHangs(t *testing.T) {
 }
 
 func TestTheLogThatIsKeptForTheVaultIsBounded(t *testing.T) {
+	longtest.Slow(t)
 	w := vaultWorld(t)
 	w.SpoilVault(Far, VaultUnreachable)
 	w.grow(40)
@@ -210,6 +213,7 @@ func TestAShortOutageOfTheVaultLeavesNoGap(t *testing.T) {
 }
 
 func TestAVaultCanBeAddedToANetworkThatHasRunWithoutOne(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	w := NewWorld(t, loop.NewSim(1), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
 	w.Net.Format = 0
@@ -256,6 +260,7 @@ func (m *Machine) once(kind errorfs.OpKind, part string, do func()) (happened *b
 
 // The pruner works out what is needless while an upload is half done, and deletes it only after its successor has adopted that upload.
 func TestADeposedPrunerDeletesNothingThatIsNeeded(t *testing.T) {
+	longtest.Slow(t)
 	w := vaultWorld(t)
 	w.grow(10)
 	uploader, pruner, _ := w.Roles(Far)

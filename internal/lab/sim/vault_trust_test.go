@@ -18,6 +18,7 @@ import (
 
 // A restore takes the newest snapshot, so one from the old disks would hide all that the true disks had shipped.
 func TestOldDisksPutNoSnapshotInTheVaultBeforeTheirLeaderHasLooked(t *testing.T) {
+	longtest.Slow(t)
 	w := vaultWorld(t)
 	w.Blackout(Far, true)
 	putBack := w.imageDisks()
@@ -87,6 +88,7 @@ func TestAnUploaderThatIsSlowToBeginKeepsItsJob(t *testing.T) {
 
 // Sending the log again doesn't help such a store, so only a person can.
 func TestAStoreThatKeepsSpoilingTheLogKeepsTheAlarmOn(t *testing.T) {
+	longtest.Slow(t)
 	for name, spoil := range map[string]func(v *Vault, object string) error{
 		"it garbles it": func(v *Vault, object string) error { return v.Put(object, []byte("not what was sent")) },
 		"it loses it":   func(v *Vault, object string) error { return v.Delete(object) },
@@ -140,6 +142,7 @@ func TestARestoreThatCouldNotSeeTheVaultIsNotHaltedByEarlierRestores(t *testing.
 
 // The vault knows nothing of their lineage, so only the later restore's record gives them away.
 func TestDisksOfARestoreThatNeverShippedAreCaught(t *testing.T) {
+	longtest.Slow(t)
 	w := vaultWorld(t)
 	restore := func(fault VaultFault) {
 		old := w.backUp(Far)

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/history"
 )
@@ -75,6 +76,7 @@ func (w *world) point() history.Point {
 // Watermarks, limits and finality move at random, the leader loses track of who is behind, and the author restarts.
 // With odd seeds the receiver confirms stamps, and sometimes takes them back.
 func TestEveryAdviceIsExactAndWithinItsLimits(t *testing.T) {
+	longtest.Slow(t)
 	for seed := range uint64(40) {
 		rng, w, based := rand.New(rand.NewPCG(seed, 0)), new(world), seed%2 == 1
 		a := &Author{Final: w}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/storage/block"
@@ -174,6 +175,7 @@ func (d *disaster) lateCovers() (covers []entry.Entry) {
 }
 
 func TestCoversAreInTimeWhateverTheLeadsAndTails(t *testing.T) {
+	longtest.Slow(t)
 	t.Run("the survivor spends", func(t *testing.T) { checkCovers(t, 0, 1000, newDisaster) })
 	t.Run("tails spend too", func(t *testing.T) { checkCovers(t, 0, 4000, newTradingDisaster) })
 	t.Run("a host has no room for a tail's cover", func(t *testing.T) { checkCovers(t, 20_400, 20_401, newTradingDisaster) })

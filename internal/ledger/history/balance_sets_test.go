@@ -7,9 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func TestSetsOfBothFormatsGiveEveryBalance(t *testing.T) {
+	longtest.Slow(t)
 	a, err := OpenArchive(vfs.NewMem(), "/", Options{}, Tip{Point: Origin(1)})
 	if err != nil {
 		t.Fatal(err)

@@ -2,9 +2,14 @@
 
 package history
 
-import "testing"
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
+)
 
 func TestWithoutAssembly(t *testing.T) {
+	longtest.Slow(t)
 	quick = false
 	defer func() { quick = true }()
 	t.Run("finalizer", TestFinalizerMatchesASort)

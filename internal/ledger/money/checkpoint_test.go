@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger/history"
 )
@@ -117,6 +118,7 @@ func (b *bank) save(meanwhile func()) (manifest []byte, files []disk.File) {
 }
 
 func TestCheckpointsKeepEveryAccount(t *testing.T) {
+	longtest.Slow(t)
 	const count = 150_000
 	for name, number := range map[string]func(b *bank, i int) uint32{
 		"dense":               func(_ *bank, i int) uint32 { return uint32(i) },

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
@@ -79,6 +80,7 @@ func playInstalls(b *bank, lock sync.Locker, begun func(step int)) (digests []ha
 }
 
 func TestNobodyCanTellWhenAStepReachesTheRows(t *testing.T) {
+	longtest.Slow(t)
 	var lock sync.Mutex
 	var background sync.WaitGroup
 	exact, eager := newBank(t), newBank(t)

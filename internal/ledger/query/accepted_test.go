@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
@@ -85,6 +86,7 @@ func readAccepted(t *testing.T, o *Outpost, since, until entry.Time, id entry.Ac
 
 // Reads are made while leads change, promises are out and entries wait behind gaps.
 func TestReadsByAcceptanceAgreeWithWhatBecomesFinal(t *testing.T) {
+	longtest.Slow(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
@@ -99,6 +100,7 @@ func readPeriod(t *testing.T, o *Outpost, period ledger.Period, id entry.Account
 
 // Reads are made while leads change, promises are out and entries wait behind gaps.
 func TestReadsAtTheFrontierAgreeWithWhatBecomesFinal(t *testing.T) {
+	longtest.Slow(t)
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

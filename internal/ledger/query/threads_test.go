@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/storage/block"
@@ -42,6 +43,7 @@ func readAlong(o *Threaded, rows []ledger.Row, pageSize int) (stop func()) {
 // The simulator runs Parallel in turn, and on short streams. Here merges read
 // ahead into spaces that they share, and run beside hashing, on real threads.
 func TestLongMergesOnRealThreadsAgreeWithASort(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	rng := rand.New(rand.NewPCG(1, 0))
 	all := []*Threaded{NewThreaded(t, Earth), NewThreaded(t, Mars), NewThreaded(t, Ceres)}

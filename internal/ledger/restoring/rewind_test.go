@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/storage/block"
@@ -69,6 +70,7 @@ func mustMatchFresh(o *Outpost, streams [][]entry.Entry, position entry.Position
 }
 
 func TestARewoundLedgerIsOneThatNeverHadTheRest(t *testing.T) {
+	longtest.Slow(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

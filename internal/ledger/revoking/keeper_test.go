@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -50,6 +51,7 @@ func TestARestoreListsTheTokenThatItWrites(t *testing.T) {
 }
 
 func TestUsedLinksAndRevocationsMakeRoomOnceTheyHaveExpired(t *testing.T) {
+	longtest.Slow(t)
 	e := NewOutpost(t, Earth)
 	e.Writes = ledger.Format4 // whose table can be full
 	now, label := e.Clock.UTC(), strings.Repeat("x", 64<<10)

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/formats"
 )
@@ -58,6 +59,7 @@ func settle(t testing.TB, ts *Table) {
 
 // One replica never writes a file. The other writes and merges them at random moments, and crashes and replays its log.
 func TestFilesChangeNoAnswerAndNoDigest(t *testing.T) {
+	longtest.Slow(t)
 	for seed := range uint64(8) {
 		random, fs := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem()
 		options := func() Options { return Options{FS: fs, Dir: "/tokens", MemtableBytes: 600} }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -39,6 +40,7 @@ func TestACopyRunsOnlyOnceItsOriginalIsGone(t *testing.T) {
 }
 
 func TestACopyStartsIfItsOriginalsDiskHangs(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	original := create(t).load(network.Mars, 0)
 	copied := *original

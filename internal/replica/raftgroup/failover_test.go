@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -31,6 +32,7 @@ func (c *cluster) longestGap(d time.Duration) (gap time.Duration) {
 }
 
 func TestFailoverGaps(t *testing.T) {
+	longtest.Slow(t)
 	for _, test := range []struct {
 		name  string
 		limit time.Duration

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // sequential has one client propose for d, each value once the last is settled. It gives how many were applied.
@@ -18,6 +20,7 @@ func (c *cluster) sequential(d time.Duration) (applied int) {
 }
 
 func TestOneSlowDiskCostsNoThroughput(t *testing.T) {
+	longtest.Slow(t)
 	for _, size := range []int{3, 5} {
 		for _, delay := range []time.Duration{30 * ms, 200 * ms, 450 * ms} {
 			for _, role := range []string{"leader", "follower"} {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/replica/vault"
 	"meridian.example/meridian/internal/replica/vault/vaulttest"
 )
@@ -62,6 +63,7 @@ func TestABucketIsAStore(t *testing.T) {
 }
 
 func TestABucketsTroubleIsNeverTakenForAnAnswer(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	for name, trouble := range map[string]http.HandlerFunc{
 		"refuses the keys": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) },

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/rig"
 )
 
@@ -71,6 +72,7 @@ func TestAReservationOutlastsARestore(t *testing.T) {
 }
 
 func TestARefusalInDoubtIsTriedAgainWhenAsked(t *testing.T) {
+	longtest.Slow(t)
 	for name, atomic := range map[string]bool{"row by row": false, "atomic": true} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t)
@@ -93,6 +95,7 @@ func TestARefusalInDoubtIsTriedAgainWhenAsked(t *testing.T) {
 }
 
 func TestAnEditedRowThatMayHaveBeenPaidMustBeNamed(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	disk := d.onLastDisk()
 	d.expect("unknown_payee unknown_payee", "one", "r,a:1,a:999,1.00,Salary", "s,a:1,a:999,2.00,Salary")

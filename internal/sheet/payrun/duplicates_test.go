@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -191,6 +192,7 @@ func (m meddler) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api
 }
 
 func TestNoRowIsSentUnchecked(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	d.outposts[1] = meddler{Outpost: d.outposts[1], beforeSearch: func() error { return errLost }}
 	d.expect("unsettled unsettled", "one", "r,a:1,a:9,1.00,", "s,b:1,a:9,2.00,")
@@ -258,6 +260,7 @@ func TestARetypedMemoIsTheSame(t *testing.T) {
 }
 
 func TestAChangedPayerIsFoundWithNoRecord(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	d.expect("new", "march", "r,a:1,a:9,1.00,Salary")
 	d.expect("key_reused run_stopped", "march", "r,a:2,a:9,1.00,Salary", "s,a:2,a:8,1.00,Salary")

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/rig"
 )
 
@@ -72,6 +73,7 @@ func TestARefusalStandsAfterARetryThatPaidNothing(t *testing.T) {
 }
 
 func TestARefusedBatchStandsThoughItsKeysWereCancelled(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	const row = "r,a:1,a:9,1.00,Salary"
 	cutOff, _ := d.interrupted()
@@ -106,6 +108,7 @@ func TestARerunThatIsStoppedGivesItsRowsUp(t *testing.T) {
 
 // The second command can't cancel the twin that it doesn't have.
 func TestAReservationIsKeptForATwinThatHasLeftTheSheet(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	const row = "r,a:1,a:9,1.00,Salary"
 	cutOff, _ := d.interrupted()

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/sheet"
@@ -228,6 +229,7 @@ func (g *tangle) check() {
 }
 
 func TestInterleavedCommandsPayNoRowTwice(t *testing.T) {
+	longtest.Slow(t)
 	n := rig.Start(t, rig.Options{Outposts: 1, Node: rig.Real})
 	payer := entry.NewAccount(0, 1)
 	t.Run("at a real outpost", func(t *testing.T) {

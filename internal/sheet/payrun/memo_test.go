@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func TestOfTwoRunsWhoseMemosDifferInSpacesAndZerosOnePays(t *testing.T) {
@@ -14,6 +16,7 @@ func TestOfTwoRunsWhoseMemosDifferInSpacesAndZerosOnePays(t *testing.T) {
 }
 
 func TestAllMemosThatAreTheSameShareAReservation(t *testing.T) {
+	longtest.Slow(t)
 	const longest = 7
 	memos, alike := []string{""}, map[string][]string{}
 	for i := 0; i < len(memos); i++ {

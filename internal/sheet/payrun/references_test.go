@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
@@ -152,6 +153,7 @@ func (o keyless) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api
 }
 
 func TestAChangedPayerIsStoppedIfARestoreLostItsReference(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	d.expect("new", "a run whose keys are lost", "r,a:1,a:9,1.00,Salary")
 	d.outposts[0] = keyless{d.outposts[0], d.net.Name(0) + ":1"}

@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/sheet"
 )
@@ -72,6 +73,7 @@ func (d *desk) race(sheets map[string][]string) (got []string) {
 }
 
 func TestOfRunsThatPassTheSearchTogetherOnePays(t *testing.T) {
+	longtest.Slow(t)
 	got := newDesk(t).race(map[string][]string{
 		"march":   {"r,a:1,a:9,1.00,Salary", "s,a:2,a:9,2.00,Salary", "t,b:1,a:9,3.00,Salary"},
 		"2027-03": {"t,b:1,a:9,3.00,Salary", "s,a:2,a:9,2.00,SALARY", "r,a:1,a:9,1.00,Salary"},
@@ -140,6 +142,7 @@ func TestAReservationOutlastsALeapOfTheClock(t *testing.T) {
 }
 
 func TestALeapThatIsNotCommittedYetMovesNoReservation(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	const row = "r,a:1,a:9,1.00,Salary"
 	d.expect("new", "once the clock is set", "r,a:1,a:9,2.00,Salary")
@@ -254,6 +257,7 @@ func (m markersVia) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.
 
 // Bob's first batch is settled just after the first part of Ann's, and he is cut off before he can give anything up.
 func TestOfEqualSheetsOnePaysThoughBatchesAreSettledInParts(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	var rows []string
 	for i := range 2 * api.BatchPart {

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func TestAReferenceThatBecameADateIsNotPaidAgainInItsRun(t *testing.T) {
+	longtest.Slow(t)
 	d := newDesk(t)
 	// By then only the run's record can tell.
 	later := d.through(meddler{clockAhead: 4 * reservationPeriod})

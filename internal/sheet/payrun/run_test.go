@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/sheet"
@@ -214,6 +215,7 @@ func office(t *testing.T) func(t *testing.T, desk uint32, seed uint64) *clerk {
 }
 
 func TestEveryReferenceIsPaidExactlyOnce(t *testing.T) {
+	longtest.Slow(t)
 	seat := office(t)
 	for desk := range uint32(rig.Accounts / 2) {
 		t.Run(fmt.Sprint(desk), func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/storage/block/lookup"
 )
@@ -105,6 +106,7 @@ func anyEntries(t *rapid.T) []entry.Entry {
 }
 
 func TestAnyEntriesSurvive(t *testing.T) {
+	longtest.Slow(t)
 	rapid.Check(t, func(t *rapid.T) {
 		entries, others := anyEntries(t), anyEntries(t)
 		if NeedsModel(roundTrip(t, entries, nil)) {
@@ -164,6 +166,7 @@ func TestNoWorseThanRowsUnderZstd(t *testing.T) {
 }
 
 func TestReferenceIsNearItsEntropy(t *testing.T) {
+	longtest.Slow(t)
 	mean := 0.0
 	for home := range entry.Outpost(population.Outposts()) {
 		mean += population.Share(home) * BytesPerEntry(source(workload.Reference, home))

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // trial is a calendar beside the list of records that it should have.
@@ -84,6 +85,7 @@ func (tr *trial) check(v View, all []Record, q Query) {
 }
 
 func TestACalendarHasWhatItWasGivenThroughMergesCutsAndCrashes(t *testing.T) {
+	longtest.Slow(t)
 	for seed := range uint64(3) {
 		tr := newTrial(t, seed)
 		for range 400 {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // inspect opens a damaged store and asks for every key, with its filters on
@@ -100,6 +101,7 @@ func unreadBytes(t *testing.T, fs vfs.FS, manifest []byte, name string) func(off
 }
 
 func TestEveryFlippedBitIsCaught(t *testing.T) {
+	longtest.Slow(t)
 	inBothVersions(t, func(t *testing.T, open opener) {
 		fs, from, manifest, files := smallStore(t, open)
 		for _, f := range files {

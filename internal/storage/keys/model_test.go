@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // A model drives a store beside a plain list of what it should hold.
@@ -121,6 +122,7 @@ func (m *model) restart(t *rapid.T) {
 }
 
 func TestStoreMatchesModel(t *testing.T) {
+	longtest.Slow(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{fs: vfs.NewCrashableMem(), source: newSource(rapid.Uint64().Draw(t, "keys"))}
 		m.store = openOld(t, m.fs, drawOptions(t), nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 func expectFiles(t *testing.T, fs vfs.FS, files []disk.File) {
@@ -28,6 +29,7 @@ func expectFiles(t *testing.T, fs vfs.FS, files []disk.File) {
 
 // The sizes are a 128th of production's, so 300,000 keys stand for 38 million.
 func TestCostsOnDisk(t *testing.T) {
+	longtest.Slow(t)
 	const keys = 300_000
 	for _, c := range []struct {
 		name          string

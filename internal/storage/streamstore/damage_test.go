@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -85,6 +86,7 @@ func scrubAll(store *Store) (err error) {
 }
 
 func TestDamageIsAlwaysCaught(t *testing.T) {
+	longtest.Slow(t)
 	saved := sampleStore(t)
 	intact := open(t, copyFiles(t, saved.fs, saved.files, nil), small, saved.manifest)
 	check(t, errors.Join(append(useAll(t, intact), scrubAll(intact))...))
@@ -186,6 +188,7 @@ func failing(nth int, kinds ...errorfs.OpKind) (_ errorfs.Injector, reached func
 }
 
 func TestMaintainCanBeRetriedAfterAFailedWrite(t *testing.T) {
+	longtest.Slow(t)
 	s := truths()[1]
 	for nth := 0; ; nth++ {
 		faults, reached := failing(nth, errorfs.OpCreate, errorfs.OpFileWriteAt)

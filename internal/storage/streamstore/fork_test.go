@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -29,6 +30,7 @@ func with(p block.Piece, change func(*block.Piece)) block.Piece {
 }
 
 func TestForks(t *testing.T) {
+	longtest.Slow(t)
 	s := truths()[1]
 	const held = 17*block.Size + 100
 	inSealed, inTail := s.rival(5, richer), s.rival(held-10, richer)

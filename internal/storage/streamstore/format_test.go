@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -32,6 +33,7 @@ func TestAnUnreadableBlockIsDroppedInItsTurn(t *testing.T) {
 }
 
 func TestAnUnreadablePieceIsNoForkInAnyOrder(t *testing.T) {
+	longtest.Slow(t)
 	right := truths()[1]
 	const k = 19
 	later, rival := right.rival(firstOf(k)+7, func(e *entry.Entry) { e.Kind = 9 }), right.rival(firstOf(k)+7, richer)

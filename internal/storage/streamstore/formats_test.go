@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/storage/block"
 )
@@ -27,6 +28,7 @@ func pieceOf(t *testing.T, s *Store, first, last entry.Number, plain bool) block
 // The switch falls after the first model's training and within its epoch, so version 2 blocks use
 // a model of each version.
 func TestEveryHolderCodesTheBytesThatTheHomeChose(t *testing.T) {
+	longtest.Slow(t)
 	const blocks, second = 34, 20
 	entries := habitualStream(blocks)
 	home := open(t, vfs.NewMem(), small, nil)

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -195,6 +196,7 @@ func (m *machine) keepView(t *rapid.T) {
 }
 
 func TestAgainstNaiveModel(t *testing.T) {
+	longtest.Slow(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{fs: vfs.NewCrashableMem()}
 		for _, s := range truths() {

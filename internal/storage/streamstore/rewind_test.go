@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -32,6 +33,7 @@ func mustHave(t *testing.T, what string, v *View, want *truth) {
 }
 
 func TestRewindLeavesOldViewsAndCheckpointsWhole(t *testing.T) {
+	longtest.Slow(t)
 	before := truths()[1]
 	for name, count := range map[string]entry.Number{
 		"to nothing":               0,

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore/record"
@@ -31,6 +32,7 @@ func writeTable(fs vfs.FS, name string, sources []Source) (Table, error) {
 }
 
 func TestTablesMatchAMap(t *testing.T) {
+	longtest.Slow(t)
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		base := rapid.SampledFrom([]uint32{0, window - 1, 1<<26 - 100, 5 << 26, math.MaxUint32 - 500}).Draw(t, "base")
