@@ -13,7 +13,8 @@ import struct
 import sys
 import time
 
-KINDS = ["payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice"]
+KINDS = ["payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice",
+         "hold", "void", "close", "rename", "limit", "roster"]
 OUTPOSTS = sys.argv[1:] or ["earth-1", "earth-2", "luna", "mars", "ceres"]
 
 
