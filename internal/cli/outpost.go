@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -188,15 +189,21 @@ func (a *rosterAdmin) toCopy(home entry.Outpost) (folders []string) {
 	if o := a.Network.Outposts[home]; o.Receiver != "" {
 		folders = append(folders, folder.ReceiverDir(a.Dir(), o))
 	}
-	return folders
+	return slices.DeleteFunc(folders, func(dir string) bool { return dir == "" || !folder.HasNetwork(dir) }) // those have been moved already
 }
+
+// errRetiredMeanwhile means that another command has taken an outpost out of the admin folder, and may have stopped it.
+var errRetiredMeanwhile = errors.New("has retired meanwhile")
 
 // await asks an outpost about home, until home is in a state. It frees the admin folder first, since that can take hours.
 func (a *rosterAdmin) await(ctx context.Context, at, home entry.Outpost, state string) (*api.Roster, error) {
 	for a.unlock(); ; {
 		roster, err := a.rosterAt(ctx, at)
-		if err == nil && roster.Members[home].Membership.State == state {
-			return roster, nil
+		if err == nil && roster.Members[home].Membership.State == state || err != nil && !client.Unsettled(err) {
+			return roster, err
+		}
+		if !a.Reread().Network.Active().Has(home) {
+			return nil, fmt.Errorf("%s %w", a.Network.Name(home), errRetiredMeanwhile)
 		}
 		if !rpc.Pause(ctx, upkeepPoll) {
 			return nil, &exitError{exitUnsettled, fmt.Errorf("%s has not got that far yet, and goes on by itself; `meridian status` shows whom it waits for", a.Network.Name(home))}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -58,6 +59,7 @@ func (c *addOutpostCommand) Run(ctx context.Context, env *Env) error {
 		if roster, err = a.await(ctx, home, home, api.MemberActive); err != nil {
 			return err
 		}
+		result.Folders = nil
 	}
 	result.membershipReport = newMembershipReport(roster.Members[home].Membership)
 	return env.Print(result, result.write)
@@ -98,23 +100,31 @@ func (c *addOutpostCommand) plan(a *rosterAdmin, roster *api.Roster) (*network.N
 	if unknown != nil {
 		home = entry.Outpost(len(a.Network.Outposts))
 	}
-	taken := usagef("the name %s has been used for another outpost, and a name is never used again", c.Name)
 	if unknown == nil && (a.Network.Outposts[home].Incarnation != o.Incarnation || !a.Network.Active().Has(home)) {
-		return nil, 0, taken
+		return nil, 0, usagef("the name %s has been used for another outpost, and a name is never used again", c.Name)
 	}
 	n := a.Network.UpTo(int(home)).Clone()
 	n.Outposts = append(n.Outposts, o)
 	if err := c.addLinks(n, home, roster); err != nil || unknown != nil {
 		return n, home, err
 	}
-	for _, l := range n.Links[len(n.Links)-2*len(c.Link):] {
-		if has, _ := a.Network.Link(l.ID()); has.Delay != l.Delay || has.Rate != l.Rate {
-			return nil, 0, taken
-		}
+	if !sameNewcomer(n, a.Network.UpTo(int(home)+1)) || a.Admin.Furnished(home) && o.Vault != "" && o.Vault != a.Network.Outposts[home].Vault {
+		return nil, 0, usagef("%s has been added already, with other links, replicas or vault; to finish that, give the same flags again", c.Name)
 	}
 	n = a.Network.Clone()
-	n.Outposts[home].Vault = cmp.Or(n.Outposts[home].Vault, o.Vault)
+	n.Outposts[home].Vault = cmp.Or(o.Vault, n.Outposts[home].Vault) // the last attempt may have failed on its vault
 	return n, home, nil
+}
+
+// sameNewcomer compares the last outposts of two networks. Replicas that `up` has yet to place have no addresses.
+func sameNewcomer(asked, has *network.Network) bool {
+	a, b := asked.Outposts[len(asked.Outposts)-1], has.Outposts[len(has.Outposts)-1]
+	differs := func(l network.Link) bool {
+		other, _ := has.Link(l.ID())
+		return other.Delay != l.Delay || other.Rate != l.Rate
+	}
+	return len(asked.Links) == len(has.Links) && !slices.ContainsFunc(asked.Links, differs) && a.Receiver == b.Receiver &&
+		slices.EqualFunc(a.Replicas, b.Replicas, func(a, b network.Replica) bool { return a == network.Replica{} || a == b })
 }
 
 func (c *addOutpostCommand) addLinks(n *network.Network, home entry.Outpost, roster *api.Roster) error {

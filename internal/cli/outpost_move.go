@@ -33,7 +33,7 @@ type moveOutpostCommand struct {
 }
 
 func (*moveOutpostCommand) Help() string {
-	return `Gives the outpost one short link to a survivor in place of all its old ones, writes its folders beside the admin folder, and restores it there. It uses the vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
+	return `Gives the outpost one short link to a survivor in place of all its old ones, writes its folders beside the admin folder, and restores it there. It first waits for anything that is still on its way from there. It uses the vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
 
 Examples:
 	meridian outpost move ceres --beside earth-1
@@ -41,7 +41,7 @@ Examples:
 }
 
 const moveQuestion = `This gives up %s's site and its links, and starts it again beside %s, from %s.
-%s has %d of its entries, and last heard from it at %s. Any later payment is lost, unless a copy or another outpost has it.
+%s has %d of its entries, and last heard from it at %s. Any later payment is lost, unless it is on its way, or a copy or another outpost has it.
 If %[1]s is only dark, it has to stop when it is heard again, and all that it has accepted meanwhile is lost.
 Move %[1]s?`
 
@@ -102,10 +102,7 @@ func (c *moveOutpostCommand) move(ctx context.Context, env *Env, a *rosterAdmin,
 	if _, missing, _ := a.FindVault(home); missing && a.Supervised() && !slices.Contains(c.Discard, folder.VaultName) {
 		c.Discard = append(c.Discard, folder.VaultName)
 	}
-	if err := c.ask(ctx, env, a, home); err != nil {
-		return nil, err
-	}
-	if err := a.StopOutpost(home); err != nil {
+	if err := c.giveUpSite(ctx, env, a, home, beside); err != nil {
 		return nil, err
 	}
 	if err := a.publish(ctx, beside, n, home, func(at *client.Client, site *api.Site) (*api.Roster, error) {
@@ -119,25 +116,28 @@ func (c *moveOutpostCommand) move(ctx context.Context, env *Env, a *rosterAdmin,
 	return c.restore(ctx, env, a, home)
 }
 
-func (c *moveOutpostCommand) ask(ctx context.Context, env *Env, a *rosterAdmin, home entry.Outpost) error {
+// giveUpSite asks, and returns once the old links have nothing more to bring.
+func (c *moveOutpostCommand) giveUpSite(ctx context.Context, env *Env, a *rosterAdmin, home, beside entry.Outpost) error {
 	survivor, err := env.Client(ctx, c.Beside)
 	if err != nil {
 		return err
 	}
-	status, err := survivor.GetStatus(ctx, &api.GetStatusRequest{})
+	site := oldSite{survivor, a.Network, home, beside}
+	news, err := site.news(ctx)
 	if err != nil {
 		return err
-	}
-	beside, _ := a.Network.Outpost(c.Beside)
-	streams := status.Outposts[beside].Streams
-	if int(home) >= len(streams) {
-		return &exitError{exitUnsettled, fmt.Errorf("%s is starting; try again", c.Beside)}
 	}
 	source := "what the other outposts hold"
 	if a.Network.Outposts[home].HasVault() && !slices.Contains(c.Discard, folder.VaultName) {
 		source = "its vault"
 	}
-	return c.confirm(ctx, env, fmt.Sprintf(moveQuestion, c.Name, c.Beside, source, c.Beside, streams[home].Held, words.Time(streams[home].Watermark.AsTime())))
+	if err := c.confirm(ctx, env, fmt.Sprintf(moveQuestion, c.Name, c.Beside, source, c.Beside, news.held, words.Time(news.sent))); err != nil {
+		return err
+	}
+	if err := a.StopOutpost(home); err != nil {
+		return err
+	}
+	return site.awaitSilence(ctx, env)
 }
 
 // restore gives the first replica the best of all copies. The others must start empty, so any data that they have is read too, and then set aside.

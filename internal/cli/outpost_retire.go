@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
 )
 
 type retireOutpostCommand struct {
@@ -27,7 +29,8 @@ Examples:
 }
 
 const retireQuestion = `This ends %s for good, and its name is never used again.
-Every account there is closed, frozen or not, and every hold is freed. All their money goes to %s.
+Its %d accounts hold %s in final balances.
+Every one is closed, frozen or not, and every hold is freed. All their money goes to %s, %q.
 Retire %[1]s?`
 
 func (c *retireOutpostCommand) Run(ctx context.Context, env *Env) error {
@@ -53,7 +56,9 @@ func (c *retireOutpostCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	if c.Wait && roster.Members[home].Membership.State != api.MemberRetired {
-		if roster, err = a.await(ctx, home, home, api.MemberRetired); err != nil {
+		if roster, err = a.awaitRetired(ctx, home); errors.Is(err, errRetiredMeanwhile) {
+			return env.Print(result, result.write)
+		} else if err != nil {
 			return err
 		}
 		again, err := env.rosterAdmin(ctx)
@@ -67,6 +72,16 @@ func (c *retireOutpostCommand) Run(ctx context.Context, env *Env) error {
 	}
 	result.membershipReport = newMembershipReport(roster.Members[home].Membership)
 	return env.Print(result, result.write)
+}
+
+// awaitRetired returns once a leaver says that it has retired. If `up` runs the network, the sponsor must have heard that too.
+// The leaver is stopped next, and the others would take it for dark for an hour.
+func (a *rosterAdmin) awaitRetired(ctx context.Context, home entry.Outpost) (*api.Roster, error) {
+	roster, err := a.await(ctx, home, home, api.MemberRetired)
+	if sponsor, unknown := a.Network.Outpost(roster.GetSponsor()); unknown == nil && a.Supervised() {
+		return a.await(ctx, sponsor, home, api.MemberRetired)
+	}
+	return roster, err
 }
 
 // announce asks, and then has the outpost leave.
@@ -87,15 +102,28 @@ func (c *retireOutpostCommand) announce(ctx context.Context, env *Env, a *roster
 		return nil, fmt.Errorf("%s must be running to leave; if it is destroyed, restore it first with `meridian outpost move`: %w", c.Name, err)
 	}
 	return a.call(home, func(at *client.Client) (*api.Roster, error) {
-		payee, err := at.GetBalance(ctx, &api.GetBalanceRequest{Account: c.ForwardTo})
-		if err == nil {
-			err = c.confirm(ctx, env, fmt.Sprintf(retireQuestion, c.Name, fmt.Sprintf("%s, %q", c.ForwardTo, payee.Name)))
-		}
-		if err != nil {
+		if err := c.ask(ctx, env, at); err != nil {
 			return nil, err
 		}
 		return at.RetireOutpost(ctx, &api.RetireOutpostRequest{ForwardTo: c.ForwardTo})
 	})
+}
+
+// ask shows what is at stake.
+func (c *retireOutpostCommand) ask(ctx context.Context, env *Env, leaver *client.Client) error {
+	payee, err := leaver.GetBalance(ctx, &api.GetBalanceRequest{Account: c.ForwardTo})
+	if err != nil || c.Yes {
+		return err
+	}
+	var accounts int
+	var money entry.Amount
+	for page, err := range leaver.Accounts(ctx, &api.ListAccountsRequest{}) {
+		if err != nil {
+			return err
+		}
+		accounts, money = accounts+len(page.Accounts), entry.Amount(page.TotalMinor)
+	}
+	return c.confirm(ctx, env, fmt.Sprintf(retireQuestion, c.Name, accounts, words.Amount(money), c.ForwardTo, payee.Name))
 }
 
 // withdraw asks, and then has the sponsor turn a newcomer away.

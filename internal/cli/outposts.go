@@ -60,10 +60,12 @@ func (env *Env) heldOutposts() (names []string, _ error) {
 		return nil, err
 	}
 	for _, home := range l.Admin.Held() {
-		names = append(names, l.Network.Name(home))
+		if int(home) < l.Network.Founders() || l.Admin.Furnished(home) { // an `outpost add` that was cut off has left no token
+			names = append(names, l.Network.Name(home))
+		}
 	}
 	if names == nil {
-		return nil, fmt.Errorf("%s is the admin folder of an outpost that has retired", l.Admin.Dir)
+		return nil, fmt.Errorf("%s has no token of an outpost that is in the network", l.Admin.Dir)
 	}
 	return names, nil
 }

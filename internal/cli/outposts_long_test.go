@@ -4,6 +4,9 @@ package cli_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/lab/labtest"
@@ -39,4 +42,19 @@ func TestAnOutpostJoinsMovesAndRetiresInProduction(t *testing.T) {
 	stopPaying()
 	o.run("pay earth:1 mars:1 42.00 --wait final", 0, "")
 	o.run("verify", 0, "it has retired")
+}
+
+func TestAMoveWaitsForThePaymentsInFlight(t *testing.T) {
+	o := newOperator(t)
+	o.write("network.toml", strings.Replace(twoOutposts, `"10s"`, `"10m"`, 1))
+	o.run("up --detach --base-port 0 --network network.toml --accounts accounts.csv", 0, "")
+	o.run("pay earth:1 mars:1 8.00 --wait final", 0, "")
+	o.run("pay mars:1 earth:1 3.00", 0, "")
+	o.run("fault kill mars", 0, "")
+	for _, name := range []string{"mars-1", "mars-vault"} {
+		o.check(os.RemoveAll(filepath.Join(o.dir, ".meridian", name)))
+	}
+	o.run("outpost move mars --beside earth --yes", 0, "Restored mars")
+	labtest.Await(t, "Mars to serve", func() bool { return o.command("balance mars:1").Run() == nil })
+	o.run("balance mars:1", 0, "5.00")
 }

@@ -76,7 +76,10 @@ func (l *Lab) SetSites(ctx context.Context, n *network.Network) error {
 	defer cancel()
 	return poll(ctx, 10*quickPoll, func() (bool, error) {
 		links, err := l.Links(ctx)
-		return slices.EqualFunc(links, n.Links, func(has emulator.LinkState, want network.Link) bool { return has.Link == n.FormatLink(want.ID()) }), err
+		lacks := func(want network.Link) bool {
+			return !slices.ContainsFunc(links, func(has emulator.LinkState) bool { return has.Link == n.FormatLink(want.ID()) })
+		}
+		return len(links) == len(n.Links) && !slices.ContainsFunc(n.Links, lacks), err
 	})
 }
 

@@ -100,6 +100,8 @@ function troublesOf(outposts, links, home, unheard) {
   for (const o of unheard) add(...silenceOf(o, home));
   for (const o of outposts) {
     for (const a of o.alarms) add("bad", `Alarm at ${o.name}: ${a.kind.replace("_", " ")}.`, a.detail ? sentence(a.detail) : ALARMS[a.kind]);
+    const { state, step, waiting_for: awaited } = o.membership ?? {};
+    if (step) add("", `${o.name} is ${state}.`, sentence(step) + (awaited?.length ? ` It waits for ${list(awaited)}.` : ""));
     o.roles.forEach((role, i) => {
       if (role !== "unknown" && roleTone(role) !== "good") add("warn", `${o.name}/${o.numbers[i]} is ${role === "candidate" || role === "learner" ? "a " : ""}${role}.`);
     });
