@@ -128,6 +128,12 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} holds money in a closed account that it can't forward"
 
+      - alert: MeridianDataSetAside
+        expr: max by (outpost) (meridian_alarm{kind="set_aside"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "A replica of {{ $labels.outpost }} has set aside data that may have payments which the others lack"
+
       - alert: MeridianVault
         expr: max by (outpost) (meridian_alarm{kind="vault"}) == 1
         for: 1m

@@ -20,7 +20,7 @@ A replica compares outlines before it installs a snapshot or empties its folder,
 | Terms and indexes alone | Old disks elect the same term at the same index if they were copied while the outpost was stopped, which is the usual way to copy them |
 | **Terms, indexes and each term's first command; a vouch skips a random number of terms** | Chosen. It costs nothing for each entry, since the outline is read from the log at each snapshot |
 
-## What it can't see
+## What outlines alone can't see
 
 - Entries that the fuller disk holds but doesn't know to be committed look like any deposed leader's tail. That matters only if the old disks were copied after the last commit that it knows of, which is under a second before it stopped.
 - A folder whose snapshot file is itself damaged has no outline, and is rebuilt as before.
@@ -29,10 +29,33 @@ A replica compares outlines before it installs a snapshot or empties its folder,
 
 ## What a second model tried
 
-All four cases let old disks overwrite an acknowledged payment, so they now have rows in the README, and marked tests. To exit whenever a vouched leader would replace
+All four cases let old disks overwrite an acknowledged payment, so they had rows in the README, and marked tests, until the rule below. To exit whenever a vouched leader would replace
 a tail would end the first, but also stop a replica after most right vouches. We did not build that.
 
 On real processes, two old disks were vouched for and took 2.7 million payments, past a snapshot and the log that they keep. The fuller replica then began a fetch, and exited with its snapshot untouched.
 The restore refused to pick a side, and with the old disks' side discarded it replayed the fuller one's payments. That held with no vault, and with one that was unmounted meanwhile.
 
 In the simulator, the replica that pruned earlier lineages was killed at seven points. The vault restored each time, at once or after a failover, and a later round finished the pruning.
+
+## Across a leap, what is not proved is kept
+
+Raft may replace a follower's entries because an elected leader has all that was committed. That fails only if the group went on without some disk, so that is the one fact to record.
+A vouch now leaps at least 2^36 terms. So does a rebooted replica that takes part while a peer shows no disk and nobody leads: we found that an empty or damaged third replica lets two old disks go on with no vouch at all.
+The term is in every message and log record, in every format, so nothing new is stored.
+
+A replica whose last entry lies across a leap gives it up only if the group shows that entry, or a near later term, whose election settled it. Otherwise it rejoins, moves its data to `data/set-aside`, and raises an alarm.
+One function decides that for an append, a snapshot and a rebuild. A short outline or an unreadable snapshot now proves nothing, where it used to object to nothing.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Exit | A damaged replica with the longest log would need an operator after an ordinary power cut |
+| Keep every tail that is replaced | Every deposed leader would cry wolf |
+| Tell a vouch by its placement | A replica stores its peers' placements before it sees their logs, so a restart in between hides the vouch |
+| **Set aside, across a leap** | Chosen. It is bounded at one folder, and a replica that needs a second exits |
+
+It costs a full copy and a needless alarm if a vouch was right and the absent replica had the longest log. `backup compare` then lists entries that nobody was told of. That replica also needs a majority of the others to rejoin.
+The previous release's vouch makes no leap, so the changelog has a step for it. Two leaps from one old disk land near each other twice in a million times.
+
+Seed 1213 of 1,500 found that two replicas which had each leapt could wait for ever, if one had missed the other's promotion. They now share commit indexes across a leap.
+
+In the simulator, five cases end with a restore from the folder that was kept, which replays the payment. On real processes, `backup compare` wrote its three payments as a sheet.

@@ -31,6 +31,7 @@ type gossip struct {
 	standstill  func() Standstill
 	vault       func() vault.Report
 	keys        func() KeyReport
+	setAside    func() string
 	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
 	onReplica  func(*MemberStatus)
 	onReplicas func([]MemberStatus)
@@ -54,7 +55,7 @@ func newGossip(g *gossip) *gossip {
 
 // survey looks at the machine and the ledger's files, and may block.
 func (g *gossip) survey() *MemberStatus {
-	s := &MemberStatus{Slot: g.slot, ReadsFormat: byte(ledger.NewestFormat)}
+	s := &MemberStatus{Slot: g.slot, ReadsFormat: byte(ledger.NewestFormat), SetAside: g.setAside()}
 	if l := g.state.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
 		g.growth.observe(size{s.HistoryBytes + s.KeyBytes, l.Summary().Reading, g.net.Mission(g.now())})

@@ -144,6 +144,10 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		}
 	}
 	for _, replica := range replicas {
+		if replica.SetAside != "" {
+			alarm(AlarmSetAside, "the outpost went on without the disk of replica %d, which may have had payments that the others lack; "+
+				"run `meridian backup compare %s` on its machine, and then remove that folder", replica.Slot+1, replica.SetAside)
+		}
 		if replica.CertTrouble != "" {
 			alarm(AlarmCertificates, "replica %d has a certificate file that can't be used: %s", replica.Slot+1, replica.CertTrouble)
 		}

@@ -32,6 +32,8 @@ type MemberStatus struct {
 	CertTrouble string `json:",omitempty"`
 	// StartTrouble says why the replica could not start again from its folder, if it could not.
 	StartTrouble string `json:",omitempty"`
+	// SetAside is the folder of any data that it has moved aside, since the others could not show that they have it all.
+	SetAside string `json:",omitempty"`
 	// Unreached has a bit for each replica that this one hears, and whose API it can't connect to.
 	Unreached uint64 `json:",omitempty"`
 	// ReceiverSilent says that the outpost has a receiver, and that this replica doesn't hear it.
@@ -140,10 +142,11 @@ const (
 	AlarmStalled      AlarmKind = "stalled"
 	AlarmVault        AlarmKind = "vault"
 	AlarmUnforwarded  AlarmKind = "unforwarded"
+	AlarmSetAside     AlarmKind = "set_aside"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

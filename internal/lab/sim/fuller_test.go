@@ -9,11 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/copies"
+	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 // Two replicas come back on old disks, and go on without the third, which alone has a payment.
@@ -116,47 +117,75 @@ func (c fullerCase) run(t *testing.T) (_ *World, _, _ ledger.Answer) {
 	return w, first, w.payUnchecked(Far, b)
 }
 
-func TestKnownIssueOldDisksOverwriteAReplicaThatCannotShowItsCommits(t *testing.T) {
-	for name, pay := range map[string]func(*World, *ledger.Batch) (fuller *Machine){
-		"it stopped before it recorded the commit": func(w *World, b *ledger.Batch) *Machine {
-			fuller, answered := w.Leader(Far), false
-			fuller.Replica.SubmitAsync(b, func(_ ledger.Receipt, err error) { answered = err == nil })
-			w.Require(w.Sim.RunUntil(time.Second, func() bool { return answered }), "it is not acknowledged")
-			fuller.CutPower()
-			return fuller
-		},
-		"its disk is damaged": func(w *World, b *ledger.Batch) *Machine {
-			w.payUnchecked(Far, b)
-			w.Sim.Run(time.Second)
-			fuller := w.Leader(Far)
-			fuller.CutPower()
-			fuller.flipBit(dataDir+"/snapshot", 12)
-			return fuller
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := CalmWorld(t)
-			w.planted, w.opened = true, nil
-			w.Blackout(Far, true)
-			putBack, b := w.imageDisks(), w.fromFar(31)
-			fuller := pay(w, b)
-			full := fuller.disk
-			putBack()
-			others := slices.DeleteFunc(slices.Clone(w.Outposts[Far]), func(m *Machine) bool { return m == fuller })
-			for _, m := range others {
-				m.Start()
-			}
-			w.Sim.Run(time.Second)
-			w.Must(errors.Join(w.vouchFor(others[0]), w.vouchFor(others[1])))
-			w.Sim.Run(time.Second)
-			fuller.disk = full
-			fuller.Start()
-			w.Sim.Run(10 * time.Second)
+// unprovedCase says why the fuller disk can't show that its payment was committed, and what the old disks did without it.
+// Unless it is damaged, it stopped before it recorded the commit. unvouched means that an empty disk stood in for it, or that it said it had none.
+type unprovedCase struct{ damaged, overtaken, unvouched bool }
 
-			follows := false
-			fuller.Receive(0, func(r *replica.Replica) { r.ReadAsync(func(_ *ledger.Ledger, err error) { follows = err == nil }) })
-			w.Sim.Run(time.Second)
-			knowntest.ExpectFailure(t, !follows, "the only replica with the payment follows the old disks")
+// run starts the fuller replica again, once the others have gone on from old disks.
+func (c unprovedCase) run(w *World, b *ledger.Batch) (fuller *Machine, first ledger.Answer) {
+	w.planted, w.opened = true, nil
+	w.Blackout(Far, true)
+	putBack := w.imageDisks()
+	fuller = w.Leader(Far)
+	fuller.Replica.SubmitAsync(b, func(r ledger.Receipt, err error) {
+		w.Must(err)
+		first = r.Answers[0]
+	})
+	w.Require(w.Sim.RunUntil(time.Second, func() bool { return first.Outcome == ledger.Accepted }), "it is not acknowledged")
+	if c.damaged {
+		w.Sim.Run(time.Second)
+	}
+	if fuller.CutPower(); c.damaged {
+		fuller.flipBit(dataDir+"/snapshot", 12)
+	}
+	full := fuller.disk
+	putBack()
+	if w.Options.Group.RetainBytes = 4 << 20; c.overtaken {
+		w.Options.Group.RetainBytes = 8 << 10
+	}
+	others := slices.DeleteFunc(slices.Clone(w.Outposts[Far]), func(m *Machine) bool { return m == fuller })
+	for _, m := range others {
+		m.Start()
+	}
+	switch w.Sim.Run(time.Second); {
+	case !c.unvouched:
+		w.Must(errors.Join(w.vouchFor(others[0]), w.vouchFor(others[1])))
+	case !c.damaged:
+		fuller.Wipe()
+		fuller.Start()
+		w.Sim.Run(5 * time.Second)
+		fuller.CutPower()
+	}
+	if w.Sim.Run(time.Second); c.overtaken {
+		w.Sim.Run(15 * time.Second)
+	}
+	fuller.disk = full
+	fuller.Start()
+	w.Sim.Run(15 * time.Second)
+	return fuller, first
+}
+
+func TestAReplicaThatCannotShowItsCommitsSetsItsDataAside(t *testing.T) {
+	longtest.Slow(t)
+	for _, c := range []unprovedCase{{}, {overtaken: true}, {unvouched: true}, {damaged: true}, {damaged: true, unvouched: true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := CalmWorld(t)
+			b := w.fromFar(31)
+			fuller, first := c.run(w, b)
+			for _, m := range w.Outposts[Far] {
+				w.Require(m.Alarmed(replica.AlarmSetAside), "%v has no alarm", m)
+				w.Require(m.Replica.Group().Status().Why == "", "%v says: %s", m, m.Replica.Group().Status().Why)
+			}
+
+			fuller.CutPower()
+			const rebuilt = "/rebuilt"
+			w.Must(errors.Join(fuller.disk.Rename(dataDir, rebuilt), fuller.disk.Rename(rebuilt+"/"+raftgroup.SetAsideName, dataDir), disk.SyncDir(fuller.disk, "/")))
+			if c.damaged {
+				fuller.flipBit(dataDir+"/snapshot", 12)
+			}
+			w.rebuildFar(w.salvageLastDisk(fuller))
+			again := w.payUnchecked(Far, b)
+			w.Require(again.Replayed && again.Number == first.Number, "it was answered with %+v, and then with %+v", first, again)
 		})
 	}
 }

@@ -208,8 +208,12 @@ func (r *Replica) findVault(store vault.Store) (b Backup, err error) {
 // findData takes a data folder only where a replica left it, since it can't prove that it is whole.
 func (r *Replica) findData(name string, notBackup error) (b Backup, err error) {
 	b.data, err = filepath.Abs(name)
-	home := filepath.Dir(b.data)
-	if filepath.Base(home) == DataFolder && strings.HasPrefix(filepath.Base(b.data), asidePrefix) {
+	marked := b.data
+	if filepath.Base(marked) == raftgroup.SetAsideName {
+		marked = filepath.Dir(marked)
+	}
+	home := filepath.Dir(marked)
+	if filepath.Base(home) == DataFolder && strings.HasPrefix(filepath.Base(marked), asidePrefix) {
 		home = filepath.Dir(home)
 	}
 	var around replicaSecrets
@@ -222,7 +226,7 @@ func (r *Replica) findData(name string, notBackup error) (b Backup, err error) {
 	if err := checkNotReplacing(b.data); err != nil {
 		return b, err
 	}
-	if marks, err := r.checkMark(b.data); marks > 0 || err != nil {
+	if marks, err := r.checkMark(marked); marks > 0 || err != nil {
 		return b, err
 	}
 	if err := r.owns(name+" is in the folder of a replica", owner{around.Network, around.Outpost}); err != nil {

@@ -113,8 +113,8 @@ func (f folder) readable(path string) bool {
 	return !errors.Is(err, syscall.EIO)
 }
 
-// setAside moves the file, if any, that an error could not read to where no rebuild reads it.
-func (f folder) setAside(cause error) error {
+// keepUnreadable moves the file, if any, that an error could not read to where no rebuild reads it.
+func (f folder) keepUnreadable(cause error) error {
 	path := UnreadableFile(cause)
 	if path == "" {
 		return nil

@@ -102,9 +102,9 @@ func (r *replica) feedLearners() {
 // give it. If the leader died just after a promotion, the replicas that missed
 // it would otherwise never ask the new voter for its vote.
 func (r *replica) learnCommit(h *hello) {
-	// The terms must be equal, so that this replica never again follows a leader from before that
-	// commit.
-	if r.node == nil || r.soft.Lead != raft.None || r.writing || h.standing == standingEmpty || h.term != r.state.Term {
+	// This replica's term must not stay below the peer's, so that it never again follows a leader from before that commit.
+	// Two that have each leapt have different terms, and no vote evens those out while one takes the other for a learner.
+	if r.node == nil || r.soft.Lead != raft.None || r.writing || h.standing == standingEmpty || h.term != r.state.Term && !leapBetween(h.term, r.state.Term) {
 		return
 	}
 	known := h.commit
@@ -112,7 +112,7 @@ func (r *replica) learnCommit(h *hello) {
 		known.Index = min(known.Index, last.Index)
 	}
 	if known.Index > r.state.Commit && r.log.Has(known) {
-		r.hearNobody(h.term, known.Index)
+		r.hearNobody(max(h.term, r.state.Term), known.Index)
 	}
 }
 

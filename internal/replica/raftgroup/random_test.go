@@ -32,6 +32,9 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// Two rebooted replicas each leap, and one has missed the other's promotion.
+func TestReplicasThatHaveEachLeaptElectALeader(t *testing.T) { runStorm(t, 1213) }
+
 // These seeds once failed, among fewer kinds of fault.
 func TestPastFailures(t *testing.T) {
 	later := []string{"lose long messages", "narrow connections", "cut from one peer", "move to another machine", "a bad sector, and power loss everywhere"}

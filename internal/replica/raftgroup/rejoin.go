@@ -25,8 +25,11 @@ func (g *Group) startRejoin(cause error) {
 // seekAdmission empties the folder and takes the new id, once a peer's committed members carry
 // this replica's ticket, and the group is known to have all that the folder has committed.
 func (g *Group) seekAdmission(from int, lineage uint64, ms members) {
-	if ms == nil || g.rejoin.admitted || g.forked() || !g.stakeIsSafe(from, lineage) ||
-		ms.at(g.config.Slot).ticket != g.rejoin.ticket || ms[g.config.Slot].vacant || !g.inheritPlacements(lineage, ms) {
+	if ms == nil || g.rejoin.admitted || g.forked() {
+		return
+	}
+	judged, keep := g.judgeStake(from)
+	if !judged || ms.at(g.config.Slot).ticket != g.rejoin.ticket || ms[g.config.Slot].vacant || !g.inheritPlacements(lineage, ms) {
 		return
 	}
 	g.rejoin.admitted, g.unreadable, g.stake = true, nil, stake{}
@@ -34,7 +37,13 @@ func (g *Group) seekAdmission(from int, lineage uint64, ms members) {
 	g.log.Info("admitted as a learner", "id", id.id)
 	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.placement.known}
 	g.reopen(func() error {
-		if err := g.folder.setAside(cause); err != nil {
+		if keep || g.folder.has(settingAsideName) {
+			g.log.Error("setting the data aside for `meridian backup compare`", "folder", g.folder.path(SetAsideName), "cause", errUnproved)
+			if err := g.folder.moveAside(); err != nil {
+				return err
+			}
+		}
+		if err := g.folder.keepUnreadable(cause); err != nil {
 			return err
 		}
 		if err := g.folder.clear(); err != nil {

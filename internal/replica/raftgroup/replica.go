@@ -282,6 +282,10 @@ func (r *replica) passesToRaft(m *pb.Message) bool {
 			}
 			return false
 		}
+		if m.GetTerm() >= r.state.Term && r.replacesUnproved(m) {
+			r.g.startRejoin(errUnproved)
+			return false
+		}
 		if m.GetType() == pb.MsgSnap {
 			r.onOffer(m)
 		}

@@ -30,8 +30,9 @@ type snapshots struct {
 	source    *transfer.Source
 	fetcher   *transfer.Fetcher
 	scrubbers scrubbers
-	// replaced outlines what the snapshot that is being fetched must contain.
-	replaced Terms
+	// replaced outlines what the snapshot that is being fetched must contain, and replacedEnd is where the log ended as the fetch began.
+	replaced    Terms
+	replacedEnd raftlog.Point
 }
 
 // SaveSnapshot stores a snapshot whose files are synced already, and truncates

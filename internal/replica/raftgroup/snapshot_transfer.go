@@ -40,9 +40,9 @@ func (r *replica) onOffer(m *pb.Message) {
 	r.fetching = true
 	from := r.pickSource(slotOf(m.GetFrom()))
 	r.g.log.Info("fetching a snapshot", "from", from)
-	committed := r.committedTerms()
+	committed, last := r.committedTerms(), r.log.Last()
 	r.onFiles(func() {
-		r.replaced = committed
+		r.replaced, r.replacedEnd = committed, last
 		r.fetcher.Start(from)
 	})
 }
@@ -136,6 +136,9 @@ func (r *replica) startTransfers(s *stored) {
 			if _, differ := r.replaced.Parting(s.outline()); differ {
 				return nil, ErrForked
 			}
+			if mayLose(r.replacedEnd, s.point.Term, s.outline()) {
+				return nil, errUnproved
+			}
 			offered = s.point
 			return s.files, nil
 		},
@@ -153,6 +156,8 @@ func (r *replica) onFetched(point raftlog.Point, err error) {
 		g.log.Warn("the snapshot will be fetched again", "error", err)
 		r.failures++
 		g.after(upTicks*tick, func() { r.fetching = false })
+	case errors.Is(err, errUnproved):
+		g.startRejoin(errUnproved)
 	case err != nil:
 		g.fail(fmt.Errorf("fetch a snapshot: %w", err))
 	case !r.lacks(point) || r.leading():

@@ -1,14 +1,25 @@
 package raftgroup
 
 import (
+	"cmp"
+	"math"
+
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
-// stake is what a closed folder knows to be committed. A rejoining replica empties its folder only once a peer has shown
-// that the group has all of that. The zero value asks for nothing.
+// stake is what a closed folder holds. A rejoining replica gives its folder up only once a peer has shown that the group has
+// all that the folder knows to be committed. If the rest may have been committed too, it keeps the data. The zero value asks for nothing.
 type stake struct {
-	lineage uint64
-	terms   Terms
+	// lineage is nil if it can't be read.
+	lineage *uint64
+	// terms outlines what is committed. It is nil if that can't be read, if the peers can't compare it, or once they have shown it all.
+	terms Terms
+	// last is the end of the log.
+	last raftlog.Point
+	// canAsk says that the peers give outlines, and shown is the newest that they have given.
+	canAsk bool
+	shown  Terms
 }
 
 // committedTerms outlines all that the disk has and the replica knows to be committed.
@@ -24,38 +35,60 @@ func (r *replica) committedTerms() Terms {
 func (g *Group) sharesTerms() bool { return g.config.Upgraded == nil || g.config.Upgraded() }
 
 func (r *replica) stake() stake {
-	if !r.termsStored && !r.g.sharesTerms() {
-		return stake{}
+	s := stake{lineage: new(r.identity.lineage), last: r.log.Last(), canAsk: r.termsStored || r.g.sharesTerms()}
+	if s.canAsk {
+		s.terms = r.committedTerms()
 	}
-	return stake{r.identity.lineage, r.committedTerms()}
+	return s
 }
 
 // readStake gives as much as can still be read of a folder that won't open.
 func (g *Group) readStake() stake {
 	f := g.folder
-	lineage, err := LineageOf(f.fs, f.dir)
-	if err != nil {
+	if Vacant(f.fs, f.dir) {
 		return stake{}
 	}
-	s, err := f.readSnapshot(f.path(snapshotName))
-	if err != nil || s.terms == nil && !g.sharesTerms() {
+	// A log whose end can't be read may have gone on for ever.
+	s := stake{last: raftlog.Point{Index: math.MaxUint64}, canAsk: g.sharesTerms()}
+	if lineage, err := LineageOf(f.fs, f.dir); err == nil {
+		s.lineage = &lineage
+	}
+	if snapshot, err := f.readSnapshot(f.path(snapshotName)); err == nil {
+		s.last.Term, s.canAsk = snapshot.point.Term, s.canAsk || snapshot.terms != nil
+		if s.canAsk && s.lineage != nil {
+			if s.terms, err = CommittedTerms(f.fs, f.dir); err != nil {
+				s.terms = snapshot.outline()
+			}
+		}
+	}
+	// The recorded end is never behind what the replica has acknowledged, as a log that has lost its newest files is.
+	if end, err := f.readLogEnd(); err == nil {
+		s.last, s.lineage = end.last(), cmp.Or(s.lineage, &end.Lineage)
+	} else if log, err := raftlog.Inspect(f.fs, f.path(logName)); err == nil {
+		s.last = log.Last()
+		_ = log.Close() // it was only read
+	} else if !f.has(identityName) { // a crash has cut a rebuild short
 		return stake{}
 	}
-	terms, err := CommittedTerms(f.fs, f.dir)
-	if err != nil {
-		terms = s.outline()
-	}
-	return stake{lineage, terms}
+	return s
 }
 
-// stakeIsSafe reports whether the folder may be emptied to join a lineage, and otherwise asks a peer for its outline.
-// Another lineage is a restore, which an operator has chosen over this data.
-func (g *Group) stakeIsSafe(peer int, lineage uint64) bool {
-	if g.stake.terms == nil || g.stake.lineage != lineage {
-		return true
+// isIn reports whether the folder may be of a lineage. Another lineage is a restore, which an operator has chosen over this data.
+func (s *stake) isIn(lineage uint64) bool { return s.lineage == nil || *s.lineage == lineage }
+
+// judgeStake reports whether the folder may be given up to join a peer's group, and if so whether its data must be kept.
+// Until it can tell, it asks the peer for its outline.
+func (g *Group) judgeStake(peer int) (judged, keep bool) {
+	s, p := &g.stake, &g.peers[peer]
+	if !s.isIn(p.lineage) {
+		return true, false
 	}
-	g.config.Transport.Send(peer, LaneControl, newEnvelope(kindAskTerms, lineage, 0))
-	return false
+	keep = mayLose(s.last, p.hello.term, s.shown)
+	if s.terms != nil || keep && s.canAsk && (s.shown == nil || s.shown[len(s.shown)-1].Term < p.hello.commit.Term) {
+		g.config.Transport.Send(peer, LaneControl, newEnvelope(kindAskTerms, p.lineage, 0))
+		return false, false
+	}
+	return true, keep
 }
 
 func (r *replica) tellTerms(to int) {
@@ -63,15 +96,15 @@ func (r *replica) tellTerms(to int) {
 }
 
 func (g *Group) onTerms(e envelope) error {
-	in := wire.Reader{Rest: e.body}
-	theirs, own := readTerms(&in), g.stake.terms
-	if err := in.Close(); err != nil || g.rejoin == nil || own == nil || e.lineage != g.stake.lineage {
+	in, s := wire.Reader{Rest: e.body}, &g.stake
+	theirs := readTerms(&in)
+	if err := in.Close(); err != nil || g.rejoin == nil || !s.isIn(e.lineage) {
 		return err
 	}
-	if _, differ := own.Parting(theirs); differ {
+	if _, differ := s.terms.Parting(theirs); differ {
 		g.fail(ErrForked)
-	} else if theirs.end() >= own.end() {
-		g.stake = stake{}
+	} else if s.shown = theirs; s.terms != nil && theirs.end() >= s.terms.end() {
+		s.terms = nil
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
@@ -78,16 +77,36 @@ func TestAnOutlineKeepsWhatAnAbsentPeerNeeds(t *testing.T) {
 }
 
 // Old disks went on from entry 3, and the fuller one has committed a fourth.
-func TestKnownIssueAShortOutlineHidesAFork(t *testing.T) {
+func TestAShortOutlineProvesNothingAcrossALeap(t *testing.T) {
 	fuller, old := outlineOf(t, "1abc"), outlineOf(t, "1ab2d")
+	old[len(old)-1].Term += leapTerms
 	for range spareSpans + 1 {
 		old = append(old, Span{Term: old[len(old)-1].Term + 1, Last: old.end() + 10})
 	}
 	for name, short := range map[string]Terms{
-		"a snapshot from before format 5": termsAt(raftlog.Point{Term: 2, Index: 5}),
+		"a snapshot from before format 5": termsAt(raftlog.Point{Term: 2 + leapTerms, Index: 5}),
 		"one long after a replacement":    old.from(old.end()),
 	} {
-		_, differ := fuller.Parting(short)
-		knowntest.ExpectFailure(t, differ, "%s may replace the fuller disk's data", name)
+		if !mayLose(raftlog.Point{Term: 1, Index: fuller.end()}, short[len(short)-1].Term, short) {
+			t.Errorf("%s may replace the fuller disk's data", name)
+		}
+	}
+}
+
+func TestALogIsGivenUpIfTheGroupHasItOrAnElectionHasEndedIt(t *testing.T) {
+	const leapt = 3 + leapTerms
+	for name, c := range map[string]struct {
+		shown Terms
+		kept  bool
+	}{
+		"with no leap":                   {Terms{{Term: 9, Last: 20}}, false},
+		"the group has it":               {Terms{{Term: 3, Last: 10}, {Term: leapt, Last: 20}}, false},
+		"an election came first":         {Terms{{Term: 3, Last: 8}, {Term: 4, Last: 9}, {Term: leapt, Last: 20}}, false},
+		"the leap cut its term short":    {Terms{{Term: 3, Last: 9}, {Term: leapt, Last: 20}}, true},
+		"the leap was from a prior term": {Terms{{Term: 2, Last: 15}, {Term: leapt, Last: 20}}, true},
+	} {
+		if kept := mayLose(raftlog.Point{Term: 3, Index: 10}, c.shown[len(c.shown)-1].Term, c.shown); kept != c.kept {
+			t.Errorf("%s: kept is %t", name, kept)
+		}
 	}
 }

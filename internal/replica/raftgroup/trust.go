@@ -149,6 +149,9 @@ func (g *Group) updateTrust() {
 			t.current = true
 			r.queued.then = append(r.queued.then, g.sendHellos)
 		} else {
+			if g.lacksADisk() && !r.justRestored() {
+				term = g.leapFrom(max(term, r.state.Term))
+			}
 			r.spendVote(term)
 		}
 		r.startRaft()
@@ -169,9 +172,6 @@ func (r *replica) spendVote(term uint64) {
 	}
 }
 
-// vouchedTerms is the least number of terms that a vouch skips.
-const vouchedTerms = 1 << 20
-
 // Vouch declares, on an operator's authority, that this replica's disk is current. It is for when
 // a peer that the replica waits for is gone for good. If the disk is in fact old, acknowledged
 // entries can be lost. It does nothing to a replica that is current already.
@@ -188,8 +188,7 @@ func (g *Group) Vouch(done func(error)) {
 			g.trust.current, g.placement.settled = true, true
 			r.keepPlacements()
 			g.updateTrust()
-			// If the disk is old, the terms that follow its own have been used. The placement is random, so it picks one that has not.
-			r.hearNobody(r.state.Term+vouchedTerms+g.placement.own%vouchedTerms, 0)
+			r.hearNobody(g.leapFrom(r.state.Term), 0)
 		}
 		r.queued.sync = true
 		r.queued.then = append(r.queued.then, func() {

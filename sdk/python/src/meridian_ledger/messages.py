@@ -1096,7 +1096,7 @@ class OutpostStatusAdvice:
 @dataclass(kw_only=True, slots=True)
 class OutpostStatusAlarm:
     kind: str = ""
-    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "covered", "receiver", "slow_replica", "contact_plan", "overload" or "stalled"."""
+    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "set_aside", "covered", "receiver", "slow_replica", "contact_plan", "overload" or "stalled"."""
     detail: str = ""
     """Known only at the outpost itself."""
 

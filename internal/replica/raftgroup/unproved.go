@@ -1,0 +1,111 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+)
+
+// Raft lets a leader replace a follower's entries, because an elected leader has all that was ever committed. That fails
+// if the group has gone on without some replica's disk, and its own disks may be old. Such a group therefore leaps to a
+// distant term. Across a leap, a replica gives up only what the group shows that it has. Otherwise it moves its data
+// aside and rejoins. journal/outlines.md has the argument.
+
+const (
+	// leapTerms is the least that a leap skips. A random number of terms, up to as many again, keeps two leaps from one old disk apart.
+	leapTerms = 1 << 36
+	// nearTerms is more elections than a replica is likely to miss. One that does miss more only sets its data aside for nothing.
+	nearTerms = 1 << 16
+
+	// SetAsideName is the folder, inside the replica's own, of the data that it has moved aside.
+	SetAsideName = "set-aside"
+	// settingAsideName is that folder until all the data is in it.
+	settingAsideName = SetAsideName + ".part"
+)
+
+var errUnproved = errors.New("the other replicas went on without this disk, and can't show that they have all its entries")
+
+func leapBetween(a, b uint64) bool { return max(a, b)-min(a, b) > nearTerms }
+
+// leapFrom gives the term in which to go on without a peer's disk.
+func (g *Group) leapFrom(term uint64) uint64 { return term + leapTerms + g.run%leapTerms }
+
+// lacksADisk reports whether this replica, which has no witness, is about to take part although a peer has shown no disk, and no leader stands in for that.
+func (g *Group) lacksADisk() (lacks bool) {
+	for slot := range g.awaited().All() {
+		h := &g.peers[slot].hello
+		if h.leading {
+			return false
+		}
+		lacks = lacks || g.trust.shown[slot].heard && h.standing == standingEmpty
+	}
+	return lacks
+}
+
+// has reports whether the outlined log has an entry, and so all those before it.
+func (t Terms) has(p raftlog.Point) bool {
+	return slices.ContainsFunc(t, func(s Span) bool { return s.Term == p.Term && s.Last >= p.Index })
+}
+
+// mayLose reports whether a log that ends at last may have committed entries that the group lacks, given the group's term and what it has shown of its log.
+func mayLose(last raftlog.Point, term uint64, shown Terms) bool {
+	// An ordinary election after the last entry has decided its fate.
+	followed := slices.ContainsFunc(shown, func(s Span) bool { return s.Term > last.Term && !leapBetween(s.Term, last.Term) })
+	return last.Index > 0 && leapBetween(last.Term, term) && !followed && !shown.has(last)
+}
+
+// replacesUnproved reports whether an append would replace entries that may have been committed.
+func (r *replica) replacesUnproved(m *pb.Message) bool {
+	last := r.log.Last()
+	if !leapBetween(last.Term, m.GetTerm()) || !r.log.Has(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+		return false
+	}
+	for _, e := range m.Entries {
+		if own, held := r.log.Term(e.GetIndex()); held && own != e.GetTerm() {
+			return mayLose(last, m.GetTerm(), Terms{{Term: e.GetTerm()}})
+		}
+	}
+	return false
+}
+
+func (f folder) has(name string) bool {
+	_, err := f.fs.Stat(f.path(name))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// SetAside gives the folder of the data that a replica has moved aside, or "" if there is none.
+func SetAside(fs vfs.FS, dir string) string {
+	path := fs.PathJoin(dir, SetAsideName)
+	if _, err := fs.Stat(path); err != nil {
+		return ""
+	}
+	return path
+}
+
+// moveAside moves the replica's data to SetAsideName. After a crash it finishes what it began. There is room for only one such folder.
+func (f folder) moveAside() error {
+	if f.has(SetAsideName) {
+		return fmt.Errorf("%w; %s has such data already, so move that elsewhere, start this replica again, and give both to `meridian backup compare`", errUnproved, f.path(SetAsideName))
+	}
+	to := folder{f.fs, f.path(settingAsideName)}
+	states, err := f.states()
+	if err = errors.Join(err, disk.MakeDir(f.fs, to.dir)); err != nil {
+		return err
+	}
+	for _, path := range append([]string{f.path(identityName), f.path(logEndName), f.path(snapshotName), f.path(logName)}, states...) {
+		if err := f.fs.Rename(path, to.path(f.fs.PathBase(path))); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	if err := errors.Join(disk.SyncDir(f.fs, to.dir), disk.SyncDir(f.fs, f.dir)); err != nil {
+		return err
+	}
+	return errors.Join(f.fs.Rename(to.dir, f.path(SetAsideName)), disk.SyncDir(f.fs, f.dir))
+}
