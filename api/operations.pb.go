@@ -608,10 +608,13 @@ type IssueTokenRequest struct {
 	// all of one bank's make a token of that bank. Any other overlap is "rejected" while that bank has a good token.
 	Accounts string `protobuf:"bytes,9,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	// The most that the bank may raise its net deposits to. It holds for all the bank's tokens. By default
-	// the bank keeps the limit that it has, and a new bank has none.
+	// the bank keeps the limit that it has, and a new bank has none. After a restore it must be given again.
 	DepositLimitMinor *int64 `protobuf:"varint,10,opt,name=deposit_limit_minor,json=depositLimitMinor,proto3,oneof" json:"deposit_limit_minor,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of the bank's numbers that it has never given out, for openings that name none. Once the outpost has been
+	// restored, such openings are refused until this is given, since the restore may have lost accounts that payers know.
+	UnusedAccounts string `protobuf:"bytes,11,opt,name=unused_accounts,json=unusedAccounts,proto3" json:"unused_accounts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
@@ -712,6 +715,13 @@ func (x *IssueTokenRequest) GetDepositLimitMinor() int64 {
 		return *x.DepositLimitMinor
 	}
 	return 0
+}
+
+func (x *IssueTokenRequest) GetUnusedAccounts() string {
+	if x != nil {
+		return x.UnusedAccounts
+	}
+	return ""
 }
 
 type IssueTokenResponse struct {
@@ -1710,7 +1720,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x05Share\x12\x14\n" +
 	"\x05burst\x18\x01 \x01(\x04R\x05burst\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xe4\x02\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\x8d\x03\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1b\n" +
@@ -1722,7 +1732,8 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x04link\x18\b \x01(\bR\x04link\x12\x1a\n" +
 	"\baccounts\x18\t \x01(\tR\baccounts\x123\n" +
 	"\x13deposit_limit_minor\x18\n" +
-	" \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01B\x16\n" +
+	" \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01\x12'\n" +
+	"\x0funused_accounts\x18\v \x01(\tR\x0eunusedAccountsB\x16\n" +
 	"\x14_deposit_limit_minor\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +

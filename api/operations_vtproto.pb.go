@@ -561,6 +561,13 @@ func (m *IssueTokenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnusedAccounts) > 0 {
+		i -= len(m.UnusedAccounts)
+		copy(dAtA[i:], m.UnusedAccounts)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnusedAccounts)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.DepositLimitMinor != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DepositLimitMinor))
 		i--
@@ -1777,6 +1784,10 @@ func (m *IssueTokenRequest) SizeVT() (n int) {
 	}
 	if m.DepositLimitMinor != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DepositLimitMinor))
+	}
+	l = len(m.UnusedAccounts)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3810,6 +3821,42 @@ func (m *IssueTokenRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DepositLimitMinor = &v
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedAccounts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnusedAccounts = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,3 +46,16 @@ Automatic numbers now pass over banks.
 The books added up on real processes with holds, refunds, closed accounts and dated payments. Two banks that raced for one range while the leader was killed never both got it.
 
 The feed still gives a dated payment once, marked `unreleased`, since giving it again at its release would break "exactly once as final".
+
+## After a restore, an operator says the limit and the unused numbers
+
+Counting down only made a lost number unlikely, and a copy from before a lowered limit brought the higher one back. Both were guesses about what the copy lacked, and no copy can show that it lacks nothing.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Have the other outposts remember a tally of limits, as of revocations | It misses a change that was made in a blackout |
+| Reserve numbers ahead, in the vault | An old backup lacks the reservation, and a bank may name any number |
+| Number only from ranges that were added since the restore | The ledger can't tell a new range from one whose grant was lost |
+| **Refuse until an operator gives `--deposit-limit` and `--unused-accounts`** | Chosen. A restore ends the bank's tokens by default, so that command is run anyway |
+
+It costs a bank whose tokens were kept its deposits and automatic numbers until then. A bank that is founded long after a restore needs `--unused-accounts` too, since it looks like one that was lost.

@@ -41,6 +41,7 @@ func (t restoredTokens) write(w io.Writer, outpost string) {
 	} else {
 		fmt.Fprintf(w, "Every token of %s is ended, the admin folder's too. Replace them with `meridian token issue`.\n", outpost)
 	}
+	fmt.Fprintln(w, "Each bank needs a token with --deposit-limit before it can deposit, and with --unused-accounts before it gets automatic numbers.")
 	fmt.Fprintf(w, "A new operator's token is in %s.\n", t.File)
 	if !t.inAdmin {
 		fmt.Fprintf(w, "Move it to the admin folder, in place of its %s.\n", filepath.Base(t.File))

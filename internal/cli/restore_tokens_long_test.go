@@ -49,6 +49,27 @@ func TestRestoreGivesALostAccountToNobodyElse(t *testing.T) {
 	o.run("pay "+lost+" earth:1 1.00 --token-file tailor.token", 0, "Accepted")
 }
 
+func TestRestoreGivesABankNoEarlierLimitAndNoLostNumber(t *testing.T) {
+	const issue, open = "token issue --role bank --at mars --accounts 100-199 ", "account open mars --name Bakery --json --token-file bank.token"
+	o := newRunbook(t)
+	o.awaitHealth(openings)
+	o.run(issue+"--deposit-limit 500.00 --out bank.token", 0, "")
+	o.backUpMars("monday")
+	o.run("fault blackout mars", 0, "")
+	o.awaitStatus("mars>earth   dark")
+	o.run(issue+"--deposit-limit 1.00", 0, "")
+	o.run(open, 0, `"mars:100"`)
+
+	o.restoreMars("monday --keep-tokens")
+	o.awaitCalm(openings)
+	o.run(open, 1, "no_account_numbers")
+	o.run("account open mars:120 --name Tailor --balance 2.00 --json --token-file bank.token", 1, "deposit_limit")
+	o.run(issue, 1, "--deposit-limit")
+	o.run(issue+"--deposit-limit 1.00 --unused-accounts 150-200", 2, "200 are not")
+	o.run(issue+"--deposit-limit 1.00 --unused-accounts 150-199", 0, "")
+	o.run(open+" --balance 1.00", 0, `"mars:150"`)
+}
+
 func TestRestoreRevivesNoRevokedToken(t *testing.T) {
 	for _, from := range []string{"monday", "--from-peers"} {
 		t.Run(from, func(t *testing.T) {

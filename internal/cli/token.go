@@ -82,19 +82,20 @@ func (t *tokenReport) deposits() string {
 }
 
 type issueCommand struct {
-	Role         string  `enum:"holder,bank,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), bank, gateway, auditor or operator."`
-	Account      string  `placeholder:"ACCOUNT" help:"A holder's account."`
-	Accounts     string  `placeholder:"30000-39999" help:"A bank's account numbers. Put commas between several ranges."`
-	DepositLimit *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit, and a new bank has none."`
-	At           string  `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
-	ReadOnly     bool    `help:"The holder may look but not pay."`
-	Label        string  `placeholder:"TEXT" help:"A note on whom it is for."`
-	Expires      span    `default:"90d" aliases:"ttl" placeholder:"90d" help:"How long it lasts, on your clock."`
-	Burst        *uint64 `placeholder:"200000" help:"How many payments it may make at once. A holder's default is 200000; other roles have no limit unless given one."`
-	PerSecond    *uint64 `aliases:"rate" placeholder:"100" help:"How many it may make a second once its burst is spent. A holder's default is 100."`
-	Link         bool    `help:"Give a link that signs in to the console once, in place of the token."`
-	Out          string  `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`
-	File         string  `placeholder:"SHEET" help:"Issue a holder's token for each row of an .xlsx or CSV file with the column account. --out gets them, as CSV."`
+	Role           string  `enum:"holder,bank,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), bank, gateway, auditor or operator."`
+	Account        string  `placeholder:"ACCOUNT" help:"A holder's account."`
+	Accounts       string  `placeholder:"30000-39999" help:"A bank's account numbers. Put commas between several ranges."`
+	DepositLimit   *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit, and a new bank has none. A restore needs it again."`
+	UnusedAccounts string  `placeholder:"35000-39999" help:"The numbers that the bank has never given out. After a restore, its openings need these, or must name their accounts."`
+	At             string  `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
+	ReadOnly       bool    `help:"The holder may look but not pay."`
+	Label          string  `placeholder:"TEXT" help:"A note on whom it is for."`
+	Expires        span    `default:"90d" aliases:"ttl" placeholder:"90d" help:"How long it lasts, on your clock."`
+	Burst          *uint64 `placeholder:"200000" help:"How many payments it may make at once. A holder's default is 200000; other roles have no limit unless given one."`
+	PerSecond      *uint64 `aliases:"rate" placeholder:"100" help:"How many it may make a second once its burst is spent. A holder's default is 100."`
+	Link           bool    `help:"Give a link that signs in to the console once, in place of the token."`
+	Out            string  `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`
+	File           string  `placeholder:"SHEET" help:"Issue a holder's token for each row of an .xlsx or CSV file with the column account. --out gets them, as CSV."`
 	keyFlag
 }
 
@@ -119,8 +120,8 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	switch holder := c.Role == api.RoleHolder; {
 	case c.Burst != nil && *c.Burst == 0, c.PerSecond != nil && *c.PerSecond == 0:
 		return usagef("--burst and --per-second are at least 1; for a token that can't pay, use --read-only")
-	case (c.Role == api.RoleBank) != (c.Accounts != ""), c.Accounts == "" && c.DepositLimit != nil:
-		return usagef("a bank's token needs --role bank and --accounts, such as 30000-39999; no other has --accounts or --deposit-limit")
+	case (c.Role == api.RoleBank) != (c.Accounts != ""), c.Accounts == "" && (c.DepositLimit != nil || c.UnusedAccounts != ""):
+		return usagef("a bank's token needs --role bank and --accounts, such as 30000-39999; no other has --accounts, --unused-accounts or --deposit-limit")
 	case c.File != "":
 		return c.issueFile(ctx, env)
 	case holder && c.Account == "":
@@ -151,7 +152,7 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	issue := func() error {
 		issued, err := outpost.IssueToken(ctx, &api.IssueTokenRequest{
 			Role: c.Role, Account: c.Account, ReadOnly: c.ReadOnly, Label: c.Label, Lifetime: durationpb.New(time.Duration(c.Expires)),
-			Share: c.share(), Link: c.Link, Key: key, Accounts: c.Accounts, DepositLimitMinor: limit,
+			Share: c.share(), Link: c.Link, Key: key, Accounts: c.Accounts, DepositLimitMinor: limit, UnusedAccounts: c.UnusedAccounts,
 		})
 		if err != nil {
 			return err

@@ -48,7 +48,7 @@ func (s *service) checkOverseen(ctx context.Context, id token.ID) error {
 // askedBank reads the bank of a request for a token. Its ID is that of a new bank.
 func askedBank(in *api.IssueTokenRequest) (entry.Bank, error) {
 	if in.Role != api.RoleBank {
-		if in.Accounts != "" || in.DepositLimitMinor != nil {
+		if in.Accounts != "" || in.UnusedAccounts != "" || in.DepositLimitMinor != nil {
 			return entry.Bank{}, malformed("only a bank's token has accounts or a deposit limit")
 		}
 		return entry.Bank{}, nil
@@ -60,10 +60,24 @@ func askedBank(in *api.IssueTokenRequest) (entry.Bank, error) {
 	case in.GetDepositLimitMinor() < 0:
 		return entry.Bank{}, malformed("a deposit limit can't be negative")
 	}
-	return entry.Bank{ID: accounts.At(0), Accounts: accounts}, nil
+	_, err = askedUnused(in, accounts)
+	return entry.Bank{ID: accounts.At(0), Accounts: accounts}, err
 }
 
-// charter comes before a bank's token is recorded. It makes sure that the outpost has that bank, with any limit that is asked for, and fills in its ID.
+func askedUnused(in *api.IssueTokenRequest, accounts entry.AccountRanges) (unused entry.AccountRanges, err error) {
+	if in.UnusedAccounts == "" {
+		return unused, nil
+	}
+	if unused, err = entry.ParseAccountRanges(in.UnusedAccounts); err != nil {
+		return unused, malformed("the unused accounts: %v", err)
+	}
+	if !accounts.Includes(unused) {
+		return unused, malformed("the unused accounts must be among the bank's, and %v are not", unused.Without(accounts))
+	}
+	return unused, nil
+}
+
+// charter comes before a bank's token is recorded. It makes sure that the outpost has that bank, with any limit and unused numbers that are asked for, and fills in its ID.
 func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims *token.Claims) error {
 	commit := func(c banking.Command, call *ledger.Call) (banking.State, *ledger.Ledger, error) {
 		err := s.control(ctx, apiconnect.LedgerIssueTokenProcedure, in, ledger.Control{Part: banking.Part.Command(c), Call: call})
@@ -81,6 +95,9 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 		return err
 	}
 	banks, accounts := l.Banks(), claims.Bank.Accounts
+	if in.DepositLimitMinor == nil && slices.ContainsFunc(banks.Banks, func(b banking.Bank) bool { return b.LimitLost && b.Accounts.Overlaps(accounts) }) {
+		return errLimitLost
+	}
 	if banks.With(accounts) == nil {
 		if err := s.checkRivals(l, banks.Rivals(accounts)); err != nil {
 			return err
@@ -111,11 +128,14 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 		limit := &banking.Limit{Bank: bank.Bank, Amount: entry.Amount(*in.DepositLimitMinor)}
 		_, _, err = commit(banking.Command{Limit: limit}, &ledger.Call{Key: "limit of " + claims.ID.String()})
 	}
+	if unused, _ := askedUnused(in, accounts); err == nil && !unused.Empty() { // askedBank has checked them
+		_, _, err = commit(banking.Command{Unused: &banking.Unused{Bank: bank.Bank, Numbers: unused}}, &ledger.Call{Key: "numbers of " + claims.ID.String()})
+	}
 	return err
 }
 
-var errLimitLost = rpc.Problemf(api.ReasonRejected, "some of these accounts are open, and a restore of this outpost may have lost their bank "+
-	"and its deposit limit; give the limit")
+var errLimitLost = rpc.Problemf(api.ReasonRejected, "a restore of this outpost may have lost this bank's deposit limit and its newest accounts; "+
+	"give the limit with --deposit-limit, and the numbers that the bank has never given out with --unused-accounts")
 
 var errBanksChanged = rpc.Problemf(api.ReasonUnknown, "the outpost's banks changed meanwhile; repeat the call")
 

@@ -58,7 +58,7 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 			record, claims.Expires = &first, first.Expires
 		}
 		secret, _, err := s.tokens.Issue(claims)
-		if claims.Role == token.Bank { // only a copy of the outpost's own can bring a bank's limit back
+		if claims.Role == token.Bank { // only a copy of the outpost's own can bring a bank back
 			s.node.AwaitVault(ctx)
 		}
 		return &api.IssueTokenResponse{Secret: secret, Token: withDeposits(s.tokenMessage(record), record, new(l.Banks()))}, err
@@ -98,6 +98,9 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life 
 		}
 		if claims.Role == token.Bank {
 			request = fmt.Appendf(request, " %v %t %d", claims.Bank.Accounts, in.DepositLimitMinor != nil, in.GetDepositLimitMinor())
+		}
+		if in.UnusedAccounts != "" {
+			request = fmt.Appendf(request, " unused %q", in.UnusedAccounts)
 		}
 		if in.Link {
 			request = append(request, " link"...)

@@ -24,6 +24,10 @@ type Bank struct {
 	// Limit is the most that the bank's own tokens may raise Net to, or nil.
 	Limit *entry.Amount `json:",omitempty"`
 	Net   entry.Amount
+	// LimitLost says that a restore may have brought back an earlier Limit. The bank can bring in no money until it is given one again.
+	LimitLost bool `json:",omitempty"`
+	// Unused has the numbers that an operator has given for openings that name none, since the last restore.
+	Unused entry.AccountRanges `json:",omitzero"`
 }
 
 // State is the outpost's banks.
@@ -49,6 +53,7 @@ type Command struct {
 	Begin  entry.AccountRanges `json:",omitzero"`
 	Finish *Finish             `json:",omitempty"`
 	Limit  *Limit              `json:",omitempty"`
+	Unused *Unused             `json:",omitempty"`
 }
 
 // Finish turns the Draft of an index into a bank, in place of all Rivals. Earlier is the net deposits up to the draft's Since.
@@ -61,6 +66,12 @@ type Finish struct {
 type Limit struct {
 	Bank   entry.Bank
 	Amount entry.Amount
+}
+
+// Unused sets the numbers that a bank's openings get.
+type Unused struct {
+	Bank    entry.Bank
+	Numbers entry.AccountRanges
 }
 
 var errChanged = errors.New("the outpost's banks changed meanwhile; try again")
@@ -83,7 +94,13 @@ func (s *State) Apply(env part.Env, c *Command) error {
 		if b == nil || b.Bank != c.Limit.Bank {
 			return errChanged
 		}
-		b.Limit = &c.Limit.Amount
+		b.Limit, b.LimitLost = &c.Limit.Amount, false
+	case c.Unused != nil:
+		b := s.Of(c.Unused.Bank.ID)
+		if b == nil || b.Bank != c.Unused.Bank {
+			return errChanged
+		}
+		b.Unused = c.Unused.Numbers
 	default:
 		return errors.New("the command is empty")
 	}
@@ -103,8 +120,15 @@ func (s *State) finish(earlier entry.Amount) {
 	s.Draft = nil
 }
 
-// Restore implements part.State. The banks stay, and their sums follow the stream.
-func (s *State) Restore(part.Env) { s.Draft = nil }
+// Restore implements part.State. The banks stay, and their sums follow the stream. No copy can show that it has a bank's
+// last limit or its last opening, so an operator must give the limit and the unused numbers again.
+func (s *State) Restore(part.Env) {
+	s.Draft = nil
+	for i := range s.Banks {
+		b := &s.Banks[i]
+		b.Limit, b.LimitLost, b.Unused = new(entry.Amount(0)), true, entry.AccountRanges{}
+	}
+}
 
 // Of gives the bank that has an account number, or nil.
 func (s *State) Of(number uint32) *Bank {
@@ -190,5 +214,5 @@ func (s *State) Dropped(sums Sums) {
 // Allows reports whether a bank's own token may bring in that much more at an account.
 func (s *State) Allows(number uint32, amount entry.Amount) bool {
 	b := s.Of(number)
-	return amount == 0 || b != nil && (b.Limit == nil || amount <= entry.MaxAmount && b.Net+amount <= *b.Limit)
+	return amount == 0 || b != nil && !b.LimitLost && (b.Limit == nil || amount <= entry.MaxAmount && b.Net+amount <= *b.Limit)
 }

@@ -2,15 +2,14 @@ package banking_test
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/banking"
+	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/request"
 )
@@ -145,55 +144,64 @@ func TestTheKeyThatEndsAHoldIsShownOnlyToTheBankThatSentIt(t *testing.T) {
 	}
 }
 
-// reusesALostNumber has a bank of 1,000 numbers open some accounts, lose the last ten in a restore, and open more.
-func reusesALostNumber(before, after int, life entry.Incarnation) bool {
-	var numberer banking.Numberer
-	accounts, named, lost := entry.RangesOf(entry.AccountRange{First: 1, Last: 1000}), map[uint32]bool{}, map[uint32]bool{}
-	open := func(life entry.Incarnation) uint32 {
-		number := numberer.Next(accounts, life, func(n uint32) bool { return named[n] })
-		named[number] = true
-		return number
+// restore takes an outpost through a restore from the data that it has.
+func restore(t *testing.T, o *Outpost, life entry.Incarnation) {
+	o.Tick(time.Second)
+	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: life, KeepTokens: true}}))
+	s := o.Summary()
+	decided := closing.Closing{ID: uint64(life), Needs: make([]closing.Prefix, len(s.Usable)), Cuts: []closing.Cut{{Stream: o.Self, Count: o.Count(o.Self), Opens: life}}}
+	Must(t, o.Control(ledger.Control{Move: &closing.Move{LastClosing: s.Closings.ID(), Learn: &decided}}))
+	o.Tick(time.Second)
+}
+
+func command(t *testing.T, o *Outpost, c banking.Command) {
+	Must(t, o.Control(ledger.Control{Part: banking.Part.Command(c)}))
+}
+
+func TestAfterARestoreABankGetsOnlyNumbersThatAreKnownToBeUnused(t *testing.T) {
+	o := NewOutpost(t, Mars)
+	bank := o.Charter("100-199")
+	opens := func(what string, bank entry.Bank, named, want uint32) {
+		t.Helper()
+		a := o.Submit(&ledger.Batch{Bank: bank, Requests: []ledger.Request{{Kind: entry.Open, To: Account(Mars, named), Key: o.NewKey()}}})[0]
+		Want(t, what, a.Account.Number(), want)
+		Want(t, what+" is refused", a.Reason == ledger.NoAccountNumbers, want == 0)
 	}
-	for range before {
-		open(0)
+	unused := func(first, last uint32) {
+		command(t, o, banking.Command{Unused: &banking.Unused{Bank: bank, Numbers: entry.RangesOf(entry.AccountRange{First: first, Last: last})}})
 	}
-	for range 10 {
-		lost[open(0)] = true
-	}
-	maps.DeleteFunc(named, func(n uint32, _ bool) bool { return lost[n] })
-	for range after {
-		if lost[open(life)] {
-			return true
+	opens("the first account", bank, 0, 100)
+	restore(t, o, 7)
+	opens("one after the restore", bank, 0, 0)
+	opens("one of a bank that the copy lacked", o.Charter("200-299"), 0, 0)
+	opens("one that the bank names", bank, 101, 101)
+	unused(199, 199)
+	o.UntilSnapshot()
+	o.Crash()
+	opens("the unused number", bank, 0, 199)
+	opens("one beyond it", bank, 0, 0)
+	unused(150, 199)
+	opens("one of more unused numbers", bank, 0, 150)
+	restore(t, o, 8)
+	opens("one after a second restore", bank, 0, 0)
+}
+
+func TestAfterARestoreABankDepositsNothingUntilItIsGivenALimit(t *testing.T) {
+	o := NewOutpost(t, Mars)
+	limited, unlimited := o.Charter("1"), o.Charter("2")
+	command(t, o, banking.Command{Limit: &banking.Limit{Bank: limited, Amount: 500}})
+	o.Request(ledger.Request{Kind: entry.Withdrawal, From: Account(Mars, 1), Amount: 10})
+	restore(t, o, 7)
+	for bank, room := range map[entry.Bank]entry.Amount{limited: 110, unlimited: 100} {
+		refused := func(amount entry.Amount) bool {
+			r := ledger.Request{Kind: entry.Deposit, To: Account(Mars, bank.ID), Amount: amount, Key: o.NewKey()}
+			return o.Submit(&ledger.Batch{Bank: bank, Requests: []ledger.Request{r}})[0].Reason == ledger.DepositLimit
 		}
+		Want(t, "refused under the copy's limit", refused(1), true)
+		command(t, o, banking.Command{Limit: &banking.Limit{Bank: bank, Amount: 100}})
+		Want(t, "refused beyond the new limit", refused(room+1), true)
+		Want(t, "refused within it", refused(room), false)
 	}
-	return false
-}
-
-func TestTheNumbersOfLostOpeningsAreUsedLast(t *testing.T) {
-	chance := rand.New(rand.NewPCG(3, 4))
-	for range 100 {
-		Want(t, "a lost number was used again", reusesALostNumber(500, 490, entry.Incarnation(chance.Uint64())), false)
-	}
-}
-
-func TestKnownIssueABankThatIsNearlyFullReusesALostNumber(t *testing.T) {
-	knowntest.ExpectFailure(t, !reusesALostNumber(500, 491, 7), "a new account has the number of one that a restore lost")
-}
-
-func TestKnownIssueAnOldCopyBringsBackAnEarlierLimit(t *testing.T) {
-	lost, older := NewOutpost(t, Mars), NewOutpost(t, Mars)
-	for o, limits := range map[*Outpost][]entry.Amount{lost: {500, 100}, older: {500}} {
-		bank := o.Charter("1")
-		for _, limit := range limits {
-			Must(t, o.Control(ledger.Control{Part: banking.Part.Command(banking.Command{Limit: &banking.Limit{Bank: bank, Amount: limit}})}))
-		}
-	}
-	lost.Request(ledger.Request{Kind: entry.Deposit, To: Account(Mars, 1), Amount: 100})
-	lost.Tick(time.Second)
-	Must(t, older.Hooks().ComeBack(lost.Entries(AccountsEach+1)))
-	bank := older.Banks().Banks[0]
-	Want(t, "the net deposits", bank.Net, 100)
-	knowntest.ExpectFailure(t, *bank.Limit == 100, "with every entry back, the limit is %d", *bank.Limit)
 }
 
 func TestAnOpeningThatLostItsKeyStopsOnlyItsOwnBank(t *testing.T) {

@@ -11,14 +11,14 @@ type search struct {
 	life     entry.Incarnation
 }
 
-// Next gives the first of a bank's numbers that no entry has ever named, or 0.
+// Next gives the first of some numbers that no entry has ever named, or 0.
 func (n *Numberer) Next(accounts entry.AccountRanges, life entry.Incarnation, named func(number uint32) bool) uint32 {
 	if n.passed == nil {
 		n.passed = map[search]uint32{}
 	}
 	s, count := search{accounts, life}, accounts.Count()
 	for i := n.passed[s]; i < count; i++ {
-		if number := accounts.At(inTurn(i, count, life)); !named(number) {
+		if number := accounts.At(i); !named(number) {
 			n.passed[s] = i
 			return number
 		}
@@ -27,16 +27,16 @@ func (n *Numberer) Next(accounts entry.AccountRanges, life entry.Incarnation, na
 	return 0
 }
 
-// inTurn says which of count numbers is the i-th to be tried. A restore may have lost openings whose numbers payers still have. The first
-// incarnation's are the lowest unused ones, so later ones count down. Each begins at a place of its own in the top quarter, and goes round that first.
-func inTurn(i, count uint32, life entry.Incarnation) uint32 {
-	switch top := count/4 + 1; {
-	case life == 0:
-		return i
-	case i < top:
-		return count - 1 - (uint32(uint64(life)%uint64(top))+i)%top
+// Automatic gives the numbers from which an opening that names none may take its own, under a token with these accounts.
+// A restore may have lost openings anywhere in a bank's ranges, or the whole bank, while payers still have those numbers. So after one, only an operator can say.
+func (s *State) Automatic(accounts entry.AccountRanges, life entry.Incarnation) entry.AccountRanges {
+	if b := s.Of(accounts.At(0)); b != nil && !b.Unused.Empty() {
+		return accounts.Without(accounts.Without(b.Unused))
 	}
-	return count - 1 - i
+	if life != 0 {
+		return entry.AccountRanges{}
+	}
+	return accounts
 }
 
 // Unreserved gives the lowest account number from n on that is no bank's. It may lie beyond the last.

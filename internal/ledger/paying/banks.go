@@ -9,7 +9,8 @@ import (
 func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request.Logged) {
 	if home := ba.Streams.Home; row.To.None() {
 		named := func(number uint32) bool { return ba.Accounts.Named(entry.NewAccount(home, number)) }
-		if row.To = entry.NewAccount(home, ba.numberer.Next(bank.Accounts, ba.Recovery.Closings.Current(home), named)); row.To.None() {
+		life := ba.Recovery.Closings.Current(home)
+		if row.To = entry.NewAccount(home, ba.numberer.Next(ba.Own.Banks.Automatic(bank.Accounts, life), life, named)); row.To.None() {
 			a.Reason = request.NoAccountNumbers
 		}
 	}

@@ -672,7 +672,10 @@ class IssueTokenRequest:
     all of one bank's make a token of that bank. Any other overlap is "rejected" while that bank has a good token."""
     deposit_limit_minor: int | None = None
     """The most that the bank may raise its net deposits to. It holds for all the bank's tokens. By default
-    the bank keeps the limit that it has, and a new bank has none."""
+    the bank keeps the limit that it has, and a new bank has none. After a restore it must be given again."""
+    unused_accounts: str = ""
+    """Those of the bank's numbers that it has never given out, for openings that name none. Once the outpost has been
+    restored, such openings are refused until this is given, since the restore may have lost accounts that payers know."""
 
 
 @dataclass(kw_only=True, slots=True)
