@@ -31,9 +31,11 @@ for platform in "${platforms[@]}"; do
     -ldflags "-s -w -X meridian.example/meridian/internal/cli.release=$version" \
     -o "$stage/$name/meridian" ./cmd/meridian
   scripts/licenses.sh "$stage/$name/licenses"
-  cp -R ./*.md docs deploy examples "$stage/$name/"
-  mkdir "$stage/$name/proto"
-  cp -R api/meridian "$stage/$name/proto/"
+  cp -R ./*.md docs journal deploy examples "$stage/$name/"
+  # The manual's links and commands name the schema and the clients by their paths in the repository.
+  tar -c --exclude node_modules --exclude __pycache__ --exclude build --exclude dist --exclude gen --exclude '*.egg-info' --exclude '*.tgz' -f - \
+    api/meridian api/buf.yaml api/openapi.json sdk/python sdk/typescript | tar -C "$stage/$name" -xf -
+  ln -s api "$stage/$name/proto" # earlier archives have the schema under this name
   tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
   archives+=("$name.tar.gz")
   echo "$out/$name.tar.gz"

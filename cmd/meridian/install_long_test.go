@@ -69,7 +69,8 @@ func TestReleaseArchive(t *testing.T) {
 	name := "meridian-v0.0.1-test-" + runtime.GOOS + "-" + runtime.GOARCH
 	run(t, dist, nil, "tar", "-xzf", name+".tar.gz")
 	run(t, dist, nil, "grep", name, "SHA256SUMS")
-	run(t, filepath.Join(dist, name), nil, "ls", "CHANGELOG.md", "docs/runbook.md", "deploy/meridian.service", "proto/meridian/v1/ledger.proto")
+	run(t, filepath.Join(dist, name), nil, "ls", "CHANGELOG.md", "docs/runbook.md", "deploy/meridian.service", "proto/meridian/v1/ledger.proto",
+		"api/openapi.json", "sdk/python/pyproject.toml", "sdk/typescript/package.json")
 	program := filepath.Join(dist, name, "meridian")
 	if out := run(t, dist, nil, program, "version"); !strings.Contains(out, "v0.0.1-test") {
 		t.Errorf("the version is %q", out)
@@ -83,7 +84,7 @@ func TestGoInstallFromAClone(t *testing.T) {
 		t.Skip("this needs a Git checkout to clone")
 	}
 	clone, bin := filepath.Join(t.TempDir(), "clone"), t.TempDir()
-	run(t, "../..", nil, "git", "clone", "--quiet", ".", clone)
+	run(t, "../..", nil, "git", "clone", "--quiet", "file://"+strings.TrimSpace(run(t, ".", nil, "git", "rev-parse", "--show-toplevel")), clone)
 	run(t, clone, []string{"GOBIN=" + bin}, "go", "install", "./cmd/meridian")
 	if err := os.RemoveAll(clone); err != nil {
 		t.Fatal(err)
