@@ -37,3 +37,47 @@ A model that had not made the change compared the two scripts, and the names, ta
 
 On a machine with little else to do, `go test ./...` then took 110 s with its compiling, beside the idle-class steps. The whole run took over 21 minutes, since two of the simulator's tests
 were left to finish on four threads each. The longest four now start first, with ten.
+
+## The second round
+
+A model did this too. New features had brought the run to 27 minutes and 766 core-minutes, with 28 of the 32 cores busy on average.
+So a better order could save 3 minutes at most, and 15 minutes would need 480 core-minutes. No seed, limit, workload or assertion was to change.
+
+All figures are CPU seconds on a busy machine. Variants ran at the same moment, twice each unless one figure is given.
+The simulator's sample is four storms and one run of restores. Every variant gave the same hashes, end times and outcome.
+
+| Change | By itself | Kept |
+|---|---|---|
+| Huge pages for the heap | 16.6 and 17.1 became 15.2 and 15.5 | Yes |
+| One thread for a process, in place of two | 16.6 and 17.1 became 16.1 | Yes, for the random tests |
+| An event queue without `container/heap` | Not timed alone. The old one was 4% of the profile | Yes |
+| Asking only leaders for an alarm that only leaders raise | Not timed alone. Asking everyone was 28% of `TestRandomRestores` | Yes |
+| **Those four together** | **14.7 and 15.1 became 12.4 and 12.6** | |
+| The simulator's heap settings, huge pages and the queue, for the links | A case of `TestFullHealthy`: 18.2 and 18.3 became 14.5 and 14.7 | Yes |
+| The plain step leaves out the two packages of simulations, which their own step runs whole | About 750 | Yes |
+| One queue of jobs, with each random test split by its seeds' last digit | Not timed. It is meant to keep every core busy to the end | Yes |
+| Profile-guided optimization | 12.4 and 12.6 became 12.6 and 13.1, and the build cost 280 more | No |
+| A larger block cache in simulated replicas | Not tried. Decoding is 15 to 38% of the four longest seeds, but fewer reads would meet fewer disk faults, and change the runs | No |
+| Racing fewer tests | Not tried, since that is a loss of strength | No |
+
+**The floor that remains** is an estimate from those samples, as no whole run followed: about 650 core-minutes, or 20 minutes on 32 cores. The target is missed.
+What is left of the profile is flat, and nearly all the product's own work: allocating 15%, applying commands 12%, JSON 9% and coding blocks 8%.
+The costs are uneven. A seed takes about 6 seconds, and seed 154 of `TestRandomRestores` took 142. Each step now prints its CPU time, and the simulations print their costliest tests.
+
+### Two cores
+
+From a fresh clone, after the demo's build, `go test ./...` **failed**: the simulator's package passed Go's limit of ten minutes.
+`longtest.Slow` now marks 282 tests, and the plain run has one of the command line's 33 scripts. CI sets the tag `slow` in its plain and raced steps, so it runs what it ran before.
+
+| On two cores | Wall | CPU seconds |
+|---|---|---|
+| Before, with other work on the same cores for part of the run | 18 min 35 s, and failed | 1,871 |
+| After | 7 min 12 s | 745, of which compiling, vetting and linking took 447 |
+
+The demo verified in under two minutes there. With an empty build cache, compiling it first takes 250 CPU seconds, which is two minutes more.
+
+### The missed click
+
+`TestAConnectionThatIsResetDuringPay` once waited in vain after pressing "Send again". The page first says that the outpost does not answer, and then, in a longer
+sentence, that it is answering. That moves the button down by 22 pixels, and it is 34 high. A click that was aimed before the change and made after it sent nothing, and left
+exactly the text that the failed run had logged. Every click by selector is now made again until it lands, and one that misses does nothing to what it hits.
