@@ -320,7 +320,8 @@ func (l *Ledger) screen(next *Step) {
 	}
 	next.Watermarks = slices.DeleteFunc(next.Watermarks, func(m StreamWatermark) bool { return int(m.Stream) >= l.Outposts })
 	next.Pieces = slices.DeleteFunc(next.Pieces, func(p block.Piece) bool {
-		return int(p.Stream) >= l.Outposts || p.Stream == l.Home && !l.recovery.Recovering()
+		// Nobody waits for a stream before its join, so its entries could sort among those that are final. Sound ones are sent again.
+		return int(p.Stream) >= l.Outposts || l.Roster.Vacant.Has(p.Stream) || p.Stream == l.Home && !l.recovery.Recovering()
 	})
 	if l.format.Get() == Format1 {
 		l.recovery.ScreenSealed(next)

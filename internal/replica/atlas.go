@@ -71,7 +71,7 @@ func (a *atlas) follow(r *roster.Roster) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	same := func(a, b roster.Site) bool { return a.Slot == b.Slot && a.Edition == b.Edition }
-	if len(r.Members) < len(a.network.Load().Outposts) || slices.EqualFunc(r.Sites, a.roster.Sites, same) {
+	if len(r.Members) < len(a.network.Load().Outposts) || slices.EqualFunc(r.Sites, a.roster.Sites, same) && r.Retired() == a.roster.Retired() {
 		return
 	}
 	for _, site := range r.Sites {

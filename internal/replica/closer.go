@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/link"
 )
 
@@ -17,11 +18,12 @@ import (
 // from each peer, and at the leader commits the moves that they call for.
 type closer struct {
 	place
-	state  *state
-	random func() uint64
-	wall   func() entry.Time
-	commit func(ledger.Control, func(error))
-	check  func(error) error
+	state    *state
+	random   func() uint64
+	wall     func() entry.Time
+	commit   func(ledger.Control, func(error))
+	check    func(error) error
+	recalled []roster.Site
 
 	// wake makes the closer look for a move.
 	wake func()
@@ -163,7 +165,7 @@ func (c *closer) move() {
 	if moving || len(peers) != len(s.Usable) || !c.state.leading.Load() || l.Format() < oldestFormat {
 		return
 	}
-	if s.Recovering && len(peers) < len(c.net.Outposts) { // it adopts the newcomers in its network file before it bids
+	if s.Recovering && len(forgotten(c.recalled, &s.Roster)) > 0 {
 		return
 	}
 	peers[c.home] = &closing.Peer{Answer: s.Answer, Reads5: s.Format >= ledger.Format5, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}

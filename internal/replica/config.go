@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/vault"
@@ -42,6 +43,9 @@ type Config struct {
 	Keys     *keyring.Ring
 	// SaveKeys keeps what the ring has learned, for the next start. It must be kept outside Dir, which a restore replaces.
 	SaveKeys func(keyring.Known) error
+	// Newcomers is what SaveNewcomers was last given. That too must be kept outside Dir.
+	Newcomers     []roster.Site
+	SaveNewcomers func([]roster.Site) error
 
 	// AllUpgraded is an operator's word that no outpost runs a release from before format 4, whatever it last reported.
 	AllUpgraded bool

@@ -13,10 +13,11 @@ import (
 
 // machine is the ledger as the Raft group drives it, on the apply loop.
 type machine struct {
-	state *state
-	atlas *atlas
-	apply loop.Loop
-	log   *slog.Logger
+	state     *state
+	atlas     *atlas
+	newcomers *newcomers
+	apply     loop.Loop
+	log       *slog.Logger
 	// config opens the ledger, once Open has added the folder and its callbacks.
 	config ledger.Config
 
@@ -86,6 +87,7 @@ func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 		return err
 	}
 	m.atlas.follow(&l.Summary().Roster)
+	m.newcomers.follow(&l.Summary().Roster)
 	m.clock.recall(dir)
 	m.vault.follow(l, true)
 	m.state.ledger.Store(l)
@@ -172,6 +174,7 @@ func (m *machine) publish(l *ledger.Ledger) {
 		return
 	}
 	m.atlas.follow(&s.Roster)
+	m.newcomers.follow(&s.Roster)
 	m.clock.follow(s)
 	if m.publishing != nil {
 		return

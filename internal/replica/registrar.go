@@ -29,6 +29,7 @@ const (
 type registrar struct {
 	place
 	state    *state
+	recalled []roster.Site
 	reports  func() []link.OutpostStatus
 	statuses func() []OutpostStatus
 	commit   func(ledger.Control, func(error))
@@ -97,10 +98,8 @@ func (g *registrar) propose(c *roster.Command) {
 
 func (g *registrar) next(s *ledger.Summary) *roster.Command {
 	r := &s.Roster
-	if slot := len(r.Members); s.Recovering && slot < len(g.net.Outposts) { // its only link may lead to an outpost that its backup lacks
-		site := roster.SiteIn(g.net, entry.Outpost(slot))
-		site.Edition = 0
-		return &roster.Command{Adopt: []roster.Site{site}}
+	if sites := forgotten(g.recalled, r); s.Recovering && len(sites) > 0 {
+		return &roster.Command{Adopt: sites}
 	}
 	if r.Vacant|r.Leaving == r.Retired() && r.Stage != roster.Knocking || s.Answer.Frozen() {
 		return nil

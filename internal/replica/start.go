@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/contacts"
@@ -64,9 +65,9 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.retries = &retries{proposer: r.proposer, answer: r.answerByReading, underWay: map[uint64]*firstAttempt{}}
 	r.closer = newCloser(closings, &closer{
 		place: here, state: state, random: c.Runtime.Uint64, wall: r.time.wall,
-		commit: r.controller.commit, check: r.Check,
+		recalled: c.recalled(), commit: r.controller.commit, check: r.Check,
 	})
-	registrar := &registrar{place: here, state: state, reports: r.formats.reports, statuses: r.outposts, commit: r.controller.commit}
+	registrar := &registrar{place: here, state: state, recalled: c.recalled(), reports: r.formats.reports, statuses: r.outposts, commit: r.controller.commit}
 	r.announcer = &announcer{
 		shown: here.Network(), sites: registrar.lacked, onNetwork: func() { r.links.FollowNetwork() },
 		place: here, leading: state.leading.Load, now: now,
@@ -100,6 +101,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	founders, joined := ledger.Founding(c.Network, c.Home)
 	machine := &machine{
 		state: state, atlas: here.atlas, apply: apply, log: c.Log,
+		newcomers: &newcomers{save: c.SaveNewcomers, log: c.Log, saved: slices.Clone(c.Newcomers)},
 		config: ledger.Config{
 			FS: c.FS, Names: founders, Joined: joined, Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
 			Founded: ledger.Format(c.Network.Format), Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,

@@ -64,6 +64,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 		return Outcome{}, err
 	}
 	lr.checkIDs()
+	lr.answerForRetired()
 	for _, q := range r.requests {
 		lr.findSuspects(q)
 		lr.checkRetries(q)
@@ -135,6 +136,33 @@ func (lr *lossReview) checkIDs() {
 				first[p.ID] = p
 			case other.to != q:
 				lr.checker.Fail(RuleUniqueID, "%s was given to key %s and to key %s", lr.format(p.ID), other.to.key, q.key)
+			}
+		}
+	}
+}
+
+// answerForRetired stands in for the retries that would have shown the new ids of entries which a restore made again.
+// An outpost that is lost after its last entry answers no more, so its clients can only find their entries in the history.
+func (lr *lossReview) answerForRetired() {
+	claimed := map[entry.ID]bool{}
+	for _, q := range lr.requests {
+		if p := q.firstKept(); p != nil {
+			claimed[p.ID] = true
+		}
+	}
+	for _, q := range lr.requests {
+		i := slices.IndexFunc(q.replies, (*reply).names)
+		if i < 0 {
+			continue
+		}
+		old := q.replies[i].ID
+		lives := lr.lives[old.Stream]
+		last := lives[len(lives)-1]
+		for n := old.Number; last.retired && last.replies == nil && q.firstKept() == nil && int(n) <= len(lr.streams[old.Stream]); n++ {
+			cut, _ := lr.opening(old.Stream, n)
+			if id := lr.name(old.Stream, n); cut.Remade > 0 && !claimed[id] && q.admits(*lr.entry(id)) {
+				claimed[id] = true
+				q.replies = append(q.replies, &reply{Reply: Reply{ID: id, Replayed: true, Returned: lives[len(lives)-2].ended}, by: last, to: q, kept: true})
 			}
 		}
 	}

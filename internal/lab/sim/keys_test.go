@@ -59,9 +59,12 @@ func (a *admins) awaitOneKey() {
 	a.Await(time.Minute+a.Net.Wall(time.Hour), "the old keys to end", func() bool {
 		a.Sim.Run(200 * ms)
 		for _, l := range a.Net.Links {
-			from, to := a.Net.Name(l.From), a.Net.Name(l.To)
-			for slot, m := range a.Outposts[l.From] {
-				sender, receiver := m.Replica.Keys().View(), a.Outposts[l.To][slot].Replica.Keys().View()
+			if a.left.Has(l.From) || a.left.Has(l.To) {
+				continue
+			}
+			from, to, senders, receivers := a.Net.Name(l.From), a.Net.Name(l.To), a.Outposts[l.From], a.Outposts[l.To]
+			for i := range max(len(senders), len(receivers)) {
+				sender, receiver := senders[i%len(senders)].Replica.Keys().View(), receivers[i%len(receivers)].Replica.Keys().View()
 				opening := receiver.Link(from).Opening
 				if receiver.Held > receiver.InUse { // a rotation was cut off, and what it offered is accepted too
 					opening = opening[max(len(opening)-1, 0):]
@@ -76,6 +79,18 @@ func (a *admins) awaitOneKey() {
 	})
 }
 
+func (a *admins) faults(m *Machine) []Fault {
+	all := a.Outposts[m.Home]
+	return append(slices.Repeat([]Fault{{"leave the keys alone", func() {}}}, 8),
+		Fault{"rotate its keys", func() { a.rotate(false, all...) }},
+		Fault{"rotate its keys in a blackout", func() { a.Blackout(m.Home, true); a.rotate(false, all...) }},
+		Fault{"end its keys now", func() { a.rotate(true, all...) }},
+		Fault{"a rotation is cut off before it commits", func() { a.offer(m.Home, a.rand.IntN(2) == 0) }},
+		Fault{"a rotation commits at one replica", func() { a.rotate(a.rand.IntN(2) == 0, m) }},
+		Fault{"it forgets what it knew of keys", func() { m.Kill(); m.keys.known = nil; m.Start() }},
+	)
+}
+
 // TestChangingKeys adds rotations to the storm: whole, cut off, and with --now.
 func TestChangingKeys(t *testing.T) {
 	longtest.Slow(t)
@@ -85,15 +100,7 @@ func TestChangingKeys(t *testing.T) {
 			if a == nil {
 				a = s.admins()
 			}
-			all := s.Outposts[m.Home]
-			return append(slices.Repeat([]Fault{{"leave the keys alone", func() {}}}, 8),
-				Fault{"rotate its keys", func() { a.rotate(false, all...) }},
-				Fault{"rotate its keys in a blackout", func() { s.Blackout(m.Home, true); a.rotate(false, all...) }},
-				Fault{"end its keys now", func() { a.rotate(true, all...) }},
-				Fault{"a rotation is cut off before it commits", func() { a.offer(m.Home, s.rand.IntN(2) == 0) }},
-				Fault{"a rotation commits at one replica", func() { a.rotate(s.rand.IntN(2) == 0, m) }},
-				Fault{"it forgets what it knew of keys", func() { m.Kill(); m.keys.known = nil; m.Start() }},
-			)
+			return a.faults(m)
 		})
 		a.awaitOneKey()
 	})

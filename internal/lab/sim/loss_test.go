@@ -276,6 +276,11 @@ func (s *lossStorm) serves(m *Machine, closings closing.Closings) {
 	}
 }
 
+// leftOut reports whether a closing may go on without the outpost, which then keeps nothing safe (R22).
+func (site *site) leftOut(home entry.Outpost) bool {
+	return site.known != nil && site.known.Roster.Left.Has(home)
+}
+
 // shared is how much of a lost outpost's stream another state holds under the same ids.
 func (site *site) shared(stream entry.Outpost, state *ledger.Summary) entry.Number {
 	if state == nil || state.Recovering || int(stream) >= state.View.Streams() {
@@ -396,7 +401,7 @@ func (s *lossStorm) lose(m *Machine) {
 	}
 	var copies []check.Copy
 	for peer, other := range s.sites {
-		if other != site {
+		if other != site && !other.leftOut(entry.Outpost(peer)) {
 			copies = append(copies, check.Copy{Holder: s.users.evidence.Life(entry.Outpost(peer)), Count: site.shared(home, other.known)})
 			lost.life.HeldBy(s.users.evidence.Life(entry.Outpost(peer)), site.heldIn(home, other.known)...)
 		}
@@ -458,7 +463,9 @@ func (s *lossStorm) sendLastDatagrams(home entry.Outpost) {
 // replace gives a machine an empty disk, for its outpost's current life.
 func (s *lossStorm) replace(m *Machine) {
 	m.CutPower()
-	m.Wipe()
+	if m.Wipe(); s.forgetful.Has(m.Home) {
+		m.newcomers = nil
+	}
 	s.users.lives[m] = s.users.evidence.Life(m.Home)
 }
 

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -32,8 +33,9 @@ type Machine struct {
 	witness *witness.Memory
 	boots   int
 	// file is its network file, while that is not the world's.
-	file *network.Network
-	keys keyFiles
+	file      *network.Network
+	keys      keyFiles
+	newcomers []roster.Site
 	// onWrite sees each operation that changes the disk, and may fail it.
 	onWrite func(errorfs.Op) error
 	// onRead does the same for the other operations.
@@ -140,6 +142,7 @@ func (m *Machine) Start() {
 			return hook(op)
 		})),
 		Network: w.fileAt(m.Home), Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), Keys: m.keys.open(m), SaveKeys: m.keys.save, Addresses: m.networkFile, AllUpgraded: w.allUpgraded,
+		Newcomers: m.newcomers, SaveNewcomers: func(sites []roster.Site) error { m.newcomers = sites; return nil },
 		Transport: port{m, process}.transport(), Witness: m.witness, Vault: m.mountVault(process), SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.Options,
 	})

@@ -58,7 +58,7 @@ func (z *resizer) follow(m *Machine, member bool, then func()) {
 
 // add takes the lowest free slot, so that slots are often used again.
 func (z *resizer) add(home entry.Outpost) *Machine {
-	m := &Machine{w: z.World, Home: home, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}, diskFree: roomy}
+	m := &Machine{w: z.World, Home: home, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}, diskFree: roomy, keys: z.Outposts[home][0].keys}
 	for z.Net.Outposts[home].Listed().Has(m.Slot) {
 		m.Slot++
 	}
@@ -93,6 +93,22 @@ func (s *Storm) harmedAt(home entry.Outpost) (count int) {
 	return count
 }
 
+func (z *resizer) faults(s *Storm, m *Machine) []Fault {
+	faults := []Fault{
+		{"leave the replicas alone", func() {}},
+		{"a calm spell", func() { s.Revive(m.Home); s.Sim.Run(s.upTo(600 * ms)) }},
+	}
+	if size := len(s.Outposts[m.Home]); !z.busy[m.Home] {
+		if size < network.MaxReplicas {
+			faults = append(faults, Fault{"add a replica", func() { z.add(m.Home) }})
+		}
+		if size > 1 && s.harmedAt(m.Home) <= (size-2)/2 {
+			faults = append(faults, Fault{"remove it", func() { z.remove(m) }})
+		}
+	}
+	return faults
+}
+
 // TestChangingReplicas adds and removes replicas in the storm.
 func TestChangingReplicas(t *testing.T) {
 	longtest.Slow(t)
@@ -105,19 +121,7 @@ func TestChangingReplicas(t *testing.T) {
 				z = s.resizer()
 				s.resizing, s.beforeFinish = z.busy, z.wait
 			}
-			faults := []Fault{
-				{"leave the replicas alone", func() {}},
-				{"a calm spell", func() { s.Revive(m.Home); s.Sim.Run(s.upTo(600 * ms)) }},
-			}
-			if size := len(s.Outposts[m.Home]); !z.busy[m.Home] {
-				if size < network.MaxReplicas {
-					faults = append(faults, Fault{"add a replica", func() { z.add(m.Home) }})
-				}
-				if size > 1 && s.harmedAt(m.Home) <= (size-2)/2 {
-					faults = append(faults, Fault{"remove it", func() { z.remove(m) }})
-				}
-			}
-			return faults
+			return z.faults(s, m)
 		})
 		t.Logf("%d changes", z.done)
 	})

@@ -42,9 +42,10 @@ func (m *Machine) restoreFrom(s seen, r ledger.Restore) (copies.Choice, error) {
 		w.Must(fs.RemoveAll(scratch + "/counted"))
 		_, err = raftgroup.Salvage(fs, dir, scratch+"/counted")
 		return counts, errors.Join(err, w.replay(fs, scratch+"/counted", m.Home, nil, func(l *ledger.Ledger) {
-			for stream := range entry.Outpost(len(w.Outposts)) {
+			for stream := range entry.Outpost(l.Outposts) {
 				counts = append(counts, l.Count(stream))
 			}
+			counts = entry.Fit(counts, len(w.Outposts))
 		}))
 	}
 	for i, backup := range s.backups {

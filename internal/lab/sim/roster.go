@@ -18,6 +18,8 @@ type rosterState struct {
 	stopped, furnished, left entry.Outposts
 	// recovering has the leavers that were last seen waiting for a closing.
 	recovering entry.Outposts
+	// forgetful outposts lose their folders' lists of newcomers with their data.
+	forgetful entry.Outposts
 	// files has the network file of each outpost, once one has moved.
 	files []*network.Network
 	// errands says of each whether it is done.

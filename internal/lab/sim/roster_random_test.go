@@ -24,6 +24,17 @@ func growingNetwork(sim *loop.Sim, v Variant, replicas int) *network.Network {
 	})
 }
 
+// eachRosterSeed is eachHundredthSeed, with a tenth of the seeds at speed 1 too.
+func eachRosterSeed(t *testing.T, run func(*testing.T, Variant)) {
+	eachHundredthSeed(t, run)
+	for seed := *firstSeed; seed < *firstSeed+*speed1Seeds/10; seed++ {
+		t.Run(fmt.Sprint(seed, "-speed1"), func(t *testing.T) {
+			t.Parallel()
+			run(t, Variant{Seed: seed, Speed: 1})
+		})
+	}
+}
+
 // changeRoster adds every newcomer, and retires up to two outposts, each at some time within a span.
 func (w *World) changeRoster(within time.Duration) {
 	later := func(what string, change func()) {
@@ -41,6 +52,7 @@ func (w *World) changeRoster(within time.Duration) {
 		later("add "+w.Net.Name(newcomer), func() { w.Add(newcomer) })
 	}
 	rest := all
+	w.forgetful = all &^ (1 << stays)
 	for range pick(w.Sim, 1, 2, 4) {
 		leaver := entry.Outpost(w.rand.IntN(len(w.Outposts)))
 		_, alone := w.Net.Gap(all &^ (1 << leaver))
@@ -55,7 +67,7 @@ func (w *World) changeRoster(within time.Duration) {
 func TestRandomJoinsAndLeaves(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	eachHundredthSeed(t, func(t *testing.T, v Variant) {
+	eachRosterSeed(t, func(t *testing.T, v Variant) {
 		sim, begun := loop.NewSim(v.Seed), false
 		v.Dated, v.Shops = v.Seed%2 == 1, v.Seed%3 == 1
 		RunStormOn(t, v, sim, growingNetwork(sim, v, 3), func(s *Storm, m *Machine) []Fault {
@@ -89,11 +101,52 @@ func TestRandomJoinsAndLeavesWithRestores(t *testing.T) {
 	})
 }
 
+// Keys and replicas change while outposts join and leave, amid every other fault.
+func TestRandomUpkeep(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	eachRosterSeed(t, func(t *testing.T, v Variant) {
+		sim := loop.NewSim(v.Seed)
+		var a *admins
+		var z *resizer
+		RunStormOn(t, v, sim, growingNetwork(sim, v, pick(sim, 1, 3)), func(s *Storm, m *Machine) []Fault {
+			if a == nil {
+				a, z = s.admins(), s.resizer()
+				s.resizing, s.beforeFinish = z.busy, z.wait
+				s.changeRoster(6 * time.Second)
+			}
+			if s.rand.IntN(3) == 0 { // the storm spares a newcomer until it serves
+				m = pick(sim, s.Machines()...)
+			}
+			if s.rand.IntN(2) == 0 {
+				return a.faults(m)
+			}
+			return z.faults(s, m)
+		})
+		a.awaitOneKey()
+	})
+}
+
+// Keys change while outposts join, leave, and are lost and restored.
+func TestRandomUpkeepWithRestores(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	eachRosterSeed(t, func(t *testing.T, v Variant) {
+		sim := loop.NewSim(v.Seed)
+		s, stop := beginLossesOn(t, v, sim, growingNetwork(sim, v, pick(sim, 1, 1, 3)), (*World).AddVaults)
+		s.furnish = s.users.begin
+		s.changeRoster(20 * time.Second)
+		a := s.admins()
+		t.Logf("%+v", s.run(stop, func(_ *Storm, m *Machine) []Fault { return a.faults(m) }))
+		a.awaitOneKey()
+	})
+}
+
 // Outposts are destroyed with their links, and restored at another's site, amid every other fault and loss.
 func TestRandomMoves(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	eachHundredthSeed(t, func(t *testing.T, v Variant) {
+	eachRosterSeed(t, func(t *testing.T, v Variant) {
 		s, stop := beginLosses(t, v)
 		beside, moved := s.anyOutpost(), entry.Outposts(0)
 		t.Logf("%+v", s.run(stop, func(_ *Storm, m *Machine) []Fault {

@@ -111,7 +111,7 @@ func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 		if l.Starts != nil {
 			after[i] = max(after[i], l.Starts[cut.Stream])
 		}
-		if m, _ := entry.ParseMotion(last.Memo); last.Kind == entry.Roster && m.Act == entry.Last || l.self().Roster.Vacant.Has(cut.Stream) && cut.Remade == 0 {
+		if m, _ := entry.ParseMotion(last.Memo); last.Kind == entry.Roster && m.Act == entry.Last || l.self().Roster.Vacant.Has(cut.Stream) {
 			ended = append(ended, i)
 		}
 	}

@@ -50,12 +50,14 @@ type disaster struct {
 	lost map[entry.Account]entry.Amount
 	// late has the tails that a closing has left to be made again once their outposts serve.
 	late []entry.Entry
+	// vacant has the outposts whose joins are lost.
+	vacant entry.Outposts
 }
 
 // newDisaster has the outposts pay the survivor's accounts, which spend each credit once it is earlier by stamp and by date.
 func newDisaster(random *rand.Rand) *disaster {
 	const outposts, second = 5, entry.Time(time.Second)
-	d := &disaster{make(written, outposts), make(written, outposts), make([]entry.Time, outposts), map[entry.Account]entry.Amount{}, nil}
+	d := &disaster{make(written, outposts), make(written, outposts), make([]entry.Time, outposts), map[entry.Account]entry.Amount{}, nil, 0}
 	var credits []entry.Entry
 	for s := entry.Outpost(1); s < outposts; s++ {
 		rich, lead, date := entry.NewAccount(s, 1), entry.Time(random.IntN(40))*second, second
@@ -86,7 +88,7 @@ func newDisaster(random *rand.Rand) *disaster {
 // newTradingDisaster has every outpost spend its credits, so that debits lie in tails too, and one credit can fund the next.
 func newTradingDisaster(random *rand.Rand) *disaster {
 	const outposts, second = 5, entry.Time(time.Second)
-	d := &disaster{make(written, outposts), make(written, outposts), make([]entry.Time, outposts), map[entry.Account]entry.Amount{}, nil}
+	d := &disaster{make(written, outposts), make(written, outposts), make([]entry.Time, outposts), map[entry.Account]entry.Amount{}, nil, 0}
 	all, leads := make(written, outposts), make([]entry.Time, outposts)
 	for s := range entry.Outpost(outposts) {
 		leads[s] = entry.Time(random.IntN(20)) * second
@@ -130,9 +132,9 @@ func (d *disaster) close(t *testing.T, waiting []entry.Outpost) (still []entry.O
 	for s := range entry.Outpost(len(before)) {
 		l.Peers, c.Needs = append(l.Peers, &Peer{Reads5: true, Answer: Answer{Final: make([]entry.Number, len(before))}}), append(c.Needs, Prefix{Count: before.Count(s)})
 		if l.HeldAtPromise = append(l.HeldAtPromise, before.Count(s)); slices.Contains(waiting, s) {
-			l.Peers[s].State = State{Life: 1, Recovering: true}
+			l.Peers[s].State, l.Peers[s].Roster.Vacant = State{Life: 1, Recovering: true}, d.vacant
 			for _, e := range d.tails[s] {
-				if e.From != before[s][0].To {
+				if !e.From.None() && e.From != before[s][0].To {
 					l.Peers[s].Tail.Advised = e.Stamp - 1
 				}
 			}
@@ -221,5 +223,20 @@ func checkCovers(t *testing.T, first, end uint64, draw func(*rand.Rand) *disaste
 	}
 	if most < 3 && end-first > 1 {
 		t.Error("no run had several hosts waiting")
+	}
+}
+
+// Its empty stream has the most room, but an entry there would lie before the outpost's next join.
+func TestAStreamWhoseJoinIsLostOpensWithNoCoverAndNoTail(t *testing.T) {
+	for seed := range uint64(200) {
+		d := newDisaster(rand.New(rand.NewPCG(seed, 0)))
+		newcomer, tail := entry.Outpost(len(d.kept)), []entry.Entry{{Kind: entry.Open, Stamp: 5, AcceptedAt: 5}}
+		tail[0].To = entry.NewAccount(newcomer, 1)
+		d.kept, d.tails, d.dated, d.vacant = append(d.kept, nil), append(d.tails, tail[:seed%2]), append(d.dated, 4), 1<<newcomer
+		for waiting, closings := []entry.Outpost{1, 2, 3, 4, newcomer}, 0; waiting != nil; closings++ {
+			if waiting = d.close(t, waiting); len(d.kept[newcomer]) > 0 || closings == 4 {
+				t.Fatalf("seed %d: after %d closings, %v wait and the stream has %+v", seed, closings+1, waiting, d.kept[newcomer])
+			}
+		}
 	}
 }

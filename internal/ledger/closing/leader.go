@@ -148,7 +148,8 @@ func (l *Leader) next() (*Move, Wait, error) {
 	if move, err := l.checkBackup(); move != nil || err != nil {
 		return move, Wait{}, err
 	}
-	if self.Recovering && named != self.Life {
+	// An outpost that has gone may have no links left, so a ballot that waits for it may never end.
+	if gone := l.gone(); self.Recovering && (named != self.Life || !gone.Has(l.Home) && gone&^highest.Absent != 0) {
 		if wait := l.awaitUpgrades(); wait.Reason != 0 {
 			return nil, wait, nil
 		}

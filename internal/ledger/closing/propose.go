@@ -76,7 +76,7 @@ func (l *Leader) seen(s entry.Outpost) entry.Number {
 		count = l.Peers[s].AtPromise.Count
 	}
 	for _, p := range l.participants() {
-		if l.absent.Has(s) && p.Roster.Gone.Has(s) {
+		if l.absent.Has(s) && (p.Roster.Gone &^ p.Roster.Vacant).Has(s) {
 			count = max(count, p.Heard[s].Count)
 		} else if !p.Recovering {
 			count = max(count, p.Final[s], p.arrived(s))

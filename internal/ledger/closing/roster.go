@@ -34,14 +34,18 @@ func (l *Leader) participants() iter.Seq2[int, *Peer] {
 	}
 }
 
-// gone has the outposts that another has reported as gone.
-func (l *Leader) gone() (gone entry.Outposts) {
+// gone has the outposts that another has reported as gone. The word of one that lacks the join counts only if no other
+// holds it either, or the closing would keep a join and not the last entry, and finality would wait for that stream for ever.
+func (l *Leader) gone() entry.Outposts {
+	var ended, hearsay, joined entry.Outposts
 	for o, p := range l.Peers {
-		if l.sameClosings(p) {
-			gone |= p.Roster.Gone &^ (1 << o)
+		if others := ^entry.Outposts(1 << o); l.sameClosings(p) {
+			ended |= others & p.Roster.Gone &^ p.Roster.Vacant
+			hearsay |= others & p.Roster.Gone
+			joined |= others &^ p.Roster.Vacant
 		}
 	}
-	return gone
+	return ended | hearsay&^joined
 }
 
 // unneeded has the outposts that a ballot of this one should leave out, if it names these lives.

@@ -43,10 +43,10 @@ func byRoom(c *Closing, after []entry.Stamp) (cuts []int) {
 	return cuts
 }
 
-// tailsOf takes the cuts that a test picks, and the roomiest so many. A closing that doesn't go by dates has one host at most.
+// tailsOf takes the cuts that a test picks, and the roomiest so many, of those that have any room. A closing that doesn't go by dates has one host at most.
 func tailsOf(c *Closing, after []entry.Stamp, roomiest int, picks func(Cut) bool) (t tails) {
 	for rank, i := range byRoom(c, after) {
-		if rank >= roomiest && !picks(c.Cuts[i]) {
+		if rank >= roomiest && !picks(c.Cuts[i]) || after[i] == history.Endless {
 			continue
 		}
 		host := history.Host{After: after[i]}

@@ -80,7 +80,7 @@ func (c *Clerk) sponsor(command *roster.Command) error {
 		return r.Publish(*command.Seat, c.Stamps.Reading)
 	case command.Withdraw != nil && r.Vacant.Has(*command.Withdraw):
 		site := r.Site(*command.Withdraw)
-		site.Edition = network.Retired
+		site.Edition, site.Withdrawn = network.Retired, true
 		r.Adopt(site)
 	case command.Withdraw != nil:
 		return errors.New("that outpost has joined, so it leaves by entries of its own")

@@ -87,6 +87,13 @@ func (rc *Restorer) learn(m *closing.Move) error {
 			return nil
 		}
 	}
+	// A closing leaves a newcomer out only if nobody holds its join. So any of its entries here come from a copy that the closing overrules.
+	var unjoined entry.Outposts
+	for o := range c.Absent.All() {
+		if c.Needs[o].Count == 0 && !survivor && len(rc.Streams.View.Ahead(o))+int(rc.Streams.View.Count(o)) > 0 {
+			keep[o], unjoined = 0, unjoined|1<<o
+		}
+	}
 	// A backup may have made entries final on a watermark that nobody else heard.
 	if err := rc.Rewind(RewindTo{Keep: keep, Latest: floor, FinalStays: survivor}); err != nil {
 		return err
@@ -101,6 +108,9 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		s.RaiseFork("the final history here holds entries that a restore has contradicted")
 	}
 	rc.Order.Heard = slices.Clone(rc.Order.Heard)
+	for o := range unjoined.All() {
+		rc.unhear(o)
+	}
 	for _, cut := range c.Cuts {
 		rc.Order.Heard[cut.Stream] = heardAfter(cut, rc.Streams.View.Count(cut.Stream))
 		s.SetUnchecked(cut.Stream, min(s.UncheckedOf(cut.Stream), cut.Count))

@@ -90,11 +90,17 @@ func (rc *Restorer) distrust(keep []entry.Number) error {
 	rc.Order.Heard, s.KeysUpTo = slices.Clone(rc.Order.Heard), min(s.KeysUpTo, rc.Streams.OwnCount())
 	for stream := range entry.Outpost(rc.Outposts) {
 		if keep[stream] != closing.Uncut {
-			rc.Order.Heard[stream] = order.Heard{}
-			s.SetUnchecked(stream, min(s.UncheckedOf(stream), rc.Streams.View.Count(stream)))
+			rc.unhear(stream)
 		}
 	}
 	return nil
+}
+
+// unhear forgets the watermarks of a stream that has been rewound. It needs the lock, and a Heard that nothing shares.
+func (rc *Restorer) unhear(stream entry.Outpost) {
+	s := rc.State
+	rc.Order.Heard[stream], s.KeysUpTo = order.Heard{}, min(s.KeysUpTo, rc.Streams.OwnCount())
+	s.SetUnchecked(stream, min(s.UncheckedOf(stream), rc.Streams.View.Count(stream)))
 }
 
 // CheckArrivals follows up what a step brought to a recovering outpost, given the pieces that were refused.

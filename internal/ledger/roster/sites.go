@@ -22,6 +22,8 @@ type Site struct {
 	Links []network.Link `json:",omitempty"`
 	// Card lets a neighbour work out the keys of its links with a newcomer.
 	Card *keyring.Card `json:",omitempty"`
+	// Withdrawn says that the outpost was retired before it had joined.
+	Withdrawn bool `json:",omitempty"`
 }
 
 // SiteIn is an outpost's site as a network file has it.
@@ -43,11 +45,11 @@ func (r *Roster) placeOf(slot entry.Outpost) (int, bool) {
 	return slices.BinarySearchFunc(r.Sites, slot, func(s Site, slot entry.Outpost) int { return cmp.Compare(s.Slot, slot) })
 }
 
-// Retired has the outposts whose links are closed for good.
+// Retired has the outposts whose links are closed. A site that says so counts only once the last entry is held, since a restore may need them.
 func (r *Roster) Retired() (retired entry.Outposts) {
 	for i := range r.Sites {
-		if r.Sites[i].Edition == network.Retired {
-			retired |= 1 << r.Sites[i].Slot
+		if s := &r.Sites[i]; s.Edition == network.Retired && (r.Left.Has(s.Slot) || s.Withdrawn && r.Vacant.Has(s.Slot)) {
+			retired |= 1 << s.Slot
 		}
 	}
 	return retired
@@ -108,7 +110,7 @@ func (r *Roster) Over(file *network.Network, home entry.Outpost) *network.Networ
 	}
 	byEdition := func(a, b Site) int { return cmp.Compare(a.Edition, b.Edition) }
 	for _, s := range slices.SortedStableFunc(slices.Values(r.Sites), byEdition) {
-		if s.Slot == home && s.Edition == network.Retired {
+		if (s.Slot == home || !r.Retired().Has(s.Slot)) && s.Edition == network.Retired {
 			if s.Edition--; s.Links == nil {
 				continue
 			}
@@ -128,7 +130,13 @@ func (s *Site) PutIn(n *network.Network) {
 	}
 	decides := func(l network.Link) bool {
 		far := l.From + l.To - s.Slot
-		return (l.From == s.Slot || l.To == s.Slot) && int(far) < len(n.Outposts) && n.Outposts[far].Edition <= s.Edition
+		if l.From != s.Slot && l.To != s.Slot || int(far) >= len(n.Outposts) {
+			return false
+		}
+		// A later newcomer may hear of this site before its own, which could then never reach it.
+		end := &n.Outposts[far]
+		awaitsItsSite := far > s.Slot && end.Incarnation != 0 && end.Edition == 0
+		return end.Edition <= s.Edition && (!awaitsItsSite || s.Edition == network.Retired || s.has(l.ID()))
 	}
 	n.Links = slices.DeleteFunc(n.Links, decides)
 	for _, l := range s.Links {
@@ -136,4 +144,8 @@ func (s *Site) PutIn(n *network.Network) {
 			n.Links = append(n.Links, l)
 		}
 	}
+}
+
+func (s *Site) has(id network.LinkID) bool {
+	return slices.ContainsFunc(s.Links, func(l network.Link) bool { return l.ID() == id })
 }

@@ -49,17 +49,7 @@ func (r *Replica) openRing() (err error) {
 }
 
 // SaveKnown keeps what the replica has learned of keys, for its next start.
-func (r *Replica) SaveKnown(known keyring.Known) error {
-	path := filepath.Join(r.Dir, knownFile)
-	content, err := json.Marshal(known)
-	if err == nil {
-		err = disk.WriteFile(vfs.Default, path, version, content)
-	}
-	if err != nil {
-		return err
-	}
-	return ownLike(path, r.Dir)
-}
+func (r *Replica) SaveKnown(known keyring.Known) error { return r.saveJSON(knownFile, known) }
 
 // delivery is what an admin folder sends to one replica in a rotation.
 type delivery struct {
