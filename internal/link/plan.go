@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/kept"
 	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
@@ -195,6 +196,9 @@ func (r *repairLane) due(stream entry.Outpost) spans.Set {
 	// apply.
 	if home := r.announcer.reports[stream]; home != nil && home.recovering {
 		return held // it flows towards its home now, so the quickest paths from there say nothing
+	}
+	if r.net().Outposts[stream].Edition == network.Retired { // no path leads from there, and its stream has ended
+		return held
 	}
 	shown := far.made - far.lag - r.routes.cost[stream][r.link.To]%darkCost - r.timing.slack
 	if r.routes.timed != nil {

@@ -576,7 +576,9 @@ func (s *lossStorm) recover() {
 	thawAt := s.Sim.Now() + s.upTo(5*time.Second)
 	// On a lossy link, word of what a peer holds can come well before the entries.
 	lossy, loss := s.anyOutpost(), pick(s.Sim, 0, 0.5)
-	s.Await(2*time.Minute, "every outpost to recover", func() bool {
+	// A newcomer can join only once the recoveries are over, and each step of that waits for a round of reports.
+	joins := time.Duration(len(s.Outposts)-s.Net.Founders()) * s.Net.Wall(time.Minute)
+	s.Await(2*time.Minute+joins, "every outpost to recover", func() bool {
 		if s.Heal(); s.Sim.Now() > thawAt {
 			s.thawAll()
 		} else {

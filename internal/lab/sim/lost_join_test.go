@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/check"
@@ -25,6 +26,7 @@ type lostJoin struct {
 
 // joinAThird gives a world whose newcomer serves, and has written nothing yet.
 func joinAThird(t *testing.T) *lostJoin {
+	longtest.Slow(t)
 	t.Parallel()
 	n := WithNewcomers(SmallNetwork(2, 3, func() time.Duration { return lightTime }), 1, func(entry.Outpost) network.Link {
 		return network.Link{To: Near, Delay: 2 * time.Second, Rate: 2_000_000}

@@ -350,3 +350,25 @@ func TestARefusalStandsOnceItsPayeesOutpostHasJoined(t *testing.T) {
 	}
 	w.Finish()
 }
+
+// No path leads from a retired outpost, so no link is the quickest for its stream.
+func TestNewcomersGetTheStreamOfAnOutpostThatHasRetired(t *testing.T) {
+	t.Parallel()
+	n := WithNewcomers(SmallNetwork(2, 1, func() time.Duration { return lightTime }), 2, func(slot entry.Outpost) network.Link {
+		return network.Link{To: slot - 1, Delay: []time.Duration{lightTime, time.Second}[slot-2], Rate: 2_000_000}
+	})
+	w := NewWorld(t, loop.NewSim(1), n)
+	w.stopped = n.Active() &^ entry.FirstOutposts(2)
+	w.Heal()
+	w.Retire(Near, w.RichAccount(Far))
+	w.Converge()
+	w.Stop(Near)
+	for _, slot := range []entry.Outpost{2, 3} {
+		w.Add(slot)
+		w.awaitRosterAt(Far, "a slot", func(r *roster.Roster) bool { return len(r.Members) > int(slot) })
+	}
+	w.Sim.Run(10 * time.Second)
+	w.Restart(2)
+	w.Restart(3)
+	w.Finish()
+}
