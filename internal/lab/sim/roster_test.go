@@ -268,6 +268,32 @@ func TestALeaverStrandsNoMoney(t *testing.T) {
 	w.Finish()
 }
 
+// The overdue credits take several steps to release, and the leaver winds up meanwhile.
+func TestADatedCreditKeepsItsDateBehindManyOverdueOnes(t *testing.T) {
+	w := ringWorld(t, 3, 0)
+	w.Options.Ledger.Dated.PerStep = 2
+	w.Stop(Near)
+	w.Restart(Near)
+	pay := func(home entry.Outpost, rows int, after time.Duration) {
+		b := &ledger.Batch{}
+		for range rows {
+			b.Requests = append(b.Requests, ledger.Request{From: w.RichAccount(home), To: w.RichAccount(Near), Amount: 1, Release: ledger.ReleaseAfter(after), Key: w.newKey()})
+		}
+		w.Wait(w.Submit(b))
+	}
+	w.Blackout(Far, true)
+	pay(Far, 600, time.Second)
+	pay(Far, 7, 7*24*time.Hour)
+	pay(Near, 1, time.Minute)
+	into := w.RichAccount(Third)
+	w.Retire(Near, into)
+	w.Sim.Run(3 * time.Second)
+	w.Heal()
+	w.Converge()
+	b, err := w.inspect(w.Outposts[Third][0]).Balance(into)
+	w.Require(err == nil && b.DatedIn == 7, "the account has %+v, with %v", b, err)
+}
+
 func TestTwoLeaversDoNotCutAThirdOff(t *testing.T) {
 	w := ringWorld(t, 4, 0)
 	const left, opposite, right entry.Outpost = 1, 2, 3
@@ -362,7 +388,6 @@ func TestNewcomersGetTheStreamOfAnOutpostThatHasRetired(t *testing.T) {
 	w.Heal()
 	w.Retire(Near, w.RichAccount(Far))
 	w.Converge()
-	w.Stop(Near)
 	for _, slot := range []entry.Outpost{2, 3} {
 		w.Add(slot)
 		w.awaitRosterAt(Far, "a slot", func(r *roster.Roster) bool { return len(r.Members) > int(slot) })

@@ -34,12 +34,15 @@ func (l *Leader) participants() iter.Seq2[int, *Peer] {
 	}
 }
 
-// gone has the outposts that another has reported as gone. The word of one that lacks the join counts only if no other
+// gone has the outposts that another has reported as gone. That one must not be gone itself, since it has to supply their streams.
+func (l *Leader) gone() entry.Outposts { return l.reportedGone(l.reportedGone(0) &^ (1 << l.Home)) }
+
+// reportedGone ignores the reports of some outposts. The word of one that lacks the join counts only if no other
 // holds it either, or the closing would keep a join and not the last entry, and finality would wait for that stream for ever.
-func (l *Leader) gone() entry.Outposts {
+func (l *Leader) reportedGone(ignored entry.Outposts) entry.Outposts {
 	var ended, hearsay, joined entry.Outposts
 	for o, p := range l.Peers {
-		if others := ^entry.Outposts(1 << o); l.sameClosings(p) {
+		if others := ^entry.Outposts(1 << o); l.sameClosings(p) && !ignored.Has(entry.Outpost(o)) {
 			ended |= others & p.Roster.Gone &^ p.Roster.Vacant
 			hearsay |= others & p.Roster.Gone
 			joined |= others &^ p.Roster.Vacant

@@ -142,6 +142,9 @@ func (r *Releaser) Ahead(most int) (to entry.Reach, payments []calendar.Record, 
 	if to, _, err = r.due(math.MaxInt64, most); err != nil || to == (entry.Reach{}) {
 		return to, nil, err
 	}
+	if to.Final < r.final { // it would pass payments without releasing them, and Due would then free those as overdue, with no date
+		return entry.Reach{}, nil, nil
+	}
 	late, due := r.between(r.reach, to)
 	to.Time, to.Last = r.reach.Time, r.reach.Last
 	err = each(r.calendar.View, func(payment *calendar.Record) {

@@ -90,7 +90,8 @@ func (rc *Restorer) learn(m *closing.Move) error {
 	// A closing leaves a newcomer out only if nobody holds its join. So any of its entries here come from a copy that the closing overrules.
 	var unjoined entry.Outposts
 	for o := range c.Absent.All() {
-		if c.Needs[o].Count == 0 && !survivor && len(rc.Streams.View.Ahead(o))+int(rc.Streams.View.Count(o)) > 0 {
+		joined := int(o) < rc.Founders || rc.Roster.First(entry.Join, o).Within(keep)
+		if !joined && c.Needs[o].Count == 0 && !survivor && len(rc.Streams.View.Ahead(o))+int(rc.Streams.View.Count(o)) > 0 {
 			keep[o], unjoined = 0, unjoined|1<<o
 		}
 	}
