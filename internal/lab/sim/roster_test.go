@@ -282,8 +282,8 @@ func TestADatedCreditKeepsItsDateBehindManyOverdueOnes(t *testing.T) {
 		w.Wait(w.Submit(b))
 	}
 	w.Blackout(Far, true)
-	pay(Far, 600, time.Second)
-	pay(Far, 7, 7*24*time.Hour)
+	pay(Far, 3000, time.Second)
+	pay(Far, 600, 7*24*time.Hour)
 	pay(Near, 1, time.Minute)
 	into := w.RichAccount(Third)
 	w.Retire(Near, into)
@@ -291,7 +291,7 @@ func TestADatedCreditKeepsItsDateBehindManyOverdueOnes(t *testing.T) {
 	w.Heal()
 	w.Converge()
 	b, err := w.inspect(w.Outposts[Third][0]).Balance(into)
-	w.Require(err == nil && b.DatedIn == 7, "the account has %+v, with %v", b, err)
+	w.Require(err == nil && b.DatedIn == 600, "the account has %+v, with %v", b, err)
 }
 
 func TestTwoLeaversDoNotCutAThirdOff(t *testing.T) {
@@ -386,6 +386,7 @@ func TestNewcomersGetTheStreamOfAnOutpostThatHasRetired(t *testing.T) {
 	w := NewWorld(t, loop.NewSim(1), n)
 	w.stopped = n.Active() &^ entry.FirstOutposts(2)
 	w.Heal()
+	w.Sim.Run(3 * time.Second)
 	w.Retire(Near, w.RichAccount(Far))
 	w.Converge()
 	for _, slot := range []entry.Outpost{2, 3} {
@@ -395,5 +396,7 @@ func TestNewcomersGetTheStreamOfAnOutpostThatHasRetired(t *testing.T) {
 	w.Sim.Run(10 * time.Second)
 	w.Restart(2)
 	w.Restart(3)
+	w.Converge()
+	w.restoreFromPeers(2)
 	w.Finish()
 }
