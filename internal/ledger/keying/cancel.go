@@ -34,11 +34,16 @@ func (ix *Index) Cancel(key *keys.Key) (request.Answer, error) {
 
 func cancelled(record keys.Record) bool { return request.Reason(record.Code) == request.Cancelled }
 
-// mayHaveLostKey reports whether an entry that an account asked for has lost its key. It needs the read lock.
+// mostKeylessCredits bounds the blocks that one answer decodes under the ledger's lock. Beyond it, an account's cancelled keys are in doubt.
+// It decides answers, so it is part of the format.
+const mostKeylessCredits = 64
+
+// mayHaveLostKey reports whether an entry that an account asked for may have lost its key. It needs the read lock.
 func (ix *Index) mayHaveLostKey(scope entry.Account) (bool, error) {
+	credits := 0
 	for _, numbers := range ix.Keyless.Ranges {
 		for p, err := range ix.Streams.View.Postings(ix.Home, scope, numbers, false) {
-			if err != nil || p.Entry.From == scope || p.Entry.Reserves() < 0 {
+			if credits++; err != nil || p.Entry.From == scope || p.Entry.Reserves() < 0 || credits > mostKeylessCredits {
 				return true, err
 			}
 		}

@@ -49,3 +49,18 @@ func TestACancelledKeyNeverPays(t *testing.T) {
 	Want(t, "another payment under it", earth.Request(pay(1, 6, "paid")).Reason, request.Cancelled)
 	Want(t, "a payer that lost no key", cancel(2, "paid").Reason, request.Cancelled)
 }
+
+func TestCancellingReadsOnlySoManyCreditsThatLostTheirKeys(t *testing.T) {
+	for credits, want := range map[int]request.Reason{64: request.Cancelled, 65: request.KeyInDoubt} {
+		earth := NewFoundedOutposts(t)[Earth]
+		for range credits {
+			earth.Pay(Account(Earth, 1), Account(Earth, 2), 1)
+		}
+		earth.Tick(0)
+		own := earth.Entries(AccountsEach + 1)
+		Must(t, earth.Hooks().Rewind(uint64(len(earth.Log)), []entry.Number{AccountsEach, closing.Uncut, closing.Uncut}))
+		Must(t, earth.Hooks().ComeBack(own))
+		earth.Tick(0)
+		Want(t, "cancelling the payee's key", earth.Request(ledger.Request{Kind: request.Cancel, From: Account(Earth, 2), Key: "k"}).Reason, want)
+	}
+}
