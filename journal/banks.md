@@ -59,3 +59,9 @@ Counting down only made a lost number unlikely, and a copy from before a lowered
 | **Refuse until an operator gives `--deposit-limit` and `--unused-accounts`** | Chosen. A restore ends the bank's tokens by default, so that command is run anyway |
 
 It costs a bank whose tokens were kept its deposits and automatic numbers until then. A bank that is founded long after a restore needs `--unused-accounts` too, since it looks like one that was lost.
+
+## Openings match only within a bank
+
+Sifting the ten newest matches stopped a bank's opening if others had more than ten like it, and a replayed refusal was not sifted at all. Reading every match has no bound, and a guard for each bank fails
+because banks are drawn again after a restore. So a keyless opening has five more guards, one for each aligned block of numbers around it, and a bank's answer adds up the blocks of its ranges.
+An outpost that has keyless entries builds these as it rises to format 5.

@@ -222,7 +222,7 @@ func TestAPossibleDuplicateListsNoOtherBanksOpenings(t *testing.T) {
 	opening := func(bank entry.Bank, key int) *ledger.Batch {
 		return &ledger.Batch{Bank: bank, Requests: []ledger.Request{{Kind: entry.Open, To: Account(Mars, 0), Memo: "Bakery", Key: fmt.Sprint(key)}}}
 	}
-	for others, want := range map[int]struct{ listed, count int }{1: {1, 1}, ledger.MaxListedMatches - 1: {1, 1}, ledger.MaxListedMatches: {0, 0}} {
+	for others, want := range map[int]struct{ listed, count int }{1: {1, 1}, ledger.MaxListedMatches - 1: {1, 1}, ledger.MaxListedMatches: {1, 1}, 100: {1, 1}} {
 		lost, o := NewOutpost(t, Mars), NewOutpost(t, Mars)
 		own, other := lost.Submit(opening(lost.Charter("100-199"), 0))[0], lost.Charter("200-299")
 		for key := range others {
@@ -237,5 +237,43 @@ func TestAPossibleDuplicateListsNoOtherBanksOpenings(t *testing.T) {
 		if m := retry.Matches[0]; m.Count != want.count || len(m.Newest) != want.listed || want.listed > 0 && m.Newest[0].ID.Number != own.Number {
 			t.Errorf("its opening was entry %d, and after %d of another bank's it is shown %+v", own.Number, others, m)
 		}
+	}
+}
+
+func TestAnOpeningMatchesJustThoseInItsBanksRanges(t *testing.T) {
+	opening := func(bank entry.Bank, number uint32, key string) *ledger.Batch {
+		return &ledger.Batch{Bank: bank, Requests: []ledger.Request{{Kind: entry.Open, To: Account(Mars, number), Amount: 1, Memo: "Bakery", Key: key}}}
+	}
+	lost, o, chance := NewOutpost(t, Mars), NewOutpost(t, Mars), rand.New(rand.NewPCG(5, 6))
+	draw := func() uint32 { return 20 + chance.Uint32N((entry.MaxAccountNumber-20)>>chance.IntN(20)) }
+	opened := map[uint32]bool{entry.MaxAccountNumber: true}
+	for len(opened) < 100 {
+		opened[draw()] = true
+	}
+	for number := range opened {
+		lost.Submit(opening(entry.Bank{}, number, lost.NewKey()))
+	}
+	lost.Tick(time.Second)
+	refused := o.Charter("10-19")
+	command(t, o, banking.Command{Limit: &banking.Limit{Bank: refused}})
+	o.Submit(opening(refused, 0, "refused"))
+	Must(t, o.Hooks().ComeBack(lost.Entries(AccountsEach+1)))
+	o.Tick(time.Second)
+	for _, key := range []string{"refused", "new"} {
+		Want(t, "the answer of a bank that has none of them", o.Submit(opening(refused, 0, key))[0].Reason, ledger.DepositLimit)
+	}
+	for i := range 50 {
+		a, b, want := draw(), draw(), 0
+		if i == 0 {
+			a, b = 1, entry.MaxAccountNumber
+		}
+		bank := o.Charter(fmt.Sprint(min(a, b), "-", max(a, b)))
+		for number := range opened {
+			if bank.Accounts.Has(number) {
+				want++
+			}
+		}
+		matches := append(o.Receipt(opening(bank, 0, o.NewKey())).Matches, request.Matches{})
+		Want(t, "the matches in "+bank.Accounts.String(), matches[0].Count, want)
 	}
 }

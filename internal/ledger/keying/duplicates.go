@@ -117,6 +117,9 @@ func (k *keyless) appendSeries(dst []guardSeries, e *entry.Entry, format formats
 		unnumbered := r
 		unnumbered.To = r.Scope()
 		dst = append(dst, k.seriesOf(&unnumbered))
+		if format >= formats.V5 {
+			dst = k.appendBlocks(dst, &r)
+		}
 	}
 	request.Origins(e, func(r request.Request) { dst = append(dst, k.seriesOf(&r)) })
 	return dst

@@ -29,7 +29,7 @@ func (ix *Index) AdoptKeyless() {
 // CompleteGuards adds the guards that the current format lacks and a later one has. It keeps
 // their generation, since a new one would put refusals in doubt.
 func (ix *Index) CompleteGuards(to formats.Format) {
-	if from := ix.Format.Get(); from < formats.V4 && to >= formats.V4 || from < formats.V3 && to >= formats.V3 && ix.Guarding() {
+	if from := ix.Format.Get(); from < formats.V4 && to >= formats.V4 || (from < formats.V3 && to >= formats.V3 || from < formats.V5 && to >= formats.V5) && ix.Guarding() {
 		ix.Keyless.restart()
 		ix.nextRanks = nil
 	}

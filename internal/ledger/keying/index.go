@@ -96,19 +96,19 @@ func (ix *Index) Recall(key *keys.Key, fields uint64, rows []request.Logged) (re
 	if err != nil || !found {
 		return request.Answer{}, err
 	}
-	return ix.Replay(key, record, fields, rows)
+	return ix.Replay(entry.Bank{}, key, record, fields, rows)
 }
 
 // Find gives a key's record, and moves the key on to where that is, or where a new one belongs.
 func (ix *Index) Find(key *keys.Key) (keys.Record, bool, error) { return ix.FindBy(key, ix.Get) }
 
 // Replay answers rows whose key has a record.
-func (ix *Index) Replay(key *keys.Key, record keys.Record, fields uint64, rows []request.Logged) (request.Answer, error) {
+func (ix *Index) Replay(bank entry.Bank, key *keys.Key, record keys.Record, fields uint64, rows []request.Logged) (request.Answer, error) {
 	switch {
 	case record.Fields != fields && !cancelled(record):
 		return ix.Reused(rows[0].Scope(), key, record)
 	case record.Code != 0:
-		return ix.replayRefusal(record, rows)
+		return ix.replayRefusal(bank, record, rows)
 	}
 	return request.Answer{Outcome: request.Accepted, Replayed: true, Number: entry.Number(record.Number)}, nil
 }

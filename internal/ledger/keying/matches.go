@@ -10,8 +10,11 @@ import (
 )
 
 // Matches gives the entries for which r is a possible duplicate, and lists up to most. It needs the read lock.
-func (ix *Index) Matches(r *request.Request, now entry.Time, most int) (m request.Matches, err error) {
-	series := ix.Keyless.seriesOf(r)
+func (ix *Index) Matches(r *request.Request, now entry.Time, most int) (request.Matches, error) {
+	return ix.matchesIn(ix.Keyless.seriesOf(r), now, most)
+}
+
+func (ix *Index) matchesIn(series guardSeries, now entry.Time, most int) (m request.Matches, err error) {
 	for rank := range most {
 		guard, found, err := ix.Lookup(new(series.key(rank)))
 		if err != nil {

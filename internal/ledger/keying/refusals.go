@@ -88,10 +88,10 @@ func (k *keyless) changedSince(r refusal) bool {
 
 // replayRefusal gives the recorded refusal of some rows, unless one seems to have been paid.
 // It gives the zero Answer if they are to be decided again.
-func (ix *Index) replayRefusal(record keys.Record, rows []request.Logged) (request.Answer, error) {
+func (ix *Index) replayRefusal(bank entry.Bank, record keys.Record, rows []request.Logged) (request.Answer, error) {
 	r := unpackRefusal(record.Number)
 	for i := 0; i < len(rows) && (ix.Keyless.changedSince(r) || ix.InDoubt(record)); i++ {
-		if paid, err := ix.CheckDuplicate(&rows[i].Request); err != nil || paid.Outcome != 0 {
+		if paid, err := ix.CheckDuplicateFor(bank, &rows[i].Request); err != nil || paid.Outcome != 0 {
 			return paid, err
 		}
 	}

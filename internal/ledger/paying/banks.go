@@ -25,39 +25,6 @@ func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request
 	}
 }
 
-// matchesFor gives the matches that a request's sender may see. An opening with no number matches those of every bank, so the others' are left out.
-// Only the newest are read. If there are more, it can't count the bank's own, and reports that they are not all known.
-func (ba *Applier) matchesFor(bank entry.Bank, r *request.Request, most int) (own request.Matches, allKnown bool, err error) {
-	if bank.ID == 0 || r.Kind != entry.Open {
-		own, err = ba.Keys.Matches(r, ba.Stamps.Reading, most)
-		return own, true, err
-	}
-	all, err := ba.Keys.Matches(r, ba.Stamps.Reading, request.MaxListedMatches)
-	for _, m := range all.Newest {
-		opening, found, err := ba.Streams.View.Get(ba.Streams.Home, m.ID.Number)
-		if err != nil {
-			return own, false, err
-		} else if !found || bank.Accounts.Has(opening.To.Number()) {
-			own.Newest = append(own.Newest, m)
-		}
-	}
-	if allKnown = all.Count == len(all.Newest); allKnown {
-		own.Count = len(own.Newest)
-	}
-	own.Newest = own.Newest[:min(most, len(own.Newest))]
-	return own, allKnown, err
-}
-
-// dropOthersMatches clears the answer to a bank's opening that is a possible duplicate only of openings outside its ranges.
-func (ba *Applier) dropOthersMatches(a *request.Answer, bank entry.Bank, r *request.Request) error {
-	*ba.Work += request.MaxListedMatches * lookUpWork
-	own, allKnown, err := ba.matchesFor(bank, r, 1)
-	if err == nil && allKnown && own.Count == 0 {
-		*a = request.Answer{}
-	}
-	return err
-}
-
 // freezeForBank settles a bank's new freeze. On top of an operator's, it must not make the account the bank's to unfreeze.
 func (ba *Applier) freezeForBank(a *request.Answer, row *request.Logged) {
 	if a.Outcome, a.Reason = request.Refused, ba.admit(row, 0); a.Reason == 0 {

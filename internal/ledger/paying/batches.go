@@ -133,7 +133,7 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 			if len(p.Receipt.Matches) >= request.FullyListedRows {
 				most = 1
 			}
-			matches, _, err := ba.matchesFor(t.batch.Bank, &t.batch.Rows[row].Request, most)
+			matches, err := ba.Keys.MatchesFor(t.batch.Bank, &t.batch.Rows[row].Request, most)
 			if err != nil {
 				return err
 			}
@@ -220,11 +220,9 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	switch {
 	case err != nil:
 	case found:
-		*a, err = ba.Keys.Replay(key, record, o.Fields, row)
+		*a, err = ba.Keys.Replay(b.Bank, key, record, o.Fields, row)
 	case guarding:
-		if *a, err = ba.Keys.CheckDuplicate(&o.Request); a.Outcome != 0 && b.Bank.ID != 0 && o.Kind == entry.Open {
-			err = ba.dropOthersMatches(a, b.Bank, &o.Request)
-		}
+		*a, err = ba.Keys.CheckDuplicateFor(b.Bank, &o.Request)
 	}
 	if err == nil {
 		err = ba.checkReference(b, i, a)
