@@ -86,13 +86,26 @@ func (z *resize) requireVoters(ctx context.Context, except int) error {
 			folder.NetworkFile, z.Network.ReplicaName(z.home, odd.End()-1))
 	}
 	others := z.others(except)
-	voters := askVoters(ctx, others, len(others), func(r lab.Replica) *api.Status { return askReplica(ctx, z.Lab, r) })
+	ask := func(r lab.Replica) *api.Status { return askReplica(ctx, z.Lab, r) }
+	voters := askVoters(ctx, others, len(others), ask)
 	for _, r := range others {
 		switch s := voters[r.Slot]; {
 		case s == nil:
 			return &exitError{exitUnsettled, fmt.Errorf("nothing has changed, since %s is not voting; start it or replace it first", r.Name)}
-		case s.Outposts[z.home].ReadsFormat < resizingFormat:
+		case s.Keys == nil: // only an earlier release leaves these out
 			return fmt.Errorf("nothing has changed; upgrade every replica of %s first", z.outpost().Name)
+		}
+	}
+	return awaitResizingFormat(ctx, others, ask)
+}
+
+// awaitResizingFormat waits for replicas that run this release, since each reports an earlier format until it has applied its log.
+func awaitResizingFormat(ctx context.Context, replicas []lab.Replica, ask func(lab.Replica) *api.Status) error {
+	for _, r := range replicas {
+		for s := ask(r); s == nil || s.Outposts[r.Home].ReadsFormat < resizingFormat; s = ask(r) {
+			if !rpc.Pause(ctx, upkeepPoll) {
+				return &exitError{exitUnsettled, fmt.Errorf("nothing has changed, since %s has not yet shown format %d; see `meridian status`, and run this again", r.Name, resizingFormat)}
+			}
 		}
 	}
 	return nil
