@@ -986,7 +986,11 @@ type ListTokensResponse struct {
 	// Empty on the last page.
 	NextPage string `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	// Names the latest restore that ended every token, or is 0. The admin folder's tokens must have it as their life.
-	AdminLife     uint64 `protobuf:"varint,4,opt,name=admin_life,json=adminLife,proto3" json:"admin_life,omitempty"`
+	AdminLife uint64 `protobuf:"varint,4,opt,name=admin_life,json=adminLife,proto3" json:"admin_life,omitempty"`
+	// Tokens from an earlier generation of the outpost's keys than this have ended.
+	OldestTokens uint32 `protobuf:"varint,5,opt,name=oldest_tokens,json=oldestTokens,proto3" json:"oldest_tokens,omitempty"`
+	// The generation that the outpost signs with.
+	KeyGeneration uint32 `protobuf:"varint,6,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1049,20 @@ func (x *ListTokensResponse) GetNextPage() string {
 func (x *ListTokensResponse) GetAdminLife() uint64 {
 	if x != nil {
 		return x.AdminLife
+	}
+	return 0
+}
+
+func (x *ListTokensResponse) GetOldestTokens() uint32 {
+	if x != nil {
+		return x.OldestTokens
+	}
+	return 0
+}
+
+func (x *ListTokensResponse) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
 	}
 	return 0
 }
@@ -1751,13 +1769,15 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x11ListTokensRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\tR\x04page\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xa3\x01\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xef\x01\n" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.meridian.v1.TokenR\x06tokens\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\tR\bnextPage\x12\x1d\n" +
 	"\n" +
-	"admin_life\x18\x04 \x01(\x04R\tadminLife\"\x0f\n" +
+	"admin_life\x18\x04 \x01(\x04R\tadminLife\x12#\n" +
+	"\roldest_tokens\x18\x05 \x01(\rR\foldestTokens\x12%\n" +
+	"\x0ekey_generation\x18\x06 \x01(\rR\rkeyGeneration\"\x0f\n" +
 	"\rSignInRequest\"(\n" +
 	"\x0eSignInResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\"$\n" +

@@ -926,6 +926,16 @@ func (m *ListTokensResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.OldestTokens != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestTokens))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AdminLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdminLife))
 		i--
@@ -1908,6 +1918,12 @@ func (m *ListTokensResponse) SizeVT() (n int) {
 	}
 	if m.AdminLife != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdminLife))
+	}
+	if m.OldestTokens != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestTokens))
+	}
+	if m.KeyGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4650,6 +4666,44 @@ func (m *ListTokensResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdminLife |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestTokens", wireType)
+			}
+			m.OldestTokens = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestTokens |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyGeneration", wireType)
+			}
+			m.KeyGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

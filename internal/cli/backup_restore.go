@@ -179,10 +179,13 @@ func (c *restoreBackupCommand) restore(ctx context.Context, env *Env, r *folder.
 	if err := c.confirm(ctx, env, fmt.Sprintf(restoreQuestion, outpost, report.source, report.others(), tokens)); err != nil {
 		return nil, err
 	}
+	operator.Home, command.DropUnissued = r.Home, command.KeepTokens
+	if err := noteSigner(env, r, operator, command.Operator); err != nil {
+		return nil, err
+	}
 	if report.OldData, err = set.Restore(ctx, choice, command); err != nil {
 		return nil, c.advise(ctx, err)
 	}
-	operator.Home = r.Home
 	if report.restoredTokens, err = replaceOperatorToken(env, r, operator); err != nil {
 		return nil, err
 	}

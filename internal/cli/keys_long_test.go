@@ -150,6 +150,44 @@ func TestRunbookChangeKeys(t *testing.T) {
 	o.awaitKeys()
 }
 
+func TestATokenIsListedAsGoodOnlyWhileItWorks(t *testing.T) {
+	o := newRunbook(t)
+	requireListed := func(file string, good bool) {
+		t.Helper()
+		text, err := os.ReadFile(o.path(file))
+		o.check(err)
+		claims, err := token.Peek(o.lab().Network, string(text))
+		o.check(err)
+		list := o.run("token list --at mars --json", 0, "")
+		if regexp.MustCompile(claims.ID.String()+`[^}]*"revoked":false`).Match(list) != good {
+			t.Errorf("%s is %v, and the list is %s", file, claims.ID, list)
+		}
+		o.run(readWith+file, map[bool]int{false: 1}[good], "")
+	}
+	o.run("keys export mars --out other", 0, "")
+	o.copyFile(adminToken, "first.token")
+	o.run("keys rotate mars --dir other", 0, "")
+	o.copyFile("other/mars.token", "other.token")
+	o.run("token issue --account mars:1 --token-file other.token", 0, "")
+	o.run("keys rotate mars", 0, "")
+	requireListed("other.token", true)
+	o.run("keys rotate mars --now --dir other", 0, "")
+	for _, file := range []string{"other.token", "first.token", adminToken} {
+		requireListed(file, false)
+	}
+
+	o.run("keys rotate mars", 0, "")
+	o.run("token issue --account mars:1 --token-file other/mars.token", 0, "")
+	o.backUpMars("monday")
+	o.restoreMars("monday --keep-tokens")
+	o.awaitHealth(openings)
+	o.copyFile(adminToken, "restore.token")
+	requireListed("other/mars.token", false)
+	requireListed("restore.token", true)
+	o.run("keys rotate mars --now", 0, "")
+	requireListed("restore.token", false)
+}
+
 func TestProductionStolenDisk(t *testing.T) {
 	o, stops := newProduction(t)
 	o.run("token issue --account mars:1 --out before.token", 0, "")

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -16,13 +17,35 @@ type restoredTokens struct {
 	inAdmin, kept bool
 }
 
+func adminBeside(env *Env, r *folder.Replica) *folder.Admin {
+	if admin := env.adminOf(r.Network); admin != nil {
+		return admin
+	}
+	return adminIn(filepath.Dir(r.Dir), r.Network)
+}
+
+// noteSigner says in the record of a restore's token how it will be signed, which decides the rotations that end it.
+func noteSigner(env *Env, r *folder.Replica, claims token.Claims, record *ledger.Token) error {
+	admin := adminBeside(env, r)
+	if admin == nil {
+		record.Generation = r.SigningGeneration()
+		return nil
+	}
+	text, err := admin.IssueToken(claims)
+	if err != nil {
+		return err
+	}
+	signed, err := token.Peek(r.Network, text)
+	if err == nil {
+		record.Generation, record.ByAdmin = signed.Generation, signed.ByAdmin
+	}
+	return err
+}
+
 // replaceOperatorToken signs the token of a restore, which ends the admin folder's earlier ones. It goes
 // to the admin folder if that is on this machine, and otherwise to the replica's folder.
 func replaceOperatorToken(env *Env, r *folder.Replica, claims token.Claims) (t restoredTokens, err error) {
-	admin := env.adminOf(r.Network)
-	if admin == nil {
-		admin = adminIn(filepath.Dir(r.Dir), r.Network)
-	}
+	admin := adminBeside(env, r)
 	if t.inAdmin = admin != nil; t.inAdmin {
 		t.File, err = admin.TokenPath(r.Home), admin.ReplaceToken(claims)
 	} else {

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
@@ -50,7 +51,7 @@ func listTokens(ctx context.Context, env *Env, at string, wanted tokenFilter) ([
 }
 
 func (env *Env) tokensAt(ctx context.Context, name string, outpost *client.Client, wanted tokenFilter) (tokens []tokenReport, _ error) {
-	var life entry.Incarnation
+	var last *api.ListTokensResponse
 	for request, more := (&api.ListTokensRequest{Id: wanted.id, Account: wanted.account}), true; more; more = request.Page != "" {
 		page, err := outpost.ListTokens(ctx, request)
 		if err != nil {
@@ -59,9 +60,9 @@ func (env *Env) tokensAt(ctx context.Context, name string, outpost *client.Clien
 		for _, t := range page.Tokens {
 			tokens = append(tokens, newTokenReport(name, t))
 		}
-		request.Page, life = page.NextPage, entry.Incarnation(page.AdminLife)
+		request.Page, last = page.NextPage, page
 	}
-	own, err := env.adminTokens(ctx, name, life)
+	own, err := env.adminTokens(ctx, name, last)
 	for _, t := range own {
 		if i := slices.IndexFunc(tokens, func(r tokenReport) bool { return r.ID == t.ID }); i < 0 {
 			tokens = append(tokens, t)
@@ -76,8 +77,8 @@ func (env *Env) tokensAt(ctx context.Context, name string, outpost *client.Clien
 }
 
 // adminTokens returns the admin folder's own token and the one in --token-file. The admin folder
-// signed them, so the outpost may have no record of them. life is the outpost's admin_life.
-func (env *Env) adminTokens(ctx context.Context, outpost string, life entry.Incarnation) (tokens []tokenReport, err error) {
+// signed them, so the outpost may have no record of them. A page of its list says which have ended.
+func (env *Env) adminTokens(ctx context.Context, outpost string, page *api.ListTokensResponse) (tokens []tokenReport, err error) {
 	n, err := env.Network(ctx)
 	if err != nil {
 		return nil, err
@@ -93,15 +94,16 @@ func (env *Env) adminTokens(ctx context.Context, outpost string, life entry.Inca
 	}
 	admin := env.adminOf(n)
 	add := func(t folder.AdminToken, label string) {
+		rotated := token.EndedUnissued(t.Generation, t.ByAdmin, keyring.Generation(page.OldestTokens), keyring.Generation(page.KeyGeneration))
 		tokens = append(tokens, tokenReport{
 			ID: t.ID.String(), Outpost: outpost, Role: api.RoleOperator, Label: label, ExpiresAt: t.Expires.UTC(),
-			Revoked: t.Ended || token.Outlived(t.Life, life), inFolder: admin != nil,
+			Revoked: rotated || token.Outlived(t.Life, entry.Incarnation(page.AdminLife)), inFolder: admin != nil,
 		})
 	}
 	if admin == nil {
 		own, err := env.ownToken(n)
 		if own != nil {
-			add(folder.AdminToken{ID: own.ID, Expires: own.Expires, Life: own.Life}, token.AdminLabel)
+			add(folder.AdminToken{ID: own.ID, Expires: own.Expires, Life: own.Life, Generation: own.Generation, ByAdmin: own.ByAdmin}, token.AdminLabel)
 		}
 		return tokens, err
 	}

@@ -47,14 +47,12 @@ func (s *service) endedMeanwhile(c *token.Claims, known revocations) error {
 	return nil
 }
 
-// issuedHere reports whether the outpost signed a record's token. The others' records don't have their generation.
-func issuedHere(t *ledger.Token) bool {
-	return t.Label != token.AdminLabel && t.Label != token.RestoreLabel
-}
-
 // hasEnded reports whether a record's token has been revoked, or ended with its keys.
 func (s *service) hasEnded(t *ledger.Token) bool {
-	return t.Revoked || issuedHere(t) && s.tokens.Ended(&token.Claims{Generation: t.Generation})
+	if oldest, inUse := s.tokens.Generations(); !t.IssuedHere() {
+		return t.Revoked || token.EndedUnissued(t.Generation, t.ByAdmin, oldest, inUse)
+	}
+	return t.Revoked || s.tokens.Ended(&token.Claims{Generation: t.Generation})
 }
 
 // onRecord remembers some tokens of earlier generations that match their records, since records are on disk.
@@ -71,7 +69,7 @@ func (o *onRecord) check(c *token.Claims, known revocations) *rpc.Problem {
 	if known.TokensErr() != nil {
 		return errNoLeader
 	}
-	issued := found && r.Generation <= c.Generation && issuedHere(&r) && !c.Direct
+	issued := found && r.Generation <= c.Generation && r.IssuedHere() && !c.Direct
 	if !issued || r.Role != string(c.Role) || r.Account != c.Account || r.ReadOnly != c.ReadOnly || !r.Expires.Equal(c.Expires) ||
 		(token.Share{Burst: r.Burst, PerSecond: r.PerSecond}) != c.Share || r.Accounts.String() != c.Bank.Accounts.String() {
 		return errNotOnRecord

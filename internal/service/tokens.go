@@ -163,7 +163,11 @@ func (s *service) recordCaller(ctx context.Context) error {
 	if err != nil || known {
 		return err
 	}
-	record := ledger.Token{ID: who.tokenID(), Role: string(who.Role), Label: token.AdminLabel, Issued: s.node.TokenTime(), Expires: who.Expires}
+	record := ledger.Token{ID: who.tokenID(), Role: string(who.Role), Label: token.AdminLabel, Issued: s.node.TokenTime(), Expires: who.Expires, Generation: who.Generation, ByAdmin: who.ByAdmin}
+	if who.Link { // the outpost is about to sign the token that the link stands for
+		_, record.Generation = s.tokens.Generations()
+		record.ByAdmin = false
+	}
 	return s.node.Control(ctx, ledger.Control{By: record.ID, IssueToken: &record})
 }
 
@@ -221,6 +225,8 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 	}
 	return inspect(ctx, s, gated(ctx, s, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
 		out, seen := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}, 0
+		oldest, inUse := s.tokens.Generations()
+		out.OldestTokens, out.KeyGeneration = uint32(oldest), uint32(inUse)
 		who, banks := callerOf(ctx), l.Banks()
 		for t := range l.Tokens(ledger.TokenID(after)) {
 			id := token.ID(t.ID)

@@ -176,6 +176,17 @@ func (a *Authority) Ended(c *Claims) bool {
 	return c.Generation < a.keys.View().Oldest && (!c.ByAdmin || !c.Direct)
 }
 
+// EndedUnissued reports whether rotations have ended a token that the outpost has no record of issuing, such as an admin folder's.
+func EndedUnissued(signed keyring.Generation, byAdmin bool, oldest, inUse keyring.Generation) bool {
+	return signed < oldest || !byAdmin && signed < inUse
+}
+
+// Generations gives the oldest one whose tokens can be good, and the one that the outpost signs with.
+func (a *Authority) Generations() (oldest, inUse keyring.Generation) {
+	keys := a.keys.View()
+	return keys.Oldest, keys.InUse
+}
+
 // Superseded reports whether a token was signed with a key that the outpost no longer signs with. An old
 // disk has that key, so the caller must accept the token only if the outpost has a record of issuing it.
 func (a *Authority) Superseded(c *Claims) bool {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -11,7 +13,7 @@ import (
 // expiry. It tells the token's own holder where to call, and grants nothing.
 func Peek(net *network.Network, text string) (*Claims, error) {
 	var p payload
-	_, _, err := parser.ParseUnverified(strings.TrimSpace(text), &p)
+	parsed, _, err := parser.ParseUnverified(strings.TrimSpace(text), &p)
 	switch {
 	case err != nil || len(p.Audience) != 1:
 		return nil, errors.New("it is not a token, or is cut short")
@@ -19,6 +21,7 @@ func Peek(net *network.Network, text string) (*Claims, error) {
 		return nil, errors.New("the token is for another network")
 	}
 	c := p.claims()
+	c.ByAdmin = parsed.Method == jwt.SigningMethodEdDSA
 	if p.ExpiresAt != nil {
 		c.Expires = p.ExpiresAt.Time
 	}

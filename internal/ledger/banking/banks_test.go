@@ -273,7 +273,8 @@ func TestAnOpeningMatchesJustThoseInItsBanksRanges(t *testing.T) {
 				want++
 			}
 		}
-		matches := append(o.Receipt(opening(bank, 0, o.NewKey())).Matches, request.Matches{})
+		matches := o.Receipt(opening(bank, 0, o.NewKey())).Matches
+		matches = append(matches, request.Matches{})
 		Want(t, "the matches in "+bank.Accounts.String(), matches[0].Count, want)
 	}
 }

@@ -28,6 +28,8 @@ type Restore struct {
 	// KeepTokens leaves the tokens working that the backup has as issued. The operator vouches that Revoke is complete,
 	// and from Format4 on the closing ends them if a peer knows better.
 	KeepTokens bool `json:",omitempty"`
+	// DropUnissued forgets the tokens that admin folders and earlier restores signed, since every restore ends those. Earlier releases went on listing them.
+	DropUnissued bool `json:",omitempty"`
 	// Revoke lists tokens that were revoked after the backup was made.
 	Revoke []tokens.ID `json:",omitempty"`
 	// Operator, from Format4 on, is the record of the token that is written with the restore.
@@ -97,6 +99,9 @@ func (rc *Restorer) Restore(r *Restore) error {
 	rc.beginLife(r.Life, r.Rank)
 	s.From, s.Ruling = r.From, r.Ruling
 	rc.followRuling()
+	if r.DropUnissued {
+		rc.Tokens.Drop(rc.Tokens.Oldest(func(t *tokens.Token) bool { return !t.IssuedHere() }))
+	}
 	rc.Keeper.Restore(r.Life, r.KeepTokens, r.Operator)
 	rc.Keeper.CountKept()
 	return nil

@@ -19,6 +19,7 @@ const (
 	tokenRevoked  = 1 << 0
 	tokenReadOnly = 1 << 1
 	tokenRotated  = 1 << 2 // a generation follows the label
+	tokenByAdmin  = 1 << 3
 )
 
 func encodeToken(t *Token) record {
@@ -28,6 +29,9 @@ func encodeToken(t *Token) record {
 	}
 	if t.ReadOnly {
 		flags |= tokenReadOnly
+	}
+	if t.ByAdmin {
+		flags |= tokenByAdmin
 	}
 	fields := make([]byte, 0, 64)
 	for _, at := range [...]time.Time{t.Expires, t.Issued} {
@@ -76,7 +80,7 @@ func (r record) expires() time.Time {
 func (r record) decode() Token {
 	in := r.fields()
 	t := Token{
-		ID: r.id(), Revoked: r.revoked(), ReadOnly: r[8]&tokenReadOnly != 0, Expires: readTime(&in), Issued: readTime(&in),
+		ID: r.id(), Revoked: r.revoked(), ReadOnly: r[8]&tokenReadOnly != 0, ByAdmin: r[8]&tokenByAdmin != 0, Expires: readTime(&in), Issued: readTime(&in),
 		Account: entry.Account(in.Uint()), Burst: in.Uint(), PerSecond: in.Uint(), Role: string(in.Bytes()), Label: string(in.Bytes()),
 	}
 	if r[8]&tokenRotated != 0 {

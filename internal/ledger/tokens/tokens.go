@@ -41,6 +41,13 @@ type Token struct {
 	Accounts entry.AccountRanges `json:",omitzero"`
 	// Generation is that of the key that signed it. It needs format 5.
 	Generation keyring.Generation `json:",omitempty"`
+	// ByAdmin says that the admin key signed it. It needs format 5.
+	ByAdmin bool `json:",omitempty"`
+}
+
+// IssuedHere reports whether the outpost issued the token, and not an admin folder or a restore.
+func (t *Token) IssuedHere() bool {
+	return t.Label != token.AdminLabel && t.Label != token.RestoreLabel
 }
 
 // Issue records a token, unless it is known. limitBytes says whether MaxBytes holds.

@@ -30,6 +30,7 @@ type replacedToken struct {
 	Expires    time.Time          `toml:"expires"`
 	Life       string             `toml:"life,omitempty"` // in hexadecimal, since a TOML integer has only 63 bits
 	Generation keyring.Generation `toml:"generation,omitempty"`
+	ByAdmin    bool               `toml:"by_admin,omitempty"`
 }
 
 // AdminToken describes an operator token that the admin folder holds or once held.
@@ -38,8 +39,9 @@ type AdminToken struct {
 	Expires time.Time
 	Life    entry.Incarnation
 	Current bool
-	// Ended says that a rotation by this folder has ended it.
-	Ended bool
+	// Generation and ByAdmin are as in token.Claims.
+	Generation keyring.Generation
+	ByAdmin    bool
 }
 
 // Tokens lists an outpost's tokens of the admin folder, oldest first.
@@ -49,10 +51,6 @@ func (a *Admin) Tokens(home entry.Outpost) ([]AdminToken, error) {
 		return nil, err
 	}
 	current, err := a.currentToken(home)
-	if err != nil {
-		return nil, err
-	}
-	last, err := a.LastRotation(home)
 	if err != nil {
 		return nil, err
 	}
@@ -67,11 +65,11 @@ func (a *Admin) Tokens(home entry.Outpost) ([]AdminToken, error) {
 			return nil, fmt.Errorf("%s: %w", replacedFile, err)
 		}
 		if t.Outpost == a.Network.Name(home) && (current == nil || id != current.ID) {
-			tokens = append(tokens, AdminToken{ID: id, Expires: t.Expires, Life: entry.Incarnation(life), Ended: t.Generation < last.Oldest})
+			tokens = append(tokens, AdminToken{ID: id, Expires: t.Expires, Life: entry.Incarnation(life), Generation: t.Generation, ByAdmin: t.ByAdmin})
 		}
 	}
 	if current != nil {
-		tokens = append(tokens, AdminToken{ID: current.ID, Expires: current.Expires, Life: current.Life, Current: true})
+		tokens = append(tokens, AdminToken{ID: current.ID, Expires: current.Expires, Life: current.Life, Current: true, Generation: current.Generation, ByAdmin: current.ByAdmin})
 	}
 	return tokens, nil
 }
@@ -137,6 +135,9 @@ func (r *Replica) WriteOperatorToken(claims token.Claims) (string, error) {
 	path := filepath.Join(r.Dir, r.Network.Name(r.Home)+".token")
 	return path, writeOperatorToken(path, r.issueToken, claims)
 }
+
+// SigningGeneration is the generation of the tokens that this folder signs.
+func (r *Replica) SigningGeneration() keyring.Generation { return r.Keys.View().Signing() }
 
 func writeOperatorToken(path string, issue func(token.Claims) (string, error), claims token.Claims) error {
 	text, err := issue(claims)
@@ -221,7 +222,7 @@ func (r *Replica) issueToken(claims token.Claims) (string, error) {
 }
 
 func (a *Admin) recordReplaced(home entry.Outpost, old *token.Claims) error {
-	t := replacedToken{ID: old.ID.String(), Outpost: a.Network.Name(home), Expires: old.Expires.UTC(), Generation: old.Generation}
+	t := replacedToken{ID: old.ID.String(), Outpost: a.Network.Name(home), Expires: old.Expires.UTC(), Generation: old.Generation, ByAdmin: old.ByAdmin}
 	if old.Life != 0 {
 		t.Life = strconv.FormatUint(uint64(old.Life), 16)
 	}

@@ -834,6 +834,10 @@ class ListTokensResponse:
     """Empty on the last page."""
     admin_life: int = 0
     """Names the latest restore that ended every token, or is 0. The admin folder's tokens must have it as their life."""
+    oldest_tokens: int = 0
+    """Tokens from an earlier generation of the outpost's keys than this have ended."""
+    key_generation: int = 0
+    """The generation that the outpost signs with."""
 
 
 @dataclass(kw_only=True, slots=True)
