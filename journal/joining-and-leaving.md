@@ -38,3 +38,21 @@ The rest were stalls.
 - An outpost that was restored from before a join couldn't read the wider statuses that told it to raise its rank, and its peers ignored the reports that would have made them send the sites. Ranks are now read from any status.
 - A restored outpost adopted "retired" before it held the leaver's last entry, closed the link, and then waited for the leaver. It now keeps the link until it holds that entry.
 - A leaver that was restored after its last entry waited to show history that it may no longer make final, or kept talking so that nobody closed its links.
+
+## What a tester found on real processes
+
+Another model tried the commands as an operator would. The simulator had shown that the ledger is right. Nearly every bug lay in a reader or a command that had fixed the list of outposts when it began.
+
+- **Every join told readers of the history that a restore had rewritten it.** A page's mark hashed one count for each stream, so an empty new stream changed it. Empty newcomers at the end are now left out.
+- **`verify` called a sound history broken** from an admin folder that was older than a join. Feeds, statements and exports stopped at the newcomer's first entry. They now ask the outpost for the names.
+- **A final payment to a retired outpost showed as accepted for ever,** since the command asked the payee's home. `balance`, `refund`, `settlement` and the link that `up` prints also went to the retired outpost.
+- **A move lost a payment in flight.** With Ceres's disks and vault destroyed, the move closed the link that was still carrying it. The command now waits until the survivor has heard nothing new for five seconds.
+  The same wait refuses an outpost that runs and is only out of the operator's reach. Waiting for the verdict `dark` would be simpler, but takes five minutes at speed 1.
+- **A destroyed relay couldn't be moved,** and the manual's own example makes Ceres one. The moved outpost now keeps any link that is another's only path.
+- An `add` that was cut off broke `status` until it was run again. Run again with other addresses or another vault, it ignored them. The console's fault buttons didn't know a newcomer.
+
+These held: racing joins with Mars dark; kills and wipes at the sponsor and the newcomer; `add` and `move` killed at about ten moments each; two leavers that named each other's accounts;
+a restore from a backup older than three joins and three leaves; two moves in one closing with TLS; contact plans and a planned conjunction; and a network with one outpost on the previous release, where all three commands refuse.
+Three outposts retired with holds, dated credits, payments in flight, and frozen, closed and bank accounts, and the money added up to the cent.
+
+Not tried: a retirement or a move at peak load, vaults in S3, and receivers.

@@ -33,7 +33,7 @@ type moveOutpostCommand struct {
 }
 
 func (*moveOutpostCommand) Help() string {
-	return `Gives the outpost one short link to a survivor in place of all its old ones, writes its folders beside the admin folder, and restores it there. It first waits for anything that is still on its way from there. It uses the vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
+	return `Gives the outpost one short link to a survivor in place of its old ones, writes its folders beside the admin folder, and restores it there. It keeps a link that is another outpost's only path. It first waits for anything that is still on its way from there. It uses the vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
 
 Examples:
 	meridian outpost move ceres --beside earth-1
@@ -66,7 +66,7 @@ func (c *moveOutpostCommand) Run(ctx context.Context, env *Env) error {
 		return usagef("%s is not in the roster at %s, or has retired", c.Name, c.Beside)
 	}
 	result := rosterResult{Outpost: c.Name, membershipReport: newMembershipReport(roster.Members[home].Membership)}
-	switch moved, runs := a.Network.Outposts[home].Edition != 0 && slices.Equal(a.Network.Neighbours(home), []entry.Outpost{beside}), a.hasMajority(ctx, home); {
+	switch moved, runs := a.Network.Outposts[home].Edition != 0 && slices.Contains(a.Network.Neighbours(home), beside), a.hasMajority(ctx, home); {
 	case runs && !moved:
 		return fmt.Errorf("%s is running with a majority, so it needs no move", c.Name)
 	case !runs:
@@ -92,8 +92,11 @@ func (c *moveOutpostCommand) move(ctx context.Context, env *Env, a *rosterAdmin,
 	if err := cmp.Or(addChannel(n, home, beside, time.Duration(c.Delay), c.Rate), c.apply(&n.Outposts[home])); err != nil {
 		return nil, err
 	}
-	if gap, found := n.Gap(n.Active()); found {
-		return nil, usagef("without the old links of %s, no path would lead from %s to %s; give those a link first", c.Name, n.Name(gap.From), n.Name(gap.To))
+	for _, l := range a.Network.Links {
+		if n.LightTime(l.From, l.To) == network.Unreachable {
+			n.Links = append(n.Links, l)
+			env.notef("The new site must take over the link %s, since there is no other path.", n.FormatLink(l.ID()))
+		}
 	}
 	if has, had := len(n.Outposts[home].Replicas), len(a.Network.Outposts[home].Replicas); has < had {
 		return nil, usagef("give --replica %d times, since %s has that many; `meridian replica remove` can shrink it afterwards", had, c.Name)

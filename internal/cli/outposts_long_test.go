@@ -44,11 +44,12 @@ func TestAnOutpostJoinsMovesAndRetiresInProduction(t *testing.T) {
 	o.run("verify", 0, "it has retired")
 }
 
-func TestAMoveWaitsForThePaymentsInFlight(t *testing.T) {
+func TestAMoveStrandsNoPaymentInFlightAndNoOutpost(t *testing.T) {
 	o := newOperator(t)
-	o.write("network.toml", strings.Replace(twoOutposts, `"10s"`, `"10m"`, 1))
+	o.write("network.toml", strings.Replace(twoOutposts, `"10s"`, `"4m"`, 1))
 	o.run("up --detach --base-port 0 --network network.toml --accounts accounts.csv", 0, "")
-	o.run("pay earth:1 mars:1 8.00 --wait final", 0, "")
+	o.run("pay earth:1 mars:1 8.00", 0, "")
+	o.run("outpost add phobos --link mars --delay 1s --rate 2Mbit/s --replicas 1 --wait --timeout 5m", 0, "phobos is a member")
 	o.run("pay mars:1 earth:1 3.00", 0, "")
 	o.run("fault kill mars", 0, "")
 	for _, name := range []string{"mars-1", "mars-vault"} {
@@ -57,4 +58,5 @@ func TestAMoveWaitsForThePaymentsInFlight(t *testing.T) {
 	o.run("outpost move mars --beside earth --yes", 0, "Restored mars")
 	labtest.Await(t, "Mars to serve", func() bool { return o.command("balance mars:1").Run() == nil })
 	o.run("balance mars:1", 0, "5.00")
+	o.run("pay mars:1 earth:1 1.00 --wait final", 0, "")
 }
