@@ -130,3 +130,11 @@ A lineage now prunes its ancestors, but only those that it is shown to contain. 
 A log object counted as at least 4 KiB towards the next snapshot, so a quiet outpost could send 1 KiB of manifest for each, however small. It now counts at most double, which bounds manifests at half of the log.
 In `sim.TestAQuietOutpostsManifestsDoNotOutweighItsLog` they fell from 70% of the log to 49%. That is at 60x, where an idle object has about 1.4 kB. At speed 1 objects are smaller, so the gain is larger, and so is
 the cost: more small objects between two snapshots, which a restore must read. We did not measure either at speed 1.
+
+**A second model found that this could delete the only record of a payment.** A child's log can have all of its parent's, and its ledger still lack the payments. The 30 days were meant for that, and fell short in two ways.
+
+- They ran from the start of the restore, and `backup compare` works only after its end. A restore that waits out a longer blackout had pruned its parent before it learnt that it was one side of a fork.
+- After a closing had dropped payments, the parent went all the same. By reading, `backup compare vault` would then have compared the running lineage with itself, and listed nothing.
+
+Nothing is now pruned while a restore waits, or once any restore has dropped an entry of the outpost's own. That includes a last disk's tail which was made again, where it only costs room.
+Both cases have a test in `sim/vault_room_test.go`. By reading, a pruning that is cut off leaves a gap which any later lineage excuses, and shared extents are safe. Pruning was not run on real processes.

@@ -23,7 +23,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.Revoked, s.Tallies, s.AwaitsRuling = st.Revoked, st.RevokedAt, st.AwaitsRuling()
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts
 	s.Credit, s.TermsBytes = *l.clearer.State, l.own.Holds.Bytes()+l.own.Manager.Bytes()
-	s.Roster = *l.Roster
+	s.Roster, s.Dropped = *l.Roster, len(l.keys.Drops) > 0
 	s.Unreadable = l.streams.DescribeUnreadable(l.format.Get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise

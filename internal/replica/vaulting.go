@@ -149,7 +149,7 @@ func (v *vaulting) View() vault.View {
 	}
 	s := l.Summary()
 	view := vault.View{
-		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering,
+		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
 		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5,
 	}
 	for _, closing := range s.Closings {

@@ -87,3 +87,53 @@ func TestAQuietOutpostsManifestsDoNotOutweighItsLog(t *testing.T) {
 	t.Logf("sent %v by %v", sent, w.Sim.Now())
 	w.Require(sent["snapshots"] <= sent["log"]*6/10, "sent %v", sent)
 }
+
+// payIntoTheVaultAlone pays while Far is dark. It gives a check that the vault still has the payment where `backup compare` looks.
+func (w *World) payIntoTheVaultAlone() (requireKept func()) {
+	paid := w.payUnchecked(Far, w.fromFar(77)).Number
+	w.AwaitVault(Far)
+	lineage := w.farShipping().Lineage.ID
+	return func() {
+		count, err := w.EntriesInVault(Far, lineage)
+		w.Require(paid > 0 && count >= paid, "the vault has lost the payment: %v", err)
+	}
+}
+
+// Old disks pay, with a new vault. Only when the links return does their restore find that it is one side of a fork.
+func TestARestoreThatStillWaitsPrunesNoLineage(t *testing.T) {
+	w := briefVaultWorld(t)
+	putBack := w.imageDisks()
+	w.Settle(Far)
+	w.Converge()
+	w.Blackout(Far, true)
+	w.Sim.Run(2 * time.Second)
+	putBack()
+	w.NewVault(Far)
+	w.startFar()
+	w.awaitServing(Far)
+	requireKept := w.payIntoTheVaultAlone()
+	w.destroy(Far)
+	w.restoreFromVault(Far)
+	w.pass(40 * time.Minute)
+	requireKept()
+}
+
+// The first restore can't see the vault. The second begins with all that the vault has, and must drop what the first went on without.
+func TestALineageStaysIfARestoreHasDroppedItsEntries(t *testing.T) {
+	w := briefVaultWorld(t)
+	old := w.backUp(Far)
+	w.Blackout(Far, true)
+	requireKept := w.payIntoTheVaultAlone()
+	w.destroy(Far)
+	w.Blackout(Far, false)
+	w.Outposts[Far][0].restore(old, ledger.Restore{})
+	w.SpoilVault(Far, VaultUnreachable)
+	w.startFar()
+	w.awaitServing(Far)
+	w.destroy(Far)
+	w.SpoilVault(Far, VaultWell)
+	w.restoreFromVault(Far)
+	w.awaitServing(Far)
+	w.pass(40 * time.Minute)
+	requireKept()
+}

@@ -78,6 +78,8 @@ type Summary struct {
 	// V1Restores is by stream, or nil. Restorations are this outpost's own, oldest first.
 	V1Restores   []recovery.V1Restore
 	Restorations []recovery.Restoration
+	// Dropped says that a restore has taken entries out of the own stream. It may have made some of them again.
+	Dropped bool
 	// Unclaimed lists the own accounts that a restore has opened again, while they have money.
 	Unclaimed []entry.Account
 	// Stuck lists some of the own closed accounts whose money can't be forwarded.

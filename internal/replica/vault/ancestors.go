@@ -3,12 +3,9 @@ package vault
 import (
 	"slices"
 	"time"
-
-	"meridian.example/meridian/internal/ledger/shipping"
 )
 
-// keepAncestors is the mission time for which a restore leaves the earlier lineages whole. A closing may drop entries
-// that they have, and this gives an operator the time to write those as a sheet.
+// keepAncestors is the mission time for which a restore leaves the earlier lineages whole, so that an operator can check its result against them.
 const keepAncestors = 30 * 24 * time.Hour
 
 // beginning is newLineage, with a note of whether the lineage has all that the vault has of its parent.
@@ -27,8 +24,10 @@ func (e *evidence) beginning(v *View) (_ *Lineage, err error) {
 
 // absorbed lists the ancestors that have nothing which the state's own lineage lacks, once that has done without them for a while.
 // The side of a fork that was given up is never among them, nor is a lineage that another needs in order to be read.
-func (e *evidence) absorbed(s *shipping.State, after time.Duration) (ancestors []uint64, _ error) {
-	if len(s.Snapshots) < 2 || s.WholeAt.Sub(max(s.BeganAt, s.Lineage.RestoredAt)) < after {
+func (e *evidence) absorbed(v *View, after time.Duration) (ancestors []uint64, _ error) {
+	s := &v.State
+	// Having all of a parent's log keeps its payments only if the restore has ended, and has dropped none.
+	if v.Recovering || v.Dropped || len(s.Snapshots) < 2 || s.WholeAt.Sub(max(s.BeganAt, s.Lineage.RestoredAt)) < after {
 		return nil, nil
 	}
 	child := *s.Lineage

@@ -196,7 +196,7 @@ func (c *curator) plan(e *evidence, v *View) error {
 	}
 	if err == nil && damage == nil && s.Damage == nil && c.pruned != s.Upload.Number {
 		var absorbed []uint64
-		if absorbed, err = e.absorbed(s, c.Options.KeepAncestors); err == nil {
+		if absorbed, err = e.absorbed(v, c.Options.KeepAncestors); err == nil {
 			c.garbage, err = e.vault.garbage(v.Lineage, kept, s.Upload.Number, s.Confirmed, absorbed...)
 		}
 		if len(c.garbage) == 0 {

@@ -46,6 +46,8 @@ type View struct {
 	Restores   int
 	RestoredAt entry.Time
 	Recovering bool
+	// Dropped says that a restore has taken entries out of the outpost's stream.
+	Dropped bool
 }
 
 // shipping reports whether the lineage has begun to ship, and may go on.
