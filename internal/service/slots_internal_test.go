@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
@@ -269,15 +270,38 @@ func fullHouse(ctx context.Context, ss *shares) {
 	}
 }
 
-func TestAHoldersLargestBatchEndsNoOthersWait(t *testing.T) {
+func TestACustomersLargestRequestEndsNoOthersWait(t *testing.T) {
+	for _, role := range []token.Role{token.Holder, token.Bank, token.Auditor} {
+		inFakeTime(t, func(t *testing.T) {
+			ss := newShares()
+			ss.room.budget.Resize(memory.ForParts / 3)
+			(&crowd{ss, 1}).fill(token.Holder, classStream, waits)
+			start := time.Now()
+			if enterAs(ss, 1, role).take(t.Context(), 0, bodyCopies*api.MaxBatchBytes) != errOverloaded || time.Since(start) > 0 {
+				t.Errorf("the %s was not refused at once", role)
+			}
+			if problem := enterAs(ss, 1<<40, token.Bank).take(t.Context(), 0, api.MaxBatch*rowBytes); problem != nil {
+				t.Errorf("a bank's full batch of ordinary payments gets %v", problem)
+			}
+		})
+	}
+}
+
+func TestKnownIssueAGatewaysLargestBatchEndsWaitsWhileMemoryIsShort(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		ss := newShares()
+		sweeping(t, ss)
 		ss.room.budget.Resize(memory.ForParts / 3)
-		(&crowd{ss, 1}).fill(token.Holder, classStream, waits)
-		start := time.Now()
-		if enterAs(ss, 1, token.Holder).take(t.Context(), 0, bodyCopies*api.MaxBatchBytes) != errOverloaded || time.Since(start) > 0 {
-			t.Error("it was not refused at once")
-		}
+		holders, stop := context.WithCancel(t.Context())
+		var busy sync.WaitGroup
+		busy.Go(func() { fullHouse(holders, ss) })
+		time.Sleep(time.Second)
+		reads := ss.room.lobby.all()
+		sendBatch(t.Context(), ss, 1, api.MaxBatchBytes, api.MaxBatchBytes, api.MaxBatch, time.Millisecond)
+		ended := slices.DeleteFunc(reads, func(w *waiter) bool { return w.ended.Load() == nil })
+		knowntest.ExpectFailure(t, len(ended) == 0, "%d of %d waiting reads were ended", len(ended), len(reads))
+		stop()
+		busy.Wait()
 	})
 }
 
