@@ -116,3 +116,6 @@ These ran on real processes, with two outposts, 300,000 to 390,000 accounts and 
 
 One answer was wrong. `account open --file` said that 10,000 accounts were opened "earlier", when its own retry had been replayed. It now says that it can't tell.
 A restore that takes openings back from a peer was not tried, nor was `--called-lost`.
+
+A third model ran two conjunctions with 400,000 scattered accounts, and three replicas at each end. From the blackout until the end of the check, a script killed replicas or whole outposts, wiped replicas, and killed some again as they were rebuilt.
+The first had 10 million payments, 30 kills and 12 wipes. The second had 7 million, 31 kills, 8 wipes and 11 commands that set credit on arrival on or off. Both verified, and no replica disagreed with another.

@@ -106,3 +106,11 @@ The changed tests of the links, the store and the ledger were no weaker. The sum
 | 13,000 holders, with the benchmark and its replicas on three busy cores | Payments' p99 went from 10 ms to 54, and 1.7 s while they reconnected. The leader used 0.74 of a core with no payments, while 2,100 kept asking again. **The target is not shown** |
 
 Those runs came before the three changes. Shares were not watched through a restore.
+
+## Who may call loans back
+
+A third model tried the rule on a real process. With few accounts, 10,297 holders with TLS left 154 MiB spare, and no upload ended a wait. With two million accounts in 512 MiB, 9,992 holders left 19 MiB.
+One bank then sent 16 MiB of blanks and never finished. That ended 3,037 waits, and a gateway's batch of 1,000 was refused.
+
+A bank is one customer among several, so now only gateways and operators may call loans back for a request. A bank's request of over 2 MiB is refused while memory is that short, and a full batch of ordinary payments still fits.
+Pages keep the old rule, or a payer's long memos could stall a bank's feed. A gateway's batch can still end waits. That is a known issue, since the only other choice is to starve it.
