@@ -278,7 +278,7 @@ func (s *lossStorm) serves(m *Machine, closings closing.Closings) {
 
 // leftOut reports whether a closing may go on without the outpost, which then keeps nothing safe (R22).
 func (site *site) leftOut(home entry.Outpost) bool {
-	return site.known != nil && site.known.Roster.Left.Has(home)
+	return site.known != nil && (site.known.Roster.Left | site.known.Roster.Vacant).Has(home)
 }
 
 // shared is how much of a lost outpost's stream another state holds under the same ids.
@@ -642,6 +642,10 @@ func (s *lossStorm) judge() check.Outcome {
 		}
 	}
 	for home := range s.left.All() {
+		if _, stands := closings.Since(s.sites[home].closings.ID()); s.sites[home].open && !stands { // it has no link to hear that by
+			s.users.evidence.Life(home).Overruled()
+			s.users.evidence.Lose(home, s.tick(), nil)
+		}
 		s.users.evidence.Retired(home)
 	}
 	s.Checker.Closings = closings

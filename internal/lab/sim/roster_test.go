@@ -397,6 +397,9 @@ func TestNewcomersGetTheStreamOfAnOutpostThatHasRetired(t *testing.T) {
 	w.Restart(2)
 	w.Restart(3)
 	w.Converge()
+	w.destroy(3)
+	w.beginRestore(3, nil, ledger.Restore{})
 	w.restoreFromPeers(2)
+	w.awaitServing(3)
 	w.Finish()
 }
