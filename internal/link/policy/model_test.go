@@ -126,7 +126,7 @@ var flapSeeds = flag.Uint64("flap-seeds", 12, "how many seeds TestAnyFlappingLin
 
 // Every third seed has no rhythm. Any sender may have to sit out one more outage than the floor does.
 func TestAnyFlappingLinkStaysNearItsFloor(t *testing.T) {
-	longtest.Only(t)
+	longtest.Slow(t)
 	for seed := range *flapSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -152,7 +152,7 @@ func TestAnyFlappingLinkStaysNearItsFloor(t *testing.T) {
 
 // No sender can know of a rhythm before it has seen one, nor foresee outages that have none.
 func TestKnownIssueUnforeseenOutagesHoldUpFinality(t *testing.T) {
-	longtest.Only(t)
+	longtest.Slow(t)
 	const lit, dark = 30 * time.Minute, 14 * time.Minute
 	r := rand.New(rand.NewPCG(0, 0))
 	o := weather{flapping(lit, dark, 0.7, r), true}.catchUp(r)
