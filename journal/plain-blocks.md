@@ -31,6 +31,16 @@ A plain block takes 5.0 bytes an entry in place of 4.2 (`BenchmarkPlain`), and m
 | A home sends plain while any outpost is behind | Every other link would pay for the whole of a conjunction |
 | Send the model along | It can take megabytes, and needs a new record |
 
+## A very slow link
+
+After this change, the live p99 on a link at a twentieth of its rate was 4 s over its limit of 46 minutes. Six other seeds gave 45:28 to 46:16, so the sender was at that limit by chance.
+A trace showed the far end's measure of loss taking three minutes to rise to 94%, and the oldest entries' repairs waiting for it.
+
+| Change | p99 over those seeds |
+|---|---|
+| Urgent groups get the whole weave. Not kept | 45:30 to 46:19 |
+| For a minute after the share that arrives has halved, small and fresh groups expect it to halve again. Kept | 45:11 to 45:45 |
+
 ## A new credit's wait
 
 In the brief's conjunction on separate machines, `credits_excess_p99_s` was 225, against a limit of 180. We suspected bursts of loss, since each lost advice costs 40 s.

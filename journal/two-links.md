@@ -61,6 +61,9 @@ A sender hears of its own link's return after 22 minutes, and of a one-way outag
 | An outage of 2 minutes near the end | 7 | 3 to 17 | Six weaves are in flight, and each needs its own 2 minutes of extras, which makes 12. Only parity across groups would need them once |
 | The standstill after a return | 10 | Up to 22 | [22 for any sender that wastes nothing](bugs/two-narrow-links.md) |
 | The relay | 1.10 | 1.07 to 1.11 | Live entries take 5.5% of the direct link, where the floor counts 2.3. With framing and margins that makes 1.07 |
+| An outage that is longer than the spare time | Its length and a round trip | Can double a short catch-up | A sender that has finished learns of the loss a round trip after the outage began, and its repair needs another light time. The drawn case in `knownMisses` takes 117 minutes, against a limit of 97 |
+| Two links on real processes | 1.15 | 1.35 to 1.58, on small backlogs | The floor is 28 minutes, so [both senders are blind throughout](#why-real-processes-are-slower). The full size has not been run with this sender |
+| Flapping on real processes | 1.2 | 1.25 to 1.30, on a small backlog | Not traced. A backlog so small ends before the sender can have seen the rhythm, and the counting model gives 1.19 for such a sender |
 
 These floors count the live entries' coded bytes. Without them a floor is 0.5% lower at the full rate, 1% at half, and a tenth at a twentieth.
 
@@ -129,7 +132,7 @@ These are full conjunctions, with light times and rates divided by the scale. Ea
 | The same | 16 | 2.9 | 35.7 | 8.6 | 4.2 | 4.6 |
 | For the price: both channels return, mean of four | 4 | | 1.22 | 1.23 | 1.25 | 1.27 |
 
-The common case is within 3% of the release, either way. A mute Mars is much worse off, and no number of laps ends that without giving up what two links gained. The sender uses 16.
+The common case is within 3% of the release, either way. A mute Mars is much worse off, and no number of laps ends that without giving up what two links gained. The sender [now uses 2](#two-laps).
 
 ### The changed tests
 
@@ -143,7 +146,34 @@ The common case is within 3% of the release, either way. A mute Mars is much wor
 ## What the whole suite then found
 
 A model wrote this. We tried four laps (a6da4d66). At full size, the link that flaps one way then took 254 minutes in place of 225, and finality stood still for 155 in place of 42.
-That failed its test, so the sender uses 16 again. We don't know why the laps matter there, so the case may pass by a narrow margin.
+That failed its test, so we went back to 16. [The laps were not the cause](#two-laps).
 
 The overload alarm's test assumed that its narrow link carries 1,400 payments a minute. At 2.5 times that load it now carries 1,640, by the growth of its backlog over 80 minutes.
 The alarm's figure of 2.12 to 2.14 was therefore right, and the test now expects 2.13, with the same tolerance.
+
+## Two laps
+
+A third model wrote this.
+
+**Why the laps seemed to matter to a flapping link.** The simulation has one source of chance, so any change to a sender also changes the moment at which the link returns. Four laps drew a bad moment.
+A trace of that run showed one group that stayed about 100 shards short, although it was topped up in each round trip. A group that has been started over moves to a random place in its parity, once a report shows any of it.
+On a flapping link its top-ups could already be past that place, so it sent the same positions again. It now moves only forwards. The same run then took 225 minutes in place of 254, and stood still for 42 in place of 155.
+
+With that fixed, the laps are a plain trade. These figures are times the floor. An eighth of the rate keeps the real light times.
+
+| Case | The fourth release | The rest once in 16 laps | In 2, which is kept | In every lap |
+|---|---|---|---|---|
+| Both links return, at an eighth of the rate, four runs | | 1.16 to 1.19, mean 1.173 | 1.15 to 1.19, mean 1.180 | 1.18 to 1.23, mean 1.205 |
+| Mars is mute and only Ceres's link is lit, at an eighth of the rate | | | 1.7, 2.0 | |
+| The same at scale 8 | 1.7 to 2.3 | 11.4 | 2.6, 2.7 | 2.4 |
+| The same at scale 16, with groups of one block | 2.9 | 36 | 4.2, 4.3 | 4.6 |
+
+So two laps end most of the regression, for half a minute in 96. They are still up to half slower than the release, and the test's limit of 3 is missed at scale 16.
+There every group is small enough to count as urgent, and a lap sends each twice over.
+
+| Also tried, in a scratch build | Mute at scale 8; at 16 | Verdict |
+|---|---|---|
+| Two laps, and urgent groups only once in a lap | 3.5; 2.9 or 5.3 | No gain. Some groups probably fall short by chance, and wait for their next turn |
+| That, and only the backlog's head is left out of every second lap | 4.0; 5.6 | Longer laps make the head wait longer |
+
+**The test of frequent brief outages** had one seed, whose standstill fell from 90 minutes to 46 when its moment was drawn anew. It now tries up to six seeds until one misses, and holds each to the same bound.

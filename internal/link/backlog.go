@@ -32,6 +32,7 @@ type sentGroup struct {
 	cell       group.Cell
 	layout     *group.Layout // nil until the group has been read. Lacks is then an estimate
 	next       int           // the position after the last shard that was made
+	reached    int           // the highest that next has been when the group was started over
 	lap        int           // policy.Restarts when it was last sent
 	order      order
 	unsure     bool          // the far end may have positions from next on, from an earlier lap or leader

@@ -54,9 +54,14 @@ func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
 func TestKnownIssueFrequentBriefOutagesHoldUpFinality(t *testing.T) {
 	t.Parallel()
 	r := rhythm{lit: 320 * time.Second, dark: 70 * time.Second, way: bothWays}
-	o := conjunction{shrink: 1, thin: 8, loss: 0.02, lightTimes: 1.3, farOnly: true, during: r.start}.run(t)
-	knowntest.ExpectFailure(t, o.standstill <= time.Hour, "no more of the backlog came in order for %v, want at most an hour", o.standstill)
-	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.35))
+	// The standstill is one round trip or two, by where the sender's lap stands when the link returns.
+	var longest time.Duration
+	for seed := uint64(0); seed < 6 && longest <= time.Hour; seed++ {
+		o := conjunction{shrink: 1, thin: 8, loss: 0.02, lightTimes: 1.3, farOnly: true, seed: seed, during: r.start}.run(t)
+		atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.35))
+		longest = max(longest, o.standstill)
+	}
+	knowntest.ExpectFailure(t, longest <= time.Hour, "no more of the backlog came in order for %v, want at most an hour", longest)
 }
 
 func TestKnownIssueASlowLinkIsFarFromItsFloor(t *testing.T) {
@@ -93,14 +98,14 @@ func TestALesserChannelAloneCarriesABacklogWithoutDelay(t *testing.T) {
 	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.5)) // groups of one block need wide margins
 }
 
-// No report tells Ceres that Earth's link is dark, so it keeps to its own portion in most laps.
+// No report tells Ceres that Earth's link is dark, so it keeps to its own portion in every second lap.
 func TestKnownIssueALesserLinkAloneIsSlowToReachAMuteOutpost(t *testing.T) {
 	t.Parallel()
 	c := onlyCeresReturns
 	c.during = func(w *world) { w.model(mars, ceres).Weather.Dark = true }
 	o := c.run(t)
 	knowntest.ExpectFailure(t, o.overFloor() <= 3, "it took %.2f times the floor, want at most 3", o.overFloor())
-	atMost(t, "catch-up", o.took, scale(o.trueFloor, 38))
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 9))
 }
 
 // At the lower rate, live entries alone would take three quarters of the link. At the higher they outrun it, and

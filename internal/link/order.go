@@ -14,8 +14,8 @@ import (
 // closes. So the order of a backlog's groups is chosen to keep such runs short (journal/catch-up.md).
 
 // A lesser link sends the other portions once in lapsForAll laps, in case it alone is lit and no report can say so.
-// Fewer laps would speed that up, and waste more when both links return (journal/two-links.md).
-const lapsForAll = 16
+// Two laps add under 1% to a catch-up over both links, and one lap would add 3% (journal/two-links.md).
+const lapsForAll = 2
 
 // order sorts a backlog by pass, and within one by age.
 type order struct {

@@ -111,7 +111,7 @@ func (r *repairLane) policyLink(weave int, now time.Duration) *policy.Link {
 	forecast := r.forecast.Follow(r.loss(), r.roundTrip(), now)
 	forecast.Rate = max(forecast.Rate, r.trialLoss())
 	return &policy.Link{
-		Outlook: r.outlook, Loss: forecast, Reported: r.loss(), Delay: max(r.delay(), longDelay), Repeats: r.repeats(),
+		Outlook: r.outlook, Loss: forecast, Reported: r.forecast.Worst(r.loss(), r.timing.flood, now), Delay: max(r.delay(), longDelay), Repeats: r.repeats(),
 		Extras: r.long(), Weave: weave, Ahead: r.ahead, Run: r.runShards(), WholeWeave: r.wholeWeave(),
 	}
 }
@@ -172,9 +172,9 @@ func (r *repairLane) survey(g *sentGroup) {
 func (r *repairLane) nextRun(g *sentGroup, shards int) group.Run {
 	switch midLap := r.outlook.Silent && g.lap == r.policy.Restarts; {
 	case g.unsure && g.partlyKept():
-		g.next, g.unsure = group.Elsewhere(r.part, r.Runtime.Uint64()), false
+		g.next, g.unsure = max(group.Elsewhere(r.part, r.Runtime.Uint64()), g.reached, g.next), false
 	case g.next > 0 && !midLap && !g.begun(r.outlook.Known) && r.now()-g.dataAt > r.delay():
-		g.next, g.unsure = 0, true // nothing is thought to have arrived, and data costs a tenth as much to make as parity
+		g.next, g.reached, g.unsure = 0, max(g.reached, g.next), true // nothing is thought to have arrived, and data costs a tenth as much to make as parity
 	}
 	if g.lap = r.policy.Restarts; g.parityOnly {
 		g.next = max(g.next, g.layout.Shards)

@@ -31,3 +31,12 @@ func (f *Forecast) Follow(loss erasure.Loss, roundTrip, now time.Duration) erasu
 	}
 	return loss
 }
+
+// Worst is the loss that small and late groups count on. The far end's measure takes a while to settle,
+// so a share that has just halved is expected to halve again. Follow must have been given the same loss.
+func (f *Forecast) Worst(loss erasure.Loss, settling, now time.Duration) erasure.Loss {
+	if slices.ContainsFunc(f.lows, func(s sample) bool { return s.at > now-settling && 1-s.rate > 2*(1-loss.Rate) }) {
+		loss.Rate = (1 + loss.Rate) / 2
+	}
+	return loss
+}

@@ -225,3 +225,17 @@ func TestASilenceThatReachesThePresentDoesNotSendAGroupWithoutEnd(t *testing.T) 
 		t.Errorf("the group was sent %d times in three light times", sent)
 	}
 }
+
+func TestAShareThatHasJustHalvedIsExpectedToHalveAgain(t *testing.T) {
+	var f Forecast
+	for _, step := range []struct {
+		at             time.Duration
+		reported, want float64
+	}{{0, 0, 0}, {1, 0.25, 0.25}, {2, 0.75, 0.875}, {5, 0.75, 0.875}, {12, 0.75, 0.75}} {
+		loss := erasure.Loss{Rate: step.reported}
+		f.Follow(loss, 100, step.at)
+		if got := f.Worst(loss, 10, step.at).Rate; got != step.want {
+			t.Errorf("at %d it counts on %v, want %v", step.at, got, step.want)
+		}
+	}
+}
