@@ -40,6 +40,7 @@ func shopsDay(o *operator, whole bool, restore func()) {
 	for _, name := range []string{"Shop", "Leaver", "Pupil", "Idler"} {
 		o.id("account open mars --balance 100.00 --name " + name)
 	}
+	o.awaitHealth(openings + 4) // Earth refuses a payee that it has not heard of
 	captured, released := o.id("hold place mars:1 mars:2 60.00"), o.id("hold place mars:1 earth:1 7.00")
 	open, inTheDark := o.id("hold place mars:1 mars:2 9.00"), o.id("hold place mars:1 earth:1 11.00")
 	far := o.id("pay earth:1 mars:2 45.00 --wait final")
