@@ -37,6 +37,9 @@ func (f localReplica) load(ctx context.Context, env *Env) (*folder.Replica, erro
 	if env.Remote() {
 		return nil, usagef("backups are made and restored on a replica's machine, not through the API; use --dir")
 	}
+	if err := env.useFolderRights(); err != nil {
+		return nil, err
+	}
 	l, err := lab.Attach(env.Dir)
 	if errors.Is(err, folder.ErrNoNetwork) {
 		r, err := folder.Load(env.Dir)

@@ -150,7 +150,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err := checkPaths(parsed); err != nil {
 		return env.finish(err)
 	}
-	env.dirGiven = slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "dir" })
+	env.dirGiven, env.tokenGiven = onCommandLine(parsed, "dir"), onCommandLine(parsed, "token-file")
 	ctx, cancel := withTimeout(ctx, parsed)
 	defer cancel()
 	parsed.BindTo(ctx, (*context.Context)(nil))
@@ -158,6 +158,10 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	err = parsed.Run(env)
 	env.close()
 	return env.finish(err)
+}
+
+func onCommandLine(parsed *kong.Context, flag string) bool {
+	return slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag })
 }
 
 // checkPaths refuses an empty name of a file or folder. It is most likely an unset shell variable, and would pass for no flag at all.

@@ -16,6 +16,9 @@ Example:
 }
 
 func (downCommand) Run(env *Env) error {
+	if err := env.useFolderRights(); err != nil {
+		return err
+	}
 	l, err := env.Lab()
 	if err != nil {
 		return err

@@ -41,13 +41,14 @@ type Env struct {
 	Stdout *output
 	Stderr io.Writer
 
-	dirGiven bool // --dir is on the command line
-	logQueue *logqueue.Queue
-	printed  bool
-	clients  []*client.Client
-	location *api.Location
-	probes   map[string]context.CancelFunc // by outpost
-	probing  sync.WaitGroup
+	dirGiven   bool // --dir is on the command line
+	tokenGiven bool // and so is --token-file
+	logQueue   *logqueue.Queue
+	printed    bool
+	clients    []*client.Client
+	location   *api.Location
+	probes     map[string]context.CancelFunc // by outpost
+	probing    sync.WaitGroup
 	// roundTrips has a *roundTrip for each outpost.
 	roundTrips sync.Map
 	inDoubt    atomic.Bool // an attempt at a write got no answer
@@ -103,7 +104,20 @@ func (env *Env) adminLab() (*lab.Lab, error) {
 	if env.Remote() {
 		return nil, usagef("this works through the admin folder, not the API; use --dir")
 	}
+	if err := env.useFolderRights(); err != nil {
+		return nil, err
+	}
 	return env.Lab()
+}
+
+// useFolderRights is for a command that no token can limit. It refuses --token-file, and drops
+// a token that the environment names, which is usually meant for other commands.
+func (env *Env) useFolderRights() error {
+	if env.tokenGiven {
+		return usagef("this acts with the rights of the folder in --dir, not a token's; leave out --token-file")
+	}
+	env.TokenFile = ""
+	return nil
 }
 
 // stoppedAdvice is a line to add to a message if --dir holds a network that `up` could resume on this machine.

@@ -51,6 +51,9 @@ func (c *vouchCommand) config(ctx context.Context, env *Env) (config client.Conf
 		if c.Replica != "" && c.Replica != own.Name() {
 			return config, usagef("%s is the folder of %s, not of %s", env.Dir, own.Name(), c.Replica)
 		}
+		if err := env.useFolderRights(); err != nil {
+			return config, err
+		}
 		config, err = directConfig(own, token.Operator)
 		config.Addresses = []string{own.Self().API}
 		return config, err

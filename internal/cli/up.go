@@ -69,6 +69,9 @@ func (c *upCommand) options(ctx context.Context, env *Env) (o lab.Options, n *ne
 }
 
 func (c *upCommand) Run(ctx context.Context, env *Env) error {
+	if err := env.useFolderRights(); err != nil {
+		return err
+	}
 	options, n, err := c.options(ctx, env)
 	if err != nil {
 		return err
