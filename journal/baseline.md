@@ -159,3 +159,27 @@ In batches that is 0.79, 0.85 and 0.90 times the first release, against 0.92, 0.
 
 The run takes 9% more CPU in all, and acknowledgements during the catch-up are slower. We haven't found out how that
 divides between the digests, the receivers and the parity passes.
+
+## The fifth release
+
+A model ran these, on a virtual machine of 32 AMD EPYC cores that ran nothing else. The versions took turns, the older first, with fresh seeds and no warm-up.
+`capacity --outposts 1 --payments 6000000` ran alone. Then `steady --duration 12s` and `failover --duration 15s` ran at once, on 16 cores each.
+
+### Beside the fourth
+
+Every run verified. `bench codec` ran after the load had ended, and gave 4.205 bytes in all six runs. So the code for joining and leaving has made none of these slower than the fourth release.
+Replicas take up to 60 MiB more, and a whole round took 2% more CPU.
+
+| Run | Field | 6cd1a65 | d0b97a74 |
+|---|---|---|---|
+| `capacity` | `payments_per_s` | 1,163,125, 1,320,554, 1,366,864 | 1,413,527, 1,395,337, 1,376,708 |
+| | Largest replica, MiB | 422, 421, 424 | 437, 427, 433 |
+| `steady` | `ack_p50_ms` | 11.3, 10.6, 8.9 | 5.4, 5.6, 5.9 |
+| | `ack_p99_ms` | 43.4, 28.3, 20.3 | 16.2, 15.9, 16.4 |
+| | `finality_excess_p99_s` | 10.1, 8.8, 8.4 | 8.4, 8.2, 8.2 |
+| | Largest replica, MiB | 301, 289, 288 | 307, 298, 309 |
+| `failover` | `kill_gap_ms` | 85, 68, 56 | 68, 66, 45 |
+| | `pause_gap_ms` | 443, 439, 441 | 425, 439, 414 |
+| | `finality_excess_p99_s` | 45, 40, 39 | 37, 44, 41 |
+| | Largest replica, MiB | 312, 341, 304 | 371, 339, 346 |
+| All | Seconds that the machine waited for its CPUs | 18, 7, 6 | 6, 5, 12 |

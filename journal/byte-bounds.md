@@ -66,7 +66,7 @@ That was not enough: later runs reached 531 MiB with memos and 524 with habits. 
 | The collector's limit above 416 MiB | The live heap and a quarter | The live heap, and a quarter of what it has over 208 MiB |
 
 Before the last of these cuts, a flood with habits had a heap of up to 420 MB, of which models and the trainer were about 90. The bounds of all parts, with those on requests and on Raft, still add up to more than
-512 MiB. They are not all reached at once, so the limit rests on [measurements](../docs/performance.md#real-memos) and not on that sum.
+512 MiB. They are not all reached at once, so the limit rests on [measurements](earlier-figures.md#real-memos) and not on that sum.
 
 ## A flood at 600,000 accounts
 

@@ -74,7 +74,7 @@ The simulator's payments have habits, and coding those was 15% of the time. Rebu
 
 ## 100 million payments
 
-[The manual](../docs/performance.md#real-memos) has the run. It shows that the work above was not enough on machines that share their processors.
+[The manual](earlier-figures.md#real-memos) has the run. It shows that the work above was not enough on machines that share their processors.
 
 - **The link is not kept full there.** Mars took in 1 to 2.3 million entries a second, where the link carries 3.1. So it caught up in 97 minutes, and the second release, with
   larger blocks, in 78. At 60x the processors decide. In production, decoding a full link takes under a tenth of a core.

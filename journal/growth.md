@@ -45,7 +45,7 @@ We expected the work for each stream in each step to matter. It didn't: applying
 
 ## On separate machines
 
-[Performance](../docs/performance.md#growth) has the figures. The links' shares came out as simulated, and finality is far within its target.
+[Performance](earlier-figures.md#growth) has the figures. The links' shares came out as simulated, and finality is far within its target.
 
 `bench` first stalled while funding the accounts of a running network. It went through them in order, 512 at a time, which leaves 512 connections open to each of 64 outposts.
 It now makes as many calls to an outpost as the load does, and held under 5,000 files.

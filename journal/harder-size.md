@@ -79,7 +79,7 @@ channel with earth-1 returns, under peak load. Each column is one run, and both 
 | Acknowledgement during the catch-up: median; p99, ms | p99 20 | 17; **98** | 14; 73 |
 
 - At 60x these machines fall behind the link, so the catch-up depends on them. [On others](intake.md#the-full-run-afterwards), the second release
-  took 2.82 hours, and earlier builds of the third 2.57 to 2.87. The [link simulation](../docs/performance.md#links-that-are-not-ideal) gives 2.51.
+  took 2.82 hours, and earlier builds of the third 2.57 to 2.87. The [link simulation](earlier-figures.md#links-that-are-not-ideal) gives 2.51.
 - The benchmark sends the dark phase's payments as fast as it can, so their stamps lie closer than in real traffic.
   The codec then takes 4.18 bytes a payment in place of 4.21. The catch-up includes 57 mission seconds, calculated, for that difference, and the second release's 21 minutes.
 

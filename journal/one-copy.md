@@ -75,5 +75,5 @@ Two things went wrong on the way:
 
 ## On real processes
 
-[Performance](../docs/performance.md#production-mode) has the figures. The test's limiter starts counting when a marker has passed
+[Performance](earlier-figures.md#production-mode) has the figures. The test's limiter starts counting when a marker has passed
 through each of its sockets, so a stall in the test can't look like a burst from the sender.

@@ -147,7 +147,7 @@ These trials had three outposts and 24,000 payments a wall second.
 | That, with a runtime patched so that the monitor sleeps for 2 ms at least | 8.8, 8.9 | 3.6, 3.5 |
 
 We expected raw calls to save half of the monitor's time. They saved nothing, probably because every sync wakes it anyway, and it polls for as long as a sync lasts.
-Even a patched runtime saves only 7%. More gathering is the one lever left, and it costs the median. [The manual](../docs/performance.md#beside-the-second-release) has the current figures.
+Even a patched runtime saves only 7%. More gathering is the one lever left, and it costs the median. [The manual](earlier-figures.md#beside-the-second-release) has the current figures.
 
 ## An idle replica
 

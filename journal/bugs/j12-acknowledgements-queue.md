@@ -21,4 +21,4 @@ During the catch-up `ack_p99_ms` was 276 and `ack_max_ms` 693. So the queue goes
 **Nothing in a replica queues without bound.** We read each place where a payment can wait. Its token's turns and the line for memory hold it for a few seconds at most. The pools of memory, the proposer's 8,192 batches
 and Raft's 32 MiB of proposals each answer `overloaded` when they are full. Only the benchmark keeps what is overdue, as it should.
 
-**What remains** is speed. The longest gap was 545 ms, where the target is 100, as [the manual](../../docs/performance.md#growth) says of an earlier run.
+**What remains** is speed. The longest gap was 545 ms, where the target is 100, as [the manual](../earlier-figures.md#growth) says of an earlier run.
