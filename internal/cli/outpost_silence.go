@@ -59,12 +59,15 @@ func (s oldSite) awaitSilence(ctx context.Context, env *Env) error {
 		}
 		before := last
 		switch last, err = s.news(ctx); {
-		case err != nil, !last.watermark.After(before.watermark) && !last.sent.After(before.sent):
+		case err != nil:
 			return err
+		// Silence proves nothing before then, since payments may follow a gap that an outage left.
 		case last.now.Sub(first.now) <= light+3*lightSlack: // an announcement is made at least every 40 seconds
 			if !told {
-				env.notef("%s still hears %s. Waiting up to %s for what is on its way.", s.net.Name(s.beside), name, s.net.Wall(light+3*lightSlack).Round(time.Second)+silenceFor)
+				env.notef("Waiting up to %s for anything that is on its way from %s.", s.net.Wall(light+3*lightSlack).Round(time.Second)+silenceFor, name)
 			}
+		case !last.watermark.After(before.watermark) && !last.sent.After(before.sent):
+			return nil
 		case last.sent.After(first.now.Add(lightSlack)) && last.sent.After(first.sent.Add(light+lightSlack)):
 			return fmt.Errorf("%s is still running at its site, so it was not moved; if it must move, stop all its replicas first", name)
 		default: // the other outposts are passing on what they hold, and need no old link for that
