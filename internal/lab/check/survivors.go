@@ -83,6 +83,9 @@ func (lr *lossReview) submitReopenings() {
 			if paid && slices.ContainsFunc(lr.suspects, func(s suspect) bool { return s.opened(f.To) }) {
 				lr.checker.Acknowledged(entry.Outpost(home), Reach{Final: math.MaxInt64}, Receipt{entry.Number(i + 1), f})
 				lr.outcome.Reopened++
+				if w := lr.checker.watched[f.To]; w != nil {
+					w.opening = 0 // the deposit was lost with the first opening
+				}
 			}
 		}
 	}

@@ -71,3 +71,23 @@ func TestAPaidAccountMustBeOpenOnceTheRunHasSettled(t *testing.T) {
 	r.judge(t)
 	wantFinding(t, r.Checker, RuleAuthority, "is not open")
 }
+
+func TestAReopenedAccountStartsWithoutItsLostDeposit(t *testing.T) {
+	for shown, legal := range map[entry.Amount]bool{5: true, 505: false} {
+		r := newLossRun(3)
+		r.Closings = closing.Closings{{Cuts: []closing.Cut{{Stream: 0, Count: 3, Opens: reborn}}}}
+		r.Watch(bob, 500)
+		r.Sent(r.before, "open", Fields{Kind: entry.Open, Amount: 500, Memo: "Bob"}, 1)
+		r.Answered(r.before, "open", Reply{ID: firstID(5), Opened: bob, Final: 2, Called: 1, Returned: 2})
+		r.Sent(r.Life(1), "pay", Fields{From: cy, To: bob, Amount: 5}, 3)
+		r.Answered(r.Life(1), "pay", Reply{ID: entry.ID{Stream: 1, Number: 2}, Final: 4, Called: 3, Returned: 4})
+		r.rows = append(r.rows, row{1, entry.Entry{Stamp: 20, From: cy, To: bob, Amount: 5}},
+			row{0, entry.Entry{Stamp: 21, Kind: entry.Open, To: bob, Memo: entry.UnclaimedName}})
+		r.ReadBalance(bob, BalanceRead{Available: shown, Final: 6, Called: r.tick(), Returned: r.tick()})
+		if r.judge(t); !legal {
+			wantFinding(t, r.Checker, RuleLinearizable, "no order explains")
+		} else if found := r.Findings(); len(found) > 0 {
+			t.Error(found)
+		}
+	}
+}
