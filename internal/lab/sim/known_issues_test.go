@@ -34,3 +34,33 @@ func TestKnownIssueANewCreditWaitsTwoLightTimesBehindABacklog(t *testing.T) {
 	took, limit := w.missionTime().Sub(paid), net.LightTime(network.Earth1, network.Mars)+3*time.Minute
 	knowntest.ExpectFailure(t, took <= limit, "the wage cleared after %v, want at most %v", took, limit)
 }
+
+// The newcomer keeps its disks, so it should lose no payment.
+func TestKnownIssueFoundersThatAllForgetAJoinLoseTheNewcomersPayments(t *testing.T) {
+	w := joinAThird(t)
+	w.trade()
+	made := w.summaryAt(Third).View.Count(Third)
+	w.Require(made > 0, "the newcomer has made no entry")
+	w.forgetTheJoin()
+	w.seatTheThird()
+	w.Restart(Third)
+	w.Heal()
+	w.Sim.Run(time.Minute)
+	kept := w.summaryAt(Near).View.Count(Third)
+	knowntest.ExpectFailure(t, kept >= made, "the history has %d of the newcomer's %d entries", kept, made)
+}
+
+// `keys rotate` succeeds once one replica has its last step, since that one tells the others.
+func TestKnownIssueARotationIsLostWithTheOnlyReplicaThatHasIt(t *testing.T) {
+	t.Parallel()
+	a := keyWorld(t, false)
+	_, told, _ := a.Roles(Far)
+	told.Kill()
+	a.rotate(true, told)
+	z := a.resizer()
+	z.remove(told)
+	z.wait()
+	a.Sim.Run(10 * time.Second)
+	inUse := a.Leader(Far).Replica.Keys().View().InUse
+	knowntest.ExpectFailure(t, inUse == 1, "the outpost uses generation %d of its keys, want 1", inUse)
+}
