@@ -87,3 +87,26 @@ channel with earth-1 returns, under peak load. Each column is one run, and both 
 
 Does the harder size verify, with the real leaders of both ends killed? Do new payments show at Mars within a light time once their repairs can be read at once?
 And what does the brief's conjunction take with the release's code? One machine still can't hold the first, so the test bed is the same.
+
+## The verified run
+
+This is one run of fb481f9, on the same kind of machines. **It verified:** all eight histories of 1,786,741,689 entries agreed, and every rule held.
+
+| | Target | Result |
+|---|---|---|
+| Catch-up; its floor, minutes | | 719; 617 |
+| Times the floor | 1.08 | **1.16** |
+| Mars can spend its credits, minutes | 25 | 24.3 |
+| A new payment shows at Mars, p99 beyond light time, s | | 83, where the last run had 30,149 |
+| A new credit can be spent, likewise | | 880 |
+| Memory at 10 million pending; at full backlog; largest sample, GiB | 2 | 1.63; 1.77; 1.85 |
+| Acknowledgement in the catch-up: median; p99; worst, ms | p99 25 | 16; **3,678**; 6,701 |
+| Statement at full backlog, p99 ms | | 173 |
+
+The faults did not fall as planned.
+
+- One replica at earth-1 fell behind in the dark, and began to fetch a snapshot beside its own 20 GB, which its disk had no room for. It stood aside with an alarm, and earth-1 ran the catch-up on two replicas.
+- The link returned five minutes later than we expected, probably because the benchmark waited for that replica. So our timed faults came at full backlog, before the return: a wipe at luna, and the kills of both ends' leaders. The wiped replica was rebuilt as the catch-up began.
+- Late in the catch-up we killed Mars's leader again, and wiped the full replica, which was rebuilt too. **Earth-1's leader was never killed in the catch-up itself.**
+
+The slow acknowledgements were not traced. The brief's conjunction was not repeated, for lack of time.

@@ -114,3 +114,11 @@ One bank then sent 16 MiB of blanks and never finished. That ended 3,037 waits, 
 
 A bank is one customer among several, so now only gateways and operators may call loans back for a request. A bank's request of over 2 MiB is refused while memory is that short, and a full batch of ordinary payments still fits.
 Pages keep the old rule, or a payer's long memos could stall a bank's feed. A gateway's batch can still end waits. That is a known issue, since the only other choice is to starve it.
+
+## A flood that overshoots
+
+In one whole run of CI, `TestEveryLaneFullAtOnceStaysWithinMemory/TLS` peaked at 534 MiB. It is not fixed, and the test is unchanged. Three copies side by side peaked at 447 to 449 MiB.
+Six side by side, which starves them, peaked at 444 to 509 in twelve runs. The collector's trace shows one cycle that began at 251 MB of heap and ended at 346, with a goal of 229. `ForOvershoot` allows 24.
+
+A model tried starting collections 48 MiB earlier while callers hold much of the budget. Twelve runs peaked at 456 to 507, with the same mean, so that was dropped.
+The trace suggests that the runtime's tables and gaps take about twice `ForRuntime` with 10,000 TLS connections. Counting them against the budget is the next thing to try.

@@ -75,3 +75,8 @@ Upgrade storms also had excuses for the third release, which are gone. And any r
 - Two joins or two retirements in one network, `--unjoined`, a closed heir, a move that is cut off, and the restore of an outpost while it joins or leaves.
 - Edited sheets, .xlsx, and sheets paid with a holder's token.
 - gRPC streams, the Python and TypeScript clients, the console, rate limits and size limits.
+
+## Fresh seeds
+
+`scripts/fresh-seeds.sh 2000001` passed all 2,077 seeds at fc99f6d. A smaller series before it, from seed 1000001 at fd32160, had one failure: `TestLopsidedNetworks/1000001-speed1`.
+That network converges, but later than the test allows. A scripted case takes as long on 6cd1a65, and is in the known issues.
