@@ -183,3 +183,18 @@ Replicas take up to 60 MiB more, and a whole round took 2% more CPU.
 | | `finality_excess_p99_s` | 45, 40, 39 | 37, 44, 41 |
 | | Largest replica, MiB | 312, 341, 304 | 371, 339, 346 |
 | All | Seconds that the machine waited for its CPUs | 18, 7, 6 | 6, 5, 12 |
+
+### Beside the baseline
+
+Every run verified, but other tenants slowed them all, and unevenly. Throughput is level, the p99 is lower, the median is higher in two pairs of three, and memory is larger.
+
+| Field | ca75204 | ddf48f91 |
+|---|---|---|
+| Seconds that the machine waited for its CPUs | 62, 139, 236 | 224, 246, 250 |
+| `capacity`: million a second | 1.27, 1.44, 1.08 | 1.47, 1.24, 1.15 |
+| Its largest replica, MiB | 252, 242, 260 | 434, 431, 438 |
+| `steady`: `ack_p50_ms` | 5.9, 13.0, 31.0 | 22.9, 22.5, 21.5 |
+| Its `ack_p99_ms` | 200, 294, 371 | 160, 88, 75 |
+| Its `finality_excess_p99_s` | 16.9, 21.7, 27.5 | 14.8, 11.6, 11.2 |
+| `kill_gap_ms` | 117, 80, 158 | 118, 95, 87 |
+| `pause_gap_ms` | 451, 424, 582 | 609, 439, 440 |
