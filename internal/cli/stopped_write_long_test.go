@@ -112,7 +112,7 @@ func (u *upgrade) pack(archive string) {
 		case d.IsDir() && name == "old":
 			u.check(os.RemoveAll(path))
 			return fs.SkipDir
-		case !d.IsDir() && slices.Contains([]string{"meridian", "log", "last-run", "ca.crt", "ca.pem", "tls.pem"}, name):
+		case !d.IsDir() && slices.Contains([]string{"meridian", "log", "last-run", "data-place.toml", "ca.crt", "ca.pem", "tls.pem"}, name):
 			return os.Remove(path)
 		}
 		return nil

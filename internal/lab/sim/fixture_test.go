@@ -55,6 +55,9 @@ type facts struct {
 	// These are stored from format 4 on. Digest is that of the log's last command.
 	Digest uint64
 	Added  *format4Facts
+
+	// Format5Replays is stored from format 5 on.
+	Format5Replays []ledger.Answer
 }
 
 const fixtureToken ledger.TokenID = 7
@@ -124,6 +127,9 @@ func (w *World) facts(format ledger.Format) facts {
 	if format >= ledger.Format4 {
 		f.Added = w.format4Facts(l)
 	}
+	if format >= ledger.Format5 {
+		f.Format5Replays = append(w.sendFormat5(inSnapshot), w.sendFormat5(inLog)...)
+	}
 	for _, o := range w.openings {
 		f.Balances[o.Account], err = l.Balance(o.Account)
 		w.Must(err)
@@ -148,6 +154,8 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.restore(Near, backup, ledger.Restore{Rank: 2})
 	w.recovered(Near)
 	w.storeFormat4(inSnapshot)
+	w.sendFormat5(inSnapshot)
+	w.Must(w.command(Near, ledger.Control{Credit: entry.OnArrival}))
 	w.Wait(w.Submit(w.Bulk(Far, 4200)))
 	w.Converge()
 	for range 5 {
@@ -170,6 +178,7 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.answersTo(fixtureBatch("late"))
 	w.answersTo(fixtureAtomic("late wages"))
 	w.storeFormat4(inLog)
+	w.sendFormat5(inLog)
 	shown := w.facts(format)
 	m.CutPower()
 	shown.Digest = w.replayedDigest(m)
