@@ -24,6 +24,7 @@ const (
 	Format3      = formats.V3
 	Format4      = formats.V4
 	Format5      = formats.V5
+	Format6      = formats.V6
 	NewestFormat = formats.Newest
 )
 

@@ -26,8 +26,9 @@ const (
 	V3
 	V4
 	V5
+	V6
 	// Newest is the newest that this release reads.
-	Newest = V5
+	Newest = V6
 	// Floor is the oldest that it writes. Earlier formats are only read and replayed.
 	Floor = V4
 )
