@@ -190,7 +190,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	stamps := &l.order.Stamps
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
 	l.releaser = &dating.Releaser{State: dating.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
-	l.own = &paying.OwnStream{Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
+	l.own = &paying.OwnStream{Format: format, Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
 	l.own.Banks = banking.Part.In(l.parts)
 	l.accounts.Unreserved = l.own.Banks.Unreserved
 	l.own.Holds = &holding.Keeper{State: holding.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Dated: l.releaser.State}
@@ -383,7 +383,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		shipping.Part.In(l.parts).Diverge(index)
 		l.mu.Unlock()
 	}
-	if err := cmp.Or(err, l.accounts.Err()); err != nil {
+	if err := cmp.Or(err, l.accounts.Err(), l.own.Unread); err != nil {
 		return nil, err
 	}
 	l.wakeWatchers(c.kind)

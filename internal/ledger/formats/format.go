@@ -75,7 +75,7 @@ func (f Format) Readable() *streamstore.Readable {
 	if f < V2 {
 		return nil
 	}
-	r := &streamstore.Readable{BlockVersion: f.Blocks(), LastKind: f.LastKind()}
+	r := &streamstore.Readable{BlockVersion: f.Blocks(), LastKind: f.LastKind(), Memos: f >= V6}
 	if f >= V5 {
 		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther | entry.FlagReach | entry.FlagTerms | entry.FlagOfBank
 	}

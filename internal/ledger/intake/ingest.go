@@ -86,7 +86,12 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 			} else if h.Kind() == entry.Close || h.Kind() == entry.Rename {
 				in.Changes = rest[:h.Size()].Unpack(in.Changes)
 			} else if h.Kind() == entry.Roster {
-				in.Events = append(in.Events, roster.EventOf(run.Stream, n, &rest[:h.Size()].Unpack(nil)[0]))
+				if event, err := roster.EventOf(run.Stream, n, &rest[:h.Size()].Unpack(nil)[0]); err == nil {
+					in.Events = append(in.Events, event)
+				} else if ig.Format.Get() >= formats.V6 { // format 5 passed over the memos that it had blanked
+					in.Err = err
+					return in
+				}
 			}
 		}
 		if run.Entries.First().Stamp() <= known[run.Stream].Usable {

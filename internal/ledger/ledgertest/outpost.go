@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/oldtest"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/storage/calendar"
 	"meridian.example/meridian/internal/storage/keys"
 )
@@ -53,6 +54,7 @@ type Outpost struct {
 	process      *loop.Process
 	Keys         int
 	Founded      ledger.Format
+	joined       []roster.Member
 }
 
 // NewOutposts starts Earth, Mars and Ceres.
@@ -87,7 +89,7 @@ func (o *Outpost) Start() {
 	}
 	o.process = o.Sim.NewProcess()
 	l, err := ledger.Open(ledger.Config{
-		FS: o.FS, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.Self, Genesis: GenesisTime, Openings: network.Listed(openings), Founded: o.Founded,
+		FS: o.FS, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.Self, Genesis: GenesisTime, Openings: network.Listed(openings), Founded: o.Founded, Joined: o.joined,
 		Loops: ledger.NewLoops(o.process), Runtime: o.process, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
 			SnapshotWork: 3000, BacklogSpan: 20, Dated: dating.Options{PerStep: 7, Calendar: calendar.Options{InMemory: 16}},

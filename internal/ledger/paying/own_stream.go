@@ -21,6 +21,7 @@ import (
 
 // OwnStream extends the outpost's own stream. Its methods need the lock.
 type OwnStream struct {
+	Format   *formats.Current
 	Stamps   *order.Stamps
 	Accounts *money.Accounts
 	Streams  *streams.Held
@@ -32,6 +33,8 @@ type OwnStream struct {
 
 	// InDoubt says that the clock that dates new entries is in doubt. It is set for each command.
 	InDoubt bool
+	// Unread is set once an own entry could not be read. The ledger must then stop.
+	Unread error
 
 	// unflushed holds the entries of the current command that are not yet in the store.
 	unflushed []entry.Entry
@@ -94,7 +97,11 @@ func (own *OwnStream) bookTerms(n entry.Number, e *entry.Entry) {
 		own.Streams.CommonFormat = max(own.Streams.CommonFormat, formats.V5)
 	}
 	if e.Kind == entry.Roster {
-		own.Streams.Roster.Note(roster.EventOf(own.Streams.Home, n, e))
+		if event, err := roster.EventOf(own.Streams.Home, n, e); err == nil {
+			own.Streams.Roster.Note(event)
+		} else if own.Format.Get() >= formats.V6 { // format 5 passed over the memos that it had blanked
+			own.Unread = err
+		}
 	}
 	own.Holds.Book(n, e)
 	own.Manager.Book(own.Streams.Home, n, e)

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -17,13 +18,13 @@ type Event struct {
 	Date   entry.Time
 }
 
-// EventOf reads entry n of a stream. The event has no Act if the entry says nothing that its outpost may say.
-func EventOf(stream entry.Outpost, n entry.Number, e *entry.Entry) Event {
-	m, _ := entry.ParseMotion(e.Memo)
-	if own := m.Act == entry.Leave || m.Act == entry.WindUp || m.Act == entry.Last; own != (m.Of == stream) {
-		return Event{}
+// EventOf reads entry n of a stream.
+func EventOf(stream entry.Outpost, n entry.Number, e *entry.Entry) (Event, error) {
+	m, err := entry.MotionOf(stream, e.Memo)
+	if err != nil {
+		return Event{}, fmt.Errorf("entry %d of stream %d can't be read: %w", n, stream, err)
 	}
-	return Event{m, stream, n, e.Stamp, e.AcceptedAt}
+	return Event{m, stream, n, e.Stamp, e.AcceptedAt}, nil
 }
 
 // FirstWatermark is that of the outpost which a Join lets in.
@@ -38,11 +39,9 @@ func inOrder(a, b Event) int {
 
 // Note takes in an entry that is now held with no gap before it.
 func (r *Roster) Note(e Event) {
-	if e.Act != 0 {
-		at, _ := slices.BinarySearchFunc(r.Events, e, inOrder)
-		r.Events = slices.Insert(slices.Clone(r.Events), at, e)
-		r.sortOut()
-	}
+	at, _ := slices.BinarySearchFunc(r.Events, e, inOrder)
+	r.Events = slices.Insert(slices.Clone(r.Events), at, e)
+	r.sortOut()
 }
 
 // Cut forgets the events that a restore drops from a stream.

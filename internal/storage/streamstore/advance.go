@@ -152,7 +152,7 @@ func (o *streamOffer) take(batch []*candidate) (err error) {
 	for len(batch) > 0 {
 		for _, c := range o.examineSome(batch, m) {
 			if o.skip(c.err) {
-				pop(c.from)
+				o.drop(c)
 				return nil
 			}
 			if err := o.accept(c); err != nil {
@@ -162,6 +162,9 @@ func (o *streamOffer) take(batch []*candidate) (err error) {
 				pop(c.from)
 			}
 			c.entries, c.run.Entries, batch = nil, nil, batch[1:]
+			if o.countKept(c.run) {
+				return nil
+			}
 		}
 		if o.count > o.start && o.unsealedBytes() > o.room {
 			if err := o.flush(); err != nil {
@@ -170,6 +173,15 @@ func (o *streamOffer) take(batch []*candidate) (err error) {
 		}
 	}
 	return nil
+}
+
+// drop discards a candidate as if it had never arrived.
+func (o *streamOffer) drop(c *candidate) {
+	if c.from != nil {
+		pop(c.from)
+		return
+	}
+	o.incoming = slices.DeleteFunc(o.incoming, func(p block.Piece) bool { return p.Range() == c.Range() })
 }
 
 func (o *streamOffer) accept(c *candidate) error {
@@ -194,7 +206,7 @@ func (o *streamOffer) accept(c *candidate) error {
 			return err
 		}
 	}
-	reported := c.run.withoutLongMemos()
+	reported := o.store.readable.heldRun(c.run)
 	o.reportSeen(reported)
 	reported.Parked = c.from != nil
 	o.Held = append(o.Held, reported)

@@ -28,7 +28,7 @@ type OfferResult struct {
 }
 
 // Run is consecutive entries of a stream, within one block. They are read-only and valid until
-// the next Offer, and only openings are sure to have their memos.
+// the next Offer. A run in Seen may lack any memo. In Held only payments may lack theirs, if Readable.Memos is set.
 type Run struct {
 	Stream  entry.Outpost
 	First   entry.Number
@@ -40,6 +40,8 @@ type Run struct {
 	Extended bool
 	// Parked means that a held run came from a piece of an earlier Offer.
 	Parked bool
+	// keptBytes is the size of the memos and extra fields in the run's piece, other than those of payments.
+	keptBytes int
 }
 
 // part cuts the numbers r out of the run.
@@ -85,6 +87,7 @@ const maxUnsealed = 16 * blockBytes
 //
 // The budget is how many entries to make contiguous. Pieces are never cut, so
 // each stream may exceed its share by one piece. No share is smaller than least.
+// A stream stops short of its share once it has many bytes of the memos that Held must report.
 func (s *Store) Offer(pieces []block.Piece, budget, least int) (OfferResult, error) {
 	s.recycler.collect()
 	var all OfferResult
@@ -120,6 +123,7 @@ func (s *Store) Offer(pieces []block.Piece, budget, least int) (OfferResult, err
 	defer s.decoding.Hold(0)
 	for _, o := range work {
 		o.room = 1 + int(float64(atOnce)*float64(o.limit-o.start)/(available+1))
+		o.mayKeep = maxKeptBytes / len(work)
 	}
 	// A backlog arrives with all streams at about the same stamp. Sharing the budget in
 	// proportion keeps them that way, so the history's merge reads each block while it is
@@ -167,6 +171,7 @@ type streamOffer struct {
 	OfferResult
 	start, limit entry.Number
 	room         int               // its part of memory.Decoding
+	mayKeep      int               // what is left of its part of maxKeptBytes
 	incoming     []block.Piece     // not yet dealt with, in order
 	owns         [parkedKinds]bool // whether each parked list is a private copy
 	payees       int               // the payees in early pieces, plus 1; 0 until earlyFull counts them

@@ -14,7 +14,9 @@ func (o *streamOffer) park(p block.Piece) error {
 		return o.checkHeld(p)
 	}
 	if !block.NeedsModel(p.Data) {
-		if kept, err := o.parkEarly(p); kept || err != nil || p.Count < block.Size {
+		if kept, err := o.parkEarly(p); o.skip(err) {
+			return nil
+		} else if kept || err != nil || p.Count < block.Size {
 			return err
 		}
 	}
@@ -59,6 +61,9 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 	s := getScratch()
 	defer s.release()
 	run, _, err := decodeOffered(p, nil, s)
+	if err == nil {
+		err = o.store.readable.checkMemos(run)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -71,7 +76,7 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 	if err := o.compareEarly(r, entries[held:]); err != nil || repeat {
 		return repeat, err
 	}
-	o.reportSeen(run.part(r).withoutLongMemos())
+	o.reportSeen(earlyRun(run.part(r)))
 	i, err := o.putEarly(p, entries)
 	if err != nil {
 		return false, err

@@ -24,21 +24,6 @@ func sizeOf(entries []entry.Entry) int {
 	return size
 }
 
-// withoutLongMemos gives a run that is cheap to keep for a whole ledger step. If memos are
-// most of the entries' size, it gives a copy in which only openings keep theirs.
-func (run Run) withoutLongMemos() Run {
-	if len(run.Entries) > 3*run.Count*entry.CanonicalHeader {
-		entries := run.Entries.Unpack(make([]entry.Entry, 0, run.Count))
-		for i := range entries {
-			if entries[i].Kind != entry.Open {
-				entries[i].Memo = ""
-			}
-		}
-		run.Entries = entry.Packed{}.Append(run.Stream, entries)
-	}
-	return run
-}
-
 // unsealedBytes is the memory of the full blocks that wait to be sealed.
 func (v *state) unsealedBytes() (size int) {
 	for _, b := range v.full {

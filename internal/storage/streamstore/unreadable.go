@@ -14,7 +14,12 @@ type Readable struct {
 	BlockVersion block.Format
 	LastKind     entry.Kind
 	Extras       entry.ExtraFlags
+	// Memos has Offer report every held memo but a payment's, and accept no entry whose memo must be understood and can't be.
+	// Without it only openings are sure to keep their memos, as in the formats before 6.
+	Memos bool
 }
+
+func (r *Readable) readsMemos() bool { return r != nil && r.Memos }
 
 // Unreadable is a piece that only a later format can decode. It is not a Fork: Offer drops it,
 // and carries on as if it had never arrived.
@@ -43,6 +48,19 @@ func (r *Readable) check(p block.Piece) error {
 	}
 	if i, what := block.FirstUnknown(p.Data, r.LastKind, r.Extras); what != "" {
 		return &Unreadable{p.Stream, p.First + entry.Number(i), what}
+	}
+	return nil
+}
+
+// checkMemos gives an Unreadable if a decoded piece has an entry whose content can't be read.
+func (r *Readable) checkMemos(run Run) error {
+	if !r.readsMemos() || !run.Chooses && !run.Manages {
+		return nil
+	}
+	for rest, n := run.Entries, run.First; len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
+		if err := rest.CheckFirstMemo(); err != nil {
+			return &Unreadable{run.Stream, n, err.Error()}
+		}
 	}
 	return nil
 }

@@ -55,6 +55,9 @@ func (c *candidate) examine(m *block.Model, store *Store) {
 	if whole, c.last, c.err = decodeOffered(c.Piece, m, s); c.err != nil {
 		return
 	}
+	if c.err = store.readable.checkMemos(whole); c.err != nil {
+		return
+	}
 	if c.skip == 0 && block.NeedsModel(c.Data) {
 		c.accounts = index.Distinct(s.accounts)
 	} else {
@@ -84,9 +87,11 @@ func decodeOffered(p block.Piece, m *block.Model, s *scratch) (run Run, last ent
 		if kind := h.Kind(); kind != entry.Payment {
 			opens, run.Chooses = opens || kind == entry.Open, run.Chooses || kind == entry.Choice
 			run.Manages = run.Manages || kind > entry.Choice
+			run.keptBytes += h.Size() - entry.CanonicalHeader
 		}
 	}
-	return Run{Stream: p.Stream, First: p.First, Count: p.Count, Entries: s.packed, Opens: opens, Chooses: run.Chooses, Manages: run.Manages, Extended: extended}, last, nil
+	run.Stream, run.First, run.Count, run.Entries, run.Opens, run.Extended = p.Stream, p.First, p.Count, s.packed, opens, extended
+	return run, last, nil
 }
 
 // compare checks two copies of the entries from number first on.
