@@ -1,5 +1,6 @@
 """Tests of the installed package. sdk/sdk_test.go starts their network and their faulty proxy."""
 
+import multiprocessing
 import os
 import subprocess
 import threading
@@ -72,6 +73,21 @@ class ClientTest(unittest.TestCase):
         pages = self.connect().follow_history(m.HistoryRequest(until=m.Bound(position=50), limit=7))
         self.assertEqual([e.position for page in pages for e in page.entries], list(range(1, 51)))
         self.fails("invalid", "history_changed", list, self.connect(PROXY + "/changes-history").follow_history(m.HistoryRequest()))
+
+    def test_a_forked_process_shares_no_connection(self):
+        client = self.connect()
+        self.reach_leader(client)
+        feed = m.AccountFeedRequest(account="earth-1:9")
+        feed.cursor, feed.wait = client.get_account_feed(feed).cursor, "1s"  # which leaves an idle connection
+
+        def ask_and_leave():
+            threading.Timer(0.3, os._exit, [0]).start()
+            client.get_account_feed(feed)
+
+        child = multiprocessing.get_context("fork").Process(target=ask_and_leave)
+        child.start()
+        child.join()
+        self.assertEqual((child.exitcode, client.pay(payment(8)).outcome), (0, "accepted"))
 
     def reach_leader(self, client, other_than=None):
         while (leader := client.locate(m.LocateRequest()).leader) != client.address or leader == other_than:

@@ -5,6 +5,7 @@ import http.client
 import ipaddress
 import json
 import math
+import os
 import select
 import ssl
 from typing import TypeVar, cast
@@ -54,7 +55,8 @@ class Replica:
         self.prefix = url.path.rstrip("/")
         self.failed_at = -math.inf
         self._host, self._port, self._trust = url.hostname, port, trust
-        self._idle: list[http.client.HTTPConnection] = []
+        self._idle: list[tuple[int, http.client.HTTPConnection]] = []
+        """Each connection comes with the id of the process that opened it."""
 
     def call(self, name: str, token: str, body: bytes, response: type[T], patience: float) -> tuple[T, str]:
         """Returns the answer, and the leader that it was forwarded to, if any. Gives up once no byte has moved for `patience` seconds."""
@@ -68,7 +70,7 @@ class Replica:
         except (OSError, http.client.HTTPException) as cause:
             connection.close()
             raise MeridianError("unknown", "unknown", f"{self.address}: {cause}") from cause
-        self._idle.append(connection)
+        self._idle.append((os.getpid(), connection))
         with contextlib.suppress(*_UNREADABLE):
             message = json.loads(text)
             if answer.status == 200:
@@ -82,10 +84,15 @@ class Replica:
         raise MeridianError("unknown", "unknown", words)
 
     def _take_idle(self) -> http.client.HTTPConnection | None:
-        try:
-            return self._idle.pop()
-        except IndexError:
-            return None
+        while True:
+            try:
+                owner, connection = self._idle.pop()
+            except IndexError:
+                return None
+            if owner == os.getpid():
+                return connection
+            # After a fork, two processes would read each other's answers. This closes only our copy, and sends nothing.
+            connection.close()
 
     def _connect(self, patience: float) -> http.client.HTTPConnection:
         while connection := self._take_idle():

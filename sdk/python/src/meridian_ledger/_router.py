@@ -1,5 +1,6 @@
 """Which replica gets the next attempt."""
 
+import os
 import ssl
 import threading
 import time
@@ -17,10 +18,16 @@ class Router:
             raise ValueError("give the address of at least one replica")
         self._given = [Replica(address.strip(), trust) for address in addresses]
         self._pinned = pinned or any(r.prefix for r in self._given)  # only a proxy has a path
-        self._trust, self._lock = trust, threading.Lock()
+        self._trust = trust
+        self._locks: dict[int, threading.Lock] = {}
         self.replicas, self.current = self._given, self._given[0]
         self.located = self._pinned
         """False while the client should ask who the replicas are."""
+
+    @property
+    def _lock(self) -> threading.Lock:
+        """Each process has its own, since a fork can copy a lock that another thread holds."""
+        return self._locks.setdefault(os.getpid(), threading.Lock())
 
     def learn(self, location: Location) -> None:
         listed = [address for site in location.outposts if site.name == location.outpost for address in site.replicas]
