@@ -14,6 +14,9 @@ from pathlib import Path
 from meridian_ledger import Client, MeridianError
 from meridian_ledger import messages as m
 
+# No earlier attempt can have paid an order that gets one of these errors. Any other error speaks only of its own attempt.
+BAD_ORDER = {"invalid_account", "invalid_amount", "invalid_key", "key_reused"}
+
 token = Path(os.environ["MERIDIAN_TOKEN_FILE"]).read_text()
 ledger = Client(os.environ["MERIDIAN_API"].split(","), token, ca_file=os.getenv("MERIDIAN_CA"), timeout=120)
 db = sqlite3.connect("gateway.db")
@@ -31,21 +34,32 @@ def pay(key: str, payer: str, payee: str, amount: int) -> None:
         db.execute("insert or ignore into orders values (?, ?, ?, ?, null, null)", [key, payer, payee, amount])
     if db.execute("select payer, payee, amount from orders where key = ?", [key]).fetchone() != (payer, payee, amount):
         sys.exit(f"{key} is the key of another order")
-    settle_orders()
+    settle_orders("outcome is null and key != ?", key)
+    # An accepted order is sent again too, since a restore may have lost it.
+    if not settle_orders("key = ? and (outcome is null or outcome = 'accepted')", key):
+        sys.exit(1)
     print(*db.execute("select key, outcome, detail from orders where key = ?", [key]).fetchone())
 
 
-def settle_orders() -> None:
-    """Sends every order that has no outcome, such as those that a crash has left."""
-    for key, payer, payee, amount in db.execute("select key, payer, payee, amount from orders where outcome is null").fetchall():
+def settle_orders(which: str, *values: str) -> bool:
+    """Sends the orders that a condition picks, and returns whether each got an outcome."""
+    settled = True
+    for key, payer, payee, amount, _, old_id in db.execute("select * from orders where " + which, values).fetchall():
         try:
             answer = ledger.pay(m.Payment(key=key, from_=payer, to=payee, amount_minor=amount))
         except MeridianError as error:
-            if error.unsettled:
-                sys.exit(f"{key} is not settled, and is sent again by the next command: {error}")
+            if error.problem and error.problem.matches and any(match.id == old_id for match in error.problem.matches.newest):
+                continue  # a restore has kept the payment, and lost its key
+            if error.unsettled or error.reason not in BAD_ORDER:
+                print(f"{key} is not settled, and will be sent again: {error}", file=sys.stderr)
+                if error.unsettled:
+                    sys.exit(1)  # the next order would only wait as long
+                settled = False
+                continue
             answer = m.Answer(outcome=error.outcome, reason=error.reason)
         with db:
             db.execute("update orders set outcome = ?, detail = ? where key = ?", [answer.outcome, answer.id or answer.reason, key])
+    return settled
 
 
 def post(page: m.AccountFeedPage) -> None:
@@ -75,16 +89,20 @@ def final_books(since: str | None, until: str) -> m.Books:
 
 def close(since: str | None = None) -> None:
     """Ends the day at the outpost's next second, compares the two sets of books, and prints that time."""
-    settle_orders()
+    settle_orders("outcome is null")
     cutoff = datetime.fromisoformat(ledger.get_status(m.GetStatusRequest()).clock or "").replace(microsecond=0) + timedelta(seconds=1)
     books = final_books(since, cutoff.isoformat())
 
     saved = db.execute("select cursor from feed").fetchone()
     request = m.AccountFeedRequest(all_accounts=True, cursor=saved[0] if saved else "", since=None if saved else m.Bound(position=1))
     feed = ledger.follow_account(request)
+    post(next(feed))  # a day with no entries may still have taken some back
     for e in books.entries:
         while not db.execute("select 1 from postings where id = ?", [e.id]).fetchone():
             post(next(feed))
+    # An order with no posting came after the cut-off, or was lost in a restore.
+    if not settle_orders("outcome = 'accepted' and detail not in (select id from postings)"):
+        sys.exit(1)
 
     for a in books.accounts:
         query = "select coalesce(sum(change), 0) from postings where account = ? and accepted_at < ?"
