@@ -220,7 +220,7 @@ func TestProductionStolenDisk(t *testing.T) {
 
 // Mars rotates while Earth has the previous release, and Earth's folders are never written again.
 func TestUpgradedFoldersChangeKeys(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.FourthRelease(t))
 	was := u.leaveMarks()
 	u.run("keys rotate mars", 1, "upgrade every replica of mars first")
 	u.upgradeAll("mars")

@@ -11,7 +11,7 @@ import (
 
 // A request that only this release knows must stay out of a log that the previous one reads.
 func TestNewRequestsWaitUntilEveryOutpostIsUpgraded(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.FourthRelease(t))
 	sale := u.pay("earth:1 mars:1 45.00 --wait final")
 	u.pay("mars:1 earth:1 1.00 --key paid")
 	lines := []string{

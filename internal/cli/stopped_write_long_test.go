@@ -55,9 +55,12 @@ func (u *upgrade) liveThrough(n stoppedNetwork) (facts stoppedFacts) {
 	if u.awaitHealth(u.entries); n.restoreReached != "" {
 		u.run("fault blackout mars", 0, "")
 	}
-	if n.format > 1 {
+	switch {
+	case n.format > 4: // its vault has the keys
+		u.restoreMarsAsInstalled("--keep-tokens --discard vault")
+	case n.format > 1:
 		u.restoreMarsAsInstalled("--keep-tokens")
-	} else {
+	default:
 		u.restoreMarsAsInstalled()
 	}
 	if n.restoreReached == "" {

@@ -263,8 +263,17 @@ func (w *cursorWalk) aroundMars() {
 	}
 }
 
+// fromEachRelease runs a test on a network of the fourth release, and on one of the fifth.
+func fromEachRelease(t *testing.T, test func(t *testing.T, u *upgrade, from ledger.Format)) {
+	t.Run("fourth", func(t *testing.T) { test(t, newUpgrade(t, labtest.FourthRelease(t)), ledger.Format4) })
+	t.Run("fifth", func(t *testing.T) { test(t, newUpgrade(t, labtest.PreviousRelease(t)), ledger.Format5) })
+}
+
 func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	fromEachRelease(t, upgradeWithMarsDark)
+}
+
+func upgradeWithMarsDark(t *testing.T, u *upgrade, from ledger.Format) {
 	walk := u.newCursorWalk(9)
 	was := u.leaveMarks()
 	u.payUntilSnapshot("mars/1")
@@ -278,7 +287,12 @@ func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {
 		sheet = append(sheet, fmt.Sprintf("mars:%d,Settler,0.00", 1000+number))
 	}
 	u.write("settlers.csv", strings.Join(sheet, "\n")+"\n")
-	u.run("account open --file settlers.csv", 2, "release lacks this call")
+	if from < ledger.Format5 {
+		u.run("account open --file settlers.csv", 2, "release lacks this call")
+	} else {
+		u.run("account open --file settlers.csv", 0, "")
+		u.entries += len(sheet) - 1
+	}
 
 	// Until the last replica is upgraded, the old program reads all that the new one writes.
 	u.restartOn(u.new, "mars/1")
@@ -330,7 +344,10 @@ func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {
 }
 
 func TestANetworkThatThePreviousReleaseStoppedOpensWithTheSameHashes(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	fromEachRelease(t, upgradeWhileStopped)
+}
+
+func upgradeWhileStopped(_ *testing.T, u *upgrade, _ ledger.Format) {
 	u.payUntilSnapshot("mars/1")
 	was := u.leaveMarks()
 	u.run("fault blackout mars", 0, "")
@@ -350,23 +367,28 @@ func TestANetworkThatThePreviousReleaseStoppedOpensWithTheSameHashes(t *testing.
 func TestAnOutpostIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
 	for name, upgraded := range map[string][]string{"among old ones": {"mars"}, "among new ones": {"earth", "ceres"}} {
 		t.Run(name, func(t *testing.T) {
-			u := newUpgrade(t, labtest.PreviousRelease(t))
-			if u.upgradeAll(upgraded...); upgraded[0] != "mars" {
-				u.install(u.old)
-			}
-			u.runInstalled("backup create monday --replica mars/leader")
-			u.pay("mars:1 earth:1 20.00 --key after")
-			u.awaitHealth(u.entries)
-			u.restoreMarsAsInstalled()
-			u.payOnceRecovered("restored")
-			u.awaitHealth(u.entries)
-			u.install(u.new)
-			for _, name := range outpostNames {
-				u.run("replica restart "+name, 0, "Restarted")
-			}
-			u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
-			u.awaitNewestFormat()
-			u.requireAgreement()
+			fromEachRelease(t, func(_ *testing.T, u *upgrade, from ledger.Format) {
+				if u.upgradeAll(upgraded...); upgraded[0] != "mars" {
+					u.install(u.old)
+				}
+				u.runInstalled("backup create monday --replica mars/leader")
+				u.pay("mars:1 earth:1 20.00 --key after")
+				u.awaitHealth(u.entries)
+				if from < ledger.Format5 {
+					u.restoreMarsAsInstalled()
+				} else {
+					u.restoreMarsAsInstalled("--discard vault") // so that the payment must come back from the other release
+				}
+				u.payOnceRecovered("restored")
+				u.awaitHealth(u.entries)
+				u.install(u.new)
+				for _, name := range outpostNames {
+					u.run("replica restart "+name, 0, "Restarted")
+				}
+				u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
+				u.awaitNewestFormat()
+				u.requireAgreement()
+			})
 		})
 	}
 }

@@ -70,7 +70,7 @@ func TestAProductionOutpostIsGivenAVault(t *testing.T) {
 }
 
 func TestUpGivesVaultsToANetworkThatThePreviousReleaseMade(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.FourthRelease(t))
 	u.payUntilSnapshot("mars/2")
 	u.runInstalled("down")
 	u.run("up --detach", 0, "")
@@ -82,7 +82,7 @@ func TestUpGivesVaultsToANetworkThatThePreviousReleaseMade(t *testing.T) {
 
 // The previous release refuses a network file that names a vault, so each replica gets the new file as it is upgraded.
 func TestAnOutpostBeginsToShipWhenItsRollingUpgradeEnds(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.FourthRelease(t))
 	u.pay("mars:1 earth:1 5.00")
 	n := u.lab().Network.Clone()
 	n.Outposts[mars].Vault = "mars-vault"

@@ -7,8 +7,11 @@ import (
 	"testing"
 )
 
-// PreviousRelease builds the program that wrote format 4, the only one that may run beside this one.
-func PreviousRelease(t testing.TB) string { return Release(t, "6cd1a65") }
+// PreviousRelease builds the program that wrote format 5, the only one that may run beside this one.
+func PreviousRelease(t testing.TB) string { return Release(t, "e175e0c4") }
+
+// FourthRelease builds the program that wrote format 4, for the tests of what must wait for format 5.
+func FourthRelease(t testing.TB) string { return Release(t, "6cd1a65") }
 
 // Release builds a commit from this checkout's git history.
 func Release(t testing.TB, commit string) string {
