@@ -7,13 +7,15 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // amount reads an amount, as a number or a string, in plain digits only. protojson would
 // also take a point or an exponent, and read "12.00" as 12 where its writer means 1200 minor units.
+// It would take null too, which is how JavaScript writes NaN, and a refund with no amount pays back all.
 func (r jsonReader) amount(into *int64) error {
 	value, err := r.ReadValue()
-	if err != nil || value[0] == 'n' {
+	if err != nil {
 		return err
 	}
 	text := string(value)
@@ -28,7 +30,7 @@ func (r jsonReader) amount(into *int64) error {
 }
 
 // checkAmounts holds the amounts of a request for protojson to the rule of amount. The name of every amount in the schema ends in _minor.
-func checkAmounts(data []byte) error {
+func checkAmounts(data []byte, fields protoreflect.FieldDescriptors) error {
 	r := jsonReader{jsontext.NewDecoder(bytes.NewBuffer(data))}
 	for {
 		token, err := r.ReadToken()
@@ -38,7 +40,10 @@ func checkAmounts(data []byte) error {
 		if in, read := r.StackIndex(r.StackDepth()); in != '{' || read%2 == 0 {
 			continue // not a name
 		}
-		if name := token.String(); strings.HasSuffix(name, "_minor") || strings.HasSuffix(name, "Minor") {
+		name := token.String()
+		if field := fields.ByJSONName(name); field != nil && field.IsMap() {
+			_ = r.SkipValue() // its keys are the caller's words, and a syntax error is for protojson to name
+		} else if strings.HasSuffix(name, "_minor") || strings.HasSuffix(name, "Minor") {
 			if err := r.amount(new(int64)); err != nil {
 				return err
 			}

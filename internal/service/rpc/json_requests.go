@@ -28,13 +28,13 @@ func decodeJSON(data []byte, msg proto.Message) error {
 	case *api.PayBatchRequest:
 		return readJSON(data, func(r jsonReader) error { return r.batch(m, bytes.Count(data, []byte("{"))) })
 	}
-	if err := checkAmounts(data); err != nil {
+	if err := checkAmounts(data, msg.ProtoReflect().Descriptor().Fields()); err != nil {
 		return err
 	}
 	return protojson.Unmarshal(data, msg)
 }
 
-// jsonReader reads values as the schema's types. Like protojson, it takes null for a field that is not set.
+// jsonReader reads values as the schema's types. Like protojson, it takes null for a field that is not set, but not for an amount.
 type jsonReader struct{ *jsontext.Decoder }
 
 func readJSON(data []byte, read func(jsonReader) error) error {

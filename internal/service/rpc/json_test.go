@@ -137,7 +137,7 @@ func plainAmounts(tree any) bool {
 		return !slices.ContainsFunc(tree, func(row any) bool { return !plainAmounts(row) })
 	case map[string]any:
 		for name, value := range tree {
-			if isAmount := name == "amount_minor" || name == "amountMinor"; isAmount && value != nil && !plainDigits.MatchString(fmt.Sprint(value)) || !plainAmounts(value) {
+			if isAmount := name == "amount_minor" || name == "amountMinor"; isAmount && !plainDigits.MatchString(fmt.Sprint(value)) || !plainAmounts(value) {
 				return false
 			}
 		}
@@ -150,5 +150,26 @@ func TestAJSONBatchHoldsMaxBatchRowsAndNoMore(t *testing.T) {
 		if err := decodeJSON([]byte(`{"payments":[{}`+strings.Repeat(",{}", rows-1)+`]}`), &api.PayBatchRequest{}); !errors.Is(err, want) {
 			t.Errorf("%d rows gave %v", rows, err)
 		}
+	}
+}
+
+// JavaScript writes NaN as null, and a refund or a capture with no amount takes all.
+func TestANullAmountIsRefused(t *testing.T) {
+	for text, m := range map[string]proto.Message{
+		`{"id":"mars-1","amount_minor":null}`:  &api.RefundRequest{},
+		`{"id":"mars-1","amountMinor":null}`:   &api.CaptureHoldRequest{},
+		`{"deposit_limit_minor":null}`:         &api.IssueTokenRequest{},
+		`{"payments":[{"amount_minor":null}]}`: &api.PayBatchRequest{},
+	} {
+		if err := decodeJSON([]byte(text), m); err == nil || !strings.Contains(err.Error(), "plain digits") {
+			t.Errorf("%s gave the error %v", text, err)
+		}
+	}
+}
+
+func TestAMapsKeyIsNoAmount(t *testing.T) {
+	var m api.LoadContactsRequest
+	if err := decodeJSON([]byte(`{"map":{"ursa_minor":"earth","asiaMinor":"mars"}}`), &m); err != nil || m.Map["ursa_minor"] != "earth" {
+		t.Errorf("it gave {%v} and the error %v", &m, err)
 	}
 }
