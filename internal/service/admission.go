@@ -29,6 +29,9 @@ type admissionMux struct {
 
 func (g admissionMux) Handle(pattern string, h http.Handler) {
 	a := accessOf(pattern)
+	if ofLedger(pattern) && a.class != classStream {
+		h = withLength(h)
+	}
 	if _, known := accessByProcedure[pattern]; known && a.class.reads() && pattern != apiconnect.LedgerGetStatusProcedure {
 		h = g.s.relayIfPaused(h)
 	}
@@ -37,6 +40,8 @@ func (g admissionMux) Handle(pattern string, h http.Handler) {
 	}
 	g.mux.Handle(pattern, g.s.withAdmission(pattern, a, h))
 }
+
+func ofLedger(pattern string) bool { return strings.HasPrefix(pattern, "/"+apiconnect.LedgerName) }
 
 // admission guards one procedure. It makes every check that needs no body, and holds each call to its token's share.
 type admission struct {
@@ -52,7 +57,7 @@ type admission struct {
 func (s *service) withAdmission(pattern string, a access, next http.Handler) *admission {
 	return &admission{
 		access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next,
-		ofLedger: strings.HasPrefix(pattern, "/"+apiconnect.LedgerName), watching: watches(pattern), stops: stops(pattern), looks: onlyLooks(pattern, a),
+		ofLedger: ofLedger(pattern), watching: watches(pattern), stops: stops(pattern), looks: onlyLooks(pattern, a),
 	}
 }
 
