@@ -6,25 +6,32 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/labtest"
 )
 
-// The other tests count on one click being one click, however the page moves. Here a decoy
-// pushes the button aside and takes its place, five times over.
-func TestAClickFollowsAButtonThatMoves(t *testing.T) {
+func TestSendAgainStaysUnderTheFingerWhenNewsComes(t *testing.T) {
 	t.Parallel()
-	p := newPage(t)
-	p.do(chromedp.Navigate("data:text/html,<body></body>"))
-	p.eval(`(() => {
-		window.pressed = [];
-		const add = (id) => document.body.prepend(Object.assign(document.createElement("button"), { id, textContent: id, style: "display: block" }));
-		add("wanted");
-		document.addEventListener("click", ({ target }) => pressed.push(target.id || target.tagName));
-		document.addEventListener("mousedown", () => document.body.children.length <= 5 && add("decoy"));
-	})()`)
-	p.click("#wanted")
-	p.eval(`document.getElementById("wanted").disabled = true`)
-	p.click("#wanted")
-	if got := p.eval("pressed"); got != "wanted" {
-		t.Fatalf("the page saw clicks on %q, want one on the button", got)
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
+	h.await("#balance", "1,000.00")
+	h.intercept(`if (name === "Pay") window.lost = true; if (window.lost && ["Pay", "LookUpKeys"].includes(name)) throw new TypeError();`)
+	h.payTen("rent")
+	h.await("#paid", inDoubt)
+	belowTheForm := func() (pixels string) {
+		for _, width := range []int64{320, 390, 768, 1280} {
+			h.do(chromedp.EmulateViewport(width, 800))
+			pixels += " " + h.eval(`Math.round(document.getElementById("retry").getBoundingClientRect().top - document.getElementById("pay").getBoundingClientRect().bottom)`)
+		}
+		return pixels
 	}
+	before := belowTheForm()
+	h.intercept("")
+	h.await("#paid", "The outpost is answering")
+	if after := belowTheForm(); after != before {
+		t.Fatalf("at each width the button was%s pixels below the form, and is now%s", before, after)
+	}
+	h.click("#retry")
+	h.await("#paid", "Accepted. 10.00")
+	h.paid(1)
 }

@@ -132,27 +132,21 @@ func (p *page) back() {
 	p.eval("setTimeout(() => history.back(), 100)")
 }
 
-// click presses an element once, with the mouse. The mouse goes to where the element was a moment before, and
-// news can move the element meanwhile. Such a press must do nothing to what it lands on, and is made again.
+// click presses an element once, and fails if something covers it. It aims and presses in one turn of the page,
+// since news, such as a new row of a statement, may rightly move what is below it between two turns.
 func (p *page) click(selector string) {
 	p.t.Helper()
 	p.await(selector, "")
-	p.eval(`(selector => {
-		const aim = window.aim = new AbortController(), hit = ({ target }) => target.closest(selector);
-		const on = (kind, listener) => addEventListener(kind, listener, { capture: true, signal: aim.signal });
-		on("click", (event) => hit(event) ? aim.abort() : (event.preventDefault(), event.stopPropagation()));
-		on("pointerup", (event) => hit(event)?.matches(":disabled") && aim.abort()); // no click follows on a disabled button
-	})(%q)`, selector)
-	labtest.Await(p.t, "a press to land on "+selector, func() bool {
-		// An element that is redrawn under the mouse gives an error, and so does a script whose page is going away.
-		ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
-		defer cancel()
-		if err := chromedp.Do(ctx, chromedp.Click(chromedp.CSS(selector))); err != nil {
-			p.t.Logf("pressing %s: %v", selector, err)
-		}
-		missed, _ := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("window.aim?.signal.aborted === false"))
-		return !missed
-	})
+	if cover := p.eval(`(e => {
+		e.scrollIntoView({ block: "nearest" });
+		const [box] = e.getClientRects(), top = document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2);
+		if (!e.contains(top)) return top?.outerHTML ?? "the edge of the window";
+		e.focus();
+		e.click();
+		return "";
+	})([...document.querySelectorAll(%q)].find((e) => e.checkVisibility()))`, selector); cover != "" {
+		p.t.Fatalf("%s is covered by %.200s", selector, cover)
+	}
 }
 
 // middleOf scrolls as little as it takes to show an element, and gives its middle on the screen.

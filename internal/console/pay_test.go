@@ -234,7 +234,7 @@ func TestNoTapConfirmsARepeatedPayment(t *testing.T) {
 			h.payTen("rent")
 			h.await("#paid", asked)
 		}
-		for _, control := range []string{"#again input", "#pay-anyway", "#pay-anyway"} {
+		for _, control := range []string{"#again input", "#again button", "#again button"} {
 			h.tap(h.middleOf(control))
 		}
 		h.submit("#again", "amount", "1")

@@ -1,4 +1,4 @@
-// Makes a payment at most once, whichever page, address or device tries it. No DOM here.
+// Makes a payment or a refund at most once, whichever page, address or device tries it. No DOM here.
 //
 // A page can't see what another has stored, so a key is worked out from what the outpost knows:
 // the payee, the amount, and how many keys of that form the payer has used. Whoever repeats a
@@ -20,7 +20,7 @@ import { explain } from "./problems.js";
 import { homeOf } from "./words.js";
 
 /**
- * @typedef {{from: string, to: string, amount_minor: string, memo: string, payee_name: string, release_at?: string}} Payment
+ * @typedef {{from: string, to: string, amount_minor: string, memo: string, payee_name: string, release_at?: string, refund_of?: string}} Payment
  * @typedef {{payment?: Payment, key?: string, others?: string[]}} Attempt
  * @typedef {Attempt & {stage?: string, id?: string, replayed?: boolean, why?: string, turnedAway?: boolean, matches?: any[]}} Verdict
  */
@@ -54,6 +54,15 @@ export const answersTo = (session, keys) => patiently(session, "LookUpKeys", { k
 export const answerTo = async (session, payer, key) => (await answersTo(session, [{ payer, key }])).results[0];
 
 export const sameMoney = (a, b) => a.from === b.from && a.to === b.to && a.amount_minor === b.amount_minor;
+
+const sameTerms = (a, b) => ["memo", "release_at", "refund_of"].every((name) => (a[name] ?? "") === (b[name] ?? ""));
+
+// callOf gives the name and the request of the call that makes a payment.
+function callOf({ release_at = undefined, refund_of = undefined, ...plain }) {
+  const { key, amount_minor, allow_duplicate } = plain;
+  if (refund_of) return ["Refund", { id: refund_of, key, amount_minor, allow_duplicate }];
+  return release_at ? ["PayDated", { payment: plain, release_at }] : ["Pay", plain];
+}
 
 const numberOf = (key) => Number(key.split("-").at(-1));
 
@@ -112,13 +121,17 @@ export async function check(session, { payment, others }, spent = 0) {
 /** @param {import("./session.js").Session} session @param {Attempt} attempt @returns {Promise<Verdict | undefined>} */
 export async function review(session, { payment, others, key }) {
   const { outcome, reason, entry } = await answerTo(session, payment.from, key);
-  if (entry?.memo === payment.memo && (entry.release_at ?? undefined) === payment.release_at) return { payment, stage: "paid", id: entry.id, replayed: true };
-  // The key went to the same payment with another memo or release time, which another page sent.
+  if (entry && sameTerms(entry, payment)) return { payment, stage: "paid", id: entry.id, replayed: true };
+  // The key went to the same payment on other terms, which another page sent.
   if (entry) return question(session, { payment, others }, [entry]);
   const matches = await matchesOf(session, payment);
   if (anyNew(matches, others)) return { payment, others, key: outcome ? undefined : key, stage: "duplicate", matches };
   return outcome ? { payment, stage: "refused", why: explain({ reason }) } : undefined;
 }
+
+// anyway is the attempt that follows a verdict, once the payer has said that none of its matches is this payment.
+/** @param {Verdict} verdict */
+export const anyway = ({ payment, key, others, matches = [] }) => ({ payment, key, others: [...others, ...matches.map((e) => e.id)] });
 
 // send always gives a verdict. Before a request leaves it calls sending(attempt), which must store it.
 // A new key is taken from those after the one numbered spent.
@@ -127,10 +140,7 @@ export async function send(session, attempt, sending, spent = 0) {
   let { key } = attempt, inDoubt = Boolean(key);
   const ask = async (ids) => question(session, { payment, others, key: inDoubt ? key : undefined },
     await Promise.all(ids.map(async (id) => (await patiently(session, "GetPayment", { id, unreleased: true })).entry)));
-  const pay = (more) => {
-    const { release_at, ...plain } = { ...payment, key, ...more }, doubt = (failure) => { inDoubt ||= failure.doubtful; };
-    return release_at ? patiently(session, "PayDated", { payment: plain, release_at }, doubt) : patiently(session, "Pay", plain, doubt);
-  };
+  const pay = (more) => patiently(session, ...callOf({ ...payment, key, ...more }), (failure) => { inDoubt ||= failure.doubtful; });
   // The key turns out to have an answer, which is not this payment's acceptance.
   const taken = async () => {
     const verdict = await review(session, { payment, others, key });

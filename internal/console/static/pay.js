@@ -1,16 +1,16 @@
 // The payment form. It shows the stage that the last payment has reached, which the tab stores
 // at every change, so that a reload shows the same. attempt.js decides what is sent.
 
-import { answerTo, check, review, send } from "./attempt.js";
-import { byId, foreign, html, note, refresh, template } from "./dom.js";
+import { answerTo, anyway, check, review, send } from "./attempt.js";
+import { byId, html, note, refresh, template } from "./dom.js";
 import { Doubts } from "./doubts.js";
-import { link, orLater, outlook, paymentWords } from "./entry.js";
+import { link, outlook, paymentWords } from "./entry.js";
 import { poll } from "./poll.js";
 import { explain } from "./problems.js";
+import { confirmation, counted, listed } from "./repeats.js";
 import { paymentStore } from "./tab.js";
-import { amount, date, homeOf, instant, parseAccount, parseAmount, plainAmount, span } from "./words.js";
+import { homeOf, parseAccount, parseAmount, plainAmount } from "./words.js";
 
-const SHOWN_MATCHES = 3;
 // In these stages the form holds the payment, and can't be changed.
 const LOCKED = ["checking", "sending", "doubt", "duplicate"];
 
@@ -21,10 +21,6 @@ const RELOADED = {
   checking: { stage: "unchecked", why: "The page was reloaded first." },
   sending: { stage: "doubt", why: "The page was reloaded before an answer came." },
 };
-
-const ago = (seconds) => seconds < 60 ? "under a minute ago" : `${span(seconds)} ago`;
-
-const counted = (matches, { amount_minor, to }) => `The account has ${matches.length > 1 ? `${matches.length} payments` : "a payment"} of ${amount(amount_minor)} to ${to}.`;
 
 export class PayForm {
   #session;
@@ -183,7 +179,7 @@ export class PayForm {
       case "unsent":
       case "unchecked":
         if (this.#update?.matches) {
-          return [note("warn", "You may have paid this already.", "This attempt moved no money. ", counted(this.#update.matches, payment)), this.#list(this.#update.matches)];
+          return [note("warn", "You may have paid this already.", "This attempt moved no money. ", counted(this.#update.matches, payment)), listed(this.#session, this.#update.matches)];
         }
         if (stage === "unsent") return note("bad", "Not sent.", why);
         if (this.#update) return note("", "Ready to pay.", `The outpost is answering, and has saved no new payment of ${what} so far. Press Pay to make it.`);
@@ -192,23 +188,21 @@ export class PayForm {
         return note("warn", "Check your statement.", `The payment of ${what} had been accepted, and its outpost was then restored after a disaster. If the statement has it, it is paid. If not, pay again.`);
       case "doubt":
         return [
-          note("warn", "Not known whether it was paid.", `${what} may or may not go through. `, this.#update ?? why),
+          note("warn", "Not known whether it was paid.", `${what} may or may not go through.`),
           html("p", {}, "This page keeps checking. If you send it again, here or at another of the outpost's addresses, it is still paid only once."),
           html("small", {}, "Its key is ", html("code", {}, key), "."),
           html("div", { class: "row" },
             html("button", { id: "retry", class: "primary", click: this.#sendAnyway }, "Send again"),
             html("button", { id: "drop", click: this.#drop }, "Set it aside")),
+          // News changes the length of this text, so above the buttons it would move them.
+          html("p", {}, this.#update ?? why),
         ];
       case "duplicate":
         return [
           note("warn", "You may have paid this already.", counted(matches, payment)),
-          this.#list(matches),
+          listed(this.#session, matches),
           html("button", { id: "drop", class: "primary", click: this.#drop }, "Don't pay again"),
-          // This appears under the finger that tapped Pay, so no number of taps may be enough to confirm.
-          html("form", { id: "again", class: "row", autocomplete: "off", submit: this.#confirm },
-            html("label", {}, "If this is a new payment, type its amount again",
-              html("input", { name: "amount", inputmode: "decimal", required: "", input: ({ target }) => target.setCustomValidity("") })),
-            html("button", { id: "pay-anyway" }, "Pay it as well")),
+          confirmation("again", () => this.#state.payment, "Pay it as well", this.#sendAnyway),
         ];
       case "dropped":
         return note("", "Not paid again.");
@@ -217,29 +211,8 @@ export class PayForm {
     }
   }
 
-  #list(matches) {
-    return html("ul", { class: "matches" }, matches.slice(0, SHOWN_MATCHES).map((e) => html("li", {},
-      html("b", {}, `${date(e.accepted_at)} UTC`), orLater(e) || `, ${ago(this.#session.now - instant(e.accepted_at))}`, ". ",
-      e.memo && ["Memo: ", foreign(e.memo), ". "], html("small", {}, e.id))));
-  }
-
   // These read the state when they run, since refresh keeps a button from one state to the next.
-  #confirm = (event) => {
-    event.preventDefault();
-    const typed = event.target.elements.amount, { amount_minor } = this.#state.payment;
-    try {
-      if (parseAmount(typed.value.trim()) !== amount_minor) throw new Error(`This payment is for ${plainAmount(amount_minor)}.`);
-      this.#sendAnyway();
-    } catch (error) {
-      typed.setCustomValidity(error.message);
-      typed.reportValidity();
-    }
-  };
-
-  #sendAnyway = () => {
-    const { payment, key, others, matches = [] } = this.#state;
-    this.#send({ payment, key, others: [...others, ...matches.map((e) => e.id)] });
-  };
+  #sendAnyway = () => this.#send(anyway(this.#state));
 
   #resend = (payment) => {
     this.#fill(payment);

@@ -1,43 +1,79 @@
 // What a holder can do about one entry: capture or release a hold, or refund a payment.
 // Each is asked in a dialog, since new entries move the statement's rows while one types.
 
+import { anyway, send } from "./attempt.js";
 import { html, note, show } from "./dom.js";
 import { explain } from "./problems.js";
+import { confirmation, counted, listed } from "./repeats.js";
 import { amount, homeOf, parseAmount, plainAmount } from "./words.js";
 
-const newKey = () => `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+// endHold gives a verdict like those of attempt.js. A hold ends once, so no question is needed.
+// Every page works out the same keys, and passes over those that were refused before.
+async function endHold(session, method, id, payment) {
+  const { amount_minor } = payment;
+  try {
+    for (let n = 1; ; n++) {
+      const answer = await session.call(method, { id, amount_minor, key: `console-hold${id.slice(session.home.length)}-${amount_minor ?? 0}-${n}` });
+      if (answer.outcome === "accepted") return { payment, stage: "paid", id: answer.id };
+      if (!answer.replayed) return { payment, stage: "refused", why: explain(answer) };
+    }
+  } catch (failure) {
+    return { payment, stage: "doubt", why: explain(failure) };
+  }
+}
 
 const CAPTURE = { method: "CaptureHold", verb: "Capture", past: "Captured" };
 const RELEASE = { method: "ReleaseHold", verb: "Release", past: "Released" };
 const REFUND = { method: "Refund", verb: "Refund", past: "Refunded" };
 
-// ask opens the dialog of one action on the entry id. most is its largest amount, if it has one.
-function ask(session, { method, verb, past }, id, most, changed) {
+const refundOf = ({ id, from, to, memo }) => ({ from: to, to: from, memo, refund_of: id });
+
+// ask opens the dialog of one action on an entry. most is its largest amount, if it has one.
+function ask(session, action, entry, most, changed) {
+  const { method, verb, past } = action, { id } = entry;
   const input = most && html("input", { name: "amount", value: plainAmount(most), inputmode: "decimal", required: "" });
   const go = html("button", { class: "primary" }, verb), status = html("div", { role: "status" });
-  // A request in doubt is only ever sent again as it was, with its key.
-  let request;
-  const submit = async (event) => {
+  /** @type {import("./attempt.js").Verdict} */
+  let state = {};
+  const describe = () => {
+    const { stage, payment, why, matches } = state;
+    switch (stage) {
+      case "sending":
+        return note("", "Sending…");
+      case "paid":
+        return note("good", input ? `${past} ${amount(payment.amount_minor)}.` : `${past}.`, `It is saved as ${state.id}.`);
+      case "refused":
+        return note("bad", "Refused.", why);
+      case "doubt":
+        return note("warn", "It is not known to be done.", `${why} Press ${verb} again, now or later: that can't do it twice.`);
+      case "duplicate":
+        return [
+          note("warn", "You may have refunded this already.", counted(matches, payment)), listed(session, matches),
+          confirmation("refund-again", () => payment, "Refund it as well", () => attempt(anyway(state))),
+        ];
+      default:
+        return note("bad", "This attempt moved no money.", why);
+    }
+  };
+  const enter = (next) => {
+    state = next;
+    go.disabled = ["sending", "duplicate", "paid"].includes(state.stage);
+    // A request in doubt is only ever sent again as it was.
+    if (input) input.readOnly = go.disabled || state.stage === "doubt";
+    show(status, describe());
+  };
+  const attempt = async (next) => {
+    enter({ stage: "sending" });
+    enter(await (action === REFUND ? send(session, next, () => {}) : endHold(session, method, id, next.payment)));
+    changed();
+  };
+  const submit = (event) => {
     event.preventDefault();
     try {
-      request ??= { id, key: newKey(), amount_minor: input && parseAmount(input.value) };
-      go.disabled = true;
-      if (input) input.readOnly = true;
-      const answer = await session.call(method, request);
-      changed();
-      if (answer.outcome === "accepted") {
-        go.remove();
-        return show(status, note("good", input ? `${past} ${amount(request.amount_minor)}.` : `${past}.`, `It is saved as ${answer.id}.`));
-      }
-      request = undefined;
-      if (input) input.readOnly = false;
-      show(status, note("bad", "Refused.", explain(answer)));
-    } catch (failure) {
-      show(status, request
-        ? note("warn", "It is not known to be done.", `${explain(failure)} Press ${verb} again before you close this: that can't do it twice.`)
-        : note("bad", "Nothing was sent.", explain(failure)));
+      attempt(state.stage === "doubt" ? state : { others: [], payment: { ...(action === REFUND && refundOf(entry)), amount_minor: input && parseAmount(input.value.trim()) } });
+    } catch (error) {
+      enter({ stage: "unsent", why: error.message });
     }
-    go.disabled = false;
   };
   const dialog = html("dialog", { class: "card sale", "aria-label": verb, close: () => dialog.remove() },
     html("h2", {}, `${verb} ${id}`),
@@ -53,7 +89,7 @@ function ask(session, { method, verb, past }, id, most, changed) {
 export function offer(session, { entry, state, hold_state, refunded_minor }, changed) {
   const payee = entry.to === session.claims.sub;
   const button = (action, most) => html("button",
-    { "data-do": action.method, "data-on": `${entry.id} ${most}`, click: () => ask(session, action, entry.id, most, changed) }, `${action.verb}…`);
+    { "data-do": action.method, "data-on": `${entry.id} ${most}`, click: () => ask(session, action, entry, most, changed) }, `${action.verb}…`);
   if (session.claims.ro) return undefined;
   // A payee at another outpost can't capture, so its customer does.
   if (hold_state === "open") return html("p", {}, (payee || homeOf(entry.to) !== session.home) && button(CAPTURE, entry.held_minor), " ", button(RELEASE));
