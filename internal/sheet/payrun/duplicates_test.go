@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,13 +43,30 @@ func newDesk(t *testing.T) *desk {
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
 	d := &desk{t: t, net: n.Network}
-	config := client.Config{OnAttempt: func(a client.Attempt) {
-		if a.InDoubt() {
-			d.last.NoteAttempt(a)
-		}
-	}}
+	config := client.Config{OnAttempt: tellItsRun}
 	d.outposts = map[entry.Outpost]Outpost{0: n.Client(0, 0, config), 1: n.Client(1, 0, config)}
 	return d
+}
+
+// runOf has the run that is sending each batch. A command's clients serve one run, but several desks share a test's.
+var runOf sync.Map
+
+func tellItsRun(a client.Attempt) {
+	if run, ok := runOf.Load(a.Request); ok {
+		run.(*Run).NoteAttempt(a)
+	}
+}
+
+// ownCalls has one run told of the attempts at its own batches.
+type ownCalls struct {
+	Outpost
+	run *Run
+}
+
+func (o ownCalls) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	runOf.Store(r, o.run)
+	defer runOf.Delete(r)
+	return o.Outpost.PayBatch(ctx, r)
 }
 
 // pay runs rows that are written "reference,from,to,amount,memo", with a and b for
@@ -60,13 +78,16 @@ func (d *desk) pay(name string, lines ...string) string {
 	payers := rig.Must(OpenPayers(cmp.Or(d.dir, d.t.TempDir()), d.net.ID, name))(d.t)
 	defer payers.Close()
 	d.last = &Run{
-		Name: name, Network: d.net, Payers: payers, Outposts: d.outposts, AllowedReferences: d.allow, RetryRefused: d.retry, Atomic: d.atomic, MayRead: func(entry.Account) bool { return true },
+		Name: name, Network: d.net, Payers: payers, Outposts: map[entry.Outpost]Outpost{}, AllowedReferences: d.allow, RetryRefused: d.retry, Atomic: d.atomic, MayRead: func(entry.Account) bool { return true },
 		MayPay: func(a entry.Account) error {
 			if d.outposts[a.Home()] == nil {
 				return errLost
 			}
 			return nil
 		},
+	}
+	for home, outpost := range d.outposts {
+		d.last.Outposts[home] = ownCalls{outpost, d.last}
 	}
 	rows := rig.Must(d.last.Prepare(rig.Must(payments, err)(d.t)))(d.t)
 	if d.stuck = d.last.Pay(rig.Context(d.t), rows); (d.stuck != nil) != (len(having(Unsettled, rows)) > 0) {
