@@ -13,8 +13,10 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/query"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet"
+	"meridian.example/meridian/internal/sheet/payrun"
 )
 
 // writtenSheet describes a sheet of the payments that only an old copy has.
@@ -56,7 +58,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 	if err != nil {
 		return nil, err
 	}
-	out, n := csv.NewWriter(file), r.Network
+	out, n, reader := csv.NewWriter(file), r.Network, old.KeyReader()
 	defer func() {
 		out.Flush()
 		if err = errors.Join(err, out.Error(), file.Sync(), file.Close()); err != nil {
@@ -94,13 +96,40 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 				s.Why[n.FormatID(row.ID())] = why
 				continue
 			}
+			cell, err := keyCell(reader, &row, key)
+			if err != nil {
+				return s, err
+			}
 			s.Rows++
 			release := "" // a time that has passed would be refused
 			if at := row.ReleaseAt().UTC(); at.After(status.Clock.AsTime()) {
 				release = at.Format(time.RFC3339Nano)
 			}
-			_ = out.Write([]string{referencePrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), sheet.KeyCell(key), release})
+			_ = out.Write([]string{referencePrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), cell, release})
 		}
 		first += entry.Number(len(rows))
 	}
+}
+
+// keyCell gives the original_key of a payment. If the old copy shows that a run made the key, the cell says so, since the run may pay the same row under its other keys.
+func keyCell(old *query.KeyReader, row *ledger.Row, key string) (string, error) {
+	var failure error
+	absent := func(err error) bool {
+		if !errors.Is(err, ledger.ErrNotFound) {
+			failure = errors.Join(failure, err)
+		}
+		return err != nil
+	}
+	attempt := payrun.AttemptOf(key, func(other string) string {
+		if found, err := old.Find(row.From, other); absent(err) && !found.InDoubt {
+			return ""
+		} else if found.InDoubt || found.Refusal != 0 {
+			return api.OutcomeRefused
+		}
+		return api.OutcomeAccepted
+	})
+	if paid, err := old.FindReference(key, row.To, entry.Bank{}); !absent(err) && paid.Number == row.Number || attempt > 0 {
+		return sheet.RunKeyCell(key, attempt), failure
+	}
+	return sheet.KeyCell(key), failure
 }

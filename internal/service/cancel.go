@@ -29,7 +29,11 @@ func (s *service) CancelPayment(ctx context.Context, in *api.CancelPaymentReques
 	}
 	return write(ctx, s, apiconnect.LedgerCancelPaymentProcedure, in, func() (*api.CancelPaymentResponse, error) {
 		who := callerOf(ctx)
-		parts, err := s.submit(ctx, &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, Requests: []ledger.Request{{Kind: request.Cancel, From: payer, Key: in.Key}}})
+		requests := []ledger.Request{{Kind: request.Cancel, From: payer, Key: in.Key}}
+		if row, ok := request.RowCancellation(in.Key); ok {
+			requests = append(requests, ledger.Request{Kind: request.Cancel, From: payer, Key: row})
+		}
+		parts, err := s.submit(ctx, &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, Requests: requests})
 		if err != nil {
 			return nil, err
 		}

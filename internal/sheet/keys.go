@@ -6,7 +6,10 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/google/uuid"
 
 	"meridian.example/meridian/internal/ledger"
 )
@@ -17,18 +20,47 @@ const keyPrefix = "key:"
 // KeyCell gives the cell of the column original_key that has a row paid under exactly that key.
 func KeyCell(key string) string { return keyPrefix + url.PathEscape(key) }
 
-func isKeyCell(cell string) bool { return strings.HasPrefix(cell, keyPrefix) }
+// runPrefix takes its place for the key of a run's row.
+const runPrefix = "run:"
 
-// originalKey undoes KeyCell. An empty cell gives no key.
-func originalKey(cell string) (string, error) {
+// MaxAttempt is the last attempt at a row that a cell can name.
+const MaxAttempt = 1<<20 - 1
+
+// IsRunKey reports whether a key has the shape of those that runs make.
+func IsRunKey(key string) bool {
+	id, err := uuid.Parse(key)
+	return err == nil && id.String() == key
+}
+
+// RunKeyCell is KeyCell for the key of an attempt at a run's row. The cell leads to the row's other keys.
+func RunKeyCell(key string, attempt uint32) string {
+	return fmt.Sprintf("%s%d:%s", runPrefix, attempt, key)
+}
+
+func isKeyCell(cell string) bool {
+	return strings.HasPrefix(cell, keyPrefix) || strings.HasPrefix(cell, runPrefix) && new(Payment).readKey(cell) == nil
+}
+
+// readKey undoes KeyCell and RunKeyCell. An empty cell gives no key.
+func (p *Payment) readKey(cell string) error {
 	if cell == "" {
-		return "", nil
+		return nil
+	}
+	if rest, ofRun := strings.CutPrefix(cell, runPrefix); ofRun {
+		number, key, _ := strings.Cut(rest, ":")
+		attempt, err := strconv.ParseUint(number, 10, 32)
+		if err != nil || attempt > MaxAttempt || !IsRunKey(key) {
+			return fmt.Errorf("the original_key %q is not as `backup compare` wrote it", cell)
+		}
+		p.OriginalKey, p.OriginalAttempt, p.OfRun = key, uint32(attempt), true
+		return nil
 	}
 	escaped, marked := strings.CutPrefix(cell, keyPrefix)
 	if key, err := url.PathUnescape(escaped); marked && err == nil && ledger.ValidKey(key) {
-		return key, nil
+		p.OriginalKey = key
+		return nil
 	}
-	return "", fmt.Errorf("the original_key %q is not %s and then a payment's key, with %%20 for a space and %%25 for %%", cell, keyPrefix)
+	return fmt.Errorf("the original_key %q is not %s and then a payment's key, with %%20 for a space and %%25 for %%", cell, keyPrefix)
 }
 
 // memoPrefix marks a memo that is escaped like a key.

@@ -22,7 +22,10 @@ type Payment struct {
 	Memo, PayeeName     string
 	// OriginalKey, if set, is the key that the payment was first sent with. It is paid under that one.
 	OriginalKey string
-	Release     ledger.ReleaseTime
+	// OfRun says that a run made that key, for the attempt OriginalAttempt at one of its rows.
+	OfRun           bool
+	OriginalAttempt uint32
+	Release         ledger.ReleaseTime
 	// PastRelease is an execution date that has come. The row is paid at once, but an earlier run may have paid it for release then.
 	PastRelease ledger.ReleaseTime
 }
@@ -91,7 +94,7 @@ func readPayments(t *table, n *network.Network, release ledger.ReleaseTime) ([]P
 func readPayment(n *network.Network, cells []string) (Payment, error) {
 	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[5]}
 	var badFrom, badTo, badAmount, badKey, badRelease error
-	if p.OriginalKey, badKey = originalKey(cells[6]); p.OriginalKey != "" {
+	if badKey = p.readKey(cells[6]); p.OriginalKey != "" {
 		p.Memo, badKey = originalMemo(p.Memo)
 	}
 	if cells[7] != "" {

@@ -14,6 +14,13 @@ func StemOf(key string) (stem keys.Stem, ok bool) {
 	return keys.Make(0, key).Stem()
 }
 
+// RowCancellation gives the key that is cancelled along with any key of a sheet's row. A key that has a refusal records no
+// cancellation, so a run looks this one up before it tries the row under another key. Any UUID may be a row's key.
+func RowCancellation(key string) (_ string, ok bool) {
+	stem, ok := StemOf(key)
+	return fmt.Sprintf("cancelled row %x", stem[:]), ok
+}
+
 // checkRunKeys finds what is wrong with a batch that has RunKeys. An atomic batch's
 // rows are all checked before any is recorded, so two of them must not share a reference.
 func (b *Batch) checkRunKeys() error {

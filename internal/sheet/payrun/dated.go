@@ -29,7 +29,7 @@ func (r *Row) date() ledger.ReleaseTime { return cmp.Or(r.Release, r.PastRelease
 // otherRelease says how the release time of the entry that paid a row is not the row's, or gives "".
 func otherRelease(row *Row, e *api.Entry) string {
 	switch at := e.GetReleaseAt().AsTime(); {
-	case row.OriginalKey != "": // the sender's retry may have had a wait, or a time that the sheet left out as past
+	case row.hasSender(): // the sender's retry may have had a wait, or a time that the sheet left out as past
 		return ""
 	case e.GetReleaseAt() == nil && row.Release == 0:
 		return ""
@@ -45,23 +45,16 @@ func otherRelease(row *Row, e *api.Entry) string {
 }
 
 // releaseWarnings names the rows whose release times their outposts would refuse now.
-func (r *Run) releaseWarnings(ctx context.Context, rows []*Row) (warnings []string) {
-	clocks := map[entry.Outpost]entry.Time{}
+func (r *Run) releaseWarnings(statuses map[entry.Outpost]*api.Status, rows []*Row) (warnings []string) {
 	for _, row := range rows {
-		home := row.From.Home()
 		if row.Release == 0 {
 			continue
 		}
-		if clocks[home] == 0 {
-			status, err := retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
-			if err != nil {
-				return append(warnings, fmt.Sprintf("release times were not checked: %v", err))
-			}
-			clocks[home] = entry.TimeOf(status.GetClock().AsTime())
-		}
-		switch _, refusal := row.Release.From(clocks[home]); refusal {
+		home := row.From.Home()
+		now := entry.TimeOf(statuses[home].GetClock().AsTime())
+		switch _, refusal := row.Release.From(now); refusal {
 		case ledger.ReleaseInPast:
-			warnings = append(warnings, fmt.Sprintf("row %d: its release time has passed, since it is %s at %s", row.Row, words.Time(clocks[home].UTC()), r.Network.Name(home)))
+			warnings = append(warnings, fmt.Sprintf("row %d: its release time has passed, since it is %s at %s", row.Row, words.Time(now.UTC()), r.Network.Name(home)))
 		case ledger.ReleaseTooFar:
 			warnings = append(warnings, fmt.Sprintf("row %d: its release time is over five years ahead", row.Row))
 		}

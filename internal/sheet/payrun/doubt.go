@@ -10,9 +10,17 @@ import (
 // NoteAttempt must be the OnAttempt of the run's clients. When an answer is lost, the client's retry
 // gets a replay. The run found those rows unpaid just before, so they still count as new.
 func (r *Run) NoteAttempt(a client.Attempt) {
-	if batch, ok := a.Request.(*api.PayBatchRequest); ok && a.InDoubt() {
+	if !a.InDoubt() {
+		return
+	}
+	switch batch := a.Request.(type) {
+	case *api.PayBatchRequest:
 		for _, p := range batch.Payments {
 			r.unanswered.Store(p.Key, nil)
+		}
+	case *api.PayDatedBatchRequest:
+		for _, p := range batch.Payments {
+			r.unanswered.Store(p.Payment.Key, nil)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) error 
 	var suspects []*Row
 	for _, row := range toCheck(rows) {
 		if s[row.From.Home()].found[row.likeness()] != nil {
-			row.Status, row.attempt, row.cancelled = Unsettled, 0, 0
+			row.Status = Unsettled
 			suspects = append(suspects, row)
 		}
 	}

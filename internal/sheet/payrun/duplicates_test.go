@@ -36,6 +36,8 @@ type desk struct {
 	atomic   bool
 	last     *Run
 	stuck    error // of the last run
+	// moreColumns ends the heading.
+	moreColumns string
 }
 
 // newDesk also lets its test run beside others, since most of the time is spent waiting.
@@ -73,7 +75,7 @@ func (o ownCalls) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.Pa
 // the outposts. It gives each row's status, or its reason if it has one.
 func (d *desk) pay(name string, lines ...string) string {
 	d.t.Helper()
-	text := strings.NewReplacer("a:", d.net.Name(0)+":", "b:", d.net.Name(1)+":").Replace("reference,from,to,amount,memo\n" + strings.Join(lines, "\n"))
+	text := strings.NewReplacer("a:", d.net.Name(0)+":", "b:", d.net.Name(1)+":").Replace("reference,from,to,amount,memo" + d.moreColumns + "\n" + strings.Join(lines, "\n") + "\n")
 	payments, _, err := sheet.Payments(strings.NewReader(text), d.net, sheet.Options{})
 	payers := rig.Must(OpenPayers(cmp.Or(d.dir, d.t.TempDir()), d.net.ID, name))(d.t)
 	defer payers.Close()

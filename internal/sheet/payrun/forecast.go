@@ -35,8 +35,14 @@ type sighting struct {
 func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
 	rows = having(New, rows)
 	seen, err := r.readAccounts(ctx, rows)
+	statuses := map[entry.Outpost]*api.Status{}
+	for _, row := range rows {
+		if home := row.From.Home(); err == nil && statuses[home] == nil {
+			statuses[home], err = RetryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
+		}
+	}
 	if err != nil {
-		return []string{fmt.Sprintf("funds and payees were not checked: %v", err)}
+		return []string{fmt.Sprintf("funds, payees and release times were not checked: %v", err)}
 	}
 	owed, unchecked := map[entry.Account]entry.Total{}, 0
 	for _, row := range rows {
@@ -46,6 +52,10 @@ func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
 			owed[row.From] = total
 		}
 		switch payee, read := seen[sighting{row.From.Home(), row.To}]; {
+		case membership(statuses[row.From.Home()], row.From.Home()) == api.MemberRetired:
+			warnings = append(warnings, fmt.Sprintf("row %d: %s has retired, and pays no more", row.Row, r.Network.Name(row.From.Home())))
+		case row.To.Home() != row.From.Home() && slices.Contains([]string{api.MemberLeaving, api.MemberRetired}, membership(statuses[row.From.Home()], row.To.Home())):
+			warnings = append(warnings, fmt.Sprintf("row %d: %s takes no more payments, since it is leaving the network or has left", row.Row, r.Network.Name(row.To.Home())))
 		case !read:
 			unchecked++
 		case payee == nil:
@@ -56,7 +66,7 @@ func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("row %d: the name of %s is %q, not %q", row.Row, payee.Account, payee.Name, row.PayeeName))
 		}
 	}
-	warnings = slices.Concat(r.payerWarnings(seen, owed), warnings, r.releaseWarnings(ctx, rows))
+	warnings = slices.Concat(r.payerWarnings(seen, owed), warnings, r.releaseWarnings(statuses, rows))
 	if more := len(warnings) - maxWarnings; more > 0 {
 		warnings = append(warnings[:maxWarnings], fmt.Sprintf("there are %d more like these", more))
 	}
@@ -68,6 +78,14 @@ func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("this token may not read the payees of %d rows, so they are checked only when you pay", unchecked))
 	}
 	return warnings
+}
+
+// membership gives the state that a status shows for an outpost, or "" if it knows of no such outpost.
+func membership(status *api.Status, of entry.Outpost) string {
+	if int(of) >= len(status.Outposts) {
+		return ""
+	}
+	return status.Outposts[of].Membership.GetState()
 }
 
 func (r *Run) payerWarnings(seen map[sighting]*api.Balance, owed map[entry.Account]entry.Total) (warnings []string) {
@@ -104,7 +122,7 @@ func (r *Run) readAccounts(ctx context.Context, rows []*Row) (map[sighting]*api.
 	group.SetLimit(forecastReaders)
 	for i, s := range wanted {
 		group.Go(func() (err error) {
-			balances[i], err = retryRateLimited(ctx, r.Outposts[s.at].GetBalance, &api.GetBalanceRequest{Account: r.Network.FormatAccount(s.account)})
+			balances[i], err = RetryRateLimited(ctx, r.Outposts[s.at].GetBalance, &api.GetBalanceRequest{Account: r.Network.FormatAccount(s.account)})
 			if client.Reason(err) == api.ReasonNotFound {
 				balances[i], err = nil, nil
 			}

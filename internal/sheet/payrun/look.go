@@ -62,34 +62,29 @@ func (r *Row) from(payer entry.Account) *Row {
 
 // follow goes to the end of each row's chain. With retry, a row that was only ever refused is New.
 func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
+	for _, row := range rows {
+		row.Status, row.attempt, row.cancelled = Unsettled, 0, 0
+	}
+	if err := r.walk(ctx, rows, r.passKey); err != nil {
+		return err
+	}
+	if err := r.findCancelled(ctx, having(Unsettled, rows)); err != nil {
+		return err
+	}
 	var unpaid, doubted []*Row
-	for len(rows) > 0 {
-		earlier, err := r.lookUp(ctx, rows, 0)
-		if err != nil {
-			return err
+	for _, row := range having(Unsettled, rows) {
+		switch refused := row.attempt > row.cancelled; {
+		case row.hasSender():
+			row.attempt, row.cancelled = row.OriginalAttempt, 0
+			unpaid = append(unpaid, row)
+		case refused && row.Reason == ReasonInDoubt:
+			unpaid, doubted = append(unpaid, row), append(doubted, row)
+		case !refused || row.edited || retry:
+			unpaid = append(unpaid, row)
+		default:
+			row.backToRefusal()
+			row.settle(Refused, "", row.Reason, "it was refused before, and is tried again only once it is edited, or with --retry-refused")
 		}
-		var next []*Row
-		for i, row := range rows {
-			switch refused := row.attempt > row.cancelled; {
-			case earlier[i].Outcome == api.OutcomeRefused && marks(earlier[i].Fingerprint, row.From, cancelledMemo):
-				row.attempt, row.cancelled = row.attempt+1, row.cancelled+1
-				next = append(next, row)
-			case isRefused(earlier[i]):
-				row.Reason, row.edited = refusalReason(earlier[i]), !row.wasSentAs(earlier[i].Fingerprint)
-				row.attempt, row.cancelled = row.attempt+1, 0
-				next = append(next, row)
-			case earlier[i].Outcome == api.OutcomeAccepted:
-				r.paidBefore(row, earlier[i].Entry)
-			case refused && row.Reason == ReasonInDoubt:
-				unpaid, doubted = append(unpaid, row), append(doubted, row)
-			case !refused || row.edited || retry:
-				unpaid = append(unpaid, row)
-			default:
-				row.backToRefusal()
-				row.settle(Refused, "", row.Reason, "it was refused before, and is tried again only once it is edited, or with --retry-refused")
-			}
-		}
-		rows = next
 	}
 	if len(unpaid) > 0 && r.lostKeys(unpaid[0].From.Home()) {
 		if err := r.matchLostKeys(ctx, unpaid); err != nil {
@@ -102,6 +97,27 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 		r.weighDoubt(row, retry)
 	}
 	return nil
+}
+
+// passKey takes a row past a used key of its chain, or settles it there.
+func (r *Run) passKey(row *Row, attempt uint32, answer *api.LookUpKeysResponse_Result) {
+	switch {
+	case answer.Outcome == api.OutcomeAccepted: // even beyond a key that ended the row, where the fifth release could pay
+		row.attempt = attempt
+		r.paidBefore(row, answer.Entry)
+	case row.Status == Refused:
+	case row.noteCancellation(answer):
+		row.attempt = attempt
+	case row.hasSender() && attempt == row.OriginalAttempt:
+		row.attempt = attempt
+		row.settle(Refused, "", refusalReason(answer), "its key has a refusal, which its sender may have acted on; delete the row, and leave it to the sender")
+	case attempt > row.attempt: // the row is next sent in the hole before it
+	case marks(answer.Fingerprint, row.From, cancelledMemo):
+		row.attempt, row.cancelled = attempt+1, row.cancelled+1
+	default:
+		row.Reason, row.edited = refusalReason(answer), !row.wasSentAs(answer.Fingerprint)
+		row.attempt, row.cancelled = attempt+1, 0
+	}
 }
 
 // backToRefusal moves a row from its first unused key to that of its last refusal.
@@ -175,7 +191,7 @@ func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(row i
 				slab[i].Payer, request.Keys[i] = r.Network.FormatAccount(row.From), &slab[i]
 				fill(first+i, &slab[i])
 			}
-			response, err := retryRateLimited(ctx, WithTimeFor(min(len(rows), lookers*perCall)+r.alongside, r.Outposts[home].LookUpKeys), request)
+			response, err := RetryRateLimited(ctx, WithTimeFor(min(len(rows), lookers*perCall)+r.alongside, r.Outposts[home].LookUpKeys), request)
 			if err == nil && len(response.Results) != len(request.Keys) {
 				return errShort
 			}

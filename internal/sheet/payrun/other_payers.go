@@ -49,7 +49,7 @@ func (r *Run) findOtherPayers(ctx context.Context, s *search, rows []*Row, ownRo
 	for i, probe := range probes {
 		if probe.ID != "" {
 			r.paidFromAnother(probed[i], probe)
-		} else if probe.KeyLost && probed[i].Status == New && probe.OriginalKey == "" { // a restore lost that payment's reference with its key
+		} else if probe.KeyLost && probed[i].Status == New && probe.hasReference() { // a restore lost that payment's reference with its key
 			probed[i].settle(Refused, "", probe.Reason, probe.Message+", from "+r.Network.FormatAccount(probe.From))
 			probed[i].DuplicateOf, probed[i].KeyLost = probe.DuplicateOf, true
 		}

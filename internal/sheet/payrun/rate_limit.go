@@ -25,8 +25,8 @@ func waitForShare(ctx context.Context, err error) bool {
 	return ctx.Err() == nil
 }
 
-// retryRateLimited repeats a call until the token's share admits it.
-func retryRateLimited[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
+// RetryRateLimited repeats a call until the token's share admits it.
+func RetryRateLimited[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
 	for {
 		if response, err := call(ctx, request); !waitForShare(ctx, err) {
 			return response, err

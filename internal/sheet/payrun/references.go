@@ -31,7 +31,7 @@ func (r *Run) withinReach(at entry.Outpost, homes *[entry.MaxOutposts]bool) bool
 // A row's own home would refuse it anyway, but only after the rows before it had been paid.
 func (r *Run) findPaidReferences(ctx context.Context, rows []*Row) error {
 	var homes [entry.MaxOutposts]bool
-	rows = slices.DeleteFunc(having(New, rows), func(row *Row) bool { return row.OriginalKey != "" })
+	rows = slices.DeleteFunc(having(New, rows), func(row *Row) bool { return !row.hasReference() })
 	for _, row := range rows {
 		homes[row.From.Home()] = true
 	}
@@ -82,7 +82,7 @@ func (r *Run) paidReferences(ctx context.Context, at entry.Outpost, rows []*Row)
 			for _, row := range rows[first:min(first+api.MaxLookUps, len(rows))] {
 				request.References = append(request.References, &api.LookUpKeysRequest_Reference{Key: row.Key(), To: r.Network.FormatAccount(row.To)})
 			}
-			response, err := retryRateLimited(ctx, WithTimeFor(min(len(rows), lookers*api.MaxLookUps), r.Outposts[at].LookUpKeys), request)
+			response, err := RetryRateLimited(ctx, WithTimeFor(min(len(rows), lookers*api.MaxLookUps), r.Outposts[at].LookUpKeys), request)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, p := range response.GetPaidReferences() {

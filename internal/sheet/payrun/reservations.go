@@ -35,6 +35,9 @@ type term struct {
 	incarnation string
 }
 
+// restored reports whether the outpost has ever been restored.
+func (t term) restored() bool { return t.incarnation != "" && t.incarnation != "0" }
+
 // An outpost that is back from an outage commits its clock's leap at once. A run waits a little for that, or its term would be over already.
 const leapTries, leapPause = 20, 100 * time.Millisecond
 
@@ -52,13 +55,13 @@ func (r *Run) beginTerm(ctx context.Context, row *Row) error {
 	}
 	// A replica that is starting gives an old status, but answers a look-up only once it has caught up.
 	first := &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{{Payer: r.Network.FormatAccount(row.From), Key: row.Key()}}}
-	if _, err := retryRateLimited(ctx, r.Outposts[home].LookUpKeys, first); err != nil {
+	if _, err := RetryRateLimited(ctx, r.Outposts[home].LookUpKeys, first); err != nil {
 		return err
 	}
-	status, err := retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
+	status, err := RetryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
 	for tries := 0; err == nil && tries < leapTries && leapUncommitted(status); tries++ {
 		rpc.Pause(ctx, leapPause)
-		status, err = retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
+		status, err = RetryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
 	}
 	if err != nil {
 		return err
@@ -191,6 +194,9 @@ func (r *Run) giveUp(ctx context.Context, batch []*reservation) error {
 			return slices.ContainsFunc(v.books[:], func(b book) bool { return b.holder == h })
 		}
 		if has(theseRows) || has(thisCommand) && slices.ContainsFunc(v.rows, func(row *Row) bool { return row.outstanding }) {
+			if v.owner.hasSender() { // its key must stay good, so the reservation stays too
+				continue
+			}
 			live = append(live, v.rows...)
 		}
 		for i, b := range v.books {

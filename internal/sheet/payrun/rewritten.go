@@ -30,24 +30,12 @@ func (r *Run) findRewritten(ctx context.Context, rows []*Row) error {
 	}
 	gone = slices.DeleteFunc(gone, func(probe *Row) bool { return !payers[probe.From] })
 	return r.byOutpost(gone, func(probes []*Row) error {
-		for len(probes) > 0 {
-			results, err := r.lookUp(ctx, probes, 0)
-			if err != nil {
-				return err
+		return r.walk(ctx, probes, func(probe *Row, _ uint32, answer *api.LookUpKeysResponse_Result) {
+			if e := answer.Entry; answer.Outcome == api.OutcomeAccepted {
+				to, _ := r.Network.ParseAccount(e.GetTo()) // one that doesn't parse is like no row's
+				r.refuseRewritten(suspects[likeness{from: probe.From, to: to, amount: entry.Amount(e.GetAmountMinor())}], e)
 			}
-			var next []*Row
-			for i, probe := range probes {
-				if e := results[i].Entry; results[i].Outcome == api.OutcomeAccepted {
-					to, _ := r.Network.ParseAccount(e.GetTo()) // one that doesn't parse is like no row's
-					r.refuseRewritten(suspects[likeness{from: probe.From, to: to, amount: entry.Amount(e.GetAmountMinor())}], e)
-				} else if isRefused(results[i]) {
-					probe.attempt++
-					next = append(next, probe)
-				}
-			}
-			probes = next
-		}
-		return nil
+		})
 	})
 }
 

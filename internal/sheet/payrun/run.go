@@ -3,7 +3,9 @@
 //
 // A row has a chain of keys, made from the run's name, its reference and an
 // attempt number. An attempt is sent only once the ledger has recorded the one
-// before as refused, so at most one in a chain is ever accepted.
+// before as refused, so at most one in a chain is ever accepted. A retried or edited
+// row moves on from any recorded refusal, and any row from the run's own marker. No row
+// is sent past a CancelPayment, or away from a key that its sender holds.
 //
 // The ledger scopes keys to the payer, so each payer has a chain of its own. An
 // outpost keeps the references that staff have paid, and lets no second payer pay one to the same payee.
@@ -23,14 +25,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/google/uuid"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -87,25 +86,6 @@ type Row struct {
 	edited      bool   // since that refusal
 	allowed     bool   // to repeat a payment
 	outstanding bool   // this command has sent it, and has no refusal that the ledger recorded
-}
-
-// chainID stands for a run and a reference.
-type chainID [16]byte
-
-// Key is the key of the row's latest attempt. Unless the sheet gave it, it has the shape of a UUID, which outposts store in 16 bytes.
-func (r *Row) Key() string { return r.key(r.attempt) }
-
-func (r *Row) key(attempt uint32) string {
-	if attempt == 0 && r.OriginalKey != "" {
-		return r.OriginalKey
-	}
-	return r.chain.key(attempt)
-}
-
-func (c chainID) key(attempt uint32) string {
-	key := uuid.UUID(c)
-	binary.BigEndian.PutUint32(key[12:], binary.BigEndian.Uint32(key[12:])^attempt)
-	return key.String()
 }
 
 func (r *Row) settle(status Status, id, reason, message string) {
@@ -205,7 +185,7 @@ func (r *Run) fill(slab []Row, payments []sheet.Payment) {
 	for i, p := range payments {
 		text = append(text[:len(prefix)], p.Identity...)
 		sum := sha256.Sum256(text)
-		if p.OriginalKey != "" { // its later attempts, too, must be the same under any run name
+		if p.OriginalKey != "" { // under any run name, it must find its reservation, and what the fifth release paid under later keys
 			sum = sha256.Sum256(fmt.Appendf(nil, "meridian key 1\x00%d\x00%s", uint32(p.From), p.OriginalKey))
 		}
 		slab[i] = Row{Payment: p, chain: chainID(sum[:])}
@@ -297,7 +277,9 @@ func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	reserved, stuck := r.check(ctx, rows, true)
 	defer r.release(ctx, &reserved, stuck == nil && slices.ContainsFunc(rows, (*Row).Stops))
 	if stuck == nil {
-		stuck = r.claim(ctx, having(New, rows))
+		if stuck = r.claim(ctx, having(New, rows)); stuck == nil {
+			stuck = r.fillHoles(ctx, having(New, rows))
+		}
 		r.holdBack(rows, stuck)
 	}
 	ready := having(New, rows)
@@ -308,7 +290,11 @@ func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	}
 	advance := r.counter(Paying, len(ready))
 	return cmp.Or(r.byOutpost(ready, func(batch []*Row) error {
-		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, paying: true, advance: advance, until: r.terms[batch[0].From.Home()].ends}).send(ctx, batch)
+		s := &sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, paying: true, advance: advance, until: r.terms[batch[0].From.Home()].ends}
+		if batch[0].hasSender() && !r.Atomic { // then every row of the sheet has
+			return s.sendSingly(ctx, batch)
+		}
+		return s.send(ctx, batch)
 	}), stuck)
 }
 
@@ -347,7 +333,6 @@ func (r *Run) closeChains(ctx context.Context, rows []*Row, with func(*Row) shee
 	for _, row := range rows {
 		if closers[row] == nil {
 			closers[row] = &Row{chain: row.chain, Payment: with(row)}
-			closers[row].OriginalKey = row.OriginalKey
 			closing = append(closing, closers[row])
 		}
 	}
@@ -356,11 +341,8 @@ func (r *Run) closeChains(ctx context.Context, rows []*Row, with func(*Row) shee
 	})
 }
 
-// closed reports whether the row's latest attempt is recorded as refused, for
-// one of the reasons that a payment to oneself can meet.
-func (r *Row) closed() bool {
-	return r.Status == Refused && slices.Contains([]string{api.ReasonInsufficientFunds, api.ReasonFrozen, api.ReasonUnknownPayee, "unknown_account"}, r.Reason)
-}
+// closed reports whether the ledger has recorded a closer's latest attempt as refused, for whatever reason.
+func (r *Row) closed() bool { return r.Status == Refused && !r.outstanding }
 
 // earlierPayer gives the payer that last used the row's reference. It refuses the row if that one is out of reach.
 func (r *Run) earlierPayer(row *Row) entry.Account {

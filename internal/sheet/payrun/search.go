@@ -94,7 +94,7 @@ func (s *outpostSearch) inStream(ctx context.Context, r *Run, home, stream entry
 	request := &api.FindPaymentsRequest{Outpost: r.Network.Name(stream), Within: durationpb.New(RecentDays * 24 * time.Hour)}
 	for request.Digests = range slices.Chunk(s.digests, api.MaxDigests) {
 		for more := true; more; more = request.Page != "" {
-			page, err := retryRateLimited(ctx, WithTimeFor(min(s.rows, api.MaxPage), r.Outposts[home].FindPayments), request)
+			page, err := RetryRateLimited(ctx, WithTimeFor(min(s.rows, api.MaxPage), r.Outposts[home].FindPayments), request)
 			if err != nil {
 				return err
 			}

@@ -1,0 +1,172 @@
+package payrun
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/sheet"
+)
+
+// chainID stands for a run and a reference.
+type chainID [16]byte
+
+func (c chainID) key(attempt uint32) string {
+	key := uuid.UUID(c)
+	binary.BigEndian.PutUint32(key[12:], binary.BigEndian.Uint32(key[12:])^attempt)
+	return key.String()
+}
+
+// Key is the key of the row's latest attempt. Unless the sheet gave it, it has the shape of a UUID, which outposts store in 16 bytes.
+func (r *Row) Key() string { return r.key(r.attempt) }
+
+func (r *Row) key(attempt uint32) string {
+	switch {
+	case r.OfRun:
+		return chainID(uuid.MustParse(r.OriginalKey)).key(r.OriginalAttempt ^ attempt)
+	case attempt == 0 && r.hasSender():
+		return r.OriginalKey
+	}
+	return r.chain.key(attempt)
+}
+
+// hasSender reports whether someone else holds the row's key, and may retry or cancel it. Such a row is paid under no other key,
+// and the run never uses that key up.
+func (r *Row) hasSender() bool { return r.OriginalKey != "" }
+
+// hasReference reports whether the start of the row's keys stands for a run and a reference.
+func (r *Row) hasReference() bool { return !r.hasSender() || r.OfRun }
+
+// AttemptOf gives the attempt that an accepted key was in a run's chain, or 0 if it follows no chain of refusals.
+// Outcome gives the answer to another key of the same payer, or "".
+func AttemptOf(key string, outcome func(key string) string) (attempt uint32) {
+	if !sheet.IsRunKey(key) {
+		return 0
+	}
+	// Clearing a bit of the attempt's number gives an earlier attempt, and setting one gives a key that was never sent.
+	from := chainID(uuid.MustParse(key))
+	for bit := uint32(1); bit <= sheet.MaxAttempt; bit <<= 1 {
+		switch outcome(from.key(bit)) {
+		case api.OutcomeAccepted:
+			return 0
+		case api.OutcomeRefused:
+			attempt |= bit
+		}
+	}
+	for earlier := range attempt {
+		if outcome(from.key(attempt^earlier)) != api.OutcomeRefused {
+			return 0
+		}
+	}
+	return attempt
+}
+
+// widestHole is how many unused keys in a row a look-up passes at a restored outpost. A hole arises when a key is sent by hand
+// after a restore has forgotten the refusals before it. Each key of the width costs every unpaid row one more look-up.
+const widestHole = 8
+
+// walk shows visit the used keys of each row's chain, in order, up to one that was accepted. The rows are of one outpost.
+func (r *Run) walk(ctx context.Context, rows []*Row, visit func(row *Row, attempt uint32, answer *api.LookUpKeysResponse_Result)) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	if err := r.beginTerm(ctx, rows[0]); err != nil {
+		return err
+	}
+	// A span is the attempts of one row that a round looks up, and reach is the last that the row is known to need.
+	type span struct {
+		row                *Row
+		first, last, reach uint32
+	}
+	reachFrom := func(row *Row, unused uint32) uint32 {
+		if r.terms[row.From.Home()].restored() && !row.hasSender() {
+			return unused + widestHole
+		}
+		return max(unused, row.OriginalAttempt)
+	}
+	spans := make([]span, len(rows))
+	for i, row := range rows {
+		spans[i] = span{row: row, reach: reachFrom(row, 0)}
+	}
+	for len(spans) > 0 {
+		asked, attempts := make([]*Row, 0, len(spans)), make([]uint32, 0, len(spans))
+		for _, s := range spans {
+			for attempt := s.first; attempt <= s.last; attempt++ {
+				asked, attempts = append(asked, s.row), append(attempts, attempt)
+			}
+		}
+		answers, err := r.ask(ctx, asked, api.MaxLookUps, func(i int, key *api.LookUpKeysRequest_Key) { key.Key = asked[i].key(attempts[i]) })
+		if err != nil {
+			return err
+		}
+		next := spans[:0]
+		for _, s := range spans {
+			paid := false
+			for attempt := s.first; attempt <= s.last; attempt, answers = attempt+1, answers[1:] {
+				if isUsed(answers[0]) && !paid {
+					visit(s.row, attempt, answers[0])
+					paid, s.reach = answers[0].Outcome == api.OutcomeAccepted, reachFrom(s.row, attempt+1)
+				}
+			}
+			if !paid && s.last < s.reach {
+				next = append(next, span{s.row, s.last + 1, s.reach, s.reach})
+			}
+		}
+		spans = next
+	}
+	return nil
+}
+
+// noteCancellation refuses a row for good if CancelPayment has used up a key of it. Only that refusal records no fields.
+func (r *Row) noteCancellation(answer *api.LookUpKeysResponse_Result) bool {
+	switch {
+	case answer.Reason == api.OutcomeCancelled:
+		r.settle(Refused, "", api.OutcomeCancelled, "its key was cancelled, so no run pays it; delete the row, and pay it under a new reference only if it is owed after all")
+	case answer.InDoubt && answer.Fingerprint == 0:
+		r.settle(Refused, "", ReasonInDoubt, "its key was cancelled, but it may have been paid before a restore; look in the payer's statement, and delete the row")
+	default:
+		return false
+	}
+	return true
+}
+
+// findCancelled refuses the rows that were cancelled through a key which doesn't show it: one that had a refusal already, or lies beyond a hole.
+func (r *Run) findCancelled(ctx context.Context, rows []*Row) error {
+	rows = slices.DeleteFunc(rows, func(row *Row) bool {
+		return !row.hasReference() || row.attempt == 0 && !r.terms[row.From.Home()].restored()
+	})
+	answers, err := r.ask(ctx, rows, api.MaxLookUps, func(i int, key *api.LookUpKeysRequest_Key) { key.Key, _ = request.RowCancellation(rows[i].Key()) })
+	if err != nil {
+		return err
+	}
+	for i, row := range rows {
+		if row.noteCancellation(answers[i]) && row.attempt > 0 {
+			row.attempt--
+		}
+	}
+	return nil
+}
+
+// fillHoles uses up the attempts before each original key of a run, whose refusals a restore has forgotten. That run then
+// can't pay under one of them, and finds the key. If it has paid first, the row is settled.
+func (r *Run) fillHoles(ctx context.Context, rows []*Row) error {
+	rows = slices.DeleteFunc(rows, func(row *Row) bool { return row.OriginalAttempt == 0 })
+	return r.byOutpost(rows, func(batch []*Row) error {
+		var markers []*Row
+		for _, row := range batch {
+			for attempt := range row.OriginalAttempt {
+				markers = append(markers, &Row{Payment: unpayable(row.From, cancelledMemo), chain: chainID(uuid.MustParse(row.key(0))), attempt: attempt})
+			}
+		}
+		for some := range slices.Chunk(markers, api.MaxBatch) {
+			if _, err := r.useUp(ctx, some); err != nil {
+				return err
+			}
+		}
+		return r.follow(ctx, batch, false)
+	})
+}

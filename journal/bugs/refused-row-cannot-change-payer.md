@@ -1,0 +1,3 @@
+# A refused row could not leave a closed or limited payer
+
+A tester, which was a model, found this. [One account](cancelled-row-paid-by-rerun.md) has how it showed, its cause, the fix, the test and the cost.
