@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/sheet/payrun"
@@ -21,9 +22,13 @@ import (
 // senders is how many batches are on their way to an outpost, which keeps its log busy while answers travel.
 const senders = 4
 
+// readers is how many accounts of one batch's refused rows are read at once.
+const readers = 4
+
 // Outpost is the part of a client that a run needs.
 type Outpost interface {
 	OpenAccounts(context.Context, *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error)
+	GetAccountFeed(context.Context, *api.AccountFeedRequest) (*api.AccountFeedPage, error)
 }
 
 // Run is one attempt at a sheet.
@@ -84,9 +89,37 @@ func (r *Run) send(ctx context.Context, home entry.Outpost, rows []*network.Open
 	if err == nil && len(response.Answers) != len(rows) {
 		err = errors.New("it did not answer every row")
 	}
+	if err == nil {
+		err = r.findOpened(ctx, home, rows, response.Answers)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.Network.Name(home), err)
 	}
 	r.Answered(rows, response.Answers)
 	return nil
+}
+
+// findOpened answers a refused row as a replay if its account was opened with the row's name and balance, under whatever key.
+func (r *Run) findOpened(ctx context.Context, home entry.Outpost, rows []*network.Opening, answers []*api.Answer) error {
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(readers)
+	for i, row := range rows {
+		if answers[i].Outcome == api.OutcomeAccepted {
+			continue
+		}
+		reading.Go(func() error {
+			first := &api.AccountFeedRequest{Account: r.Network.FormatAccount(row.Account), Since: &api.Bound{At: &api.Bound_Position{}}, Limit: 1}
+			page, err := payrun.RetryRateLimited(ctx, r.Outposts[home].GetAccountFeed, first)
+			if reason := client.Reason(err); reason == api.ReasonNotFound || reason == api.ReasonForbidden {
+				return nil
+			}
+			for _, e := range page.GetEntries() {
+				if e.Kind == entry.Open.String() && e.Memo == row.Name && e.AmountMinor == int64(row.Balance) {
+					answers[i] = &api.Answer{Outcome: api.OutcomeAccepted, Replayed: true, Id: e.Id}
+				}
+			}
+			return err
+		})
+	}
+	return reading.Wait()
 }
