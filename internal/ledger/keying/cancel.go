@@ -2,6 +2,7 @@ package keying
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/storage/keys"
 )
@@ -43,10 +44,19 @@ func (ix *Index) mayHaveLostKey(scope entry.Account) (bool, error) {
 	credits := 0
 	for _, numbers := range ix.Keyless.Ranges {
 		for p, err := range ix.Streams.View.Postings(ix.Home, scope, numbers, false) {
-			if credits++; err != nil || p.Entry.From == scope || p.Entry.Reserves() < 0 || credits > mostKeylessCredits {
+			if credits++; err != nil || ix.mayHaveAskedFor(scope, &p.Entry) || credits > mostKeylessCredits {
 				return true, err
 			}
 		}
 	}
 	return false, nil
+}
+
+// mayHaveAskedFor reports whether a request under one of an account's keys could have made an entry that names the account.
+func (ix *Index) mayHaveAskedFor(scope entry.Account, e *entry.Entry) (may bool) {
+	if ix.Format.Get() < formats.V6 { // which overlooks deposits
+		return e.From == scope || e.Reserves() < 0
+	}
+	request.Origins(e, func(r request.Request) { may = may || r.Scope() == scope })
+	return may
 }

@@ -50,6 +50,17 @@ func TestACancelledKeyNeverPays(t *testing.T) {
 	Want(t, "a payer that lost no key", cancel(2, "paid").Reason, request.Cancelled)
 }
 
+func TestTheKeyOfADepositThatWasKeptIsNotCalledCancelled(t *testing.T) {
+	earth := NewFoundedOutposts(t)[Earth]
+	Want(t, "the deposit", earth.Request(ledger.Request{Kind: entry.Deposit, To: Account(Earth, 1), Amount: 5, Key: "till"}).Outcome, ledger.Accepted)
+	earth.Tick(0)
+	own := earth.Entries(AccountsEach + 1)
+	Must(t, earth.Hooks().Rewind(uint64(len(earth.Log)), []entry.Number{AccountsEach, closing.Uncut, closing.Uncut}))
+	Must(t, earth.Hooks().ComeBack(own))
+	earth.Tick(0)
+	Want(t, "cancelling its key", earth.Request(ledger.Request{Kind: request.Cancel, From: Account(Earth, 1), Key: "till"}).Reason, request.KeyInDoubt)
+}
+
 func TestCancellingReadsOnlySoManyCreditsThatLostTheirKeys(t *testing.T) {
 	for credits, want := range map[int]request.Reason{64: request.Cancelled, 65: request.KeyInDoubt} {
 		earth := NewFoundedOutposts(t)[Earth]
