@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/restoring"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet/export"
@@ -158,53 +159,47 @@ func isAbsent(err error) bool {
 	return slices.Contains([]string{api.ReasonNotFound, api.ReasonLost, api.ReasonRemade}, client.Reason(err))
 }
 
-// sharedEntries finds where the two streams diverge. They never match again after that, since later entries differ
-// in their ids, or else in their stamps and times of acceptance. It then adds those that a restore made again from a last disk.
-func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client, closings closing.Closings) (entry.Number, error) {
-	running := func(id entry.ID) (entry.Entry, error) { return runningEntry(ctx, r.Network, outpost, id) }
+// commonStart counts the entries of a stream that the old copy and the running outpost have under the same ids.
+// The two never match again after those, since later entries differ in their ids, or else in their stamps and times of acceptance.
+func commonStart(ctx context.Context, n *network.Network, old *ledger.Ledger, outpost *client.Client, stream entry.Outpost) (entry.Number, error) {
 	var failure error
-	// A remade entry may follow covers, and its accounts may have new numbers.
-	covers, renumbered := entry.Number(0), map[entry.Account]entry.Account{}
-	remadeAs := func(was entry.Entry, n entry.Number) (bool, error) {
-		e, err := running(closings.Name(r.Home, n+covers))
-		for ; err == nil && e.Kind == entry.Cover && was.Kind != entry.Cover; e, err = running(closings.Name(r.Home, n+covers)) {
-			covers++
-		}
-		if was.Kind == entry.Open {
-			renumbered[was.To] = e.To
-		}
-		was.From, was.To = cmp.Or(renumbered[was.From], was.From), cmp.Or(renumbered[was.To], was.To)
-		if was.Stamp, was.AcceptedAt = e.Stamp, e.AcceptedAt; was.Kind == entry.Release { // it may reach further
-			was.Extras = e.Extras
-		}
-		if x := was.Extras.Fields(); x.Other.Stream == r.Home && closings.Lost(x.Other) { // the entry that it names was made again too
-			x.Other = e.Extras.Fields().Other
-			was.Extras = x.Pack()
-		}
-		return e == was, err
-	}
-	// shares looks for the old copy's entry n under its id, or else as remade.
-	shares := func(n entry.Number, remade bool) bool {
-		found, err := old.Payment(r.Home, n)
+	shared := sort.Search(int(old.Count(stream)), func(i int) bool {
+		found, err := old.Payment(stream, entry.Number(i+1))
 		var e entry.Entry
-		if err == nil {
-			e, err = running(found.Row.ID())
+		if err = cmp.Or(failure, err); err == nil {
+			e, err = runningEntry(ctx, n, outpost, found.Row.ID())
 		}
-		same := e == found.Row.Entry
-		if reason := client.Reason(err); remade && (reason == api.ReasonRemade || reason == api.ReasonNotFound) { // as the last release says it
-			same, err = remadeAs(found.Row.Entry, n)
-		}
-		if err != nil && !isAbsent(err) {
+		if !isAbsent(err) {
 			failure = err
 		}
-		return err == nil && same
+		return err != nil || e != found.Row.Entry
+	})
+	return entry.Number(shared), failure
+}
+
+// sharedEntries is commonStart for the outpost's own stream, and the entries after that which a restore made again from a last disk.
+func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client, closings closing.Closings) (entry.Number, error) {
+	running := func(id entry.ID) (entry.Entry, error) { return runningEntry(ctx, r.Network, outpost, id) }
+	shared, err := commonStart(ctx, r.Network, old, outpost, r.Home)
+	if err != nil {
+		return 0, err
 	}
-	count := old.Count(r.Home)
-	shared := entry.Number(sort.Search(int(count), func(i int) bool { return failure != nil || !shares(entry.Number(i+1), false) }))
-	for failure == nil && shared < count && shares(shared+1, true) {
-		shared++
+	for remade := restoring.NewRemade(r.Home, closings, shared); shared < old.Count(r.Home); shared++ {
+		found, err := old.Payment(r.Home, shared+1)
+		if err == nil {
+			_, err = running(found.Row.ID())
+		}
+		kept := false
+		if reason := client.Reason(err); reason == api.ReasonRemade || reason == api.ReasonNotFound { // as a restore in format 3 says it
+			kept, err = remade.Has(found.Row.Entry, running)
+		}
+		if err != nil && !isAbsent(err) {
+			return 0, err
+		} else if !kept {
+			break
+		}
 	}
-	return shared, failure
+	return shared, nil
 }
 
 const missingLine = "%-20s  %-18s  %-10s  %-18s  %-18s  %14s  %s"

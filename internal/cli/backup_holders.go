@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sort"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -57,15 +56,17 @@ func (h *holders) compare(ctx context.Context, id entry.Account) (string, error)
 		return account + " is not open", nil
 	case err != nil:
 		return "", err
-	case now.Name != was.Name:
-		return fmt.Sprintf("%s was %q, and is now %q", account, was.Name, now.Name), nil
 	}
 	if h.lostOpenings[id.Home()] == nil {
 		if h.lostOpenings[id.Home()], err = h.findLostOpenings(ctx, id.Home()); err != nil {
 			return "", err
 		}
 	}
-	if h.lostOpenings[id.Home()][id] && !h.vouched[id] {
+	switch {
+	case !h.lostOpenings[id.Home()][id]: // it is the same account, whatever it is called now
+	case now.Name != was.Name:
+		return fmt.Sprintf("%s was %q, and is now %q", account, was.Name, now.Name), nil
+	case !h.vouched[id]:
 		return fmt.Sprintf("%s has been opened again; if that is the same %q, add --same-holder %[1]s", account, was.Name), nil
 	}
 	return "", nil
@@ -73,20 +74,9 @@ func (h *holders) compare(ctx context.Context, id entry.Account) (string, error)
 
 // findLostOpenings reads one stream of the old copy, from where the running outpost has other entries or none.
 func (h *holders) findLostOpenings(ctx context.Context, stream entry.Outpost) (map[entry.Account]bool, error) {
-	var failure error
-	shared := sort.Search(int(h.old.Count(stream)), func(i int) bool {
-		found, err := h.old.Payment(stream, entry.Number(i+1))
-		var e entry.Entry
-		if err == nil {
-			e, err = runningEntry(ctx, h.network, h.outpost, found.Row.ID())
-		}
-		if err != nil && !isAbsent(err) {
-			failure = err
-		}
-		return err != nil || e != found.Row.Entry
-	})
+	shared, failure := commonStart(ctx, h.network, h.old, h.outpost, stream)
 	opened := map[entry.Account]bool{}
-	for first := entry.Number(shared + 1); ; {
+	for first := shared + 1; ; {
 		rows, err := h.old.Run(stream, first)
 		if err = errors.Join(failure, err, ctx.Err()); err != nil || len(rows) == 0 {
 			return opened, err

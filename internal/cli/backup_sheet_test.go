@@ -56,6 +56,34 @@ func TestASheetOfLostPaymentsMovesNoOtherHoldersMoney(t *testing.T) {
 	o.run("balance mars:1 --json", 0, `"available_minor":"98400"`)
 }
 
+func TestASheetOfLostPaymentsKnowsRenamedAccountsAndRetriedRows(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("pay mars:1 earth:1 1 --timeout 2m --wait final", 0, "")
+	o.awaitBackup("early", "mars/1")
+	o.run("fault blackout mars", 0, "")
+	o.write("wages.csv", "reference,from,to,amount,memo\nemp-1,mars:1,earth:1,300.00,Wage\n")
+	const payroll = "pay --file wages.csv --run march --retry-refused --timeout 2m"
+	o.run("account freeze mars:1", 0, "")
+	for range 11 {
+		o.run(payroll, 1, "frozen")
+	}
+	o.run("account unfreeze mars:1", 0, "")
+	o.run(payroll, 0, "")
+	o.awaitBackup("late", "mars/1")
+	o.run("fault kill mars", 0, "")
+	o.run("backup restore early --discard data --discard vault --replica mars/1 --yes", 0, "")
+	o.bringMarsBack()
+	o.run("account rename mars:1 Hothouse --timeout 2m", 0, "")
+
+	o.run("backup compare late --replica mars/1 --sheet missing.csv --json", 0, `"rows":1,`)
+	o.run("pay --file missing.csv --run missing --json --timeout 2m", 0, `"new":1,`)
+	o.run(payroll+" --json", 0, `"replayed":1,`)
+	o.write("wages.csv", "reference,from,to,amount,memo\nemp-1,mars:1,earth:1,300.00,March wage\n")
+	o.run(payroll, 1, "key_reused")
+	o.run("balance mars:1 --json", 0, `"available_minor":"69900"`)
+}
+
 func TestEachLineageOfAVaultCanBeComparedAndDiscarded(t *testing.T) {
 	longtest.Slow(t)
 	o := newFork(t, false)

@@ -40,10 +40,9 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 		if err = errors.Join(err, ctx.Err()); err != nil && !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
-		row := found.Row
-		switch request := (request.Request{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo}); {
+		switch row := found.Row; {
 		case err != nil || found.Refusal != 0 || row.Number <= after || row.Kind != entry.Payment || row.From != c.payer:
-		case request.Fingerprint() == found.Fingerprint:
+		case hasOnlyFieldsOf(&row.Entry, found.Fingerprint):
 			own[row.Number] = c.text
 		default:
 			key := otherKey{c.text, found.Fingerprint}
@@ -57,13 +56,15 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 	// A batch's key is kept at the first row of each of its payers, and its other rows have none.
 	named := map[entry.Number]string{}
 	for n, key := range others {
-		next, followed, err := qs.current().view.Get(qs.Home, n+1)
-		if err != nil {
+		view := qs.current().view
+		e, _, err := view.Get(qs.Home, n)
+		next, _, nextErr := view.Get(qs.Home, n+1)
+		if err := errors.Join(err, nextErr); err != nil {
 			return nil, err
 		}
 		_, hasOwn := own[n+1]
 		_, hasOther := others[n+1]
-		if _, plain := own[n]; !plain && uses[key] == 1 && (!followed || next.Kind != entry.Payment || hasOwn || hasOther) {
+		if _, plain := own[n]; !plain && uses[key] == 1 && !e.Extras.More() && (hasOwn || hasOther || !mayBeUnmarkedBatch(&e, &next)) {
 			named[n] = key.text
 		}
 	}
@@ -71,4 +72,18 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 		own[n] = text
 	}
 	return own, nil
+}
+
+// hasOnlyFieldsOf reports whether a fingerprint is that of a single payment that gave nothing but its entry's fields.
+func hasOnlyFieldsOf(e *entry.Entry, fingerprint uint64) bool {
+	atTime, afterWait := request.For(e), request.For(e)
+	if release := e.ReleaseAt(); release != 0 {
+		atTime.Release, afterWait.Release = request.ReleaseAt(release), request.ReleaseAfter(release.Sub(e.AcceptedAt))
+	}
+	return fingerprint == atTime.Fingerprint() || fingerprint == afterWait.Fingerprint()
+}
+
+// mayBeUnmarkedBatch reports whether two entries could begin one payer's atomic batch from before Format5, when no entry had extra fields.
+func mayBeUnmarkedBatch(first, second *entry.Entry) bool {
+	return second.Kind == entry.Payment && second.From == first.From && second.AcceptedAt == first.AcceptedAt && first.Extras.None() && second.Extras.None()
 }

@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/request"
 )
 
 func TestAnOldCopyGivesTheKeysOfItsPayments(t *testing.T) {
@@ -41,6 +42,24 @@ func TestAnOldCopyGivesTheKeysOfItsPayments(t *testing.T) {
 	o.Submit(&ledger.Batch{Atomic: true, Key: "its batch", Requests: []ledger.Request{row}})
 	pay("last", plain)
 	if got, err := o.KeysAfter(t.Context(), shared); err != nil || len(want) != 4 || !maps.Equal(got, want) {
+		t.Errorf("it gives %v and %v, want %v", got, err, want)
+	}
+}
+
+func TestAKeyIsGivenWhateverFollowsItsPayment(t *testing.T) {
+	o, want := NewFoundedOutposts(t)[Earth], map[entry.Number]string{}
+	customer, shop := Account(Earth, 1), Account(Earth, 2)
+	for key, r := range map[string]ledger.Request{"named": {PayeeName: o.Row(Earth, 2).Memo}, "dated": {Release: ledger.ReleaseAfter(Day)}} {
+		hold := o.Request(ledger.Request{Kind: entry.Hold, From: customer, To: shop, Amount: 5, Release: ledger.ReleaseAfter(Day), Key: "hold " + key}).ID(Earth)
+		r.From, r.To, r.Amount, r.Key = customer, shop, 1, key
+		answers := o.Submit(&ledger.Batch{Requests: []ledger.Request{r, {Kind: request.Capture, From: customer, To: shop, Amount: 5, Of: &hold, ByPayee: true, Key: key}}})
+		Want(t, "the capture", answers[1].Outcome, ledger.Accepted)
+		want[answers[0].Number] = key
+	}
+	// This is how a sheet of lost payments pays a dated one.
+	row := ledger.Request{From: customer, To: shop, Amount: 1, Release: ledger.ReleaseAfter(Day), Key: "row"}
+	want[o.Submit(&ledger.Batch{Atomic: true, Key: "its batch", Requests: []ledger.Request{row}})[0].Number] = row.Key
+	if got, err := o.KeysAfter(t.Context(), AccountsEach); err != nil || !maps.Equal(got, want) {
 		t.Errorf("it gives %v and %v, want %v", got, err, want)
 	}
 }

@@ -81,10 +81,7 @@ func (rc *Restorer) place(t *recovery.Tail, count entry.Number) (*tailPlace, err
 		for i := 0; i < len(entries) && p.held < len(t.Entries); i++ {
 			e, want := entries[i], t.Entries[p.held]
 			if e != want && rc.State.Closings.BeginsWithTail(rc.Home, p.last+1) {
-				if want = p.next(); want.Kind == entry.Open && want.To.None() {
-					want.To = e.To
-				}
-				want.Stamp, want.AcceptedAt, want.Extras = e.Stamp, e.AcceptedAt, want.Extras.WithDoubt(e.Extras.InDoubt())
+				want = p.nextAs(&e)
 			}
 			if e != want && (e.Kind != entry.Cover || want.Kind == entry.Cover) {
 				return p, nil
