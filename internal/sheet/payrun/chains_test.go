@@ -12,9 +12,9 @@ import (
 	"meridian.example/meridian/internal/sheet"
 )
 
-// keyOf is the key of an attempt at a run's reference.
-func (d *desk) keyOf(run, reference string, attempt uint32) string {
-	r := &Run{Name: run, MayPay: func(entry.Account) error { return nil }}
+// keyOf is the key of an attempt at a reference of the run "one".
+func (d *desk) keyOf(reference string, attempt uint32) string {
+	r := &Run{Name: "one", MayPay: func(entry.Account) error { return nil }}
 	return rig.Must(r.Prepare([]sheet.Payment{{Identity: reference}}))(d.t)[0].key(attempt)
 }
 
@@ -63,8 +63,8 @@ func TestNoRowIsSentPastACancellation(t *testing.T) {
 	d.freeze(true)
 	d.expect("frozen frozen", "one", "refused,a:1,a:9,1.00,", "kept,a:1,a:9,3.00,")
 	d.freeze(false)
-	d.expectCancel("cancelled", d.keyOf("one", "refused", 0))
-	d.expectCancel("cancelled", d.keyOf("one", "unsent", 0))
+	d.expectCancel("cancelled", d.keyOf("refused", 0))
+	d.expectCancel("cancelled", d.keyOf("unsent", 0))
 	rows := []string{"refused,a:1,a:9,1.00,", "unsent,a:1,a:9,2.00,", "kept,a:1,a:9,3.00,"}
 	d.expect("cancelled cancelled frozen", "one", rows...)
 	d.retry = true
@@ -73,7 +73,7 @@ func TestNoRowIsSentPastACancellation(t *testing.T) {
 	d.expect("new", "one", "owed,a:1,a:9,2.00,")
 
 	// The cancellation of an earlier attempt comes too late for a row that has been paid.
-	d.expectCancel("cancelled", d.keyOf("one", "kept", 0))
+	d.expectCancel("cancelled", d.keyOf("kept", 0))
 	d.expect("replayed", "one", rows[2])
 
 	d.expectCancel("cancelled", "order-1")
@@ -111,8 +111,8 @@ func TestARowWithItsSendersKeyCanFundTheNext(t *testing.T) {
 
 func TestALookUpGoesPastForgottenRefusals(t *testing.T) {
 	d := newDesk(t)
-	d.send(d.keyOf("one", "paid", 3), "Wage")
-	d.expectCancel("cancelled", d.keyOf("one", "cancelled", 300))
+	d.send(d.keyOf("paid", 3), "Wage")
+	d.expectCancel("cancelled", d.keyOf("cancelled", 300))
 	d.outposts[0] = reborn{d.outposts[0]}
 	d.expect("replayed cancelled new", "one", "paid,a:1,a:9,1.00,Wage", "cancelled,a:1,a:9,2.00,", "other,a:1,a:9,3.00,")
 	d.expect("key_reused", "one", "paid,a:1,a:9,1.00,March wage")
@@ -121,7 +121,7 @@ func TestALookUpGoesPastForgottenRefusals(t *testing.T) {
 func TestARunAndItsLostRowsPayOnceBetweenThem(t *testing.T) {
 	d := newDesk(t)
 	lost := func(reference string) string {
-		return fmt.Sprintf("lost,a:1,a:9,1.00,%s,run:100:%s", reference, d.keyOf("one", reference, 100))
+		return fmt.Sprintf("lost,a:1,a:9,1.00,%s,run:100:%s", reference, d.keyOf(reference, 100))
 	}
 	d.withKeys().expect("new", "lost", lost("first"))
 	d.expect("replayed", "one", "first,a:1,a:9,1.00,first")
@@ -132,7 +132,7 @@ func TestARunAndItsLostRowsPayOnceBetweenThem(t *testing.T) {
 	d.withKeys().expect("key_reused", "lost", lost("second"))
 
 	// The run pays between the other sheet's check and its payment.
-	racing := d.through(meddler{beforeSearch: func() error { d.send(d.keyOf("one", "third", 0), "Late"); return nil }})
+	racing := d.through(meddler{beforeSearch: func() error { d.send(d.keyOf("third", 0), "Late"); return nil }})
 	racing.withKeys().expect("key_reused", "lost", lost("third"))
 }
 
