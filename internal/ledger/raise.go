@@ -27,6 +27,11 @@ func (l *Ledger) raiseFormat(to Format) error {
 			return err
 		}
 	}
+	if l.format.Get() < Format6 && to >= Format6 {
+		if err := l.mendLostMemos(); err != nil {
+			return err
+		}
+	}
 	l.format.Set(to)
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil

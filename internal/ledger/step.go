@@ -310,7 +310,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 			l.streams.View = l.streams.Store.View()
 		}
 	}
-	return nil
+	return l.followOverlooked()
 }
 
 // screen removes from a step what this outpost must not take in.

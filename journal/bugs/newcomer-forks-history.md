@@ -20,4 +20,4 @@ Format 5 still blanks, and still passes over what it blanked. Its logs hold requ
 their own streams included, and compares rosters, names, limits, holds, balances, unsettled covers and hashes. It failed with the old rule, and with each of renames, limits and withdrawals blanked alone.
 In `streamstore`: `TestWhichLongMemosAnOfferReports` and `TestAStreamStopsAtAMemoThatCannotBeRead`.
 
-**Cost.** It needs format 6, so an outpost has the bug until its last replica is upgraded.
+**Cost.** It needs format 6, so an outpost has the bug until its last replica is upgraded. [The damage is then repaired](lost-memos-repair.md).

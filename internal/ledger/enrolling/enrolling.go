@@ -141,6 +141,12 @@ func (c *Clerk) Attend() (more bool, _ error) {
 		r.Stage = roster.Admitted
 		c.Stamps.Observe(join.Date)
 		c.Stamps.Pass(r.Start(c.Home))
+		// Nobody asks an outpost that has left, and in format 5 it may have missed the join and made all final up to its last entry.
+		for leaver := range r.Left.All() {
+			if c.Format.Get() >= formats.V6 {
+				c.Stamps.Pass(r.First(entry.Last, leaver).Stamp)
+			}
+		}
 		c.Admitted()
 	}
 	if c.Recovery.Unfit() {

@@ -223,7 +223,7 @@ func (rc *Restorer) Answer() closing.Answer {
 		State: s.Closing, Halted: s.Halted,
 		Closings: len(s.Closings), LastClosing: s.Closings.ID(), Root: s.Closings.Root(), Extended: s.Closings.Extended(),
 	}
-	a.Roster = closing.Roster{Vacant: rc.Roster.Vacant, Gone: rc.Roster.Gone(rc.Streams.Tip.Counts), Aside: rc.Roster.Joining() || rc.Roster.Left.Has(rc.Home)}
+	a.Roster = closing.Roster{Vacant: rc.Roster.Unreported(), Gone: rc.Roster.Gone(rc.Streams.Tip.Counts), Aside: rc.Roster.Joining() || rc.Roster.Left.Has(rc.Home)}
 	if s.Closing.Recovering {
 		a.Keyed, a.Keeps = s.KeysUpTo, rc.Keeper.KeepsAll()
 	}

@@ -28,6 +28,8 @@ type Roster struct {
 	// Events are in the order of the history, and Standing follows from them.
 	Events []Event `json:",omitempty"`
 	Standing
+	// Overlooked is empty, except for a while after format 6 has begun.
+	Overlooked []Overlooked `json:",omitempty"`
 	// Stage is how far this outpost has come, if it is a newcomer.
 	Stage Stage `json:",omitempty"`
 	// Sweep is how far this outpost has gone through its accounts, if it is closing them.
