@@ -1654,7 +1654,9 @@ func (x *AcceptClockResponse) GetClock() *timestamppb.Timestamp {
 }
 
 type VouchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Go on even if the vault doesn't answer or has been emptied. Payments that only the vault has are then lost.
+	DiscardVault  bool `protobuf:"varint,1,opt,name=discard_vault,json=discardVault,proto3" json:"discard_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1687,6 +1689,13 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *VouchRequest) GetDiscardVault() bool {
+	if x != nil {
+		return x.DiscardVault
+	}
+	return false
 }
 
 var File_meridian_v1_operations_proto protoreflect.FileDescriptor
@@ -1811,8 +1820,9 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x12AcceptClockRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"G\n" +
 	"\x13AcceptClockResponse\x120\n" +
-	"\x05clock\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\"\x0e\n" +
-	"\fVouchRequestB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\x05clock\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\"3\n" +
+	"\fVouchRequest\x12#\n" +
+	"\rdiscard_vault\x18\x01 \x01(\bR\fdiscardVaultB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_operations_proto_rawDescOnce sync.Once

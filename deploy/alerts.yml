@@ -139,7 +139,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The vault of {{ $labels.outpost }} is missing, behind or damaged, so losing its disks would lose payments; `meridian status` says why"
+          summary: "The vault of {{ $labels.outpost }} is missing, behind, damaged or ahead of its disks, so payments may have stopped or be at risk; `meridian status` says which"
 
       - alert: MeridianReceiverDown
         expr: max by (outpost) (meridian_alarm{kind="receiver"}) == 1

@@ -209,5 +209,5 @@ tests:
         alertname: MeridianVault
         exp_alerts:
           - exp_labels: {severity: page, outpost: mars}
-            exp_annotations: {summary: "The vault of mars is missing, behind or damaged, so losing its disks would lose payments; `meridian status` says why"}
+            exp_annotations: {summary: "The vault of mars is missing, behind, damaged or ahead of its disks, so payments may have stopped or be at risk; `meridian status` says which"}
       - {eval_time: 5m, alertname: MeridianVault, exp_alerts: []}

@@ -28,9 +28,7 @@ func TestASheetOfLostPaymentsMovesNoOtherHoldersMoney(t *testing.T) {
 	}
 	o.run("account freeze mars:3", 0, "") // which waits for the vault
 	o.run("fault kill mars", 0, "")
-	o.check(os.Rename(o.path(".meridian/mars-vault"), o.path("away")))
-	o.run("fault restore-old mars", 0, "")
-	o.run("fault reboot mars", 0, "")
+	o.serveFromOldDisks()
 	o.run("account open mars:2 --name Mallory --timeout 2m", 0, "")
 	o.run("fault stop mars", 0, "")
 	o.check(os.Rename(o.path("away"), o.path(".meridian/mars-vault")))

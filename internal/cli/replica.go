@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -15,13 +16,14 @@ type replicaCommand struct {
 	Add     addReplicaCommand    `cmd:"" help:"Give an outpost one more replica."`
 	Remove  removeReplicaCommand `cmd:"" help:"Take a replica out of its outpost."`
 	Replace replaceCommand       `cmd:"" help:"Put an empty replica in the place of one, at a new address if need be."`
-	Vouch   vouchCommand         `cmd:"" help:"Declare a waiting replica's disk current, when a peer is gone for good."`
+	Vouch   vouchCommand         `cmd:"" help:"Declare a waiting replica's disk current, when a peer or the vault is gone for good."`
 	Adopt   adoptCommand         `cmd:"" help:"Declare that data which an earlier release left is a replica's own."`
 	Restart restartCommand       `cmd:"" help:"Restart an outpost's replicas one by one, while payments flow."`
 }
 
 type vouchCommand struct {
-	Replica string `arg:"" optional:"" help:"Such as mars/2. With a replica's own folder as --dir, it is that replica."`
+	Replica string  `arg:"" optional:"" help:"Such as mars/2. With a replica's own folder as --dir, it is that replica."`
+	Discard *string `enum:"vault" placeholder:"vault" help:"Go on even if the vault doesn't answer or is empty, and give up what only it has. Nothing is deleted."`
 	consent
 	timeoutFlag
 }
@@ -29,11 +31,14 @@ type vouchCommand struct {
 func (*vouchCommand) Help() string {
 	return `After a reboot, a replica can't tell its disk from an old copy of it, so it votes only once it has heard from all its peers or from a leader. If a peer is gone for good, this is your word that the disk is no copy. Vouch for each replica that 'meridian status' shows as waiting.
 
+The vault is asked first. A vouch is refused if the vault has more than the disks, or gives no answer. If the vault is gone, add --discard vault. That also starts an outpost which waits only for its vault, and one replica is then enough.
+
 A waiting replica can't tell whether a token has been revoked, so this needs the admin folder or the replica's own.
 
 Examples:
 
 	meridian replica vouch mars/2
+	meridian replica vouch mars/2 --discard vault
 	meridian replica vouch --dir /var/lib/meridian`
 }
 
@@ -84,11 +89,11 @@ can lose payments that were acknowledged since that copy was made.
 Is this the disk as the replica last left it?`
 
 func (c *vouchCommand) Run(ctx context.Context, env *Env) error {
-	replica, err := c.client(ctx, env)
+	target, err := c.client(ctx, env)
 	if err != nil {
 		return err
 	}
-	status, err := replica.GetStatus(ctx, &api.GetStatusRequest{})
+	status, err := target.GetStatus(ctx, &api.GetStatusRequest{})
 	if err != nil {
 		return err
 	}
@@ -97,22 +102,25 @@ func (c *vouchCommand) Run(ctx context.Context, env *Env) error {
 		Replica string `json:"replica"`
 		Vouched bool   `json:"vouched"`
 	}{Replica: fmt.Sprintf("%s/%d", status.GetLocation().GetOutpost(), self.GetNumber())}
-	switch self.GetRole() {
-	case "rejoining":
+	switch {
+	case self.GetRole() == "rejoining":
 		return fmt.Errorf("%s has no intact data to vouch for: it is %s", result.Replica, self.GetWhy())
-	case roleWaiting:
+	case self.GetRole() == roleWaiting || self.GetWhy() == replica.WaitsForVault:
 		if err := c.confirm(ctx, env, fmt.Sprintf(vouchWarning, result.Replica, self.GetWhy(), describeDisk(self))); err != nil {
 			return err
 		}
-		if _, err := replica.Vouch(ctx, &api.VouchRequest{}); err != nil {
+		if _, err := target.Vouch(ctx, &api.VouchRequest{DiscardVault: c.Discard != nil}); err != nil {
 			return err
 		}
 		result.Vouched = true
 	}
 	return env.Print(result, func(w io.Writer) {
-		if result.Vouched {
+		switch {
+		case self.GetRole() == roleWaiting:
 			fmt.Fprintf(w, "%s now votes.\n", result.Replica)
-		} else {
+		case result.Vouched:
+			fmt.Fprintf(w, "%s no longer waits for its vault.\n", result.Replica)
+		default:
 			fmt.Fprintf(w, "%s is a %s and knows its disk to be current, so nothing was changed.\n", result.Replica, self.GetRole())
 		}
 	})

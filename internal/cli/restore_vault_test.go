@@ -65,6 +65,14 @@ func TestARestoreNeedsItsVaultUnlessThatIsDiscarded(t *testing.T) {
 	o.run("backup restore monday unmounted --discard vault --replica mars/1 --yes", 0, "Restored mars/1 from unmounted")
 }
 
+// serveFromOldDisks moves the vault of a stopped Mars to the folder away, puts the saved disks back, and vouches for them.
+func (o *operator) serveFromOldDisks() {
+	o.check(os.Rename(o.path(".meridian/mars-vault"), o.path("away")))
+	o.run("fault restore-old mars", 0, "")
+	o.run("fault reboot mars", 0, "")
+	labtest.Await(o.t, "the vouch", func() bool { return o.command("replica vouch mars/1 --discard vault --yes").Run() == nil })
+}
+
 // newFork puts Mars's disk back while its vault is away, so that both sides acknowledge a payment under one id.
 // Earth has the first as final if heard is set.
 func newFork(t *testing.T, heard bool) *operator {
@@ -81,9 +89,7 @@ func newFork(t *testing.T, heard bool) *operator {
 		o.run("fault blackout mars", 0, "")
 	}
 	o.run("fault kill mars", 0, "")
-	o.check(os.Rename(o.path(".meridian/mars-vault"), o.path("away")))
-	o.run("fault restore-old mars", 0, "")
-	o.run("fault reboot mars", 0, "")
+	o.serveFromOldDisks()
 	o.run(paySecond, 0, `"id":"mars-3"`)
 	o.run("fault stop mars", 0, "")
 	o.check(os.Rename(o.path("away"), o.path(".meridian/mars-vault")))

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -55,7 +56,7 @@ func askReady(ctx context.Context, r *folder.Replica, slot int) (bool, error) {
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusServiceUnavailable {
 		return false, fmt.Errorf("it answers %s", response.Status)
 	}
-	return response.StatusCode == http.StatusOK, nil
+	return response.StatusCode == http.StatusOK || response.Header.Get(service.InMajorityHeader) != "", nil
 }
 
 // isSilence reports whether a request failed as it does when a process or its machine is down.

@@ -40,6 +40,7 @@ func (r *Replica) Status() *api.Status {
 	verdicts, wrongClocks := r.verdicts(&g), r.gossip.wrongClocks(members)
 	for _, m := range members {
 		described := r.describeReplica(&m, &verdicts[m.Slot], g.Apart[m.Slot], wrongClocks[m.Slot])
+		r.vault.watch.describeWait(described, &m, members)
 		described.Changing = g.Changing.Has(m.Slot) || !g.Members.Has(m.Slot)
 		if s.Replicas = append(s.Replicas, described); m.Slot == r.slot {
 			s.Replica = described

@@ -297,9 +297,9 @@ func (n *Node) Control(ctx context.Context, c ledger.Control) error {
 
 // Vouch is how an operator declares that this replica's disk is current (R10).
 // Unlike other calls it outwaits a stuck loop, since no other replica could take it.
-func (n *Node) Vouch(ctx context.Context) error {
+func (n *Node) Vouch(ctx context.Context, discardVault bool) error {
 	result := make(chan error, 1)
-	n.VouchAsync(func(err error) { result <- err })
+	n.VouchAsync(discardVault, func(err error) { result <- err })
 	select {
 	case err := <-result:
 		return err

@@ -68,11 +68,11 @@ func TestAVouchOutwaitsALoopThatSendsOtherCallersAway(t *testing.T) {
 
 	ended, end := context.WithCancel(ctx)
 	end()
-	if err := n.Vouch(ended); !errors.Is(err, replica.ErrUnknown) {
+	if err := n.Vouch(ended, false); !errors.Is(err, replica.ErrUnknown) {
 		t.Errorf("a vouch that its caller gave up got %v", err)
 	}
 	time.AfterFunc(100*time.Millisecond, release)
-	if err := n.Vouch(ctx); err != nil {
+	if err := n.Vouch(ctx, false); err != nil {
 		t.Errorf("the vouch got %v", err)
 	}
 }

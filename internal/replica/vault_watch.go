@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -64,6 +65,9 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 	if err := v.check(); errors.Is(err, ErrHalted) {
 		return err.Error()
 	}
+	if waiting := waitingForVault(members); waiting != "" {
+		return waiting
+	}
 	l := v.state.ledger.Load()
 	tooEarly := l != nil && l.Format() < ledger.Format5
 	if !tooEarly && (lag == nil || *lag < vaultBehind) {
@@ -103,6 +107,34 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 		return fmt.Sprintf("the vault lacks the last %v, until it has been sent a snapshot", lag.Round(time.Second))
 	}
 	return fmt.Sprintf("the vault lacks the last %v", lag.Round(time.Second))
+}
+
+// waitingForVault describes the replicas that serve nothing until the vault answers, if there are any.
+func waitingForVault(members []MemberStatus) (alarm string) {
+	for _, m := range members {
+		who, leads := fmt.Sprint("replica ", m.Slot+1), m.Role == string(raftgroup.RoleLeader)
+		if leads {
+			who = "this outpost"
+		}
+		if m.Vault.Waits && (alarm == "" || leads) {
+			alarm = who + " serves nothing until its vault answers, since its disks may be old"
+			if m.Vault.Trouble != "" {
+				alarm += ": " + m.Vault.Trouble + "; mend that, or, if the vault is gone and the disks are no old copies, run `meridian replica vouch --discard vault`"
+			}
+		}
+	}
+	return alarm
+}
+
+// describeWait notes that a replica has yet to pass the check for old disks. To restart the peers that could clear it would make a cold start.
+func (v *vaultWatch) describeWait(out *api.ReplicaStatus, m *MemberStatus, members []MemberStatus) {
+	if m.Vault.Ticket == 0 || v.halted() {
+		return
+	}
+	out.Why = cmp.Or(out.Why, WaitsForVault)
+	if slices.ContainsFunc(members, func(peer MemberStatus) bool { return peer.Role != roleUnreachable && peer.Vault.Ticket == 0 }) {
+		out.RestartRisk = cmp.Or(out.RestartRisk, WaitsForVault)
+	}
 }
 
 // yieldIfCutOff hands over leadership if this replica can't reach the vault and a follower can, since only a leader ships.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -100,17 +101,28 @@ func (v *vaulting) check() error {
 
 // halted is raftgroup.Config's Forked.
 func (v *vaulting) halted() bool {
-	return v.shipped.Load().Halt != "" || v.keeper != nil && v.keeper.Difference() != ""
+	return errors.Is(v.check(), ErrHalted)
 }
+
+// doubt is raftgroup.Config's OnColdStart.
+func (v *vaulting) doubt() {
+	if v.keeper != nil {
+		v.keeper.Doubt()
+	}
+}
+
+// CheckDisks says why the replica serves nothing, if its disks are older than its vault, or may be.
+func (r *Replica) CheckDisks() error { return r.vault.check() }
 
 // uncheckedError is an ErrNoMajority, since callers should wait it out as they would an election.
 type uncheckedError struct{}
 
 func (uncheckedError) Unwrap() error { return ErrNoMajority }
 
-func (uncheckedError) Error() string {
-	return "this replica has yet to find that its data is as new as its vault's"
-}
+func (uncheckedError) Error() string { return WaitsForVault }
+
+// WaitsForVault is what a replica says of itself until it has passed the check for old disks.
+const WaitsForVault = "this replica waits for its vault, which may show that the outpost's disks are old"
 
 // OldDisks is in the vault's alarm once the outpost has halted, because its vault has what its log lacks.
 const OldDisks = "this outpost's disks are from the past"
@@ -209,13 +221,14 @@ func (r *Replica) AwaitVaultAsync(done func(stored bool)) {
 	}
 }
 
-// VouchAsync is how an operator declares that this replica's disk is current (R10). It asks the vault first.
-func (r *Replica) VouchAsync(done func(error)) {
+// VouchAsync is how an operator declares that this replica's disk is current (R10). It asks the vault first,
+// and does without an answer only if the operator has discarded the vault.
+func (r *Replica) VouchAsync(discardVault bool, done func(error)) {
 	if r.vault.keeper == nil {
 		r.Group().Vouch(done)
 		return
 	}
-	r.vault.keeper.MayVouch(func(err error) {
+	r.vault.keeper.MayVouch(discardVault, func(err error) {
 		if err != nil {
 			done(err)
 		} else {

@@ -157,7 +157,7 @@ func (s *service) Vouch(ctx context.Context, in *api.VouchRequest) (*api.Done, e
 			return nil, err
 		}
 	}
-	err := s.node.Vouch(ctx)
+	err := s.node.Vouch(ctx, in.DiscardVault)
 	s.audit(callerOf(ctx), apiconnect.LedgerVouchProcedure, in, "error", err)
 	if err != nil && !errors.Is(err, replica.ErrUnknown) { // with a slow disk it may yet take effect
 		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)

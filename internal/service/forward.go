@@ -68,6 +68,9 @@ func write[Response any](ctx context.Context, s *service, procedure string, requ
 			time.Sleep(leaderPoll)
 		}
 		if ctx.Err() != nil || s.stopped() || s.node.Standing().CutOff || time.Since(start) > rpc.ElectionWait {
+			if why := s.node.CheckDisks(); why != nil && s.node.Standing().HasMajority {
+				return nil, rpc.Problemf(api.ReasonNoMajority, "%v; try again with the same key", why)
+			}
 			return nil, errNoLeader
 		}
 	}

@@ -23,6 +23,18 @@ const (
 
 // notReady says why this replica can't answer calls, or is "" if it can.
 func (s *service) notReady() string {
+	why := s.outOfMajority()
+	if err := s.node.CheckDisks(); why == "" && err != nil {
+		return err.Error()
+	}
+	return why
+}
+
+// InMajorityHeader is on a refusal of /readyz if the replica is part of a majority, and only its vault keeps it from serving.
+const InMajorityHeader = "Meridian-In-Majority"
+
+// outOfMajority says why this replica doesn't work as part of a majority, or is "" if it does.
+func (s *service) outOfMajority() string {
 	if stuck := s.node.Blocked(); stuck != "" {
 		return "this replica's " + stuck + " loop is stuck"
 	}
@@ -41,6 +53,9 @@ func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 // ready tells a load balancer whether this replica can answer calls.
 func (s *service) ready(w http.ResponseWriter, _ *http.Request) {
 	if why := s.notReady(); why != "" {
+		if s.outOfMajority() == "" {
+			w.Header().Set(InMajorityHeader, "true")
+		}
 		http.Error(w, "not ready: "+why, http.StatusServiceUnavailable)
 		return
 	}

@@ -1,6 +1,8 @@
 package service_test
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service"
@@ -89,4 +92,27 @@ func TestAReplicaThatHasLongHadNoMajorityHoldsNoWrite(t *testing.T) {
 	_, err := n.Client(0, 0, once).Pay(rig.Context(t), payment("k"))
 	wantReason(t, err, api.ReasonNoMajority)
 	equal(t, "looks for a majority", looks.Load(), 1)
+}
+
+// unchecked is part of a majority, and waits for its vault.
+type unchecked struct{ follower }
+
+func (unchecked) CheckDisks() error { return errors.New(replica.WaitsForVault) }
+
+func TestAReplicaThatItsVaultHoldsBackIsNotReady(t *testing.T) {
+	t.Parallel()
+	var hasMajority atomic.Bool
+	hasMajority.Store(true)
+	n := rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node {
+		return unchecked{follower{new(rig.Script).Node(t, r), &hasMajority}}
+	}})
+	request := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodGet, "http://"+n.Address(0, 0)+"/readyz", nil))(t)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	equal(t, "the status", response.StatusCode, http.StatusServiceUnavailable)
+	equal(t, "the reason", string(rig.Must(io.ReadAll(response.Body))(t)), "not ready: "+replica.WaitsForVault+"\n")
+	equal(t, "what keeps a restore from going ahead", response.Header.Get(service.InMajorityHeader), "true")
 }

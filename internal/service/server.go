@@ -52,7 +52,8 @@ type Node interface {
 	Submit(context.Context, *ledger.Batch) (ledger.Receipt, error)
 	Control(context.Context, ledger.Control) error
 	AcceptClock(context.Context, ledger.Control) (entry.Time, error)
-	Vouch(context.Context) error
+	Vouch(_ context.Context, discardVault bool) error
+	CheckDisks() error
 	AwaitVault(context.Context) string
 	Read(context.Context) (*ledger.Ledger, error)
 	Inspect(context.Context) (*ledger.Ledger, error)

@@ -19,11 +19,11 @@ type slowToVouch struct {
 	asked atomic.Bool
 }
 
-func (n *slowToVouch) Vouch(ctx context.Context) error {
+func (n *slowToVouch) Vouch(ctx context.Context, discardVault bool) error {
 	if !n.asked.Swap(true) {
 		return replica.ErrUnknown
 	}
-	return n.Node.Vouch(ctx)
+	return n.Node.Vouch(ctx, discardVault)
 }
 
 func TestAVouchThatMayYetTakeEffectIsNotRejected(t *testing.T) {

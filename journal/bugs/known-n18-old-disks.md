@@ -57,4 +57,4 @@ It fails on what has been released. The first payment is acknowledged before any
 
 So ids can be made safe only by changing their form for every user, in a release that says so. Until then, `verify --receipts` finds a receipt whose id now names a payment with other fields.
 
-This argument assumes that the outpost has no store off its own disks. [The vault](../vault.md) is one, and catches this case while it is in reach.
+This argument assumes that the outpost has no store off its own disks. [The vault](../vault.md) is one, and catches this case if it has the payment. A cold start [waits for its answer](old-disks-serve-without-vault.md).

@@ -72,7 +72,7 @@ func (c fullerCase) run(t *testing.T) (_ *World, _, _ ledger.Answer) {
 	}
 	restart(old)
 	w.Sim.Run(time.Second)
-	w.Must(errors.Join(w.vouchFor(second), w.vouchFor(last)))
+	w.Must(errors.Join(w.vouchWithoutVault(second), w.vouchWithoutVault(last)))
 	if w.Sim.Run(time.Second); c.overtaken {
 		w.Sim.Run(15 * time.Second)
 	}

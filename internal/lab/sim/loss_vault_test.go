@@ -199,9 +199,8 @@ func TestARestoreRefusesOldDisksThatHaveOvertakenTheirVault(t *testing.T) {
 				if m.CutPower(); putBack {
 					m.disk = old[i]
 				}
-				m.VaultFault = VaultUnreachable
-				m.Start()
 			}
+			w.startFarWithoutVault()
 			w.Sim.Run(15 * time.Second)
 			w.payUnchecked(Far, w.fromFar(32))
 			last := w.salvageLastDisk(w.Leader(Far))

@@ -107,8 +107,7 @@ func TestOldDisksThatOvertakeTheVaultWhileItIsDownAreCaught(t *testing.T) {
 	w.Sim.Run(time.Second)
 	head := w.inVault()
 	putBack()
-	w.SpoilVault(Far, VaultUnreachable)
-	w.startFar()
+	w.startFarWithoutVault()
 	for range 30 {
 		w.Sim.Run(200 * ms)
 		_, _ = w.offer(Far, w.Bulk(Far, 1000))
@@ -200,27 +199,23 @@ func TestAReplicaThatMerelyLagsIsNoOldDisk(t *testing.T) {
 	w.Finish()
 }
 
-func TestAColdStartWaitsOnlySecondsForAVaultThatHangs(t *testing.T) {
-	w := vaultWorld(t)
-	for _, m := range w.Outposts[Far] {
-		m.CutPower()
-	}
-	for _, m := range w.Outposts[Far] {
-		m.Start()
-		m.process.Hold(m.loopName("vault-log"))
-	}
-	w.requireFarSilent(2 * time.Second)
-	began := w.Sim.Now()
-	w.Settle(Far)
-	w.Require(w.Sim.Now()-began < 2*time.Second, "it served after a further %v", w.Sim.Now()-began)
-	w.Finish()
-}
+func (w *World) vouchFor(m *Machine) error { return w.vouch(m, false) }
 
-func (w *World) vouchFor(m *Machine) (err error) {
+func (w *World) vouchWithoutVault(m *Machine) error { return w.vouch(m, true) }
+
+func (w *World) vouch(m *Machine, discardVault bool) (err error) {
 	answered := false
-	m.Receive(0, func(r *replica.Replica) { r.VouchAsync(func(e error) { err, answered = e, true }) })
+	m.Receive(0, func(r *replica.Replica) { r.VouchAsync(discardVault, func(e error) { err, answered = e, true }) })
 	w.Await(5*time.Second, "an answer to the vouch", func() bool { return answered })
 	return err
+}
+
+// startFarWithoutVault starts Far with its vault out of reach, on an operator's word.
+func (w *World) startFarWithoutVault() {
+	w.SpoilVault(Far, VaultUnreachable)
+	w.startFar()
+	w.Sim.Run(time.Second)
+	w.Must(w.vouchWithoutVault(w.Outposts[Far][0]))
 }
 
 func TestAVouchForAnOldDiskIsRefused(t *testing.T) {
@@ -239,8 +234,9 @@ func TestAVouchForAnOldDiskIsRefused(t *testing.T) {
 	last.Start()
 	w.Sim.Run(time.Second)
 	for _, m := range []*Machine{second, last} {
-		err := w.vouchFor(m)
-		w.Require(err != nil && strings.Contains(err.Error(), "from the past"), "a vouch for %v gets %v", m, err)
+		for _, err := range []error{w.vouchFor(m), w.vouchWithoutVault(m)} {
+			w.Require(err != nil && strings.Contains(err.Error(), "from the past"), "a vouch for %v gets %v", m, err)
+		}
 	}
 
 	// With the disk that has it all in reach, a vouch for the one that lags is right.

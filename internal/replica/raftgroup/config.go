@@ -121,6 +121,8 @@ type Config struct {
 	OnAbout func(slot int, data []byte)
 	// OnDeposed, if set, is called as soon as this replica is no longer the leader, even if ApplyLoop is stuck. It must not block.
 	OnDeposed func()
+	// OnColdStart, if set, is called when a majority without this replica has come back with disks that may be old. It must not block.
+	OnColdStart func()
 	// OnForward, if set, gets what another replica of the group passed to ForwardToLeader. It must not block.
 	OnForward func(data []byte)
 	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.

@@ -56,6 +56,7 @@ type Group struct {
 	remains      *remains // of the folder that is closed for it, once they have been read
 	stake        stake
 	trust        trust
+	unsure       unsurePeers
 	placement    placement
 	peers        []peer
 	run          uint64 // tells this process's hellos from those of earlier ones

@@ -226,6 +226,9 @@ func (g *Group) onHello(from int, e envelope) error {
 	case h.members.hasRemoved(r.identity.id) && !h.members[g.config.Slot].leaving: // only a peer whose file lists the slot says so
 		g.startRejoin(errors.New("this is the data of a replica that has been removed"))
 	case r.learnPlacements(h.placements):
+		if h.standing != standingCurrent && !h.informed {
+			r.noteUnsure(from)
+		}
 		r.learnCommit(&h)
 		r.echo(from)
 		r.outdateOldCampaigns(from)

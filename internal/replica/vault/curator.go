@@ -166,7 +166,7 @@ func (c *curator) survey(before *View) error {
 	if err != nil {
 		return err
 	}
-	c.guard.compare(c.job, e, func(View) {
+	c.guard.compareAsLeader(c.job, e, func(View) {
 		if err := c.plan(e, before); err != nil {
 			c.fail(err)
 		}

@@ -12,6 +12,8 @@ import (
 type evidence struct {
 	vault   *Vault
 	lineage uint64
+	// ticket is the site's, from before the vault was asked.
+	ticket uint64
 	census
 	// replaced is the site's.
 	replaced *atomic.Pointer[[]uint64]
@@ -20,15 +22,17 @@ type evidence struct {
 
 // gather lists the vault. It leaves out log objects whose marks are before an index.
 func (s *site) gather(lineage, fromMark uint64) (e *evidence, err error) {
-	e = &evidence{lineage: lineage, replaced: &s.replaced}
+	e = &evidence{lineage: lineage, ticket: s.ticket.Load(), replaced: &s.replaced}
 	if e.vault, err = s.open(); err != nil {
 		return nil, err
 	}
 	if e.census, err = e.vault.census(); err != nil {
 		return nil, err
 	}
-	e.log, err = e.vault.listLog(lineage, fromMark)
-	return e, err
+	if e.log, err = e.vault.listLog(lineage, fromMark); err != nil {
+		return nil, err
+	}
+	return e, e.vault.checkInPlace() // or else another share may have given some of the listings
 }
 
 // head is the last index that the vault shows to have been committed in the lineage.
@@ -55,6 +59,18 @@ func (e *evidence) difference(v *View) string {
 		s = &shipping.State{}
 	}
 	return e.unexplained(s, v.Applied)
+}
+
+// emptied fails if the vault has lost what a replica's state knows it to have had. It may have lost later commands too, so it says nothing of the disks.
+func (e *evidence) emptied(v *View) error {
+	had := confirmed(v)
+	if kept := v.State.Snapshots; len(kept) > 0 { // one log object that is lost is only damage
+		had = min(had, max(kept[0].Index, 1))
+	}
+	if e.head() < had {
+		return fmt.Errorf("%s lacks what the outpost has sent to its vault, so it is new or has been emptied", e.vault)
+	}
+	return nil
 }
 
 // unexplained says what the vault has of the lineage that a log lacks, given that log's state and last index.

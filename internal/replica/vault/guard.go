@@ -1,63 +1,116 @@
 package vault
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
 
-// patience is how long a start or a vouch waits for a vault that doesn't answer. The leader makes the same check when it can.
-const patience = 3 * time.Second
-
-// guard keeps a replica from serving until its state is known to explain the vault, and for good if it doesn't.
+// guard keeps a replica from serving until it has passed the check for old disks, and for good if it fails.
+//
+// A replica passes once the vault has answered and shows nothing that the committed log lacks, once a peer that has
+// passed clears it, or once an operator has given the vault up. A vault that is silent, missing or emptied has not
+// answered, however long that lasts. Only a lineage that has never shipped does without the answer.
 type guard struct {
 	*site
-	// cleared says that this process has passed the check at its start, or has gone without it.
-	cleared atomic.Bool
-	// found is what the vault showed at the start.
-	found atomic.Pointer[evidence]
 	// verdict is the difference that this replica has found as the leader.
 	verdict atomic.Pointer[string]
+	// tickets is the last ticket that was drawn.
+	tickets atomic.Uint64
+	// waits says that only the check has kept the replica from serving, and for some time.
+	waits atomic.Bool
+	// excusing says that excuse waits for its barrier.
+	excusing atomic.Bool
 }
 
-// limitWait lets the replica go on without an answer from the vault: at once if it follows a leader that has passed, since
-// that is no cold start, and otherwise after a wait that begins when its ledger is open.
-func (g *guard) limitWait(since time.Duration) {
-	v, now := g.Replica.View(), g.Runtime.Now()
-	if !v.Open {
-		since = now
-	}
-	switch reports := g.Replica.Reports(); {
-	case g.cleared.Load() || g.found.Load() != nil && v.Leading:
-	case g.found.Load() == nil && v.Open && (now >= since+patience || v.Leader >= 0 && v.Leader < len(reports) && reports[v.Leader].Passed):
-		g.clear()
-	default:
-		g.Timers.After(shipEvery/5, func() { g.limitWait(since) })
-	}
+// Clearance is the word of a replica that has passed, to the peers that it has heard to be waiting.
+type Clearance struct {
+	// A peer must have applied the same log as far.
+	Lineage, Applied uint64
+	Tickets          []uint64
 }
 
-func (g *guard) clear() {
-	if !g.cleared.Swap(true) {
-		g.found.Store(nil)
+// Doubt has the replica pass the check afresh, since its outpost has had a cold start. It doesn't block.
+func (k *Keeper) Doubt() {
+	ticket := k.guard.tickets.Add(1)
+	k.ticket.Store(ticket)
+	k.Timers.Post(func() { k.guard.watch(ticket, k.Runtime.Now()) })
+	k.OnChange()
+}
+
+func (s *site) passed() bool { return s.ticket.Load() == 0 }
+
+// pass ends the check with a ticket, unless a later check has begun.
+func (g *guard) pass(ticket uint64) {
+	if ticket != 0 && g.ticket.CompareAndSwap(ticket, 0) {
 		g.OnChange()
 	}
 }
 
-// look makes the check at the start, and reports whether the vault answered. It blocks.
-func (g *guard) look(v *View) (answered bool) {
-	if e := g.found.Load(); e == nil || e.lineage != v.Lineage {
-		e, err := g.gather(v.Lineage, confirmed(v))
-		if err != nil {
-			if errors.Is(err, ErrMissing) || errors.Is(err, ErrForeign) { // it has nothing to say
-				g.clear()
-			}
-			return false
-		}
-		g.found.Store(e)
+// watch looks for the ways to pass that need no answer from the vault. The replica has known of a leader since a time.
+func (g *guard) watch(ticket uint64, since time.Duration) {
+	if g.ticket.Load() != ticket {
+		return
 	}
-	g.passes()
-	return true
+	v, now := g.Replica.View(), g.Runtime.Now()
+	if !v.Open || v.Leader < 0 {
+		since = now
+	}
+	g.waits.Store(now >= since+lasting)
+	clears := func(r Report) bool {
+		c := r.Clears
+		return c != nil && c.Lineage == v.Lineage && c.Applied <= v.Applied && slices.Contains(c.Tickets, ticket)
+	}
+	switch _, failing := g.troubles.Load(shipperName); {
+	case !v.Open || v.Leader < 0:
+	case slices.ContainsFunc(g.Replica.Reports(), clears):
+		g.pass(ticket)
+	case !v.State.Ships(v.Lineage) && (failing || g.hung() != nil):
+		g.excuse(ticket)
+	}
+	g.Timers.After(shipEvery/5, func() { g.watch(ticket, since) })
+}
+
+// excuse lets the replica pass if its lineage has never shipped, as at a first start or after a restore.
+// The barrier tells that from a state that merely lags.
+func (g *guard) excuse(ticket uint64) {
+	if g.excusing.Swap(true) {
+		return
+	}
+	g.Replica.Barrier(func(err error) {
+		g.Timers.Post(func() {
+			g.excusing.Store(false)
+			if v := g.Replica.View(); err == nil && v.Open && !v.State.Ships(v.Lineage) {
+				g.pass(ticket)
+			}
+		})
+	})
+}
+
+// clearance is nil unless this replica has passed, and some peer has not.
+func (g *guard) clearance() *Clearance {
+	var tickets []uint64
+	for _, r := range g.Replica.Reports() {
+		if r.Ticket != 0 {
+			tickets = append(tickets, r.Ticket)
+		}
+	}
+	if tickets == nil || !g.passed() || g.reason() != "" {
+		return nil
+	}
+	v := g.Replica.View()
+	return &Clearance{v.Lineage, v.Applied, tickets}
+}
+
+// look makes the check at a follower. The leader makes it as it begins to ship.
+func (g *guard) look(j *job, v *View) {
+	e, err := g.gather(v.Lineage, confirmed(v))
+	if err != nil {
+		j.fail(err)
+		return
+	}
+	g.compare(j, e, func(View) { j.rest(0) })
 }
 
 func confirmed(v *View) uint64 {
@@ -74,80 +127,53 @@ func (g *guard) reason() string {
 	return ""
 }
 
-// passes reports whether the check at the start is over. A replica that lagged passes once it has caught up.
-func (g *guard) passes() bool {
-	if e := g.found.Load(); e != nil && !g.cleared.Load() {
-		if v := g.Replica.View(); v.Open && v.Lineage == e.lineage && e.difference(&v) == "" {
-			g.clear()
-		}
-	}
-	return g.cleared.Load()
-}
-
-// compare calls agreed on the job's loop if the committed log explains the evidence. Otherwise it halts the outpost.
+// compare calls agreed on the job's loop if the committed log explains the evidence. Otherwise a leader halts the outpost.
 // The barrier comes after the listing, so that a replica that lags or has been deposed is not taken for an old disk.
 func (g *guard) compare(j *job, e *evidence, agreed func(View)) {
 	g.Replica.Barrier(j.then(func() {
 		v := g.Replica.View()
-		if !v.Open || !v.Leading || v.Lineage != e.lineage {
+		if !v.Open || v.Lineage != e.lineage {
 			j.rest(shipEvery)
 			return
 		}
-		why := e.difference(&v)
-		if why == "" {
-			g.clear()
+		switch why, emptied := e.difference(&v), e.emptied(&v); {
+		case why == "" && emptied != nil && !g.passed():
+			j.fail(emptied)
+		case why == "":
+			g.pass(e.ticket)
 			agreed(v)
-			return
+		case !v.Leading:
+			j.rest(retryEvery)
+		default:
+			if g.verdict.Swap(&why) == nil {
+				g.Log.Error("the disks are from the past, so the outpost halts", "because", why)
+				g.verified.Store(nil)
+				g.OnChange()
+			}
+			j.rest(0)
 		}
-		if g.verdict.Swap(&why) == nil {
-			g.Log.Error("the disks are from the past, so the outpost halts", "because", why)
-			g.verified.Store(nil)
-			g.OnChange()
-		}
-		j.rest(0)
 	}))
 }
 
-// Verdict says whether the replica has passed the check at its start, and what difference it has found since, if any.
-// It must serve and send nothing unless it has passed and found none. Verdict doesn't block.
-func (k *Keeper) Verdict() (passed bool, difference string) {
-	return k.guard.passes(), k.guard.reason()
-}
-
-// Difference is the second half of Verdict. It doesn't look at the replica, so the replica's Raft group may call it.
-func (k *Keeper) Difference() string { return k.guard.reason() }
-
-// MayVouch refuses if the vault shows more than any disk in reach has. It gives up on a vault that doesn't answer.
-func (k *Keeper) MayVouch(done func(error)) {
-	var answered atomic.Bool
-	answer := func(err error) {
-		if !answered.Swap(true) {
-			done(err)
+// compareAsLeader is compare for a job that only the leader may go on with.
+func (g *guard) compareAsLeader(j *job, e *evidence, agreed func(View)) {
+	g.compare(j, e, func(v View) {
+		if v.Leading && g.passed() {
+			agreed(v)
+		} else {
+			j.rest(shipEvery)
 		}
-	}
-	k.Timers.After(patience, func() { answer(nil) })
-	k.shipper.loop.Post(func() { answer(k.guard.judgeVouch()) })
+	})
 }
 
-func (g *guard) judgeVouch() error {
-	v := g.Replica.View()
-	if !v.Open || v.Leading {
-		return nil
+// hung describes a call to the store that has had no answer for long, if there is one.
+func (s *site) hung() error {
+	if waited, _ := s.calls.longestWaits(); waited > hungAfter {
+		return fmt.Errorf("a call to %s has had no answer for %v", s.Store, waited.Round(time.Second))
 	}
-	e, _ := g.gather(v.Lineage, confirmed(&v))
-	if e == nil {
-		return nil
-	}
-	v = g.Replica.View()
-	why := ""
-	if v.State.Ships(v.Lineage) { // or else it may be a restore that has yet to be applied
-		why = e.laterLineage(&v)
-	}
-	if head := e.head(); head > v.Longest {
-		why = fmt.Sprintf("its vault has the log up to entry %d, and no replica in reach has more than %d", head, v.Longest)
-	}
-	if why == "" {
-		return nil
-	}
-	return fmt.Errorf("this disk is from the past: %s; start the replica that has the rest, or run `meridian backup restore --from-vault`", why)
+	return nil
 }
+
+// Verdict says whether the replica has passed the check for old disks, and what difference it has found, if any.
+// It must serve and send nothing unless it has passed and found none. Verdict neither blocks nor looks at the replica.
+func (k *Keeper) Verdict() (passed bool, difference string) { return k.passed(), k.guard.reason() }

@@ -94,7 +94,7 @@ const MemoryBound = 3*extentBytes + 3*logObjectBytes
 
 // Keeper is a replica's part in keeping its outpost's vault. Each job has a type and a loop of its own, so a slow store holds up nothing else:
 //
-//	guard     keeps a replica from serving if its disks are older than the vault
+//	guard     keeps a replica from serving while its disks may be older than the vault
 //	shipper   sends the log, at the leader
 //	uploader  sends snapshots, at the replica that the leader has asked
 //	curator   adopts snapshots, prunes, and reads the vault back, at the leader
@@ -111,6 +111,8 @@ type site struct {
 	Config
 	// troubles has the last failure of each job, by its name.
 	troubles sync.Map
+	// ticket is 0 once the replica has passed the check for old disks. Until then it is random, so that nothing from before the check can end it.
+	ticket atomic.Uint64
 	// verified is the lineage that the shipper has compared with the vault since it began to lead, or nil.
 	verified atomic.Pointer[uint64]
 	// replaced lists the lineages that the vault had while the outpost was recovering from a restore.
@@ -129,6 +131,8 @@ func NewKeeper(c Config) *Keeper {
 	s := &site{Config: c, calls: &watchedStore{Store: c.Store, now: c.Runtime.Now}}
 	s.Store = s.calls
 	k := &Keeper{site: s, guard: &guard{site: s}}
+	k.guard.tickets.Store(c.Runtime.Uint64() >> 1)
+	s.ticket.Store(k.guard.tickets.Add(1))
 	k.shipper = newShipper(s, k.guard)
 	k.uploader = newUploader(s)
 	k.curator = newCurator(s, k.guard, k.shipper)
@@ -137,7 +141,7 @@ func NewKeeper(c Config) *Keeper {
 
 // Start starts the jobs.
 func (k *Keeper) Start() {
-	k.Timers.Post(func() { k.guard.limitWait(k.Runtime.Now()) })
+	k.Doubt()
 	for _, j := range []*job{k.shipper.job, k.uploader.job, k.curator.job} {
 		j.loop.Post(j.task)
 	}

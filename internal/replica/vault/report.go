@@ -1,9 +1,6 @@
 package vault
 
-import (
-	"fmt"
-	"time"
-)
+import "time"
 
 // lasting is how long a failure must have lasted to be reported. A single request that fails is only tried again.
 const lasting = 1500 * time.Millisecond
@@ -18,8 +15,13 @@ type Report struct {
 	// Trouble says why this replica can't use the vault, if it can't.
 	Trouble string `json:",omitempty"`
 	// Reaches says that it can read the vault's marker. Every replica does that, so a leader may be compared with
-	// its followers by it. Passed says that it has passed the check at its start.
-	Reaches, Passed bool `json:",omitempty"`
+	// its followers by it.
+	Reaches bool `json:",omitempty"`
+	// Ticket is set until it has passed the check for old disks, and Waits once that check is all that keeps it from serving.
+	Ticket uint64 `json:",omitempty"`
+	Waits  bool   `json:",omitempty"`
+	// Clears answers its peers' tickets.
+	Clears *Clearance `json:",omitempty"`
 	// Uploading says that it is sending a snapshot, and getting further.
 	Uploading bool `json:",omitempty"`
 	// Lost is a log entry that the vault has lost, and that has not been read back since. Only a leader knows of one.
@@ -32,13 +34,14 @@ func (k *Keeper) Report() (r Report) {
 	if at := k.shipper.wholeAt.Load(); at != nil && k.Replica.View().Leading {
 		r.Lag = new(max(now-*at, 0))
 	}
-	waited, looked := k.calls.longestWaits()
-	r.Reaches, r.Passed = k.reached.Load() && looked <= hungAfter, k.guard.cleared.Load() && k.guard.reason() == ""
+	_, looked := k.calls.longestWaits()
+	r.Reaches = k.reached.Load() && looked <= hungAfter
+	r.Ticket, r.Waits, r.Clears = k.ticket.Load(), !k.passed() && k.guard.waits.Load(), k.guard.clearance()
 	r.Uploading, r.Lost = k.uploader.uploading(now, r.Reaches), k.curator.readBack.lost.Load()
-	if waited > hungAfter {
-		r.Trouble = fmt.Sprintf("a call to %s has had no answer for %v", k.Store, waited.Round(time.Second))
+	if err := k.hung(); err != nil {
+		r.Trouble = err.Error()
 	}
-	for _, job := range []string{"upkeep", "files", "log"} {
+	for _, job := range []string{"upkeep", "files", shipperName} {
 		if t, failing := k.troubles.Load(job); failing && now >= t.(trouble).since+lasting {
 			r.Trouble = t.(trouble).text
 		}

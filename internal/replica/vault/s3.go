@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"slices"
@@ -75,12 +77,34 @@ func s3Client(parameters string, getenv func(string) string) (*minio.Client, err
 	if id == "" || secret == "" {
 		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to its keys")
 	}
+	transport, err := minio.DefaultTransport(server.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	return minio.New(server.Host, &minio.Options{
+		Transport:  ownAnswers{transport},
 		Creds:      credentials.NewStaticV4(id, secret, getenv("AWS_SESSION_TOKEN")),
 		Secure:     server.Scheme == "https",
 		Region:     cmp.Or(query.Get("region"), getenv("AWS_REGION")), // with none, the client asks the server
 		MaxRetries: s3Attempts,
 	})
+}
+
+// ownAnswers fails a request whose 404 has no S3 error in it, as a proxy's hasn't. The client would take that for a missing key or bucket.
+type ownAnswers struct{ http.RoundTripper }
+
+func (t ownAnswers) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusNotFound {
+		return response, err
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, 64<<10))
+	_ = response.Body.Close() // it was only read
+	if err != nil || xml.Unmarshal(body, new(minio.ErrorResponse)) != nil {
+		return nil, errors.New("the answer is a 404 that no S3 server gave, so look at any proxy in between")
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
 
 func (b *bucket) String() string { return strings.TrimSuffix("s3://"+b.name+"/"+b.prefix, "/") }
@@ -122,25 +146,41 @@ func (b *bucket) Put(name string, data []byte) error {
 	})
 }
 
+// errCut says that an answer ended early. The client repeats a request only until its answer begins.
+var errCut = errors.New("the answer was cut off")
+
 func (b *bucket) Get(name string) (data []byte, err error) {
-	err = b.request("read "+name, func(ctx context.Context, allow func(int64)) error {
+	for range s3Attempts {
+		if data, err = b.get(name); !errors.Is(err, errCut) {
+			break
+		}
+	}
+	return data, err
+}
+
+func (b *bucket) get(name string) ([]byte, error) {
+	var data bytes.Buffer
+	err := b.request("read "+name, func(ctx context.Context, allow func(int64)) error {
 		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 		if err != nil {
 			return err
 		}
 		defer body.Close()
-		if info.Size < 0 || info.Size > maxObject {
-			return disk.Corruptf("its size is %d, which no object has", info.Size)
+		data.Grow(int(min(info.Size, maxObject)) + bytes.MinRead) // the size is -1 if the answer comes in chunks
+		for data.Len() <= maxObject {
+			allow(s3SlowestRate)
+			if _, err := io.CopyN(&data, body, s3SlowestRate); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("%w: %w", errCut, err)
+			}
 		}
-		allow(info.Size)
-		data = make([]byte, info.Size)
-		_, err = io.ReadFull(body, data)
-		return err
+		return disk.Corruptf("it is larger than any object")
 	})
 	if err != nil {
 		return nil, err
 	}
-	return data, nil
+	return data.Bytes(), nil
 }
 
 func (b *bucket) List(prefix, after string) (names []string, err error) {
@@ -156,6 +196,9 @@ func (b *bucket) List(prefix, after string) (names []string, err error) {
 			allow(0)
 			if name := strings.TrimPrefix(object.Key, b.prefix); name > after && !strings.HasSuffix(name, "/") {
 				names = append(names, name)
+			}
+			if len(names) == listPage && slices.IsSorted(names) { // a server that lists in no order must be read to the end
+				break
 			}
 		}
 		return nil

@@ -43,7 +43,7 @@ func checkServer(t *testing.T, server string) {
 	if err := s.Put("o%3A/log/deeper/1", nil); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := s.List("o%3A/log/", want[9]); err != nil || !slices.Equal(got, want[10:]) {
+	if got, err := vault.ListAll(s, "o%3A/log/", want[9]); err != nil || !slices.Equal(got, want[10:]) {
 		t.Errorf("listed %d names of %d: %v", len(got), len(want[10:]), err)
 	}
 
@@ -66,10 +66,11 @@ func TestABucketsTroubleIsNeverTakenForAnAnswer(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	for name, trouble := range map[string]http.HandlerFunc{
-		"refuses the keys": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) },
-		"is full":          func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInsufficientStorage) },
-		"hangs up":         func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
-		"is stuck":         func(http.ResponseWriter, *http.Request) { time.Sleep(1500 * time.Millisecond) },
+		"refuses the keys":                   func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) },
+		"is behind a proxy that has lost it": http.NotFound,
+		"is full":                            func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInsufficientStorage) },
+		"hangs up":                           func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"is stuck":                           func(http.ResponseWriter, *http.Request) { time.Sleep(1500 * time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -92,7 +93,7 @@ func TestABucketsTroubleIsNeverTakenForAnAnswer(t *testing.T) {
 			_, getErr := hasty.Get("o/a")
 			_, listErr := hasty.List("o/", "")
 			for _, err := range []error{getErr, listErr, hasty.Put("o/b", []byte("new")), hasty.Delete("o/a")} {
-				if err == nil || errors.Is(err, os.ErrNotExist) || !strings.Contains(err.Error(), "s3://vaults/mars") {
+				if err == nil || errors.Is(err, os.ErrNotExist) || errors.Is(err, vault.ErrMissing) || !strings.Contains(err.Error(), "s3://vaults/mars") {
 					t.Errorf("got %v, and want an error that names the store and doesn't call anything missing", err)
 				}
 			}
@@ -102,6 +103,26 @@ func TestABucketsTroubleIsNeverTakenForAnAnswer(t *testing.T) {
 				t.Errorf("afterwards the object is %q: %v", got, err)
 			}
 		})
+	}
+}
+
+func TestAnAnswerInChunksOrCutOffOnceIsNoDamage(t *testing.T) {
+	t.Parallel()
+	want := strings.Repeat("meridian", 50_000)
+	for _, cuts := range []int32{0, 1} {
+		var asked atomic.Int32
+		s := openBucket(t, "s3://vaults/mars"+vaulttest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			if asked.Add(1) <= cuts {
+				w.Header().Set("Content-Length", fmt.Sprint(len(want)))
+				fmt.Fprint(w, want[:len(want)/2])
+				return
+			}
+			fmt.Fprint(w, want) // with no length, so in chunks
+		})))
+		if got, err := s.Get("o/a"); string(got) != want {
+			t.Errorf("after %d cuts, got %d bytes of %d: %v", cuts, len(got), len(want), err)
+		}
 	}
 }
 

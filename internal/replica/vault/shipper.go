@@ -13,6 +13,8 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
+const shipperName = "log"
+
 // shipper sends the committed log to the vault. It commits a mark, sends all up to it, and confirms that with the next mark.
 type shipper struct {
 	*job
@@ -50,28 +52,23 @@ type shipment struct {
 
 func newShipper(s *site, g *guard) *shipper {
 	sh := &shipper{guard: g}
-	sh.job = s.newJob("log", sh.step)
+	sh.job = s.newJob(shipperName, sh.step)
 	sh.hurry = loop.Trigger(sh.loop, sh.job.run)
 	return sh
 }
 
 func (s *shipper) step() {
 	v := s.Replica.View()
-	if v.Open && !s.guard.cleared.Load() && !s.guard.look(&v) {
-		s.rest(shipEvery)
-		return
-	}
-	if r := s.run; r != nil && (!v.Leading || v.Term != r.term || s.verified.Load() == nil) {
+	if r := s.run; r != nil && (!v.Leading || v.Term != r.term || s.verified.Load() == nil || !s.passed()) {
 		s.stop()
 	}
 	switch why := cmp.Or(v.State.Halt, s.guard.reason()); {
 	case !v.Leading:
 		s.wholeAt.Store(nil)
-		s.mended()
-		s.idle()
+		s.idle(&v, why != "")
 	case why != "" && v.State.Halt == "" && v.Ships:
 		s.commit(shipping.Command{Halt: why})
-	case why != "" || !v.Ships && s.guard.cleared.Load():
+	case why != "" || !v.Ships && s.passed():
 		s.rest(shipEvery)
 	case s.run == nil:
 		s.wholeAt.CompareAndSwap(nil, new(s.Runtime.Now()-s.Replica.Lacks()))
@@ -81,11 +78,16 @@ func (s *shipper) step() {
 	}
 }
 
-// idle rests until the replica may have something to do. Whoever makes it the leader hurries it.
-func (s *shipper) idle() {
-	if s.guard.cleared.Load() {
+// idle is the job at a replica that doesn't lead, which has only its check to make. Whoever makes it the leader hurries it.
+func (s *shipper) idle(v *View, halted bool) {
+	switch {
+	case s.passed() || halted:
+		s.mended()
 		s.rest(retryEvery)
-	} else {
+	case v.Open && v.Leader >= 0 && v.Leader != s.Slot:
+		s.guard.look(s.job, v)
+	default:
+		s.mended()
 		s.rest(soon)
 	}
 }
@@ -117,7 +119,7 @@ func (s *shipper) begin(v *View) {
 		s.abort(err)
 		return
 	}
-	s.guard.compare(s.job, e, func(v View) {
+	s.guard.compareAsLeader(s.job, e, func(v View) {
 		switch {
 		case !v.Ships:
 			s.rest(shipEvery)

@@ -11,6 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// listPage is as many names as S3 gives in one answer.
+const listPage = 1000
+
 // Store holds named objects. A name is a path with slashes. Its methods block, and are safe for concurrent use.
 type Store interface {
 	// Put stores an object whole or not at all, and durably if it returns nil. It doesn't keep data.
@@ -20,6 +23,7 @@ type Store interface {
 	Get(name string) ([]byte, error)
 	// List gives, in order, the whole names that begin with prefix and sort after the given name.
 	// It leaves out those with another slash after the prefix. A listing may be out of date.
+	// It may stop after exactly listPage names, so that a long listing is not taken for a call that hangs.
 	List(prefix, after string) ([]string, error)
 	// Delete removes an object, if it exists.
 	Delete(name string) error

@@ -36,7 +36,7 @@ func newUploader(s *site) *uploader {
 func (u *uploader) step() {
 	v, now := u.Replica.View(), u.Runtime.Now()
 	s := &v.State
-	asked := v.shipping() && s.Upload.Slot == u.Slot && s.Upload.Number != u.sent
+	asked := u.passed() && v.shipping() && s.Upload.Slot == u.Slot && s.Upload.Number != u.sent
 	if c := u.current; c != nil && (!asked || c.number != s.Upload.Number || c.lineage != v.Lineage) {
 		u.drop()
 	}

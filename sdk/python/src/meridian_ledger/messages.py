@@ -1596,4 +1596,5 @@ class Token:
 
 @dataclass(kw_only=True, slots=True)
 class VouchRequest:
-    pass
+    discard_vault: bool = False
+    """Go on even if the vault doesn't answer or has been emptied. Payments that only the vault has are then lost."""
