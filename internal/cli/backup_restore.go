@@ -31,6 +31,9 @@ type restoreBackupCommand struct {
 	Revoke     []string `placeholder:"ID" help:"Tokens that were revoked after the copy was made."`
 	CalledLost string   `enum:",remake,drop" default:"" placeholder:"remake|drop" help:"What to do with a last disk's payments that a restore by the third release called lost. Give it when the restore stops and asks."`
 	consent
+
+	// newVault is the place of a vault that a move gives the outpost, if that is there already.
+	newVault string
 }
 
 func (*restoreBackupCommand) Help() string {
@@ -147,26 +150,11 @@ func (c *restoreBackupCommand) restore(ctx context.Context, env *Env, r *folder.
 	if c.FromVault && !r.Network.Outposts[r.Home].HasVault() {
 		return nil, fmt.Errorf("the network file gives %s no vault; name a backup, or give --from-peers", outpost)
 	}
-	unlock, err := folder.Lock(r.Dir)
-	if err != nil {
-		return nil, fmt.Errorf("%w; stop every replica of %s first", err, outpost)
-	}
-	defer unlock()
-	if name, err := servingReplica(ctx, r); err != nil {
-		return nil, err
-	} else if name != "" {
-		return nil, fmt.Errorf("%s is serving with a majority, so %s needs no restore; start %s with an empty data folder, and it rejoins by itself", name, outpost, r.Name())
-	}
-	scratch, done, err := r.RestoreScratch()
+	set, choice, done, err := c.read(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	set := r.NewCopies(ctx, scratch, c.Discard)
-	choice, err := c.choose(ctx, r, set)
-	if err != nil {
-		return nil, c.advise(ctx, err)
-	}
 	for _, name := range set.Unproven {
 		fmt.Fprintf(env.Stderr, "An earlier release wrote %s, and nothing in it proves that it is that of %s. Only the folder that it came from says so.\n", name, outpost)
 	}
@@ -193,6 +181,35 @@ func (c *restoreBackupCommand) restore(ctx context.Context, env *Env, r *folder.
 	return report, nil
 }
 
+// read reads every copy and chooses among them, which changes none. Unless it fails, the replica's folder is locked until done is called.
+func (c *restoreBackupCommand) read(ctx context.Context, r *folder.Replica) (_ *folder.Copies, choice copies.Choice, done func(), err error) {
+	outpost := r.Network.Name(r.Home)
+	unlock, err := folder.Lock(r.Dir)
+	if err != nil {
+		return nil, choice, nil, fmt.Errorf("%w; stop every replica of %s first", err, outpost)
+	}
+	defer func() {
+		if err != nil {
+			unlock()
+		}
+	}()
+	if name, err := servingReplica(ctx, r); err != nil {
+		return nil, choice, nil, err
+	} else if name != "" {
+		return nil, choice, nil, fmt.Errorf("%s is serving with a majority, so %s needs no restore; start %s with an empty data folder, and it rejoins by itself", name, outpost, r.Name())
+	}
+	scratch, clean, err := r.RestoreScratch()
+	if err != nil {
+		return nil, choice, nil, err
+	}
+	set := r.NewCopies(ctx, scratch, c.Discard)
+	if choice, err = c.choose(ctx, r, set); err != nil {
+		clean()
+		return nil, choice, nil, c.advise(ctx, err)
+	}
+	return set, choice, func() { clean(); unlock() }, nil
+}
+
 func (c *restoreBackupCommand) choose(ctx context.Context, r *folder.Replica, set *folder.Copies) (copies.Choice, error) {
 	set.Count = func(data string) (counts []entry.Number, err error) {
 		err = replica.Inspect(ctx, r, data, set.Scratch, func(l *ledger.Ledger) error {
@@ -207,13 +224,32 @@ func (c *restoreBackupCommand) choose(ctx context.Context, r *folder.Replica, se
 	if err := set.Gather(ctx, c.Copies); err != nil {
 		return copies.Choice{}, err
 	}
+	if c.newVault != "" {
+		if err := set.AddVaultAt(ctx, c.newVault); err != nil {
+			return copies.Choice{}, err
+		}
+	}
 	if c.FromPeers && !set.Discarded(folder.PeersName) {
 		set.AddGenesis(folder.PeersName)
 	}
 	if unmatched := set.Unmatched(); unmatched != nil {
 		return copies.Choice{}, usagef("--discard %s names no copy that this restore can see", unmatched[0])
 	}
-	return set.Choose(ctx)
+	choice, err := set.Choose(ctx)
+	// A restore from the genesis ended none that could have been kept.
+	if err == nil && c.KeepTokens && choice.EndsTokens && (choice.From == nil || choice.From.Index > 0) {
+		err = fmt.Errorf("%s is in the middle of a restore that has ended every token, so none can be kept. Nothing was changed. "+
+			"Leave out --keep-tokens, or give up that restore, with what other outposts have sent it, by adding %s", choice.Name, discardFlags(set.Sharing(choice.Copy)...))
+	}
+	return choice, err
+}
+
+func discardFlags(names ...string) string {
+	var flags []string
+	for _, name := range names {
+		flags = append(flags, "--discard "+shellQuote(name))
+	}
+	return strings.Join(flags, " ")
 }
 
 // advise says how the operator can go on.
@@ -222,22 +258,15 @@ func (c *restoreBackupCommand) advise(ctx context.Context, err error) error {
 	if c.KeepTokens {
 		tokens = "\nLeave out --keep-tokens then, or a token that was revoked only in what you give up works again"
 	}
-	discard := func(names ...string) string {
-		var flags []string
-		for _, name := range names {
-			flags = append(flags, "--discard "+shellQuote(name))
-		}
-		return strings.Join(flags, " ")
-	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	if conflict, ok := errors.AsType[*copies.Conflict](err); ok {
 		return fmt.Errorf("%w. Nothing was changed. Give one side up, with one of these:\n  %s\n  %s\nOnce the restore has ended, `meridian backup compare` lists what only that side has%s",
-			err, discard(conflict.Sides[0]...), discard(conflict.Sides[1]...), tokens)
+			err, discardFlags(conflict.Sides[0]...), discardFlags(conflict.Sides[1]...), tokens)
 	}
 	if u, ok := errors.AsType[*copies.Unreadable](err); ok {
-		return fmt.Errorf("%w. Nothing was changed. To go on without what only that has, add %s%s", err, discard(u.Name), tokens)
+		return fmt.Errorf("%w. Nothing was changed. If that may pass, try again. To go on without what only that has, add %s%s", err, discardFlags(u.Name), tokens)
 	}
 	if errors.Is(err, copies.ErrNoCopy) {
 		return fmt.Errorf("%w; name a backup, or give --from-peers", err)

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -15,8 +14,6 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 type moveOutpostCommand struct {
@@ -33,7 +30,7 @@ type moveOutpostCommand struct {
 }
 
 func (*moveOutpostCommand) Help() string {
-	return `Gives the outpost one short link to a survivor in place of its old ones, writes its folders beside the admin folder, and restores it there. It keeps a link that is another outpost's only path. It first waits for anything that is still on its way from there. It uses the vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
+	return `Gives the outpost one short link to a survivor in place of its old ones, writes its folders beside the admin folder, and restores it there. It keeps a link that is another outpost's only path. It first checks the copies, waits for anything that is still on its way from there, and refuses if the outpost is still heard or still writes to its vault. It uses the old vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
 
 Examples:
 	meridian outpost move ceres --beside earth-1
@@ -66,11 +63,18 @@ func (c *moveOutpostCommand) Run(ctx context.Context, env *Env) error {
 		return usagef("%s is not in the roster at %s, or has retired", c.Name, c.Beside)
 	}
 	result := rosterResult{Outpost: c.Name, membershipReport: newMembershipReport(roster.Members[home].Membership)}
-	switch moved, runs := a.Network.Outposts[home].Edition != 0 && slices.Contains(a.Network.Neighbours(home), beside), a.hasMajority(ctx, home); {
+	n, kept, err := c.plan(a.Network, roster, home, beside)
+	if err != nil {
+		return err
+	}
+	switch moved, runs := hasSite(a.Network, n, home), a.hasMajority(ctx, home); {
 	case runs && !moved:
 		return fmt.Errorf("%s is running with a majority, so it needs no move", c.Name)
 	case !runs:
-		if result.Restore, err = c.move(ctx, env, a, home, beside); err != nil {
+		for _, l := range kept {
+			env.notef("The new site must take over the link %s, since there is no other path.", n.FormatLink(l.ID()))
+		}
+		if result.Restore, err = c.move(ctx, env, a, n, home, beside); err != nil {
 			return err
 		}
 		result.Folders = a.toCopy(home)
@@ -85,83 +89,96 @@ func (a *rosterAdmin) hasMajority(ctx context.Context, home entry.Outpost) bool 
 	return slices.ContainsFunc(a.ReplicasAt(home), func(r lab.Replica) bool { return askForKeys(ctx, a.Lab, r).GetHasMajority() })
 }
 
-// move asks, gives the outpost its new site, and restores it there.
-func (c *moveOutpostCommand) move(ctx context.Context, env *Env, a *rosterAdmin, home, beside entry.Outpost) (*restoreReport, error) {
-	n := a.Network.Clone()
+// plan gives the network with the outpost at its new site, and the old links that it keeps.
+func (c *moveOutpostCommand) plan(was *network.Network, roster *api.Roster, home, beside entry.Outpost) (n *network.Network, kept []network.Link, _ error) {
+	n = was.Clone()
 	n.Links = slices.DeleteFunc(n.Links, func(l network.Link) bool { return l.From == home || l.To == home })
 	if err := cmp.Or(addChannel(n, home, beside, time.Duration(c.Delay), c.Rate), c.apply(&n.Outposts[home])); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for _, l := range a.Network.Links {
-		if n.LightTime(l.From, l.To) == network.Unreachable {
-			n.Links = append(n.Links, l)
-			env.notef("The new site must take over the link %s, since there is no other path.", n.FormatLink(l.ID()))
+	for _, l := range was.Links {
+		// An outpost that is joining may never start, and one that is leaving takes its links with it.
+		passing := func(o entry.Outpost) bool {
+			return o != l.From && o != l.To && o != beside && (int(o) >= len(roster.Members) || roster.Members[o].Membership.GetState() != api.MemberActive)
+		}
+		lasting := n.Clone()
+		lasting.Links = slices.DeleteFunc(lasting.Links, func(l network.Link) bool { return passing(l.From) || passing(l.To) })
+		if lasting.LightTime(l.From, l.To) == network.Unreachable {
+			n.Links, kept = append(n.Links, l), append(kept, l)
 		}
 	}
-	if has, had := len(n.Outposts[home].Replicas), len(a.Network.Outposts[home].Replicas); has < had {
-		return nil, usagef("give --replica %d times, since %s has that many; `meridian replica remove` can shrink it afterwards", had, c.Name)
+	if has, had := len(n.Outposts[home].Replicas), len(was.Outposts[home].Replicas); has < had {
+		return nil, nil, usagef("give --replica %d times, since %s has that many; `meridian replica remove` can shrink it afterwards", had, c.Name)
 	}
-	// Anywhere else, a share that is not mounted looks the same, so only the operator can give the vault up.
-	if _, missing, _ := a.FindVault(home); missing && a.Supervised() && !slices.Contains(c.Discard, folder.VaultName) {
-		c.Discard = append(c.Discard, folder.VaultName)
+	return n, kept, nil
+}
+
+// hasSite reports whether an outpost has been given the site that a plan has for it, as by an earlier run of the same command.
+func hasSite(n, plan *network.Network, home entry.Outpost) bool {
+	has, wanted := n.Outposts[home], plan.Outposts[home]
+	lacks := func(l network.Link) bool {
+		return !slices.ContainsFunc(n.Links, func(own network.Link) bool { return own.ID() == l.ID() && own.Delay == l.Delay && own.Rate == l.Rate })
 	}
-	if err := c.giveUpSite(ctx, env, a, home, beside); err != nil {
+	return has.Edition != 0 && reflect.DeepEqual(has, wanted) && len(n.Links) == len(plan.Links) && !slices.ContainsFunc(plan.Links, lacks)
+}
+
+// move asks, gives the outpost the site that n has for it, and restores it there.
+func (c *moveOutpostCommand) move(ctx context.Context, env *Env, a *rosterAdmin, n *network.Network, home, beside entry.Outpost) (*restoreReport, error) {
+	data, err := c.findData(a, n, home)
+	if err != nil {
 		return nil, err
 	}
+	if err := c.giveUpSite(ctx, env, data, beside); err != nil {
+		return nil, err
+	}
+	// The admin folder names the old vault until the restore is over, so that a move which is cut off reads it again.
+	n.Outposts[home].Vault = a.Network.Outposts[home].Vault
 	if err := a.publish(ctx, beside, n, home, func(at *client.Client, site *api.Site) (*api.Roster, error) {
 		return at.MoveOutpost(ctx, &api.MoveOutpostRequest{Site: site})
 	}); err != nil {
 		return nil, err
 	}
-	if err := a.Admin.WriteOutpost(home); err != nil {
-		return nil, err
+	report, err := data.restore(ctx, env)
+	if err != nil {
+		return nil, fmt.Errorf("%s has its new site, and its restore has failed, so run this again: %w", c.Name, err)
 	}
-	return c.restore(ctx, env, a, home)
+	return report, data.takeUpVault(ctx, c.Vault)
 }
 
-// giveUpSite asks, and returns once the old links have nothing more to bring.
-func (c *moveOutpostCommand) giveUpSite(ctx context.Context, env *Env, a *rosterAdmin, home, beside entry.Outpost) error {
+// giveUpSite asks, and returns once the copies are known to do for a restore, and the old links have nothing more to bring.
+func (c *moveOutpostCommand) giveUpSite(ctx context.Context, env *Env, data *movedData, beside entry.Outpost) error {
 	survivor, err := env.Client(ctx, c.Beside)
 	if err != nil {
 		return err
 	}
-	site := oldSite{survivor, a.Network, home, beside}
+	site := oldSite{survivor, data.Network, data.home, beside}
 	news, err := site.news(ctx)
 	if err != nil {
 		return err
 	}
 	source := "what the other outposts hold"
-	if a.Network.Outposts[home].HasVault() && !slices.Contains(c.Discard, folder.VaultName) {
+	if data.readsVault() {
 		source = "its vault"
 	}
 	if err := c.confirm(ctx, env, fmt.Sprintf(moveQuestion, c.Name, c.Beside, source, c.Beside, news.held, words.Time(news.sent))); err != nil {
 		return err
 	}
-	if err := a.StopOutpost(home); err != nil {
+	if err := data.StopOutpost(data.home); err != nil {
 		return err
 	}
-	return site.awaitSilence(ctx, env)
-}
-
-// restore gives the first replica the best of all copies. The others must start empty, so any data that they have is read too, and then set aside.
-func (c *moveOutpostCommand) restore(ctx context.Context, env *Env, a *rosterAdmin, home entry.Outpost) (*restoreReport, error) {
-	replicas := a.ReplicasAt(home)
-	restore := restoreBackupCommand{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, consent: consent{Yes: true}}
-	for _, r := range replicas[1:] {
-		if !raftgroup.Vacant(vfs.Default, r.DataDir()) {
-			restore.Copies = append(restore.Copies, r.DataDir())
-		}
+	if err := data.rehearse(ctx); err != nil {
+		return err
 	}
-	first, err := folder.Load(replicas[0].Dir)
+	before, err := data.vaultEnds()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	report, err := restore.restore(ctx, env, first)
-	for i := 1; i < len(replicas) && err == nil; i++ {
-		_, err = folder.SetAside(replicas[i].DataDir())
+	if err := site.awaitSilence(ctx, env); err != nil {
+		return err
 	}
-	if err == nil && a.Supervised() {
-		err = a.EnsureVault(ctx, home)
+	after, err := data.vaultEnds()
+	if after.Beyond(before) { // it is only dark
+		return site.stillRunning()
 	}
-	return report, err
+	return err
 }

@@ -55,7 +55,7 @@ func TestAMoveStrandsNoPaymentInFlightAndNoOutpost(t *testing.T) {
 	for _, name := range []string{"mars-1", "mars-vault"} {
 		o.check(os.RemoveAll(filepath.Join(o.dir, ".meridian", name)))
 	}
-	o.run("outpost move mars --beside earth --yes", 0, "Restored mars")
+	o.run("outpost move mars --beside earth --discard vault --yes", 0, "Restored mars")
 	labtest.Await(t, "Mars to serve", func() bool { return o.command("balance mars:1").Run() == nil })
 	o.run("balance mars:1", 0, "5.00")
 	o.run("pay mars:1 earth:1 1.00 --wait final", 0, "")

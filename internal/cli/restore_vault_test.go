@@ -168,3 +168,17 @@ func TestASecondLossBeforeTheFirstSnapshotLosesNothing(t *testing.T) {
 	}
 	o.run("verify --timeout 2m", 0, "")
 }
+
+func TestARestoreThatIsRunAgainKeepsTheTokensOrRefuses(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("token issue --account mars:1 --out kept.token --timeout 2m", 0, "")
+	o.run("account freeze mars:1", 0, "") // which waits for the vault
+	o.destroyMars()
+	const restore = "backup restore --from-vault --replica mars/1 --yes"
+	o.run(restore, 0, "Every token of mars is ended")
+	o.run(restore+" --keep-tokens", 1, "has ended every token")
+	o.run(restore+" --keep-tokens --discard data", 0, "from vault")
+	o.bringMarsBack()
+	o.run("balance mars:1 --token-file kept.token --timeout 2m", 0, "1000.00")
+}

@@ -132,6 +132,12 @@ func TestANetworkThatAnyReleaseStoppedStarts(t *testing.T) {
 			if n.format == 2 {
 				u.requireUnmarkedDataIsChecked()
 			}
+			if n.format <= 2 { // no witness has seen this data, which might as well be another network's
+				u.run("up --detach", 1, "meridian replica adopt")
+				for _, r := range u.lab().Replicas() {
+					u.run("replica adopt --yes --replica "+r.Name, 0, "")
+				}
+			}
 			up := u.command("up --detach")
 			if n.format == 3 { // with no word that all are upgraded, the outposts wait only until they hear each other
 				up.Env = append(os.Environ(), "MERIDIAN_ALL_UPGRADED=false")

@@ -91,23 +91,14 @@ func (l *Lab) EnsureVault(ctx context.Context, home entry.Outpost) error {
 			return err
 		}
 	}
-	store, missing, err := l.FindVault(home)
-	if missing {
+	store, err := folder.VaultStore(l.root, l.Network, home)
+	if store == nil || err != nil {
+		return err
+	}
+	if _, _, err = vault.Identify(store); errors.Is(err, vault.ErrMissing) {
 		_, err = vault.Create(store, vault.OwnerOf(l.Network, home), vault.KindVault)
 	}
 	return err
-}
-
-// FindVault gives the store of an outpost's vault, or nil if it has none. missing says that no vault is there.
-func (l *Lab) FindVault(home entry.Outpost) (_ vault.Store, missing bool, _ error) {
-	store, err := folder.VaultStore(l.root, l.Network, home)
-	if store == nil || err != nil {
-		return nil, false, err
-	}
-	if _, _, err = vault.Identify(store); errors.Is(err, vault.ErrMissing) {
-		return store, true, nil
-	}
-	return store, false, err
 }
 
 // StartOutpost starts those of an outpost's replicas that don't run, if Start is running the network.

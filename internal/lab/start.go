@@ -78,7 +78,6 @@ func (l *Lab) launch(ctx context.Context, o Options) (err error) {
 	if err := errors.Join(l.clearFaults(), l.releaseClock(), folder.WriteTOML(runPath(l.root), current)); err != nil {
 		return err
 	}
-	l.adoptOldData()
 	if !o.Detach {
 		if err := l.startKeeper(current); err != nil {
 			return err
@@ -90,21 +89,6 @@ func (l *Lab) launch(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	return l.startOutposts(ctx, current)
-}
-
-// adoptOldData marks data that names no owner, as that of the first two releases doesn't. It lies in this network's own folders.
-// Data that is seen to be another's stays as it is, and its replica says so as it starts.
-func (l *Lab) adoptOldData() {
-	if l.Network.Format != 0 {
-		return
-	}
-	_ = each(l.Replicas(), func(r Replica) error {
-		local, err := folder.Load(r.Dir)
-		if err != nil {
-			return err
-		}
-		return local.AdoptData()
-	})
 }
 
 func (l *Lab) startEmulator(ctx context.Context, current run, seed uint64) error {

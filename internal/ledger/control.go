@@ -71,6 +71,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 			defer l.mu.Unlock()
 			if l.format.Get() >= Format5 {
 				l.parts.Restore(l.partEnv(index))
+				shipping.Part.In(l.parts).Seen = c.Restore.Vault
 			}
 			return nil
 		})

@@ -25,6 +25,8 @@ type Descent struct {
 	From    *Standing
 	// Restoring means that the data shows a restore that may not have ended. Only applying the log tells.
 	Restoring bool
+	// EndsTokens means that the restore which is Waiting has ended every token.
+	EndsTokens bool
 	// Halted means that the outpost had found that its own stream can't be trusted.
 	Halted bool
 }
@@ -44,6 +46,7 @@ type Survey struct {
 	closing           closing.State
 	closings          closing.Closings
 	restoring, halted bool
+	endsTokens        bool
 }
 
 // Snapshot takes in the state that the commands follow.
@@ -64,6 +67,7 @@ func (s *Survey) Snapshot(snapshot *Snapshot) error {
 	s.Reading = max(s.Reading, state.Reading)
 	s.life, s.rank, s.from = cmp.Or(state.TokenLife, entry.Incarnation(format1)), max(state.Rank, format1), state.From
 	s.closing, s.closings = state.Closing, state.Closings
+	s.endsTokens = state.Restored != nil && !state.Restored.Kept
 	s.restoring, s.halted = state.Closing.Recovering || state.CatchingUp(), state.Halted || s.Shipping.Halt != ""
 	return nil
 }
@@ -90,6 +94,7 @@ func (s *Survey) Command(data []byte) (Surveyed, error) {
 	var shipped shipping.Command
 	switch r := control.Restore; {
 	case r != nil:
+		s.endsTokens = !r.KeepTokens || s.endsTokens && s.closing.Recovering
 		s.life, s.rank, s.from = cmp.Or(r.Life, entry.Incarnation(r.V1ID)), recovery.RankAfter(s.rank, r.Life, max(r.Rank, r.V1ID)), r.From
 		s.closing, s.restoring, s.halted = closing.State{Life: r.Life, Recovering: r.Life != 0}, true, false
 	case control.Move != nil:
@@ -140,7 +145,7 @@ func (s *Survey) Descent() Descent {
 			d.Waiting = cut.Vacant()
 		}
 	}
-	if !d.Waiting || s.from == nil {
+	if d.EndsTokens = d.Waiting && s.endsTokens; !d.Waiting || s.from == nil {
 		return d
 	}
 	// A cut that only holds the stream for the next closing ends the old log all the same.

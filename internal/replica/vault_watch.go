@@ -65,6 +65,9 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 	if err := v.check(); errors.Is(err, ErrHalted) {
 		return err.Error()
 	}
+	if i := slices.IndexFunc(members, func(m MemberStatus) bool { return m.Vault.Difference != "" }); i >= 0 {
+		return oldDisksError(members[i].Vault.Difference).Error()
+	}
 	if waiting := waitingForVault(members); waiting != "" {
 		return waiting
 	}

@@ -585,8 +585,19 @@ func (s *lossStorm) recover() {
 			s.weather(lossy, func(w *emulator.Weather) { w.Loss = loss })
 		}
 		s.chooseABranch()
+		s.restoreAgainIfTold()
 		return s.atRest()
 	})
+}
+
+// restoreAgainIfTold is the operator's part once an alarm says that the vault has gained commands since a restore read it.
+// A frozen leader that wakes can still ship what it had committed.
+func (s *lossStorm) restoreAgainIfTold() {
+	for _, m := range s.Machines() {
+		if m.process != nil && m.Replica.Leading() && m.Replica.CheckDisks() != nil && m.alarmSays("since the restore read it") {
+			s.strike(m, []Fault{{"restore it again", func() { s.lose(m) }}})
+		}
+	}
 }
 
 // chooseABranch is the operator's part once an alarm says that backups have been through different restores. A running

@@ -273,3 +273,37 @@ func TestTheOldMachineOfAMoveAndAPeerThatMissedItsVouchServeNothing(t *testing.T
 	w.Require(w.Leader(Far) != nil && w.Leader(Far).Replica.Standing().Role == raftgroup.RoleLeader, "Raft alone has stopped them, so this shows nothing")
 	w.requireFarCaught()
 }
+
+// Two machines that had been given up come back after the restore has read the vault, and serve for a while.
+func TestARestoreHaltsIfItsVaultHasGainedCommandsSince(t *testing.T) {
+	longtest.Slow(t)
+	w := vaultedWorld(t)
+	w.Blackout(Far, true)
+	all := w.Outposts[Far]
+	for _, m := range all {
+		m.Kill()
+	}
+	all[0].Wipe()
+	_, err := all[0].restoreFrom(seen{vault: true}, ledger.Restore{})
+	w.Must(err)
+	all[1].Start()
+	all[2].Start()
+	w.Sim.Run(time.Second)
+	b := w.fromFar(31)
+	first := w.payUnchecked(Far, b)
+	w.Sim.Run(time.Second)
+	for _, m := range all[1:] {
+		m.Kill()
+		m.Wipe()
+	}
+	w.startFar()
+	w.requireFarSilent(3 * time.Second)
+	w.requireFarCaught()
+
+	w.destroy(Far)
+	w.restoreFromVault(Far)
+	w.Blackout(Far, false)
+	w.awaitServing(Far)
+	again := w.payUnchecked(Far, b)
+	w.Require(again.Replayed && again.ID(Far) == first.ID(Far), "it was answered with %+v, and then with %+v", first, again)
+}

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/ledger/paying"
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/revoking"
+	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
@@ -36,6 +37,8 @@ type Restore struct {
 	Operator *tokens.Token `json:",omitempty"`
 	// From is the standing of the copy that the restore begins with.
 	From *recovery.Standing `json:",omitempty"`
+	// Vault, from Format6 on, is how far the outpost's vault went when the restore read it. It is nil if the restore did without.
+	Vault shipping.Ends `json:",omitzero"`
 	// Ruling settles the entries of a tail that a restore by format 3 may or may not have had.
 	Ruling recovery.Ruling `json:",omitempty"`
 	// V1ID is set in place of Life by format 1.

@@ -32,6 +32,8 @@ type State struct {
 	BeganAt entry.Time `json:",omitempty"`
 	// Shared is set from a restore until the new lineage begins. The log is the same as Lineage's up to that index.
 	Shared uint64 `json:",omitempty"`
+	// Seen is set for as long. It is how far the vault went when the restore read it, or nil if the restore did without the vault.
+	Seen Ends `json:",omitzero"`
 	// Halt says why the outpost serves nothing until it is restored, if it doesn't.
 	Halt string `json:",omitempty"`
 
@@ -50,6 +52,19 @@ type State struct {
 	Upload Upload `json:",omitzero"`
 	// Damage is what is wrong with the newest snapshot, if anything.
 	Damage *Damage `json:",omitempty"`
+}
+
+// Ends has, by lineage, the last index that a vault shows to have been committed.
+type Ends map[uint64]uint64
+
+// Beyond reports whether any lineage goes further than it did.
+func (e Ends) Beyond(before Ends) bool {
+	for lineage, end := range e {
+		if end > before[lineage] {
+			return true
+		}
+	}
+	return false
 }
 
 // Lineage says where the log of a Raft group comes from.

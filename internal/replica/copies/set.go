@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/vault"
 )
@@ -35,6 +36,9 @@ type Set struct {
 	// passed has the vaults' lineages that a later one was begun in knowledge of.
 	passed []uint64
 	laid   int
+	// ends is how far the vaults went. It counts only if the outpost's own is among them.
+	ends    shipping.Ends
+	readOwn bool
 }
 
 // source is where a copy is.
@@ -46,6 +50,9 @@ type source struct {
 	// lineage is nil for a backup that an earlier release wrote.
 	lineage *uint64
 }
+
+// VaultName names the outpost's own vault.
+const VaultName = "vault"
 
 // GapSuffix ends the name by which an operator gives up what lies beyond a gap.
 const GapSuffix = "-gap"
@@ -117,6 +124,9 @@ func PartName(whole string, lineage uint64) string {
 // AddVault adds every lineage of a vault or a backup. If there are several, each has a name of its own.
 func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 	lineages, err := v.Lineages()
+	if err == nil && v.Kind == vault.KindVault {
+		err = s.noteEnds(name, v)
+	}
 	if err != nil {
 		return err
 	}
@@ -136,6 +146,19 @@ func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 			s.passed = append(s.passed, l.Earlier...)
 		}
 	}
+	return nil
+}
+
+// noteEnds records how far a vault goes, so that the restored outpost can tell if it gains more.
+func (s *Set) noteEnds(name string, v *vault.Vault) error {
+	ends, err := v.Ends()
+	if err != nil {
+		return err
+	}
+	for lineage, end := range s.ends {
+		ends[lineage] = max(ends[lineage], end)
+	}
+	s.ends, s.readOwn = ends, s.readOwn || name == VaultName
 	return nil
 }
 
@@ -230,13 +253,20 @@ func (s *Set) checkGaps(choice Choice) error {
 	return nil
 }
 
+// Sharing names the copies that have the same life as c, and so the same restores.
+func (s *Set) Sharing(c *Copy) []string {
+	return (&life{copies: slices.DeleteFunc(slices.Clone(s.All), func(other *Copy) bool { return other.Own.Life != c.Own.Life })}).names()
+}
+
 // Folder is where a chosen copy can be read. It is empty for the genesis.
 func (s *Set) Folder(c *Copy) string { return s.sources[c].dir }
 
 // Restore makes dir the data of the first replica of a new Raft group, whose log is the chosen one followed by the command.
 // The set can't be used afterwards.
 func (s *Set) Restore(choice Choice, dir string, slot int, listed network.SlotSet, restore ledger.Restore) error {
-	restore.From = choice.Standing
+	if restore.From = choice.Standing; s.readOwn {
+		restore.Vault = s.ends
+	}
 	// The outpost's clock is not this machine's to set, so the command has no reading.
 	command, err := (&ledger.Control{Restore: &restore}).Command(ledger.NewestFormat, 0)
 	if err != nil {

@@ -21,7 +21,7 @@ import (
 
 // The names of the copies that are not folders.
 const (
-	VaultName = "vault"
+	VaultName = copies.VaultName
 	PeersName = "peers"
 )
 
@@ -97,6 +97,19 @@ func (s *Copies) Gather(ctx context.Context, named []string) error {
 	// The data of a replica that never ran is no more than the genesis, which only the operator may settle for.
 	s.All = slices.DeleteFunc(s.All, func(c *copies.Copy) bool { return c.Last().Index == 0 })
 	return nil
+}
+
+// AddVaultAt adds a vault of the outpost that the network file doesn't name.
+func (s *Copies) AddVaultAt(ctx context.Context, place string) error {
+	store, err := vault.At(place)
+	if err != nil || s.discarded(store.String()) {
+		return err
+	}
+	b, err := s.replica.findVault(store)
+	if err != nil {
+		return err
+	}
+	return s.AddVault(ctx, store.String(), b.vault)
 }
 
 func (s *Copies) add(ctx context.Context, name string) error {

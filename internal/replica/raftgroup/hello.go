@@ -201,7 +201,8 @@ func (g *Group) onHello(from int, e envelope) error {
 	case len(h.members) == 0:
 		return wire.ErrMalformed
 	case r != nil && e.lineage != r.identity.lineage:
-		return errors.New("the two have the data of different groups; if one was restored from a backup, empty the other's data folder, and otherwise that of the one whose data came from elsewhere")
+		return errors.New("the two have the data of different groups; keep the group that is serving, or else the one that was last restored from a backup, or " +
+			"whose data is from here; move the other's data folder aside, and delete nothing")
 	}
 	if h.run == p.hello.run && h.serial <= p.hello.serial {
 		return nil

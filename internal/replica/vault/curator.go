@@ -195,9 +195,13 @@ func (c *curator) plan(e *evidence, v *View) error {
 		damage, err = c.readBack.plan(e, kept[0], max(kept[0].Index, s.From), c.settled, s.Confirmed, c.Runtime.Uint64())
 	}
 	if err == nil && damage == nil && s.Damage == nil && c.pruned != s.Upload.Number {
+		keepLog := s.Confirmed
+		if len(kept) == 1 && s.Lineage.Parent != nil { // the snapshot to fall back on is the parent's
+			keepLog = 0
+		}
 		var absorbed []uint64
 		if absorbed, err = e.absorbed(v, c.Options.KeepAncestors); err == nil {
-			c.garbage, err = e.vault.garbage(v.Lineage, kept, s.Upload.Number, s.Confirmed, absorbed...)
+			c.garbage, err = e.vault.garbage(v.Lineage, kept, s.Upload.Number, keepLog, absorbed...)
 		}
 		if len(c.garbage) == 0 {
 			c.unpruned = nil

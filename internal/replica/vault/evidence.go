@@ -18,6 +18,8 @@ type evidence struct {
 	// replaced is the site's.
 	replaced *atomic.Pointer[[]uint64]
 	log      []logName
+	// ends is set only if the vault has no record of the lineage, as just after a restore.
+	ends shipping.Ends
 }
 
 // gather lists the vault. It leaves out log objects whose marks are before an index.
@@ -31,6 +33,11 @@ func (s *site) gather(lineage, fromMark uint64) (e *evidence, err error) {
 	}
 	if e.log, err = e.vault.listLog(lineage, fromMark); err != nil {
 		return nil, err
+	}
+	if !e.recorded[lineage] {
+		if e.ends, err = e.vault.Ends(); err != nil {
+			return nil, err
+		}
 	}
 	return e, e.vault.checkInPlace() // or else another share may have given some of the listings
 }
@@ -55,6 +62,9 @@ func (e *evidence) difference(v *View) string {
 		return later
 	}
 	s := &v.State
+	if v.Recovering && s.Seen != nil && e.ends.Beyond(s.Seen) {
+		return "its vault has gained commands since the restore read it, so the replicas from before the restore have gone on"
+	}
 	if !s.Ships(e.lineage) {
 		s = &shipping.State{}
 	}

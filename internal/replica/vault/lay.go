@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
@@ -39,6 +40,20 @@ func (v *Vault) Head(lineage uint64) (Head, error) {
 		h.Restorable, h.Snapshot, h.Index = true, snapshots[0].Index, reach(log, snapshots[0].Index)
 	}
 	return h, err
+}
+
+// Ends gives each lineage's Head.Shown.
+func (v *Vault) Ends() (shipping.Ends, error) {
+	lineages, err := v.Lineages()
+	ends := shipping.Ends{}
+	for _, l := range lineages {
+		head, err := v.Head(l.ID)
+		if err != nil {
+			return nil, err
+		}
+		ends[l.ID] = head.Shown
+	}
+	return ends, err
 }
 
 func (v *Vault) survey(lineage uint64) (snapshots []SnapshotName, log []logName, err error) {
@@ -70,7 +85,7 @@ type Laid struct {
 }
 
 // Lay writes all that can be restored of a lineage to dir, as raftgroup.Salvage would have written it.
-// It falls back on an older snapshot if the newest is damaged. If none is whole, the error wraps disk.ErrCorrupt.
+// It falls back on an older snapshot if the newest is damaged, and then on an ancestor's. If none is whole, the error wraps disk.ErrCorrupt.
 func (v *Vault) Lay(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
 	return v.read(ctx, lineage, true, layerIn(fs, dir))
 }
@@ -112,24 +127,32 @@ func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin 
 		return Laid{}, err
 	}
 	laid := Laid{Shown: shown(snapshots, log)}
-	if len(snapshots) == 0 && len(log) > 0 {
-		if snapshots, log, err = v.inherited(lineage, log); err != nil {
-			return laid, err
+	first := func(snapshots []SnapshotName, log []logName) (found bool, _ error) {
+		for _, name := range snapshots {
+			r := &reading{ctx: ctx, vault: v, lineage: lineage, name: name, withFiles: withFiles}
+			switch err := r.run(log, begin); {
+			case err == nil:
+				laid = Laid{r.commit, r.last, laid.Shown, append(laid.Damage, r.damage...)}
+				return true, nil
+			case !damaged(err):
+				return false, err
+			default:
+				laid.Damage = append(laid.Damage, err)
+			}
+		}
+		return false, nil
+	}
+	found, err := first(snapshots, log)
+	if !found && err == nil && len(log) > 0 {
+		if snapshots, log, err = v.inherited(lineage, log); err == nil {
+			found, err = first(snapshots, log)
 		}
 	}
-	if len(snapshots) == 0 {
+	switch {
+	case found || err != nil:
+		return laid, err
+	case len(laid.Damage) == 0:
 		return laid, fmt.Errorf("%w of the lineage %x has reached %s", ErrNoSnapshot, lineage, v)
-	}
-	for _, name := range snapshots {
-		r := &reading{ctx: ctx, vault: v, lineage: lineage, name: name, withFiles: withFiles}
-		switch err := r.run(log, begin); {
-		case err == nil:
-			return Laid{r.commit, r.last, laid.Shown, append(laid.Damage, r.damage...)}, nil
-		case !damaged(err):
-			return laid, err
-		default:
-			laid.Damage = append(laid.Damage, err)
-		}
 	}
 	return laid, fmt.Errorf("no snapshot in %s is whole: %w", v, laid.Damage[0])
 }

@@ -17,8 +17,10 @@ import (
 type drawn struct {
 	parting   uint64
 	snapshots []uint64
-	log       []string
-	tail      string
+	// damaged has more snapshots, whose manifests are.
+	damaged []uint64
+	log     []string
+	tail    string
 }
 
 func drawnEntries(object string) (first, last uint64, entries []*pb.Entry) {
@@ -46,6 +48,9 @@ func (d drawn) put(v *Vault, id uint64) error {
 	for _, index := range d.snapshots {
 		_, err := v.putJSON(SnapshotName{Lineage: id, Upload: index, Index: index}.String(), &manifest{Term: 1, Files: []file{{}}})
 		errs = append(errs, err)
+	}
+	for _, index := range d.damaged {
+		errs = append(errs, v.put(SnapshotName{Lineage: id, Upload: index, Index: index}.String(), []byte("not what was sent")))
 	}
 	for _, object := range d.log {
 		first, last, entries := drawnEntries(object)
@@ -88,6 +93,9 @@ func TestALineageWithNoSnapshotIsReadOnTopOfItsAncestors(t *testing.T) {
 		"the parent's log is the bridge": {want: "bcdXY", lineages: []drawn{
 			{snapshots: at(1), log: log(" bc", "   d", "    efgh")},
 			{parting: 4, log: log("    XY")}}},
+		"its only snapshot is damaged": {want: "bcXY", lineages: []drawn{
+			{snapshots: at(1), log: log(" bc")},
+			{parting: 3, damaged: at(4), log: log("   XY")}}},
 		"two ancestors make the bridge": {want: "bcMNXY", lineages: []drawn{
 			{snapshots: at(1), log: log(" bc", "   de")},
 			{parting: 3, log: log("   MN", "     O")},

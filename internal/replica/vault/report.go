@@ -1,6 +1,9 @@
 package vault
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // lasting is how long a failure must have lasted to be reported. A single request that fails is only tried again.
 const lasting = 1500 * time.Millisecond
@@ -20,6 +23,8 @@ type Report struct {
 	// Ticket is set until it has passed the check for old disks, and Waits once that check is all that keeps it from serving.
 	Ticket uint64 `json:",omitempty"`
 	Waits  bool   `json:",omitempty"`
+	// Difference is why the outpost that it leads has halted. A replica that joins a halted outpost is sent no log, and learns of the halt only so.
+	Difference string `json:",omitempty"`
 	// Clears answers its peers' tickets.
 	Clears *Clearance `json:",omitempty"`
 	// Uploading says that it is sending a snapshot, and getting further.
@@ -30,13 +35,16 @@ type Report struct {
 
 // Report doesn't block, even if the store does.
 func (k *Keeper) Report() (r Report) {
-	now := k.Runtime.Now()
-	if at := k.shipper.wholeAt.Load(); at != nil && k.Replica.View().Leading {
+	v, now := k.Replica.View(), k.Runtime.Now()
+	if at := k.shipper.wholeAt.Load(); at != nil && v.Leading {
 		r.Lag = new(max(now-*at, 0))
 	}
 	_, looked := k.calls.longestWaits()
 	r.Reaches = k.reached.Load() && looked <= hungAfter
 	r.Ticket, r.Waits, r.Clears = k.ticket.Load(), !k.passed() && k.guard.waits.Load(), k.guard.clearance()
+	if v.Leading {
+		r.Difference = cmp.Or(v.State.Halt, k.guard.reason())
+	}
 	r.Uploading, r.Lost = k.uploader.uploading(now, r.Reaches), k.curator.readBack.lost.Load()
 	if err := k.hung(); err != nil {
 		r.Trouble = err.Error()

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/shipping"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+// movedData is the copies of an outpost that is being moved, and its restore from them.
+type movedData struct {
+	*rosterAdmin
+	home    entry.Outpost
+	command restoreBackupCommand
+}
+
+// findData also checks any new vault that n names. One that is there already may be a copy of the old, so it is read too.
+func (c *moveOutpostCommand) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
+	d := &movedData{a, home, restoreBackupCommand{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, consent: consent{Yes: true}}}
+	place := n.Outposts[home].Vault
+	if place == a.Network.Outposts[home].Vault || !n.Outposts[home].HasVault() {
+		return d, nil
+	}
+	switch _, err := d.openVault(n); {
+	case err == nil:
+		d.command.newVault = vault.Resolve(a.Admin.Root(), place)
+	case !errors.Is(err, vault.ErrMissing):
+		return nil, fmt.Errorf("--vault: %w", err)
+	}
+	return d, nil
+}
+
+func (d *movedData) openVault(n *network.Network) (*vault.Vault, error) {
+	store, err := folder.VaultStore(d.Admin.Root(), n, d.home)
+	if err != nil {
+		return nil, err
+	}
+	return vault.Open(store, vault.OwnerOf(n, d.home))
+}
+
+func (d *movedData) readsVault() bool {
+	return d.Network.Outposts[d.home].HasVault() && !slices.Contains(d.command.Discard, folder.VaultName)
+}
+
+// vaultEnds is nil if the restore does without the vault.
+func (d *movedData) vaultEnds() (shipping.Ends, error) {
+	if !d.readsVault() {
+		return nil, nil
+	}
+	v, err := d.openVault(d.Network)
+	if err != nil {
+		return nil, err
+	}
+	return v.Ends()
+}
+
+// ofFirstReplica is the restore, which the first replica gets. The others must start empty, so any data that they have is read too.
+func (d *movedData) ofFirstReplica() *restoreBackupCommand {
+	restore := d.command
+	for _, r := range d.ReplicasAt(d.home)[1:] {
+		if r.Dir != "" && !raftgroup.Vacant(vfs.Default, r.DataDir()) {
+			restore.Copies = append(slices.Clip(restore.Copies), r.DataDir())
+		}
+	}
+	return &restore
+}
+
+// rehearse fails if the restore would refuse. If the first replica's folder is gone, a stand-in is written for the while.
+func (d *movedData) rehearse(ctx context.Context) error {
+	r := d.ReplicasAt(d.home)[0]
+	if r.Dir == "" {
+		r.Dir = filepath.Join(d.Admin.Root(), ".moving-"+d.Network.Name(d.home))
+		defer os.RemoveAll(r.Dir)
+		if err := d.Admin.WriteReplica(r.Dir, r.Home, r.Slot); err != nil {
+			return err
+		}
+	}
+	first, err := folder.Load(r.Dir)
+	if err != nil {
+		return err
+	}
+	first.Network = d.Network // which the move will write there
+	_, _, done, err := d.ofFirstReplica().read(ctx, first)
+	if err == nil {
+		done()
+	}
+	return err
+}
+
+// restore writes the folders, gives the first replica the best of all copies, and sets the others' data aside.
+func (d *movedData) restore(ctx context.Context, env *Env) (*restoreReport, error) {
+	if err := d.Admin.WriteOutpost(d.home); err != nil {
+		return nil, err
+	}
+	replicas := d.ReplicasAt(d.home)
+	first, err := folder.Load(replicas[0].Dir)
+	if err != nil {
+		return nil, err
+	}
+	report, err := d.ofFirstReplica().restore(ctx, env, first)
+	for i := 1; i < len(replicas) && err == nil; i++ {
+		_, err = folder.SetAside(replicas[i].DataDir())
+	}
+	return report, err
+}
+
+// takeUpVault gives the restored outpost its new vault, if it has one. Under `up` it also makes a vault that is not there.
+func (d *movedData) takeUpVault(ctx context.Context, place string) error {
+	if n := d.Network.Clone(); place != "" && place != n.Outposts[d.home].Vault {
+		n.Outposts[d.home].Vault = place
+		if err := d.SetSites(ctx, n); err != nil {
+			return err
+		}
+		if err := d.Admin.WriteOutpost(d.home); err != nil {
+			return err
+		}
+	}
+	if !d.Supervised() {
+		return nil
+	}
+	return d.EnsureVault(ctx, d.home)
+}

@@ -1,0 +1,55 @@
+//go:build long
+
+package cli_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+// payIntoVault has Mars pay 4.50 that only its disks and its vault get.
+func (o *operator) payIntoVault() {
+	o.run("fault blackout mars", 0, "")
+	o.run("pay mars:1 earth:1 4.50 --timeout 2m", 0, "")
+	labtest.Await(o.t, "the vault", func() bool {
+		out, _ := o.command("payment cancel --payer mars:1 --key unused --json").Output()
+		return strings.Contains(string(out), `"vault":"stored"`)
+	})
+}
+
+func TestAMoveToANewVaultKeepsWhatTheOldOneHas(t *testing.T) {
+	o := newFundedMars(t)
+	o.payIntoVault()
+	o.destroyMars()
+	const move, old = "outpost move mars --beside earth --vault new-vault --yes", ".meridian/mars-vault"
+	o.check(os.Rename(o.path(old), o.path("unmounted")))
+	before := o.contentsOf(".meridian/admin/network.toml")
+	o.run(move, 1, "Nothing was changed")
+	o.requireUnchanged(".meridian/admin/network.toml", before)
+
+	o.check(os.Rename(o.path("unmounted"), o.path(old)))
+	o.run(move, 0, "Restored mars from vault")
+	o.run("fault restore mars", 0, "")
+	labtest.Await(t, "Mars to serve", func() bool { return o.command("balance mars:1").Run() == nil })
+	o.run("balance mars:1", 0, "995.50")
+	o.run("vault create mars", 0, "new-vault is the vault of mars already")
+}
+
+func TestAMoveRefusesADarkOutpostThatStillWritesToItsVault(t *testing.T) {
+	o := newFundedMars(t)
+	o.payIntoVault()
+
+	// The command gets an admin folder that, as in space, reaches neither Mars's API nor its processes.
+	o.check(os.CopyFS(o.path("office/admin"), os.DirFS(o.path(".meridian/admin"))))
+	n := o.lab().Network.Clone()
+	n.Outposts[mars].Vault = o.path(".meridian/mars-vault")
+	for slot := range n.Outposts[mars].Replicas {
+		n.Outposts[mars].Replicas[slot].API = freeAddresses(o).Outposts[0].Replicas[0].API
+	}
+	o.check(folder.WriteNetwork(o.path("office/admin"), n))
+	o.run("outpost move mars --beside earth --yes --dir office", 1, "still running")
+}
