@@ -50,6 +50,8 @@ type cluster struct {
 	intercept func(from, to *node, arrive func()) (taken bool)
 	// probed has the replicas take the network for a real one.
 	probed bool
+	// outdated says that the replicas' data is from before format 5.
+	outdated bool
 	// drop, if set, picks messages to lose.
 	drop func(from, to *node, msg []byte) bool
 
@@ -204,6 +206,7 @@ func (c *cluster) tryStart(n *node) error {
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: n.file.listed.End(),
 		Listed:    func() (listed, removed network.SlotSet) { return n.file.listed, n.file.removed },
+		Upgraded:  func() bool { return !c.outdated },
 		Transport: transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {

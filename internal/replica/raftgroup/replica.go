@@ -54,6 +54,8 @@ type replica struct {
 	lastIndex uint64
 	// openedCommit is the commit index that the folder had when it was opened.
 	openedCommit uint64
+	// openedEnd is where its log ended then.
+	openedEnd raftlog.Point
 
 	// placements has those that the disk and the witness keep, and those that they will after the queued write.
 	placements struct {
@@ -100,7 +102,7 @@ func newReplica(g *Group, id identity, log *raftlog.Log, s *stored) *replica {
 func (r *replica) resume() {
 	r.state, r.lastIndex = r.log.State(), r.log.Last().Index
 	r.state.Commit = max(r.state.Commit, r.snapshot.Index)
-	r.openedCommit = r.state.Commit
+	r.openedCommit, r.openedEnd = r.state.Commit, r.log.Last()
 }
 
 func (r *replica) startRaft() {
@@ -283,7 +285,9 @@ func (r *replica) passesToRaft(m *pb.Message) bool {
 			return false
 		}
 		if m.GetTerm() >= r.state.Term && r.replacesUnproved(m) {
-			r.g.startRejoin(errUnproved)
+			if r.knowsItsTip() {
+				r.g.startRejoin(errUnproved)
+			}
 			return false
 		}
 		if m.GetType() == pb.MsgSnap {

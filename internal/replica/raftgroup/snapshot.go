@@ -32,7 +32,7 @@ type snapshots struct {
 	scrubbers scrubbers
 	// replaced outlines what the snapshot that is being fetched must contain, and replacedEnd is where the log ended as the fetch began.
 	replaced    Terms
-	replacedEnd raftlog.Point
+	replacedEnd tip
 }
 
 // SaveSnapshot stores a snapshot whose files are synced already, and truncates

@@ -34,13 +34,13 @@ func (r *replica) onOffer(m *pb.Message) {
 	if m.GetTerm() >= r.state.Term {
 		r.leaderBase = m.GetIndex()
 	}
-	if r.fetching || r.g.forked() || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+	if r.fetching || r.g.forked() || !r.knowsItsTip() || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
 	r.fetching = true
 	from := r.pickSource(slotOf(m.GetFrom()))
 	r.g.log.Info("fetching a snapshot", "from", from)
-	committed, last := r.committedTerms(), r.log.Last()
+	committed, last := r.committedTerms(), r.tip()
 	r.onFiles(func() {
 		r.replaced, r.replacedEnd = committed, last
 		r.fetcher.Start(from)
@@ -136,7 +136,7 @@ func (r *replica) startTransfers(s *stored) {
 			if _, differ := r.replaced.Parting(s.outline()); differ {
 				return nil, ErrForked
 			}
-			if mayLose(r.replacedEnd, s.point.Term, s.outline()) {
+			if r.replacedEnd.mayLose(s.point.Term, s.outline()) {
 				return nil, errUnproved
 			}
 			offered = s.point

@@ -16,7 +16,7 @@ type stake struct {
 	// terms outlines what is committed. It is nil if that can't be read, if the peers can't compare it, or once they have shown it all.
 	terms Terms
 	// last is the end of the log.
-	last raftlog.Point
+	last tip
 	// canAsk says that the peers give outlines, and shown is the newest that they have given.
 	canAsk bool
 	shown  Terms
@@ -35,7 +35,7 @@ func (r *replica) committedTerms() Terms {
 func (g *Group) sharesTerms() bool { return g.config.Upgraded == nil || g.config.Upgraded() }
 
 func (r *replica) stake() stake {
-	s := stake{lineage: new(r.identity.lineage), last: r.log.Last(), canAsk: r.termsStored || r.g.sharesTerms()}
+	s := stake{lineage: new(r.identity.lineage), last: r.tip(), canAsk: r.termsStored || r.g.sharesTerms()}
 	if s.canAsk {
 		s.terms = r.committedTerms()
 	}
@@ -49,7 +49,7 @@ func (g *Group) readStake() stake {
 		return stake{}
 	}
 	// A log whose end can't be read may have gone on for ever.
-	s := stake{last: raftlog.Point{Index: math.MaxUint64}, canAsk: g.sharesTerms()}
+	s := stake{last: tip{Point: raftlog.Point{Index: math.MaxUint64}}, canAsk: g.sharesTerms()}
 	if lineage, err := LineageOf(f.fs, f.dir); err == nil {
 		s.lineage = &lineage
 	}
@@ -63,9 +63,9 @@ func (g *Group) readStake() stake {
 	}
 	// The recorded end is never behind what the replica has acknowledged, as a log that has lost its newest files is.
 	if end, err := f.readLogEnd(); err == nil {
-		s.last, s.lineage = end.last(), cmp.Or(s.lineage, &end.Lineage)
+		s.last.Point, s.lineage = end.last(), cmp.Or(s.lineage, &end.Lineage)
 	} else if log, err := raftlog.Inspect(f.fs, f.path(logName)); err == nil {
-		s.last = log.Last()
+		s.last.Point = log.Last()
 		_ = log.Close() // it was only read
 	} else if !f.has(identityName) { // a crash has cut a rebuild short
 		return stake{}
@@ -83,7 +83,7 @@ func (g *Group) judgeStake(peer int) (judged, keep bool) {
 	if !s.isIn(p.lineage) {
 		return true, false
 	}
-	keep = mayLose(s.last, p.hello.term, s.shown)
+	keep = s.last.mayLose(p.hello.term, s.shown)
 	if s.terms != nil || keep && s.canAsk && (s.shown == nil || s.shown[len(s.shown)-1].Term < p.hello.commit.Term) {
 		g.config.Transport.Send(peer, LaneControl, newEnvelope(kindAskTerms, p.lineage, 0))
 		return false, false

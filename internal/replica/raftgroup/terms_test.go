@@ -87,7 +87,7 @@ func TestAShortOutlineProvesNothingAcrossALeap(t *testing.T) {
 		"a snapshot from before format 5": termsAt(raftlog.Point{Term: 2 + leapTerms, Index: 5}),
 		"one long after a replacement":    old.from(old.end()),
 	} {
-		if !mayLose(raftlog.Point{Term: 1, Index: fuller.end()}, short[len(short)-1].Term, short) {
+		if !(tip{Point: raftlog.Point{Term: 1, Index: fuller.end()}}).mayLose(short[len(short)-1].Term, short) {
 			t.Errorf("%s may replace the fuller disk's data", name)
 		}
 	}
@@ -105,7 +105,7 @@ func TestALogIsGivenUpIfTheGroupHasItOrAnElectionHasEndedIt(t *testing.T) {
 		"the leap cut its term short":    {Terms{{Term: 3, Last: 9}, {Term: leapt, Last: 20}}, true},
 		"the leap was from a prior term": {Terms{{Term: 2, Last: 15}, {Term: leapt, Last: 20}}, true},
 	} {
-		if kept := mayLose(raftlog.Point{Term: 3, Index: 10}, c.shown[len(c.shown)-1].Term, c.shown); kept != c.kept {
+		if kept := (tip{Point: raftlog.Point{Term: 3, Index: 10}}).mayLose(c.shown[len(c.shown)-1].Term, c.shown); kept != c.kept {
 			t.Errorf("%s: kept is %t", name, kept)
 		}
 	}

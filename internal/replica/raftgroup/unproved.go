@@ -54,22 +54,37 @@ func (t Terms) has(p raftlog.Point) bool {
 	return slices.ContainsFunc(t, func(s Span) bool { return s.Term == p.Term && s.Last >= p.Index })
 }
 
-// mayLose reports whether a log that ends at last may have committed entries that the group lacks, given the group's term and what it has shown of its log.
-func mayLose(last raftlog.Point, term uint64, shown Terms) bool {
+// tip is the end of a log that its group may replace.
+type tip struct {
+	raftlog.Point
+	// outdated says that it may have been left by a release before format 5, which went on without a disk and made no leap.
+	outdated bool
+}
+
+func (r *replica) tip() tip {
+	last := r.log.Last()
+	return tip{last, last == r.openedEnd && !r.termsStored && !r.g.sharesTerms()}
+}
+
+// knowsItsTip is false while the tip may seem outdated only because the log has yet to be replayed.
+func (r *replica) knowsItsTip() bool { return r.replayed() || !r.tip().outdated }
+
+// mayLose reports whether a log may have committed entries that the group lacks, given the group's term and what it has shown of its log.
+func (t tip) mayLose(term uint64, shown Terms) bool {
 	// An ordinary election after the last entry has decided its fate.
-	followed := slices.ContainsFunc(shown, func(s Span) bool { return s.Term > last.Term && !leapBetween(s.Term, last.Term) })
-	return last.Index > 0 && leapBetween(last.Term, term) && !followed && !shown.has(last)
+	followed := slices.ContainsFunc(shown, func(s Span) bool { return s.Term > t.Term && !leapBetween(s.Term, t.Term) })
+	return t.Index > 0 && (t.outdated || leapBetween(t.Term, term) && !followed) && !shown.has(t.Point)
 }
 
 // replacesUnproved reports whether an append would replace entries that may have been committed.
 func (r *replica) replacesUnproved(m *pb.Message) bool {
-	last := r.log.Last()
-	if !leapBetween(last.Term, m.GetTerm()) || !r.log.Has(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+	last := r.tip()
+	if !last.mayLose(m.GetTerm(), nil) || !r.log.Has(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return false
 	}
 	for _, e := range m.Entries {
 		if own, held := r.log.Term(e.GetIndex()); held && own != e.GetTerm() {
-			return mayLose(last, m.GetTerm(), Terms{{Term: e.GetTerm()}})
+			return last.mayLose(m.GetTerm(), Terms{{Term: e.GetTerm()}})
 		}
 	}
 	return false
