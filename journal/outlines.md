@@ -54,7 +54,7 @@ One function decides that for an append, a snapshot and a rebuild. A short outli
 | **Set aside, across a leap** | Chosen. It is bounded at one folder, and a replica that needs a second exits |
 
 It costs a full copy and a needless alarm if a vouch was right and the absent replica had the longest log. `backup compare` then lists entries that nobody was told of. That replica also needs a majority of the others to rejoin.
-The previous release's vouch makes no leap, so by its terms it is an ordinary election, and the absent replica can still be overwritten. That stays a known issue, with an upgrade step in the changelog.
+The previous release's vouch makes no leap, so by its terms it is an ordinary election, and the absent replica can still be overwritten. That stayed a known issue until [the next release](bugs/K4.md).
 Setting aside every tail of that release would raise the alarm in ordinary rolling upgrades, and its placement can hide a vouch, as above. Neither was built. The marked test covers the decision alone, and does not run that release.
 Two leaps from one old disk land near each other twice in a million times.
 
