@@ -6,6 +6,10 @@ const (
 	ReasonReleaseTooFar = "release_too_far" // over five years ahead
 )
 
+// ReasonClockInDoubt means that the outpost's clock may be behind, so it can't count a hold's or a dated payment's wait.
+// The request had no effect, and can be sent again with its key.
+const ReasonClockInDoubt = "clock_in_doubt"
+
 // Dated reports whether the payee is to have the money only at a later time.
 func (p *DatedPayment) Dated() bool { return p.GetReleaseAt() != nil || p.GetReleaseAfter() != nil }
 

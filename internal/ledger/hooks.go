@@ -86,5 +86,7 @@ func (h Hooks) ComeBack(s Step) error {
 
 // Restored notes a restore that has ended, and the closings that are decided.
 func (h Hooks) Restored(r Restoration, closings closing.Closings) {
+	h.l.mu.Lock()
+	defer h.l.mu.Unlock()
 	h.l.recovery.Restorations, h.l.recovery.Closings = append(h.l.recovery.Restorations, r), closings
 }

@@ -192,7 +192,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.releaser = &dating.Releaser{State: dating.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
 	l.own = &paying.OwnStream{Format: format, Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
 	l.own.Banks = banking.Part.In(l.parts)
-	l.accounts.Unreserved = l.own.Banks.Unreserved
+	l.accounts.Unreserved, l.accounts.Format = l.own.Banks.Unreserved, format
 	l.own.Holds = &holding.Keeper{State: holding.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Dated: l.releaser.State}
 	l.own.Manager = &managing.Manager{State: managing.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Standing: &m.Roster.Standing}
 	l.own.Holds.Lock, l.own.Manager.Lock = l.mu.RLocker(), l.mu.RLocker()

@@ -19,7 +19,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	}
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.Refuted, l.streams.CommonFormat
 	s.Accounts, s.NameBytes, s.Summary = l.accounts.Len(), l.accounts.NameBytes(), l.adviser.Summary()
-	s.Owed, s.HeldAtPromise = l.accounts.Covered-l.accounts.Settled, st.HeldAtPromise
+	s.Owed, s.HeldAtPromise = l.clerk.Owed(), st.HeldAtPromise
 	s.Revoked, s.Tallies, s.AwaitsRuling = st.Revoked, st.RevokedAt, st.AwaitsRuling()
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts
 	s.Credit, s.TermsBytes = *l.clearer.State, l.own.Holds.Bytes()+l.own.Manager.Bytes()

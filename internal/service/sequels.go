@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -47,6 +48,26 @@ func (s *service) named(ctx context.Context, id string) (e namedEntry, _ error) 
 		err = rpc.Problemf(api.ReasonNotFound, "%s knows of no entry %s that this token may see; one from another outpost takes light time to arrive", s.net().Name(s.home), id)
 	}
 	return e, err
+}
+
+// refunded finds the payment that a refund names. If a restore has ended that id and kept the refund,
+// the refund's own entry gives the payment's fields, so that a retry still gets the first answer.
+func (s *service) refunded(ctx context.Context, in *api.RefundRequest) (namedEntry, error) {
+	paid, ended := s.named(ctx, in.Id)
+	if problem, ok := errors.AsType[*rpc.Problem](ended); !ok || problem.Reason != api.ReasonLost && problem.Reason != api.ReasonRemade {
+		return paid, ended
+	}
+	id, err := s.net().ParseID(in.Id)
+	if err != nil {
+		return paid, err
+	}
+	refund, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Row, error) { return l.RefundByKey(id, in.Key) })
+	if errors.Is(err, ledger.ErrNotFound) || err == nil && !callerOf(ctx).Reads(refund.From) {
+		return paid, ended
+	}
+	paid.Outpost, paid.Number, paid.Incarnation = id.Stream, id.Number, id.Incarnation
+	paid.Entry = entry.Entry{Kind: entry.Payment, From: refund.To, To: refund.From, Memo: refund.Memo}
+	return paid, err
 }
 
 // submitSequel is submitStrictly for a request whose look-up took so long.

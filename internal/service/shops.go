@@ -93,7 +93,7 @@ func (s *service) ending(ctx context.Context, id string) (hold namedEntry, r led
 }
 
 func (s *service) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answer, error) {
-	paid, err := s.named(ctx, in.Id)
+	paid, err := s.refunded(ctx, in)
 	switch err = cmp.Or(err, checkPart(in.AmountMinor)); {
 	case err != nil:
 		return nil, err

@@ -1,6 +1,10 @@
 package entry
 
-import "fmt"
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
 
 // Act is what an entry of the kind Roster does (R22).
 type Act uint8
@@ -26,6 +30,8 @@ type Motion struct {
 	Term        uint64      `json:",omitempty"`
 	Into        Account     `json:",omitempty"`
 	After       ID          `json:",omitzero"`
+	// Owed, from format 6 on, is the unsettled covers that a Last hands to the outpost that got the leaver's money.
+	Owed Amount `json:",omitempty"`
 }
 
 // motionWords are part of the canonical encoding. Each follows the outpost's name and slot.
@@ -38,7 +44,11 @@ var motionWords = [...]string{
 	Last:     "has left",
 }
 
-const motionSubject = "%s (slot %d) "
+const (
+	motionSubject = "%s (slot %d) "
+	// owedWords end a Last that has a sum Owed, which follows them.
+	owedWords = ", and hands over unsettled covers of "
+)
 
 // Memo is the motion as its entry has it.
 func (m Motion) Memo() string {
@@ -53,7 +63,11 @@ func (m Motion) Memo() string {
 	case Farewell:
 		values = append(values, m.After.Number, m.After.Incarnation)
 	}
-	return fmt.Sprintf(motionSubject+motionWords[m.Act], values...)
+	memo := fmt.Sprintf(motionSubject+motionWords[m.Act], values...)
+	if m.Act == Last && m.Owed > 0 {
+		memo += owedWords + strconv.FormatInt(int64(m.Owed), 10)
+	}
+	return memo
 }
 
 // ParseMotion reads what Memo wrote, and reports false for any other text.
@@ -65,7 +79,11 @@ func ParseMotion(memo string) (Motion, bool) {
 		values := append([]any{&m.Name, &m.Of}, [Last + 1][]any{
 			Join: {&m.Incarnation, &m.Start}, Duty: {&m.Term}, Leave: {&number, &home}, Farewell: {&m.After.Number, &m.After.Incarnation},
 		}[act]...)
-		_, err := fmt.Sscanf(memo, motionSubject+motionWords[act], values...)
+		words := motionSubject + motionWords[act]
+		if act == Last && strings.Contains(memo, owedWords) {
+			words, values = words+owedWords+"%d", append(values, &m.Owed)
+		}
+		_, err := fmt.Sscanf(memo, words, values...)
 		if m.Into = NewAccount(home, number); act == Farewell {
 			m.After.Stream = m.Of
 		}

@@ -2,6 +2,7 @@ package closing
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -111,7 +112,13 @@ func (l *Leader) coverAsRehearsed(c *Closing) (*Move, Wait, error) {
 		if l.Starts != nil {
 			after[i] = max(after[i], l.Starts[cut.Stream])
 		}
-		if m, _ := entry.ParseMotion(last.Memo); last.Kind == entry.Roster && m.Act == entry.Last || l.self().Roster.Vacant.Has(cut.Stream) {
+		var motion entry.Motion
+		if last.Kind == entry.Roster {
+			if motion, err = entry.MotionOf(cut.Stream, last.Memo); err != nil {
+				return nil, Wait{}, fmt.Errorf("entry %d of stream %d can't be read: %w", cut.Count, cut.Stream, err)
+			}
+		}
+		if motion.Act == entry.Last || l.self().Roster.Vacant.Has(cut.Stream) {
 			ended = append(ended, i)
 		}
 	}

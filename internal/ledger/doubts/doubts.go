@@ -116,7 +116,10 @@ func (st *State) Follow(stream entry.Outpost, first entry.Number, entries entry.
 	}
 	for n := first; len(entries) > 0; n++ {
 		h := entries.First()
-		extras, _, _ := entry.Parts(entries[:h.Size()])
+		extras, _, ok := entry.Parts(entries[:h.Size()])
+		if !ok { // the store holds no such entry, and passing over one would end a doubt that lasts
+			panic("an entry's extra fields can't be read")
+		}
 		switch entries = entries[h.Size():]; {
 		case extras.InDoubt():
 			if !lasts {

@@ -42,7 +42,7 @@ func (c *Clerk) windUp() (more bool, err error) {
 	*sweep = roster.Sweep{}
 	// A span of doubt that never ended would keep every later period from being complete.
 	if sponsor, _ := c.Roster.Sponsor(); !again && sponsor != c.Home && !c.Own.InDoubt {
-		c.write(entry.Motion{Act: entry.Last, Of: c.Home})
+		c.writeLast()
 	}
 	return false, nil
 }

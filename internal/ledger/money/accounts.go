@@ -21,6 +21,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/base/watch"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/storage/names"
 )
 
@@ -32,6 +33,8 @@ type Totals struct {
 	// Covered is the part of Deposited that restores have brought in, and Settled what has been withdrawn again to make up for it.
 	Covered entry.Amount `json:",omitempty"`
 	Settled entry.Amount `json:",omitempty"`
+	// Surplus is what settlements have withdrawn beyond Covered, from format 6 on. It settles the covers that leavers hand over.
+	Surplus entry.Amount `json:",omitempty"`
 	// Relied is the latest advice that a debit has relied on, until the final history has passed it.
 	Relied *advice.Header `json:",omitempty"`
 }
@@ -45,6 +48,8 @@ type Accounts struct {
 	// Arrivals is nil while no account has credits that cleared on arrival. Nothing may be unsettled unless it is.
 	Arrivals Arrivals
 
+	// Format is the outpost's.
+	Format *formats.Current
 	// Unreserved gives the lowest number from n on that is no bank's.
 	Unreserved func(n uint32) uint32
 
@@ -72,7 +77,7 @@ type Accounts struct {
 
 // New gives the accounts of the outpost home before its first entry.
 func New(home entry.Outpost) *Accounts {
-	as := &Accounts{home: home, Unreserved: func(n uint32) uint32 { return n }, unsaved: table.NewBits(0), Parallel: func(n int, f func(int)) {
+	as := &Accounts{home: home, Format: new(formats.Current), Unreserved: func(n uint32) uint32 { return n }, unsaved: table.NewBits(0), Parallel: func(n int, f func(int)) {
 		for i := range n {
 			f(i)
 		}

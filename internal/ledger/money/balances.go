@@ -2,6 +2,7 @@ package money
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // Pend counts an entry of any stream as pending. It makes nothing spendable.
@@ -28,9 +29,16 @@ func (as *Accounts) book(e *entry.Entry, pending entry.Amount) {
 	case entry.Cover:
 		as.Deposited, as.Covered = as.Deposited+e.Amount, as.Covered+e.Amount
 	case entry.Withdrawal:
-		as.Settled = min(as.Settled+Settlement(e), as.Covered)
+		as.settleCovers(Settlement(e))
 	case entry.Freeze, entry.Unfreeze:
 		as.change(e.From).Frozen = e.Kind == entry.Freeze
+	}
+}
+
+func (as *Accounts) settleCovers(amount entry.Amount) {
+	own := min(amount, as.Covered-as.Settled)
+	if as.Settled += own; amount > max(own, 0) && as.Format.Get() >= formats.V6 {
+		as.Surplus += amount - max(own, 0)
 	}
 }
 

@@ -55,6 +55,7 @@ func (as *Accounts) Drop(stream entry.Outpost, d *Dropped) {
 		for id, frozen := range d.Frozen {
 			as.change(id).Frozen = frozen
 		}
+		as.Surplus = max(as.Surplus-max(d.Settled-as.Settled, 0), 0)
 		as.Deposited, as.Covered, as.Settled = as.Deposited-d.Deposited, as.Covered-d.Covered, max(as.Settled-d.Settled, 0)
 	}
 }

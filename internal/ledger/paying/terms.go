@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/holding"
 	"meridian.example/meridian/internal/ledger/request"
 )
@@ -17,6 +18,18 @@ func (ba *Applier) admit(r *request.Logged, tried entry.Amount) request.Reason {
 		}
 	}
 	return ba.Authorize(r)
+}
+
+// waitsInDoubt reports whether a request's wait would be counted from a clock that may be behind. The wait would then end early, when the clock catches up.
+func (ba *Applier) waitsInDoubt(r *request.Logged) bool {
+	return r.Release.IsWait() && ba.Own.InDoubt && ba.Format.Get() >= formats.V6
+}
+
+// checkWait turns such a request away, unless it has an answer already.
+func (ba *Applier) checkWait(r *request.Logged, a *request.Answer) {
+	if a.Outcome == 0 && ba.waitsInDoubt(r) {
+		a.Outcome, a.Reason = request.Invalid, request.ClockInDoubt
+	}
 }
 
 // decideTerms answers a new request that is not Plain.
@@ -65,6 +78,9 @@ func (ba *Applier) draft(r *request.Request) (e entry.Entry, refusal request.Rea
 		ba.Own.Flush()
 		*ba.Work += lookUpWork
 		named, spendable, err := ba.Find(*r.Of)
+		if err == nil && spendable && ba.Format.Get() >= formats.V6 {
+			spendable, err = ba.heldForGood(*r.Of, &named)
+		}
 		if err != nil {
 			return e, 0, err
 		}
@@ -81,6 +97,16 @@ func (ba *Applier) draft(r *request.Request) (e entry.Entry, refusal request.Rea
 		return e, refusal, err
 	}
 	return e, refusal, nil
+}
+
+// heldForGood reports whether an entry outlasts the loss of every other outpost. A closing keeps only the whole
+// batches that are held with no gap, and one that is under way may have chosen its cut before the entry came.
+func (ba *Applier) heldForGood(id entry.ID, e *entry.Entry) (bool, error) {
+	if id.Stream == ba.Streams.Home || id.Number <= ba.Streams.Tip.Counts[id.Stream] {
+		return true, nil
+	}
+	whole, _, err := ba.Streams.View.Whole(id.Stream, ba.Streams.View.Count(id.Stream))
+	return id.Number <= whole && !ba.Recovery.MayCut(id.Stream, e.Stamp, ba.Streams.Tip.Stamp), err
 }
 
 // lookUpWork is what it costs to find an earlier entry and its sequels, in the units of request.Work.

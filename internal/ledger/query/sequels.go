@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+
 	"errors"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -42,4 +44,17 @@ func (qs *Queries) SequelsOf(id entry.ID) (Sequels, error) {
 
 func (m moment) records() holding.Records {
 	return holding.Records{Calendar: m.calendar, Held: m.view, Closings: m.closings}
+}
+
+// RefundByKey finds the refund that names an id under a key, even if a restore has ended that id.
+func (qs *Queries) RefundByKey(of entry.ID, key string) (Row, error) {
+	sequels, err := qs.SequelsOf(of)
+	if err != nil || sequels.Last.Number == 0 {
+		return Row{}, cmp.Or(err, ErrNotFound)
+	}
+	found, err := qs.PaymentByKey(sequels.Last.From, key)
+	if err != nil || found.Row.RefundOf() != of {
+		return Row{}, cmp.Or(err, ErrNotFound)
+	}
+	return found.Row, nil
 }

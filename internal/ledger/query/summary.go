@@ -84,7 +84,7 @@ type Summary struct {
 	Unclaimed []entry.Account
 	// Stuck lists some of the own closed accounts whose money can't be forwarded.
 	Stuck []entry.Account
-	// Owed is what the outpost's covers have brought in, and no withdrawal has settled.
+	// Owed is what covers have brought in, here or at a leaver whose money came here, and no withdrawal has settled.
 	Owed entry.Amount
 	// Revoked is the outpost's tally of revocations.
 	Revoked token.Tally

@@ -41,6 +41,12 @@ func (r ReleaseTime) Fields() (at *timestamppb.Timestamp, after *durationpb.Dura
 	return at, after
 }
 
+// ClockInDoubt is the Invalid answer to a new request with a wait, while the outpost's clock may be behind.
+const ClockInDoubt Reason = 104
+
+// IsWait reports whether r counts from the request's acceptance.
+func (r ReleaseTime) IsWait() bool { return r < 0 }
+
 // From gives the time for a payment that is accepted now, or the reason to refuse it.
 func (r ReleaseTime) From(now entry.Time) (entry.Time, Reason) {
 	wait := time.Duration(-r)

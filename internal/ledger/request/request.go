@@ -133,6 +133,7 @@ var reasonNames = map[Reason]string{
 	TooManyRefunds:    "too_many_refunds",
 	FrozenByOperator:  "frozen_by_operator",
 	KeyInDoubt:        "key_in_doubt",
+	ClockInDoubt:      "clock_in_doubt",
 	KeyReused:         "key_reused",
 	WrongOutpost:      "wrong_outpost",
 	InvalidKey:        "invalid_key",

@@ -92,6 +92,10 @@ func (rc *Restorer) place(t *recovery.Tail, count entry.Number) (*tailPlace, err
 	return p, nil
 }
 
+// releasesAhead reports whether an entry begins a batch in which a leaver forwards dated credits. Its reach fits only the credits
+// that were waiting then, so a tail is made again only up to there, and the wind-up forwards them anew. Every other batch is of payments.
+func releasesAhead(e *entry.Entry) bool { return e.Kind == entry.Release && e.Extras.More() }
+
 // TailAfter is closing.Leader's. It stops where remake would. An opening that is to get a new number has a stand-in for it.
 func (rc *Restorer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
 	rc.Mu.RLock()
@@ -125,7 +129,7 @@ func (rc *Restorer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) 
 			e.To, p.renumbered[t.Entries[p.held].To], used[spare] = spare, spare, true
 		}
 		payee := rc.Accounts.Known(e.To)
-		if e.Kind == entry.Open && (payee != nil || slices.Contains(paid, e.To)) ||
+		if releasesAhead(&e) || e.Kind == entry.Open && (payee != nil || slices.Contains(paid, e.To)) ||
 			e.Kind == entry.Payment && e.To.Home() != rc.Home && (payee == nil || payee.Opened > min(kept[e.To.Home()], e.Stamp-1)) {
 			break
 		}
@@ -197,7 +201,7 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 	}
 	for inBatch := false; p.held < p.Live(); {
 		e := p.next()
-		if !inBatch && e.Extras.More() && !p.mayRemakeBatch(authorize) {
+		if releasesAhead(&e) || !inBatch && e.Extras.More() && !p.mayRemakeBatch(authorize) {
 			return nil
 		}
 		again, extras := request.For(&e), e.Extras

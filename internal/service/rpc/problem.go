@@ -36,6 +36,7 @@ var codes = map[string]connect.Code{
 	api.ReasonRateLimited:  connect.CodeUnavailable,
 	api.ReasonDiskFull:     connect.CodeUnavailable,
 	api.ReasonHalted:       connect.CodeUnavailable,
+	api.ReasonClockInDoubt: connect.CodeUnavailable,
 	api.ReasonNotLeader:    connect.CodeUnavailable,
 	api.ReasonUnreachable:  connect.CodeUnavailable,
 	api.ReasonUnknown:      connect.CodeUnknown,
