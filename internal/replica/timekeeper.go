@@ -239,6 +239,9 @@ func (t *timekeeper) alarm(leading bool) (detail string) {
 		case tooFar:
 			detail = explainAhead(-off)
 		}
+		if detail != "" && leading && c.InDoubt(t.doubted, uptime) {
+			detail += "; until then, new holds and dated payments with a wait get clock_in_doubt"
+		}
 	})
 	return detail
 }

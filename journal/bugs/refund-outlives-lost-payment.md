@@ -11,6 +11,7 @@ refund is refused with `not_spendable`. So an outpost that keeps its disks never
 If a restore has ended a payment's id and kept its refund, a retry takes the payment's fields from the refund's own entry, and is replayed.
 
 **What is left.** If the shop's outpost is lost too, with every other holder of the payment, a third outpost may still hold the refund. That is [a spent credit of which no copy is left](K8.md).
+A refused refund has no entry, so its retry gets `lost` once its payment is lost. It pays nothing either way.
 
 **Tests.** `advising.TestNoPaymentIsRefundedThatARestoreElsewhereCouldDrop` and `service.TestARefundsRetryIsReplayedAfterARestoreHasEndedItsPaymentsID` failed before.
 The tester's script required the first refund to be accepted. Its adapted copy also goes on after `not_spendable`, and then requires besides that the payment made again can be refunded. It still shows the bug on the fifth release.
