@@ -147,6 +147,9 @@ func TestRollingUpgradeEndsAMissedJoinAndLeave(t *testing.T) {
 	u.awaitNameAtMars("earth:2", "")
 	u.run("pay mars:1 earth:2 1.00 --wait final", 0, "")
 	u.awaitText("status", "every payment to it must be final. It waits for earth, mars")
+	for _, finding := range []string{`mars gives earth:2 the name ""`, "mars doesn't know that " + longOutpostName + " has joined", "mars doesn't know that " + leaver + " is leaving"} {
+		u.awaitText("verify", finding)
+	}
 
 	u.upgradeAll("earth", "mars", leaver, longOutpostName)
 	u.run(addLine(longOutpostName)+" --wait --timeout 5m", 0, "is a member")

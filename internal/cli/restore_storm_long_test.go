@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/replica/vault/vaulttest"
 )
 
@@ -41,6 +42,15 @@ type restoreStorm struct {
 	serial  int
 	// rows is the size of a batch. Each outpost gets up to 50 batches a second.
 	rows int
+	// longTexts makes memos as long as they may be, and gives accounts such names. `verify` checks those at every outpost.
+	longTexts bool
+}
+
+func (s *restoreStorm) text(short string) string {
+	if !s.longTexts {
+		return short
+	}
+	return workload.Longest(short)
 }
 
 func (s *restoreStorm) client(home entry.Outpost, token string) *client.Client {
@@ -79,7 +89,7 @@ func (s *restoreStorm) pay(ctx context.Context, c *client.Client, home entry.Out
 	batch, from := &api.PayBatchRequest{}, outpostNames[home]+":1"
 	for i := range s.rows {
 		key := s.key()
-		batch.Payments = append(batch.Payments, &api.Payment{Key: key, From: from, To: outpostNames[(int(home)+1+i%2)%3] + ":1", AmountMinor: 1 + int64(i/(s.rows-1))<<40, Memo: key})
+		batch.Payments = append(batch.Payments, &api.Payment{Key: key, From: from, To: outpostNames[(int(home)+1+i%2)%3] + ":1", AmountMinor: 1 + int64(i/(s.rows-1))<<40, Memo: s.text(key)})
 	}
 	first, err := c.PayBatch(ctx, batch)
 	if err != nil {
@@ -101,6 +111,11 @@ func (s *restoreStorm) guard(ctx context.Context, c *client.Client, home entry.O
 	opened, err := c.OpenAccount(ctx, &api.OpenAccountRequest{Key: s.key(), Name: s.key()})
 	if err != nil {
 		return
+	}
+	if s.longTexts {
+		if _, err := c.RenameAccount(ctx, &api.RenameAccountRequest{Key: s.key(), Account: opened.Account, Name: s.text(opened.Account)}); err != nil {
+			return
+		}
 	}
 	balance := &api.GetBalanceRequest{Account: opened.Account}
 	if _, err := c.Freeze(ctx, &api.FreezeRequest{Key: s.key(), Account: opened.Account}); err != nil {
@@ -217,6 +232,12 @@ func TestRestoreStorm(t *testing.T) { newRestoreStorm(t, threeOutposts).rounds()
 func TestRestoreStormAtPeakLoad(t *testing.T) {
 	s := newRestoreStorm(t, threeOutposts)
 	s.rows = 250
+	s.rounds()
+}
+
+func TestRestoreStormWithLongTexts(t *testing.T) {
+	s := newRestoreStorm(t, threeOutposts)
+	s.longTexts = true
 	s.rounds()
 }
 

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/roster"
 )
 
 // rosterProgress says whom each join and leave is waiting for, as far as one outpost has heard.
@@ -96,7 +97,7 @@ func (p *rosterProgress) standingOf(o entry.Outpost) (state, step string, awaite
 	case r.Retired().Has(o):
 		return api.MemberRetired, "", 0
 	case r.Left.Has(o):
-		return api.MemberLeaving, "its last entry must be final everywhere", p.unfinished(o)
+		return api.MemberLeaving, roster.StepOnceLeft, p.unfinished(o)
 	case r.Leaving.Has(o) && p.payers(o) != 0:
 		return api.MemberLeaving, "every payment to it must be final", p.payers(o)
 	case r.Leaving.Has(o) && r.First(entry.WindUp, o) == nil && p.cutOff(o) != 0:
@@ -104,7 +105,7 @@ func (p *rosterProgress) standingOf(o entry.Outpost) (state, step string, awaite
 	case r.Leaving.Has(o):
 		return api.MemberLeaving, fmt.Sprintf("it closes its accounts into %s, which must be open at an outpost that stays", p.net.FormatAccount(r.Into(o))), 0
 	case r.Vacant.Has(o):
-		return api.MemberJoining, "the sponsor must hear it, and write its join", 1 << sponsor
+		return api.MemberJoining, roster.StepWhileVacant, 1 << sponsor
 	case r.First(entry.Join, o) == nil || heard.Heard && !heard.Roster.Aside || p.View.Count(o) > 0:
 		return api.MemberActive, "", 0
 	case p.unaware(o) != 0:

@@ -22,7 +22,7 @@ and only a closing lifts a fork elsewhere.
 **Tests.** In `ledger`, each seen to fail without its part of the repair: `TestFormat6MendsWhatFormat5LostWithMemos`, `TestARefusalForALostNameStaysARefusal`, `TestANewcomerStampsAboveAllThatWasMadeFinalWithoutIt`,
 `TestANewcomerStampsAboveALeaverThatMissedItsJoin` and `TestAnOutpostThatLacksAMembersEntriesSaysSoAndARestoreTakesThemIn`. They raise the format from a damaged snapshot.
 In `cli`, the fifth release's own program does the damage: `TestUpgradeAndRestoreBringAForkedNewcomerBack`, `TestUpgradeEndsARestoreThatLostMemos` and `TestRollingUpgradeEndsAMissedJoinAndLeave`.
-The tester's six scripts were also run on that release, and each network then upgraded. All were mended, as was a newcomer whose history had stopped at an overdraft.
+The tester's six scripts were also run on that release, and each network then upgraded. All were mended, as were a newcomer whose history had stopped at an overdraft, and a forked one of three replicas.
 
 **Cost.**
 

@@ -19,5 +19,6 @@ Format 5 still blanks, and still passes over what it blanked. Its logs hold requ
 **Tests.** `ledger.TestStateDoesNotDependOnHowStreamsWereCut` makes a history with every kind of entry, a join, a leave and the longest names and memos. It feeds that to new ledgers in random pieces and orders,
 their own streams included, and compares rosters, names, limits, holds, balances, unsettled covers and hashes. It failed with the old rule, and with each of renames, limits and withdrawals blanked alone.
 In `streamstore`: `TestWhichLongMemosAnOfferReports` and `TestAStreamStopsAtAMemoThatCannotBeRead`.
+With the longest names and memos, beside the old cases: `sim.TestRandomFaultsWithLongTexts`, `sim.TestRandomRestoresWithLongTexts`, `trial.TestStormWithLongTexts` and `cli.TestRestoreStormWithLongTexts`.
 
 **Cost.** It needs format 6, so an outpost has the bug until its last replica is upgraded. [The damage is then repaired](lost-memos-repair.md).

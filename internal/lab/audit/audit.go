@@ -96,6 +96,9 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 		if s.Err == nil {
 			restores, s.Err = a.restores(ctx, histories[i].Outpost, checker.Closings, histories[i].Open)
 		}
+		if s.Err == nil {
+			s.Err = a.compareSettings(ctx, checker, a.Clients[histories[i].Outpost], &s)
+		}
 		if s.Err != nil {
 			o.Why, o.Err = s.Err.Error(), s.Err
 			continue

@@ -45,8 +45,9 @@ const (
 	RuleHold         Rule = "hold"            // held money is not spent, and a hold ends once: by its expiry, and for no more than its sum
 	RuleRefund       Rule = "refund"          // refunds go back to their payment's payer, and together don't pass it
 	RuleClosed       Rule = "closed"          // a closed account only forwards its money, and its home takes no new payment to it
-	RuleLimit        Rule = "limit"           // no account pays more in a day than its limit
-	RuleRoster       Rule = "roster"          // an outpost has entries only between its join and its last, is not paid after a farewell, and leaves no money behind
+	RuleName         Rule = "name"            // every outpost gives an account the name of its last rename
+	RuleLimit        Rule = "limit"           // no account pays more in a day than its limit, and its home shows the last that was set
+	RuleRoster       Rule = "roster"          // an outpost has entries only between its join and its last, is not paid after a farewell, and leaves no money behind; every outpost knows who has joined and left
 	RuleCancel       Rule = "cancel"          // a key that was called cancelled has not paid, and never does
 )
 

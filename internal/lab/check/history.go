@@ -31,6 +31,8 @@ type Summary struct {
 	Receipts int                             // how many of those given to Holds it reaches
 	Counts   [entry.MaxOutposts]entry.Number // of each stream
 	Covers   []Cover
+	// Settings is zero if the history has changed no name, limit or roster.
+	Settings Settings
 	// Err says why the history could not be read. Nothing else is then set.
 	Err error
 }
@@ -72,6 +74,7 @@ type replay struct {
 	spending  spending
 	arrivals  arrivals
 	terms     terms
+	settings  Settings
 	unreached []sighting
 	summary   Summary
 
@@ -96,6 +99,7 @@ func (c *Checker) newReplay(h History) *replay {
 		spending:  newSpending(c.outposts[h.Outpost].acceptedBy),
 		arrivals:  arrivals{unarrived: map[entry.Account]entry.Amount{}},
 		terms:     newTerms(),
+		settings:  Settings{at: h.Outpost, accounts: map[entry.Account]accountSettings{}},
 		roster:    newRosterReplay(c.network),
 		unreached: c.sightings,
 		lastStamp: math.MinInt64,
@@ -227,6 +231,10 @@ func (r *replay) finish(end error) error {
 	}
 	if floor := r.Floor(r.history.Outpost); r.summary.Length < floor {
 		r.fail(RuleGrowth, "the history ends, but its outpost had shown final position %d", floor)
+	}
+	r.settings.Roster = Roster{r.roster.joined &^ entry.FirstOutposts(r.network.Founders()), r.roster.leaving, r.roster.left}
+	if len(r.settings.accounts) > 0 || r.settings.Roster != (Roster{}) {
+		r.summary.Settings = r.settings
 	}
 	r.compareAhead()
 	if total := r.accounts.total(); total != r.summary.Money {

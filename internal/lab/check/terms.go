@@ -155,7 +155,7 @@ func (r *replay) manage(e *record) {
 	if e.amount != 0 {
 		r.fail(RuleFormat, "%s is a %s", r.id(e), r.describe(e.fields()))
 	}
-	if e.kind == entry.Rename {
+	if r.settings.note(e, r.streams[e.stream].count); e.kind == entry.Rename {
 		return
 	}
 	if !a.managed {

@@ -30,6 +30,7 @@ type clients struct {
 	// These count the answers that came after spending on an advice, and the reads that showed one.
 	spentAhead, readAhead int
 	banks                 []*bankClient
+	longTexts             bool
 	datedLoad
 	shopLoad
 }
@@ -198,6 +199,7 @@ func (w *World) Payment(from, to entry.Account, amount entry.Amount) ledger.Requ
 	if w.rand.IntN(8) == 0 {
 		r.Memo = fmt.Sprint("Rechnung № ", w.rand.IntN(1000))
 	}
+	r.Memo = w.text(r.Memo)
 	for _, b := range w.banks {
 		b.Sent(r.Key, check.Fields{From: from, To: to, Amount: amount})
 	}
@@ -338,7 +340,7 @@ func (w *World) Load(bulkRows int) (stop func()) {
 			b.Requests[0].Amount += entry.Amount(w.rand.IntN(2)) * 100 * rich
 			w.Submit(b)
 		default:
-			w.Submit(&ledger.Batch{Bank: w.someBank(home), Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Memo: "Newcomer", Key: w.newKey()}}})
+			w.Submit(&ledger.Batch{Bank: w.someBank(home), Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Memo: w.text("Newcomer"), Key: w.newKey()}}})
 		}
 		w.Sim.After(w.upTo(20*ms), next)
 	}

@@ -27,7 +27,7 @@ type lossClients struct {
 
 func (c *lossClients) begin(b *ledger.Batch) {
 	for i := range b.Requests {
-		b.Requests[i].Memo = fmt.Sprintf("Nr %d %d", len(c.batches), i)
+		b.Requests[i].Memo = c.text(fmt.Sprintf("Nr %d %d", len(c.batches), i))
 	}
 	c.batches = append(c.batches, b)
 	c.repeat(b)

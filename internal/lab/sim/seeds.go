@@ -45,6 +45,8 @@ type Variant struct {
 	Banks bool
 	// Shops has them place and end holds, refund, cancel keys, and close, rename and limit accounts.
 	Shops bool
+	// LongTexts has them send the longest memos and names.
+	LongTexts bool
 }
 
 // paced turns a mission time that was chosen for the default speed into one that takes as much wall

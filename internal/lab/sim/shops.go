@@ -74,7 +74,7 @@ func (w *World) shopRequests(home entry.Outpost) (rs []ledger.Request) {
 		rs = append(rs, ledger.Request{Kind: request.Cancel, From: customer, Key: rs[0].Key})
 	case dice < 68 && len(w.opened) > 0:
 		a, b := lately(w, w.opened), pick(w.Sim, lately(w, w.opened), w.RichAccount(w.anyOutpost()))
-		add(ledger.Request{Kind: entry.Rename, From: a, Memo: "Leaver"})
+		add(ledger.Request{Kind: entry.Rename, From: a, Memo: w.text("Leaver")})
 		if a != b {
 			add(ledger.Request{Kind: entry.Close, From: a, To: b})
 		}
@@ -83,6 +83,9 @@ func (w *World) shopRequests(home entry.Outpost) (rs []ledger.Request) {
 		}
 	case dice < 70:
 		add(ledger.Request{Kind: entry.Limit, From: pick(w.Sim, entry.NewAccount(home, 1), w.RichAccount(home)), Amount: pick(w.Sim, some(20*poor), rich)})
+	case dice < 76 && w.longTexts:
+		add(ledger.Request{Kind: entry.Limit, From: w.RichAccount(home), Memo: entry.NoLimit})
+		add(ledger.Request{Kind: entry.Rename, From: w.RichAccount(home), Memo: w.text(w.newKey())})
 	default:
 		wait := w.Net.Mission(ms + w.upTo(pick(w.Sim, 300*ms, 3*time.Second, 15*time.Second)))
 		add(ledger.Request{Kind: entry.Hold, From: customer, To: shop, Amount: some(poor / 3), Release: ledger.ReleaseAfter(wait)})

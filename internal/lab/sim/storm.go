@@ -51,7 +51,7 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if !v.NoVaults {
 		w.AddVaults()
 	}
-	w.shopping = v.Shops
+	w.shopping, w.longTexts = v.Shops, v.LongTexts
 	if v.Dated {
 		w.DatePayments()
 	}

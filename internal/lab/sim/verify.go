@@ -145,6 +145,11 @@ func (w *World) Finish() entry.Hash {
 	w.Must(w.attempts.Settle())
 	summaries, err := w.Checker.Histories(context.Background(), histories)
 	w.Must(err)
+	for _, m := range w.staying() {
+		if w.longTexts {
+			w.showSettings(m, &summaries[m.Home].Settings)
+		}
+	}
 	w.Checker.Linearizable(check.SearchSteps)
 	w.Checker.Credits()
 	w.requireNoFindings()

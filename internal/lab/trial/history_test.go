@@ -143,6 +143,7 @@ func (r *replay) move(e record) (wrong string) {
 			wrong = "was not authorized at home"
 		case e.kind == entry.Freeze || e.kind == entry.Unfreeze:
 			r.frozen[e.from] = e.kind == entry.Freeze
+		case e.kind == entry.Rename && e.amount == 0:
 		case r.frozen[e.from]:
 			wrong = "debits a frozen account"
 		case r.balances[e.from] < 0 || e.amount <= 0:

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/workload"
 )
 
 // Each outpost's bulk load has this many callers of each sort.
@@ -64,6 +65,13 @@ func (tr *trial) load(rate float64) (stop func()) {
 	return func() { cancel(); callers.Wait() }
 }
 
+func (tr *trial) text(s string) string {
+	if !tr.longTexts {
+		return s
+	}
+	return workload.Longest(s)
+}
+
 func (tr *trial) payCrowd(s *site, count int) {
 	rows := make([]fields, count)
 	for i := range rows {
@@ -78,6 +86,7 @@ func (tr *trial) payCrowd(s *site, count int) {
 		if rand.IntN(10) == 0 {
 			rows[i].memo = pick([]string{"rent", "氧气", "кофе ☕", "a,\"b\""})
 		}
+		rows[i].memo = tr.text(rows[i].memo)
 	}
 	tr.settle(tr.payments(s, rows...), s.leader)
 }
@@ -139,12 +148,15 @@ func (tr *trial) operate(s *site) {
 		tr.settle(tr.payments(s, tr.toWatched(account, 1)), via)
 		tr.settle(tr.operation(s, fields{kind: entry.Unfreeze, from: account}), via)
 	case 3:
-		answer := tr.settle(tr.operation(s, fields{kind: entry.Open, amount: 5, memo: "Newcomer"}), via)
+		answer := tr.settle(tr.operation(s, fields{kind: entry.Open, amount: 5, memo: tr.text("Newcomer")}), via)
 		if opened, err := tr.lab.Network.ParseAccount(answer.GetAccount()); err == nil {
 			payer := pick(tr.sites)
 			w := tr.payments(payer, fields{from: pick(payer.crowd), to: opened, amount: 1})
 			w.mayBeUnknown = payer != s
 			tr.settle(w, payer.leader)
+			if tr.longTexts {
+				tr.settle(tr.operation(s, fields{kind: entry.Rename, from: opened, memo: tr.text(answer.Account)}), via)
+			}
 		}
 	}
 }

@@ -45,6 +45,8 @@ type trial struct {
 	giveUp context.CancelFunc
 	run    string
 	keys   atomic.Uint64
+	// longTexts makes memos and names as long as they may be, and has accounts renamed.
+	longTexts bool
 
 	mu       sync.Mutex
 	tally    map[string]int

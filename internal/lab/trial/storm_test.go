@@ -17,6 +17,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/audit"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
@@ -56,10 +57,27 @@ func TestRunningNetwork(t *testing.T) {
 // TestStorm takes the reference network through every fault, under load. Each
 // outpost has one fault of its replicas, one of its links or time, and one of its vault at once.
 func TestStorm(t *testing.T) {
-	l := labtest.Start(t, lab.Options{Seed: *seed, Leads: *seed%2 == 0})
-	tr := newTrial(t, l)
-	stop := tr.load(*rate)
-	ctx, cancel := context.WithTimeout(t.Context(), *duration)
+	newTrial(t, labtest.Start(t, lab.Options{Seed: *seed, Leads: *seed%2 == 0})).weather(*rate, *duration)
+}
+
+// TestStormWithLongTexts is a short storm with the longest memos and names. Every outpost must end with the names that the history gives.
+func TestStormWithLongTexts(t *testing.T) {
+	tr := newTrial(t, labtest.Start(t, lab.Options{Seed: *seed, Outposts: 3}))
+	tr.longTexts = true
+	tr.weather(*rate/4, *duration/5)
+	a := audit.Audit{Network: tr.lab.Network}
+	for _, s := range tr.sites {
+		a.Clients = append(a.Clients, s.leader)
+	}
+	if result, err := a.Run(t.Context()); err != nil || !result.Verified {
+		t.Errorf("the audit gave %+v, %v", result, err)
+	}
+}
+
+// weather makes every fault for a while under load, and then judges the record.
+func (tr *trial) weather(rate float64, duration time.Duration) {
+	stop := tr.load(rate)
+	ctx, cancel := context.WithTimeout(tr.t.Context(), duration)
 	defer cancel()
 	var storms sync.WaitGroup
 	for _, s := range tr.sites {

@@ -76,6 +76,8 @@ func (tr *trial) send(w *write, c *client.Client) ([]*api.Answer, uint64, error)
 		answer, err = c.Deposit(tr.ctx, &api.CashRequest{Key: key, Account: tr.account(f.to), AmountMinor: f.amount})
 	case entry.Withdrawal:
 		answer, err = c.Withdraw(tr.ctx, &api.CashRequest{Key: key, Account: tr.account(f.from), AmountMinor: f.amount})
+	case entry.Rename:
+		answer, err = c.RenameAccount(tr.ctx, &api.RenameAccountRequest{Key: key, Account: tr.account(f.from), Name: f.memo})
 	case entry.Freeze:
 		answer, err = c.Freeze(tr.ctx, &api.FreezeRequest{Key: key, Account: tr.account(f.from)})
 	case entry.Unfreeze:

@@ -1,0 +1,46 @@
+package audit
+
+import (
+	"testing"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/labtest"
+)
+
+func TestANameOrLimitThatIsNotFinalYetBreaksNoRule(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 3, Replicas: 1, Openings: network.Listed(labtest.Openings(3, 2))})
+	must := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	home, err := l.Client(0)
+	must(home, err)
+	defer home.Close()
+	other, err := l.Client(1)
+	must(other, err)
+	defer other.Close()
+	change := func(name string, limit int64) (id string) {
+		must(home.LimitAccount(t.Context(), &api.LimitAccountRequest{Key: "limit " + name, Account: "earth-1:1", Limit: &api.LimitAccountRequest_PerDayMinor{PerDayMinor: limit}}))
+		answer, err := home.RenameAccount(t.Context(), &api.RenameAccountRequest{Key: name, Account: "earth-1:1", Name: name})
+		must(answer, err)
+		labtest.Await(t, "the name to cross", func() bool {
+			b, _ := other.GetBalance(t.Context(), &api.GetBalanceRequest{Account: "earth-1:1"}) // it is tried again
+			return b.GetName() == name
+		})
+		return answer.Id
+	}
+	a, id := Audit{Network: l.Network, Clients: []*client.Client{home, other, nil}}, change("Ada", 5)
+	for _, c := range a.Clients[:2] {
+		must(c.GetPayment(t.Context(), &api.GetPaymentRequest{Id: id, WaitFor: api.StateFinal}))
+	}
+	must(l.Fault(t.Context(), "blackout", l.Network.Name(2), ""))
+	change("Bo", 6)
+	if result, err := a.Run(t.Context()); err != nil || !result.Verified {
+		t.Errorf("got %+v, %v", result, err)
+	}
+}

@@ -1,0 +1,7 @@
+package roster
+
+// The steps that an outpost's status gives for a newcomer whose join it lacks, and for a leaver whose last entry it holds.
+const (
+	StepWhileVacant = "the sponsor must hear it, and write its join"
+	StepOnceLeft    = "its last entry must be final everywhere"
+)
