@@ -17,7 +17,7 @@ import (
 // sheetChecks is embedded in the commands that read a sheet, of payments or of accounts.
 type sheetChecks struct {
 	Total        *string  `placeholder:"AMOUNT" help:"Go on only if the sheet's rows add up to this. A sheet that can be read in two ways needs it, or a Total row."`
-	IgnoreColumn []string `sep:"none" placeholder:"HEADING" help:"Go on although this column has a date that is still ahead, a debit, or a mix of currencies or statuses. Repeat it for each column."`
+	IgnoreColumn []string `sep:"none" placeholder:"HEADING" help:"Go on whatever this column holds. A column that is neither read nor known to be harmless stops the sheet. Repeat it for each column."`
 }
 
 func (c *sheetChecks) given() bool { return c.Total != nil || c.IgnoreColumn != nil }

@@ -9,60 +9,69 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
-
-	"meridian.example/meridian/internal/sheet/xlsx"
 )
 
-// A column that the layout has no use for may still say that a row is not meant as it stands.
-// Such a column stops the sheet until the clerk says to ignore it, so a false alarm costs one flag.
+// A column that the layout has no use for may still say that a row is not meant as it stands, in any language.
+// So it stops the sheet unless it is understood to be harmless, or the clerk says to ignore it. A gap in these lists costs one flag.
 
 // Headings are as header.names has them. Cells are as plainCell gives them.
 var (
-	statusHeading = regexp.MustCompile(`stat(us|ut|o$)|estado|статус|状态|状態|^(is_)?(pay\?|freigabe|freigegeben|ok|approv(e|ed|al)|authori[sz]ed|paid|(on_)?hold|cancell?ed|void|active|skip|(ex|in)clude|(pay(ment)?|approval|row|account)_state)\??$`)
-	notStatus     = regexp.MustCompile(`marital|civil|tax|filing|date|_(at|on|by)$`)
-	// stopWord says under any heading that a row is not to be paid. As a heading, it says so of the rows that are marked.
+	statusHeading = regexp.MustCompile(`stat(us|ut|o$)|estado|статус|状态|状態|^(is_)?(pay\?|freigabe|freigegeben|ok|approv(e|ed|al)|authori[sz]ed|active|include|(pay(ment)?|approval|row|account)_state)\??$`)
+	// stopHeading holds back the rows that are marked under it.
+	stopHeading = regexp.MustCompile(`^(is_)?(paid|(on_)?hold|cancell?ed|void|skip|exclude|paid_?(on|at|date)|date_?paid|bezahlt_am|payé_le)\??$`)
+	goWord      = regexp.MustCompile(`^(approved|authori[sz]ed|pending|ready|ok|open|active)$`)
+	// stopWord holds a row back even under a heading that only describes it.
 	stopWord = regexp.MustCompile(`^((on[ _-])?hold|held|cancell?ed|void(ed)?|rejected|declined|failed|draft|(pending|awaiting)[ _]approval|do(n't|[ _]not)[ _]pay|(already[ _])?paid|(not[ _]|un)approved|` +
 		`blocked|frozen|closed|suspended|disputed|reversed|reversal|credit[ _]note|storniert|gesperrt|bezahlt|annulée?|payée?|anulado|cancelado|pagado)\??$`)
-	// statusWord makes a column one of statuses, whatever its heading.
-	statusWord = regexp.MustCompile(`^(approved|authori[sz]ed|pending|ready)$`)
-	// paidHeading has dates that say which rows have been paid already.
-	paidHeading = regexp.MustCompile(`^(paid_?(on|at|date)|date_?paid|bezahlt_am|payé_le)$`)
-	yes         = regexp.MustCompile(`^(y|yes|true|x|1|ja|oui|s[ií]|✓|✔)$`)
-	no          = regexp.MustCompile(`^(n|no|false|0|nein|non)$`)
+	yes = regexp.MustCompile(`^(y|yes|true|x|1|ja|oui|s[ií]|✓|✔)$`)
+	no  = regexp.MustCompile(`^(n|no|false|0|nein|non)$`)
 
 	currencyHeading = regexp.MustCompile(`currenc|^(ccy|curr?)($|[_.])|_(ccy|curr?)$|w(ä|ae)hrung|^devise|moneda|moeda|divisa|valuta$|waluta|валюта|币种|货币|通貨`)
 
-	signHeading  = regexp.MustCompile(`^(dr?\W?_?cr?|cr?\W?_?dr?|s\W?_?h|\+\W*)$|debit.*credit|credit.*debit|soll|(^|_)(sign|side|type|direction|indicator|dc|drcr)($|_)`)
+	signHeading  = regexp.MustCompile(`^(dr?\W?_?cr?|cr?\W?_?dr?|s\W?_?h|\+\W*)$|debit.*credit|credit.*debit|(^|_)(sign|side|type|direction|indicator|dc|drcr)($|_)`)
 	debitHeading = regexp.MustCompile(`^(dr|debits?|soll|débit|debe|overdrawn|owes|owing)(_(amount|balance))?\??$`)
-	debitWord    = regexp.MustCompile(`^(dr|dbit|d[eé]bit|soll|debe|overdrawn|借方?)$`)
-	debitLetter  = regexp.MustCompile(`^(db?|s|[-−–]1?|neg(ative)?|direct debit)$`)
-	titleHeading = regexp.MustCompile(`tit(le|el|re)|salutation|prefix|honorific|anrede|initials`)
+	debitWord    = regexp.MustCompile(`^(d[br]?|dbit|(direct )?d[eé]bit|s|soll|debe|overdrawn|借方?|[-−–]1?|neg(ative)?)$`)
+	creditWord   = regexp.MustCompile(`^(cr?|crdt|cr[eé]dit|h|haben|\+1?)$`)
 
-	payHeading  = regexp.MustCompile(`pay|paid|due|exec|valu|sched|send|releas|settle|transfer|process|effective|not_before|hold|zahl|f(ä|ae)llig|ausf|termin$|pag[oa]|paie|[eé]ch[eé]ance|venc|betaal|оплат|плат[её]ж|支付|付款|支払|振込|^(date|when|datum|fecha|data|дата|日期|日付)$`)
-	dateHeading = regexp.MustCompile(`date|day$|datum|fecha|_(at|on)$|дата|日`)
-	notPayDate  = regexp.MustCompile(`period|expir|days|paye[er]|(^|_)(end|next|last)($|_)|_(to|ref|reference|id|no|number|code|year)$`)
-	otherDate   = regexp.MustCompile(`start|hire|birth|contract|lease|until|valid|renew|review|retire|probation|deliver|ship|phone|version|bank$|sort`)
+	payDateHeading = regexp.MustCompile(`^((pay(ment)?|due|execution|value|scheduled|transfer|salary)_?(date|day|on|at|month)|due|scheduled|date(_to_pay)?|(zahlungs)?datum|f(ä|ae)lligkeit|[eé]ch[eé]ance|scadenza|fecha|vencimiento|支払日)$`)
+
+	// figureHeading has numbers from which an amount was worked out, and labelHeading describes a payee or a bill.
+	figureHeading = regexp.MustCompile(`^((gross|net|basic|base)(_(pay|amount|salary))?|tax(es)?|vat|deductions?|pension|bonus|overtime|allowances?|(hours|days)(_(paid|worked))?|(hourly_)?rate|quantity|qty|(unit_)?price|#|no\.?|row|line|column_1)$`)
+	labelHeading  = regexp.MustCompile(`^(department|dept|team|cost_cent(er|re)|project|grade|role|(job_)?title|e_?mail|phone|address|city|country|marital_status|(employee|staff|supplier|vendor|customer|invoice|order)_(id|no\.?|number)|invoice(_date)?|` +
+		`(pay_)?period(_(start|end))?|(start|hire|birth)_date|contract_end)$`)
 )
+
+// holds is what a column's heading says is in it.
+type holds uint8
+
+const (
+	holdsAnything holds = iota
+	holdsLabels
+	holdsFigures
+	holdsStops
+	holdsStatuses
+	holdsCurrencies
+	holdsDebits
+	holdsSigns
+	holdsPayDates
+)
+
+// kindHeadings has the pattern of each kind after holdsAnything. The first that matches counts.
+var kindHeadings = []*regexp.Regexp{labelHeading, figureHeading, stopHeading, statusHeading, currencyHeading, debitHeading, signHeading, payDateHeading}
 
 // extraColumn watches the cells of one column that is not read.
 type extraColumn struct {
 	name  string
 	place int
-	// What its heading says that it holds.
-	status, currency, sign, debits, title, payDates bool
-	// anyDates says that its dates may be ones to pay on. No list has every language's headings, so that is so unless the heading rules it out.
-	anyDates bool
+	holds holds
 
 	// first and other are its first cell, and the first that differs. Empty cells count only in a column of statuses.
 	first, other *cellAt
-	notCurrency  bool
 	harmless     map[string]bool // some cells that have been examined, since most columns repeat a few
 	objection    error
-	// ahead is the first date ahead among anyDates. It counts unless most of the examined cells are no dates, as among invoice numbers.
-	ahead           error
-	dates, notDates int
 }
 
 type cellAt struct {
@@ -87,16 +96,8 @@ func watchExtraColumns(h *header, o Options) (*extraColumns, error) {
 	for place, name := range h.names {
 		if !slices.Contains(h.places, place) {
 			name = cmp.Or(name, fmt.Sprint("column_", place+1))
-			x.columns = append(x.columns, &extraColumn{
-				name: name, place: place, harmless: map[string]bool{},
-				status:   statusHeading.MatchString(name) && !notStatus.MatchString(name) || paidHeading.MatchString(name),
-				currency: currencyHeading.MatchString(name),
-				sign:     signHeading.MatchString(name),
-				debits:   debitHeading.MatchString(name),
-				title:    titleHeading.MatchString(name),
-				payDates: payHeading.MatchString(name) && !notPayDate.MatchString(name),
-				anyDates: !notPayDate.MatchString(name) && !otherDate.MatchString(name),
-			})
+			kind := 1 + slices.IndexFunc(kindHeadings, func(heading *regexp.Regexp) bool { return heading.MatchString(name) })
+			x.columns = append(x.columns, &extraColumn{name: name, place: place, holds: holds(kind), harmless: map[string]bool{}})
 		}
 	}
 	for _, heading := range o.Ignore {
@@ -116,7 +117,11 @@ func (x *extraColumns) see(r record) {
 		if c.place < len(r.cells) {
 			cell.text = r.cells[c.place]
 		}
-		if c.objection == nil && !c.harmless[cell.text] {
+		switch why := r.unknown[c.place]; {
+		case c.objection != nil:
+		case why != nil && c.holds != holdsLabels && c.holds != holdsFigures:
+			c.objection = fmt.Errorf("in row %d, the column %q %w", r.row, c.name, why)
+		case !c.harmless[cell.text]:
 			c.see(cell, x.now)
 		}
 	}
@@ -124,39 +129,22 @@ func (x *extraColumns) see(r record) {
 
 func (c *extraColumn) see(cell cellAt, now func() time.Time) {
 	plain := plainCell(cell.text)
-	c.status = c.status || statusWord.MatchString(plain) || c.name == "pay" && no.MatchString(plain)
 	if what := c.objectTo(plain, now); what != "" {
 		c.objection = cell.objection(c.name, what)
-	}
-	if c.anyDates && !isNothing(plain) {
-		c.countDate(cell, plain, now)
 	}
 	if len(c.harmless) < maxHarmless {
 		c.harmless[cell.text] = true
 	}
-	if !c.status && !strings.ContainsFunc(cell.text, func(r rune) bool { return r != '-' }) {
-		return
-	}
-	c.notCurrency = c.notCurrency || !xlsx.OnlyCurrency(cell.text, "")
-	if c.first == nil {
+	switch {
+	case c.holds != holdsStatuses && isBlank(plain):
+	case c.first == nil:
 		c.first = &cell
-	} else if c.other == nil && plain != plainCell(c.first.text) {
+	case c.other == nil && plain != plainCell(c.first.text):
 		c.other = &cell
 	}
 }
 
-func (c *extraColumn) countDate(cell cellAt, plain string, now func() time.Time) {
-	if !wholeDate.MatchString(plain) {
-		c.notDates++
-		return
-	}
-	c.dates++
-	if ahead, _ := isAhead(plain, true, now); ahead && c.ahead == nil {
-		c.ahead = cell.objection(c.name, dateAhead)
-	}
-}
-
-const dateAhead = "a date that may still be ahead"
+func isBlank(cell string) bool { return strings.Trim(cell, "-") == "" }
 
 func (cell cellAt) objection(column, what string) error {
 	return fmt.Errorf("the column %q has %s: %q in row %d", column, what, cell.text, cell.row)
@@ -169,25 +157,39 @@ func plainCell(text string) string {
 
 // objectTo says what is wrong with a cell, whatever the other rows have.
 func (c *extraColumn) objectTo(cell string, now func() time.Time) string {
+	marked := !isNothing(cell) && !no.MatchString(cell)
 	switch {
-	case cell == "":
-	case debitWord.MatchString(cell) && !c.title, c.sign && debitLetter.MatchString(cell), c.debits && !isNothing(cell) && !no.MatchString(cell):
+	case c.holds == holdsSigns && debitWord.MatchString(cell), c.holds == holdsDebits && marked:
 		return "a debit"
-	case stopWord.MatchString(cell):
+	case isBlank(cell):
+	case stopWord.MatchString(cell), c.holds == holdsStops && marked, c.holds == holdsStatuses && no.MatchString(cell):
 		return "a status that holds its row back"
-	case c.status && (yes.MatchString(cell) || no.MatchString(cell)):
-		if name := strings.TrimPrefix(c.name, "is_"); yes.MatchString(cell) == (stopWord.MatchString(name) || name == "skip" || name == "exclude") {
-			return "a status that holds its row back"
-		}
-	case c.payDates:
-		switch ahead, known := isAhead(cell, dateHeading.MatchString(c.name), now); {
-		case ahead:
-			return dateAhead
-		case !known && (dateHeading.MatchString(c.name) || namesMonth(cell)) && !isNothing(cell):
+	case c.holds == holdsPayDates:
+		if ahead, known := isAhead(cell, now); ahead {
+			return "a date that may still be ahead"
+		} else if !known {
 			return "a date that can't be read"
 		}
+	case !c.expects(cell):
+		return "something that is not understood, and may hold its row back"
 	}
 	return ""
+}
+
+// expects reports whether a cell is one that leaves its row as it stands, under the column's heading.
+func (c *extraColumn) expects(cell string) bool {
+	switch c.holds {
+	case holdsFigures:
+		return resemblesAmount(strings.TrimSuffix(cell, "%"))
+	case holdsStatuses:
+		return goWord.MatchString(cell) || yes.MatchString(cell)
+	case holdsCurrencies: // Valuta also heads the dates of German sheets
+		return !strings.ContainsFunc(cell, unicode.IsDigit)
+	case holdsSigns:
+		return creditWord.MatchString(cell)
+	default:
+		return c.holds != holdsAnything
+	}
 }
 
 // mix objects to a column whose rows differ in their status or currency.
@@ -196,8 +198,8 @@ func (c *extraColumn) mix() error {
 	switch {
 	case c.other == nil:
 		return nil
-	case c.status:
-	case c.currency || !c.notCurrency:
+	case c.holds == holdsStatuses:
+	case c.holds == holdsCurrencies:
 		what = "currencies"
 	default:
 		return nil
@@ -210,10 +212,7 @@ func (x *extraColumns) err() error {
 	var objections []error
 	var flags []string
 	for _, c := range x.columns {
-		if c.dates < c.notDates {
-			c.ahead = nil
-		}
-		if err := cmp.Or(c.objection, c.ahead, c.mix()); err != nil {
+		if err := cmp.Or(c.objection, c.mix()); err != nil {
 			objections, flags = append(objections, err), append(flags, fmt.Sprintf("--ignore-column %q", c.name))
 		}
 	}

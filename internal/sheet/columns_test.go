@@ -27,15 +27,25 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 		"a date that may still be ahead": {
 			"pay_date / 2027-03-10 / 2027-03-11", "Payment Date / 15/05/2027", "Value date / 5/15/27", "due / 01/04/2027", "date / 04/01/2027", "Pay on / 15 May 2027",
 			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "pay_at / 2027-03-10T18:00Z", "pay month / April 2027",
-			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027", "pay no earlier than / 2027-05-15",
-			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Eräpäivä / 15.5.2027", "지급일 / 2027년 5월 15일", "Fälligkeit / 15. Mai 2027", "Дата выплаты / 15 мая 2027 г.",
-			"Vencimiento / 15 de mayo de 2027", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / Saturday, May 15, 2027", "Scadenza / 05-15-27", "Scadenza / subito / 15/05/2027",
+			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027",
+			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Fälligkeit / 15. Mai 2027",
+			"Vencimiento / 15 de mayo de 2027", "Scadenza / 05-15-27",
 		},
-		"a date that can't be read": {"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May"},
-		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "unit / $ / €", "code / EUR / EUR / CHF", "Währung / Euro / Franken"},
-		"a debit":                   {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "x / Dr.", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
-		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / ", "approved / AB / ", "Statut / validé / en attente", "State / approved / pending", "Date paid / 2027-03-01 / "},
-		"holds its row back":        {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N", "Pay / yes / no", "Result / ok / failed", "status / Draft"},
+		"is not understood": {
+			"Eräpäivä / 15.5.", "Maksupäivä / 46522", "Tila / hyväksytty / peruttu", "status / peruttu / peruttu", "Hyväksytty / 1 / 0", "Huom /  / älä maksa", "Valuta / 15.5.", "tax / 1.00 / wait",
+			"unit / $ / €", "code / EUR / EUR / CHF", "x / Dr.", "approved / AB / ", "Statut / validé / en attente",
+			"State / approved / pending", "Pay / yes / no", "Result / ok / failed", "pay no earlier than / 2027-05-15", "Eräpäivä / 15.5.2027",
+			"지급일 / 2027년 5월 15일", "Дата выплаты / 15 мая 2027 г.", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / Saturday, May 15, 2027",
+			// These are harmless, but nothing says so.
+			"next pay date / 2027-04-10", "payment method / wire / cash", "payment ref / 2090-01-01", "debit account / 4100 / 4200", "statut / validé / valide\u0301",
+			"state / CA / NY", "approved by / Ann / Bo", "payee sort code / 12-03-45", "payment for / market 50", "key / 1 / 2",
+			"bank / 12-03-45", "pay / 0.00 / 12.00",
+		},
+		"a date that can't be read": {"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May", "Scadenza / subito / 15/05/2027"},
+		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "Währung / Euro / Franken"},
+		"a debit":                   {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
+		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / "},
+		"holds its row back":        {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N", "status / Draft", "Date paid / 2027-03-01 / "},
 	} {
 		for _, column := range columns {
 			text, heading := withColumn(column)
@@ -52,11 +62,11 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 func TestOtherColumnsAreIgnored(t *testing.T) {
 	for _, column := range []string{
 		"pay_date / 2027-03-10 / 15/02/2027 / 9 March 2027 / 03/03/27 /  / -", "pay_at / 2027-03-10T09:00Z", "contract end / 2090-01-01", "pay period end / 2027-03-31",
-		"next pay date / 2027-04-10", "net pay / 46522 / 1.250.00 / 20270515", "payment method / wire / cash", "payment ref / 2090-01-01", "days paid / 20 / 21",
-		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ", "debit account / 4100 / 4200",
-		"status / approved / Approved. / ａｐｐｒｏｖｅｄ", "statut / validé / valide\u0301", "status / pending", "marital status / single / married", "state / CA / NY", "approved by / Ann / Bo", "approved / yes / yes", "paid / no / no",
-		"payee sort code / 12-03-45", "payment for / market 50", "role / payee / payer", "key / 1 / 2",
-		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "invoice / 1041 / 32.02.13 / A7", "bank / 12-03-45", "pay / 0.00 / 12.00",
+		"net pay / 46522 / 1.250,00 / 20270515", "days paid / 20 / 21",
+		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ",
+		"status / approved / Approved. / ａｐｐｒｏｖｅｄ", "status / pending", "marital status / single / married", "approved / yes / yes", "paid / no / no",
+		"role / payee / payer",
+		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "invoice / 1041 / 32.02.13 / A7",
 	} {
 		text, _ := withColumn(column)
 		if got, err := readWith(text, Options{Now: march10}); len(got) != strings.Count(column, " / ") {
@@ -73,6 +83,10 @@ func TestAWorkbooksColumnsAndFormatsStopItToo(t *testing.T) {
 		b.text("F3", "Pay date")
 		b.must(b.SetCellValue(firstSheet, "F6", time.Date(2090, time.March, 15, 0, 0, 0, 0, time.UTC)))
 	}, `the column "pay_date" has a date that may still be ahead`)
+	expectRefusal(t, func(b testBook) {
+		b.text("F3", "Pay date")
+		b.must(b.SetCellFormula(firstSheet, "F6", "DATE(2090,3,15)"))
+	}, `in row 6, the column "pay_date"`)
 	expectRefusal(t, func(b testBook) { b.format("D4", `"$"0.00`); b.format("D6", `0.00" €"`) }, "row 6: the amount is shown in €, but that of row 4 in $")
 }
 
@@ -80,9 +94,9 @@ func TestAccountsGetTheSameCare(t *testing.T) {
 	const overdrawn = "account,name,balance,dr/cr\nearth-1:1,Freight,1200.00,CR\nmars:1,Bakery,500.00,DR\n"
 	for text, want := range map[string]string{
 		overdrawn: `the column "dr/cr" has a debit: "DR" in row 3`,
-		"account,name,balance,status\nmars:1,A,1.00,open\nmars:2,B,1.00,dormant\n":     "a mix of statuses",
+		"account,name,balance,status\nmars:1,A,1.00,open\nmars:2,B,1.00,pending\n":     "a mix of statuses",
 		"account,name,balance\nmars:1,Ada,310.00\nmars:2,Bo,12":                        "cut short",
-		"account,name,balance,note\nmars:1,Dock 4, 12,5000.00,\n":                      "ambiguous",
+		"account,name,balance,tax\nmars:1,Dock 4, 12,5000.00,\n":                       "ambiguous",
 		"account,name,balance\nmars:1,A,1.00\nmars:2,B,2.00\nmars:3,Total owed,3.00\n": "it may be a total",
 	} {
 		if got, _, err := Accounts(strings.NewReader(text), network.Reference(), Options{}); got != nil || !strings.Contains(fmt.Sprint(err), want) {

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 )
 
@@ -33,7 +34,6 @@ func TestNoCutChangesAPayment(t *testing.T) {
 			}
 		}
 	}
-	expectTotalNeeded(t, "reference,from,to,amount,pay_date\na,mars:1,mars:2,13.00", "cut short", 13_00)
 }
 
 // Whatever amounts a sheet has, either the whole file is refused or no cut of it pays another sum.
@@ -57,14 +57,33 @@ func TestNoCutOfASheetThatCanBePaidChangesAnAmount(t *testing.T) {
 		}
 	}
 	expectTotalNeeded(t, "reference,from,to,amount\na,mars:1,mars:2,1.35", "cut short", 1_35)
-	if got, err := read("reference,from,to,amount\na,mars:1,mars:2,12.50\nb,mars:1,mars:3,310.00"); err != nil || sum(got) != 322_50 {
-		t.Errorf("a whole sheet with no last line end gives %v, %v", got, err)
+}
+
+func TestNoCutMendsASheetThatWouldBeRefused(t *testing.T) {
+	const start = "reference,from,to,amount\na,mars:1,mars:2,12.50\nb,mars:1,mars:3,"
+	for _, amount := range []string{"1.350.000", "1.35E+6", "1350.00-", "1350.00 DR", "1350.005"} {
+		for end := range len(amount) + 1 {
+			if got, _ := read(start + amount[:end]); got != nil {
+				t.Errorf("%s, cut to %q, pays %v", amount, amount[:end], sum(got))
+			}
+		}
+	}
+	expectTotalNeeded(t, start+"310.00", "cut short", 322_50)
+}
+
+func TestNoTotalVouchesForACutThatLosesADate(t *testing.T) {
+	for _, heading := range []string{"release_at", "pay_date"} {
+		text := "reference,from,to,amount,memo," + heading + "\na,mars:1,mars:2,13.00,Wage,2027-03-15"
+		for end := range len(text) {
+			if got, _ := readWith(text[:end], Options{Total: new(entry.Amount(13_00)), Now: march10}); got != nil {
+				t.Errorf("%q is paid", text[:end])
+			}
+		}
 	}
 }
 
-// What is left is a well-formed sheet that pays 12.50 and 1.35.
-func TestKnownIssueACutCanMendASheetThatWouldBeRefused(t *testing.T) {
-	const text = "reference,from,to,amount\na,mars:1,mars:2,12.50\nb,mars:1,mars:3,1.350.000\n"
-	got, _ := read(strings.TrimSuffix(text, "0.000\n"))
-	knowntest.ExpectFailure(t, len(got) == 0, "the cut file pays %v minor units", sum(got))
+// What is left is byte for byte a shorter sheet. journal/bugs/K13.md says why it is not refused.
+func TestKnownIssueACutAtTheEndOfARowLooksWhole(t *testing.T) {
+	got, _ := read(plain[:strings.LastIndex(plain, "7,")])
+	knowntest.ExpectFailure(t, len(got) == 0, "%d of the file's 2 rows are paid", len(got))
 }

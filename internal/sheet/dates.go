@@ -11,12 +11,11 @@ import (
 )
 
 // isAhead reports whether a cell has a date that is later than now in any of its readings, as 01/02/2027 has two, and whether it has a date at all.
-// Only where dates are expected may a lone number be one.
-func isAhead(cell string, expected bool, now func() time.Time) (ahead, known bool) {
+func isAhead(cell string, now func() time.Time) (ahead, known bool) {
 	if t, err := words.ParseTime(cell); err == nil && strings.Contains(cell, ":") {
 		return t.After(now()), true
 	}
-	readings := dateReadings(cell, expected)
+	readings := dateReadings(cell)
 	return slices.ContainsFunc(readings, func(date time.Time) bool {
 		year, month, day := now().Date()
 		return date.After(time.Date(year, month, day, 0, 0, 0, 0, time.UTC))
@@ -31,7 +30,7 @@ var wholeDate = regexp.MustCompile(`^(20\d\d ?[-./年년] ?\d\d? ?[-./月월] ?\
 const firstSerialDate, lastSerialDate = 40_000, 99_999
 
 // dateReadings gives the days that a text in lower case could mean. A month alone stands for its first day.
-func dateReadings(text string, expected bool) (readings []time.Time) {
+func dateReadings(text string) (readings []time.Time) {
 	var numbers []int
 	month, named := 0, false
 	for _, part := range datePart.FindAllString(text, -1) {
@@ -62,13 +61,11 @@ func dateReadings(text string, expected bool) (readings []time.Time) {
 		for month := range 12 {
 			add(n[1], month+1, n[0])
 		}
-	case !expected && resemblesAmount(text):
 	case len(n) >= 3 && n[0] > 31:
 		add(n[0], n[1], n[2])
 	case len(n) >= 3:
 		add(n[2], n[1], n[0])
 		add(n[2], n[0], n[1])
-	case !expected:
 	case len(n) == 2 && max(n[0], n[1]) > 99:
 		add(max(n[0], n[1]), min(n[0], n[1]), 1)
 	case len(n) == 1 && n[0] >= firstSerialDate && n[0] <= lastSerialDate:

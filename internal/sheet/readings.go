@@ -21,29 +21,31 @@ var (
 	errCutName = fmt.Errorf("%w; if it is whole, add a line end", errCutShort)
 )
 
+// errCutOff reads on from a column's name.
+var errCutOff = errors.New("may have been cut short, since the file has no last line end; if it is whole, add one")
+
 // cutShort examines a last row that has no line end. One that lacks only its memo, or part of that, pays the same as if it had one.
-func (t *textTable) cutShort(cells []string, line string) (doubt, problem error) {
-	last, lacking := len(cells)-1, t.names[min(len(cells), len(t.names)):]
-	switch column := slices.Index(t.places, last); {
-	case strings.HasSuffix(line, `"`) && len(cells) >= len(t.names): // its last cell is closed
-	case slices.Contains(lacking, "original_key"):
-		return errCutShort, errCutName
-	case column == t.amount && slices.ContainsFunc(lacking, func(name string) bool { return name != "memo" && name != "" }):
-		return errCutShort, nil // such as its date to pay
-	case column == t.amount:
-		// 1,25 may be the start of 1,250.00, and 1.25 of 1.250,00. Where commas part the cells, those would be in quotes.
-		// That leaves 1.250.000, which notePoints refuses after an amount such as 12.50.
-		mayGoOn := ambiguousAmount.MatchString(cells[last]+"0") && (t.Separator != ',' || t.pointGroups || !t.pointCents)
-		if decimalMark(cells[last]) != 0 && !mayGoOn {
-			return nil, nil
-		}
-		return errCutShort, nil
-	case column >= 0 && !t.isText(column):
-		return errCutShort, errCutName
-	case len(cells) < len(t.names):
-		return errCutShort, nil
+func (t *textTable) cutShort(r *record, line string) {
+	last := len(r.cells) - 1
+	if strings.HasSuffix(line, `"`) && len(r.cells) >= len(t.names) { // its last cell is closed
+		return
 	}
-	return nil, nil
+	r.unknown = map[int]error{}
+	for place := last; place < len(t.names); place++ {
+		switch column := slices.Index(t.places, place); {
+		case t.names[place] == "":
+		case column < 0:
+			r.unknown[place] = errCutOff
+		case place == last && column == t.amount: // 1.35 may be the start of 1.350.000, and 1350.00 of 1350.00-
+			r.doubt = errCutShort
+		case place == last && t.isText(column), t.names[place] == "memo":
+		default:
+			r.doubt, r.unclear = errCutShort, errCutName
+		}
+		if place > last {
+			r.doubt = errCutShort
+		}
+	}
 }
 
 // notePoints records what the points of an amount stand for. Between commas, a point that has marked cents can't go on to mark thousands.
@@ -54,7 +56,6 @@ func (t *textTable) notePoints(amount string) error {
 			return fmt.Errorf("the points of %s mark thousands, but an earlier amount's marks cents; write it as %s", amount, words.Amount(a))
 		}
 	}
-	t.pointGroups = t.pointGroups || grouped || decimalMark(amount) == ','
 	t.pointCents = t.pointCents || decimalMark(amount) == '.' || len(amount) > 1 && amount[len(amount)-2] == '.'
 	return nil
 }

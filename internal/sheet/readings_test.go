@@ -33,17 +33,20 @@ func readWith(text string, o Options) ([]Payment, error) {
 	return payments, err
 }
 
+// freeColumns are in the sheets that test readings of a row. Their clerk has said to ignore them, so only a second reading stops such a sheet.
+var freeColumns = []string{"note", "advance", "staff", "employer", "tax", "bonus", "gross", "hours"}
+
 // expectTotalNeeded checks that a sheet is read with the total of its rows as they stand, and not with another or none.
 func expectTotalNeeded(t *testing.T, text, why string, total entry.Amount) {
 	t.Helper()
 	for _, wrong := range []*entry.Amount{nil, new(total + 1)} {
-		got, err := readWith(text, Options{Total: wrong})
+		got, err := readWith(text, Options{Total: wrong, Ignore: freeColumns})
 		if got != nil || !strings.Contains(fmt.Sprint(err), why) || wrong == nil && !strings.Contains(fmt.Sprint(err), "--total") {
 			t.Errorf("%q: got %v, %v, want %q", text, got, err, why)
 		}
 	}
-	asked := Options{AskTotal: func(error) *entry.Amount { return &total }}
-	for _, o := range []Options{{Total: &total}, asked} {
+	asked := Options{AskTotal: func(error) *entry.Amount { return &total }, Ignore: freeColumns}
+	for _, o := range []Options{{Total: &total, Ignore: freeColumns}, asked} {
 		if got, err := readWith(text, o); err != nil || sum(got) != total {
 			t.Errorf("%q with its total: got %v, %v", text, got, err)
 		}
@@ -52,7 +55,7 @@ func expectTotalNeeded(t *testing.T, text, why string, total entry.Amount) {
 
 func expectNoTotalNeeded(t *testing.T, text string, total entry.Amount) {
 	t.Helper()
-	if got, err := read(text); err != nil || sum(got) != total {
+	if got, err := readWith(text, Options{Ignore: freeColumns}); err != nil || sum(got) != total {
 		t.Errorf("%q: got %v, %v, want a total of %d", text, got, err, total)
 	}
 }
@@ -71,21 +74,21 @@ func TestALastRowThatMayBeCutNeedsATotal(t *testing.T) {
 		first + "b,mars:1,mars:3,12": 312_00, amountLast + "b,mars:1,mars:3,13": 313_00, first + "b, mars:1, mars:3, 12.5": 312_50,
 		semicolons(first + "b,mars:1,mars:3,1·25"): 301_25, first + "b,mars:1": 300_00,
 		semicolons(headings + "a,mars:1,mars:2,300·00,\nb,mars:1,mars:3,12·00"): 312_00,
-		"reference,from,to,amount,memo,payee_name\nb,mars:1,mars:3,12.00,Mar":   12_00,
+		first + "b,mars:1,mars:3,12.00":                                         312_00, semicolons(first + "b,mars:1,mars:3,1200·00"): 1500_00,
+		semicolons(headings + "a,mars:1,mars:2,311·50,\nb,mars:1,mars:3,0·50"): 312_00,
 	} {
 		expectTotalNeeded(t, text, "cut short", total)
 	}
 	for _, text := range []string{
-		first + "b,mars:1,mars:3,12\n", first + "b,mars:1,mars:3,12.00", first + "b,mars:1,mars:3,12,March", amountLast + `b,mars:1,mars:3,"12"`,
-		semicolons(headings + "a,mars:1,mars:2,311·50,\nb,mars:1,mars:3,0·50"), amountLast + "b,mars:1,mars:3,12\nTotal,,,312",
+		first + "b,mars:1,mars:3,12\n", first + "b,mars:1,mars:3,12,March", amountLast + `b,mars:1,mars:3,"12"`,
+		amountLast + "b,mars:1,mars:3,12\nTotal,,,312",
 		headings + "Total,,,312.00,\na,mars:1,mars:2,300.00,\nb,mars:1,mars:3,12",
 	} {
 		expectNoTotalNeeded(t, text, 312_00)
 	}
-	expectNoTotalNeeded(t, semicolons(first+"b,mars:1,mars:3,1200·00"), 1500_00)
 	// Only the rows above a subtotal are vouched for.
 	expectTotalNeeded(t, first+"Subtotal,,,300.00,\nb,mars:1,mars:3,12", "cut short", 312_00)
-	for _, text := range []string{"reference,amount,from,to\na,1.00,mars:1,mars:1", "from,to,amount,reference\nmars:1,mars:2,1.00,emp-00"} {
+	for _, text := range []string{"reference,amount,from,to\na,1.00,mars:1,mars:1", "from,to,amount,reference\nmars:1,mars:2,1.00,emp-00", "reference,from,to,amount,memo,payee_name\nb,mars:1,mars:3,1.00,Mar"} {
 		if got, err := readWith(text, Options{Total: new(entry.Amount(1_00))}); !strings.Contains(fmt.Sprint(err), "add a line end") {
 			t.Errorf("%q: a total settled a cut that it can't show: %v, %v", text, got, err)
 		}
@@ -182,7 +185,7 @@ func TestARowWithASecondReadingIsNotPaid(t *testing.T) {
 		"payee_name,memo,amount,hours / ,Invoices 12,13,1310",
 		"invoice;amount;memo / 4711;4712;131 / 4710;250;Paper",
 	} {
-		if got, err := read(afterAccounts(text)); !strings.Contains(fmt.Sprint(err), "row 2: the amount is ambiguous") {
+		if got, err := readWith(afterAccounts(text), Options{Ignore: freeColumns}); !strings.Contains(fmt.Sprint(err), "row 2: the amount is ambiguous") {
 			t.Errorf("%s: got %v, %v", text, got, err)
 		}
 	}
@@ -257,14 +260,14 @@ func TestMadeUpSheetsAreReadAndTheirSlipsAreNot(t *testing.T) {
 		for _, a := range owed {
 			total += a
 		}
-		if got, err := readWith(madeUpText(heading, rows), Options{Total: &total}); err != nil || sum(got) != total {
+		if got, err := readWith(madeUpText(heading, rows), Options{Total: &total, Ignore: freeColumns}); err != nil || sum(got) != total {
 			t.Errorf("seed %d with no slip: %v", seed, err)
 		}
 		column := random.IntN(slices.Index(heading, "amount"))
 		if s := slips[heading[column]]; s != nil {
 			rows[0][column] = s[random.IntN(len(s))]
 			rows[0] = rows[0][:len(heading)-1]
-			for _, o := range []Options{{}, {Total: &total}} {
+			for _, o := range []Options{{Ignore: freeColumns}, {Total: &total, Ignore: freeColumns}} {
 				if got, err := readWith(madeUpText(heading, rows), o); err == nil && got[0].Amount != owed[0] {
 					t.Errorf("seed %d paid %d for %d: %s", seed, got[0].Amount, owed[0], madeUpText(heading, rows))
 				}

@@ -281,7 +281,7 @@ func TestAHeadingMayBeWrapped(t *testing.T) {
 		"reference,from,to,amount,\"Memo\n(internal)\"\na,mars:1,mars:2,1.00,Late again\n":    "",
 		"reference,from,to,amount,\"memo\na,mars:1,mars:2,1.00,Pipe 5\"\n":                    `Pipe 5"`,
 	} {
-		if got, err := read(text); err != nil || len(got) != 1 || got[0].Amount != 1_00 || got[0].Memo != memo || got[0].Row != 2 {
+		if got, err := readWith(text, Options{Ignore: []string{"Memo (internal)"}}); err != nil || len(got) != 1 || got[0].Amount != 1_00 || got[0].Memo != memo || got[0].Row != 2 {
 			t.Errorf("%q: got %+v, %v", text, got, err)
 		}
 	}

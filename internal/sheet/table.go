@@ -43,6 +43,8 @@ type record struct {
 	unclear error
 	// doubt is a second reading of the row, which a control total can rule out.
 	doubt error
+	// unknown says, by place, why cells of columns that are not read may hold more than their text.
+	unknown map[int]error
 }
 
 // table is a sheet whose header has been found.

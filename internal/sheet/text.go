@@ -15,8 +15,7 @@ import (
 type textTable struct {
 	header
 	delimited.File
-	pointGroups bool // an amount has shown that points may mark thousands, as in 1.250.000
-	pointCents  bool // an amount has shown that a point marks cents, as in 12.50
+	pointCents bool // an amount has shown that a point marks cents, as in 12.50
 }
 
 // openText takes the first line that has all the required names, with whichever separator gives them.
@@ -79,7 +78,7 @@ func (t *textTable) records(yield func(record) bool) {
 // examine looks for a second reading of a row. Line is the row as the file has it.
 func (t *textTable) examine(r *record, line string) {
 	if !strings.HasSuffix(line, "\n") {
-		r.doubt, r.unclear = t.cutShort(r.cells, line)
+		t.cutShort(r, line)
 	}
 	if t.places[t.amount] < 0 {
 		return

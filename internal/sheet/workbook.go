@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -93,9 +94,23 @@ func (e *WorksheetsError) Error() string {
 
 // records gives each cell as the worksheet shows it, which is also how it would be saved as CSV.
 func (w *worksheet) records(yield func(record) bool) {
-	for row, err := range w.Rows(w.places) {
-		r := record{row: row.Number, err: err}
-		for i, cell := range row.Cells {
+	places := slices.Clone(w.places) // and then those of the other columns
+	for place := range w.names {
+		if !slices.Contains(w.places, place) {
+			places = append(places, place)
+		}
+	}
+	for row, err := range w.Rows(places) {
+		r, read := record{row: row.Number, err: err}, min(len(row.Cells), len(w.places))
+		for i, cell := range row.Cells[read:] {
+			if errors.Is(errors.Join(cell.Doubt, cell.Unclear), xlsx.ErrUncalculated) {
+				if r.unknown == nil {
+					r.unknown = map[int]error{}
+				}
+				r.unknown[places[read+i]] = xlsx.ErrUncalculated
+			}
+		}
+		for i, cell := range row.Cells[:read] {
 			switch {
 			case w.columns[i] == "release_at" && !cell.Time.IsZero() && w.places[i] < len(row.Text):
 				// A date's text may have its day or its month first, and its number leaves no doubt.
