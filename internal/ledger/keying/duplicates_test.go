@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/request"
 )
 
 // restoredFrom gives an outpost that starts from the genesis, and gets the stream of a lost one back.
@@ -249,6 +250,18 @@ func TestARefusalOnASalvagedDiskGivesWayToAPayment(t *testing.T) {
 			Want(t, "its look-up", found.Refusal, ledger.InsufficientFunds)
 		})
 	}
+}
+
+func TestARefusedBatchStaysRefusedThoughOneRowWasPaidAloneAndLostItsKey(t *testing.T) {
+	rows := []ledger.Request{rent(), rent()}
+	rows[0].Key, rows[1].Key, rows[1].Amount = "a", "b", 9*OpeningBalance
+	batch := &ledger.Batch{Atomic: true, Key: "batch", Requests: rows}
+	lost, o := NewOutpost(t, Mars), NewOutpost(t, Mars)
+	Want(t, "the batch", o.Receipt(batch).Batch.Reason, ledger.InsufficientFunds)
+	lost.Request(rows[0])
+	takeBack(o, lost)
+	Want(t, "its retry", o.Receipt(batch).Batch, request.BatchAnswer{Outcome: ledger.Refused, Reason: ledger.InsufficientFunds, Replayed: true})
+	Want(t, "the row's retry", o.Request(rows[0]).Reason, ledger.PossibleDuplicate)
 }
 
 func TestARefusalAfterTheRestoreStands(t *testing.T) {

@@ -97,11 +97,33 @@ func (ix *Index) replayRefusal(bank entry.Bank, record keys.Record, rows []reque
 	}
 	switch {
 	case !ix.InDoubt(record):
-		return request.Answer{Outcome: request.Refused, Reason: request.Reason(record.Code), Replayed: true, Number: r.row}, nil
+		return replayed(record), nil
 	case slices.ContainsFunc(rows, func(row request.Logged) bool { return row.AllowDuplicate }):
 		return request.Answer{}, nil
 	}
 	return request.Answer{Outcome: request.Invalid, Reason: request.PossibleDuplicate}, nil
+}
+
+func replayed(refusal keys.Record) request.Answer {
+	return request.Answer{Outcome: request.Refused, Reason: request.Reason(refusal.Code), Replayed: true, Number: unpackRefusal(refusal.Number).row}
+}
+
+// UnlessUnpaid follows a verdict of PossibleDuplicate on an atomic batch whose key has a refusal. It gives that refusal instead if
+// some row has no payment that could be its own, since a restore keeps a batch whole. Answers has those under the rows' own keys.
+func (ix *Index) UnlessUnpaid(verdict request.Answer, b *request.LoggedBatch, answers []request.Answer) (request.Answer, error) {
+	record, found, err := ix.Get(&b.Key) // a refusal in doubt has moved the key on, so it is not found
+	if err != nil || !found || ix.Format.Get() < formats.V6 {
+		return verdict, err
+	}
+	for i := range b.Rows {
+		if row := b.Rows[i].Request; answers[i].Outcome != request.Accepted {
+			row.AllowDuplicate = false
+			if paid, err := ix.CheckDuplicate(&row); err != nil || paid.Outcome == 0 {
+				return replayed(record), err
+			}
+		}
+	}
+	return verdict, nil
 }
 
 // RefusalStands reports whether a refusal is known not to have been paid, for a

@@ -78,6 +78,11 @@ func (ba *Applier) recallBatch(b *request.LoggedBatch, answers []request.Answer)
 			}
 		}
 	}
+	if verdict.Reason == request.PossibleDuplicate {
+		if verdict, err = ba.Keys.UnlessUnpaid(verdict, b, answers); err != nil {
+			return verdict, err
+		}
+	}
 	// If a rewind has dropped some rows, they are decided again, together, under the key's successor.
 	for verdict.Outcome == request.Accepted && !ba.replayRows(b, verdict.Number, answers) {
 		b.Key = b.Key.Successor()
