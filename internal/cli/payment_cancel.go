@@ -23,6 +23,7 @@ type cancelReport struct {
 }
 
 // cancel succeeds only if the key is cancelled, so that a till's script can take cash on that alone.
+// It gives exitFailed only if the key had paid, since a till hands the goods over on that.
 func (c *paymentCommand) cancel(ctx context.Context, env *Env) error {
 	if c.Payer == "" || c.Key == "" || c.At != "" || c.Wait != "" {
 		return usagef("payment cancel takes --payer and --key, and neither --at nor --wait")
@@ -34,8 +35,10 @@ func (c *paymentCommand) cancel(ctx context.Context, env *Env) error {
 	}
 	if client.Unsettled(err) {
 		answer = &api.CancelPaymentResponse{Outcome: api.OutcomeUnavailable, Message: fmt.Sprintf("%v. The key may still pay, so run this again until it is answered", err)}
-	} else if err != nil {
+	} else if exit, own := errors.AsType[*exitError](err); own && exit.code == exitUsage || badValue(client.Reason(err)) {
 		return err
+	} else if err != nil {
+		return &exitError{exitUnsettled, fmt.Errorf("%w\nIt is not known whether the key has paid, or still will", err)}
 	}
 	r := &cancelReport{answer.Outcome, answer.Id, answer.Message, c.Payer, c.Key, optionalTime(answer.KeysLostUntil), answer.Vault, answer.FinalPosition}
 	warnIfPending(env, r.Vault, "cancellation")
@@ -46,7 +49,10 @@ func (c *paymentCommand) cancel(ctx context.Context, env *Env) error {
 	})
 	switch failure := errors.New(r.Outcome + ": " + r.Message); r.Outcome {
 	case api.OutcomeCancelled:
-		return err
+		if err != nil {
+			return &exitError{exitUnsettled, err}
+		}
+		return nil
 	case api.OutcomeAccepted:
 		return failure
 	default:
