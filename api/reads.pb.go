@@ -2214,8 +2214,8 @@ type LookUpKeysResponse_Result struct {
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set if it was accepted. It has no position.
 	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	// Set if it was refused, or is in doubt: a hash of the request's fields, which tells whether
-	// a request would replay the refusal. docs/formats/ledger.md defines it.
+	// Set if it has an answer, or is in doubt: a hash of the request's fields, which tells whether
+	// a request would replay the answer. docs/formats/ledger.md defines it.
 	Fingerprint uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Both are set if the key has no answer and the payment would get "possible_duplicate", as in an Answer.
 	DuplicateOf string   `protobuf:"bytes,5,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`

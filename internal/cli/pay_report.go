@@ -38,9 +38,9 @@ type runReport struct {
 	Problems []rowProblem `json:"problems"`
 	Warnings []string     `json:"warnings,omitempty"`
 
-	conflicts, duplicates, reserved int
-	keysLost, allowDuplicate        bool
-	lastPaid                        time.Time
+	conflicts, duplicates, reserved, newPayers int
+	keysLost, allowDuplicate                   bool
+	lastPaid                                   time.Time
 }
 
 type rowProblem struct {
@@ -68,6 +68,8 @@ func newRunReport(run *payrun.Run, rows []*payrun.Row, dryRun bool) *runReport {
 		case row.DuplicateOf != "":
 			r.duplicates, r.Reason = r.duplicates+1, cmp.Or(r.Reason, row.Reason)
 			r.keysLost = r.keysLost || row.KeyLost
+		case row.Reason == payrun.ReasonRecordMissing:
+			r.newPayers, r.Reason = r.newPayers+1, cmp.Or(r.Reason, row.Reason)
 		case row.Stops():
 			r.reserved, r.Reason = r.reserved+1, cmp.Or(r.Reason, row.Reason)
 		}
@@ -105,7 +107,11 @@ func (r *runReport) write(w io.Writer) {
 	line("refused", r.Refused, r.RefusedMinor)
 	line("unsettled", r.Unsettled, r.UnsettledMinor)
 	if r.Replayed == r.Rows {
-		fmt.Fprintf(w, "\nNothing is left to pay: this run paid its last row at %s. New payments need a new run name.\n", words.Time(r.lastPaid))
+		when := "just now" // another command paid them after this one's check
+		if !r.lastPaid.IsZero() {
+			when = "at " + words.Time(r.lastPaid)
+		}
+		fmt.Fprintf(w, "\nNothing is left to pay: this run paid its last row %s. New payments need a new run name.\n", when)
 	}
 	if len(r.Problems)+len(r.Warnings) > 0 {
 		fmt.Fprintln(w)
@@ -144,6 +150,9 @@ func (r *runReport) verdict(stuck error) error {
 		return fmt.Errorf("%s: another run has started to pay %d of the same rows. %s by this one.\n"+
 			"Ask who else has this sheet. If that run was interrupted, repeat it with its own name and references. If a row is meant to be paid twice, %s",
 			api.ReasonPossibleDuplicate, r.reserved, outcome, override)
+	case r.newPayers > 0:
+		return fmt.Errorf("%s: the run %s began with another --runs-dir, which knows whether %d rows have changed their payer. %s.\n"+
+			"Run it with that folder. If no other account has paid a row, %s", payrun.ReasonRecordMissing, shellQuote(r.Run), r.newPayers, outcome, override)
 	case stuck != nil:
 		promise := "what has been paid is not paid again"
 		if r.allowDuplicate {

@@ -182,7 +182,7 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			case found.Refusal != 0:
 				result.Outcome, result.Reason, result.Fingerprint = api.OutcomeRefused, found.Refusal.String(), found.Fingerprint
 			default:
-				result.Outcome, result.Entry = api.OutcomeAccepted, s.entry(&found.Row)
+				result.Outcome, result.Entry, result.Fingerprint = api.OutcomeAccepted, s.entry(&found.Row), found.Fingerprint
 			}
 		}
 		out.PaidReferences, err = s.paidReferences(ctx, l, in.References)

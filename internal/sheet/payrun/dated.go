@@ -44,6 +44,26 @@ func otherRelease(row *Row, e *api.Entry) string {
 	}
 }
 
+// paidLater reports whether a row's release was as it is now, although its payment was accepted later than it was first sent.
+// A restore remakes a payment with its first release time, and the sheet of lost payments gives that time, or none once it has passed.
+func (r *Run) paidLater(row *Row, paid *api.LookUpKeysResponse_Result) bool {
+	asPaid := Row{Payment: row.Payment}
+	if asPaid.Memo = paid.Entry.GetMemo(); asPaid.fingerprint() == paid.Fingerprint {
+		return true
+	}
+	if row.Release == 0 || !r.terms[row.From.Home()].restored() {
+		return false
+	}
+	latest, refusal := row.Release.From(entry.TimeOf(paid.Entry.GetAcceptedAt().AsTime()))
+	if paid.Entry.GetReleaseAt() == nil {
+		return refusal == ledger.ReleaseInPast
+	}
+	at := entry.TimeOf(paid.Entry.ReleaseAt.AsTime())
+	asPaid.Release, asPaid.PayeeName = ledger.ReleaseAt(at), ""
+	_, wait := row.Release.Fields()
+	return wait != nil && at <= latest && asPaid.fingerprint() == paid.Fingerprint
+}
+
 // releaseWarnings names the rows whose release times their outposts would refuse now.
 func (r *Run) releaseWarnings(statuses map[entry.Outpost]*api.Status, rows []*Row) (warnings []string) {
 	for _, row := range rows {

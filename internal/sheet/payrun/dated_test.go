@@ -51,3 +51,24 @@ func TestARefusalStandsOnceItsExecutionDateHasCome(t *testing.T) {
 		expect(false, Replayed)
 	}
 }
+
+func TestAWaitIsTheSameThoughARestoreMadeItsPaymentLater(t *testing.T) {
+	d := newDesk(t)
+	d.moreColumns = ",release_at"
+	d.expect("new", "one", "remade,a:1,a:9,1.00,Wage,+3d")
+	now := rig.Must(d.operator().GetStatus(t.Context(), &api.GetStatusRequest{}))(t).Clock.AsTime()
+	lost := d.withKeys()
+	lost.moreColumns += ",release_at"
+	lost.expect("new", "lost", "r,a:1,a:9,2.00,Wage,run:0:"+d.keyOf("lost", 0)+","+now.Add(60*time.Hour).Format(time.RFC3339))
+
+	later := d.through(meddler{afterLookUp: func(_ *api.LookUpKeysRequest, response *api.LookUpKeysResponse) {
+		for _, result := range response.Results {
+			if e := result.Entry; e != nil {
+				e.AcceptedAt = timestamppb.New(e.AcceptedAt.AsTime().Add(time.Hour))
+			}
+		}
+	}})
+	later.outposts[0], later.moreColumns = reborn{later.outposts[0]}, d.moreColumns
+	later.expect("replayed replayed", "one", "remade,a:1,a:9,1.00,Wage,+3d", "lost,a:1,a:9,2.00,Wage,+3d")
+	later.expect("key_reused key_reused", "one", "remade,a:1,a:9,1.00,Wage,+4d", "lost,a:1,a:9,2.00,Wage,")
+}

@@ -296,7 +296,8 @@ func TestAChangedPayerIsFoundWithNoRecord(t *testing.T) {
 		}
 	}
 	d.expect("key_reused", "march", "r,b:2,a:9,1.00,Salary")
-	d.expect("replayed new", "march", "r,a:1,a:9,1.00,Salary", "s,a:2,a:9,1.00,Salary")
+	d.expect("replayed record_missing", "march", "r,a:1,a:9,1.00,Salary", "s,a:2,a:9,1.00,Salary")
+	d.expect("new", "march", "s,a:2,a:9,1.00,Salary")
 }
 
 func TestARowsOwnLatePaymentIsNoDuplicate(t *testing.T) {

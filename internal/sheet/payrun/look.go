@@ -104,7 +104,7 @@ func (r *Run) passKey(row *Row, attempt uint32, answer *api.LookUpKeysResponse_R
 	switch {
 	case answer.Outcome == api.OutcomeAccepted: // even beyond a key that ended the row, where the fifth release could pay
 		row.attempt = attempt
-		r.paidBefore(row, answer.Entry)
+		r.paidBefore(row, answer)
 	case row.Status == Refused:
 	case row.noteCancellation(answer):
 		row.attempt = attempt
@@ -217,7 +217,8 @@ func (r *Run) recordLookUp(home entry.Outpost, response *api.LookUpKeysResponse)
 
 // paidBefore settles a row whose reference has been paid. Another memo makes it
 // another payment, as April's salary is. The payee's name was only a check.
-func (r *Run) paidBefore(row *Row, e *api.Entry) {
+func (r *Run) paidBefore(row *Row, paid *api.LookUpKeysResponse_Result) {
+	e := paid.Entry
 	var differences []string
 	if e.GetAmountMinor() != int64(row.Amount) {
 		differences = append(differences, "for "+words.Amount(e.GetAmountMinor()))
@@ -228,7 +229,7 @@ func (r *Run) paidBefore(row *Row, e *api.Entry) {
 	if e.GetMemo() != row.Memo && sheet.Identity(e.GetMemo()) != sheet.Identity(row.Memo) {
 		differences = append(differences, fmt.Sprintf("with the memo %q", e.GetMemo()))
 	}
-	if difference := otherRelease(row, e); difference != "" {
+	if difference := otherRelease(row, e); difference != "" && !r.paidLater(row, paid) {
 		differences = append(differences, difference)
 	}
 	if len(differences) == 0 {

@@ -60,3 +60,29 @@ func (r *Run) findOtherPayers(ctx context.Context, s *search, rows []*Row, ownRo
 func (r *Run) paidFromAnother(row, probe *Row) {
 	row.settle(Refused, probe.ID, api.ReasonKeyReused, conflictMessage(probe.ID, "from "+r.Network.FormatAccount(probe.From)))
 }
+
+// refuseNewPayers deals with a run that began with other Payers, as a paid row that these lack shows. The ledger doesn't know every
+// row that has changed its payer since, so this refuses the New rows of accounts that have had no part in the run.
+func (r *Run) refuseNewPayers(rows []*Row, reserved *[entry.MaxOutposts][]*reservation) {
+	if !slices.ContainsFunc(rows, func(row *Row) bool {
+		return row.Status == Replayed && !row.hasSender() && r.Payers.get(row.chain).None()
+	}) {
+		return
+	}
+	known := map[entry.Account]bool{}
+	for _, row := range rows {
+		if row.Status != New || row.attempt > 0 || !r.Payers.get(row.chain).None() {
+			known[row.From] = true
+		}
+	}
+	for _, v := range slices.Concat(reserved[:]...) { // an interrupted command has signed for the rows that it never sent
+		if slices.ContainsFunc(v.books[:], func(b book) bool { return b.holder == theseRows || b.holder == moreRows }) {
+			known[v.owner.From] = true
+		}
+	}
+	for _, row := range toCheck(rows) {
+		if !known[row.From] {
+			row.settle(Refused, "", ReasonRecordMissing, "its payer is new to the run, and another account may have paid it")
+		}
+	}
+}

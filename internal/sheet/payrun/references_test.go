@@ -91,6 +91,33 @@ func TestAnOutpostOnAnotherPlanetIsNotAsked(t *testing.T) {
 	}
 }
 
+func TestARunThatBeganElsewhereTakesNoNewPayer(t *testing.T) {
+	d := newDesk(t)
+	const kept, moved = "r,a:1,a:9,1.00,Salary", "s,a:2,a:7,2.00,Salary"
+	d.expect("new new", "march", kept, "s,a:1,a:8,2.00,Salary")
+	d.dir = t.TempDir()
+	for range 2 {
+		d.expect("replayed record_missing", "march", kept, moved)
+	}
+	d.allow = []string{"s"}
+	d.expect("replayed new", "march", kept, moved)
+
+	// A run that was interrupted is finished anywhere.
+	rows := []string{"r,a:1,a:9,3.00,Salary", "s,b:1,a:9,4.00,Salary"}
+	half := d.through(meddler{})
+	half.outposts[1] = meddler{Outpost: d.outposts[1], beforePay: func(*api.PayBatchRequest) error { return errLost }}
+	half.expect("new unsettled", "april", rows...)
+	d.through(meddler{}).expect("replayed new", "april", rows...)
+}
+
+// Next month's wages, or tomorrow's allowance, are the very same input. journal/bugs/K14.md has the argument.
+func TestKnownIssueARenamedRunLooksLikeTheNextOne(t *testing.T) {
+	d := newDesk(t)
+	d.dir = t.TempDir()
+	d.expect("new", "march", "r,a:1,a:9,1.00,Salary")
+	knowntest.ExpectFailure(t, d.pay("march again", "r,a:1,a:9,1.00,March salary") != "new", "with a new run name and a reworded memo, the row is paid again")
+}
+
 // Each second command is just what an unrelated business would send, which must be paid. journal/bugs/n15-changed-payer.md has the argument.
 func TestKnownIssueAChangedPayerLooksLikeAnotherBusiness(t *testing.T) {
 	t.Parallel()

@@ -66,6 +66,8 @@ const (
 	ReasonRunStopped = "run_stopped"
 	// ReasonInDoubt means that the row has a refusal which, since a restore, the outpost can't vouch for.
 	ReasonInDoubt = "refusal_in_doubt"
+	// ReasonRecordMissing means that only the Payers with which the run began could tell whether another account has paid the row.
+	ReasonRecordMissing = "record_missing"
 )
 
 // Row is a payment and what has become of it.
@@ -98,7 +100,9 @@ func (r *Row) Conflicts() bool {
 }
 
 // Stops reports whether the row keeps its whole run from being paid.
-func (r *Row) Stops() bool { return r.Conflicts() || r.Reason == api.ReasonPossibleDuplicate }
+func (r *Row) Stops() bool {
+	return r.Conflicts() || r.Reason == api.ReasonPossibleDuplicate || r.Reason == ReasonRecordMissing
+}
 
 // Stage is what a run is doing.
 type Stage string
@@ -226,6 +230,9 @@ func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved [e
 	if stuck == nil {
 		stuck = r.reserve(ctx, &reserved, reserve)
 	}
+	if stuck == nil {
+		r.refuseNewPayers(rows, &reserved)
+	}
 	r.holdBack(rows, stuck)
 	return reserved, stuck
 }
@@ -284,7 +291,9 @@ func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	}
 	ready := having(New, rows)
 	settleAll(ready, Unsettled, "", "")
-	r.Payers.set(slices.Concat(having(Replayed, rows), ready))
+	if stuck == nil && !slices.ContainsFunc(rows, (*Row).Stops) { // or else the record would pass for that of the whole run
+		r.Payers.set(slices.Concat(having(Replayed, rows), ready))
+	}
 	if err := r.Payers.save(); err != nil {
 		return err
 	}

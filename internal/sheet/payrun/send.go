@@ -149,7 +149,7 @@ func (s *sender) examine(ctx context.Context, rows []*Row) error {
 	for i, row := range rows {
 		switch edited := row.Reason == api.ReasonKeyReused; {
 		case earlier[i].Outcome == api.OutcomeAccepted:
-			s.paidBefore(row, earlier[i].Entry)
+			s.paidBefore(row, earlier[i])
 		case !isRefused(earlier[i]):
 			row.Status = Refused
 		case edited || s.retry:

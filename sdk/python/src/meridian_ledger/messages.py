@@ -959,8 +959,8 @@ class LookUpKeysResponseResult:
     entry: Entry | None = None
     """Set if it was accepted. It has no position."""
     fingerprint: int = 0
-    """Set if it was refused, or is in doubt: a hash of the request's fields, which tells whether
-    a request would replay the refusal. docs/formats/ledger.md defines it."""
+    """Set if it has an answer, or is in doubt: a hash of the request's fields, which tells whether
+    a request would replay the answer. docs/formats/ledger.md defines it."""
     duplicate_of: str = ""
     """Both are set if the key has no answer and the payment would get "possible_duplicate", as in an Answer."""
     matches: Matches | None = None
