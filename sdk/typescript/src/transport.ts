@@ -3,6 +3,7 @@ import { create, type DescMessage, type DescMethodUnary, fromBinary, type Messag
 import { type Duration, durationMs, MethodOptions_IdempotencyLevel as Idempotency } from "@bufbuild/protobuf/wkt";
 import type { Transport, UnaryResponse } from "@connectrpc/connect";
 import { errorOf } from "./error.js";
+import { requireExact } from "./exact.js";
 import { Failures } from "./failures.js";
 import { Ledger } from "./gen/index.js";
 import { newKey } from "./keys.js";
@@ -42,6 +43,7 @@ function holdMs({ wait, waitFor }: { $typeName: string; wait?: Duration; waitFor
 
 /** Copies a request, so that all its attempts are the same. It throws if a field can't be sent exactly. */
 function freeze<I extends DescMessage>(method: DescMethodUnary<I>, input: MessageInitShape<I>): MessageShape<I> {
+  requireExact(method.input, input, "request");
   const request = fromBinary(method.input, toBinary(method.input, create(method.input, input)));
   // A call with an outcome needs a key that its caller has kept. Any other needs one only so that its attempts take effect once.
   if ("key" in request && request.key === "" && !("outcome" in method.output.field)) {

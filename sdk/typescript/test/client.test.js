@@ -39,6 +39,22 @@ test("amounts are exact", async () => {
   assert.match(newKey(), /^\w{8}-\w{4}-7\w{3}-[89ab]\w{3}-\w{12}$/);
 });
 
+test("a field that would be dropped or changed is refused", async () => {
+  const client = connect();
+  const { id } = await client.pay(payment(8, 50n));
+  for (const slip of [{ amount_minor: 1n }, { amountMinor: null }, { amountMinor: 2 ** 53 }, { key: {} }]) {
+    await assert.rejects(client.refund({ key: newKey(), id, ...slip }), TypeError);
+  }
+  await assert.rejects(client.payBatch({ payments: [{ ...payment(8), payee_name: "Another" }] }), /payments\[0\]\.payee_name/);
+  await assert.rejects(client.payDated({ payment: payment(8), releaseAt: new Date() }), TypeError);
+  await assert.rejects(client.limitAccount({ key: newKey(), account: "earth-1:8", limit: { case: "per_day_minor", value: 0n } }), TypeError);
+  assert.equal(await available(8), opening - 50n);
+  await client.refund({ key: newKey(), id, amountMinor: 20n, memo: undefined });
+  await client.limitAccount({ key: newKey(), account: "earth-1:8", limit: { case: "perDayMinor", value: 0n } });
+  assert.equal((await client.pay(payment(8))).reason, "daily_limit");
+  assert.equal(await available(8), opening - 30n);
+});
+
 test("errors have their details", async () => {
   const client = connect();
   const request = payment(2, opening + 1n);
