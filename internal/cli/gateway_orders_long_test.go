@@ -50,7 +50,14 @@ func TestTheGatewayLeavesAnOrderOpenWhileItsTokenHasEnded(t *testing.T) {
 }
 
 func TestTheGatewayPaysAgainOnlyTheOrdersThatARestoreLost(t *testing.T) {
-	g := newGateway(t)
+	t.Run("an order comes first", func(t *testing.T) {
+		newGateway(t).loseOrders("pay repeated mars:100 earth:1 4", "repeated accepted mars-4.")
+	})
+	t.Run("a close comes first", func(t *testing.T) { newGateway(t).loseOrders("close", "which hold 49900.") })
+}
+
+// loseOrders has a restore keep one order and lose three. The gateway's first command after it must say what is wanted.
+func (g gateway) loseOrders(first, want string) {
 	g.awaitHealth(4)
 	g.backUpMars("monday")
 	g.says("bank.token", "pay kept mars:100 earth:1 100", 0, "kept accepted mars-3\n")
@@ -68,7 +75,7 @@ func TestTheGatewayPaysAgainOnlyTheOrdersThatARestoreLost(t *testing.T) {
 	g.awaitOutput("balance mars:100", 0, "499.00")
 	g.run(gatewaysBank+"new.token", 0, "")
 
-	g.says("new.token", "pay repeated mars:100 earth:1 4", 0, "repeated accepted mars-4.")
+	g.says("new.token", first, 0, want)
 	g.says("new.token", "close", 0, "Reconciled")
 	g.says("new.token", "pay kept mars:100 earth:1 100", 0, "kept accepted mars-3\n")
 	g.run("balance mars:100", 0, "178.96")
