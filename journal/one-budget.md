@@ -121,4 +121,4 @@ In one whole run of CI, `TestEveryLaneFullAtOnceStaysWithinMemory/TLS` peaked at
 Six side by side, which starves them, peaked at 444 to 509 in twelve runs. The collector's trace shows one cycle that began at 251 MB of heap and ended at 346, with a goal of 229. `ForOvershoot` allows 24.
 
 A model tried starting collections 48 MiB earlier while callers hold much of the budget. Twelve runs peaked at 456 to 507, with the same mean, so that was dropped.
-The trace suggests that the runtime's tables and gaps take about twice `ForRuntime` with 10,000 TLS connections. Counting them against the budget is the next thing to try.
+The trace suggests that the runtime's tables and gaps take about twice `ForRuntime` with 10,000 TLS connections. Counting them against the budget is the next thing to try. [It was fixed in another way.](bugs/K60.md)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
@@ -144,6 +145,9 @@ func (c *caller) takePage(ctx context.Context, bytes int64) *rpc.Problem {
 // await takes a slot of so many bytes, for a call that may come to need most. If it must wait, it asks for twice as many, so that it waits only a few times.
 func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, bytes, most int64) *rpc.Problem {
 	defer c.noteSlots()
+	if bytes > max(slot.Bytes(), gate.Medium) {
+		memory.AwaitCollector()
+	}
 	if slot.Take(lane, bytes) {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/gate"
@@ -71,6 +72,9 @@ func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.
 		if len(batch.Requests) > 1 && who.mustYield(turnCost(part.Requests)) { // the call's own turn covers one payment
 			part.Requests = holderLimits.nextPart(batch, rest)
 			who.queue(ctx, turnCost(part.Requests))
+		}
+		if parts != nil {
+			memory.AwaitCollector()
 		}
 		part.Prompt = who.favoured
 		receipt, err := s.node.Submit(ctx, &part)

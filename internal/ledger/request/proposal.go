@@ -106,7 +106,11 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	if !b.Atomic || b.Requests[0].Key != "" {
 		flags |= rowKeysFlag
 	}
-	buf := append(wire.Uint(make([]byte, 0, 32+32*valid), b.Token), flags)
+	size := 32 + 32*valid
+	for i := range b.Requests {
+		size += len(b.Requests[i].Memo) + len(b.Requests[i].PayeeName)
+	}
+	buf := append(wire.Uint(make([]byte, 0, size), b.Token), flags)
 	if p.flagsAt = len(buf) - 1; b.Bank.ID != 0 {
 		buf[p.flagsAt] |= bankFlag
 		buf = appendBank(buf, b.Bank)

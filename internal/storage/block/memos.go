@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/storage/block/entropy"
 	"meridian.example/meridian/internal/storage/block/memotext"
@@ -83,9 +84,24 @@ type packedNumber struct {
 	bits  uint
 }
 
+// roomForText empties a scratch buffer, and makes it large enough in one step. A block of long memos has megabytes
+// of text, and a buffer that grows to that by appending leaves four times as much garbage.
+func roomForText(buf []byte, size int) []byte {
+	const muchText = 256 << 10 // 64 bytes an entry, which ordinary memos stay under
+	if size > muchText {
+		memory.AwaitCollector()
+	}
+	return slices.Grow(buf[:0], size)
+}
+
 // putMemos returns the coding whose text belongs in the block.
 func (e *encoder) putMemos(entries []entry.Entry, m *Model) *memoCoding {
 	const sampleSize = 256
+	size := 0
+	for i := range entries {
+		size += len(entries[i].Memo)
+	}
+	e.text = roomForText(e.text, size+2*len(entries))
 	c, sample, verbatim := &e.memos, entries[:min(len(entries), sampleSize)], false
 	e.codeMemos(c, sample, m, false)
 	// Dates and serial numbers are predictable, and compress better if they stay in the text.
@@ -112,7 +128,7 @@ func (d *decoder) takeMemos(n int, text []byte) {
 	known := uint64(len(m.templates))
 	column := d.columns[memoColumn][:n]
 	places := entropy.PlacesFrom(&d.places, column, memoNone+1)
-	memos, ends := d.memos.Text[:0], slices.Grow(d.memos.Ends[:0], len(places))[:len(places)]
+	memos, ends := roomForText(d.memos.Text, len(text)), slices.Grow(d.memos.Ends[:0], len(places))[:len(places)]
 	for i, at := range places {
 		s := column[at]
 		place := uint64(s - memoNear)

@@ -1,6 +1,7 @@
 package memotext
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -40,7 +41,7 @@ func Pack(dst, text []byte) (_ []byte, packed bool) {
 	if len(text) >= minPacked {
 		packer := packers.Get().(*zstd.Encoder)
 		defer packers.Put(packer)
-		if dst = packer.EncodeAll(text, dst); len(dst)-start < len(text) {
+		if dst = packer.EncodeAll(text, slices.Grow(dst, len(text))); len(dst)-start < len(text) {
 			return dst, true
 		}
 	}
