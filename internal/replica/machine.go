@@ -87,7 +87,7 @@ func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 		return err
 	}
 	m.atlas.follow(&l.Summary().Roster)
-	m.newcomers.follow(&l.Summary().Roster)
+	m.newcomers.follow(l.Summary())
 	m.clock.recall(dir)
 	m.vault.follow(l, true)
 	m.state.ledger.Store(l)
@@ -174,7 +174,7 @@ func (m *machine) publish(l *ledger.Ledger) {
 		return
 	}
 	m.atlas.follow(&s.Roster)
-	m.newcomers.follow(&s.Roster)
+	m.newcomers.follow(s)
 	m.clock.follow(s)
 	if m.publishing != nil {
 		return

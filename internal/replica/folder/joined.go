@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger/roster"
 )
 
-// newcomersFile has the sites of the outposts that have joined. It is outside the data, so that a restore forgets none.
+// newcomersFile has the sites of the outposts that have joined or moved. It is outside the data, so that a restore forgets none.
 const newcomersFile = "known-outposts"
 
 // Newcomers gives what SaveNewcomers was last given.

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"reflect"
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/roster"
+)
+
+func TestAFolderRemembersTheMovesThatABackupLacks(t *testing.T) {
+	c := Config{Network: network.Scaled(2, 1)}
+	backup, err := roster.Of(c.Network.Names())
+	if err != nil {
+		t.Fatal(err)
+	}
+	backup.Adopt(roster.Site{Slot: 2, Member: roster.Member{Name: "vesta", Incarnation: 7}, Edition: 1})
+	backup.Note(roster.Event{Motion: entry.Motion{Act: entry.Join, Of: 2}})
+	now, moves := backup, []roster.Site{backup.Site(2), backup.Site(1)}
+	for i := range moves {
+		moves[i].Edition, moves[i].Receiver = 5, "elsewhere"
+		now.Adopt(moves[i])
+	}
+	startAndFollow := func(r roster.Roster, format ledger.Format) {
+		n := &newcomers{saved: c.Newcomers, save: func(sites []roster.Site) error { c.Newcomers = sites; return nil }}
+		n.follow(&ledger.Summary{Roster: r, Format: format})
+	}
+	if startAndFollow(now, ledger.Format5); !reflect.DeepEqual(c.Newcomers, moves[:1]) {
+		t.Errorf("the fifth release would misread %+v", c.Newcomers)
+	}
+	startAndFollow(now, ledger.Format6)
+	startAndFollow(backup, ledger.Format6)
+	if got := forgotten(c.recalled(), &backup); !reflect.DeepEqual(got, moves) {
+		t.Errorf("the restored outpost adopts %+v, want %+v", got, moves)
+	}
+	if got := forgotten(c.recalled(), &now); len(got) > 0 {
+		t.Errorf("it adopts %+v again", got)
+	}
+}
