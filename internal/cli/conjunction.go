@@ -133,7 +133,7 @@ func (c *planCommand) Run(ctx context.Context, env *Env) error {
 func (p *planReport) explain(w io.Writer, now time.Time, status *api.Status, cutOff []string) {
 	var others []string
 	for _, o := range status.Outposts {
-		if o.Name != p.Outpost && !slices.Contains(cutOff, o.Name) {
+		if o.Name != p.Outpost && o.GetMembership().GetState() != api.MemberRetired && !slices.Contains(cutOff, o.Name) {
 			others = append(others, o.Name)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // LackingContacts lists the other outposts that have not reported this version of the contact plan.
 func (r *Replica) LackingContacts(version contacts.Version) (lacking []entry.Outpost) {
 	heard := r.links.Status().Outposts
-	for o := range entry.Outpost(len(r.Network().Outposts)) {
+	for o := range r.Network().Active().All() {
 		if o != r.home && !slices.ContainsFunc(heard, func(s link.OutpostStatus) bool { return s.Peer.From == o && s.Contacts == version }) {
 			lacking = append(lacking, o)
 		}

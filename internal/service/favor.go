@@ -19,6 +19,9 @@ func (s *service) withFavor(plan *contacts.Plan, in *api.Favor) (*contacts.Plan,
 		return plan, nil
 	}
 	outpost, err := s.net().Outpost(in.Outpost)
+	if err == nil {
+		err = s.net().CheckActive(outpost)
+	}
 	if err != nil {
 		return nil, err
 	}

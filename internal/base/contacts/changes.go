@@ -71,9 +71,9 @@ func CutOffBy(n *network.Network, dark entry.Outpost) (cut []entry.Outpost) {
 		f.search(&from[o], entry.Outpost(o), nowhere, 0)
 	}
 	first := true
-	for o := range entry.Outpost(len(from)) {
+	for o := range n.Active().All() {
 		var apart []entry.Outpost
-		for other := range entry.Outpost(len(from)) {
+		for other := range n.Active().All() {
 			if other != dark && max(from[o][other].Arrival, from[other][o].Arrival) == Forever {
 				apart = append(apart, other)
 			}
