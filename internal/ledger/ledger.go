@@ -194,7 +194,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.own.Banks = banking.Part.In(l.parts)
 	l.accounts.Unreserved, l.accounts.Format = l.own.Banks.Unreserved, format
 	l.own.Holds = &holding.Keeper{State: holding.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Dated: l.releaser.State}
-	l.own.Manager = &managing.Manager{State: managing.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Standing: &m.Roster.Standing}
+	l.own.Manager = &managing.Manager{State: managing.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Standing: &m.Roster.Standing, Common: &l.streams.CommonFormat}
 	l.own.Holds.Lock, l.own.Manager.Lock = l.mu.RLocker(), l.mu.RLocker()
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.clearer = &arriving.Clearer{

@@ -79,7 +79,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		l.recovery.ForkIfSuspected()
 		l.tick(next)
 		l.clearer.EndSumming()
-		err = l.restorer.EndTail(l.batches.Authorize)
+		err = l.restorer.EndTail(l.batches.AuthorizeAgain)
 	}
 	if err == nil {
 		err = l.keys.BuildGuards()

@@ -18,6 +18,9 @@ func (s *service) Deposit(ctx context.Context, in *api.CashRequest) (*api.Answer
 }
 
 func (s *service) Withdraw(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
+	if in.Memo == entry.SettlementMemo && !callerOf(ctx).Operates() { // a bank could deposit the sum again, with the alarm ended
+		return nil, rpc.Problemf(api.ReasonForbidden, "only an operator may settle a cover; give the withdrawal another memo")
+	}
 	return s.actOn(ctx, apiconnect.LedgerWithdrawProcedure, in, cashRequest(entry.Withdrawal, in))
 }
 

@@ -119,6 +119,7 @@ var advice = map[ledger.Reason]string{
 	request.OutpostLeaving:   "this outpost is leaving the network, so it opens no more accounts",
 	request.DailyLimit:       "this would pass the account's daily limit, which starts afresh at midnight UTC",
 	request.FrozenByOperator: "an operator has frozen the account, so only an operator can unfreeze or close it",
+	request.SetByOperator:    "an operator has limited or closed the account, so only an operator can loosen the limit or close it",
 	ledger.WrongOutpost:      "the account's home is another outpost; send the request there",
 	ledger.InvalidKey:        "a key is 1 to 64 printable ASCII characters",
 	ledger.InvalidAmount:     "an amount is a positive whole number of minor units",

@@ -22,7 +22,7 @@ type Extra struct {
 	// Sum is an amount that the entry is about and doesn't move, and Until is when a hold expires.
 	Sum   Amount
 	Until Time
-	// OfBank says that a Freeze is one that the account's bank has made, and may lift.
+	// OfBank says that the account's bank has made a Freeze, a Limit or a Close, and may undo it.
 	OfBank bool
 }
 

@@ -13,6 +13,9 @@ const (
 // LeavingMemo is that of the entries by which an outpost that leaves frees its holds and closes its accounts.
 const LeavingMemo = "The outpost is leaving"
 
+// ForwardingMemo is that of the Unfreeze with which format 5 begins to forward a frozen account's money.
+const ForwardingMemo = "To forward its money"
+
 // Reserves is what e adds to the money that is held in From. It is negative if e ends a hold.
 func (e *Entry) Reserves() Amount {
 	if !e.Extras.hasShared() {

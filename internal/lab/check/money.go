@@ -101,7 +101,7 @@ func (r *replay) credit(e *record) {
 
 func (r *replay) debit(ctx context.Context, e *record) error {
 	a := r.own(e, e.from)
-	if a.frozen {
+	if a.frozen && !r.forwards(e) {
 		r.fail(RuleAuthority, "%s debits %s, which is frozen", r.id(e), r.network.FormatAccount(e.from))
 	}
 	a.balance -= e.amount

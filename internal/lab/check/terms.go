@@ -61,7 +61,12 @@ func (r *replay) unasked(e *record) bool {
 	case len(r.terms.managed) == 0 || !r.accounts.at(e.from).managed || r.terms.managed[e.from].closedInto.None():
 		return false
 	}
-	return e.kind == entry.Unfreeze || e.kind == entry.Payment && e.extras.Fields().Other == entry.ID{}
+	return e.kind == entry.Unfreeze && string(e.memo) == entry.ForwardingMemo || e.kind == entry.Payment && e.extras.Fields().Other == entry.ID{}
+}
+
+// forwards reports whether an entry pays a closed account's money to the account that its closing names. A capture or a refund never does.
+func (r *replay) forwards(e *record) bool {
+	return e.kind == entry.Payment && e.extras.Fields().Other == entry.ID{} && !e.to.None() && e.to == r.closedInto(e.from)
 }
 
 // life names the incarnation of the entry that is being replayed.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // A closed account's home forwards whatever is available in it. That needs no record of which credits have
@@ -42,8 +43,8 @@ func (m *Manager) Forward(id entry.Account, outpost string, mayPay func(payee en
 	if m.setStuck(id, stuck); stuck {
 		return nil
 	}
-	if a.Frozen {
-		entries = append(entries, entry.Entry{Kind: entry.Unfreeze, From: id, Memo: "To forward its money"})
+	if a.Frozen && *m.Common < formats.V6 { // later formats keep the freeze, which still stops captures
+		entries = append(entries, entry.Entry{Kind: entry.Unfreeze, From: id, Memo: entry.ForwardingMemo})
 	}
 	return append(entries, m.Forwarding(id, outpost, a.Available))
 }

@@ -2,6 +2,7 @@ package managing
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/roster"
@@ -14,6 +15,8 @@ type Manager struct {
 	Accounts *money.Accounts
 	// Standing says which outposts are leaving.
 	Standing *roster.Standing
+	// Common is the format that every outpost reads.
+	Common *formats.Format
 }
 
 // Used reports whether Refuse can refuse anything.
@@ -26,8 +29,8 @@ func (m *Manager) Receives(id entry.Account) bool {
 
 // Refuse gives the reason, if any, why a closed account or a limit forbids a new entry. tried is what its payer pays earlier in the same atomic batch.
 func (m *Manager) Refuse(e *entry.Entry, tried entry.Amount, now entry.Time) request.Reason {
-	// A hold is a promise to its payee, so it can still end once its payer is closed.
-	outlivesClosing := e.Reserves() < 0 || e.Kind == entry.Close || e.Kind == entry.Rename
+	// A hold is a promise to its payee, so it can still end once its payer is closed. A freeze that stops its capture can still be lifted.
+	outlivesClosing := e.Reserves() < 0 || e.Kind == entry.Close || e.Kind == entry.Rename || e.Kind == entry.Unfreeze && *m.Common >= formats.V6
 	closed := func(id entry.Account) bool { return !m.ClosedInto(id).None() }
 	switch a, pays := m.AllowanceOf(e.From, now), e.Amount+e.Reserves(); {
 	case e.Kind == entry.Open && m.Standing.Leaving.Has(m.Home):
@@ -44,35 +47,34 @@ func (m *Manager) Refuse(e *entry.Entry, tried entry.Amount, now entry.Time) req
 
 // Book follows entry n of a stream.
 func (m *Manager) Book(stream entry.Outpost, n entry.Number, e *entry.Entry) {
+	if stream == m.Home && (e.Kind == entry.Freeze || e.Kind == entry.Close || e.Kind == entry.Limit) {
+		m.noteAuthor(e.From, e.Kind, e, m.operatorsLimit(e.From))
+	}
 	switch l := m.limits.Get(e.From); {
 	case e.Kind == entry.Rename:
 		m.Accounts.Rename(e.From, e.Memo)
 	case e.Kind == entry.Close:
 		m.closed.Set(e.From, closure{e.To, e.Stamp})
-	case stream == m.Home && e.Kind == entry.Freeze:
-		m.noteFreeze(e.From, e)
 	case stream == m.Home && (l.first != 0 || e.Kind == entry.Limit):
 		if day := dayOf(e.AcceptedAt); l.first == 0 || day > l.day {
 			l.paid, l.day, l.first = 0, day, n
 		}
-		if l.paid += l.counts(n, e); e.Kind == entry.Limit {
+		if l.paid = m.add(l.paid, l.counts(n, e)); e.Kind == entry.Limit {
 			l.perDay = perDayOf(e)
 		}
 		m.limits.Set(e.From, l)
 	}
 }
 
-// FrozenByOperator reports whether an own account has a freeze that its bank may not lift.
-func (m *Manager) FrozenByOperator(id entry.Account) bool {
-	a := m.Accounts.Known(id)
-	return a != nil && a.Frozen && !bool(m.freezes.Get(id))
-}
+// mostPaid is far above any limit, and far enough below 2^63 that nothing which is added to it can wrap.
+const mostPaid = 1 << 62
 
-// noteFreeze adds no row for an account that no bank has frozen, so earlier formats keep their state.
-func (m *Manager) noteFreeze(id entry.Account, last *entry.Entry) {
-	if ofBank := freeze(last.Extras.Fields().OfBank); ofBank != m.freezes.Get(id) {
-		m.freezes.Set(id, ofBank)
+// add gives a day's total after an entry. The same money can be paid again and again, so the total stops at mostPaid for the rest of the day.
+func (m *Manager) add(paid, more entry.Amount) entry.Amount {
+	if *m.Common >= formats.V6 && (paid >= mostPaid || paid+more >= mostPaid) {
+		return mostPaid
 	}
+	return paid + more
 }
 
 func perDayOf(e *entry.Entry) entry.Amount {

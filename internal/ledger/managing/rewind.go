@@ -22,7 +22,7 @@ func (m *Manager) Rewind(held *streamstore.View, stream entry.Outpost, kept entr
 			if n++; e.Kind >= entry.Close && e.Kind != entry.Roster || e.Kind == entry.Freeze && stream == m.Home {
 				changed = append(changed, setting{e.From, e.Kind})
 			} else if l := m.limits.Get(e.From); l.first != 0 {
-				l.paid -= l.counts(n, e)
+				l.paid = m.add(l.paid, -l.counts(n, e))
 				m.limits.Set(e.From, l)
 			}
 		}
@@ -41,21 +41,25 @@ func (m *Manager) Rewind(held *streamstore.View, stream entry.Outpost, kept entr
 
 // setAgain gives an account the setting of its last kept entry of a kind, or else the one that it was opened with.
 func (m *Manager) setAgain(held *streamstore.View, id entry.Account, kind entry.Kind, kept entry.Number) error {
-	var last entry.Entry
-	for p, err := range held.Postings(id.Home(), id, entry.Range{First: 1, Last: kept}, true) {
-		if err != nil {
-			return err
+	last, err := lastKept(held, id, kept, func(e *entry.Entry) bool { return e.Kind == kind })
+	ceiling := entry.Amount(lifted)
+	if err == nil && kind == entry.Limit && id.Home() == m.Home && last.Extras.Fields().OfBank {
+		var behind entry.Entry
+		behind, err = lastKept(held, id, kept, func(e *entry.Entry) bool { return e.Kind == kind && !e.Extras.Fields().OfBank })
+		if behind.Kind == entry.Limit {
+			ceiling = perDayOf(&behind)
 		}
-		if p.Entry.Kind == kind && p.Entry.From == id || p.Entry.Kind == entry.Open {
-			last = p.Entry
-			break
-		}
+	}
+	if err != nil {
+		return err
+	}
+	if id.Home() == m.Home {
+		m.noteAuthor(id, kind, &last, ceiling)
 	}
 	switch l := m.limits.Get(id); {
 	case kind == entry.Rename:
 		m.Accounts.Rename(id, last.Memo)
 	case kind == entry.Freeze:
-		m.noteFreeze(id, &last)
 	case last.Kind == entry.Close:
 		m.closed.Set(id, closure{last.To, last.Stamp})
 	case kind == entry.Close:
@@ -67,4 +71,17 @@ func (m *Manager) setAgain(held *streamstore.View, id entry.Account, kind entry.
 		m.limits.Set(id, limit{})
 	}
 	return nil
+}
+
+// lastKept gives the last of an account's own entries up to kept that matches, or else its opening.
+func lastKept(held *streamstore.View, id entry.Account, kept entry.Number, matches func(*entry.Entry) bool) (entry.Entry, error) {
+	for p, err := range held.Postings(id.Home(), id, entry.Range{First: 1, Last: kept}, true) {
+		if err != nil {
+			return entry.Entry{}, err
+		}
+		if p.Entry.From == id && matches(&p.Entry) || p.Entry.Kind == entry.Open {
+			return p.Entry, nil
+		}
+	}
+	return entry.Entry{}, nil
 }

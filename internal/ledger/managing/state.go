@@ -1,4 +1,4 @@
-// Package managing keeps what is set on an account after its opening: a new name, a daily limit, who has frozen it, and that it is closed (R25).
+// Package managing keeps what is set on an account after its opening: a new name, a daily limit and that it is closed, and who may undo those or a freeze (R25).
 //
 // All its state follows from the streams. Every outpost knows the names and the closed accounts, and only an account's home its limit.
 //
@@ -29,6 +29,8 @@ type State struct {
 	closed  part.Rows[closure]
 	limits  part.Rows[limit]
 	freezes part.Rows[freeze]
+	// ofBanks is empty before format 6, and is neither hashed nor saved while it is.
+	ofBanks part.Rows[ofBank]
 	// swept is the place among the closed accounts of the next one to be looked at.
 	swept int
 	// stuck has up to mostStuck closed accounts whose money can't go on. It is replaced, and never changed in place.
@@ -106,7 +108,9 @@ func (s *State) AllowanceOf(id entry.Account, now entry.Time) Allowance {
 func (s *State) Stuck() []entry.Account { return s.stuck }
 
 // Bytes is the memory that the rows take.
-func (s *State) Bytes() int64 { return s.closed.Bytes() + s.limits.Bytes() + s.freezes.Bytes() }
+func (s *State) Bytes() int64 {
+	return s.closed.Bytes() + s.limits.Bytes() + s.freezes.Bytes() + s.ofBanks.Bytes()
+}
 
 // Used reports whether any account was ever closed or limited.
 func (s *State) Used() bool { return len(s.closed.Accounts())+len(s.limits.Accounts()) > 0 }
@@ -132,13 +136,21 @@ func (s *State) Hash() uint64 {
 	if !s.Used() && len(s.freezes.Accounts()) == 0 {
 		return 0
 	}
-	return max(xxh3.Hash(wire.Words(s.head(), s.closed.Hash(), s.limits.Hash(), s.freezes.Hash())), 1)
+	hashes := wire.Words(s.head(), s.closed.Hash(), s.limits.Hash(), s.freezes.Hash())
+	if len(s.ofBanks.Accounts()) > 0 {
+		hashes = wire.Words(hashes, s.ofBanks.Hash())
+	}
+	return max(xxh3.Hash(hashes), 1)
 }
 
 // Freeze implements part.Large.
 func (s *State) Freeze() func() []byte {
 	head, appendClosed, appendLimits, appendFreezes := s.head(), s.closed.Freeze(s.Lock), s.limits.Freeze(s.Lock), s.freezes.Freeze(s.Lock)
-	return func() []byte { return appendFreezes(appendLimits(appendClosed(head))) }
+	appendOfBanks := func(dst []byte) []byte { return dst }
+	if len(s.ofBanks.Accounts()) > 0 {
+		appendOfBanks = s.ofBanks.Freeze(s.Lock)
+	}
+	return func() []byte { return appendOfBanks(appendFreezes(appendLimits(appendClosed(head)))) }
 }
 
 // Load implements part.Large.
@@ -150,7 +162,10 @@ func (s *State) Load(data []byte) error {
 	}
 	s.closed.Load(&in)
 	s.limits.Load(&in)
-	if s.freezes.Load(&in); in.Close() != nil {
+	if s.freezes.Load(&in); len(in.Rest) > 0 {
+		s.ofBanks.Load(&in)
+	}
+	if in.Close() != nil {
 		return disk.Corruptf("the closed and limited accounts are not as they were hashed")
 	}
 	return nil

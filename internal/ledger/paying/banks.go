@@ -1,6 +1,8 @@
 package paying
 
 import (
+	"cmp"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/request"
 )
@@ -25,10 +27,11 @@ func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request
 	}
 }
 
-// freezeForBank settles a bank's new freeze. On top of an operator's, it must not make the account the bank's to unfreeze.
+// freezeForBank settles a bank's new freeze or unfreeze.
 func (ba *Applier) freezeForBank(a *request.Answer, row *request.Logged) {
-	if a.Outcome, a.Reason = request.Refused, ba.admit(row, 0); a.Reason == 0 {
-		a.Outcome, a.Number = request.Accepted, ba.accept(&row.Request, entry.Extra{OfBank: !ba.Own.Manager.FrozenByOperator(row.From)}.Pack())
+	e := entry.Entry{Kind: row.Kind, From: row.From}
+	if a.Outcome, a.Reason = request.Refused, cmp.Or(ba.Own.Manager.AdmitForBank(&e), ba.admit(row, 0)); a.Reason == 0 {
+		a.Outcome, a.Number = request.Accepted, ba.accept(&row.Request, e.Extras)
 	}
 }
 

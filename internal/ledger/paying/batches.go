@@ -233,14 +233,12 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	switch {
 	case b.Bank.ID != 0 && (o.Kind == entry.Open || o.Kind == entry.Deposit):
 		ba.decideForBank(a, b.Bank, *o)
-	case b.Bank.ID != 0 && o.Kind == entry.Freeze:
+	case b.Bank.ID != 0 && (o.Kind == entry.Freeze || o.Kind == entry.Unfreeze):
 		ba.freezeForBank(a, o)
-	case b.Bank.ID != 0 && (o.Kind == entry.Unfreeze || o.Kind == entry.Close) && ba.Own.Manager.FrozenByOperator(o.From):
-		a.Outcome, a.Reason = request.Refused, request.FrozenByOperator // closing would pay the money on
 	case o.Plain():
 		ba.decidePlain(a, o)
 	default:
-		if *a, err = ba.decideTerms(o); err != nil {
+		if *a, err = ba.decideTerms(o, b.Bank.ID != 0); err != nil {
 			return err
 		}
 	}

@@ -32,11 +32,26 @@ func (ba *Applier) checkWait(r *request.Logged, a *request.Answer) {
 	}
 }
 
+// AuthorizeAgain is Authorize for an entry that a restore makes again. That may forward a closed account's money, which no freeze stops.
+func (ba *Applier) AuthorizeAgain(r *request.Logged) request.Reason {
+	reason := ba.Authorize(r)
+	if reason != request.Frozen || ba.Format.Get() < formats.V6 || r.Kind != entry.Payment || ba.Own.Manager.ClosedInto(r.From) != r.To {
+		return reason
+	}
+	if ba.Accounts.Known(r.From).Available < r.Amount {
+		return request.InsufficientFunds
+	}
+	return 0
+}
+
 // decideTerms answers a new request that is not Plain.
-func (ba *Applier) decideTerms(r *request.Logged) (request.Answer, error) {
+func (ba *Applier) decideTerms(r *request.Logged, byBank bool) (request.Answer, error) {
 	e, refusal, err := ba.draft(&r.Request)
 	if err != nil {
 		return request.Answer{}, err
+	}
+	if refusal == 0 && byBank {
+		refusal = ba.Own.Manager.AdmitForBank(&e)
 	}
 	if refusal == 0 {
 		refusal = ba.Own.Manager.Refuse(&e, 0, ba.Stamps.Reading)

@@ -132,6 +132,7 @@ var reasonNames = map[Reason]string{
 	OutpostLeaving:    "outpost_leaving",
 	TooManyRefunds:    "too_many_refunds",
 	FrozenByOperator:  "frozen_by_operator",
+	SetByOperator:     "set_by_operator",
 	KeyInDoubt:        "key_in_doubt",
 	ClockInDoubt:      "clock_in_doubt",
 	KeyReused:         "key_reused",

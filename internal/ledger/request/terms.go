@@ -32,6 +32,7 @@ const (
 	TooManyRefunds
 	FrozenByOperator
 	OutpostLeaving
+	SetByOperator
 )
 
 // KeyInDoubt is the Invalid answer to a Cancel whose key may have paid before a restore lost it. The key is used up all the same.
