@@ -598,6 +598,7 @@ type IssueTokenRequest struct {
 	// In wall time. 90 days by default, and at most 10 years.
 	Lifetime *durationpb.Duration `protobuf:"bytes,5,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// If set, the same caller repeating the same request gets the same token, not a second one.
+	// Once a restore or a rotation has ended every token, the request gives a new one.
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// By default a holder has a burst of 200,000 and then 100 a second, and other roles have no limit.
 	// A field that is left at zero takes the holder's default.
@@ -608,7 +609,7 @@ type IssueTokenRequest struct {
 	// all of one bank's make a token of that bank. Any other overlap is "rejected" while that bank has a good token.
 	Accounts string `protobuf:"bytes,9,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	// The most that the bank may raise its net deposits to. It holds for all the bank's tokens. By default
-	// the bank keeps the limit that it has, and a new bank has none. After a restore it must be given again.
+	// the bank keeps the limit that it has. A new bank needs one, and so does every bank after a restore.
 	DepositLimitMinor *int64 `protobuf:"varint,10,opt,name=deposit_limit_minor,json=depositLimitMinor,proto3,oneof" json:"deposit_limit_minor,omitempty"`
 	// Those of the bank's numbers that it has never given out, for openings that name none. Once the outpost has been
 	// restored, such openings are refused until this is given, since the restore may have lost accounts that payers know.
@@ -1149,8 +1150,10 @@ func (x *SignInResponse) GetSecret() string {
 }
 
 type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The holders' tokens that a bank's token has issued end with it, unless an operator sets this.
+	KeepIssued    bool `protobuf:"varint,2,opt,name=keep_issued,json=keepIssued,proto3" json:"keep_issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1190,6 +1193,13 @@ func (x *RevokeTokenRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *RevokeTokenRequest) GetKeepIssued() bool {
+	if x != nil {
+		return x.KeepIssued
+	}
+	return false
 }
 
 // Plan is a planned conjunction of this outpost.
@@ -1789,9 +1799,11 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x0ekey_generation\x18\x06 \x01(\rR\rkeyGeneration\"\x0f\n" +
 	"\rSignInRequest\"(\n" +
 	"\x0eSignInResponse\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\tR\x06secret\"$\n" +
+	"\x06secret\x18\x01 \x01(\tR\x06secret\"E\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xff\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vkeep_issued\x18\x02 \x01(\bR\n" +
+	"keepIssued\"\xff\x01\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +

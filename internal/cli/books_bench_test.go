@@ -45,7 +45,7 @@ func bookNetwork(b *testing.B) *bookedNetwork {
 	config := rig.Must(n.ClientConfig(0))(b)
 	operator := rig.Must(client.New(config))(b)
 	defer operator.Close()
-	config.Token = rig.Must(operator.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleBank, Accounts: "1-20000000"}))(b).Secret
+	config.Token = rig.Must(operator.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleBank, Accounts: "1-20000000", DepositLimitMinor: new(int64(0))}))(b).Secret
 	n.bank, n.tokenFile = rig.Must(client.New(config))(b), filepath.Join(b.TempDir(), "bank.token")
 	b.Cleanup(n.bank.Close)
 	var senders errgroup.Group

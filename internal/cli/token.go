@@ -85,7 +85,7 @@ type issueCommand struct {
 	Role           string  `enum:"holder,bank,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), bank, gateway, auditor or operator."`
 	Account        string  `placeholder:"ACCOUNT" help:"A holder's account."`
 	Accounts       string  `placeholder:"30000-39999" help:"A bank's account numbers. Put commas between several ranges."`
-	DepositLimit   *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit, and a new bank has none. A restore needs it again."`
+	DepositLimit   *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit. A new bank needs one, and so does every bank after a restore."`
 	UnusedAccounts string  `placeholder:"35000-39999" help:"The numbers that the bank has never given out. After a restore, its openings need these, or must name their accounts."`
 	At             string  `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
 	ReadOnly       bool    `help:"The holder may look but not pay."`
@@ -156,6 +156,9 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 		})
 		if err != nil {
 			return err
+		}
+		if issued.Token.Revoked {
+			return fmt.Errorf("this key issued the token %s, which has been revoked since; for a new token, use another --key", issued.Token.Id)
 		}
 		if r = newTokenReport(at, issued.Token); c.Link {
 			r.Link, err = signInLink(n, issued.Secret)

@@ -17,12 +17,15 @@ import (
 )
 
 type revokeCommand struct {
-	ID string `arg:"" help:"The token's id, as 'token list' shows it, or a file that holds the token."`
-	At string `placeholder:"OUTPOST" help:"The token's outpost. By default it is looked for."`
+	ID         string `arg:"" help:"The token's id, as 'token list' shows it, or a file that holds the token."`
+	At         string `placeholder:"OUTPOST" help:"The token's outpost. By default it is looked for."`
+	KeepIssued bool   `help:"Spare the holders' tokens that this bank's token has issued, as when it is replaced and has not leaked."`
 }
 
 func (*revokeCommand) Help() string {
 	return `It needs only the token's own outpost, so it works there during a blackout.
+
+Revoking a bank's token also ends the holders' tokens that it has issued.
 
 Revoking the token that the admin folder uses writes a new one in its place. Naming the folder's own file also revokes every earlier token of that file. That is also how to renew it after a restore.
 
@@ -54,10 +57,11 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	id, home, err := c.find(ctx, env, n)
+	found, err := c.find(ctx, env, n)
 	if err != nil {
 		return err
 	}
+	id, home := found.ID, found.Home
 	r := &revokeReport{ID: id.String(), Outpost: n.Name(home), Revoked: true}
 	admin := env.adminOf(n)
 	if admin != nil {
@@ -79,7 +83,7 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 	for _, id := range append(slices.Clone(r.Earlier), r.Restored, r.ID) {
 		if err == nil && id != "" {
 			var done *api.Done
-			done, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id})
+			done, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id, KeepIssued: c.KeepIssued})
 			r.Vault = done.GetVault()
 		}
 	}
@@ -89,6 +93,9 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 	warnIfPending(env, r.Vault, "revocation")
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprintf(w, "Revoked %s at %s.\n", r.ID, r.Outpost)
+		if found.Role == token.Bank && !c.KeepIssued {
+			fmt.Fprintln(w, "The holders' tokens that it issued have ended too, except any from before the outpost had format 6. `meridian token list` shows which still work.")
+		}
 		for _, id := range r.Earlier {
 			fmt.Fprintf(w, "Revoked %s, which that file held earlier.\n", id)
 		}
@@ -152,22 +159,18 @@ func renewIfEnded(admin *folder.Admin, home entry.Outpost, life entry.Incarnatio
 
 // find fails unless the token is known to exist. An outpost revokes any id, so a mistyped one would
 // report success while the real token still worked.
-func (c *revokeCommand) find(ctx context.Context, env *Env, n *network.Network) (token.ID, entry.Outpost, error) {
+func (c *revokeCommand) find(ctx context.Context, env *Env, n *network.Network) (*token.Claims, error) {
 	id, err := token.ParseID(c.ID)
 	if err != nil {
 		if _, noFile := os.Stat(c.ID); noFile != nil {
-			return 0, 0, usagef("give a token's id of 16 hexadecimal digits, as `meridian token list` shows it, or a file that holds the token")
+			return nil, usagef("give a token's id of 16 hexadecimal digits, as `meridian token list` shows it, or a file that holds the token")
 		}
-		claims, err := peekToken(n, c.ID)
-		if err != nil {
-			return 0, 0, err
-		}
-		return claims.ID, claims.Home, nil
+		return peekToken(n, c.ID)
 	}
 	tokens, err := listTokens(ctx, env, c.At, tokenFilter{id: id.String()})
 	if i := slices.IndexFunc(tokens, func(t tokenReport) bool { return t.ID == id.String() }); i >= 0 {
 		home, err := n.Outpost(tokens[i].Outpost)
-		return id, home, err
+		return &token.Claims{ID: id, Home: home, Role: token.Role(tokens[i].Role)}, err
 	}
-	return 0, 0, cmp.Or(err, fmt.Errorf("no token %s was issued here; check `meridian token list`, or give the file that holds the token", c.ID))
+	return nil, cmp.Or(err, fmt.Errorf("no token %s was issued here; check `meridian token list`, or give the file that holds the token", c.ID))
 }

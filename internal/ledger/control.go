@@ -20,7 +20,7 @@ import (
 // ErrControl is the error of an operator's command that the ledger turned down.
 var ErrControl = errors.New("refused")
 
-// Control is an operator's command. Exactly one field besides By, ByLife, Call and Accepted is set.
+// Control is an operator's command. Exactly one field besides By, ByLife, Call, KeepIssued and Accepted is set.
 type Control struct {
 	By TokenID `json:",omitempty"`
 	// ByLife, from Format4 on, is the life in which By was issued, if By works only while it has a record.
@@ -32,6 +32,8 @@ type Control struct {
 	Plan        *Plan          `json:",omitempty"`
 	CancelPlan  uint64         `json:",omitempty"`
 	Lead        *time.Duration `json:",omitempty"`
+	// KeepIssued goes with RevokeToken, and needs Format6.
+	KeepIssued bool `json:",omitempty"`
 	// Credit is entry.OnArrival or entry.OnceFinal, and needs Format5.
 	Credit string `json:",omitempty"`
 	// LoadContacts is an encoded contact plan from an operator, and AdoptContacts one from another outpost.
@@ -128,7 +130,7 @@ func (l *Ledger) control(c *Control) error {
 		l.work += len(c.IssueTokens) / tokenBytesPerWork
 		refusal = l.keeper.IssueAll(c.IssueTokens, l.order.Reading)
 	case c.RevokeToken != 0:
-		l.keeper.Revoke(c.RevokeToken)
+		l.keeper.Revoke(c.RevokeToken, c.KeepIssued)
 	case c.Revocations != nil:
 		l.keeper.Hear(c.Revocations)
 	case c.Plan != nil:

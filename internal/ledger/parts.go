@@ -32,5 +32,5 @@ var parts = []part.Kind{
 
 // partEnv is what a part knows while the command at index is applied.
 func (l *Ledger) partEnv(index uint64) part.Env {
-	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.Home, Outposts: l.Outposts, Own: l.streams.OwnCount(), InTail: l.recovery.Marked}
+	return part.Env{Index: index, Digest: l.digest, Reading: l.order.Reading, Home: l.Home, Format: l.format.Get(), Outposts: l.Outposts, Own: l.streams.OwnCount(), InTail: l.recovery.Marked}
 }

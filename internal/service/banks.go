@@ -45,7 +45,7 @@ func (s *service) checkOverseen(ctx context.Context, id token.ID) error {
 	return err
 }
 
-// askedBank reads the bank of a request for a token. Its ID is that of a new bank.
+// askedBank reads the bank of a request for a token. Its ID is a stand-in for the one that the ledger gives.
 func askedBank(in *api.IssueTokenRequest) (entry.Bank, error) {
 	if in.Role != api.RoleBank {
 		if in.Accounts != "" || in.UnusedAccounts != "" || in.DepositLimitMinor != nil {
@@ -77,7 +77,7 @@ func askedUnused(in *api.IssueTokenRequest, accounts entry.AccountRanges) (unuse
 	return unused, nil
 }
 
-// charter comes before a bank's token is recorded. It makes sure that the outpost has that bank, with any limit and unused numbers that are asked for, and fills in its ID.
+// charter comes before a bank's token is recorded. It makes sure that the outpost has that bank, with any limit and unused numbers that are asked for.
 func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims *token.Claims) error {
 	commit := func(c banking.Command, call *ledger.Call) (banking.State, *ledger.Ledger, error) {
 		err := s.control(ctx, apiconnect.LedgerIssueTokenProcedure, in, ledger.Control{Part: banking.Part.Command(c), Call: call})
@@ -105,6 +105,9 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 		if in.DepositLimitMinor == nil && claims.Life != 0 && l.MayBeOfALostBank(accounts) {
 			return errLimitLost
 		}
+		if in.DepositLimitMinor == nil && banks.GrownBy(accounts) == nil {
+			return errNeedsLimit
+		}
 		if banks, l, err = commit(banking.Command{Begin: accounts}, nil); err != nil {
 			return err
 		}
@@ -123,7 +126,7 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 	if bank == nil {
 		return errBanksChanged
 	}
-	if claims.Bank = bank.Bank; in.DepositLimitMinor != nil {
+	if in.DepositLimitMinor != nil {
 		// A late repeat of the call must not undo a later limit.
 		limit := &banking.Limit{Bank: bank.Bank, Amount: entry.Amount(*in.DepositLimitMinor)}
 		_, _, err = commit(banking.Command{Limit: limit}, &ledger.Call{Key: "limit of " + claims.ID.String()})
@@ -136,6 +139,8 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 
 var errLimitLost = rpc.Problemf(api.ReasonRejected, "a restore of this outpost may have lost this bank's deposit limit and its newest accounts; "+
 	"give the limit with --deposit-limit, and the numbers that the bank has never given out with --unused-accounts")
+
+var errNeedsLimit = rpc.Problemf(api.ReasonRejected, "a new bank needs a limit on the money that it may bring in; give --deposit-limit, or deposit_limit_minor, which may be 0")
 
 var errBanksChanged = rpc.Problemf(api.ReasonUnknown, "the outpost's banks changed meanwhile; repeat the call")
 

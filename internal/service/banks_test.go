@@ -23,6 +23,9 @@ type bank struct {
 	*api.IssueTokenResponse
 }
 
+// ample is a deposit limit that no test reaches.
+var ample = new(int64(1 << 50))
+
 func newBank(t *testing.T, n *rig.Network, accounts string, limit *int64) bank {
 	t.Helper()
 	in := &api.IssueTokenRequest{Role: api.RoleBank, Accounts: accounts, DepositLimitMinor: limit}
@@ -78,7 +81,7 @@ func answerTo(t *testing.T, c *connect.Client, method protoreflect.MethodDescrip
 func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 	t.Parallel()
 	n, ctx := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}), rig.Context(t)
-	owner, intruder := newBank(t, n, "30000-39999", nil), newBank(t, n, "40000-49999", nil)
+	owner, intruder := newBank(t, n, "30000-39999", ample), newBank(t, n, "40000-49999", ample)
 	const account, second, private = "earth-1:30000", "earth-1:30001", "Private"
 	for _, a := range []string{account, second} {
 		rig.Must(owner.OpenAccount(ctx, &api.OpenAccountRequest{Key: a, Account: a, Name: private, BalanceMinor: 1000}))(t)
@@ -166,12 +169,12 @@ func TestABanksLimitOutlastsItsTokens(t *testing.T) {
 	equal(t, "beyond the limit", deposit(grown.Client, "earth-1:6", 4), "deposit_limit")
 	equal(t, "what was withdrawn", deposit(lowered.Client, "earth-1:1", 3), "")
 
-	_, err := operator.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleBank, Accounts: "6-9"})
+	_, err := operator.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleBank, Accounts: "6-9", DepositLimitMinor: ample})
 	wantReason(t, err, api.ReasonRejected)
 	for _, id := range []string{first.Token.Id, lowered.Token.Id, grown.Token.Id} {
 		rig.Must(operator.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id}))(t)
 	}
-	redrawn := newBank(t, n, "6-9", nil)
+	redrawn := newBank(t, n, "6-9", new(int64(0)))
 	equal(t, "the deposits of a bank that was drawn anew", redrawn.Token.GetNetDepositsMinor(), 7)
 	equal(t, "its deposit", deposit(redrawn.Client, "earth-1:6", 1), "deposit_limit")
 }

@@ -14,7 +14,7 @@ import (
 func TestAllPagesOfTheBooksShowOneMomentAtAnyReplica(t *testing.T) {
 	t.Parallel()
 	n, ctx := rig.Start(t, rig.Options{Node: rig.Real}), rig.Context(t)
-	b, other := newBank(t, n, "1-5", nil), newBank(t, n, "6-10", nil)
+	b, other := newBank(t, n, "1-5", ample), newBank(t, n, "6-10", ample)
 	pay := func() {
 		paid := rig.Must(b.Pay(ctx, &api.Payment{Key: client.NewKey(), From: "earth-1:5", To: "earth-1:6", AmountMinor: 7}))(t)
 		eventually(t, "finality", func() bool {

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -36,24 +37,27 @@ func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (
 		}
 	}
 	like := &api.IssueTokenRequest{Role: api.RoleHolder, Account: in.Accounts[0], ReadOnly: in.ReadOnly, Label: in.Label, Lifetime: in.Lifetime, Share: in.Share, Link: in.Link}
-	if _, _, err := s.newToken(ctx, like, 0); err != nil {
+	if _, _, err := s.newToken(ctx, like, origin{}); err != nil {
 		return nil, err
 	}
 	return write(ctx, s, apiconnect.LedgerIssueTokensProcedure, in, func() (*api.IssueTokensResponse, error) {
-		life, err := s.prepareToIssue(ctx, accounts...)
+		from, err := s.prepareToIssue(ctx, accounts...)
 		if err != nil {
 			return nil, err
 		}
-		claims, record, err := s.newToken(ctx, like, life)
+		claims, record, err := s.newToken(ctx, like, from)
 		if err != nil {
 			return nil, err
 		}
 		// With the life in it, a repeat doesn't record again the tokens that a restore has ended.
-		request, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Appendf(nil, "%d %q", life, cmp.Or(in.Key, rand.Text())), in)
+		request, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Appendf(nil, "%d %q", from.life, cmp.Or(in.Key, rand.Text())), in)
 		if err != nil {
 			return nil, err
 		}
-		ids := s.tokens.IDsFor(callerOf(ctx).ID, request, len(accounts))
+		var ids []token.ID
+		if _, _, err := s.idOnce(ctx, func(by token.ID) token.ID { ids = s.tokens.IDsFor(by, request, len(accounts)); return ids[0] }); err != nil {
+			return nil, err
+		}
 		var batch tokens.Batch
 		for i, id := range ids {
 			record.ID, record.Account = ledger.TokenID(id), accounts[i]
@@ -72,12 +76,11 @@ func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (
 			} else if record.ID < ledger.TokenID(ids[i]) || record.Account != accounts[i] {
 				continue
 			}
-			claims.ID, claims.Account, claims.Expires = ids[i], accounts[i], record.Expires
-			secret, _, err := s.tokens.Issue(claims)
+			issued, err := s.signRecorded(claims, &record)
 			if err != nil {
 				return nil, err
 			}
-			out.Tokens = append(out.Tokens, &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(&record)})
+			out.Tokens = append(out.Tokens, issued)
 		}
 		if len(out.Tokens) < len(ids) {
 			return nil, cmp.Or(l.TokensErr(), errors.New("one of the tokens' ids was taken by chance; send the call again with another key"))
@@ -86,20 +89,30 @@ func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (
 	})
 }
 
-// prepareToIssue comes before tokens are made for some accounts. It gives the life that they must have.
-func (s *service) prepareToIssue(ctx context.Context, accounts ...entry.Account) (entry.Incarnation, error) {
+// origin is the outpost's life in which a token is issued, and the bank's token that issues it, if one does.
+type origin struct {
+	life   entry.Incarnation
+	issuer ledger.TokenID
+}
+
+// prepareToIssue comes before tokens are made for some accounts. It gives what the ledger has to say about them.
+func (s *service) prepareToIssue(ctx context.Context, accounts ...entry.Account) (none origin, _ error) {
 	if err := s.checkOpen(ctx, accounts); err != nil {
-		return 0, err
+		return none, err
 	}
 	if err := s.recordCaller(ctx); err != nil {
-		return 0, err
+		return none, err
 	}
 	// A replica that is starting has an earlier life and time until it has applied its log.
 	l, err := s.ledgerFrom(ctx, s.node.Inspect)
 	if err != nil {
-		return 0, err
+		return none, err
 	}
-	return l.TokenLife(), nil
+	from := origin{life: l.TokenLife()}
+	if who := callerOf(ctx); who.Role == token.Bank && l.Format() >= formats.V6 {
+		from.issuer = who.tokenID()
+	}
+	return from, nil
 }
 
 // commitTokens commits the records of new tokens, and gives a ledger that has them.

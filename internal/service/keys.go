@@ -47,12 +47,17 @@ func (s *service) endedMeanwhile(c *token.Claims, known revocations) error {
 	return nil
 }
 
-// hasEnded reports whether a record's token has been revoked, or ended with its keys.
+// hasEnded reports whether a record's token has been revoked, or ended with its keys or its issuer.
 func (s *service) hasEnded(t *ledger.Token) bool {
 	if oldest, inUse := s.tokens.Generations(); !t.IssuedHere() {
 		return t.Revoked || token.EndedUnissued(t.Generation, t.ByAdmin, oldest, inUse)
 	}
-	return t.Revoked || s.tokens.Ended(&token.Claims{Generation: t.Generation})
+	return t.Revoked || s.rotatedAway(t) || t.Issuer != 0 && s.node.Revoked(t.ID)
+}
+
+// rotatedAway reports whether a rotation has ended all the tokens of a record's generation.
+func (s *service) rotatedAway(t *ledger.Token) bool {
+	return s.tokens.Ended(&token.Claims{Generation: t.Generation})
 }
 
 // onRecord remembers some tokens of earlier generations that match their records, since records are on disk.

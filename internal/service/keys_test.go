@@ -96,10 +96,10 @@ func TestTokensThatARotationEndedCountAsRevoked(t *testing.T) {
 	revoked := func(b bank) bool {
 		return rig.Must(n.Client(0, 0, client.Config{}).ListTokens(rig.Context(t), &api.ListTokensRequest{Id: b.Token.Id}))(t).Tokens[0].Revoked
 	}
-	old := newBank(t, n, "100-199", nil)
+	old := newBank(t, n, "100-199", ample)
 	rotate(t, n, folder.Rotated{Generation: 1})
 	equal(t, "after a plain rotation", revoked(old), false)
 	rotate(t, n, folder.Rotated{Generation: 2, Oldest: 2})
 	equal(t, "once its keys have ended", revoked(old), true)
-	equal(t, "a bank in its place", revoked(newBank(t, n, "100-149", nil)), false)
+	equal(t, "a bank in its place", revoked(newBank(t, n, "100-149", ample)), false)
 }

@@ -192,7 +192,8 @@ func TestWrites(t *testing.T) {
 		equal(t, "the secret", rig.Must(c.IssueToken(ctx, in))(t).Secret, first.Secret)
 		equal(t, "tokens, the caller's among them", describeTokens(rig.Must(c.ListTokens(ctx, &api.ListTokensRequest{}))(t).Tokens),
 			`auditor "" "" revoked=false; operator "" "`+token.AdminLabel+`" revoked=false`)
-		if another := rig.Must(n.Client(0, 0, client.Config{}).IssueToken(ctx, in))(t); another.Token.Id == first.Token.Id {
+		other := rig.Must(c.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleOperator}))(t)
+		if another := rig.Must(n.Client(0, 0, client.Config{Token: other.Secret}).IssueToken(ctx, in))(t); another.Token.Id == first.Token.Id {
 			t.Error("another operator got the same token")
 		}
 	})

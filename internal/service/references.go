@@ -35,7 +35,7 @@ func (s *service) paidReferences(ctx context.Context, l *ledger.Queries, referen
 		case errors.Is(err, ledger.ErrNotFound):
 		case err != nil:
 			return nil, err
-		default:
+		case callerOf(ctx).Reads(row.From): // a bank from format 5 may have the references of one that it replaced
 			paid = append(paid, &api.LookUpKeysResponse_Paid{Index: uint32(i), Entry: s.entry(&row)})
 		}
 	}

@@ -34,11 +34,18 @@ func (s *service) location(term uint64) *api.Location {
 	return out
 }
 
-func (s *service) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error) {
+func (s *service) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.Status, error) {
 	status := s.node.Status()
 	status.Location = s.location(status.Replica.Term)
 	for _, r := range status.Replicas {
 		r.Api = s.peer(int(r.Number) - 1).Address
+	}
+	if !callerOf(ctx).Audits() { // details name other customers' accounts, sums and the operator's folders
+		for _, o := range status.Outposts {
+			for _, alarm := range o.Alarms {
+				alarm.Detail = ""
+			}
+		}
 	}
 	return status, nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -27,24 +27,34 @@ var errEndedByRestore = rpc.Problemf(api.ReasonTokenRevoked, "the token was ende
 	"or renew the admin folder's own with `meridian token revoke admin/OUTPOST.token`")
 
 func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
-	asked, _, err := s.newToken(ctx, in, 0) // only to check the request
+	asked, _, err := s.newToken(ctx, in, origin{}) // only to check the request
 	if err != nil {
 		return nil, err
 	}
 	// The secret leaves only once its record is committed, so every token in use can be listed.
 	const procedure = apiconnect.LedgerIssueTokenProcedure
 	return write(ctx, s, procedure, in, func() (*api.IssueTokenResponse, error) {
-		life, err := s.prepareToIssue(ctx, asked.Account)
+		from, err := s.prepareToIssue(ctx, asked.Account)
 		if err != nil {
 			return nil, err
 		}
-		claims, record, err := s.newToken(ctx, in, life)
+		claims, record, err := s.newToken(ctx, in, from)
 		if err != nil {
 			return nil, err
 		}
 		if claims.Role == token.Bank {
 			s.chartering.Lock() // until the token is recorded, its bank looks like one whose accounts are free
 			defer s.chartering.Unlock()
+		}
+		repeated := false
+		if in.Key != "" {
+			request := keyedText(in, &claims)
+			if claims.ID, repeated, err = s.idOnce(ctx, func(by token.ID) token.ID { return s.tokens.IDFor(by, request) }); err != nil {
+				return nil, err
+			}
+			record.ID = ledger.TokenID(claims.ID)
+		}
+		if claims.Role == token.Bank && !repeated {
 			if err := s.charter(ctx, in, &claims); err != nil {
 				return nil, err
 			}
@@ -53,20 +63,27 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		if err != nil {
 			return nil, err
 		}
-		// After a repeat, the record and its expiry are those of the first attempt.
-		if first, found := l.Token(record.ID); found {
-			record, claims.Expires = &first, first.Expires
+		if first, found := l.Token(record.ID); found { // after a repeat, the record is that of the first attempt
+			record = &first
 		}
-		secret, _, err := s.tokens.Issue(claims)
+		banks := l.Banks()
+		if bank := banks.Of(record.Accounts.At(0)); bank != nil { // a bank loses accounts only once all its tokens have ended
+			claims.Bank.ID = bank.ID
+		}
+		out, err := s.signRecorded(claims, record)
+		if err != nil {
+			return nil, err
+		}
 		if claims.Role == token.Bank { // only a copy of the outpost's own can bring a bank back
 			s.node.AwaitVault(ctx)
 		}
-		return &api.IssueTokenResponse{Secret: secret, Token: withDeposits(s.tokenMessage(record), record, new(l.Banks()))}, err
+		withDeposits(out.Token, record, &banks)
+		return out, nil
 	})
 }
 
-// newToken makes the token that a request asks for, in one life of the outpost.
-func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life entry.Incarnation) (none token.Claims, _ *ledger.Token, _ error) {
+// newToken makes the token that a request asks for, with a random ID.
+func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, from origin) (none token.Claims, _ *ledger.Token, _ error) {
 	lifetime := durationOr(in.Lifetime, defaultLifetime)
 	switch {
 	case lifetime < time.Second || lifetime > maxLifetime:
@@ -76,7 +93,7 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life 
 	}
 	now := s.node.TokenTime()
 	claims := token.Claims{Role: token.Role(in.Role), ReadOnly: in.ReadOnly, Expires: now.Add(lifetime + time.Second - 1)}
-	claims.Recorded, claims.Life, claims.Link = true, life, in.Link
+	claims.Recorded, claims.Life, claims.Link = true, from.life, in.Link
 	if in.Share != nil {
 		claims.Share = token.Share{Burst: cmp.Or(in.Share.Burst, token.HolderShare.Burst), PerSecond: cmp.Or(in.Share.PerSecond, token.HolderShare.PerSecond)}
 	}
@@ -91,31 +108,12 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life 
 	if err = cmp.Or(callerOf(ctx).mayIssue(&claims), err); err != nil {
 		return none, nil, err
 	}
-	if in.Key != "" {
-		request := fmt.Appendf(nil, "%q %q %d %t %q %d", in.Key, in.Role, claims.Account, in.ReadOnly, in.Label, lifetime)
-		if in.Share != nil {
-			request = fmt.Append(request, " ", claims.Share)
-		}
-		if claims.Role == token.Bank {
-			request = fmt.Appendf(request, " %v %t %d", claims.Bank.Accounts, in.DepositLimitMinor != nil, in.GetDepositLimitMinor())
-		}
-		if in.UnusedAccounts != "" {
-			request = fmt.Appendf(request, " unused %q", in.UnusedAccounts)
-		}
-		if in.Link {
-			request = append(request, " link"...)
-		}
-		if claims.Life != 0 { // or a repeat would record again a token that a restore has ended
-			request = fmt.Appendf(request, " life %d", claims.Life)
-		}
-		claims.ID = s.tokens.IDFor(callerOf(ctx).ID, request)
-	}
 	_, claims, err = s.tokens.Issue(claims)
 	if err != nil {
 		return none, nil, malformed("%v", err)
 	}
 	return claims, &ledger.Token{
-		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly, Accounts: claims.Bank.Accounts,
+		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly, Accounts: claims.Bank.Accounts, Issuer: from.issuer,
 		Label: in.Label, Issued: now, Expires: claims.Expires, Burst: claims.Share.Burst, PerSecond: claims.Share.PerSecond, Generation: claims.Generation,
 	}, nil
 }
@@ -249,12 +247,23 @@ func (s *service) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest) (
 	if err != nil {
 		return nil, malformed("%v", err)
 	}
+	if in.KeepIssued && !callerOf(ctx).Operates() { // a thief could make a stolen token look dealt with
+		return nil, rpc.Problemf(api.ReasonForbidden, "only an operator may keep the tokens that a revoked one has issued")
+	}
 	const procedure = apiconnect.LedgerRevokeTokenProcedure
 	return write(ctx, s, procedure, in, func() (*api.Done, error) {
 		if err := s.checkOverseen(ctx, id); err != nil {
 			return nil, err
 		}
-		if err := s.control(ctx, procedure, in, ledger.Control{RevokeToken: ledger.TokenID(id)}); err != nil {
+		command := ledger.Control{RevokeToken: ledger.TokenID(id)}
+		if in.KeepIssued {
+			l, err := s.ledgerFrom(ctx, s.node.Inspect)
+			if err != nil {
+				return nil, err
+			}
+			command.KeepIssued = l.Format() >= formats.V6 // earlier formats keep them anyway
+		}
+		if err := s.control(ctx, procedure, in, command); err != nil {
 			return nil, err
 		}
 		return &api.Done{Vault: s.node.AwaitVault(ctx)}, nil

@@ -160,7 +160,10 @@ func (rs *AccountRanges) UnmarshalText(text []byte) error {
 
 // Bank is one of the banks that share an outpost, as a token of it knows it. The zero Bank is none.
 type Bank struct {
-	// ID is the lowest account number that the bank began with.
+	// ID counts up from MaxAccountNumber+1, and is never used twice. A bank from format 5 has the lowest account number that it began with.
 	ID       uint32        `json:"id"`
 	Accounts AccountRanges `json:"accounts"`
 }
+
+// Scope is the account beside whose keys those of the bank are stored. The account has nothing else to do with the bank.
+func (b Bank) Scope(home Outpost) Account { return NewAccount(home, b.ID&MaxAccountNumber) }

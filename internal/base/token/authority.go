@@ -125,6 +125,15 @@ func sign(net *network.Network, c Claims, method jwt.SigningMethod, key any) (st
 	return text, c, err
 }
 
+// Sender is the "by" of IDFor that all of one bank's tokens share, as do all that admin folders have signed.
+// It changes only when a rotation ends every token. An operator's token that the outpost issued stands for itself.
+func (a *Authority) Sender(c *Claims) ID {
+	if c.Role != Bank && c.Recorded {
+		return c.ID
+	}
+	return a.IDFor(0, fmt.Appendf(nil, "sender %s %d %d", c.Role, c.Bank.ID, a.keys.View().Oldest))
+}
+
 // IDFor derives the ID of the token that a request asks for. Every replica derives the same
 // ID, and no caller can craft a request that gives another token's ID.
 func (a *Authority) IDFor(by ID, request []byte) ID {

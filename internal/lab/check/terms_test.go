@@ -69,3 +69,29 @@ func TestHoldsRefundsAndChangedAccounts(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyForwardingPassesAFreeze(t *testing.T) {
+	terms := entry.Extra{Sum: 5, Until: 3 * day}
+	hold := entry.Entry{Kind: entry.Hold, From: ann, To: bob, Extras: terms.Pack()}
+	terms.Other = entry.ID{Number: 3}
+	for last, passes := range map[entry.Entry]bool{
+		{From: ann, To: bob, Amount: 5}:                       true,
+		{From: ann, To: bob, Amount: 5, Extras: terms.Pack()}: false,
+		{From: ann, To: cy, Amount: 5}:                        false,
+		{Kind: entry.Withdrawal, From: ann, Amount: 5}:        false,
+	} {
+		r := shopRun()
+		r.rows, r.attempts = r.rows[:3], nil
+		for i, e := range []entry.Entry{hold, {Kind: entry.Freeze, From: ann}, {Kind: entry.Close, From: ann, To: bob}, last} {
+			e.Stamp, e.AcceptedAt = entry.Stamp(3*day)+entry.Stamp(i), 2*day
+			if r.rows = append(r.rows, row{0, e}); i < 3 {
+				r.attempts = append(r.attempts, Attempt{Key: e.Kind.String(), Fields: *FieldsOf(&e), Answer: Answer{Number: entry.Number(3 + i), Final: 3}, Called: int64(2 * i), Returned: int64(2*i + 1)})
+			}
+		}
+		if r.judge(t); !passes {
+			wantFinding(t, r.Checker, RuleAuthority, "which is frozen")
+		} else if found := r.Findings(); len(found) > 0 {
+			t.Error(found)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (b *bankClient) act() {
 func (b *bankClient) charter(r *replica.Replica, l *ledger.Ledger) (err error) {
 	banks, command := l.Banks(), banking.Command{}
 	switch b.shown = banks.With(b.Accounts); {
-	case b.shown != nil && b.shown.Limit != nil && !b.shown.LimitLost:
+	case b.shown != nil && b.shown.Limit != nil && *b.shown.Limit == b.Limit && !b.shown.LimitLost:
 		return nil
 	case b.shown != nil:
 		command.Limit = &banking.Limit{Bank: b.shown.Bank, Amount: b.Limit}

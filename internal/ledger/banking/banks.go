@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/part"
 )
 
@@ -34,6 +35,8 @@ type Bank struct {
 type State struct {
 	Banks []Bank `json:",omitempty"`
 	Draft *Draft `json:",omitempty"`
+
+	encoded encoding
 }
 
 // Draft is a bank that is being given accounts. Those may have years of entries, which no command has the time to read.
@@ -78,25 +81,27 @@ var errChanged = errors.New("the outpost's banks changed meanwhile; try again")
 
 // Apply implements part.State.
 func (s *State) Apply(env part.Env, c *Command) error {
+	s.encoded.current = false
 	switch {
 	case !c.Begin.Empty():
 		s.Draft = &Draft{Index: env.Index, Since: env.Own, Accounts: c.Begin, Added: c.Begin}
-		if grown := s.grownBy(c.Begin); grown != nil {
+		if grown := s.GrownBy(c.Begin); grown != nil {
 			s.Draft.Added = c.Begin.Without(grown.Accounts)
 		}
 	case c.Finish != nil:
-		if s.Draft == nil || s.Draft.Index != c.Finish.Index {
+		// A tail's commands have new indexes. Its banks must come back all the same, since their keys do.
+		if s.Draft == nil || s.Draft.Index != c.Finish.Index && (!env.InTail || env.Format < formats.V6) {
 			return errChanged
 		}
-		s.finish(c.Finish.Earlier)
+		s.finish(c.Finish.Earlier, env.Format)
 	case c.Limit != nil:
-		b := s.Of(c.Limit.Bank.ID)
+		b := s.With(c.Limit.Bank.Accounts)
 		if b == nil || b.Bank != c.Limit.Bank {
 			return errChanged
 		}
 		b.Limit, b.LimitLost = &c.Limit.Amount, false
 	case c.Unused != nil:
-		b := s.Of(c.Unused.Bank.ID)
+		b := s.With(c.Unused.Bank.Accounts)
 		if b == nil || b.Bank != c.Unused.Bank {
 			return errChanged
 		}
@@ -107,11 +112,13 @@ func (s *State) Apply(env part.Env, c *Command) error {
 	return nil
 }
 
-func (s *State) finish(earlier entry.Amount) {
+func (s *State) finish(earlier entry.Amount, format formats.Format) {
 	d := s.Draft
 	b := Bank{Bank: entry.Bank{ID: d.Accounts.At(0)}}
-	if grown := s.grownBy(d.Accounts); grown != nil {
+	if grown := s.GrownBy(d.Accounts); grown != nil {
 		b = *grown
+	} else if format >= formats.V6 {
+		b.ID, b.Limit = s.nextID(), new(entry.Amount(0)) // its own limit comes in a later command, which may never arrive
 	} else if slices.ContainsFunc(s.Rivals(d.Accounts), func(b Bank) bool { return b.Limit != nil }) {
 		b.Limit = new(entry.Amount(0)) // drawing the ranges anew must not lift a limit unasked
 	}
@@ -120,10 +127,19 @@ func (s *State) finish(earlier entry.Amount) {
 	s.Draft = nil
 }
 
+// nextID gives an ID that no bank has had. Only a newer bank puts an end to one, so the highest so far is always among the Banks.
+func (s *State) nextID() uint32 {
+	highest := uint32(entry.MaxAccountNumber)
+	for i := range s.Banks {
+		highest = max(highest, s.Banks[i].ID)
+	}
+	return highest + 1
+}
+
 // Restore implements part.State. The banks stay, and their sums follow the stream. No copy can show that it has a bank's
 // last limit or its last opening, so an operator must give the limit and the unused numbers again.
 func (s *State) Restore(part.Env) {
-	s.Draft = nil
+	s.Draft, s.encoded.current = nil, false
 	for i := range s.Banks {
 		b := &s.Banks[i]
 		b.Limit, b.LimitLost, b.Unused = new(entry.Amount(0)), true, entry.AccountRanges{}
@@ -152,8 +168,8 @@ func (s *State) overlapping(accounts entry.AccountRanges) []Bank {
 	return slices.DeleteFunc(slices.Clone(s.Banks), func(b Bank) bool { return !b.Accounts.Overlaps(accounts) })
 }
 
-// grownBy gives the bank that stays itself with these accounts, since they include all of its own and none of another's.
-func (s *State) grownBy(accounts entry.AccountRanges) *Bank {
+// GrownBy gives the bank that stays itself with these accounts, since they include all of its own and none of another's.
+func (s *State) GrownBy(accounts entry.AccountRanges) *Bank {
 	if all := s.overlapping(accounts); len(all) == 1 && accounts.Includes(all[0].Accounts) {
 		return &all[0]
 	}
@@ -162,7 +178,7 @@ func (s *State) grownBy(accounts entry.AccountRanges) *Bank {
 
 // Rivals lists the banks that a bank with these accounts would put an end to.
 func (s *State) Rivals(accounts entry.AccountRanges) []Bank {
-	if s.grownBy(accounts) != nil {
+	if s.GrownBy(accounts) != nil {
 		return nil
 	}
 	return s.overlapping(accounts)
@@ -184,10 +200,10 @@ func Cash(e *entry.Entry) (number uint32, net entry.Amount) {
 func (s *State) Book(e *entry.Entry) {
 	number, net := Cash(e)
 	if b := s.Of(number); b != nil {
-		b.Net += net
+		b.Net, s.encoded.current = b.Net+net, false
 	}
 	if s.Draft != nil && s.Draft.Added.Has(number) {
-		s.Draft.Net += net
+		s.Draft.Net, s.encoded.current = s.Draft.Net+net, false
 	}
 }
 
@@ -208,7 +224,7 @@ func (s *State) Dropped(sums Sums) {
 	for i := range s.Banks {
 		s.Banks[i].Net -= sums[s.Banks[i].ID]
 	}
-	s.Draft = nil
+	s.Draft, s.encoded.current = nil, false
 }
 
 // Allows reports whether a bank's own token may bring in that much more at an account.

@@ -194,7 +194,7 @@ func TestAfterARestoreABankDepositsNothingUntilItIsGivenALimit(t *testing.T) {
 	restore(t, o, 7)
 	for bank, room := range map[entry.Bank]entry.Amount{limited: 110, unlimited: 100} {
 		refused := func(amount entry.Amount) bool {
-			r := ledger.Request{Kind: entry.Deposit, To: Account(Mars, bank.ID), Amount: amount, Key: o.NewKey()}
+			r := ledger.Request{Kind: entry.Deposit, To: Account(Mars, bank.Accounts.At(0)), Amount: amount, Key: o.NewKey()}
 			return o.Submit(&ledger.Batch{Bank: bank, Requests: []ledger.Request{r}})[0].Reason == ledger.DepositLimit
 		}
 		Want(t, "refused under the copy's limit", refused(1), true)

@@ -6,7 +6,7 @@ import (
 	"meridian.example/meridian/internal/ledger/banking"
 )
 
-// Charter gives accounts such as "1-2" to a bank, as the issuing of its token does.
+// Charter gives accounts such as "1-2" to a bank with the highest limit, as the issuing of its token does.
 func (o *Outpost) Charter(text string) entry.Bank {
 	o.T.Helper()
 	accounts, err := entry.ParseAccountRanges(text)
@@ -16,5 +16,7 @@ func (o *Outpost) Charter(text string) entry.Bank {
 	earlier, err := o.DepositsBefore(draft)
 	Must(o.T, err)
 	Must(o.T, o.Control(ledger.Control{Part: banking.Part.Command(banking.Command{Finish: &banking.Finish{Index: draft.Index, Earlier: earlier}})}))
-	return new(o.Banks()).With(accounts).Bank
+	bank := new(o.Banks()).With(accounts).Bank
+	Must(o.T, o.Control(ledger.Control{Part: banking.Part.Command(banking.Command{Limit: &banking.Limit{Bank: bank, Amount: entry.MaxAmount}})}))
+	return bank
 }

@@ -30,6 +30,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // Env is all that a part may know of the ledger. Every replica has the same (R13).
@@ -41,6 +42,8 @@ type Env struct {
 	// Reading is the outpost's committed clock.
 	Reading entry.Time
 	Home    entry.Outpost
+	// Format is the outpost's.
+	Format formats.Format
 	// Outposts is how many the network has.
 	Outposts int
 	// Own is the length of the outpost's own stream.
@@ -69,6 +72,12 @@ type Large interface {
 	Freeze() (encode func() []byte)
 	// Load reads such an encoding into an empty state.
 	Load(data []byte) error
+}
+
+// Cached is a State that keeps its JSON until it changes.
+type Cached interface {
+	// JSON gives what json.Marshal would, and the XXH3-64 of that. The text is valid until the state changes.
+	JSON() (text []byte, hash uint64)
 }
 
 // Command is a part's command as the log has it.

@@ -87,11 +87,19 @@ func (m *member) hash() uint64 {
 	if large, ok := m.state.(Large); ok {
 		return large.Hash()
 	}
-	text := mustMarshal(m.state)
+	text, hash := m.json()
 	if bytes.Equal(text, m.empty) {
 		return 0
 	}
-	return max(xxh3.Hash(text), 1)
+	return max(hash, 1)
+}
+
+func (m *member) json() (text []byte, hash uint64) {
+	if cached, ok := m.state.(Cached); ok {
+		return cached.JSON()
+	}
+	text = mustMarshal(m.state)
+	return text, xxh3.Hash(text)
 }
 
 // Freeze captures the parts for a snapshot. The result may run beside later commands,

@@ -14,7 +14,7 @@ import (
 //
 // From Format4 on, a sender that may pay from any account also uses the key up in an annex
 // of the outpost's scope, so that it pays once even if every payer is changed.
-// A bank has such an annex to itself, in the scope of the account whose number is its ID.
+// A bank has such an annex to itself.
 //
 // Formats 1 and 2 recorded a batch with several payers in the outpost's scope alone.
 
@@ -62,7 +62,7 @@ func (ba *Applier) claimKey(b *request.LoggedBatch) (request.Answer, error) {
 		}
 	}
 	if b.AnyPayer {
-		k.unused, k.rows = append(k.unused, b.KeyOf(entry.NewAccount(ba.Keys.Home, b.Bank.ID)).Annex(keying.OutpostAnnex)), append(k.rows, 0)
+		k.unused, k.rows = append(k.unused, ba.sendersKey(b)), append(k.rows, 0)
 	}
 	if len(k.unused) > 1 {
 		ba.Keys.Prefetch(k.unused)
@@ -90,6 +90,11 @@ func (ba *Applier) claimKey(b *request.LoggedBatch) (request.Answer, error) {
 	return ba.formerBatch(b, *k.former)
 }
 
+// sendersKey is the place of a batch's key that all of a bank's payers share, or else all of the outpost's.
+func (ba *Applier) sendersKey(b *request.LoggedBatch) keys.Key {
+	return request.BankAnnex(b.KeyOf(b.Bank.Scope(ba.Keys.Home)), b.Bank, keying.OutpostAnnex)
+}
+
 // preferPaid has an answer of KeyReused name a payment that any place of the batch's key has, if it names none yet.
 // One payer's refusal would otherwise tell the sender that the key has moved no money.
 func (ba *Applier) preferPaid(b *request.LoggedBatch, reused request.Answer) (request.Answer, error) {
@@ -103,7 +108,7 @@ func (ba *Applier) preferPaid(b *request.LoggedBatch, reused request.Answer) (re
 		}
 	}
 	if b.AnyPayer {
-		places = append(places, b.KeyOf(entry.NewAccount(ba.Keys.Home, b.Bank.ID)).Annex(keying.OutpostAnnex))
+		places = append(places, ba.sendersKey(b))
 	}
 	for i := range places {
 		if record, found, err := ba.Keys.Find(&places[i]); err != nil || found && record.Code == 0 {

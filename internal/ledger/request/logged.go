@@ -117,8 +117,8 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 			return formats.Unknown("a dated payment")
 		}
 		if o.keyAt = len(start) - len(r.Rest); b.RowKeys && o.Kind == entry.Open && b.Bank.ID != 0 {
-			readKey(&b.Keys[i], r, entry.NewAccount(home, b.Bank.ID))
-			b.Keys[i] = b.Keys[i].Annex(bankOpeningsAnnex)
+			readKey(&b.Keys[i], r, b.Bank.Scope(home))
+			b.Keys[i] = BankAnnex(b.Keys[i], b.Bank, bankOpeningsAnnex)
 		} else if b.RowKeys {
 			readKey(&b.Keys[i], r, o.Scope())
 		}

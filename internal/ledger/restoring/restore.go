@@ -93,7 +93,7 @@ func (rc *Restorer) Restore(r *Restore) error {
 	rc.Streams.LinkCursor = nil
 	rc.Keeper.Doubt(r.Life, r.KeepTokens)
 	for _, id := range r.Revoke {
-		rc.Keeper.Revoke(id)
+		rc.Keeper.RevokeAgain(id)
 	}
 	if r.Life == 0 {
 		s.BeginV1Restore(r.V1ID)

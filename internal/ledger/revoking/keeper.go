@@ -95,17 +95,29 @@ func (k *Keeper) Hear(h *Heard) {
 	}
 }
 
-// Revoke ends a token, and counts it in the tally.
-func (k *Keeper) Revoke(id tokens.ID) {
+// Revoke ends a token, and counts it in the tally. From Format6 on, the tokens that a bank's has issued end with it, unless keepIssued is set.
+// Ending those later counts again, so that no backup from between the two passes for complete.
+func (k *Keeper) Revoke(id tokens.ID, keepIssued bool) {
 	named := token.ID(id)
-	if k.format.Get() >= formats.V4 && named != named.OfLink() && !k.table.Revoked(id) {
+	was, _ := k.table.Get(id)
+	mayHaveIssued := was.Role == string(token.Bank) || was.Role == "" && named != named.OfLink() // an expired token's record may be gone
+	endsIssued := k.format.Get() >= formats.V6 && mayHaveIssued && !keepIssued && !was.EndsIssued
+	if k.format.Get() >= formats.V4 && named != named.OfLink() && (!was.Revoked || endsIssued) {
 		if k.Revoked = k.Revoked.With(named); k.Restored != nil {
 			restored := *k.Restored
 			restored.Since, k.Restored = append(slices.Clip(restored.Since), named), &restored
 		}
 	}
-	k.table.Revoke(id)
+	if !endsIssued {
+		k.table.Revoke(id)
+		return
+	}
+	was.ID, was.Revoked, was.EndsIssued = id, true, true
+	k.table.Put(&was)
 }
+
+// RevokeAgain is Revoke for a token that a restore lists. A revocation that the backup has stays as it was made.
+func (k *Keeper) RevokeAgain(id tokens.ID) { k.Revoke(id, k.table.Revoked(id)) }
 
 // Doubt begins a restore's account of revocations.
 func (k *Keeper) Doubt(life entry.Incarnation, keep bool) {

@@ -113,3 +113,27 @@ func TestFormat5TakesOverAMillionTokensAndForgetsThoseThatHaveExpired(t *testing
 	}
 	Want(t, "the records", fmt.Sprint(left), "[2 3 5 7]")
 }
+
+func TestATokenThatEndedWithItsIssuerStaysEnded(t *testing.T) {
+	longtest.Slow(t)
+	e := NewOutpost(t, Earth)
+	now := e.Clock.UTC()
+	const stolen, replaced, listed = 3, 5, 7
+	for _, bank := range []ledger.TokenID{stolen, replaced, listed} {
+		Must(t, e.Control(ledger.Control{IssueToken: &ledger.Token{ID: bank, Role: "bank", Issued: now, Expires: now.Add(Day)}}))
+		Must(t, e.Control(ledger.Control{IssueToken: &ledger.Token{ID: 10 + bank, Role: "holder", Issuer: bank, Issued: now, Expires: now.Add(100 * Day)}}))
+	}
+	Must(t, e.Control(ledger.Control{RevokeToken: stolen}))
+	Must(t, e.Control(ledger.Control{RevokeToken: replaced, KeepIssued: true}))
+	var million tokens.Batch
+	for n := range ledger.TokenID(tokens.Max) {
+		million = million.With(&ledger.Token{ID: (n+1)<<40 | 1, Issued: now, Expires: now.Add(Day)})
+	}
+	Must(t, e.Control(ledger.Control{IssueTokens: million}))
+	e.Tick(2 * Day)
+	Must(t, e.Control(ledger.Control{IssueToken: &ledger.Token{ID: 99, Role: "holder", Issued: e.Clock.UTC()}}))
+	_, found := e.Token(listed)
+	Want(t, "whether an expired token is still on record", found, false)
+	Must(t, e.Control(ledger.Control{Restore: &ledger.Restore{Life: 7, KeepTokens: true, Revoke: []ledger.TokenID{listed}}}))
+	Want(t, "which holders' tokens have ended", [3]bool{e.Revoked(10 + stolen), e.Revoked(10 + replaced), e.Revoked(10 + listed)}, [3]bool{true, false, true})
+}

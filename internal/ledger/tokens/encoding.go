@@ -15,11 +15,13 @@ import (
 type record []byte
 
 const (
-	tokenHeader   = 9
-	tokenRevoked  = 1 << 0
-	tokenReadOnly = 1 << 1
-	tokenRotated  = 1 << 2 // a generation follows the label
-	tokenByAdmin  = 1 << 3
+	tokenHeader     = 9
+	tokenRevoked    = 1 << 0
+	tokenReadOnly   = 1 << 1
+	tokenRotated    = 1 << 2 // a generation follows the label
+	tokenByAdmin    = 1 << 3
+	tokenHasIssuer  = 1 << 4 // the fields end with the 8 bytes of its id
+	tokenEndsIssued = 1 << 5
 )
 
 func encodeToken(t *Token) record {
@@ -33,6 +35,9 @@ func encodeToken(t *Token) record {
 	if t.ByAdmin {
 		flags |= tokenByAdmin
 	}
+	if t.EndsIssued {
+		flags |= tokenEndsIssued
+	}
 	fields := make([]byte, 0, 64)
 	for _, at := range [...]time.Time{t.Expires, t.Issued} {
 		fields = wire.Uint(wire.Int(fields, at.Unix()), at.Nanosecond())
@@ -44,6 +49,9 @@ func encodeToken(t *Token) record {
 	}
 	if !t.Accounts.Empty() {
 		fields = wire.Bytes(fields, t.Accounts.String())
+	}
+	if t.Issuer != 0 {
+		flags, fields = flags|tokenHasIssuer, binary.LittleEndian.AppendUint64(fields, uint64(t.Issuer))
 	}
 	return wire.Bytes(append(binary.LittleEndian.AppendUint64(make([]byte, 0, tokenHeader+2+len(fields)), uint64(t.ID)), flags), fields)
 }
@@ -65,6 +73,15 @@ func (r record) id() ID { return ID(binary.LittleEndian.Uint64(r)) }
 
 func (r record) revoked() bool { return r[8]&tokenRevoked != 0 }
 
+func (r record) endsIssued() bool { return r[8]&tokenEndsIssued != 0 }
+
+func (r record) issuer() ID {
+	if r[8]&tokenHasIssuer == 0 {
+		return 0
+	}
+	return ID(binary.LittleEndian.Uint64(r[len(r)-8:]))
+}
+
 func (r record) fields() wire.Reader {
 	outer := wire.Reader{Rest: r[tokenHeader:]}
 	return wire.Reader{Rest: outer.Bytes()}
@@ -82,11 +99,12 @@ func (r record) decode() Token {
 	t := Token{
 		ID: r.id(), Revoked: r.revoked(), ReadOnly: r[8]&tokenReadOnly != 0, ByAdmin: r[8]&tokenByAdmin != 0, Expires: readTime(&in), Issued: readTime(&in),
 		Account: entry.Account(in.Uint()), Burst: in.Uint(), PerSecond: in.Uint(), Role: string(in.Bytes()), Label: string(in.Bytes()),
+		Issuer: r.issuer(), EndsIssued: r.endsIssued(),
 	}
 	if r[8]&tokenRotated != 0 {
 		t.Generation = keyring.Generation(in.Uint())
 	}
-	if len(in.Rest) > 0 {
+	if len(in.Rest) > 0 && t.Issuer == 0 { // no bank's token has an issuer
 		_ = t.Accounts.UnmarshalText(in.Bytes()) // encodeToken wrote it
 	}
 	return t

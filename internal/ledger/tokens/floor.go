@@ -48,7 +48,7 @@ func (ts *Table) ForgetBefore(floor entry.Time) {
 
 func (r record) expiredBefore(floor entry.Time) bool {
 	expires := r.expires()
-	return !expires.IsZero() && expires.Before(floor.UTC())
+	return !expires.IsZero() && expires.Before(floor.UTC()) && !r.endsIssued()
 }
 
 // forgotten reports whether a record only waits for a merge to remove it.

@@ -43,6 +43,11 @@ type Token struct {
 	Generation keyring.Generation `json:",omitempty"`
 	// ByAdmin says that the admin key signed it. It needs format 5.
 	ByAdmin bool `json:",omitempty"`
+	// Issuer is the bank's token that issued a holder's, or 0. It needs format 6.
+	Issuer ID `json:",omitempty"`
+	// EndsIssued says that the revocation also holds for every token with this one as its Issuer. Those may
+	// expire later than this one, so the record is never forgotten. It needs format 6.
+	EndsIssued bool `json:",omitempty"`
 }
 
 // IssuedHere reports whether the outpost issued the token, and not an admin folder or a restore.
@@ -82,8 +87,16 @@ func (ts *Table) Revoke(id ID) {
 	ts.Put(&t)
 }
 
-// Revoked reports whether a token has been revoked. After an error, every token counts as revoked.
+// Revoked reports whether a token has been revoked, by itself or with its issuer. After an error, every token counts as revoked.
 func (ts *Table) Revoked(id ID) bool {
 	r := ts.find(id)
-	return r != nil && r.revoked() || ts.Err() != nil
+	return r != nil && (r.revoked() || ts.endsIssued(r.issuer())) || ts.Err() != nil
+}
+
+func (ts *Table) endsIssued(issuer ID) bool {
+	if issuer == 0 {
+		return false
+	}
+	r := ts.find(issuer)
+	return r != nil && r.endsIssued()
 }

@@ -661,7 +661,8 @@ class IssueTokenRequest:
     lifetime: Duration | None = None
     """In wall time. 90 days by default, and at most 10 years."""
     key: str = ""
-    """If set, the same caller repeating the same request gets the same token, not a second one."""
+    """If set, the same caller repeating the same request gets the same token, not a second one.
+    Once a restore or a rotation has ended every token, the request gives a new one."""
     share: Share | None = None
     """By default a holder has a burst of 200,000 and then 100 a second, and other roles have no limit.
     A field that is left at zero takes the holder's default."""
@@ -672,7 +673,7 @@ class IssueTokenRequest:
     all of one bank's make a token of that bank. Any other overlap is "rejected" while that bank has a good token."""
     deposit_limit_minor: int | None = None
     """The most that the bank may raise its net deposits to. It holds for all the bank's tokens. By default
-    the bank keeps the limit that it has, and a new bank has none. After a restore it must be given again."""
+    the bank keeps the limit that it has. A new bank needs one, and so does every bank after a restore."""
     unused_accounts: str = ""
     """Those of the bank's numbers that it has never given out, for openings that name none. Once the outpost has been
     restored, such openings are refused until this is given, since the restore may have lost accounts that payers know."""
@@ -1105,7 +1106,7 @@ class OutpostStatusAlarm:
     kind: str = ""
     """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "set_aside", "covered", "receiver", "slow_replica", "contact_plan", "overload" or "stalled"."""
     detail: str = ""
-    """Known only at the outpost itself."""
+    """Known only at the outpost itself, and given only to operators and auditors."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1371,6 +1372,8 @@ class RetireOutpostRequest:
 @dataclass(kw_only=True, slots=True)
 class RevokeTokenRequest:
     id: str = ""
+    keep_issued: bool = False
+    """The holders' tokens that a bank's token has issued end with it, unless an operator sets this."""
 
 
 @dataclass(kw_only=True, slots=True)
