@@ -44,12 +44,20 @@ func TestInstalledPackages(t *testing.T) {
 			run.Dir = filepath.Join(installed, language)
 			run.Env = append(os.Environ(), "MERIDIAN="+labtest.Binary(t), "MERIDIAN_DIR="+dir,
 				"REPLICAS="+strings.Join(config.Addresses, ","), "TOKEN="+config.Token, "TEST_PROXY_URL="+proxy, "TEST_PROXY_CA="+ca)
+			run.Env = append(run.Env, startStolenDisk(t)...)
 			run.Stdout, run.Stderr = t.Output(), t.Output()
 			if err := run.Run(); err != nil {
 				t.Error(err)
 			}
 		})
 	}
+}
+
+// startStolenDisk serves two replicas, of which only one has been given the keys of a rotation. It gives the variables that say where.
+func startStolenDisk(t *testing.T) []string {
+	n := rig.Start(t, rig.Options{Node: new(rig.Script).Node, TLS: true})
+	n.EndKeys(0, 0)
+	return []string{"TEST_SOUND=" + n.Address(0, 0), "TEST_STOLEN=" + n.Address(0, 1), "TEST_ROTATED_CA=" + n.CAPath()}
 }
 
 // startProxy serves TLS, with a fault under each path. It gives its URL and its certificate's file.

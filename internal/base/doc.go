@@ -4,6 +4,7 @@
 //	advice   credit advices, as they cross links
 //	network  the network file: outposts, replicas and links, and the names that people use
 //	token    issuing and verifying an outpost's bearer tokens
+//	trust    which replicas' certificates a caller believes
 //	loop     threads, monotonic time and randomness, either real or simulated
 //	disk     checksums, the errors for damage and unknown versions, and atomic small files
 //	wire     varints and byte strings, with a reader that is safe on any input

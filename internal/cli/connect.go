@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"slices"
 
@@ -121,8 +120,7 @@ func (env *Env) ClientConfig(ctx context.Context, outpost string) (config client
 		config.Token, err = folder.ReadToken(env.TokenFile)
 	}
 	if err == nil && env.CA != "" {
-		config.TLS = &tls.Config{}
-		config.TLS.RootCAs, err = folder.LoadCA(env.CA)
+		config.TLS, err = client.LoadCA(env.CA)
 	}
 	return config, err
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -29,7 +31,7 @@ type rotateCommand struct {
 func (*rotateCommand) Help() string {
 	return `Sends new keys to each of the outpost's replicas, with no restart. It needs no other outpost, so it works in a blackout. Each link drops its old key once the far end has heard, and 'meridian status' shows who has not. Tokens that the outpost has issued keep working until they expire.
 
-With --now every token ends, and the outpost refuses what is on its way to it, which is then sent again. A majority of its replicas is enough, and the others are shut out until a later rotation reaches them.
+With --now every token ends, and the outpost refuses what is on its way to it, which is then sent again. A majority of its replicas is enough, and the others are shut out until they are given their new files by hand. The admin folder's ca.crt then lists the old certificates as ended, so give it to every client.
 
 Examples:
 
@@ -55,6 +57,7 @@ func (c *rotateCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	defer unlock()
+	l = l.Reread() // another command may have had the lock
 	last, err := l.Admin.LastRotation(home)
 	if err != nil {
 		return err
@@ -121,6 +124,9 @@ func (c *rotateCommand) reach(ctx context.Context, l *lab.Lab, home entry.Outpos
 		case status != nil && status.Keys == nil:
 			return nil, nil, fmt.Errorf("%s runs a release that can't change keys; upgrade every replica of %s first", r.Name, c.Outpost)
 		case status != nil:
+			if err := requireListed(l, home, status); err != nil {
+				return nil, nil, err
+			}
 			holders = append(holders, keyHolder{Replica: r, keys: status.Keys})
 		case r.Here():
 			local, err := folder.Load(r.Dir)
@@ -140,6 +146,17 @@ func (c *rotateCommand) reach(ctx context.Context, l *lab.Lab, home entry.Outpos
 		err = &exitError{exitUnsettled, fmt.Errorf("no key has changed, since there was no answer from %s; start or replace what is down, or shut it out with --now", names)}
 	}
 	return holders, missed, errors.Join(err, ctx.Err())
+}
+
+// requireListed fails if a replica shows that the network file has other replicas than the outpost. One that the file
+// lacks would be shut out, and one that was removed would get the new keys. A replica with no majority may be behind the file.
+func requireListed(l *lab.Lab, home entry.Outpost, status *api.Status) error {
+	o := &l.Network.Outposts[home]
+	members, _ := membersIn(status)
+	if odd := members ^ o.Listed(); odd != 0 && (status.HasMajority || members.End() > len(o.Replicas)) {
+		return errOtherMembers(l, home, odd)
+	}
+	return nil
 }
 
 // askForKeys is askReplica for an admin folder that may have missed the outpost's first rotation.
@@ -166,13 +183,19 @@ func rotate(ctx context.Context, l *lab.Lab, home entry.Outpost, next folder.Rot
 	if err := rotation.Commit(); err != nil {
 		return err
 	}
-	if errs := deliverKeys(ctx, l, rotation, holders); !slices.Contains(errs, nil) { // one replica is enough, since it tells the others
-		return &exitError{exitUnsettled, fmt.Errorf("the old keys may still be in use; run this again: %w", errors.Join(errs...))}
+	// Any one replica tells the others, but only a majority is sure to have one that stays.
+	failed := slices.DeleteFunc(deliverKeys(ctx, l, rotation, holders), func(err error) bool { return err == nil })
+	if len(holders)-len(failed) <= len(l.ReplicasAt(home))/2 {
+		return &exitError{exitUnsettled, fmt.Errorf("the old keys may still be in use; run this again: %w", errors.Join(failed...))}
 	}
-	// A folder that `init` left here may yet be copied to its machine.
 	for _, r := range l.ReplicasAt(home) {
-		if r.Dir != "" && r.PID() == 0 {
-			err = errors.Join(err, l.Admin.WriteKeys(r.Dir, home, r.Slot))
+		dir := folder.ReplicaDir(l.Dir(), l.Network, home, r.Slot)
+		switch _, missing := os.Stat(filepath.Join(dir, folder.CertFile)); {
+		case missing != nil:
+		case folder.Holder(dir) == 0: // what `init` or `certs renew` left here may yet be copied to its machine
+			err = errors.Join(err, l.Admin.WriteKeys(dir, home, r.Slot))
+		default:
+			err = errors.Join(err, l.Admin.ShareCA(dir))
 		}
 	}
 	return err
@@ -216,6 +239,7 @@ func (r rotateResult) write(w io.Writer) {
 	fmt.Fprintf(w, "%s uses generation %d of its keys.\n", r.Outpost, r.Generation)
 	if r.OldestTokens == r.Generation {
 		fmt.Fprintln(w, "Its earlier keys and tokens have ended. The admin folder has a new token; issue new ones to everyone else.")
+		fmt.Fprintln(w, "Give the admin folder's ca.crt to every client and every other folder. Until then they trust the old certificates.")
 	} else {
 		fmt.Fprintln(w, "The tokens that it has issued keep working until they expire.")
 	}
@@ -223,6 +247,6 @@ func (r rotateResult) write(w io.Writer) {
 		fmt.Fprintf(w, "Its old link keys end at %s when the news gets there. `meridian status` shows who has yet to confirm that.\n", strings.Join(r.WaitingFor, ", "))
 	}
 	for _, name := range r.Missed {
-		fmt.Fprintf(w, "%s did not answer, and is shut out. Replace it, or start it and rotate again.\n", name)
+		fmt.Fprintf(w, "%s did not answer, and is shut out. Replace it, or run `meridian certs renew` and copy its new files to its machine.\n", name)
 	}
 }

@@ -50,16 +50,26 @@ func (z *resize) look(ctx context.Context) bool {
 		if !votes(s) || s.Replica.Role != roleLeader {
 			continue
 		}
-		z.members, z.settled = 0, 0
-		for _, member := range s.Replicas {
-			slot := int(member.Number) - 1
-			if z.members = z.members.With(slot); !member.Changing {
-				z.settled = z.settled.With(slot)
-			}
-		}
+		z.members, z.settled = membersIn(s)
 		return true
 	}
 	return false
+}
+
+// membersIn gives an outpost's replicas as one of them knows them, and those that are neither joining nor leaving.
+func membersIn(s *api.Status) (members, settled network.SlotSet) {
+	for _, member := range s.Replicas {
+		slot := int(member.Number) - 1
+		if members = members.With(slot); !member.Changing {
+			settled = settled.With(slot)
+		}
+	}
+	return members, settled
+}
+
+func errOtherMembers(l *lab.Lab, home entry.Outpost, odd network.SlotSet) error {
+	return fmt.Errorf("nothing has changed, since the outpost and this admin folder's %s disagree about %s; finish adding or removing it, or copy the file from the admin folder that did",
+		folder.NetworkFile, l.Network.ReplicaName(home, odd.End()-1))
 }
 
 func (z *resize) await(ctx context.Context, otherwise string, done func() bool) error {
@@ -82,8 +92,7 @@ func (z *resize) others(slot int) (others []lab.Replica) {
 func (z *resize) requireVoters(ctx context.Context, except int) error {
 	listed := z.outpost().Listed()
 	if odd := (listed ^ z.settled | (z.members ^ z.settled)).Without(except); odd != 0 {
-		return fmt.Errorf("nothing has changed, since the outpost and this admin folder's %s disagree about %s; finish adding or removing it, or copy the file from the admin folder that did",
-			folder.NetworkFile, z.Network.ReplicaName(z.home, odd.End()-1))
+		return errOtherMembers(z.Lab, z.home, odd)
 	}
 	others := z.others(except)
 	ask := func(r lab.Replica) *api.Status { return askReplica(ctx, z.Lab, r) }

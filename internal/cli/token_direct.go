@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"crypto/tls"
 	"path/filepath"
 
 	"meridian.example/meridian/client"
@@ -17,7 +16,6 @@ func directConfig(r *folder.Replica, role token.Role) (config client.Config, err
 	for _, peer := range r.Outpost().Present() {
 		config.Addresses = append(config.Addresses, peer.API)
 	}
-	config.TLS = &tls.Config{}
-	config.TLS.RootCAs, err = folder.LoadCA(filepath.Join(r.Dir, folder.CAFile))
+	config.TLS, err = client.LoadCA(filepath.Join(r.Dir, folder.CAFile))
 	return config, err
 }

@@ -2,7 +2,6 @@ package lab
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"time"
 
@@ -29,11 +28,11 @@ func (l *Lab) ClientConfig(home entry.Outpost) (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	roots, err := l.Admin.CA()
+	trusting, err := client.LoadCA(l.Admin.CAPath())
 	if err != nil {
 		return client.Config{}, err
 	}
-	config := client.Config{Token: text, TLS: &tls.Config{RootCAs: roots}}
+	config := client.Config{Token: text, TLS: trusting}
 	for _, r := range l.Network.Outposts[home].Present() {
 		config.Addresses = append(config.Addresses, r.API)
 	}

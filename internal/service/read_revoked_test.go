@@ -7,8 +7,10 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 )
@@ -40,4 +42,32 @@ func TestAReadThatARevocationOvertakesIsNotAnswered(t *testing.T) {
 	}))
 	_, err := n.Client(0, 0, client.Config{Token: issued.Secret}).GetStatement(ctx, &api.GetStatementRequest{Account: "earth-1:2"})
 	wantReason(t, err, api.ReasonTokenRevoked)
+}
+
+// cutOff is a node that, once cut is set, hears of no revocation and reaches no majority.
+type cutOff struct {
+	service.Node
+	cut *atomic.Bool
+}
+
+func (n cutOff) Revoked(id ledger.TokenID) bool { return !n.cut.Load() && n.Node.Revoked(id) }
+
+func (n cutOff) Inspect(ctx context.Context) (*ledger.Ledger, error) {
+	if n.cut.Load() {
+		return nil, replica.ErrNoMajority
+	}
+	return n.Node.Inspect(ctx)
+}
+
+func TestKnownIssueACutOffReplicaShowsItsStatusToARevokedToken(t *testing.T) {
+	t.Parallel()
+	cut := new(atomic.Bool)
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: func(t testing.TB, r *folder.Replica) service.Node { return cutOff{rig.Real(t, r), cut} }})
+	operator, ctx := n.Client(0, 0, client.Config{}), rig.Context(t)
+	issued := rig.Must(operator.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleAuditor}))(t)
+	rig.Must(operator.RevokeToken(ctx, &api.RevokeTokenRequest{Id: issued.Token.Id}))(t)
+	cut.Store(true)
+	_, err := n.Client(0, 0, client.Config{Token: issued.Secret, MaxAttempts: 1}).GetStatus(ctx, &api.GetStatusRequest{})
+	refused := client.Reason(err) == api.ReasonNoMajority || client.Reason(err) == api.ReasonTokenRevoked
+	knowntest.ExpectFailure(t, refused, "GetStatus with a revoked token gave the error %v", err)
 }

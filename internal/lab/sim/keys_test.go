@@ -203,3 +203,19 @@ func TestARestoreBringsNoEndedKeyBack(t *testing.T) {
 		a.requireOneLedger()
 	}
 }
+
+// `keys rotate` succeeds once a majority has its last step.
+func TestARotationOutlastsOneOfTheReplicasThatHaveIt(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	a := keyWorld(t, false)
+	_, lost, kept := a.Roles(Far)
+	lost.Kill()
+	a.rotate(true, lost, kept)
+	z := a.resizer()
+	z.remove(lost)
+	z.wait()
+	a.Sim.Run(10 * time.Second)
+	inUse := a.Leader(Far).Replica.Keys().View().InUse
+	a.Require(inUse == 1, "the outpost uses generation %d of its keys, want 1", inUse)
+}

@@ -49,18 +49,3 @@ func TestKnownIssueFoundersThatAllForgetAJoinLoseTheNewcomersPayments(t *testing
 	kept := w.summaryAt(Near).View.Count(Third)
 	knowntest.ExpectFailure(t, kept >= made, "the history has %d of the newcomer's %d entries", kept, made)
 }
-
-// `keys rotate` succeeds once one replica has its last step, since that one tells the others.
-func TestKnownIssueARotationIsLostWithTheOnlyReplicaThatHasIt(t *testing.T) {
-	t.Parallel()
-	a := keyWorld(t, false)
-	_, told, _ := a.Roles(Far)
-	told.Kill()
-	a.rotate(true, told)
-	z := a.resizer()
-	z.remove(told)
-	z.wait()
-	a.Sim.Run(10 * time.Second)
-	inUse := a.Leader(Far).Replica.Keys().View().InUse
-	knowntest.ExpectFailure(t, inUse == 1, "the outpost uses generation %d of its keys, want 1", inUse)
-}

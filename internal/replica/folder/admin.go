@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/trust"
 )
 
 // ErrNoNetwork says that a folder holds no network.
@@ -83,7 +84,13 @@ func (a *Admin) EmulatorToken() string {
 func (a *Admin) CAPath() string { return filepath.Join(a.Dir, CAFile) }
 
 // CA reads that certificate.
-func (a *Admin) CA() (*x509.CertPool, error) { return LoadCA(a.CAPath()) }
+func (a *Admin) CA() (*x509.CertPool, error) {
+	config, err := trust.Load(a.CAPath())
+	if err != nil {
+		return nil, err
+	}
+	return config.RootCAs, nil
+}
 
 // TokenPath is the file with an outpost's operator token.
 func (a *Admin) TokenPath(home entry.Outpost) string {

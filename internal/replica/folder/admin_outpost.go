@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/trust"
 )
 
 // outpostSecrets is all that the upkeep of one outpost needs. It opens nothing at another outpost but the links between the two.
@@ -135,7 +136,7 @@ func (a *Admin) delegate(dir, outpost string) error {
 		if err != nil {
 			return err
 		}
-		if err := writeOwn(a.CAPath(), encodeCertificate(der)); err != nil {
+		if err := a.amendCA(func(text []byte) []byte { return trust.WithAuthority(text, encodeCertificate(der)) }); err != nil {
 			return err
 		}
 	}

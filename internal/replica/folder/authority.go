@@ -10,12 +10,13 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/trust"
 )
 
 const (
@@ -62,13 +63,21 @@ func (a *Admin) writeAuthority() error {
 	return writeOwn(filepath.Join(a.Dir, authorityFile), slices.Concat(cert, key))
 }
 
+// amendCA changes the admin folder's CAFile.
+func (a *Admin) amendCA(change func(text []byte) []byte) error {
+	text, err := os.ReadFile(a.CAPath())
+	if err != nil {
+		return err
+	}
+	return writeOwn(a.CAPath(), change(text))
+}
+
 // authorityName is that of an outpost's own authority.
 func authorityName(outpost string) string { return "Meridian outpost " + outpost }
 
 // generationOf is that of the keys that a certificate was made with.
 func generationOf(leaf *x509.Certificate) keyring.Generation {
-	g, _ := strconv.ParseUint(leaf.Subject.SerialNumber, 10, 32) // generation 0 has none
-	return keyring.Generation(g)
+	return keyring.Generation(trust.Generation(leaf))
 }
 
 // authority is the network's, or in an outpost's own admin folder that outpost's.

@@ -83,6 +83,7 @@ func (r *Replica) Install(signed keyring.Signed) error {
 	if err := writeOwn(filepath.Join(r.Dir, CertFile), d.Certificate); err != nil {
 		return err
 	}
+	r.TLS.certificate() // takes the file up before an older one can be copied over it
 	return r.Keys.Take(&d.Grant)
 }
 

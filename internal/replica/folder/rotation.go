@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/trust"
 )
 
 // Rotated is an admin folder's note of the last rotation that it made at an outpost. It holds no secret.
@@ -33,13 +34,33 @@ func (a *Admin) noteRotation(home entry.Outpost, r Rotated) error {
 	return WriteTOML(a.rotatedPath(home), r)
 }
 
-// grantFor gives the keys for a replica's folder. It keeps those in the folder if they are newer, as after a rotation from another admin folder.
-func (a *Admin) grantFor(dir string, home entry.Outpost) (*keyring.Grant, error) {
+// grantingKeys is keysAt, with the word that other outposts have ended their keys, as far as this folder has done that.
+// An outpost that is rebuilt from nothing would otherwise accept a neighbour's stolen keys.
+func (a *Admin) grantingKeys(home entry.Outpost) (*keyring.Admin, error) {
 	if err := a.checkHolds(home); err != nil {
 		return nil, err
 	}
-	last, err := a.LastRotation(home)
 	keys := a.keysAt(home)
+	for _, far := range a.Held() {
+		last, err := a.LastRotation(far)
+		if err != nil {
+			return nil, err
+		}
+		if founder, met := keys.Founders[a.Network.Name(far)]; met && last.Oldest > 0 {
+			founder.Card = a.signerAt(far).Card(last.Oldest, last.Oldest)
+			keys.Founders[a.Network.Name(far)] = founder
+		}
+	}
+	return keys, nil
+}
+
+// grantFor gives the keys for a replica's folder. It keeps those in the folder if they are newer, as after a rotation from another admin folder.
+func (a *Admin) grantFor(dir string, home entry.Outpost) (*keyring.Grant, error) {
+	keys, err := a.grantingKeys(home)
+	if err != nil {
+		return nil, err
+	}
+	last, err := a.LastRotation(home)
 	newest := keys.Card(last.Generation, last.Oldest)
 	inUse := newest
 	if has, _ := readSecrets(dir); has.Keys != nil && has.Keys.Card.Admin == newest.Admin { // a file that can't be read is what this replaces
@@ -67,7 +88,8 @@ type Rotation struct {
 
 // Rotation begins a change to the generation in next. The keys in use stay the same until Commit.
 func (a *Admin) Rotation(home entry.Outpost, next Rotated) (*Rotation, error) {
-	if err := a.checkHolds(home); err != nil {
+	keys, err := a.grantingKeys(home)
+	if err != nil {
 		return nil, err
 	}
 	last, err := a.LastRotation(home)
@@ -75,7 +97,7 @@ func (a *Admin) Rotation(home entry.Outpost, next Rotated) (*Rotation, error) {
 		return nil, err
 	}
 	last.Offered = max(last.Offered, next.Generation)
-	return &Rotation{next, a, home, a.keysAt(home), last}, a.noteRotation(home, last)
+	return &Rotation{next, a, home, keys, last}, a.noteRotation(home, last)
 }
 
 // For is what Replica.Install takes. It holds secrets.
@@ -86,12 +108,15 @@ func (r *Rotation) For(slot int) (keyring.Signed, error) {
 	return r.keys.Sign(delivery{*grant, cert}), err
 }
 
-// Commit has the admin folder use the new keys, for its own token too.
+// Commit has the admin folder use the new keys, for its own token too, and trust no certificate that has ended with the old ones.
 func (r *Rotation) Commit() error {
 	if err := r.admin.noteRotation(r.home, r.Rotated); err != nil {
 		return err
 	}
 	r.inUse = r.Rotated
+	if err := r.admin.amendCA(func(text []byte) []byte { return trust.EndBefore(text, r.keys.Outpost, uint32(r.Oldest)) }); err != nil {
+		return err
+	}
 	if current, err := r.admin.currentToken(r.home); err != nil || current != nil && current.Generation == r.Generation {
 		return err
 	}
@@ -102,3 +127,6 @@ func (r *Rotation) Commit() error {
 func (a *Admin) WriteKeys(dir string, home entry.Outpost, slot int) error {
 	return errors.Join(a.RenewCertificate(dir, home, slot), a.WriteSecrets(dir, home, slot))
 }
+
+// ShareCA copies the admin folder's CAFile into another folder.
+func (a *Admin) ShareCA(dir string) error { return a.share(dir, CAFile) }

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -135,4 +137,52 @@ func TestAnOutpostsOwnAdminFolderOpensNoOther(t *testing.T) {
 	if _, err := handshake(&tls.Config{RootCAs: must(admin.CA()), ServerName: "mars-1.example"}, must(Load(dir)).TLS.Server()); err != nil {
 		t.Errorf("a client refuses its certificate: %v", err)
 	}
+}
+
+func TestARenewalFromBeforeARotationIsNotTakenUp(t *testing.T) {
+	admin := create(t)
+	first, second := admin.load(network.Mars, 0), admin.load(network.Mars, 1)
+	path := filepath.Join(first.Dir, CertFile)
+	renewed := must(os.ReadFile(path))
+	admin.rotate(t, Rotated{Generation: 1}, first, second)
+	must(0, WriteFile(path, renewed))
+	if _, err := handshake(first.TLS.PeerClient(1), second.TLS.PeerServer()); err != nil {
+		t.Errorf("its peer refuses it: %v", err)
+	}
+	if _, err := first.TLS.Check(); err == nil {
+		t.Error("the file raises no alarm")
+	}
+}
+
+// rebuiltEarthAccepts reports whether a folder for Earth that the admin folder writes from nothing accepts what a disk of Mars sends.
+func (a *Admin) rebuiltEarthAccepts(disk *Replica) bool {
+	must(0, os.RemoveAll(a.load(network.Earth1, 0).Dir))
+	must(0, a.WriteAll())
+	return slices.Contains(a.load(network.Earth1, 0).Keys.View().Link("mars").Opening, disk.Keys.View().Link("earth-1").Sealing[0])
+}
+
+func TestARebuiltOutpostRefusesItsNeighboursEndedKeys(t *testing.T) {
+	admin := create(t)
+	mars := admin.load(network.Mars, 0)
+	thief := steal(t, mars)
+	admin.rotate(t, Rotated{Generation: 1, Oldest: 1}, mars)
+	if ofThief, ofMars := admin.rebuiltEarthAccepts(thief), admin.rebuiltEarthAccepts(mars); ofThief || !ofMars {
+		t.Errorf("it accepts the thief: %t, and Mars: %t", ofThief, ofMars)
+	}
+}
+
+func TestKnownIssueARebuiltOutpostAcceptsKeysThatAnotherAdminFolderEnded(t *testing.T) {
+	admin := create(t)
+	mars := admin.load(network.Mars, 0)
+	thief := steal(t, mars)
+	admin.export(t).rotate(t, Rotated{Generation: 1, Oldest: 1}, mars)
+	knowntest.ExpectFailure(t, !admin.rebuiltEarthAccepts(thief), "Earth accepts the stolen disk's keys until it hears from Mars")
+}
+
+func TestKnownIssueAPlainTLSClientTrustsAnEndedCertificate(t *testing.T) {
+	admin := create(t)
+	thief := steal(t, admin.load(network.Mars, 0))
+	admin.rotate(t, Rotated{Generation: 1, Oldest: 1})
+	_, err := handshake(&tls.Config{RootCAs: must(admin.CA()), ServerName: "mars-1.example"}, thief.TLS.Server())
+	knowntest.ExpectFailure(t, err != nil, "a client that reads only the PEM of ca.crt accepts the stolen disk")
 }

@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/trust"
 )
 
 // CertFile holds a certificate and its key together, so that one rename renews both.
@@ -38,29 +39,16 @@ type TLS struct {
 // peerName is the name that a replica's certificate carries besides its hosts.
 // It ties the certificate to one slot of one outpost, wherever that runs.
 func peerName(outpost string, slot int) string {
-	return fmt.Sprintf("replica-%d.%s.meridian.invalid", slot+1, outpost)
+	return fmt.Sprintf("replica-%d%s", slot+1, trust.Domain(outpost))
 }
 
 // emulatorName is the name that the emulator's certificate carries besides its host.
 const emulatorName = "emulator.meridian.invalid"
 
-// LoadCA reads a file of trusted certificates.
-func LoadCA(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return roots, nil
-}
-
-// loadRoots is LoadCA for a replica. Releases before format 5 made an authority that allows no other beneath it.
+// loadRoots reads the authority that a replica trusts. Releases before format 5 made an authority that allows no other beneath it.
 // A replica overlooks that, so that it can take up certificates from its outpost's own authority, which verify insists on.
 func loadRoots(path string) (*x509.CertPool, error) {
-	if _, err := LoadCA(path); err != nil {
+	if _, err := trust.Load(path); err != nil {
 		return nil, err
 	}
 	text, err := os.ReadFile(path)
@@ -109,6 +97,9 @@ func (t *TLS) admit(cert *tls.Certificate) error {
 	}
 	if err == nil && t.cert != nil && t.checkHost(t.cert.Leaf) == nil {
 		err = t.checkHost(leaf)
+	}
+	if err == nil && t.cert != nil && generationOf(leaf) < generationOf(t.cert.Leaf) {
+		err = t.checkGeneration(leaf)
 	}
 	return err
 }

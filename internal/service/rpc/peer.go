@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/trust"
 )
 
 const (
@@ -204,6 +205,8 @@ func (p *Peer) hasIdle() bool {
 func (p *Peer) notReached(err error) *Problem {
 	if _, ok := errors.AsType[x509.HostnameError](err); ok {
 		return Problemf(ReasonUntrusted, "%s: %v; call the replica by its address in the network file", p.Address, err)
+	} else if errors.Is(err, trust.ErrEnded) {
+		return Problemf(ReasonUntrusted, "%s: %v", p.Address, err)
 	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return Problemf(ReasonUntrusted, "%s: %v; give the network's CA certificate", p.Address, err)
 	} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {

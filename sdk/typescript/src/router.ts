@@ -1,6 +1,7 @@
 import type { Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 import type { Location } from "./gen/index.js";
+import { trusting } from "./trust.js";
 
 // A leader that has failed is left alone for this long, since its followers may reach it where the client can't.
 const shunMs = 10_000;
@@ -23,7 +24,7 @@ export class Replica {
     this.tls = scheme === "https" || !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(host);
     this.prefix = path.replace(/\/+$/, "");
     const baseUrl = `${this.tls ? "https" : "http"}://${this.address}${this.prefix}`;
-    this.transport = createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { ca } });
+    this.transport = createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: trusting(ca) });
   }
 }
 

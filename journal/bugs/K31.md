@@ -1,0 +1,23 @@
+# Clients trusted a stolen disk's certificate for two years
+
+A model listed this while it read the manual against the promises. After `keys rotate --now`, whoever could answer at the stolen replica's address got clients' tokens. The next `keys rotate` even sent the new keys there.
+
+## Cause
+
+Only replicas checked a certificate's generation.
+
+## Fix
+
+The rotation adds a line to the admin folder's `ca.crt`, which names the outpost and its first good generation. The commands and all three clients refuse earlier certificates. It is in that file so that there is nothing new to hand out, and other readers of PEM pass over it.
+
+A revocation list would need every serial number, which no folder keeps. An outpost's own admin folder also could not sign one for certificates that the network's folder made.
+
+Still open: browsers and other TLS libraries don't read the line. A plain rotation still lets an old disk copy the tokens on record, since keeping tokens is its purpose. Link keys have no forward secrecy, and an admin folder's own keys can't change; both would be new features.
+
+## Test
+
+`cli.TestAStolenDiskGetsNoCallOnceItsKeysHaveEnded` fails without the fix. The Python and TypeScript packages each have such a test. `folder.TestKnownIssueAPlainTLSClientTrustsAnEndedCertificate` shows what is left.
+
+## Cost
+
+Over TLS, another rotation no longer lets in a replica that `--now` shut out, since nothing tells it from the thief's. Its new files must be copied by hand.
