@@ -46,10 +46,8 @@ def settle_orders(which: str, *values: str) -> bool:
     settled = True
     for key, payer, payee, amount, _, old_id in db.execute("select * from orders where " + which, values).fetchall():
         try:
-            answer = ledger.pay(m.Payment(key=key, from_=payer, to=payee, amount_minor=amount))
+            answer = send(m.Payment(key=key, from_=payer, to=payee, amount_minor=amount), old_id)
         except MeridianError as error:
-            if error.problem and error.problem.matches and any(match.id == old_id for match in error.problem.matches.newest):
-                continue  # a restore has kept the payment, and lost its key
             if error.unsettled or error.reason not in BAD_ORDER:
                 print(f"{key} is not settled, and will be sent again: {error}", file=sys.stderr)
                 if error.unsettled:
@@ -60,6 +58,25 @@ def settle_orders(which: str, *values: str) -> bool:
         with db:
             db.execute("update orders set outcome = ?, detail = ? where key = ?", [answer.outcome, answer.id or answer.reason, key])
     return settled
+
+
+def send(payment: m.Payment, old_id: str | None) -> m.Answer:
+    """Pays an order. If a restore has lost its key, the id that it had tells it from others that look the same."""
+    try:
+        return ledger.pay(payment)
+    except MeridianError as error:
+        if not (old_id and error.problem and error.problem.matches):
+            raise
+        if not all(db.execute("select 1 from orders where detail = ?", [like.id]).fetchone() for like in error.problem.matches.newest):
+            raise  # that may be this order, sent again just before a crash
+    try:
+        ledger.get_payment(m.GetPaymentRequest(id=old_id))
+    except MeridianError as error:
+        if error.reason != "lost":
+            raise
+        payment.allow_duplicate = True
+        return ledger.pay(payment)
+    return m.Answer(outcome="accepted", id=old_id)
 
 
 def post(page: m.AccountFeedPage) -> None:

@@ -8,10 +8,11 @@ Testers, both models, found two bugs in `examples/gateway.py`.
 **Cause.** The gateway took any outcome that it had once stored as final. But an error about a token speaks only of one attempt, and a restore can undo an acceptance.
 
 **Fix.** Only an answer is stored, or an error about the order's own fields. Any other error leaves the order open, and doesn't hold up other orders.
-An accepted order is sent again when it is repeated, and at a close if it has no posting. If that gives `possible_duplicate` with the order's own id, the restore kept the payment and lost only its key.
+An accepted order is sent again when it is repeated, and at a close if it has no posting. If that gives `possible_duplicate`, the gateway looks its old id up, and pays again only if that is `lost`.
 
 **Wrong guesses.** The suggested fix was to clear an order's outcome on `taken_back`. That misses an order which was lost before the feed gave it, since nothing is then taken back.
 Stopping at every error that isn't stored would let one order from a foreign account block all later ones. `close` also never read the feed on a day with no entries, so it could miss `taken_back`.
+The first fix only looked for the order's id among the matches. A new tester, a model, showed that a lost order with a kept twin then failed every close (`gateway-never-closes-after-lost-twin`).
 
 **Tests.** `cli.TestTheGatewayLeavesAnOrderOpenWhileItsTokenHasEnded` and `cli.TestTheGatewayPaysAgainOnlyTheOrdersThatARestoreLost`. Both fail on the old example.
 
