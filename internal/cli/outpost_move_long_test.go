@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -52,4 +53,32 @@ func TestAMoveRefusesADarkOutpostThatStillWritesToItsVault(t *testing.T) {
 	}
 	o.check(folder.WriteNetwork(o.path("office/admin"), n))
 	o.run("outpost move mars --beside earth --yes --dir office", 1, "still running")
+}
+
+// Its processes stand still during the move, as if it were dark. The new site has no link with its old neighbour.
+func TestTheOldSiteOfAMovedOutpostStopsOnceItCanBeReached(t *testing.T) {
+	o, stops := newProduction(t)
+	o.run("pay mars:1 earth:1 1.00 --wait final", 0, "")
+	n := o.lab().Network
+	ceres, err := n.Outpost("ceres")
+	o.check(err)
+	beside := "earth"
+	if n.Name(n.Neighbours(ceres)[0]) == beside {
+		beside = "mars"
+	}
+	stops["ceres-1"]()
+	o.check(os.CopyFS(o.path("old/admin"), os.DirFS(o.path(".meridian/admin"))))
+	o.check(os.Rename(o.path("machines/ceres-1"), o.path("machines/old-site")))
+	at := freeAddresses(o).Outposts[0].Replicas[0]
+	o.run(fmt.Sprintf("outpost move ceres --beside %s --delay 10ms --yes --replica %s,%s,%s", beside, at.API, at.Raft, at.Link), 0, "Copy each")
+	o.ship("ceres-1")
+	o.serve("ceres-1")
+	o.run("pay mars:1 earth:1 1.00 --wait final --timeout 3m", 0, "")
+
+	o.serve("old-site")
+	labtest.Await(t, "the old site to halt", func() bool {
+		out, _ := o.command("status --dir old").Output()
+		return strings.Contains(string(out), "a restore that this one knows nothing of")
+	})
+	o.run("account open ceres --name Ada --timeout 2m", 0, "")
 }

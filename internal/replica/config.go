@@ -55,6 +55,8 @@ type Config struct {
 	// SendDatagram and FlushDatagrams are link.Config's Send and Flush.
 	SendDatagram   func(network.LinkID, network.Destination, []byte) int
 	FlushDatagrams func()
+	// SendTo, if set, sends a datagram to a host:port that no link leads to. It has one caller at a time.
+	SendTo func(address string, datagram []byte)
 	// Addresses is link.Config's.
 	Addresses func() *network.Network
 

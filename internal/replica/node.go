@@ -88,7 +88,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	n.Replica, err = start(Config{
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir, Newcomers: joined, SaveNewcomers: f.SaveNewcomers,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, Keys: f.Keys, SaveKeys: f.SaveKnown, AllUpgraded: f.AllUpgraded,
-		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, Addresses: socket.Addresses, OnAddresses: socket.SetAddresses,
+		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, SendTo: socket.Beside(), Addresses: socket.Addresses, OnAddresses: socket.SetAddresses,
 		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, Options: Options{Memory: n.memory},
 	}, n.givingUp)
 	if err != nil {

@@ -34,6 +34,7 @@ type Replica struct {
 	digests    *digests
 	announcer  *announcer
 	closer     *closer
+	dismisser  *dismisser
 	formats    *peerFormats
 	gossip     *gossip
 	hearing    hearing
@@ -53,7 +54,13 @@ func (r *Replica) Group() *raftgroup.Group { return r.group.Load() }
 func (r *Replica) Leading() bool { return r.leading.Load() }
 
 // DeliverDatagram hands over a datagram from any link, and reports whether it was authentic and new.
-func (r *Replica) DeliverDatagram(datagram []byte) bool { return r.links.Deliver(datagram) }
+func (r *Replica) DeliverDatagram(datagram []byte) bool {
+	if isDismissal(datagram) {
+		r.dismisser.hear(datagram)
+		return false
+	}
+	return r.links.Deliver(datagram)
+}
 
 // Leader is the slot of the outpost's leader, or -1.
 func (r *Replica) Leader() int { return r.group.leader() }

@@ -67,6 +67,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		place: here, state: state, random: c.Runtime.Uint64, wall: r.time.wall,
 		recalled: c.recalled(), commit: r.controller.commit, check: r.Check,
 	})
+	r.dismisser = &dismisser{place: here, state: state, keys: c.Keys, send: c.SendTo, commit: r.controller.commit}
 	registrar := &registrar{place: here, state: state, recalled: c.recalled(), reports: r.formats.reports, statuses: r.outposts, commit: r.controller.commit}
 	r.announcer = &announcer{
 		shown: here.Network(), sites: registrar.lacked, onNetwork: func() { r.links.FollowNetwork() },
@@ -140,6 +141,9 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		r.watchFinality(c.Network.Mission(raftgroup.AboutEvery))
 	})
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
+	if c.SendTo != nil && c.Network.Emulator == nil { // an emulated outpost has only one site
+		loop.Every(chores, dismissEvery, r.dismisser.dismiss)
+	}
 	loop.Every(proposing, compareEvery, r.digests.compare)
 	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)
 	loop.Every(chores, c.Network.Wall(loadsEvery), r.watchLoads)

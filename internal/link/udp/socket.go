@@ -228,3 +228,9 @@ func (s *Socket) Serve(deliver func(datagram []byte) (fresh bool)) {
 
 // Close ends Serve and frees the port.
 func (s *Socket) Close() error { return s.conn.Close() }
+
+// Beside gives a function that sends single datagrams outside any link, for one caller at a time.
+func (s *Socket) Beside() func(address string, datagram []byte) {
+	w := s.conn.NewWriter(&s.resolver)
+	return func(address string, datagram []byte) { _, _ = w.Write([][]byte{datagram}, address) } // a failure is logged
+}
