@@ -299,7 +299,8 @@ type Answer struct {
 	// spent one that is both beyond final_position and stamped after this time.
 	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
 	// Set by Freeze if the outpost has a vault: "stored" if the vault has the freeze, or "pending" if it still lacked
-	// it after two seconds. The freeze is in force either way, but a pending one would be lost with the outpost's disks.
+	// it after two seconds. The freeze is in force either way, but a pending one would be lost with the outpost's disks,
+	// so repeat the call until it is stored. The clients do that, and never return a pending answer.
 	Vault string `protobuf:"bytes,20,opt,name=vault,proto3" json:"vault,omitempty"`
 	// With "payee_closed": the account that the payee was closed into.
 	ForwardTo     string `protobuf:"bytes,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`

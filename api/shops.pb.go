@@ -477,7 +477,7 @@ func (x *CancelPaymentRequest) GetKey() string {
 
 type CancelPaymentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "cancelled": the key has not paid, and never will. "accepted": it has paid, or placed a hold.
+	// "cancelled": the key has not paid, and never will, unless vault is "pending". "accepted": it has paid, or placed a hold.
 	// "unknown": it pays nothing from now on, but it may have paid before a restore lost some of the payer's keys.
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// With "accepted": the entry that the key made.

@@ -100,7 +100,9 @@ func (c *call) Receive(into any) error {
 			return nil
 		}
 		own, last := errorOf(problem), false
-		if !c.writes && own.Outcome == api.OutcomeUnknown {
+		if own.Reason == api.ReasonVaultPending {
+			own.Outcome = api.OutcomeUnknown
+		} else if !c.writes && own.Outcome == api.OutcomeUnknown {
 			own.Outcome = api.OutcomeUnavailable
 		}
 		if failure, last = c.failures.add(router, to, own, misdirected(problem)); !last {
@@ -131,6 +133,8 @@ func (c *call) Receive(into any) error {
 		switch problem.Reason {
 		case api.ReasonRateLimited:
 			limited = max(limited, took)
+		case api.ReasonVaultPending:
+			needed += took + rpc.ElectionWait
 		case api.ReasonNoMajority, api.ReasonHalted, api.ReasonDiskFull, api.ReasonOverloaded:
 			needed += min(took, rpc.ElectionWait)
 		}
@@ -197,6 +201,9 @@ func (c *call) attempt(to *replica, response proto.Message, start, deadline time
 	leader, problem := to.Do(c.ctx, one)
 	if leader != "" {
 		router.follow(leader)
+	}
+	if answer, ok := response.(interface{ GetVault() string }); ok && problem == nil && answer.GetVault() == api.VaultPending {
+		return rpc.Problemf(api.ReasonVaultPending, "it is in force, but the outpost's vault doesn't have it yet, so losing the outpost's disks would undo it")
 	}
 	return problem
 }

@@ -41,7 +41,7 @@ func (*restoreBackupCommand) Help() string {
 
 Examples:
 
-	meridian backup restore --from-vault --keep-tokens --dir /var/lib/meridian
+	meridian backup restore --from-vault --dir /var/lib/meridian
 	meridian backup restore /backups/mars /mnt/mars-2/data --discard vault --dir /var/lib/meridian
 	meridian backup restore --from-peers --dir /var/lib/meridian`
 }

@@ -55,7 +55,7 @@ func TestAMoveRefusesADarkOutpostThatStillWritesToItsVault(t *testing.T) {
 	o.run("outpost move mars --beside earth --yes --dir office", 1, "still running")
 }
 
-// Its processes stand still during the move, as if it were dark. The new site has no link with its old neighbour.
+// It is switched off during the move, as if it were dark. The new site has no link with its old neighbour.
 func TestTheOldSiteOfAMovedOutpostStopsOnceItCanBeReached(t *testing.T) {
 	o, stops := newProduction(t)
 	o.run("pay mars:1 earth:1 1.00 --wait final", 0, "")

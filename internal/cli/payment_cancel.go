@@ -41,7 +41,6 @@ func (c *paymentCommand) cancel(ctx context.Context, env *Env) error {
 		return &exitError{exitUnsettled, fmt.Errorf("%w\nIt is not known whether the key has paid, or still will", err)}
 	}
 	r := &cancelReport{answer.Outcome, answer.Id, answer.Message, c.Payer, c.Key, optionalTime(answer.KeysLostUntil), answer.Vault, answer.FinalPosition}
-	warnIfPending(env, r.Vault, "cancellation")
 	err = env.Print(r, func(w io.Writer) {
 		if r.Outcome == api.OutcomeCancelled {
 			fmt.Fprintf(w, "Cancelled: %s.\n", r.Message)

@@ -124,7 +124,6 @@ func (r *receipt) take(env *Env, answer *api.Answer, err error) error {
 	}
 	r.Outcome, r.ID, r.Reason, r.Message = answer.Outcome, answer.Id, answer.Reason, answer.Message
 	r.Vault, r.ForwardTo = answer.Vault, cmp.Or(answer.ForwardTo, r.ForwardTo)
-	warnIfPending(env, r.Vault, "freeze")
 	// Under a new key, only this command's own retry can have been replayed.
 	r.Replayed, r.FinalPosition = answer.Replayed && !r.keyIsNew, answer.FinalPosition
 	r.Resent = r.Replayed && env.inDoubt.Load()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -186,4 +187,23 @@ func TestARestoreThatIsRunAgainKeepsTheTokensOrRefuses(t *testing.T) {
 	o.run(restore+" --keep-tokens --discard data", 0, "from vault")
 	o.bringMarsBack()
 	o.run("balance mars:1 --token-file kept.token --timeout 2m", 0, "1000.00")
+}
+
+func TestTheManualsRestoreRevivesNoRevokedToken(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	manual, err := os.ReadFile("../../docs/restore.md")
+	o.check(err)
+	command := regexp.MustCompile(`meridian (backup restore .*) --dir`).FindSubmatch(manual)[1]
+	o.run("token issue --account mars:1 --out leaked.token --timeout 2m", 0, "")
+	o.run("account freeze mars:1 --timeout 2m", 0, "") // which waits for the vault
+	o.run("fault blackout mars", 0, "")
+	o.run("fault hang-vault mars", 0, "")
+	o.run("token revoke leaked.token", 3, "in force")
+	o.destroyMars()
+	o.run("fault mend-vault mars", 0, "")
+	o.run(string(command)+" --replica mars/1 --yes", 0, "")
+	o.bringMarsBack()
+	o.run("balance mars:1 --timeout 2m", 0, "")
+	o.run("balance mars:1 --token-file leaked.token", 1, "token_revoked")
 }

@@ -80,17 +80,21 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 		}
 	}
 	// The named token goes last, since it may be the one that makes these calls.
-	for _, id := range append(slices.Clone(r.Earlier), r.Restored, r.ID) {
+	for _, id := range append(slices.Clone(r.Earlier), r.Restored) {
 		if err == nil && id != "" {
-			var done *api.Done
-			done, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id, KeepIssued: c.KeepIssued})
-			r.Vault = done.GetVault()
+			err = revokeInForce(ctx, env, r.Outpost, &api.RevokeTokenRequest{Id: id, KeepIssued: c.KeepIssued})
 		}
 	}
-	if err != nil {
+	var done *api.Done
+	if err == nil {
+		done, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: r.ID, KeepIssued: c.KeepIssued})
+	}
+	if client.Reason(err) == api.ReasonVaultPending {
+		return fmt.Errorf("the revocation of %s is not settled: %w; run `meridian token revoke %[1]s` until it is", r.ID, err)
+	} else if err != nil {
 		return fmt.Errorf("the token %s may still work: %w", r.ID, err)
 	}
-	warnIfPending(env, r.Vault, "revocation")
+	r.Vault = done.Vault
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprintf(w, "Revoked %s at %s.\n", r.ID, r.Outpost)
 		if found.Role == token.Bank && !c.KeepIssued {
@@ -106,6 +110,29 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintf(w, "%s now holds a new token.\n", r.Renewed)
 		}
 	})
+}
+
+// revokeInForce doesn't wait for the vault, which must not hold up the revocations that follow. Once the vault has a later one, it has this one too.
+func revokeInForce(ctx context.Context, env *Env, outpost string, request *api.RevokeTokenRequest) error {
+	config, err := env.ClientConfig(ctx, outpost)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	config.OnAttempt = func(a client.Attempt) {
+		if a.Err != nil && a.Err.Reason == api.ReasonVaultPending {
+			cancel()
+		}
+	}
+	c, err := env.Open(config)
+	if err != nil {
+		return err
+	}
+	if _, err = c.RevokeToken(ctx, request); client.Reason(err) == api.ReasonVaultPending {
+		return nil
+	}
+	return err
 }
 
 // findRestored adds the token that the last restore wrote for the file, since it may have been left on a replica's machine.

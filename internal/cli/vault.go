@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
@@ -101,11 +100,4 @@ func vaultAdvice(n *network.Network) (advice string) {
 		advice += fmt.Sprintf("\nThese outposts have no vault, so losing their disks loses payments: %s. See docs/vault.md.\n", strings.Join(without, ", "))
 	}
 	return advice
-}
-
-// warnIfPending says that a change is in force, but would not outlast the loss of its outpost's disks.
-func warnIfPending(env *Env, vault, change string) {
-	if vault == api.VaultPending {
-		fmt.Fprintf(env.Stderr, "Warning: the %s is in force, but the outpost's vault doesn't have it yet. If the outpost loses its disks before then, repeat it after the restore.\n", change)
-	}
 }

@@ -57,6 +57,9 @@ func (s *service) cancellation(ctx context.Context, receipt *ledger.Receipt) (*a
 	out := &api.CancelPaymentResponse{Vault: s.node.AwaitVault(ctx), FinalPosition: uint64(receipt.FinalPosition)}
 	if answer.Reason == request.Cancelled {
 		out.Outcome, out.Message = api.OutcomeCancelled, "the key has not paid, and never will"
+		if out.Vault == api.VaultPending {
+			out.Message = "the key has not paid, but it could if the outpost lost its disks, since the vault lacks this cancellation; repeat the call until it is stored"
+		}
 		return out, nil
 	}
 	until, err := scan(ctx, s, (*ledger.Queries).KeysLostUntil)

@@ -58,6 +58,20 @@ class ClientTest(unittest.TestCase):
         self.fails("invalid", "bad_token", self.connect(token="wrong").locate, m.LocateRequest())
         self.fails("invalid", "untrusted", self.connect(PROXY + "/any", ca_file=None).locate, m.LocateRequest())
 
+    def test_what_the_vault_lacks_is_not_done(self):
+        hasty = self.enterContext(Client(REPLICAS[0], TOKEN, timeout=6))
+        cancellation = m.CancelPaymentRequest(payer="earth-1:1", key=new_key())
+        for address in REPLICAS:
+            fault("hang-vault", address)
+        try:
+            with self.assertRaises(MeridianError) as caught:
+                hasty.cancel_payment(cancellation)
+        finally:
+            for address in REPLICAS:
+                fault("mend-vault", address)
+        self.assertTrue(caught.exception.unsettled)
+        self.assertEqual(self.connect().cancel_payment(cancellation).vault, "stored")
+
     def test_a_lost_answer_takes_effect_once(self):
         client = self.connect(PROXY + "/loses-an-answer")
         self.assertTrue(client.pay(payment(3)).replayed)

@@ -2,7 +2,7 @@ import { setTimeout } from "node:timers/promises";
 import { create, type DescMessage, type DescMethodUnary, fromBinary, type MessageInitShape, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { type Duration, durationMs, MethodOptions_IdempotencyLevel as Idempotency } from "@bufbuild/protobuf/wkt";
 import type { Transport, UnaryResponse } from "@connectrpc/connect";
-import { errorOf } from "./error.js";
+import { errorOf, MeridianError } from "./error.js";
 import { requireExact } from "./exact.js";
 import { Failures } from "./failures.js";
 import { Ledger } from "./gen/index.js";
@@ -27,6 +27,9 @@ const firstPatienceMs = 2000;
 const minBackoffMs = 4;
 export const maxBackoffMs = 200;
 const maxWaitMs = 30_000;
+// A replica waits two seconds for its vault, and an attempt that is cut short would hide the reason.
+const vaultWaitMs = 3000;
+const vaultPending = "it is in force, but the outpost's vault doesn't have it yet, so losing the outpost's disks would undo it";
 
 /** Waits for a time, or until the signal. */
 export async function pause(ms: number, signal?: AbortSignal): Promise<void> {
@@ -94,10 +97,12 @@ export class Failover implements Transport {
       try {
         const response = await this.#attempt(replica, method, request, Math.min(patience + hold, left()), signal, headers);
         this.router.follow(response.header.get("Meridian-Leader"));
+        if ((response.message as { vault?: unknown }).vault === "pending") throw new MeridianError("unknown", "vault_pending", vaultPending);
         return response;
       } catch (thrown) {
-        const error = errorOf(thrown, replica.address);
+        const error = thrown instanceof MeridianError ? thrown : errorOf(thrown, replica.address);
         if (failures.add(error, replica, this.router.replicas) || signal?.aborted) break;
+        if (error.reason === "vault_pending" && left() < vaultWaitMs) break;
         if (hold > 0 || !["rate_limited", "overloaded", "disk_full"].includes(error.reason)) this.router.leave(replica);
         if (performance.now() - start > hold + patience / 2) patience *= 2;
         const wait = (backoff * (1 + Math.random())) / 2 + (error.problem?.retryAfter ? durationMs(error.problem.retryAfter) : 0);

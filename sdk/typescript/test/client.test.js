@@ -55,6 +55,16 @@ test("a field that would be dropped or changed is refused", async () => {
   assert.equal(await available(8), opening - 30n);
 });
 
+test("what the vault lacks is not done", async () => {
+  const cancellation = { payer: "earth-1:1", key: newKey() };
+  for (const address of replicas) await fault("hang-vault", address);
+  const hasty = connect(replicas[0], { timeoutMs: 6000 });
+  const error = await hasty.cancelPayment(cancellation).catch((thrown) => thrown);
+  for (const address of replicas) await fault("mend-vault", address);
+  assert.equal(error.unsettled, true);
+  assert.equal((await connect().cancelPayment(cancellation)).vault, "stored");
+});
+
 test("errors have their details", async () => {
   const client = connect();
   const request = payment(2, opening + 1n);

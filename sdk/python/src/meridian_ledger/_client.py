@@ -25,6 +25,9 @@ FeedRequest = TypeVar("FeedRequest", m.AccountFeedRequest, m.HistoryRequest)
 _FIRST_PATIENCE = 2.0
 _MIN_BACKOFF, _MAX_BACKOFF = 0.004, 0.2
 _FEED_WAIT, _MAX_WAIT = "10s", 30.0
+# A replica waits two seconds for its vault, and an attempt that is cut short would hide the reason.
+_VAULT_WAIT = 3.0
+_VAULT_PENDING = "it is in force, but the outpost's vault doesn't have it yet, so losing the outpost's disks would undo it"
 
 
 def new_key() -> str:
@@ -135,8 +138,12 @@ class Client(Calls):
                 break
             try:
                 answer, leader = replica.call(name, self._token, body, response, min(patience + hold, deadline - start))
+                if getattr(answer, "vault", "") == "pending":
+                    raise MeridianError("unknown", "vault_pending", _VAULT_PENDING)
             except MeridianError as error:
                 if failures.add(error, replica, router.replicas):
+                    break
+                if error.reason == "vault_pending" and deadline - time.monotonic() < _VAULT_WAIT:
                     break
                 if error.reason not in ("rate_limited", "overloaded", "disk_full") or hold:
                     router.leave(replica)

@@ -113,7 +113,8 @@ class Answer:
     spent one that is both beyond final_position and stamped after this time."""
     vault: str = ""
     """Set by Freeze if the outpost has a vault: "stored" if the vault has the freeze, or "pending" if it still lacked
-    it after two seconds. The freeze is in force either way, but a pending one would be lost with the outpost's disks."""
+    it after two seconds. The freeze is in force either way, but a pending one would be lost with the outpost's disks,
+    so repeat the call until it is stored. The clients do that, and never return a pending answer."""
     forward_to: str = ""
     """With "payee_closed": the account that the payee was closed into."""
 
@@ -210,7 +211,7 @@ class CancelPaymentRequest:
 @dataclass(kw_only=True, slots=True)
 class CancelPaymentResponse:
     outcome: str = ""
-    """"cancelled": the key has not paid, and never will. "accepted": it has paid, or placed a hold.
+    """"cancelled": the key has not paid, and never will, unless vault is "pending". "accepted": it has paid, or placed a hold.
     "unknown": it pays nothing from now on, but it may have paid before a restore lost some of the payer's keys."""
     id: str = ""
     """With "accepted": the entry that the key made."""
