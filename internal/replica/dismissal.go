@@ -84,22 +84,30 @@ func waysFrom(home entry.Outpost, n *network.Network) (ways []way) {
 	return ways
 }
 
-func (d *dismisser) dismiss() {
-	now, l := d.Addresses(), d.state.ledger.Load()
+// oldWays lists the addresses that moves have left behind, given the network file at the start and the network now.
+func (d *dismisser) oldWays(file, now *network.Network) []way {
 	current := waysFrom(d.home, now)
-	for _, w := range append(waysFrom(d.home, d.net), current...) {
+	for _, w := range append(waysFrom(d.home, file), current...) {
 		if !slices.Contains(d.ways, w) {
 			d.ways = append(d.ways, w)
 		}
 	}
+	return slices.DeleteFunc(slices.Clone(d.ways), func(w way) bool {
+		return !now.Active().Has(w.to) || w.edition >= now.Outposts[w.to].Edition || slices.ContainsFunc(current, func(c way) bool { return c.address == w.address })
+	})
+}
+
+func (d *dismisser) dismiss() {
+	now, l := d.Addresses(), d.state.ledger.Load()
+	old := d.oldWays(d.net, now) // at a follower too, which may lead later
 	if l == nil || !d.state.leading.Load() {
 		return
 	}
 	s := l.Summary()
-	for _, w := range d.ways {
-		if s.Recovering || !now.Active().Has(w.to) || w.edition >= now.Outposts[w.to].Edition || slices.ContainsFunc(current, func(c way) bool { return c.address == w.address }) {
-			continue
-		}
+	if s.Recovering {
+		return
+	}
+	for _, w := range old {
 		notice := dismissal{dismissalVersion, byte(d.home), byte(w.to), uint64(len(s.Closings)), s.Answer.Root, s.Closings.Current(w.to)}
 		for _, secret := range d.keys.View().Link(now.Name(w.to)).Sealing {
 			d.send(w.address, notice.sign(d.net.ID, secret))
