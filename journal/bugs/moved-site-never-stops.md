@@ -10,5 +10,5 @@
 
 **Cost.** A new datagram of 59 bytes, every two seconds to each old address. An old site of the fifth release can't read it.
 
-**What is left.** A neighbour knows the old addresses only from its network file, or from before its last restart. So the old site is not told once every former neighbour has restarted with a file that lacks them, as after a newcomer's move. Nor can it check a dismissal after either end has rotated its keys.
+**What is left.** A neighbour knows the old addresses only from its network file, or from before its last restart. So the old site is not told once every former neighbour has restarted with a file that lacks them, as after a newcomer's move. It may also be unable to check a dismissal after either end has rotated its keys, which was not tried.
 Keeping the addresses in the roster would end the first, and was not built. `replica.TestKnownIssueANeighbourThatRestartsWithANewFileForgetsTheOldSite` shows it.
