@@ -214,7 +214,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	}
 	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
 	l.restorer = &restoring.Restorer{
-		Membership: m, Mu: &l.mu, Log: l.log, Format: format, Work: &l.work, State: l.recovery, Clearer: l.clearer,
+		Membership: m, Mu: &l.mu, Log: l.log, Format: format, Work: &l.work, State: l.recovery, Clearer: l.clearer, Staged: closing.StagedPart.In(l.parts),
 		Order: l.order, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Adviser: l.adviser, Keeper: l.keeper,
 	}
 	l.Queries = query.New(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)

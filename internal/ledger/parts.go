@@ -4,6 +4,7 @@ import (
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/cards"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/holding"
@@ -28,6 +29,7 @@ var parts = []part.Kind{
 	holding.Part,
 	managing.Part,
 	spendable.Part,
+	closing.StagedPart,
 }
 
 // partEnv is what a part knows while the command at index is applied.

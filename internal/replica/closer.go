@@ -36,6 +36,8 @@ type closer struct {
 	// moving says that a move is on its way through the log.
 	moving bool
 	wait   closing.Wait
+	// failure is why the last move was not committed, while there is one to make.
+	failure error
 }
 
 // newCloser completes c, whose dependencies are set. It looks for moves on l.
@@ -186,14 +188,35 @@ func (c *closer) move() {
 		return
 	}
 	c.mu.Lock()
-	c.wait, c.moving = wait, move != nil
+	if c.wait, c.moving = wait, move != nil; move == nil {
+		c.failure = nil
+	}
 	c.mu.Unlock()
 	if move == nil {
 		return
 	}
-	c.commit(ledger.Control{Move: move}, func(err error) {
+	c.commitAll(controlsOf(move, s.Format))
+}
+
+// controlsOf gives the commands that make a move, in order.
+func controlsOf(move *closing.Move, format ledger.Format) (controls []ledger.Control) {
+	if format >= ledger.Format6 {
+		for _, piece := range move.Stage() {
+			controls = append(controls, ledger.Control{Part: piece})
+		}
+	}
+	return append(controls, ledger.Control{Move: move})
+}
+
+// commitAll commits each command once the one before it has been applied.
+func (c *closer) commitAll(controls []ledger.Control) {
+	c.commit(controls[0], func(err error) {
+		if err == nil && len(controls) > 1 {
+			c.commitAll(controls[1:])
+			return
+		}
 		c.mu.Lock()
-		c.moving = false
+		c.moving, c.failure = false, err
 		c.mu.Unlock()
 		if err == nil { // or else the next status or step brings it up again
 			c.wake()
@@ -223,10 +246,13 @@ var awaited = map[closing.Reason]string{
 // progress says what a closing is waiting for. Only the leader reads statuses, so only the leader knows.
 func (c *closer) progress() string {
 	c.mu.Lock()
-	wait := c.wait
+	wait, failure := c.wait, c.failure
 	c.mu.Unlock()
-	if wait.Reason == 0 || !c.state.leading.Load() {
+	switch {
+	case !c.state.leading.Load() || wait.Reason == 0 && failure == nil:
 		return ""
+	case failure != nil:
+		return fmt.Sprintf("; its next step could not be committed, and is being tried again (%v); if that lasts, mend what the other alarms name, or else restart the leader", failure)
 	}
 	var names []string
 	for _, o := range wait.Outposts {

@@ -1,13 +1,16 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 func TestTheCloserIsIdleOnlyOnceEveryRestoreIsOver(t *testing.T) {
@@ -51,5 +54,25 @@ func TestAnOutpostThatIsRestoredWithAnEarlierReleaseIsNamed(t *testing.T) {
 		if raised != c.is || raised && (!strings.Contains(a.Detail, closer.net.Name(1)) || !strings.Contains(a.Detail, "upgrade")) {
 			t.Errorf("%s: the alarm is %+v", name, a)
 		}
+	}
+}
+
+func TestAMoveFitsTheLogHoweverManyCoversItHas(t *testing.T) {
+	cover := entry.Entry{Kind: entry.Cover, Stamp: 1 << 60, AcceptedAt: 1 << 60, To: entry.NewAccount(2, 100_000), Amount: 1000, Memo: entry.CoverMemo}
+	move := &closing.Move{Learn: &sampleClosing, Covers: slices.Repeat([]entry.Entry{cover}, 250_000)}
+	for _, control := range controlsOf(move, ledger.NewestFormat) {
+		if command, err := control.Command(ledger.NewestFormat, 1); err != nil || len(command) > raftgroup.MaxProposal {
+			t.Fatalf("a command has %d bytes, and the error %v", len(command), err)
+		}
+	}
+}
+
+func TestTheAlarmSaysWhyAMoveWasNotCommitted(t *testing.T) {
+	closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1)}, state: new(state)})
+	closer.state.leading.Store(true)
+	closer.commit = func(_ ledger.Control, done func(error)) { done(ErrDiskFull) }
+	closer.commitAll(controlsOf(&closing.Move{Rank: 1}, ledger.NewestFormat))
+	if a, _ := closer.alarm(&ledger.Summary{Recovering: true}); !strings.Contains(a.Detail, ErrDiskFull.Error()) {
+		t.Errorf("the alarm is %+v", a)
 	}
 }

@@ -53,7 +53,11 @@ func place(short []history.Shortfall, cuts []Cut, after []entry.Stamp) (covers [
 }
 
 func coverFor(s *history.Shortfall, stamp entry.Stamp) entry.Entry {
-	return entry.Entry{Kind: entry.Cover, Stamp: stamp, AcceptedAt: min(s.Spent, entry.Time(stamp).Reading()), To: s.Account, Amount: s.Amount, Memo: entry.CoverMemo}
+	return newCover(stamp, min(s.Spent, entry.Time(stamp).Reading()), s.Account, s.Amount)
+}
+
+func newCover(stamp entry.Stamp, date entry.Time, to entry.Account, amount entry.Amount) entry.Entry {
+	return entry.Entry{Kind: entry.Cover, Stamp: stamp, AcceptedAt: date, To: to, Amount: amount, Memo: entry.CoverMemo}
 }
 
 // fitness is the higher, the likelier it is that the cut's stream had the credit that s lacks.

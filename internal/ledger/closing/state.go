@@ -64,7 +64,7 @@ func (s *State) Frozen() bool { return s.Recovering || s.HasPromised() }
 // HasPromised reports whether the outpost has promised any ballot for the next closing.
 func (s *State) HasPromised() bool { return s.Promised.Round > 0 }
 
-// Move is a step of the protocol at one outpost. One field is set, besides LastClosing, Covers, Tail and Shared.
+// Move is a step of the protocol at one outpost. One field is set, besides LastClosing, Covers, Staged, Tail and Shared.
 type Move struct {
 	// LastClosing is the ID of the closings that the leader knew.
 	LastClosing uint64 `json:"Lineage,omitempty"`
@@ -76,6 +76,8 @@ type Move struct {
 	// Covers, and the next Tail entries of the tail, are what it opens this outpost's incarnation with. See Cut.Opening.
 	Covers []entry.Entry `json:",omitempty"`
 	Tail   int           `json:",omitempty"`
+	// Staged stands in for Covers from format 6 on. It is the hash of those that were committed ahead of the move.
+	Staged uint64 `json:",omitempty"`
 	// Superseded means that another copy of this outpost has been restored, so this one must halt.
 	Superseded bool `json:",omitempty"`
 	// Missed is how many closings a peer knows. Some were decided without this copy of the

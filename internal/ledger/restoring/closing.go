@@ -18,7 +18,7 @@ import (
 func (rc *Restorer) Move(m *closing.Move) error {
 	s, m := rc.State, m.Widened(rc.Outposts)
 	switch {
-	case s.Halted || !s.Closing.Allows(m, s.Closings):
+	case s.Halted || !s.Closing.Allows(m, s.Closings) || m.Staged != 0 && m.Staged != rc.Staged.Hash():
 		return nil
 	case m.Learn != nil:
 		return rc.learn(m)
@@ -167,7 +167,10 @@ func heardAfter(cut closing.Cut, held entry.Number) order.Heard {
 // openWith begins the outpost's new incarnation with the covers, and the part of its tail, that a move brings. It needs the lock.
 func (rc *Restorer) openWith(m *closing.Move) error {
 	tail, err := rc.renumberTail(m.Tail, m.Learn)
-	if err != nil || len(tail)+len(m.Covers) == 0 {
+	if err == nil && m.Staged != 0 {
+		m.Covers, err = rc.Staged.Covers()
+	}
+	if *rc.Staged = (closing.Staged{}); err != nil || len(tail)+len(m.Covers) == 0 {
 		return err
 	}
 	cut, _ := m.Learn.Cut(rc.Home)

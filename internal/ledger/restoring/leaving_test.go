@@ -63,12 +63,8 @@ func TestALeaversTailInPlaceKeepsTheDatesOfItsCredits(t *testing.T) {
 
 // restoreWithCover restores an outpost alone, with nothing lost, and opens it with a cover.
 func restoreWithCover(all []*Outpost, o *Outpost, amount entry.Amount) {
-	const life = 7
-	Must(o.T, o.Control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
-	stamp := entry.Stamp(o.Clock) + 1
-	cut := closing.Cut{Stream: o.Self, Count: o.Count(o.Self), Opens: life, Covers: 1, OpensAfter: stamp - 1, Floor: stamp}
-	cover := entry.Entry{Kind: entry.Cover, Stamp: stamp, AcceptedAt: o.Clock, To: Account(o.Self, 1), Amount: amount, Memo: entry.CoverMemo}
-	move := &closing.Move{Learn: &closing.Closing{ID: 2, Cuts: []closing.Cut{cut}, Needs: make([]closing.Prefix, len(all))}, Covers: []entry.Entry{cover}}
+	Must(o.T, o.Control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
+	move := learnWithCovers(o, 1, amount)
 	for _, each := range all {
 		Must(o.T, each.Control(ledger.Control{Move: move}))
 	}

@@ -64,6 +64,7 @@ type Restorer struct {
 	Streams  *streams.Held
 	Adviser  *advising.Adviser
 	Clearer  *arriving.Clearer
+	Staged   *closing.Staged
 	Work     *int
 }
 
