@@ -72,6 +72,11 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(caught.exception.unsettled)
         self.assertEqual(self.connect().cancel_payment(cancellation).vault, "stored")
 
+    def test_an_ended_certificate_is_refused(self):
+        stolen, sound, ca_file = (os.environ["TEST_" + name] for name in ("STOLEN", "SOUND", "ROTATED_CA"))
+        self.fails("invalid", "untrusted", self.connect("https://" + stolen, ca_file=ca_file).locate, m.LocateRequest())
+        self.fails("invalid", "bad_token", self.connect("https://" + sound, ca_file=ca_file).locate, m.LocateRequest())
+
     def test_a_lost_answer_takes_effect_once(self):
         client = self.connect(PROXY + "/loses-an-answer")
         self.assertTrue(client.pay(payment(3)).replayed)

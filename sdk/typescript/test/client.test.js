@@ -135,3 +135,9 @@ test("payments and a feed outlast their leaders", async ({ signal }) => {
   assert.deepEqual(seen.map((e) => e.id).sort(), paid.sort());
   assert.equal(await available(5), opening - BigInt(paid.length) - 3n);
 });
+
+test("an ended certificate is refused", async () => {
+  const ca = readFileSync(env.TEST_ROTATED_CA, "utf8");
+  await assert.rejects(connect(`https://${env.TEST_STOLEN}`, { ca }).locate({}), { outcome: "invalid", reason: "untrusted" });
+  await assert.rejects(connect(`https://${env.TEST_SOUND}`, { ca }).locate({}), { outcome: "invalid", reason: "bad_token" });
+});

@@ -3,7 +3,6 @@
 import json
 import random
 import re
-import ssl
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
@@ -16,6 +15,7 @@ from ._codec import encode, seconds
 from ._error import MeridianError
 from ._replica import Replica
 from ._router import Router
+from ._trust import load_trust
 
 T = TypeVar("T")
 FeedRequest = TypeVar("FeedRequest", m.AccountFeedRequest, m.HistoryRequest)
@@ -57,7 +57,7 @@ class Client(Calls):
         self._token, self._timeout, self._closed = token.strip(), timeout, False
         if not re.fullmatch("[!-~]+", self._token):
             raise ValueError("a token is one word of printable ASCII")
-        trust = ssl.create_default_context(cafile=ca_file)
+        trust = load_trust(ca_file)
         self._router = Router([addresses] if isinstance(addresses, str) else list(addresses), trust, pinned)
 
     @property
