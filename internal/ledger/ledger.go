@@ -367,6 +367,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		l.mu.Lock()
 		err = l.batches.Apply(c.batches, proposals)
 		l.mu.Unlock()
+		l.work += memoWork(c.batches)
 	case formats.StepCommand:
 		l.followOwnDoubt(&c)
 		err = l.applyStep(index, c.step, len(c.body))

@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
@@ -27,6 +28,16 @@ const (
 	summedPerWork     = 4
 	tokenBytesPerWork = 4
 )
+
+// memoWork is what the memos of some batches cost to replay, beyond their rows. A short memo counts for nothing.
+func memoWork(batches []request.LoggedBatch) (work int) {
+	for i := range batches {
+		for j := range batches[i].Rows {
+			work += len(batches[i].Rows[j].Memo) / bytesPerWork
+		}
+	}
+	return work
+}
 
 // Snapshot is the state after the command at Index: a small part, and files
 // in the ledger's folder.
