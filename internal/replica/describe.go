@@ -36,9 +36,9 @@ func (r *Replica) Status() *api.Status {
 	}
 	s.Incarnation = fmt.Sprintf("%x", uint64(life))
 	members := r.gossip.all()
-	*memberIn(members, r.slot) = r.gossip.self()
+	*members.At(r.slot) = r.gossip.self()
 	verdicts, wrongClocks := r.verdicts(&g), r.gossip.wrongClocks(members)
-	for _, m := range members {
+	for _, m := range members.All() {
 		described := r.describeReplica(&m, &verdicts[m.Slot], g.Apart[m.Slot], wrongClocks[m.Slot])
 		r.vault.watch.describeWait(described, &m, members)
 		described.Changing = g.Changing.Has(m.Slot) || !g.Members.Has(m.Slot)

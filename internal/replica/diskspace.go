@@ -32,15 +32,21 @@ func newDiskSpace(here place, host Host, low int64) *diskSpace {
 	return d
 }
 
-func (d *diskSpace) update(replicas []MemberStatus) {
+func (d *diskSpace) update(replicas memberStatuses, group *raftgroup.Status) {
 	var free, ofVoters []int64
-	for slot, replica := range replicas {
+	for slot, replica := range replicas.All() {
+		votes := false
 		switch raftgroup.Role(replica.Role) {
 		case roleUnreachable:
 			continue
 		case raftgroup.RoleLeader, raftgroup.RoleFollower, raftgroup.RoleCandidate:
-			ofVoters = append(ofVoters, replica.DiskFreeBytes)
+			votes = group.Counted.Has(slot)
+		case raftgroup.RoleLearner:
+			votes = group.Voters.Has(slot) // it has its vote a moment before it says so
 		default:
+		}
+		if votes {
+			ofVoters = append(ofVoters, replica.DiskFreeBytes)
 		}
 		d.free[slot].Store(replica.DiskFreeBytes)
 		free = append(free, replica.DiskFreeBytes)
@@ -50,7 +56,7 @@ func (d *diskSpace) update(replicas []MemberStatus) {
 	}
 	if len(ofVoters) > 0 {
 		slices.Sort(ofVoters)
-		d.ofMajority.Store(ofVoters[max(len(ofVoters)-(len(replicas)/2+1), 0)])
+		d.ofMajority.Store(ofVoters[max(len(ofVoters)-(group.Counted.Count()/2+1), 0)])
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -18,7 +19,9 @@ func TestOnlyAVotersRoomCountsTowardsAMajority(t *testing.T) {
 		roleUnreachable:         raftgroup.SpaceLow,
 	} {
 		d := &diskSpace{low: low, free: make([]atomic.Int64, 3)}
-		d.update([]MemberStatus{{Role: "leader", DiskFreeBytes: roomy}, {Role: "follower", DiskFreeBytes: low - 1}, {Role: string(role), DiskFreeBytes: roomy}})
+		replicas := []MemberStatus{{Role: "leader", DiskFreeBytes: roomy}, {Role: "follower", DiskFreeBytes: low - 1}, {Role: string(role), DiskFreeBytes: roomy}}
+		all := network.FirstSlots(len(replicas))
+		d.update(network.ForSlots(all, func(slot int) MemberStatus { return replicas[slot] }), &raftgroup.Status{Counted: all, Voters: all.Without(2)})
 		if got := d.ofOutpost(); got != want {
 			t.Errorf("with the third replica %s, the outpost's space is %d, want %d", role, got, want)
 		}

@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/json"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +33,7 @@ type gossip struct {
 	setAside    func() string
 	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
 	onReplica  func(*MemberStatus)
-	onReplicas func([]MemberStatus)
+	onReplicas func(memberStatuses, *raftgroup.Status)
 
 	// surveyed is the part of this replica's description that takes I/O to find out.
 	surveyed  atomic.Pointer[MemberStatus]
@@ -101,49 +100,43 @@ func (g *gossip) record(s MemberStatus) {
 	g.mu.Lock()
 	g.latest[s.Slot] = s
 	g.mu.Unlock()
-	g.onReplicas(g.all())
+	g.onReplicas(g.all(), new(g.groupStatus()))
 }
 
-// all lists the outpost's replicas in the order of their slots, and this one in any case.
-func (g *gossip) all() []MemberStatus {
+// memberStatuses describes an outpost's replicas.
+type memberStatuses = network.BySlot[MemberStatus]
+
+// all describes the outpost's replicas, and this one in any case.
+func (g *gossip) all() memberStatuses {
 	raft := g.groupStatus()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	all := make([]MemberStatus, 0, raft.Members.Count())
-	for slot := range raft.Members.With(g.slot).All() {
+	return network.ForSlots(raft.Members.With(g.slot), func(slot int) MemberStatus {
 		s := g.latest[slot]
 		if s.Role == "" || slot != g.slot && !raft.Up[slot] {
-			s = MemberStatus{Slot: slot, Role: roleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}
+			return MemberStatus{Slot: slot, Role: roleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}
 		}
-		all = append(all, s)
-	}
-	return all
-}
-
-// memberIn finds a slot in what gossip.all gave. One that is not there is unreachable.
-func memberIn(all []MemberStatus, slot int) *MemberStatus {
-	if i := slices.IndexFunc(all, func(m MemberStatus) bool { return m.Slot == slot }); i >= 0 {
-		return &all[i]
-	}
-	return &MemberStatus{Slot: slot, Role: roleUnreachable}
+		return s
+	})
 }
 
 // wrongClockBy is how far, in mission time, a replica's clock must be from the others' to be named.
 const wrongClockBy = time.Minute
 
 // wrongClocks gives how far each replica's wall clock is ahead of a majority's, or 0 unless it is far off.
-func (g *gossip) wrongClocks(replicas []MemberStatus) []time.Duration {
+func (g *gossip) wrongClocks(replicas memberStatuses) []time.Duration {
 	wrong := make([]time.Duration, network.MaxReplicas)
 	limit := max(wrongClockBy, g.net.Mission(wallLasts)) // a heartbeat's delay is part of what is measured
-	heard := slices.DeleteFunc(slices.Clone(replicas), func(s MemberStatus) bool { return s.Wall == 0 })
-	for _, s := range heard {
-		agreeing := slices.DeleteFunc(slices.Clone(heard), func(o MemberStatus) bool { return (o.wallAhead - s.wallAhead).Abs() > limit/2 })
-		if len(agreeing) <= len(replicas)/2 {
+	heard := replicas.Where(func(s MemberStatus) bool { return s.Wall != 0 })
+	for slot := range heard.All() {
+		s := replicas.At(slot)
+		agreeing := heard & replicas.Where(func(o MemberStatus) bool { return (o.wallAhead - s.wallAhead).Abs() <= limit/2 })
+		if agreeing.Count() <= replicas.Slots().Count()/2 {
 			continue
 		}
-		for _, o := range heard {
-			if off := o.wallAhead - s.wallAhead; off.Abs() > limit {
-				wrong[o.Slot] = off
+		for other := range heard.All() {
+			if off := replicas.At(other).wallAhead - s.wallAhead; off.Abs() > limit {
+				wrong[other] = off
 			}
 		}
 		break

@@ -45,13 +45,13 @@ func (r *Replica) Keys() *keyring.Ring { return r.keys.ring }
 func (k *keyKeeper) report() KeyReport { return *k.told.Load() }
 
 // keep runs on one loop, as often as the replicas describe themselves.
-func (k *keyKeeper) keep(now time.Duration, members []MemberStatus, commit func(ledger.Control, func(error))) {
+func (k *keyKeeper) keep(now time.Duration, members memberStatuses, commit func(ledger.Control, func(error))) {
 	var committed keyring.Known
 	if l := k.state.ledger.Load(); l != nil {
 		cards.Part.Read(l, func(s *cards.State) { committed = s.Known }) // a command replaces the value, and never changes it
 	}
 	k.ring.Merge(committed)
-	for _, m := range members {
+	for _, m := range members.All() {
 		k.ring.Merge(m.Keys.Known)
 	}
 	k.ring.Tick(now, k.grace())
@@ -80,16 +80,16 @@ func (k *keyKeeper) store(v *keyring.View) {
 }
 
 // share settles what a majority knows, unless a replica that is running differs.
-func (k *keyKeeper) share(v *keyring.View, members []MemberStatus) {
+func (k *keyKeeper) share(v *keyring.View, members memberStatuses) {
 	report, agreeing := KeyReport{Sum: v.Sum}, 0
-	for _, m := range members {
+	for _, m := range members.All() {
 		if m.Slot == k.slot || m.Keys.Sum == v.Sum {
 			agreeing++
 		} else if m.Role != roleUnreachable {
 			report.Known = v.Known
 		}
 	}
-	if k.told.Store(&report); report.Known == nil && agreeing > len(members)/2 {
+	if k.told.Store(&report); report.Known == nil && agreeing > members.Slots().Count()/2 {
 		k.ring.Settle(v.Known)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -47,10 +46,10 @@ func (r *Replica) outposts() []OutpostStatus {
 // ownStatus describes this outpost as of s, which is nil before the ledger has been opened.
 func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	g, replicas := r.group.status(), r.gossip.all()
-	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: memberIn(replicas, r.slot).Version, DiskDays: r.gossip.growth.daysUntilUsed(r.space.spare())}
-	memberIn(replicas, r.slot).Role = string(g.Role)
+	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas.At(r.slot).Version, DiskDays: r.gossip.growth.daysUntilUsed(r.space.spare())}
+	replicas.At(r.slot).Role = string(g.Role)
 	o.ReadsFormat = byte(oldestFormat)
-	for _, replica := range replicas {
+	for _, replica := range replicas.All() {
 		for len(o.Roles) < replica.Slot {
 			o.Roles = append(o.Roles, roleOfVacancy(s))
 		}
@@ -125,7 +124,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if detail := r.vault.watch.alarm(replicas, o.VaultLag); detail != "" {
 		alarm(AlarmVault, "%s", detail)
 	}
-	if memberIn(replicas, r.slot).ReceiverSilent {
+	if replicas.At(r.slot).ReceiverSilent {
 		alarm(AlarmReceiver, "the receiver is not heard, so other outposts are asked to send straight to the leader; start `meridian receiver` on its machine")
 	}
 	if !g.HasMajority {
@@ -135,15 +134,15 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if detail := r.stalled(&o); detail != "" {
 		alarm(AlarmStalled, "%s", detail)
 	}
-	if slices.ContainsFunc(replicas, func(s MemberStatus) bool { return s.CertsExpiring }) {
+	if replicas.Where(func(s MemberStatus) bool { return s.CertsExpiring }) != 0 {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
 	for slot, v := range r.verdicts(&g) {
-		if sick := r.describeSickness(memberIn(replicas, slot), &v, g.Apart[slot]); sick != "" {
+		if sick := r.describeSickness(replicas.At(slot), &v, g.Apart[slot]); sick != "" {
 			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), sick)
 		}
 	}
-	for _, replica := range replicas {
+	for _, replica := range replicas.All() {
 		if replica.SetAside != "" {
 			alarm(AlarmSetAside, "the outpost went on without the disk of replica %d, which may have had payments that the others lack; "+
 				"run `meridian backup compare %s` on its machine, and then remove that folder", replica.Slot+1, replica.SetAside)

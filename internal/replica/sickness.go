@@ -124,7 +124,7 @@ func (r *Replica) SetUnreached(slot int, unreached bool) {
 
 // reachFault is health.Unreached if all the replicas that are heard say so of this one. If only some do, the fault may be theirs.
 func (r *Replica) reachFault() health.Faults {
-	if !r.isReached(r.slot) && slices.ContainsFunc(r.gossip.all(), func(m MemberStatus) bool { return m.Unreached&(1<<r.slot) != 0 }) {
+	if !r.isReached(r.slot) && r.gossip.all().Where(func(m MemberStatus) bool { return m.Unreached&(1<<r.slot) != 0 }) != 0 {
 		return health.Unreached
 	}
 	return 0
@@ -132,9 +132,9 @@ func (r *Replica) reachFault() health.Faults {
 
 // isReached reports whether another replica is heard that has no trouble connecting to a slot's API.
 func (r *Replica) isReached(slot int) bool {
-	return slices.ContainsFunc(r.gossip.all(), func(m MemberStatus) bool {
+	return r.gossip.all().Where(func(m MemberStatus) bool {
 		return m.Slot != slot && m.Role != roleUnreachable && m.Unreached&(1<<slot) == 0
-	})
+	}) != 0
 }
 
 // Blocked names a stuck loop that keeps this replica from answering, if there is one.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,24 +48,20 @@ func (v *vaultWatch) report() vault.Report {
 const noVault = "its network file names no vault"
 
 // lag is the wall age of the oldest command that the vault lacks, or nil if nothing is being shipped.
-func (v *vaultWatch) lag(members []MemberStatus) *time.Duration {
+func (v *vaultWatch) lag(members memberStatuses) *time.Duration {
 	if l := v.state.ledger.Load(); v.keeper == nil || l == nil || l.Format() < ledger.Format5 || v.check() != nil {
 		return nil
 	}
-	lag := v.keeper.Report().Lag
-	if leader := v.group.leader(); lag == nil && leader >= 0 && leader < len(members) {
-		lag = memberIn(members, leader).Vault.Lag
-	}
-	return cmp.Or(lag, new(v.Lacks()))
+	return cmp.Or(v.keeper.Report().Lag, members.At(v.group.leader()).Vault.Lag, new(v.Lacks()))
 }
 
 // alarm says what is wrong with the vault, if anything.
-func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
+func (v *vaultWatch) alarm(members memberStatuses, lag *time.Duration) string {
 	if err := v.check(); errors.Is(err, ErrHalted) {
 		return err.Error()
 	}
-	if i := slices.IndexFunc(members, func(m MemberStatus) bool { return m.Vault.Difference != "" }); i >= 0 {
-		return oldDisksError(members[i].Vault.Difference).Error()
+	if halted := members.Where(func(m MemberStatus) bool { return m.Vault.Difference != "" }); halted != 0 {
+		return oldDisksError(members.At(halted.First()).Vault.Difference).Error()
 	}
 	if waiting := waitingForVault(members); waiting != "" {
 		return waiting
@@ -81,7 +76,7 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 	var trouble string
 	var lost uint64
 	unable := 0
-	for _, m := range members {
+	for _, m := range members.All() {
 		lost = max(lost, m.Vault.Lost)
 		if m.Vault.Trouble != "" {
 			unable++
@@ -113,8 +108,8 @@ func (v *vaultWatch) alarm(members []MemberStatus, lag *time.Duration) string {
 }
 
 // waitingForVault describes the replicas that serve nothing until the vault answers, if there are any.
-func waitingForVault(members []MemberStatus) (alarm string) {
-	for _, m := range members {
+func waitingForVault(members memberStatuses) (alarm string) {
+	for _, m := range members.All() {
 		who, leads := fmt.Sprint("replica ", m.Slot+1), m.Role == string(raftgroup.RoleLeader)
 		if leads {
 			who = "this outpost"
@@ -130,12 +125,12 @@ func waitingForVault(members []MemberStatus) (alarm string) {
 }
 
 // describeWait notes that a replica has yet to pass the check for old disks. To restart the peers that could clear it would make a cold start.
-func (v *vaultWatch) describeWait(out *api.ReplicaStatus, m *MemberStatus, members []MemberStatus) {
+func (v *vaultWatch) describeWait(out *api.ReplicaStatus, m *MemberStatus, members memberStatuses) {
 	if m.Vault.Ticket == 0 || v.halted() {
 		return
 	}
 	out.Why = cmp.Or(out.Why, WaitsForVault)
-	if slices.ContainsFunc(members, func(peer MemberStatus) bool { return peer.Role != roleUnreachable && peer.Vault.Ticket == 0 }) {
+	if members.Where(func(peer MemberStatus) bool { return peer.Role != roleUnreachable && peer.Vault.Ticket == 0 }) != 0 {
 		out.RestartRisk = cmp.Or(out.RestartRisk, WaitsForVault)
 	}
 }
@@ -149,9 +144,9 @@ func (v *vaultWatch) yieldIfCutOff() {
 	if own.Reaches || own.Lag == nil || *own.Lag < vaultYieldAt || v.now() < v.yieldedAt+v.yieldPause {
 		return
 	}
-	if slot := slices.IndexFunc(v.members(), func(m MemberStatus) bool { return m.Role == string(raftgroup.RoleFollower) && m.Vault.Reaches }); slot >= 0 {
+	if able := v.members().Where(func(m MemberStatus) bool { return m.Role == string(raftgroup.RoleFollower) && m.Vault.Reaches }); able != 0 {
 		// The successor may be sick and hand leadership back, so this tries ever less often.
 		v.yieldedAt, v.yieldPause = v.now(), min(max(2*v.yieldPause, vaultYieldAt), time.Hour)
-		v.group.Load().YieldTo(slot)
+		v.group.Load().YieldTo(able.First())
 	}
 }

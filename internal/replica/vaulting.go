@@ -29,7 +29,7 @@ type vaulting struct {
 	clock, wall func() entry.Time
 	// commit is a controller's that the guard doesn't hold back.
 	commit  func(ledger.Control, func(error))
-	members func() []MemberStatus
+	members func() memberStatuses
 	hold    func() (*raftgroup.HeldSnapshot, error)
 	// onChange is called when check may give another answer.
 	onChange func()
@@ -42,7 +42,7 @@ type vaulting struct {
 }
 
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
-func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, times *timekeeper, members func() []MemberStatus, onChange func()) {
+func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, times *timekeeper, members func() memberStatuses, onChange func()) {
 	control.guard = func() error { return nil }
 	v.commit, v.clock, v.wall, v.members, v.onChange = control.commit, times.now, times.wall, members, onChange
 	v.hold = func() (*raftgroup.HeldSnapshot, error) { return raftgroup.HoldSnapshot(c.FS, c.Dir) }
@@ -205,11 +205,9 @@ func (v *vaulting) FetchCommitted(first, last uint64, maxBytes int64, done func(
 func (v *vaulting) HoldSnapshot() (*raftgroup.HeldSnapshot, error) { return v.hold() }
 
 // Reports implements vault.Replica.
-func (v *vaulting) Reports() (reports []vault.Report) {
-	for _, m := range v.members() {
-		reports = append(reports, m.Vault)
-	}
-	return reports
+func (v *vaulting) Reports() network.BySlot[vault.Report] {
+	members := v.members()
+	return network.ForSlots(members.Slots(), func(slot int) vault.Report { return members.At(slot).Vault })
 }
 
 // AwaitVaultAsync says whether the vault has all that this replica has applied. It waits two seconds at most.

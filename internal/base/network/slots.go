@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -26,6 +27,12 @@ func (s SlotSet) Count() int { return bits.OnesCount16(uint16(s)) }
 
 // End is the slot after the last.
 func (s SlotSet) End() int { return bits.Len16(uint16(s)) }
+
+// First is the lowest slot, or -1 if there is none.
+func (s SlotSet) First() int { return (s & -s).End() - 1 }
+
+// After is the next slot, going round from the last to the first, or -1 if there is none.
+func (s SlotSet) After(slot int) int { return cmp.Or(s&^FirstSlots(slot+1), s).First() }
 
 // All yields the slots in order.
 func (s SlotSet) All() iter.Seq[int] {

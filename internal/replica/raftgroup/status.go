@@ -42,6 +42,8 @@ type Status struct {
 	CutOff bool
 	// Members has the group's slots, and Changing the one among them that is being added or removed, if any.
 	Members, Changing network.SlotSet
+	// Counted has those of which a majority is needed, and Voters those that have a vote, as far as this replica's log says.
+	Counted, Voters network.SlotSet
 	// Up says, by slot, whose heartbeats are heard.
 	Up [maxReplicas]bool
 	// Apart has, by slot, a bit for each replica that this slot doesn't hear although another does.
@@ -90,11 +92,16 @@ func (g *Group) cutOff() bool { return g.ticks-g.majorityAt > electionTicks }
 
 func (g *Group) publish() {
 	g.followSeats()
-	s := &Status{Role: RoleWaiting, Leader: -1, Extent: g.extent(), Members: g.seats().all(), Changing: g.seats().changing}
+	s := &Status{Role: RoleWaiting, Leader: -1, Extent: g.extent(), Members: g.seats().all(), Changing: g.seats().changing, Counted: g.Counted()}
 	if r := g.replica; r != nil {
 		// An operator stops a replica once it is no member. Until that is on disk, a reboot would wait for it.
 		s.Changing |= seatsIn(r.placements.kept[seatsPlace]).changing
 		s.Members |= s.Changing
+		for slot, m := range r.members() {
+			if !m.learner {
+				s.Voters = s.Voters.With(slot)
+			}
+		}
 		s.Role, s.Leader, s.ID, s.Term, s.Commit = r.role(), slotOf(r.soft.Lead), r.identity.id, r.state.Term, r.state.Commit
 		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)
 	} else if g.rejoin != nil {

@@ -146,7 +146,7 @@ func (c *curator) reassignment(v *View) *shipping.Command {
 	}
 	worthIt := !s.Whole() || v.Snapshot >= s.Wanted() && s.LogBytes >= 2*s.Spacing() &&
 		(s.LogBytes >= s.Snapshots[0].Bytes || v.Applied >= s.Snapshots[0].Index+overdueCommands)
-	if !worthIt || s.Upload.Slot < len(reports) && reports[s.Upload.Slot].Uploading {
+	if !worthIt || reports.At(s.Upload.Slot).Uploading {
 		c.awaitedAt = nil
 		return nil
 	}
@@ -155,7 +155,7 @@ func (c *curator) reassignment(v *View) *shipping.Command {
 	}
 	slot := c.Slot
 	if s.Upload.Slot == slot {
-		slot = (slot + 1) % len(reports)
+		slot = reports.Slots().After(slot)
 	}
 	return &shipping.Command{Reassign: &shipping.Reassign{Number: s.Upload.Number, Slot: slot}}
 }

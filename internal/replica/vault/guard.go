@@ -64,7 +64,7 @@ func (g *guard) watch(ticket uint64, since time.Duration) {
 	}
 	switch _, failing := g.troubles.Load(shipperName); {
 	case !v.Open || v.Leader < 0:
-	case slices.ContainsFunc(g.Replica.Reports(), clears):
+	case g.Replica.Reports().Where(clears) != 0:
 		g.pass(ticket)
 	case !v.State.Ships(v.Lineage) && (failing || g.hung() != nil):
 		g.excuse(ticket)
@@ -91,7 +91,7 @@ func (g *guard) excuse(ticket uint64) {
 // clearance is nil unless this replica has passed, and some peer has not.
 func (g *guard) clearance() *Clearance {
 	var tickets []uint64
-	for _, r := range g.Replica.Reports() {
+	for _, r := range g.Replica.Reports().All() {
 		if r.Ticket != 0 {
 			tickets = append(tickets, r.Ticket)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -27,8 +28,8 @@ type Replica interface {
 	// FetchCommitted and HoldSnapshot are raftgroup's.
 	FetchCommitted(first, last uint64, maxBytes int64, done func(raftgroup.Extent, func() ([]*pb.Entry, error)))
 	HoldSnapshot() (*raftgroup.HeldSnapshot, error)
-	// Reports gives what each replica last said of itself, by slot. It is empty for one that is not heard.
-	Reports() []Report
+	// Reports gives what each replica last said of itself. It is empty for one that is not heard.
+	Reports() network.BySlot[Report]
 }
 
 // View is a replica as it is now.
