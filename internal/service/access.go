@@ -146,6 +146,17 @@ func watches(pattern string) bool {
 	return !ofLedger
 }
 
+// isLocal reports whether a procedure is about the replica that is called, so that no other can answer for it.
+func isLocal(procedure string) bool {
+	switch procedure {
+	case apiconnect.LedgerGetStatusProcedure, apiconnect.LedgerLocateProcedure,
+		apiconnect.LedgerVouchProcedure, apiconnect.LedgerRotateKeysProcedure, apiconnect.LedgerSetReplicasProcedure:
+		return true
+	}
+	_, ofLedger := accessByProcedure[procedure]
+	return !ofLedger
+}
+
 // stops reports whether calls to a pattern are how an operator stops an account or a token.
 func stops(pattern string) bool {
 	return pattern == apiconnect.LedgerFreezeProcedure || pattern == apiconnect.LedgerRevokeTokenProcedure

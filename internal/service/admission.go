@@ -32,7 +32,10 @@ func (g admissionMux) Handle(pattern string, h http.Handler) {
 	if ofLedger(pattern) && a.class != classStream {
 		h = withLength(h)
 	}
-	if _, known := accessByProcedure[pattern]; known && a.class.reads() && pattern != apiconnect.LedgerGetStatusProcedure {
+	if ofLedger(pattern) {
+		h = withoutPinning(h)
+	}
+	if a.class.reads() && !isLocal(pattern) {
 		h = g.s.relayIfPaused(h)
 	}
 	if pattern == apiconnect.LedgerPayProcedure {
@@ -93,6 +96,9 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if g.ofLedger && g.class != classStream {
 		call.SendWhole()
+	}
+	if g.ofLedger && g.class == classRead {
+		call.FinishIfHalfClosed()
 	}
 	if g.next.ServeHTTP(w, metered); who.rejected {
 		who.beforeRejection(r) // the short answer has not left yet

@@ -21,6 +21,8 @@ type exchange interface {
 	Connection() *gate.Connection
 	Cover()
 	SendWhole()
+	FinishIfHalfClosed()
+	HalfClosed() bool
 	Then(func())
 	Park(kept any, wake func())
 	Parked() bool

@@ -31,10 +31,15 @@ var errNoLeader = rpc.Problemf(api.ReasonNoMajority, "this replica can reach no 
 // A "no majority" from the leader itself is waited out like an election. A new leader
 // says that too, until it has applied its log and heard the other replicas' clocks.
 func write[Response any](ctx context.Context, s *service, procedure string, request proto.Message, local func() (*Response, error)) (*Response, error) {
+	return writeAs(ctx, s, procedure, request, func() *Response { return new(Response) }, local)
+}
+
+// writeAs is write for a response whose type only blank knows.
+func writeAs[Response any](ctx context.Context, s *service, procedure string, request proto.Message, blank func() Response, local func() (Response, error)) (none Response, _ error) {
 	who, start := callerOf(ctx), time.Now()
-	here := func() (*Response, error) {
+	here := func() (Response, error) {
 		if err := s.recheck(ctx, who); err != nil {
-			return nil, err
+			return none, err
 		}
 		return local()
 	}
@@ -50,18 +55,18 @@ func write[Response any](ctx context.Context, s *service, procedure string, requ
 				return response, err
 			}
 		case leader >= 0:
-			response := new(Response)
+			response := blank()
 			switch problem := s.forward(ctx, leader, procedure, request, any(response).(proto.Message)); {
 			case problem == nil:
 				who.response.Set(rpc.HeaderLeader, s.peer(leader).Address)
 				return response, nil
 			case problem.Reason == api.ReasonNotLeader, problem.Reason == api.ReasonNoMajority:
 			case problem.Reason == api.ReasonUnreachable && ctx.Err() != nil:
-				return nil, ctx.Err()
+				return none, ctx.Err()
 			case problem.Reason == api.ReasonUnreachable, problem.Reason == rpc.ReasonUntrusted:
 				wait = redial
 			default:
-				return nil, problem
+				return none, problem
 			}
 		}
 		for ; wait > 0 && s.node.Leader() == leader; wait -= leaderPoll {
@@ -69,9 +74,9 @@ func write[Response any](ctx context.Context, s *service, procedure string, requ
 		}
 		if ctx.Err() != nil || s.stopped() || s.node.Standing().CutOff || time.Since(start) > rpc.ElectionWait {
 			if why := s.node.CheckDisks(); why != nil && s.node.Standing().HasMajority {
-				return nil, rpc.Problemf(api.ReasonNoMajority, "%v; try again with the same key", why)
+				return none, rpc.Problemf(api.ReasonNoMajority, "%v; try again with the same key", why)
 			}
-			return nil, errNoLeader
+			return none, errNoLeader
 		}
 	}
 }

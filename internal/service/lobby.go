@@ -60,6 +60,37 @@ type party struct {
 	places, vague, resumed int
 	woken                  []*waiter
 	hasTurn                bool
+	jams                   map[*gate.Connection]*jam
+}
+
+// jam is a connection on which some of a token's woken reads are stuck, waiting for their caller to take the answers.
+// Each keeps a slot, so only a few may be. The connection's other reads wait behind them, and other connections' don't.
+type jam struct {
+	stuck  int
+	behind []*waiter
+}
+
+func (p *party) jamOn(c *gate.Connection) *jam {
+	if p.jams == nil {
+		p.jams = map[*gate.Connection]*jam{}
+	}
+	if p.jams[c] == nil {
+		p.jams[c] = new(jam)
+	}
+	return p.jams[c]
+}
+
+// next takes the first woken read that is in no full jam, if there is one.
+func (p *party) next() *waiter {
+	for len(p.woken) > 0 {
+		w := shift(&p.woken)
+		j := p.jams[w.connection]
+		if j == nil || j.stuck < p.limits.resumed {
+			return w
+		}
+		j.behind = append(j.behind, w)
+	}
+	return nil
 }
 
 // waiter is what is kept of a read from one run of its handler to the next.
@@ -200,8 +231,11 @@ func (l *lobby) dispatch(p *party) {
 			return
 		}
 		p = shift(&l.turns)
-		p.hasTurn, p.resumed, l.resumed = false, p.resumed+1, l.resumed+1
-		go l.resume(shift(&p.woken))
+		p.hasTurn = false
+		if w := p.next(); w != nil {
+			p.resumed, l.resumed = p.resumed+1, l.resumed+1
+			go l.resume(w)
+		}
 	}
 }
 
@@ -211,19 +245,41 @@ func shift[T any](queue *[]*T) *T {
 	return first
 }
 
+// resume runs a woken read. After resumedFor that leaves its turn to other tokens, and once it waits for its caller, to its token's other reads too.
 func (l *lobby) resume(w *waiter) {
-	free := func(ofLobby, ofParty int) {
+	p, ofLobby, ofParty := w.party, 1, 1
+	var stuckIn *jam
+	var overdue *time.Timer
+	l.mu.Lock()
+	overdue = time.AfterFunc(resumedFor, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.resumed, w.party.resumed = l.resumed-ofLobby, w.party.resumed-ofParty
-		l.dispatch(w.party)
+		if ofParty == 0 {
+			return
+		}
+		l.resumed, ofLobby = l.resumed-ofLobby, 0
+		if _, stuck := w.call.Waited(); stuck {
+			p.resumed, ofParty, stuckIn = p.resumed-1, 0, p.jamOn(w.connection)
+			stuckIn.stuck++
+		} else {
+			overdue.Reset(resumedFor)
+		}
+		l.dispatch(p)
+	})
+	l.mu.Unlock()
+
+	w.call.Resume()
+
+	overdue.Stop()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.resumed, p.resumed, ofParty = l.resumed-ofLobby, p.resumed-ofParty, 0
+	if j := stuckIn; j != nil {
+		if j.stuck, j.behind, p.woken = j.stuck-1, nil, append(p.woken, j.behind...); j.stuck == 0 {
+			delete(p.jams, w.connection)
+		}
 	}
-	overdue := time.AfterFunc(resumedFor, func() { free(1, 0) })
-	if w.call.Resume(); overdue.Stop() {
-		free(1, 1)
-	} else {
-		free(0, 1)
-	}
+	l.dispatch(p)
 }
 
 // leave follows the last run.

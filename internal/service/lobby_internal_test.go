@@ -97,7 +97,10 @@ func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 
 // asleep parks a read of a topic, each of whose runs calls run and parks it again, until its wait is over.
 func asleep(ss *shares, index *watch.Index, id token.ID, role token.Role, topic watch.Topic, run func()) {
-	who := enterOn(ss, ss.uncounted(), id, role, classRead)
+	putToSleep(enterOn(ss, ss.uncounted(), id, role, classRead), index, topic, run)
+}
+
+func putToSleep(who *caller, index *watch.Index, topic watch.Topic, run func()) {
 	waits(who)
 	w := who.waiter
 	w.until = time.Now().Add(api.MaxWait)
@@ -152,6 +155,40 @@ func TestOtherTokensWokenReadsHoldUpNoHoldersNews(t *testing.T) {
 			time.Sleep(c.limit)
 			if synctest.Wait(); !heard.Load() {
 				t.Errorf("%s reads hold it up", name)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestAConnectionThatIsNotReadHoldsUpOnlyItsOwnReads(t *testing.T) {
+	for _, role := range []token.Role{token.Gateway, token.Holder} {
+		inFakeTime(t, func(t *testing.T) {
+			const feeds = 100
+			ss, index := newShares(), new(watch.Index)
+			paused, readAgain := ss.uncounted(), make(chan struct{})
+			var begun, heard atomic.Int64
+			var who *caller
+			for range feeds {
+				feed := enterOn(ss, paused, 1, role, classRead)
+				putToSleep(feed, index, 1, func() {
+					defer feed.awaitCaller()()
+					begun.Add(1)
+					<-readAgain
+				})
+				who = feed
+			}
+			asleep(ss, index, 1, role, 2, func() { heard.Add(1) })
+			for _, topic := range []watch.Topic{1, 2} {
+				time.Sleep(time.Second)
+				index.Changed(topic)
+			}
+			if synctest.Wait(); heard.Load() != 1 || begun.Load() > int64(2*who.share.limits.resumed) {
+				t.Errorf("a %s's other read ran %d times, and %d reads are stuck", role, heard.Load(), begun.Load())
+			}
+			close(readAgain)
+			if synctest.Wait(); begun.Load() != feeds {
+				t.Errorf("once the connection was read again, %d of a %s's feeds had run", begun.Load(), role)
 			}
 			time.Sleep(time.Minute)
 		})

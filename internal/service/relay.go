@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -10,6 +11,11 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
@@ -57,6 +63,33 @@ func (s *service) relayIfPaused(local http.Handler) http.Handler {
 		}
 		local.ServeHTTP(w, r)
 	})
+}
+
+// forwardIfPaused does the same for the other calls, before their handlers can try to look something up.
+// They are forwarded and not relayed, since the caller must hear whether one that failed may have taken effect.
+func (s *service) forwardIfPaused(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		if who := callerOf(ctx); who.class.reads() || who.forwarded || !s.node.LogPaused() || s.node.Leader() == s.slot || isLocal(spec.Procedure) {
+			return next(ctx, spec, stream)
+		}
+		method := spec.Schema.(protoreflect.MethodDescriptor)
+		in, inErr := protoregistry.GlobalTypes.FindMessageByName(method.Input().FullName())
+		out, outErr := protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName())
+		if err := errors.Join(inErr, outErr); err != nil {
+			return err
+		}
+		request := in.New().Interface()
+		if err := stream.Receive(request); err != nil {
+			return err
+		}
+		response, err := writeAs(ctx, s, spec.Procedure, request,
+			func() proto.Message { return out.New().Interface() },
+			func() (proto.Message, error) { return nil, errNoLeader }) // it has been elected meanwhile, and takes the caller's retry
+		if err != nil {
+			return err
+		}
+		return stream.Send(response)
+	}
 }
 
 // relay reads the whole request first. The transport would read it on a goroutine of its own, which can outlast the call and go on charging it.

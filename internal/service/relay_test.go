@@ -2,14 +2,21 @@ package service_test
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service"
 )
 
@@ -24,6 +31,68 @@ func (pausedNode) LogPaused() bool { return true }
 func (n pausedNode) Submit(ctx context.Context, b *ledger.Batch) (ledger.Receipt, error) {
 	n.charged.Store(new(service.Charged(ctx)))
 	return n.Node.Submit(ctx, b)
+}
+
+// fillingNode is a real replica, which reads nothing once its disk is said to be full.
+type fillingNode struct {
+	service.Node
+	full *atomic.Bool
+}
+
+func (n fillingNode) LogPaused() bool {
+	return n.full.Load() && n.Standing().Role != raftgroup.RoleLeader
+}
+
+func (n fillingNode) Read(ctx context.Context) (*ledger.Ledger, error) {
+	return n.unlessFull(ctx, n.Node.Read)
+}
+
+func (n fillingNode) Inspect(ctx context.Context) (*ledger.Ledger, error) {
+	return n.unlessFull(ctx, n.Node.Inspect)
+}
+
+func (n fillingNode) unlessFull(ctx context.Context, read func(context.Context) (*ledger.Ledger, error)) (*ledger.Ledger, error) {
+	if n.LogPaused() {
+		return nil, replica.ErrNoMajority
+	}
+	return read(ctx)
+}
+
+func TestAFollowerWithAFullDiskTakesCallsThatLookSomethingUp(t *testing.T) {
+	t.Parallel()
+	var nodes [3]fillingNode
+	n := rig.Start(t, rig.Options{Replicas: len(nodes), Node: func(t testing.TB, r *folder.Replica) service.Node {
+		nodes[r.Slot] = fillingNode{rig.Real(t, r), new(atomic.Bool)}
+		return nodes[r.Slot]
+	}})
+	ctx, secret := rig.Context(t), n.Mint(token.Claims{Role: token.Operator})
+	c := n.Client(0, 0, client.Config{})
+	hold := func(key string) string {
+		return rig.Must(c.PlaceHold(ctx, &api.PlaceHoldRequest{Payment: &api.Payment{Key: key, From: "earth-1:1", To: "earth-1:2", AmountMinor: 1}}))(t).Id
+	}
+	sale := rig.Must(c.Pay(ctx, &api.Payment{Key: "sale", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5}))(t)
+	calls := map[string]string{
+		apiconnect.LedgerCaptureHoldProcedure:   `{"key":"c","id":"` + hold("first") + `"}`,
+		apiconnect.LedgerReleaseHoldProcedure:   `{"key":"r","id":"` + hold("second") + `"}`,
+		apiconnect.LedgerRefundProcedure:        `{"key":"back","id":"` + sale.Id + `"}`,
+		apiconnect.LedgerCancelPaymentProcedure: `{"key":"unsent","payer":"earth-1:1"}`,
+		apiconnect.LedgerListTokensProcedure:    `{}`,
+		apiconnect.LedgerGetRosterProcedure:     `{}`,
+	}
+	follower := (nodes[0].Leader() + 1) % len(nodes)
+	nodes[follower].full.Store(true)
+	for procedure, body := range calls {
+		r := rig.Must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.Address(0, follower)+procedure, strings.NewReader(body)))(t)
+		r.Header = http.Header{"Authorization": {"Bearer " + secret}, "Content-Type": {"application/json"}}
+		response, err := http.DefaultClient.Do(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if answer := rig.Must(io.ReadAll(response.Body))(t); response.StatusCode != http.StatusOK || strings.Contains(string(answer), api.OutcomeRefused) {
+			t.Errorf("%s got %s", procedure, answer)
+		}
+		response.Body.Close()
+	}
 }
 
 func TestARelayedCallThatIsAbandonedLeavesNoCharge(t *testing.T) {

@@ -196,7 +196,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 }
 
 func (s *service) routes(console http.Handler) http.Handler {
-	calls := connect.NewServer(s.explain, recordFailures, resumable)
+	calls := connect.NewServer(s.explain, recordFailures, resumable, s.forwardIfPaused)
 	apiconnect.RegisterLedgerHandler(calls, s)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()

@@ -64,6 +64,8 @@ func (c *playedCall) Then(f func())                { c.then = f }
 func (c *playedCall) Resume()                      { c.resume() }
 func (*playedCall) Cover()                         {}
 func (*playedCall) SendWhole()                     {}
+func (*playedCall) FinishIfHalfClosed()            {}
+func (*playedCall) HalfClosed() bool               { return false }
 func (*playedCall) Cancel()                        {}
 func (*playedCall) ForgetWaits()                   {}
 func (*playedCall) Parked() bool                   { return false }

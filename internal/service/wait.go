@@ -25,7 +25,7 @@ var (
 	errStopping = rpc.Problemf(api.ReasonNoMajority, "this replica is stopping; go on at another")
 )
 
-// await calls look. Unless that is done or has failed, or wait has passed, it parks the call until the topic changes,
+// await calls look. Unless that is done or has failed, or wait has passed, or the caller may have left, it parks the call until the topic changes,
 // and gives errParked. look may narrow the topic.
 func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
 	if wait <= 0 {
@@ -48,7 +48,7 @@ func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.To
 	for watched := ^*topic; watched != *topic; {
 		watched = *topic
 		w.listen(s.node.Watches(), watched) // first, so that no change is missed
-		if done, err := look(); done || err != nil || !time.Now().Before(w.until) {
+		if done, err := look(); done || err != nil || !time.Now().Before(w.until) || who.call.HalfClosed() {
 			w.until = time.Time{}
 			return err
 		}

@@ -60,6 +60,8 @@ type Call struct {
 	// why is the reason for an interruption, and stalled says that the call has failed with ErrStalled.
 	why     atomic.Pointer[error]
 	stalled atomic.Bool
+	// finishes says that FinishIfHalfClosed has been called, and halfClosed that this has come to matter.
+	finishes, halfClosed atomic.Bool
 	// These are the uptimes since which it is reading or writing, or 0, and the time that it has spent on both before.
 	readingSince, writingSince, waited atomic.Int64
 }
@@ -94,13 +96,13 @@ func (c *Call) Cover() {
 func (c *Call) Then(f func()) { c.then = f }
 
 // Park keeps the call open when the handler returns, and discards what it writes until then. Resume
-// must follow, no sooner than Then's function. If the call is cancelled before that, wake is called.
+// must follow, no sooner than Then's function. If the call is cancelled or half-closed before that, wake is called.
 func (c *Call) Park(kept any, wake func()) {
 	if _, err := io.Copy(io.Discard, (*body)(c)); err != nil { // only then is the connection watched
 		c.failure = err
 	}
 	c.parked, c.kept = true, kept
-	if c.wake.Store(&wake); c.request.Context().Err() != nil {
+	if c.wake.Store(&wake); c.request.Context().Err() != nil || c.HalfClosed() {
 		wake()
 	}
 }
@@ -124,9 +126,34 @@ func (c *Call) Resume() {
 // Cancel ends the request's context, as its caller does by leaving.
 func (c *Call) Cancel() {
 	c.cancel()
+	c.rouse()
+}
+
+func (c *Call) rouse() {
 	if wake := c.wake.Load(); wake != nil {
 		(*wake)()
 	}
+}
+
+// halfClosedFor is enough for an ordinary read, and is the most work that a caller wastes by leaving.
+const halfClosedFor = time.Second
+
+// FinishIfHalfClosed gives the call a moment to answer when its HTTP/1 connection's input ends, in place of being cancelled
+// at once. Nothing tells a caller that has left from one that has only closed its sending half (RFC 9112, 9.6).
+func (c *Call) FinishIfHalfClosed() { c.finishes.Store(true) }
+
+// HalfClosed reports whether that moment has begun.
+func (c *Call) HalfClosed() bool { return c.halfClosed.Load() }
+
+func (c *Call) onEndOfInput() {
+	if !c.finishes.Load() {
+		c.Cancel()
+		return
+	}
+	c.halfClosed.Store(true)
+	c.rouse()
+	limit := time.AfterFunc(halfClosedFor, c.Cancel)
+	context.AfterFunc(c.request.Context(), func() { limit.Stop() })
 }
 
 // Interrupt makes reads of the request fail with why. It breaks off the answer once the caller has left that unread for patience.

@@ -271,7 +271,7 @@ func (h *http1) idleSince() time.Time {
 
 // hangUp lets the call answer, since its caller may have closed only the sending half.
 func (h *http1) hangUp() {
-	h.abort()
+	h.endWith((*Call).onEndOfInput)
 	h.turn <- struct{}{}
 	h.conn.cut()
 }
@@ -286,12 +286,15 @@ func (h *http1) retire() {
 	}
 }
 
-func (h *http1) abort() {
+func (h *http1) abort() { h.endWith((*Call).Cancel) }
+
+// endWith takes no more calls, and tells the one in progress.
+func (h *http1) endWith(tell func(*Call)) {
 	h.mu.Lock()
 	call := h.call
 	h.retired = true
 	h.mu.Unlock()
 	if call != nil {
-		call.Cancel()
+		tell(call)
 	}
 }

@@ -57,8 +57,10 @@ type http2Conn struct {
 	ended             time.Time
 	// window is what the connection may send, and streamWindow what a new stream may.
 	window, streamWindow int64
-	uncovered, borrowed  int
-	retired, closed      bool
+	// widenings counts the times that the caller has added to window.
+	widenings           int
+	uncovered, borrowed int
+	retired, closed     bool
 	// widened wakes the streams that wait for a window, and eased wakes the reader.
 	widened, eased sync.Cond
 }
@@ -320,6 +322,7 @@ func (h *http2Conn) widen(s *stream, by uint32) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if s == nil {
+		h.widenings++
 		if h.window += int64(by); h.window > math.MaxInt32 {
 			return http2.ConnectionError(http2.ErrCodeFlowControl)
 		}

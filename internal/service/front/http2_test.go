@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -129,6 +130,33 @@ func TestAnAnswerIsReleasedOnlyOnceItHasGone(t *testing.T) {
 			err = end(c, conn)
 			if synctest.Wait(); released.Load() != 1 {
 				t.Errorf("once %s, it was released %d times: %v", name, released.Load(), err)
+			}
+		})
+	}
+}
+
+func TestAConnectionEndsOnlyIfItsWindowStaysShut(t *testing.T) {
+	for _, reads := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var ended atomic.Bool
+			c := newCaller(piped(t, func(c *Call, r *http.Request) {
+				if c.Cover(); r.Header.Get("Waits") == "" {
+					_, _ = c.Write(make([]byte, defaultWindow))
+					return
+				}
+				<-r.Context().Done()
+				ended.Store(true)
+			}).dial(t))
+			err := errors.Join(c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}), c.call(1, true, "waits", "yes"))
+			for id := uint32(3); id < 20; id += 2 {
+				err = errors.Join(err, c.call(id, true))
+			}
+			if time.Sleep(DownloadStall / 2); reads {
+				err = errors.Join(err, c.WriteWindowUpdate(0, 1))
+			}
+			time.Sleep(DownloadStall / 2)
+			if synctest.Wait(); err != nil || ended.Load() == reads {
+				t.Errorf("its caller reads: %t; its waiting call has ended: %t; %v", reads, ended.Load(), err)
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -16,7 +17,11 @@ import (
 	"golang.org/x/net/http2"
 )
 
-var errStreamEnded = errors.New("the caller has ended the call")
+var (
+	errStreamEnded = errors.New("the caller has ended the call")
+	// errDeaf ends all of a connection's calls, which would otherwise each wait as long in turn.
+	errDeaf = fmt.Errorf("the caller takes no answer on its connection: %w", os.ErrDeadlineExceeded)
+)
 
 // stream is the wire of one call on an HTTP/2 connection.
 type stream struct {
@@ -207,6 +212,9 @@ func (s *stream) send(body []byte, first, last bool) error {
 	for {
 		n, err := s.takeWindow(len(body))
 		switch {
+		case errors.Is(err, errDeaf):
+			s.h.conn.cut()
+			return err
 		case err != nil:
 			return err
 		case n > 0 || len(body) == 0 || s.covered:
@@ -231,7 +239,10 @@ func (s *stream) takeWindow(bytes int) (int, error) {
 	if n > 0 && s.covered {
 		err := s.await(&s.changed, DownloadStall, func() bool { return h.streamWindow+s.credit > 0 })
 		if s.blocked = true; err == nil {
-			err = s.await(&h.widened, DownloadStall, func() bool { return h.window > 0 })
+			before := h.widenings
+			if err = s.await(&h.widened, DownloadStall, func() bool { return h.window > 0 }); timedOut(err) && h.widenings == before {
+				err = errDeaf
+			}
 		}
 		if s.blocked = false; err != nil {
 			return 0, err
