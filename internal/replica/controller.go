@@ -81,7 +81,7 @@ func (c *controller) proposeControl(control ledger.Control, done func(error)) {
 }
 
 // unapplied lists the outcomes of a proposal that this replica has not applied.
-var unapplied = []error{ErrUnknown, ErrNotLeader, ErrNoMajority, ErrOverloaded, errDisputed}
+var unapplied = []error{ErrUnknown, ErrNotLeader, ErrNoMajority, ErrOverloaded, ErrTooLate, errDisputed}
 
 // confirmOutcome passes on the outcome of a proposal. One that comes from applying it must be confirmed first.
 func (c *controller) confirmOutcome(outcome error, done func(error)) {

@@ -17,5 +17,6 @@ var (
 	ErrDiskFull    = errors.New("too few replicas of this outpost have room on their disks")
 	ErrHalted      = ledger.ErrHalted
 	ErrRestored    = errors.New("the outpost has another incarnation than the batch names, so this attempt had no effect")
+	ErrTooLate     = errors.New("the outpost's clock has passed the batch's not_after")
 	ErrUnavailable = errors.New("this replica can't read its data just now")
 )

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -217,9 +218,20 @@ func (p *proposer) ride(f func()) bool {
 
 func (p *proposer) command(proposals ledger.Proposals, propose proposeFunc) {
 	inDoubt := p.inDoubt()
-	if now, err := p.mayPropose(); err != nil {
+	now, err := p.mayPropose()
+	if err != nil {
 		proposals.Fail(err)
-	} else {
+		return
+	}
+	var late ledger.Proposals
+	proposals = slices.DeleteFunc(proposals, func(batch *ledger.Proposal) bool {
+		passed := batch.NotAfter != 0 && batch.NotAfter < now
+		if passed {
+			late = append(late, batch)
+		}
+		return passed
+	})
+	if late.Fail(ErrTooLate); len(proposals) > 0 {
 		propose(ledger.WithDoubt(proposals.Command(p.state.format(), now), inDoubt), proposals, proposals.Fail)
 	}
 }

@@ -27,6 +27,7 @@ var reasons = []struct {
 	{replica.ErrDiskFull, api.ReasonDiskFull},
 	{replica.ErrHalted, api.ReasonHalted},
 	{ledger.ErrGuarding, api.ReasonHalted},
+	{replica.ErrTooLate, api.ReasonTooLate},
 	{replica.ErrRestored, api.ReasonTooLate},
 	{replica.ErrUnavailable, api.ReasonNoMajority},
 	{context.Canceled, api.ReasonUnknown},

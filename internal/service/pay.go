@@ -83,6 +83,9 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 		}
 		batch.Incarnation = new(entry.Incarnation(life))
 	}
+	if limit := in.GetNotAfter(); limit != nil { // Sub saturates, for a time that the ledger can't count to
+		batch.NotAfter = entry.Time(max(limit.AsTime().Sub(entry.Time(0).UTC()), 1))
+	}
 	flaws, forbidden := map[int]*rpc.Problem{}, 0
 	for i, payment := range *rows.all {
 		// A flawed row goes to the ledger without its accounts. The ledger answers it
@@ -101,9 +104,6 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 		return nil, flaws[0]
 	}
 	response, err := write(ctx, s, procedure, in, func() (*api.PayBatchResponse, error) {
-		if in.GetNotAfter() != nil && s.node.Now().UTC().After(in.GetNotAfter().AsTime()) {
-			return nil, rpc.Problemf(api.ReasonTooLate, "the outpost's clock has passed the batch's not_after, so this attempt had no effect")
-		}
 		// The decoded rows are a third of a waiting batch's memory. Unless one has a flaw, the batch says all that they do.
 		if len(flaws) == 0 {
 			*rows.all = nil

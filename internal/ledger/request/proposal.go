@@ -16,6 +16,8 @@ type Proposal struct {
 	Err     error
 	// Done is the proposer's. Apply calls it, holding no lock.
 	Done func()
+	// NotAfter is the batch's.
+	NotAfter entry.Time
 
 	encoded []byte
 	// flagsAt is where encoded has its flags. allowed lists the encoded rows that allow a duplicate.
@@ -48,7 +50,7 @@ func Prepare(b *Batch, home entry.Outpost) (*Proposal, error) {
 			valid++
 		}
 	}
-	p := &Proposal{Receipt: Receipt{Answers: answers}}
+	p := &Proposal{Receipt: Receipt{Answers: answers}, NotAfter: b.NotAfter}
 	if b.Atomic && valid < len(answers) {
 		p.Receipt.Batch = BatchAnswer{Outcome: Invalid, Reason: InvalidBatch}
 		for i := range answers {

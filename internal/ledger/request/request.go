@@ -62,6 +62,8 @@ type Batch struct {
 	Prompt bool
 	// Incarnation, if set, asks the leader to turn the batch away unless that is the outpost's. It is not logged.
 	Incarnation *entry.Incarnation
+	// NotAfter, if set, asks the leader to turn the batch away unless it can be accepted by then. It is not logged.
+	NotAfter entry.Time
 }
 
 // Outcome is what became of a request.
