@@ -187,6 +187,20 @@ func TestTheEndOfANewHoldIsNoDuplicateOfAnOldOnes(t *testing.T) {
 	wantMoney(mars, customer, 910, 0)
 }
 
+func TestTheEndOfAnOpenHoldIsNoDuplicateHoweverOldTheHold(t *testing.T) {
+	mars := NewFoundedOutposts(t)[Mars]
+	place := func() entry.ID { return mars.Request(hold(customer, shop, 60, Day)).ID(Mars) }
+	first, second, released := place(), place(), place()
+	mars.Request(capture(place(), 45))
+	mars.Request(void(released))
+	loseKeys(mars)
+	Want(t, "an older hold's release", mars.Request(void(first)).Outcome, ledger.Accepted)
+	Want(t, "an older hold's capture", mars.Request(capture(second, 45)).Outcome, ledger.Accepted)
+	released.Incarnation = 7 // as if its hold had been remade
+	Want(t, "a retry that names no hold", mars.Request(void(released)).Reason, ledger.PossibleDuplicate)
+	wantMoney(mars, customer, 910, 0)
+}
+
 func TestHeldMoneyHidesNoLostCredit(t *testing.T) {
 	for _, holdIsFinal := range []bool{false, true} {
 		all := NewFoundedOutposts(t)

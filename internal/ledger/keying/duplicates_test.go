@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -73,6 +74,15 @@ func TestRetryOfALostKeyMovesNoMoney(t *testing.T) {
 		change(&r)
 		Want(t, fmt.Sprint("with field ", i, " changed"), o.Request(r).Outcome, ledger.Accepted)
 	}
+}
+
+// It is byte for byte the retry of a payment that was first sent with that key. journal/bugs/K20.md has the argument.
+func TestKnownIssueANewPaymentLooksLikeOneThatLostItsKey(t *testing.T) {
+	lost, march, april := NewOutpost(t, Mars), rent(), rent()
+	march.Key, april.Key = "march", "april"
+	lost.Request(march)
+	answer := restoredFrom(lost).Request(april)
+	knowntest.ExpectFailure(t, answer.Outcome == ledger.Accepted, "the next month's rent gets %v", answer.Reason)
 }
 
 func TestAllowDuplicateIsNoPartOfAKey(t *testing.T) {

@@ -222,7 +222,7 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	case found:
 		*a, err = ba.Keys.Replay(b.Bank, key, record, o.Fields, row)
 	case guarding:
-		*a, err = ba.Keys.CheckDuplicateFor(b.Bank, &o.Request)
+		*a, err = ba.checkDuplicate(b.Bank, &o.Request)
 	}
 	if err == nil {
 		err = ba.checkReference(b, i, a)

@@ -69,6 +69,19 @@ func (ba *Applier) decideTerms(r *request.Logged, byBank bool) (request.Answer, 
 	return answer, nil
 }
 
+// checkDuplicate answers a request with a new key if it may repeat an entry that has lost its key. A hold ends once,
+// so no request that ends an open one can.
+func (ba *Applier) checkDuplicate(bank entry.Bank, r *request.Request) (request.Answer, error) {
+	answer, err := ba.Keys.CheckDuplicateFor(bank, r)
+	if err != nil || answer.Outcome == 0 || r.Kind != entry.Void && r.Kind != request.Capture || ba.Format.Get() < formats.V6 {
+		return answer, err
+	}
+	if _, refusal, err := ba.draft(r); err != nil || refusal == 0 {
+		return request.Answer{}, err
+	}
+	return answer, nil
+}
+
 // checkPayee makes the checks that a payment's payee gets.
 func (ba *Applier) checkPayee(r request.Logged) request.Reason {
 	r.Kind, r.Amount, r.Release = entry.Payment, 0, 0
