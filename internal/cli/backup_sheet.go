@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/ledger/query"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet"
 	"meridian.example/meridian/internal/sheet/payrun"
@@ -46,7 +47,7 @@ const referencePrefix = "lost-"
 // could tell whether that has been paid since, the rows of atomic batches, which a sheet could pay in part,
 // and any that would move another holder's money.
 func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, accounts *holders, shared entry.Number) (s *writtenSheet, err error) {
-	keys, err := old.KeysAfter(ctx, shared)
+	cells, err := keyCells(ctx, old, r.Home, shared)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +59,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 	if err != nil {
 		return nil, err
 	}
-	out, n, reader := csv.NewWriter(file), r.Network, old.KeyReader()
+	out, n := csv.NewWriter(file), r.Network
 	defer func() {
 		out.Flush()
 		if err = errors.Join(err, out.Error(), file.Sync(), file.Close()); err != nil {
@@ -73,17 +74,12 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			return s, err
 		}
 		for _, row := range rows {
-			key, keyed := keys[row.Number]
-			var why string
-			switch {
-			case row.Kind == entry.Release, row.Kind == entry.Roster: // the outpost makes another by itself
+			cell, keyed := cells[row.Number]
+			why := whyNotPlain(&row.Entry, continued)
+			switch continued = row.Extras.More(); {
+			case madeByOutpost(&row.Entry):
 				continue
-			case row.Kind != entry.Payment:
-				why = "it is not a payment"
-			case row.Extras.Fields().Other != entry.ID{}: // as a plain payment it would leave its hold open, or its sale to be refunded again
-				why = "it is a capture or a refund"
-			case continued || row.Extras.More():
-				why = "it is in an atomic batch"
+			case why != "":
 			case !keyed:
 				why = "it has no key of its own"
 			default:
@@ -91,14 +87,10 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 					return s, err
 				}
 			}
-			if continued = row.Extras.More(); why != "" {
+			if why != "" {
 				s.LeftOut++
 				s.Why[n.FormatID(row.ID())] = why
 				continue
-			}
-			cell, err := keyCell(reader, &row, key)
-			if err != nil {
-				return s, err
 			}
 			s.Rows++
 			release := "" // a time that has passed would be refused
@@ -111,25 +103,66 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 	}
 }
 
-// keyCell gives the original_key of a payment. If the old copy shows that a run made the key, the cell says so, since the run may pay the same row under its other keys.
-func keyCell(old *query.KeyReader, row *ledger.Row, key string) (string, error) {
-	var failure error
-	absent := func(err error) bool {
-		if !errors.Is(err, ledger.ErrNotFound) {
-			failure = errors.Join(failure, err)
-		}
-		return err != nil
+// madeByOutpost reports whether an entry is one that nobody asks for, and that its outpost makes again by itself.
+func madeByOutpost(e *entry.Entry) bool { return e.Kind == entry.Release || e.Kind == entry.Roster }
+
+// whyNotPlain says why no row of a sheet can stand for an entry, or gives "". Continued says that the entry before it has More.
+func whyNotPlain(e *entry.Entry, continued bool) string {
+	switch {
+	case e.Kind != entry.Payment:
+		return "it is not a payment"
+	case e.Extras.Fields().Other != entry.ID{}: // as a plain payment it would leave its hold open, or its sale to be refunded again
+		return "it is a capture or a refund"
+	case continued || e.Extras.More():
+		return "it is in an atomic batch"
 	}
-	attempt := payrun.AttemptOf(key, func(other string) string {
-		if found, err := old.Find(row.From, other); absent(err) && !found.InDoubt {
+	return ""
+}
+
+// keyCells gives the original_key of each payment after the shared entries that has a key. If the old copy shows that a run
+// made the key, the cell says so, since that run may pay the same row under its other keys.
+func keyCells(ctx context.Context, old *ledger.Ledger, home entry.Outpost, shared entry.Number) (map[entry.Number]string, error) {
+	keys, err := old.KeysAfter(ctx, shared)
+	if err != nil {
+		return nil, err
+	}
+	attempts, reserved, reader := map[entry.Number]uint32{}, map[uint64]entry.Number{}, old.KeyReader()
+	var block []ledger.Row
+	for _, n := range slices.Sorted(maps.Keys(keys)) {
+		if len(block) == 0 || block[len(block)-1].Number < n {
+			if block, err = old.Run(home, n); err != nil {
+				return nil, err
+			}
+		}
+		payer, failure := block[n-block[0].Number].From, ctx.Err()
+		attempt := payrun.AttemptOf(keys[n], func(other string) string {
+			switch found, err := reader.Find(payer, other); {
+			case found.InDoubt || found.Refusal != 0:
+				return api.OutcomeRefused
+			case err == nil:
+				return api.OutcomeAccepted
+			case !errors.Is(err, ledger.ErrNotFound):
+				failure = err
+			}
 			return ""
-		} else if found.InDoubt || found.Refusal != 0 {
-			return api.OutcomeRefused
+		})
+		if failure != nil {
+			return nil, failure
 		}
-		return api.OutcomeAccepted
-	})
-	if paid, err := old.FindReference(key, row.To, entry.Bank{}); !absent(err) && paid.Number == row.Number || attempt > 0 {
-		return sheet.RunKeyCell(key, attempt), failure
+		if attempt > 0 { // which proves no run, since a client may count its keys up
+			attempts[n], reserved[payrun.Signature(payer, keys[n])] = attempt, n
+		}
 	}
-	return sheet.KeyCell(key), failure
+	runs, err := old.TracesOfRuns(ctx, shared, reserved)
+	for n, key := range keys {
+		switch ofStaff, ofRun := runs[n]; {
+		case !ofRun || !sheet.IsRunKey(key):
+			keys[n] = sheet.KeyCell(key)
+		case ofStaff:
+			keys[n] = sheet.RunKeyCell(sheet.StaffRun, key, attempts[n])
+		default:
+			keys[n] = sheet.RunKeyCell(sheet.PrivateRun, key, attempts[n])
+		}
+	}
+	return keys, err
 }

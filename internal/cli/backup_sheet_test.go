@@ -62,24 +62,35 @@ func TestASheetOfLostPaymentsKnowsRenamedAccountsAndRetriedRows(t *testing.T) {
 	o.run("fault blackout mars", 0, "")
 	o.write("wages.csv", "reference,from,to,amount,memo\nemp-1,mars:1,earth:1,300.00,Wage\n")
 	const payroll = "pay --file wages.csv --run march --retry-refused --timeout 2m"
+	o.run("token issue --role holder --account mars:1 --out holder.token", 0, "")
+	o.write("rent.csv", "reference,from,to,amount\nrent,mars:1,earth:1,7.00\n")
+	const rent = "pay --file rent.csv --run rent --retry-refused --token-file holder.token --timeout 2m"
+	const counted = " --key 018f3c5e-9a7b-7c21-8d4e-5f600000100" // these look like two attempts at one row
+	o.run("pay mars:1 earth:1 5000"+counted+"2", 1, "insufficient_funds")
+	o.run("pay mars:1 earth:1 2"+counted+"3", 0, "")
 	o.run("account freeze mars:1", 0, "")
 	for range 11 {
 		o.run(payroll, 1, "frozen")
 	}
+	o.run(rent, 1, "frozen")
 	o.run("account unfreeze mars:1", 0, "")
 	o.run(payroll, 0, "")
+	o.run(rent, 0, "")
 	o.awaitBackup("late", "mars/1")
 	o.run("fault kill mars", 0, "")
 	o.run("backup restore early --discard data --discard vault --replica mars/1 --yes", 0, "")
 	o.bringMarsBack()
 	o.run("account rename mars:1 Hothouse --timeout 2m", 0, "")
 
-	o.run("backup compare late --replica mars/1 --sheet missing.csv --json", 0, `"rows":1,`)
-	o.run("pay --file missing.csv --run missing --json --timeout 2m", 0, `"new":1,`)
+	o.run("backup compare late --replica mars/1 --sheet missing.csv --json", 0, `"rows":3,`)
+	if text, _ := os.ReadFile(o.path("missing.csv")); !regexp.MustCompile(`(?s),key:018f.*,run:11:.*,row:1:`).Match(text) {
+		t.Errorf("the sheet is\n%s", text)
+	}
+	o.run("pay --file missing.csv --run missing --json --timeout 2m", 0, `"new":3,`)
 	o.run(payroll+" --json", 0, `"replayed":1,`)
 	o.write("wages.csv", "reference,from,to,amount,memo\nemp-1,mars:1,earth:1,300.00,March wage\n")
 	o.run(payroll, 1, "key_reused")
-	o.run("balance mars:1 --json", 0, `"available_minor":"69900"`)
+	o.run("balance mars:1 --json", 0, `"available_minor":"69000"`)
 }
 
 func TestEachLineageOfAVaultCanBeComparedAndDiscarded(t *testing.T) {

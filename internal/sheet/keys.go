@@ -20,8 +20,15 @@ const keyPrefix = "key:"
 // KeyCell gives the cell of the column original_key that has a row paid under exactly that key.
 func KeyCell(key string) string { return keyPrefix + url.PathEscape(key) }
 
-// runPrefix takes its place for the key of a run's row.
-const runPrefix = "run:"
+// Maker says what made an original key. Its values begin the cells of keys that runs made.
+type Maker string
+
+// The makers. Only the runs of gateways and operators share their references.
+const (
+	AnyClient  Maker = ""
+	StaffRun   Maker = "run"
+	PrivateRun Maker = "row"
+)
 
 // MaxAttempt is the last attempt at a row that a cell can name.
 const MaxAttempt = 1<<20 - 1
@@ -33,12 +40,12 @@ func IsRunKey(key string) bool {
 }
 
 // RunKeyCell is KeyCell for the key of an attempt at a run's row. The cell leads to the row's other keys.
-func RunKeyCell(key string, attempt uint32) string {
-	return fmt.Sprintf("%s%d:%s", runPrefix, attempt, key)
+func RunKeyCell(by Maker, key string, attempt uint32) string {
+	return fmt.Sprintf("%s:%d:%s", by, attempt, key)
 }
 
 func isKeyCell(cell string) bool {
-	return strings.HasPrefix(cell, keyPrefix) || strings.HasPrefix(cell, runPrefix) && new(Payment).readKey(cell) == nil
+	return strings.HasPrefix(cell, keyPrefix) || cell != "" && new(Payment).readKey(cell) == nil
 }
 
 // readKey undoes KeyCell and RunKeyCell. An empty cell gives no key.
@@ -46,13 +53,13 @@ func (p *Payment) readKey(cell string) error {
 	if cell == "" {
 		return nil
 	}
-	if rest, ofRun := strings.CutPrefix(cell, runPrefix); ofRun {
+	if by, rest, _ := strings.Cut(cell, ":"); Maker(by) == StaffRun || Maker(by) == PrivateRun {
 		number, key, _ := strings.Cut(rest, ":")
 		attempt, err := strconv.ParseUint(number, 10, 32)
 		if err != nil || attempt > MaxAttempt || !IsRunKey(key) {
 			return fmt.Errorf("the original_key %q is not as `backup compare` wrote it", cell)
 		}
-		p.OriginalKey, p.OriginalAttempt, p.OfRun = key, uint32(attempt), true
+		p.OriginalKey, p.OriginalAttempt, p.KeyMaker = key, uint32(attempt), Maker(by)
 		return nil
 	}
 	escaped, marked := strings.CutPrefix(cell, keyPrefix)

@@ -22,8 +22,8 @@ type Payment struct {
 	Memo, PayeeName     string
 	// OriginalKey, if set, is the key that the payment was first sent with. It is paid under that one.
 	OriginalKey string
-	// OfRun says that a run made that key, for the attempt OriginalAttempt at one of its rows.
-	OfRun           bool
+	// KeyMaker says whether a run made that key, for the attempt OriginalAttempt at one of its rows.
+	KeyMaker        Maker
 	OriginalAttempt uint32
 	Release         ledger.ReleaseTime
 	// PastRelease is an execution date that has come. The row is paid at once, but an earlier run may have paid it for release then.

@@ -2,6 +2,7 @@ package keying
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/keys"
@@ -18,6 +19,12 @@ func ReferenceOf(stem keys.Stem, payee entry.Account, bank entry.Bank) keys.Key 
 		return keys.Make(payee, referenceMark+string(binary.BigEndian.AppendUint32(stem[:], bank.ID)))
 	}
 	return keys.Make(payee, referenceMark+string(stem[:]))
+}
+
+// IsReference reports whether ReferenceOf made a key, and whether that was for a bank.
+func IsReference(key *keys.Key) (is, ofBank bool) {
+	rest, is := strings.CutPrefix(key.Text(), referenceMark)
+	return is, is && len(rest) > len(keys.Stem{})
 }
 
 // PaidAs gives the entry that has paid a reference, or 0. It then leaves the reference ready for UseUp.

@@ -1,9 +1,12 @@
 package query
 
 import (
+	"context"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // FindReference gives the payment for which a row of a sheet's run would get PayerChanged. It may be the row's own.
@@ -24,4 +27,22 @@ func (r *KeyReader) FindReference(key string, payee entry.Account, bank entry.Ba
 	}
 	e, err := r.entry(at, number)
 	return at.row(at.home, number, e), err
+}
+
+// TracesOfRuns finds the own payments after a number that sheets' runs made: those that used up a reference, and those for which reserved has
+// the fingerprint of some refusal. It says of each whether its reference is one that staff share. Like KeysAfter, it is for a stopped copy.
+func (qs *Queries) TracesOfRuns(ctx context.Context, after entry.Number, reserved map[uint64]entry.Number) (shared map[entry.Number]bool, _ error) {
+	shared = map[entry.Number]bool{}
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return shared, qs.keys.Scan(func(k *keys.Key, r keys.Record) error {
+		if n := reserved[r.Fields]; r.Code != 0 && n != 0 && !shared[n] {
+			shared[n] = false
+		} else if n, held := qs.keys.Drops.Number(r.Number); r.Code == 0 && held && n > after {
+			if is, ofBank := keying.IsReference(k); is {
+				shared[n] = !ofBank
+			}
+		}
+		return ctx.Err()
+	})
 }

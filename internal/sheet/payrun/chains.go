@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/sheet"
 )
@@ -26,7 +27,7 @@ func (r *Row) Key() string { return r.key(r.attempt) }
 
 func (r *Row) key(attempt uint32) string {
 	switch {
-	case r.OfRun:
+	case r.KeyMaker != sheet.AnyClient:
 		return chainID(uuid.MustParse(r.OriginalKey)).key(r.OriginalAttempt ^ attempt)
 	case attempt == 0 && r.hasSender():
 		return r.OriginalKey
@@ -39,9 +40,17 @@ func (r *Row) key(attempt uint32) string {
 func (r *Row) hasSender() bool { return r.OriginalKey != "" }
 
 // hasReference reports whether the start of the row's keys stands for a run and a reference.
-func (r *Row) hasReference() bool { return !r.hasSender() || r.OfRun }
+func (r *Row) hasReference() bool { return !r.hasSender() || r.KeyMaker != sheet.AnyClient }
 
-// AttemptOf gives the attempt that an accepted key was in a run's chain, or 0 if it follows no chain of refusals.
+// claimsReference reports whether the ledger is to keep the row's reference among those of the token that pays it.
+func (r *Row) claimsReference() bool { return !r.hasSender() || r.KeyMaker == sheet.StaffRun }
+
+// Signature is the fingerprint of the refusal with which a run reserves the payment of the row that has this key.
+func Signature(payer entry.Account, key string) uint64 {
+	return (&Row{Payment: unpayable(payer, signature(&Row{chain: chainID(uuid.MustParse(key))}))}).fingerprint()
+}
+
+// AttemptOf gives the attempt that an accepted key would be in a run's chain, or 0 if it follows no chain of refusals.
 // Outcome gives the answer to another key of the same payer, or "".
 func AttemptOf(key string, outcome func(key string) string) (attempt uint32) {
 	if !sheet.IsRunKey(key) {

@@ -136,6 +136,32 @@ func TestARunAndItsLostRowsPayOnceBetweenThem(t *testing.T) {
 	racing.withKeys().expect("key_reused", "lost", lost("third"))
 }
 
+func TestALostRowIsLeftToARunThatHasMovedIt(t *testing.T) {
+	d := newDesk(t)
+	d.dir = t.TempDir()
+	unsent := d.through(meddler{beforePay: func(*api.PayBatchRequest) error { return errLost }})
+	unsent.dir = d.dir
+	unsent.expect("unsettled", "one", "r,a:1,a:9,1.00,Wage")
+	d.expect("new", "one", "r,a:2,a:8,1.00,Wage")
+	lost := d.withKeys()
+	lost.allow = []string{"lost"} // as if the reservation had been lost too
+	lost.expect("payer_changed", "lost", "lost,a:1,a:9,1.00,Wage,run:1:"+d.keyOf("r", 1))
+}
+
+func TestARowThatWasFoundCancelledStaysSoUnderAnotherPayer(t *testing.T) {
+	d := newDesk(t)
+	d.dir = t.TempDir()
+	d.expectCancel("cancelled", d.keyOf("r", 0))
+	for _, payer := range []string{"a:1", "a:2", "a:2"} {
+		d.expect("cancelled", "one", "r,"+payer+",a:9,1.00,")
+	}
+}
+
+func TestLostRowsOfTwoHoldersRunsShareNoReference(t *testing.T) {
+	d := newDesk(t)
+	d.withKeys().expect("new new", "lost", "r,a:1,a:9,1.00,,row:1:"+d.keyOf("rent", 1), "s,a:2,a:9,2.00,,row:1:"+d.keyOf("rent", 1))
+}
+
 func TestARowLeavesAPayerWhateverRefusedIt(t *testing.T) {
 	d := newDesk(t)
 	d.dir = t.TempDir()

@@ -111,6 +111,9 @@ func (r *Run) passKey(row *Row, attempt uint32, answer *api.LookUpKeysResponse_R
 	case row.hasSender() && attempt == row.OriginalAttempt:
 		row.attempt = attempt
 		row.settle(Refused, "", refusalReason(answer), "its key has a refusal, which its sender may have acted on; delete the row, and leave it to the sender")
+	case row.hasSender() && marks(answer.Fingerprint, row.From, movedMemo):
+		row.attempt = row.OriginalAttempt
+		row.settle(Refused, "", api.ReasonPayerChanged, "its own run has given it another payer; delete the row, and leave it to that run")
 	case attempt > row.attempt: // the row is next sent in the hole before it
 	case marks(answer.Fingerprint, row.From, cancelledMemo):
 		row.attempt, row.cancelled = attempt+1, row.cancelled+1

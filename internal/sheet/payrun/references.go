@@ -31,7 +31,7 @@ func (r *Run) withinReach(at entry.Outpost, homes *[entry.MaxOutposts]bool) bool
 // A row's own home would refuse it anyway, but only after the rows before it had been paid.
 func (r *Run) findPaidReferences(ctx context.Context, rows []*Row) error {
 	var homes [entry.MaxOutposts]bool
-	rows = slices.DeleteFunc(having(New, rows), func(row *Row) bool { return !row.hasReference() })
+	rows = slices.DeleteFunc(having(New, rows), func(row *Row) bool { return !row.claimsReference() })
 	for _, row := range rows {
 		homes[row.From.Home()] = true
 	}

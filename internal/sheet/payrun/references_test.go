@@ -135,6 +135,9 @@ func TestKnownIssueAChangedPayerLooksLikeAnotherBusiness(t *testing.T) {
 	} {
 		knowntest.ExpectFailure(t, got != "new", "with %s, the row is paid again", what)
 	}
+	d := at(0, gateway)
+	d.expectCancel("cancelled", d.keyOf("r", 0))
+	knowntest.ExpectFailure(t, d.pay("one", "r,a:2,a:9,2.00,Salary") != "new", "a row that was cancelled under another payer is paid")
 }
 
 // The previous release sent the same keys, and left the outpost no reference.

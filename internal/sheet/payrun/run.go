@@ -294,6 +294,9 @@ func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	if stuck == nil && !slices.ContainsFunc(rows, (*Row).Stops) { // or else the record would pass for that of the whole run
 		r.Payers.set(slices.Concat(having(Replayed, rows), ready))
 	}
+	r.Payers.set(slices.DeleteFunc(having(Refused, rows), func(row *Row) bool { // a cancellation is found only under its payer
+		return row.Reason != api.OutcomeCancelled || !r.Payers.get(row.chain).None()
+	}))
 	if err := r.Payers.save(); err != nil {
 		return err
 	}
@@ -322,10 +325,13 @@ func settleAll(rows []*Row, status Status, reason, message string) {
 	}
 }
 
+// movedMemo is that of the payment which ends a row's chain under its earlier payer.
+const movedMemo = ""
+
 // claim leaves only those rows New that no other payer has paid, or ever will.
 func (r *Run) claim(ctx context.Context, rows []*Row) error {
 	moved := slices.DeleteFunc(rows, func(row *Row) bool { return r.earlierPayer(row) == row.From || row.Status != New })
-	closers, err := r.closeChains(ctx, moved, func(row *Row) sheet.Payment { return unpayable(r.earlierPayer(row), "") })
+	closers, err := r.closeChains(ctx, moved, func(row *Row) sheet.Payment { return unpayable(r.earlierPayer(row), movedMemo) })
 	for row, closer := range closers {
 		if !closer.closed() {
 			row.settle(closer.Status, closer.ID, closer.Reason, closer.Message)

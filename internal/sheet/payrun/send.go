@@ -88,7 +88,7 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 	request := &api.PayBatchRequest{Payments: make([]*api.Payment, len(rows)), Atomic: s.atomic, NotAfter: s.until}
 	request.Incarnation = s.terms[rows[0].From.Home()].incarnation
-	request.RunKeys = s.paying && !slices.ContainsFunc(rows, func(row *Row) bool { return !row.hasReference() })
+	request.RunKeys = s.paying && !slices.ContainsFunc(rows, func(row *Row) bool { return !row.claimsReference() })
 	slab := make([]api.Payment, len(rows))
 	eachOf(len(rows), func(i int) {
 		p, row := &slab[i], rows[i]

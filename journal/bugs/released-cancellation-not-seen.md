@@ -1,0 +1,9 @@
+# A refused row that the fifth release cancelled is still retried
+
+**Found by** a model that tried to break [the rule for a row's keys](cancelled-row-paid-by-rerun.md).
+
+**How it showed.** A refused row's key was cancelled before the upgrade. After it, `--retry-refused` paid the row.
+
+**Cause.** That release stored nothing when it cancelled a key which had a refusal. Its data is the same whether or not the key was cancelled, so no fix can tell.
+
+**What was done.** The changelog has the step: delete such rows, or cancel their keys again once the outpost is upgraded. The tester showed that the second works. No test in the repository runs the old program for this.
