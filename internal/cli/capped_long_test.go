@@ -52,7 +52,7 @@ func newCapped(o *operator, receiver bool, marsProgram string) *capped {
 	for _, a := range c.people.Openings() {
 		accounts = append(accounts, fmt.Sprintf("%s,Holder,1000000000.00", n.FormatAccount(a.Account)))
 	}
-	o.write("accounts.csv", strings.Join(accounts, "\n"))
+	o.write("accounts.csv", strings.Join(accounts, "\n")+"\n")
 	o.check(folder.WriteNetwork(o.dir, n))
 	create := o.command("init --network network.toml --accounts accounts.csv")
 	create.Path = marsProgram

@@ -4,6 +4,7 @@ package cli_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/lab/labtest"
@@ -20,6 +21,10 @@ func TestNewRequestsWaitUntilEveryOutpostIsUpgraded(t *testing.T) {
 	}
 	runAll := func(code int, want string) {
 		for i, line := range lines {
+			code := code
+			if code != 0 && strings.HasPrefix(line, "payment cancel") { // its 1 would say that the key had paid
+				code = exitUnsettled
+			}
 			u.awaitOutput(fmt.Sprint(line, " --key k", i), code, want)
 		}
 	}
