@@ -49,7 +49,8 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 	governor := &replica.Governor{Limit: local.Network.Outposts[local.Home].Memory}
 	go governor.Govern(ctx)
 	go rpc.ExpectConnections(16 << 10)
-	node, err := replica.Open(local, version(), log)
+	givenUp := &givenUpSheets{dir: local.Dir, log: log}
+	node, err := replica.Open(local, version(), log, givenUp.begin)
 	if err != nil {
 		return err
 	}
@@ -89,6 +90,7 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 		err = <-served
 	}
 	defer log.Info("stopped")
+	givenUp.finish()
 	return errors.Join(err, node.Close())
 }
 

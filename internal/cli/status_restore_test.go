@@ -15,8 +15,8 @@ func TestUnknownLossesNeverReadAsNone(t *testing.T) {
 		text, json     string
 	}{
 		{20, 0, "after entry 20 is lost; how much is unknown.", `"lost":{"first":21,"last":20,"at_least":0}`},
-		{23, 0, "after entry 20 is lost: at least 3 entries, and perhaps more.", `"lost":{"first":21,"last":23,"at_least":3}`},
-		{23, 2, "21 to 22 were the newest on its last disk, and are kept with their keys under new ids. Anything else that it had acknowledged after entry 20 is lost: at least 1 entries, and perhaps more.",
+		{23, 0, "after entry 20 is lost: at least 3 entries, and perhaps more. Any that another outpost held are listed in its replicas' folders, as given-up-mars-*.csv.", `"lost":{"first":21,"last":23,"at_least":3}`},
+		{23, 2, "21 to 22 were the newest on its last disk, and are kept with their keys under new ids. Anything else that it had acknowledged after entry 20 is lost: at least 1 entries, and perhaps more. Any that another outpost held are listed in its replicas' folders, as given-up-mars-*.csv.",
 			`"remade":{"first":21,"last":22},"lost":{"first":21,"last":23,"at_least":1}`},
 	} {
 		report := newRestorationReport(&api.Restoration{Backup: 10, Recovered: 20, Issued: c.issued, Remade: c.remade})

@@ -179,7 +179,7 @@ func (r restorationReport) describe(outpost string) string {
 	if r.Lost.AtLeast == 0 {
 		return text + "; how much is unknown."
 	}
-	return text + fmt.Sprintf(": at least %d entries, and perhaps more.", r.Lost.AtLeast)
+	return text + fmt.Sprintf(": at least %d entries, and perhaps more. Any that another outpost held are listed in its replicas' folders, as given-up-%s-*.csv.", r.Lost.AtLeast, outpost)
 }
 
 // linkFaults describes the links whose emulated conditions differ from the network file's.

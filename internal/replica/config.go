@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/restoring"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -46,6 +47,8 @@ type Config struct {
 	// Newcomers is what SaveNewcomers was last given. That too must be kept outside Dir.
 	Newcomers     []roster.Site
 	SaveNewcomers func([]roster.Site) error
+	// OnGivenUp, if set, is told of the entries that another outpost's restore drops here. It must not wait.
+	OnGivenUp func(restoring.GivenUp)
 
 	// AllUpgraded is an operator's word that no outpost runs a release from before format 4, whatever it last reported.
 	AllUpgraded bool

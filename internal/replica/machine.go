@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/restoring"
 	"meridian.example/meridian/internal/replica/agreement"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -26,6 +27,7 @@ type machine struct {
 	announcer    publisher
 	vault        vaultTracker
 	saveSnapshot func(raftgroup.Snapshot, func(error))
+	onGivenUp    func(restoring.GivenUp)
 	// onUnpublished is called when the leader has entries for a step to publish.
 	onUnpublished          func()
 	wakeStepper, onApplied func()
@@ -86,6 +88,7 @@ func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	l.OnGivenUp(m.onGivenUp)
 	m.atlas.follow(&l.Summary().Roster)
 	m.newcomers.follow(l.Summary())
 	m.clock.recall(dir)

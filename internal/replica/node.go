@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/restoring"
 	"meridian.example/meridian/internal/link/udp"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -43,8 +44,8 @@ type Node struct {
 	givingUp *latch
 }
 
-// Open starts the replica that f describes.
-func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err error) {
+// Open starts the replica that f describes. Config describes onGivenUp, which may be nil.
+func Open(f *folder.Replica, version string, log *slog.Logger, onGivenUp func(restoring.GivenUp)) (_ *Node, err error) {
 	n := &Node{runtime: loop.NewReal(), failure: make(chan error, 1), givingUp: newLatch()}
 	n.memory = memory.New(surplusOf(f.Network.Outposts[f.Home].Memory))
 	stopping := make(chan struct{})
@@ -86,7 +87,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 		log.Warn("the folder's list of outposts that have joined is damaged, and will be made again from the ledger", "err", err)
 	}
 	n.Replica, err = start(Config{
-		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir, Newcomers: joined, SaveNewcomers: f.SaveNewcomers,
+		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir, Newcomers: joined, SaveNewcomers: f.SaveNewcomers, OnGivenUp: onGivenUp,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, Keys: f.Keys, SaveKeys: f.SaveKnown, AllUpgraded: f.AllUpgraded,
 		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, SendTo: socket.Beside(), Addresses: socket.Addresses, OnAddresses: socket.SetAddresses,
 		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, Options: Options{Memory: n.memory},

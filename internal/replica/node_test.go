@@ -17,7 +17,7 @@ import (
 
 func TestACopyOfAFolderDoesNotStartBesideItsOriginal(t *testing.T) {
 	run := func(dir string) error {
-		n, err := replica.Open(rig.Must(folder.Load(dir))(t), "test", slog.New(slog.DiscardHandler))
+		n, err := replica.Open(rig.Must(folder.Load(dir))(t), "test", slog.New(slog.DiscardHandler), nil)
 		if err != nil {
 			return err
 		}
@@ -45,7 +45,7 @@ func TestACopyOfAFolderDoesNotStartBesideItsOriginal(t *testing.T) {
 func TestAVouchOutwaitsALoopThatSendsOtherCallersAway(t *testing.T) {
 	var n *replica.Node
 	rig.Start(t, rig.Options{Replicas: 1, Node: func(_ testing.TB, r *folder.Replica) service.Node {
-		n = rig.Must(replica.Open(r, "test", slog.New(slog.DiscardHandler)))(t)
+		n = rig.Must(replica.Open(r, "test", slog.New(slog.DiscardHandler), nil))(t)
 		return nil
 	}})
 	ctx := rig.Context(t)

@@ -101,7 +101,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	apply := &pausedLoop{Loop: c.Runtime.NewLoop("apply")}
 	founders, joined := ledger.Founding(c.Network, c.Home)
 	machine := &machine{
-		state: state, atlas: here.atlas, apply: apply, log: c.Log,
+		state: state, atlas: here.atlas, apply: apply, log: c.Log, onGivenUp: c.OnGivenUp,
 		newcomers: &newcomers{save: c.SaveNewcomers, log: c.Log, saved: slices.Clone(c.Newcomers)},
 		config: ledger.Config{
 			FS: c.FS, Names: founders, Joined: joined, Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,

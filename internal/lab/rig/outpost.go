@@ -86,7 +86,7 @@ func Start(t testing.TB, o Options) *Network {
 
 // Real is for Options.Node: the production node, on a real disk.
 func Real(t testing.TB, r *folder.Replica) service.Node {
-	n := Must(replica.Open(r, "test", slog.New(slog.DiscardHandler)))(t)
+	n := Must(replica.Open(r, "test", slog.New(slog.DiscardHandler), nil))(t)
 	t.Cleanup(func() {
 		if err := n.Close(); err != nil {
 			t.Error(err)

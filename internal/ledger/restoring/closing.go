@@ -95,6 +95,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 			keep[o], unjoined = 0, unjoined|1<<o
 		}
 	}
+	rc.reportGivenUp(c)
 	// A backup may have made entries final on a watermark that nobody else heard.
 	if err := rc.Rewind(RewindTo{Keep: keep, Latest: floor, FinalStays: survivor}); err != nil {
 		return err

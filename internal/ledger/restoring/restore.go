@@ -54,6 +54,8 @@ type Restorer struct {
 	Log    *slog.Logger
 	Format *formats.Current
 	State  *recovery.State
+	// OnGivenUp, if set, is told of other outposts' entries before a closing drops them.
+	OnGivenUp func(GivenUp)
 
 	Order    *order.State
 	Accounts *money.Accounts
