@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strconv"
 	"strings"
 	"syscall"
@@ -66,12 +67,15 @@ func KeepPorts(n, was *network.Network) error {
 	return nil
 }
 
-// pickPort reserves even a UDP port by taking the TCP port of the same number, which keeps other labs off it.
+// pickPort asks the kernel for a TCP port. Nothing can reserve a UDP port, so that one lies below those that the kernel hands out.
+// It mirrors a reserved TCP port, which keeps other labs off it.
 func pickPort(e network.Endpoint) (err error) {
 	for range 10 {
 		if *e.Address, err = reservePort(loopback + ":0"); err != nil || e.Protocol == "tcp" {
 			return err
 		}
+		reserved := int(netip.MustParseAddrPort(*e.Address).Port())
+		*e.Address = net.JoinHostPort(loopback, strconv.Itoa(min(reserved, 2*firstEphemeralPort-1-reserved)))
 		if err = tryPort(e); err == nil {
 			break
 		}
