@@ -66,7 +66,9 @@ func spendWagesBehindABacklog(t *testing.T, upgraded ...string) {
 	u.run("fault restore mars", 0, "")
 	u.run("payment --wait final --timeout 3m "+wages, 0, "is final")
 	u.awaitHealth(u.entries)
-	u.run("balance mars:1 --json", 0, `"final_minor":"5000","available_minor":"5000","cleared_ahead_minor":"0","pending_in`)
+	const settled = `"final_minor":"5000","available_minor":"5000","cleared_ahead_minor":"0",`
+	u.run("balance mars:1 --json", 0, settled)
+	u.awaitOutput("balance mars:1 --json", 0, settled+`"pending_in`) // cleared_through goes once finality has passed the last advice
 	if statement := string(u.run("statement mars:1", 0, "")); strings.Count(statement, "wages") != 1 {
 		t.Errorf("the wages are not listed once: %s", statement)
 	}

@@ -528,7 +528,9 @@ func TestAnOperatorSetsAShare(t *testing.T) {
 	equal(t, "the raised share", shares[raised.Token.Id], "220000 100")
 	equal(t, "the default", shares[plain.Token.Id], "200000 100")
 
-	c := n.Client(0, 0, client.Config{Token: raised.Secret, MaxAttempts: 1})
+	// At the default rate, a slow machine earns another batch while it spends the burst.
+	slow := rig.Must(issue(&api.Share{Burst: 220_000, PerSecond: 1}))(t)
+	c := n.Client(0, 0, client.Config{Token: slow.Secret, MaxAttempts: 1})
 	for i := range 22 {
 		rig.Must(c.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint(i), api.MaxBatch, 1)))(t)
 	}

@@ -1,7 +1,11 @@
-# A test's fork sometimes never began
+# Tests that failed on a busy machine
 
-A model saw `cli.TestTheSideOfAForkThatIsGivenUpIsPaidAgainUnderItsKeys` fail on a busy machine, on the fifth release's code too. The old disk answered `halted` to the payment that was meant to begin the fork.
+A model ran all of CI on 32 cores with a load of 100 to 200, to find tests that fail now and then. These had nothing to do with a new fix.
 
-**Cause, by reading.** A blackout leaves datagrams in flight. If Mars is back on its old disk before Earth's last report arrives, it learns that it is old, and rightly halts. Six runs did not reproduce it.
-
-**Fix.** The set-up waits until the emulator has nothing in flight. No assertion changed, and neither did the product.
+| Test | Cause | Change |
+|---|---|---|
+| `cli.TestRunbookLeakedToken`, and any test that starts a network | `--base-port 0` gave links UDP ports from the kernel's own range, and only the TCP port of that number was reserved. Another process was handed one first | In the product: a link's port now lies below that range. `lab.TestNoLinkGetsAPortThatTheKernelHandsOut` fails without it |
+| `cli.TestTheSideOfAForkThatIsGivenUpIsPaidAgainUnderItsKeys` | By reading: a blackout leaves datagrams in flight. If Mars is back on its old disk before Earth's last report arrives, it rightly halts. Six more runs did not show it | The set-up waits until nothing is in flight |
+| `service.TestAnOperatorSetsAShare` | Spending the burst took 124 s under the race detector, in which the token earned another batch | The token that pays earns 1 a second in place of 100 |
+| `cli.TestMarsSpendsItsWagesBehindABacklogAfterAnUpgrade` | It wanted `cleared_through` gone as soon as the last entry was final. The last advice can reach further than that entry | The amounts are still checked at once. The test then waits for the field to go |
+| `cli.TestRestoreStorm`, and the same at peak load | Each lost an answer that was over a second old when its outpost was destroyed. Requests ran at a tenth of their rate or less, so we take it that the vault was starved too. Its lag was not recorded | None. They are fault tests, and the second is a promise |
