@@ -1,12 +1,15 @@
 """Tests of the installed package. sdk/sdk_test.go starts their network and their faulty proxy."""
 
+import json
 import multiprocessing
 import os
 import subprocess
 import threading
+import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from meridian_ledger import Client, MeridianError, new_key
 from meridian_ledger import messages as m
@@ -21,6 +24,22 @@ def payment(payer, amount=1):
 
 def fault(action, address):
     subprocess.run([os.environ["MERIDIAN"], "fault", action, f"earth-1/{REPLICAS.index(address) + 1}"], check=True)
+
+
+class FirstReplica(BaseHTTPRequestHandler):
+    """Stands for an outpost's first replica. It is alone when first asked, and dies once it has named the others."""
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        if self.server.located == 2:
+            return
+        answer = {}
+        if self.path.endswith("/Locate"):
+            answer = {"outpost": "earth-1", "outposts": [{"name": "earth-1", "replicas": REPLICAS if self.server.located else []}]}
+            self.server.located += 1
+        body = json.dumps(answer)
+        head = f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
+        self.wfile.write((head + body).encode())
 
 
 class ClientTest(unittest.TestCase):
@@ -76,6 +95,16 @@ class ClientTest(unittest.TestCase):
         stolen, sound, ca_file = (os.environ["TEST_" + name] for name in ("STOLEN", "SOUND", "ROTATED_CA"))
         self.fails("invalid", "untrusted", self.connect("https://" + stolen, ca_file=ca_file).locate, m.LocateRequest())
         self.fails("invalid", "bad_token", self.connect("https://" + sound, ca_file=ca_file).locate, m.LocateRequest())
+
+    def test_added_replicas_are_learned_before_they_are_needed(self):
+        first = self.enterContext(HTTPServer(("127.0.0.1", 0), FirstReplica))
+        first.located = 0
+        threading.Thread(target=first.serve_forever).start()
+        self.addCleanup(first.shutdown)
+        client, end = self.connect(f"127.0.0.1:{first.server_port}"), time.monotonic() + 60
+        while not client.get_status(m.GetStatusRequest()).replicas:
+            self.assertLess(time.monotonic(), end, "the client knows only the first replica")
+            time.sleep(0.1)
 
     def test_a_lost_answer_takes_effect_once(self):
         client = self.connect(PROXY + "/loses-an-answer")

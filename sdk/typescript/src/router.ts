@@ -5,6 +5,8 @@ import { trusting } from "./trust.js";
 
 // A leader that has failed is left alone for this long, since its followers may reach it where the client can't.
 const shunMs = 10_000;
+// Replicas are added while a client runs, and once those that it knows have failed there is nobody to ask. So it asks this often.
+const locateEveryMs = 5000;
 
 /** A replica, or a proxy in front of one. */
 export class Replica {
@@ -32,8 +34,8 @@ export class Replica {
 export class Router {
   replicas: Replica[];
   current: Replica;
-  /** False while the client should ask who the replicas are. */
-  located: boolean;
+  #located = false;
+  #askedAt = 0;
   readonly #given: Replica[];
   readonly #pinned: boolean;
   readonly #ca?: string;
@@ -44,8 +46,15 @@ export class Router {
     }
     this.replicas = this.#given = addresses.map((address) => new Replica(address, ca));
     this.current = this.replicas[0];
-    this.located = this.#pinned = pinned || this.replicas.some((r) => r.prefix); // only a proxy has a path
+    this.#pinned = pinned || this.replicas.some((r) => r.prefix); // only a proxy has a path
     this.#ca = ca;
+  }
+
+  /** Whether the caller is to ask who the replicas are. */
+  shouldLocate(): boolean {
+    if (this.#pinned || (this.#located && performance.now() < this.#askedAt + locateEveryMs)) return false;
+    this.#askedAt = performance.now();
+    return true;
   }
 
   learn(location: Location): void {
@@ -54,7 +63,7 @@ export class Router {
     // Behind a proxy with TLS, replicas name loopback addresses, which are another machine's.
     const onlyTLS = this.#given.some((r) => r.tls);
     this.replicas = [...new Set([...this.#given, ...named.filter((r) => r.tls || !onlyTLS)])];
-    this.located = true;
+    this.#located = true;
     this.follow(location.leader);
   }
 
@@ -70,7 +79,7 @@ export class Router {
     failed.failedAt = performance.now();
     if (this.current === failed) {
       this.current = this.replicas[(this.replicas.indexOf(failed) + 1) % this.replicas.length];
-      this.located = this.#pinned;
+      this.#located = false;
     }
   }
 }

@@ -88,7 +88,7 @@ export class Failover implements Transport {
     const left = () => (signal?.aborted ? 0 : deadline - performance.now());
     const failures = new Failures(method.idempotency === Idempotency.IDEMPOTENCY_UNKNOWN);
     for (let patience = firstPatienceMs, backoff = minBackoffMs; left() > 0; backoff = Math.min(2 * backoff, maxBackoffMs)) {
-      if (!this.router.located) {
+      if (this.router.shouldLocate()) {
         await (this.#locating ??= this.#locate(Math.min(patience, left() / 2)));
         if (left() <= 0) break;
       }

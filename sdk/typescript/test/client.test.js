@@ -1,12 +1,15 @@
 // Tests of the installed package. sdk/sdk_test.go starts their network and their faulty proxy.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { env } from "node:process";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
-import { createClient, MeridianError, newKey } from "meridian-ledger";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { createClient, LocationSchema, MeridianError, newKey } from "meridian-ledger";
 
 const replicas = env.REPLICAS.split(",");
 const proxy = env.TEST_PROXY_URL;
@@ -63,6 +66,22 @@ test("what the vault lacks is not done", async () => {
   for (const address of replicas) await fault("mend-vault", address);
   assert.equal(error.unsettled, true);
   assert.equal((await connect().cancelPayment(cancellation)).vault, "stored");
+});
+
+test("added replicas are learned before they are needed", async (t) => {
+  // This stands for an outpost's first replica. It is alone when first asked, and dies once it has named the others.
+  let located = 0;
+  const first = createServer((request, response) => {
+    if (located === 2) return request.socket.destroy();
+    const answer = request.url.endsWith("/Locate") ? { outpost: "earth-1", outposts: [{ name: "earth-1", replicas: located++ ? replicas : [] }] } : {};
+    response.setHeader("Content-Type", "application/proto").end(toBinary(LocationSchema, create(LocationSchema, answer)));
+  }).listen(0, "127.0.0.1");
+  t.after(() => first.close());
+  await once(first, "listening");
+  const client = connect(`127.0.0.1:${first.address().port}`);
+  for (const end = Date.now() + 60_000; (await client.getStatus({})).replicas.length === 0; await setTimeout(100)) {
+    assert.ok(Date.now() < end, "the client knows only the first replica");
+  }
 });
 
 test("errors have their details", async () => {

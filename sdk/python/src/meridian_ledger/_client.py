@@ -131,7 +131,7 @@ class Client(Calls):
         deadline, patience, backoff = time.monotonic() + self._timeout + hold, _FIRST_PATIENCE, _MIN_BACKOFF
         failures, router = _Failures(writes=kind != "read"), self._router
         while not self._closed:
-            if not router.located:
+            if router.should_locate():
                 self._locate(min(patience, max(deadline - time.monotonic(), _MIN_BACKOFF) / 2))
             replica, start = router.current, time.monotonic()
             if start >= deadline:

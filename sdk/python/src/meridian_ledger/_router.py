@@ -10,6 +10,8 @@ from .messages import Location
 
 # A leader that has failed is left alone for this many seconds, since its followers may reach it where the client can't.
 _SHUN = 10.0
+# Replicas are added while a client runs, and once those that it knows have failed there is nobody to ask. So it asks this often.
+_LOCATE_EVERY = 5.0
 
 
 class Router:
@@ -21,13 +23,21 @@ class Router:
         self._trust = trust
         self._locks: dict[int, threading.Lock] = {}
         self.replicas, self.current = self._given, self._given[0]
-        self.located = self._pinned
-        """False while the client should ask who the replicas are."""
+        self._located, self._asked_at = False, 0.0
 
     @property
     def _lock(self) -> threading.Lock:
         """Each process has its own, since a fork can copy a lock that another thread holds."""
         return self._locks.setdefault(os.getpid(), threading.Lock())
+
+    def should_locate(self) -> bool:
+        """Whether the caller is to ask who the replicas are."""
+        with self._lock:
+            now = time.monotonic()
+            if self._pinned or (self._located and now < self._asked_at + _LOCATE_EVERY):
+                return False
+            self._asked_at = now
+            return True
 
     def learn(self, location: Location) -> None:
         listed = [address for site in location.outposts if site.name == location.outpost for address in site.replicas]
@@ -37,7 +47,7 @@ class Router:
             # Behind a proxy with TLS, replicas name loopback addresses, which are another machine's.
             only_tls = any(r.tls for r in self._given)
             self.replicas = self._given + [r for r in named if r not in self._given and (r.tls or not only_tls)]
-            self.located = True
+            self._located = True
         self.follow(location.leader)
 
     def follow(self, leader: str) -> None:
@@ -53,4 +63,4 @@ class Router:
             failed.failed_at = time.monotonic()
             if self.current is failed:
                 after = self.replicas.index(failed) + 1 if failed in self.replicas else 0
-                self.current, self.located = self.replicas[after % len(self.replicas)], self._pinned
+                self.current, self._located = self.replicas[after % len(self.replicas)], False
