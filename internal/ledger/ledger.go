@@ -219,7 +219,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	}
 	l.Queries = query.New(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)
 	l.Tallies.Share = c.Options.Memory.Share(memory.Tallies)
-	l.batches.Find = l.Named
+	l.batches.Find = l.findNamed
 	return l
 }
 
