@@ -30,7 +30,6 @@ var reasons = []struct {
 	{replica.ErrTooLate, api.ReasonTooLate},
 	{replica.ErrRestored, api.ReasonTooLate},
 	{replica.ErrUnavailable, api.ReasonNoMajority},
-	{context.Canceled, api.ReasonUnknown},
 	{ledger.ErrRevoked, api.ReasonTokenRevoked},
 	{ledger.ErrBadBatch, api.ReasonMalformed},
 	{ledger.ErrBadCursor, api.ReasonMalformed},
@@ -74,10 +73,14 @@ func (s *service) problemOf(procedure string, err error) *rpc.Problem {
 			return rpc.Problemf(api.ReasonUnknown, "%v", wire)
 		}
 	}
-	// A wait that the caller's deadline cut short returns the same error as one that lost its leader.
+	// A wait that its caller cut short returns the same error as one that lost its leader.
 	// The cause is certain only for a read that has no majority to wait for.
-	if errors.Is(err, context.DeadlineExceeded) && (!errors.Is(err, replica.ErrUnavailable) || s.node.Standing().HasMajority) {
+	switch {
+	case errors.Is(err, replica.ErrUnavailable) && !s.node.Standing().HasMajority:
+	case errors.Is(err, context.DeadlineExceeded):
 		return rpc.Problemf(api.ReasonUnknown, "the call's deadline passed before its answer was ready; allow it more time")
+	case errors.Is(err, context.Canceled):
+		return rpc.Problemf(api.ReasonUnknown, "the call was cancelled before its answer was ready; keep both halves of the connection open until then")
 	}
 	for _, r := range reasons {
 		if errors.Is(err, r.err) {

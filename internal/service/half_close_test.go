@@ -10,6 +10,8 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
 )
 
 func TestAWaitWhoseCallerHalfClosesGetsTheStateSoFar(t *testing.T) {
@@ -24,4 +26,14 @@ func TestAWaitWhoseCallerHalfClosesGetsTheStateSoFar(t *testing.T) {
 		defer call.Close()
 		return call.Conn.(*net.TCPConn).CloseWrite() == nil && strings.Contains(call.answer(), `"cursor"`)
 	})
+}
+
+func TestAStreamWhoseCallerHalfClosesIsNotToldOfALostMajority(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: func(t testing.TB, r *folder.Replica) service.Node { return slowNode{new(rig.Script).Node(t, r)} }})
+	feed := startFeed(t, n, n.Mint(token.Claims{Role: token.Gateway}), `{"account":"earth-1:1"}`)
+	if err := feed.Conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	feed.wantReason(api.ReasonUnknown)
 }

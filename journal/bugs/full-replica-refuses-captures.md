@@ -9,3 +9,5 @@
 **Test.** `service.TestAFollowerWithAFullDiskTakesCallsThatLookSomethingUp` fails without the fix.
 
 **Cost.** At such a replica, a malformed write is refused by the leader, one hop later.
+
+**What is left.** Such a replica still answers `SetReplicas` with `no_majority`, so `replica add` waits until it has room. By the code, an addition could not finish without it anyway.
