@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/lab/labtest"
 )
@@ -90,8 +91,10 @@ func newFork(t *testing.T, heard bool) *operator {
 		labtest.Await(t, "earth to make it final", func() bool { return o.status("")[0].FinalPosition == 5 })
 		o.run("fault blackout mars", 0, "")
 	}
+	network, err := lab.Attach(o.path(".meridian"))
+	o.check(err)
 	labtest.Await(t, "earth's last report to arrive, since it would halt the old disk", func() bool {
-		links, err := o.lab().Links(t.Context())
+		links, err := network.Links(t.Context())
 		return err == nil && !slices.ContainsFunc(links, func(l emulator.LinkState) bool { return l.InFlightBytes > 0 })
 	})
 	o.run("fault kill mars", 0, "")
