@@ -64,7 +64,11 @@ func TestCompareListsTheRevocationsThatARestoreLost(t *testing.T) {
 	}
 	early, stolen := issue("early"), issue("stolen")
 	o.run("token revoke --at mars "+early, 0, "")
+	o.run("token issue --role bank --at mars --accounts 1 --deposit-limit 0 --label bank --out bank.token --timeout 2m", 0, "")
+	issue("thief --token-file bank.token")
+	o.run("token revoke bank.token --keep-issued", 0, "")
 	o.awaitBackup("before", "mars/1")
+	o.run("token revoke bank.token", 0, "")
 	late := issue("late")
 	o.run("token revoke --at mars "+stolen, 0, "")
 	o.run("token revoke --at mars "+late, 0, "")
@@ -89,13 +93,13 @@ func TestCompareListsTheRevocationsThatARestoreLost(t *testing.T) {
 		}
 		return fmt.Sprint(byLabel)
 	}
-	if got := mayWork(); got != "map[late:false stolen:true]" {
+	if got := mayWork(); got != "map[late:false stolen:true thief:true]" {
 		t.Errorf("the lost revocations are %s", got)
 	}
 	advice := "token revoke " + stolen + " --at mars"
 	o.run("backup compare after --replica mars/1", 0, advice)
 	o.run(advice, 0, "")
-	if got := mayWork(); got != "map[late:false]" {
+	if got := mayWork(); got != "map[late:false thief:true]" {
 		t.Errorf("after the advice, the lost revocations are %s", got)
 	}
 }

@@ -31,7 +31,7 @@ type lostRevocation struct {
 func findLostRevocations(ctx context.Context, n *network.Network, old *ledger.Ledger, outpost *client.Client) ([]*lostRevocation, error) {
 	lost := map[string]*lostRevocation{}
 	for t := range old.Tokens(0) {
-		if id := token.ID(t.ID); t.Revoked && id != id.OfLink() && (t.Expires.IsZero() || t.Expires.After(time.Now())) {
+		if id := token.ID(t.ID); (t.Revoked || t.Issuer != 0 && old.Revoked(t.ID)) && id != id.OfLink() && (t.Expires.IsZero() || t.Expires.After(time.Now())) {
 			lost[id.String()] = &lostRevocation{ID: id.String(), Role: t.Role, Account: n.FormatAccount(t.Account), Label: t.Label}
 		}
 	}

@@ -50,8 +50,11 @@ func (f *peerFormats) reads(s *ledger.Summary) []ledger.Format {
 func (f *peerFormats) common(s *ledger.Summary) ledger.Format {
 	common := ledger.NewestFormat
 	if !s.EveryOutpostReads(common) {
-		for _, reads := range f.reads(s) {
-			common = min(common, reads)
+		retired := s.Roster.Retired()
+		for o, reads := range f.reads(s) {
+			if !retired.Has(entry.Outpost(o)) { // it reads nothing more, and will never report again
+				common = min(common, reads)
+			}
 		}
 	}
 	return max(common, s.CommonFormat)

@@ -130,7 +130,8 @@ type service struct {
 	uses      uses
 	stopping  <-chan struct{}
 	// chartering is held while a bank's token is issued.
-	chartering sync.Mutex
+	chartering    sync.Mutex
+	formerSenders formerSenders
 }
 
 // Serve serves until ctx ends, and then gives calls in progress a moment to finish.

@@ -1,8 +1,10 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/token"
@@ -44,16 +46,61 @@ func (s *service) idOnce(ctx context.Context, derive func(sender token.ID) token
 		return 0, false, err
 	}
 	who := callerOf(ctx)
-	id = derive(who.ID)
+	senders := []token.ID{who.ID}
+	if l.Format() >= formats.V6 && s.net().Format < int(formats.V6) {
+		senders = append(senders, s.formerSenders.like(who.Claims, l)...)
+	}
+	ended := false
+	for _, sender := range senders {
+		if first, found := l.Token(ledger.TokenID(derive(sender))); found && !s.rotatedAway(&first) {
+			return token.ID(first.ID), true, who.mayRepeat(sender)
+		} else if found {
+			ended = true
+		}
+	}
+	if l.Format() < formats.V6 && !ended {
+		return derive(who.ID), false, unlessUnread(l, nil)
+	}
+	id = derive(s.tokens.Sender(who.Claims))
 	first, recorded := l.Token(ledger.TokenID(id))
-	if recorded && s.rotatedAway(&first) || !recorded && l.Format() >= formats.V6 {
-		id = derive(s.tokens.Sender(who.Claims))
-		first, recorded = l.Token(ledger.TokenID(id))
+	return id, recorded, unlessUnread(l, who.mayRepeat(cmp.Or(token.ID(first.Issuer), who.ID)))
+}
+
+// mayRepeat keeps a bank's token from fetching what another has issued, since revoking the caller would not end that.
+func (c *caller) mayRepeat(issuer token.ID) error {
+	if c.Role == token.Bank && issuer != c.ID {
+		return rpc.Problemf(api.ReasonRejected, "the bank's token %v has issued this already, under the same key; repeat the call with that token, or use another key for new tokens", issuer)
 	}
-	if first.Issuer != 0 && first.Issuer != who.tokenID() { // revoking the caller would not end what it had been given
-		return 0, false, rpc.Problemf(api.ReasonRejected, "the bank's token %v has issued this already, under the same key; repeat the call with that token, or use another key for new tokens", token.ID(first.Issuer))
+	return nil
+}
+
+// formerSenders has the admin folders' and banks' tokens that may have issued others in format 5.
+// Finding them takes a pass over all records. Format 6 adds none, so one pass serves until the process ends.
+type formerSenders struct {
+	mu    sync.Mutex
+	found bool
+	all   []ledger.Token
+}
+
+// like gives those that are now one sender with c.
+func (f *formerSenders) like(c *token.Claims, l *ledger.Ledger) (ids []token.ID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.found {
+		f.all = nil
+		for t := range l.Tokens(0) {
+			if t.Role == api.RoleBank || t.Role == api.RoleOperator && !t.IssuedHere() {
+				f.all = append(f.all, t)
+			}
+		}
+		f.found = l.TokensErr() == nil
 	}
-	return id, recorded, unlessUnread(l, nil)
+	for i := range f.all {
+		if t := &f.all[i]; t.Accounts.Overlaps(c.Bank.Accounts) || t.Role == api.RoleOperator && c.Operates() && !c.Recorded {
+			ids = append(ids, token.ID(t.ID))
+		}
+	}
+	return ids
 }
 
 // signRecorded gives the token that a record stands for. claims are those of the request for it.

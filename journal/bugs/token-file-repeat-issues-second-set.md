@@ -19,4 +19,4 @@ The first attempt made all operators one sender. An existing test showed why not
 
 ## Cost
 
-A key that was first used in format 5 still gives a second set if the caller's token has changed since. Nothing recorded can link the two.
+A bank that has changed its token must use a new key. Keys from format 5 needed [a further fix](repeat-after-renewal-resets-limit.md).

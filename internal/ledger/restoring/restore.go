@@ -96,7 +96,7 @@ func (rc *Restorer) Restore(r *Restore) error {
 	rc.Streams.LinkCursor = nil
 	rc.Keeper.Doubt(r.Life, r.KeepTokens)
 	for _, id := range r.Revoke {
-		rc.Keeper.RevokeAgain(id)
+		rc.Keeper.Revoke(id, false)
 	}
 	if r.Life == 0 {
 		s.BeginV1Restore(r.V1ID)

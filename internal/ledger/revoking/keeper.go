@@ -116,9 +116,6 @@ func (k *Keeper) Revoke(id tokens.ID, keepIssued bool) {
 	k.table.Put(&was)
 }
 
-// RevokeAgain is Revoke for a token that a restore lists. A revocation that the backup has stays as it was made.
-func (k *Keeper) RevokeAgain(id tokens.ID) { k.Revoke(id, k.table.Revoked(id)) }
-
 // Doubt begins a restore's account of revocations.
 func (k *Keeper) Doubt(life entry.Incarnation, keep bool) {
 	if k.format.Get() >= formats.V4 {

@@ -137,3 +137,12 @@ func TestATokenThatEndedWithItsIssuerStaysEnded(t *testing.T) {
 	Must(t, e.Control(ledger.Control{Restore: &ledger.Restore{Life: 7, KeepTokens: true, Revoke: []ledger.TokenID{listed}}}))
 	Want(t, "which holders' tokens have ended", [3]bool{e.Revoked(10 + stolen), e.Revoked(10 + replaced), e.Revoked(10 + listed)}, [3]bool{true, false, true})
 }
+
+func TestARestoreEndsWhatANamedTokenIssuedThoughTheBackupSparedIt(t *testing.T) {
+	e := NewOutpost(t, Earth)
+	Must(t, e.Control(ledger.Control{IssueToken: &ledger.Token{ID: 3, Role: "bank"}}))
+	Must(t, e.Control(ledger.Control{IssueToken: &ledger.Token{ID: 5, Role: "holder", Issuer: 3}}))
+	Must(t, e.Control(ledger.Control{RevokeToken: 3, KeepIssued: true}))
+	Must(t, e.Control(ledger.Control{Restore: &ledger.Restore{Life: 7, KeepTokens: true, Revoke: []ledger.TokenID{3}}}))
+	Want(t, "whether the holder's token has ended", e.Revoked(5), true)
+}
