@@ -5,7 +5,7 @@ After [one ignored error forked a history](newcomer-forks-history.md), a model r
 | Place | Verdict |
 |---|---|
 | `roster.EventOf`, `money.Settlement`, `managing.perDayOf` | Faults, fixed with that fork |
-| `paying.formerBatch` | It forgets that an opening can be refused with `outpost_leaving`. An atomic batch under that opening's key then gets `key_reused`. No money moves |
+| `paying.formerBatch` | A fault, fixed in format 6. It forgot that an opening can be refused with `outpost_leaving`, so an atomic batch under that key got `key_reused`. No money moved. See `paying.TestAnOpeningThatALeaverRefusedLeavesItsKeyToABatch` |
 | `restoring.mayRemakeBatch` | It took every batch for payments. See [retire-restore-drops-dates](retire-restore-drops-dates.md) |
 | `closing.coverAsRehearsed` ignores a failure of `ParseMotion` | Sound. It reads the whole entry from the store, which now takes in no motion that can't be read |
 | `doubts.State.Follow` ignores a failure of `entry.Parts` | Sound. The block decoder has written those bytes from fields that it had read |

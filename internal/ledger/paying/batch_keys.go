@@ -123,6 +123,10 @@ func (ba *Applier) formerBatch(b *request.LoggedBatch, former keys.Record) (requ
 	switch request.Reason(former.Code) {
 	case request.AccountExists, request.DepositLimit, request.NoAccountNumbers:
 		return request.Answer{}, nil
+	case request.OutpostLeaving:
+		if ba.Format.Get() >= formats.V6 {
+			return request.Answer{}, nil
+		}
 	case 0:
 		if e, _, err := ba.Streams.View.Get(ba.Streams.Home, entry.Number(former.Number)); err != nil || e.Kind == entry.Open {
 			return request.Answer{}, err
