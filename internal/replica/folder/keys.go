@@ -32,8 +32,10 @@ func (r *Replica) openRing() (err error) {
 		if l.From != r.Home && l.To != r.Home {
 			continue
 		}
-		_, founded := secrets.Links[n.Name(l.From+l.To-r.Home)]
-		if _, ok := r.secrets.LinkKeys[n.FormatLink(l.ID())]; !ok && (founded || secrets.Grant == nil) {
+		far := l.From + l.To - r.Home
+		_, founded := secrets.Links[n.Name(far)]
+		fromCards := secrets.Grant != nil || int(far) >= n.Founders()
+		if _, ok := r.secrets.LinkKeys[n.FormatLink(l.ID())]; !ok && (founded || !fromCards) {
 			return fmt.Errorf("it has no key for the link %s, which the network file lists; `meridian certs renew` writes a file that has it", n.FormatLink(l.ID()))
 		}
 	}
