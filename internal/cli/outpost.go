@@ -141,7 +141,7 @@ func (a *rosterAdmin) rosterAt(ctx context.Context, at entry.Outpost) (*api.Rost
 	return a.call(at, func(c *client.Client) (*api.Roster, error) { return c.GetRoster(ctx, &api.GetRosterRequest{}) })
 }
 
-// catchUp brings the admin folder up to date with an outpost, which must be staying in the network.
+// catchUp brings the admin folder up to date with an outpost, which must be staying in the network. A leaver is the sponsor only if none stays.
 func (a *rosterAdmin) catchUp(ctx context.Context, name string) (entry.Outpost, *api.Roster, error) {
 	at, err := a.outpost(name)
 	if err != nil {
@@ -154,7 +154,7 @@ func (a *rosterAdmin) catchUp(ctx context.Context, name string) (entry.Outpost, 
 	if err != nil {
 		return 0, nil, err
 	}
-	if state := roster.Members[at].Membership.State; state == api.MemberLeaving || state == api.MemberRetired {
+	if state := roster.Members[at].Membership.State; state == api.MemberLeaving && name != roster.Sponsor || state == api.MemberRetired {
 		return 0, nil, usagef("%s is %s; name an outpost that stays", name, state)
 	}
 	return at, roster, a.FollowRoster(ctx, roster)
@@ -244,11 +244,18 @@ func addChannel(n *network.Network, a, b entry.Outpost, delay time.Duration, rat
 }
 
 // nearestRoster is that of the first member that answers, since an operator can call only the outposts nearby.
+// If all that answer are leaving, it is the first of theirs.
 func (a *rosterAdmin) nearestRoster(ctx context.Context) (roster *api.Roster, err error) {
+	var ofALeaver *api.Roster
 	for _, o := range a.Admin.Held() {
 		if roster, err = a.rosterAt(ctx, o); err == nil && roster.Members[o].Membership.State == api.MemberActive {
 			return roster, nil
+		} else if err == nil && roster.Members[o].Membership.State == api.MemberLeaving {
+			ofALeaver = cmp.Or(ofALeaver, roster)
 		}
+	}
+	if ofALeaver != nil {
+		return ofALeaver, nil
 	}
 	return nil, cmp.Or(err, errors.New("no member of the network answers"))
 }

@@ -133,12 +133,21 @@ func (c *addOutpostCommand) addLinks(n *network.Network, home entry.Outpost, ros
 			return usagef("give --delay and --rate once, or once for each --link")
 		}
 	}
+	stays := slices.ContainsFunc(roster.Members, func(m *api.Roster_Member) bool {
+		return m.Membership.State == api.MemberActive && m.Site.Name != c.Name
+	})
+	// They may leave in any order, and each needs a path until it has.
+	if !stays && slices.ContainsFunc(roster.Members, func(m *api.Roster_Member) bool {
+		return m.Membership.State == api.MemberLeaving && !slices.Contains(c.Link, m.Site.Name)
+	}) {
+		return usagef("every outpost is leaving, so link to each of them")
+	}
 	for i, name := range c.Link {
 		far, err := n.Outpost(name)
 		if err != nil {
 			return usagef("--link: %w", err)
 		}
-		if int(far) < len(roster.Members) && roster.Members[far].Membership.State == api.MemberLeaving {
+		if stays && int(far) < len(roster.Members) && roster.Members[far].Membership.State == api.MemberLeaving {
 			return usagef("%s is leaving; link to an outpost that stays", name)
 		}
 		if err := addChannel(n, home, far, time.Duration(c.Delay[i%len(c.Delay)]), c.Rate[i%len(c.Rate)]); err != nil {
