@@ -106,11 +106,9 @@ func (r *Replica) ConfirmAsync(l *ledger.Ledger, done func(error)) { r.digests.c
 
 // ControlAsync commits an operator's command. It reports success only once Status shows the result.
 func (r *Replica) ControlAsync(c ledger.Control, done func(error)) {
-	if c.Roster != nil && !c.Roster.Leave.None() {
-		if err := r.mayLeave(); err != nil {
-			done(err)
-			return
-		}
+	if err := r.keepsPaths(c.Roster); err != nil {
+		done(err)
+		return
 	}
 	r.controller.commit(c, func(err error) {
 		if l := r.ledger.Load(); err == nil && l != nil {

@@ -69,9 +69,11 @@ func (p *rosterProgress) payers(leaver entry.Outpost) entry.Outposts {
 }
 
 // cutOff has two outposts that would have no path without a leaver. That is so once the earlier leavers have gone, or until they have.
+// An outpost that has not joined needs a path too. It is no path for the members, since it may never start.
 func (p *rosterProgress) cutOff(leaver entry.Outpost) entry.Outposts {
 	rest := p.net.Active() &^ (1 << leaver)
-	for _, some := range []entry.Outposts{rest &^ p.Roster.LeavingBefore(leaver), rest} {
+	staying := rest &^ p.Roster.LeavingBefore(leaver)
+	for _, some := range []entry.Outposts{staying &^ p.Roster.Vacant, rest &^ p.Roster.Vacant, staying, rest} {
 		if gap, found := p.net.Gap(some); found {
 			return 1<<gap.From | 1<<gap.To
 		}
@@ -152,14 +154,24 @@ func (p *rosterProgress) membership(o entry.Outpost) *api.Membership {
 	return out
 }
 
-// mayLeave fails if the other outposts would not stay connected without this one.
-func (r *Replica) mayLeave() error {
+// keepsPaths fails if the other outposts would not stay connected after a leave, or without a newcomer that is turned away.
+func (r *Replica) keepsPaths(c *roster.Command) error {
+	if c == nil || c.Leave.None() && c.Withdraw == nil {
+		return nil
+	}
 	p := r.rosterProgress(r.outposts())
 	if p == nil {
 		return ErrUnavailable
 	}
-	if apart := slices.Collect(p.cutOff(r.home).All()); len(apart) > 0 && !p.Roster.Leaving.Has(r.home) {
-		return fmt.Errorf("%w: without %s, no path of links would join %s and %s", ledger.ErrControl, p.net.Name(r.home), p.net.Name(apart[0]), p.net.Name(apart[1]))
+	refuse := func(without, a, b entry.Outpost) error {
+		return fmt.Errorf("%w: without %s, no path of links would join %s and %s", ledger.ErrControl, p.net.Name(without), p.net.Name(a), p.net.Name(b))
+	}
+	if c.Withdraw != nil {
+		if gap, found := p.net.Gap(p.net.Active() &^ (1 << *c.Withdraw)); found && p.Roster.Vacant.Has(*c.Withdraw) {
+			return refuse(*c.Withdraw, gap.From, gap.To)
+		}
+	} else if apart := slices.Collect(p.cutOff(r.home).All()); len(apart) > 0 && !p.Roster.Leaving.Has(r.home) {
+		return refuse(r.home, apart[0], apart[1])
 	}
 	return nil
 }
