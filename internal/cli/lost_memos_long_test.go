@@ -121,6 +121,7 @@ func TestUpgradeEndsARestoreThatLostMemos(t *testing.T) {
 	u.run("fault restart mars", 0, "")
 	u.awaitNameAtMars("mars:1", "Byron")
 	u.run("pay mars:1 vesta:1 12.00 --wait final", 0, "")
+	u.upgradeAll("earth", "vesta") // they may have lost that name too
 	u.run("verify", 0, "")
 	if log := u.log("mars/1"); !strings.Contains(log, "that was missed") || !strings.Contains(log, "lost their new names") {
 		t.Error("the fifth release had done no damage")
