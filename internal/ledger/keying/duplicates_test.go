@@ -274,6 +274,20 @@ func TestARefusedBatchStaysRefusedThoughOneRowWasPaidAloneAndLostItsKey(t *testi
 	Want(t, "the row's retry", o.Request(rows[0]).Reason, ledger.PossibleDuplicate)
 }
 
+// Another branch may have paid the batch itself.
+func TestKnownIssueARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey(t *testing.T) {
+	row := rent()
+	row.Key, row.Amount = "a", OpeningBalance+1
+	batch := &ledger.Batch{Atomic: true, Key: "batch", Requests: []ledger.Request{row}}
+	lost, o := NewOutpost(t, Mars), NewOutpost(t, Mars)
+	Want(t, "the batch", o.Receipt(batch).Batch.Outcome, ledger.Refused)
+	lost.Pay(row.To, row.From, 1)
+	Want(t, "its row alone", lost.Request(row).Outcome, ledger.Accepted)
+	takeBack(o, lost)
+	retry := o.Receipt(batch).Batch
+	knowntest.ExpectFailure(t, retry.Outcome == ledger.Refused, "its retry gets %v", retry.Reason)
+}
+
 func TestARefusalAfterTheRestoreStands(t *testing.T) {
 	lost := NewOutpost(t, Mars)
 	all := ledger.Request{Key: "first", From: Account(Mars, 1), To: Account(Mars, 2), Amount: OpeningBalance}

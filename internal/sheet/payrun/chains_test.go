@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/sheet"
 )
@@ -179,4 +180,11 @@ func TestADatedRowWhoseAnswerWasLostIsTheRunsOwn(t *testing.T) {
 	if run.paidByAnother(row, &api.Answer{Outcome: api.OutcomeAccepted, Replayed: true}) {
 		t.Error("the replay of its own attempt counts as an earlier run's payment")
 	}
+}
+
+func TestKnownIssueAKeySentByHandLiesBeyondTooWideAHole(t *testing.T) {
+	d := newDesk(t)
+	d.send(d.keyOf("r", widestHole+1), "Wage")
+	d.outposts[0] = reborn{d.outposts[0]}
+	knowntest.ExpectFailure(t, d.pay("one", "r,a:1,a:9,1.00,March wage") != "new", "the row is paid again")
 }

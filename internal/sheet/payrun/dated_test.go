@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/sheet"
@@ -71,4 +72,13 @@ func TestAWaitIsTheSameThoughARestoreMadeItsPaymentLater(t *testing.T) {
 	later.outposts[0], later.moreColumns = reborn{later.outposts[0]}, d.moreColumns
 	later.expect("replayed replayed", "one", "remade,a:1,a:9,1.00,Wage,+3d", "lost,a:1,a:9,2.00,Wage,+3d")
 	later.expect("key_reused key_reused", "one", "remade,a:1,a:9,1.00,Wage,+4d", "lost,a:1,a:9,2.00,Wage,")
+}
+
+// It looks like a row that was paid with no date, and has been given a wait since.
+func TestKnownIssueAWaitThatWasOverBeforeItsLostRowWasPaidStopsTheRun(t *testing.T) {
+	d := newDesk(t)
+	d.withKeys().expect("new", "lost", "r,a:1,a:9,1.00,Wage,run:0:"+d.keyOf("r", 0))
+	d.outposts[0], d.moreColumns = reborn{d.outposts[0]}, ",release_at"
+	got := d.pay("one", "r,a:1,a:9,1.00,Wage,+3d")
+	knowntest.ExpectFailure(t, got == "replayed", "the unchanged row is %s", got)
 }
