@@ -32,8 +32,9 @@ type restoreBackupCommand struct {
 	CalledLost string   `enum:",remake,drop" default:"" placeholder:"remake|drop" help:"What to do with a last disk's payments that a restore by the third release called lost. Give it when the restore stops and asks."`
 	consent
 
-	// newVault is the place of a vault that a move gives the outpost, if that is there already.
-	newVault string
+	// leavesVault says that a move gives the outpost another vault, and newVault is its place if it is there already.
+	leavesVault bool
+	newVault    string
 }
 
 func (*restoreBackupCommand) Help() string {
@@ -203,6 +204,7 @@ func (c *restoreBackupCommand) read(ctx context.Context, r *folder.Replica) (_ *
 		return nil, choice, nil, err
 	}
 	set := r.NewCopies(ctx, scratch, c.Discard)
+	set.LeavesVault = c.leavesVault
 	if choice, err = c.choose(ctx, r, set); err != nil {
 		clean()
 		return nil, choice, nil, c.advise(ctx, err)

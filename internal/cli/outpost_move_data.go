@@ -29,7 +29,7 @@ type movedData struct {
 func (c *moveOutpostCommand) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
 	d := &movedData{a, home, restoreBackupCommand{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, consent: consent{Yes: true}}}
 	place := n.Outposts[home].Vault
-	if place == a.Network.Outposts[home].Vault || !n.Outposts[home].HasVault() {
+	if d.command.leavesVault = place != a.Network.Outposts[home].Vault; !d.command.leavesVault || !n.Outposts[home].HasVault() {
 		return d, nil
 	}
 	switch _, err := d.openVault(n); {

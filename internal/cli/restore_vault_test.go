@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -209,4 +210,26 @@ func TestTheManualsRestoreRevivesNoRevokedToken(t *testing.T) {
 	o.bringMarsBack()
 	o.run("balance mars:1 --timeout 2m", 0, "")
 	o.run("balance mars:1 --token-file leaked.token", 1, "token_revoked")
+}
+
+func TestARestoreThatIsRunAgainForTheOtherSideOfAForkDoesNotKeepTheFirst(t *testing.T) {
+	longtest.Slow(t)
+	o := newFork(t, false)
+	const restore = "backup restore --from-vault --replica mars/1 --yes --json --discard "
+	var first struct {
+		OldData string `json:"old_data"`
+	}
+	o.check(json.Unmarshal(o.run(restore+"vault", 0, ""), &first))
+	o.run(restore+first.OldData, 1, "the two sides of a fork")
+	o.run(restore+first.OldData+" --discard data", 0, `"backup":"vault"`)
+}
+
+func TestARestoreReadsTheDataThatItsReplicaHasSetAside(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("pay mars:1 earth:1 1 --timeout 2m", 0, "")
+	o.run("fault kill mars", 0, "")
+	data := o.path(".meridian/mars-1/data")
+	o.check(errors.Join(os.Rename(data, o.path("kept")), os.Mkdir(data, 0o700), os.Rename(o.path("kept"), filepath.Join(data, "set-aside"))))
+	o.run("backup restore --from-peers --discard vault --replica mars/1 --yes", 0, "set-aside, as of")
 }

@@ -129,6 +129,9 @@ func (s *Survey) move(m *closing.Move) {
 	s.rank = max(s.rank, m.Rank)
 }
 
+// Recovering reports whether the data so far ends in a restore that has not been agreed.
+func (s *Survey) Recovering() bool { return s.closing.Recovering }
+
 // Descent describes the data as of the last command.
 func (s *Survey) Descent() Descent {
 	d := Descent{Own: Standing{Life: s.life, Rank: s.rank}, Waiting: s.closing.Recovering, Restoring: s.restoring, Halted: s.halted}

@@ -9,7 +9,7 @@
 - The vault has answered, and after a read barrier it shows nothing that the committed log lacks. A vault that reaches neither the confirmed mark nor the newest snapshot has been emptied, and has not answered. Nothing is sent to it meanwhile, or the next start would find it filled.
 - A peer that has passed clears it. A waiting replica gossips a random ticket, and the peer repeats the ticket with its own lineage and applied index, which the replica must have reached. So restarts beside a replica that stayed up need no vault.
 - An operator gives the vault up, with `replica vouch --discard vault`.
-- The lineage has never shipped, as at a first start or after a restore. It still asks the vault, and goes on only if that fails or hangs.
+- The lineage has never shipped, as at a first start or after a restore that did without the vault. It still asks the vault, and goes on only if that fails or hangs.
 
 A replica's pass lapses when a majority without it comes back with no witness. Otherwise a replica that had been cut off would have spoken for two old disks. `replica restart` waits for each replica to pass.
 A waiting outpost says so in the `vault` alarm and in each replica's `why`. `/readyz` fails while it waits, and after a halt on old disks. A restore used `/readyz` to find a running majority, so that answer now has a header which says so.

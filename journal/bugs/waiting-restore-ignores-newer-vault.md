@@ -10,4 +10,4 @@
 
 **Cost.** A new field in the restore command and the vault's part, in format 6. Any gain halts, even one with no payment in it, and costs a second restore.
 
-**Not covered.** A restore still starts if its vault can't be reached then, and so makes no such check.
+**Wrong guess.** At first the restore still started if its vault could not be reached. [A tester lost the payment that way](restore-outwaits-newer-vault.md).

@@ -296,7 +296,14 @@ func TestARestoreHaltsIfItsVaultHasGainedCommandsSince(t *testing.T) {
 		m.Kill()
 		m.Wipe()
 	}
+	whole := w.Vaults[Far]
+	w.SpoilVault(Far, VaultUnmounted)
 	w.startFar()
+	w.requireFarSilent(3 * time.Second)
+	w.NewVault(Far)
+	w.SpoilVault(Far, VaultWell)
+	w.requireFarSilent(3 * time.Second)
+	w.Vaults[Far] = whole
 	w.requireFarSilent(3 * time.Second)
 	w.requireFarCaught()
 

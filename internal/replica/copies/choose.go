@@ -195,6 +195,15 @@ func sharedClosings(a, b *ledger.Standing) (n int) {
 
 func tentativeAt(s *ledger.Standing, i int) bool { return s.Tentative && i == len(s.Closings)-1 }
 
+// lacksAFork reports whether another copy of the same life has committed requests after it parted from the one that is kept. Either may be nil.
+func lacksAFork(kept, other *Copy) bool {
+	if kept == nil || other == nil || !forks(kept, other) {
+		return false
+	}
+	at, _ := parting(kept, other)
+	return other.requestedFrom(at)
+}
+
 // checkCovers fails if a life that l beats has something that l lacks, and that could still be kept.
 func (l *life) checkCovers(loser *life) error {
 	refuse := func(why string) *Conflict { return &Conflict{Sides: [2][]string{loser.names(), l.names()}, Why: why} }
@@ -209,6 +218,9 @@ func (l *life) checkCovers(loser *life) error {
 	}
 	if n := sharedClosings(a, b); n < min(len(a.Closings), len(b.Closings)) && !tentativeAt(a, n) && !tentativeAt(b, n) {
 		return refuse(branched)
+	}
+	if a.Life == b.Life && lacksAFork(best.beforeRestore(), lost.beforeRestore()) {
+		return refuse(forked)
 	}
 	if !lost.Waiting {
 		return nil

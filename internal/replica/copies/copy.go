@@ -25,6 +25,8 @@ type Copy struct {
 	// Confirmed, up to which the vault had the log, and every later one, in Unconfirmed.
 	Shipped, Unconfirmed []uint64
 	Confirmed            uint64
+	// Origin is the committed part of the copy that a waiting restore began with. It is nil once a snapshot has covered that.
+	Origin *Copy
 	// Held counts the entries of each stream. That takes a replay, so it is nil until Choose has asked for it.
 	Held []entry.Number
 }
@@ -56,6 +58,14 @@ func (c *Copy) standing() *ledger.Standing {
 	s, last := c.Own, c.Last()
 	s.Term, s.Index = last.Term, last.Index
 	return &s
+}
+
+// beforeRestore is the log that standing speaks of, or nil if that is not known.
+func (c *Copy) beforeRestore() *Copy {
+	if c.Waiting {
+		return c.Origin
+	}
+	return c
 }
 
 // requestedFrom reports whether the copy may have a request at or after an index.

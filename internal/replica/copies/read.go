@@ -1,6 +1,8 @@
 package copies
 
 import (
+	"bytes"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
@@ -12,6 +14,8 @@ import (
 // Read describes the data of the outpost home in dir, from its snapshot and its log alone. Nothing may be writing there.
 func Read(fs vfs.FS, dir, name string, home entry.Outpost) (_ *Copy, err error) {
 	c, survey := &Copy{Name: name}, ledger.Survey{Home: home}
+	var committed *Copy // the log up to the next restore, without any tail
+	tailMark := ledger.TailMark()
 	c.Commit, err = raftgroup.Outline(fs, dir, func(term uint64, s *raftgroup.Snapshot) error {
 		if s != nil {
 			c.Base = s.Index
@@ -25,8 +29,19 @@ func Read(fs vfs.FS, dir, name string, home entry.Outpost) (_ *Copy, err error) 
 		return err
 	}, func(term uint64, command []byte) (err error) {
 		var is ledger.Surveyed
+		waited := survey.Recovering()
 		if len(command) > 0 {
 			is, err = survey.Command(command)
+		}
+		if committed == nil && (is.Restores || bytes.Equal(command, tailMark)) {
+			committed = new(*c)
+			committed.Commit, committed.Origin = c.Last().Index, nil
+		}
+		if is.Restores {
+			if !waited {
+				c.Origin = committed
+			}
+			committed = nil
 		}
 		c.Log = append(c.Log, Mark{Term: term, Sum: xxh3.Hash(command) | 1, Reading: survey.Reading, Requested: is.Requested})
 		if is.Restores {

@@ -29,6 +29,8 @@ type Set struct {
 	Count func(dir string) ([]entry.Number, error)
 	// Discarded reports whether the operator has given up the part of a vault that has that name.
 	Discarded func(name string) bool
+	// LeavesVault says that the restored outpost will have another vault than the one that is read.
+	LeavesVault bool
 
 	All     []*Copy
 	sources map[*Copy]*source
@@ -264,7 +266,7 @@ func (s *Set) Folder(c *Copy) string { return s.sources[c].dir }
 // Restore makes dir the data of the first replica of a new Raft group, whose log is the chosen one followed by the command.
 // The set can't be used afterwards.
 func (s *Set) Restore(choice Choice, dir string, slot int, listed network.SlotSet, restore ledger.Restore) error {
-	if restore.From = choice.Standing; s.readOwn {
+	if restore.From = choice.Standing; s.readOwn && !s.LeavesVault {
 		restore.Vault = s.ends
 	}
 	// The outpost's clock is not this machine's to set, so the command has no reading.

@@ -80,8 +80,10 @@ func (s *Copies) Gather(ctx context.Context, named []string) error {
 		names = append(names, VaultName)
 	}
 	for _, data := range append([]string{r.DataDir}, r.OldData()...) {
-		if !s.discarded(data) && !raftgroup.Vacant(vfs.Default, data) {
-			names = append(names, data)
+		for _, dir := range []string{data, filepath.Join(data, raftgroup.SetAsideName)} {
+			if !s.discarded(dir) && !raftgroup.Vacant(vfs.Default, dir) {
+				names = append(names, dir)
+			}
 		}
 	}
 	for i, name := range names {

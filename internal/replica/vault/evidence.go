@@ -77,7 +77,7 @@ func (e *evidence) emptied(v *View) error {
 	if kept := v.State.Snapshots; len(kept) > 0 { // one log object that is lost is only damage
 		had = min(had, max(kept[0].Index, 1))
 	}
-	if e.head() < had {
+	if e.head() < had || !e.recorded[e.lineage] && v.State.Seen.Beyond(nil) && !e.ends.Beyond(nil) {
 		return fmt.Errorf("%s lacks what the outpost has sent to its vault, so it is new or has been emptied", e.vault)
 	}
 	return nil

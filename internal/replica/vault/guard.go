@@ -11,7 +11,7 @@ import (
 //
 // A replica passes once the vault has answered and shows nothing that the committed log lacks, once a peer that has
 // passed clears it, or once an operator has given the vault up. A vault that is silent, missing or emptied has not
-// answered, however long that lasts. Only a lineage that has never shipped does without the answer.
+// answered, however long that lasts. Only a state that knows of no vault does without the answer.
 type guard struct {
 	*site
 	// verdict is the difference that this replica has found as the leader.
@@ -66,13 +66,13 @@ func (g *guard) watch(ticket uint64, since time.Duration) {
 	case !v.Open || v.Leader < 0:
 	case g.Replica.Reports().Where(clears) != 0:
 		g.pass(ticket)
-	case !v.State.Ships(v.Lineage) && (failing || g.hung() != nil):
+	case !v.reliesOnVault() && (failing || g.hung() != nil):
 		g.excuse(ticket)
 	}
 	g.Timers.After(shipEvery/5, func() { g.watch(ticket, since) })
 }
 
-// excuse lets the replica pass if its lineage has never shipped, as at a first start or after a restore.
+// excuse lets the replica pass if it relies on no vault, as at a first start or after a restore that did without one.
 // The barrier tells that from a state that merely lags.
 func (g *guard) excuse(ticket uint64) {
 	if g.excusing.Swap(true) {
@@ -81,7 +81,7 @@ func (g *guard) excuse(ticket uint64) {
 	g.Replica.Barrier(func(err error) {
 		g.Timers.Post(func() {
 			g.excusing.Store(false)
-			if v := g.Replica.View(); err == nil && v.Open && !v.State.Ships(v.Lineage) {
+			if v := g.Replica.View(); err == nil && v.Open && !v.reliesOnVault() {
 				g.pass(ticket)
 			}
 		})

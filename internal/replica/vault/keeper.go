@@ -54,6 +54,9 @@ type View struct {
 // shipping reports whether the lineage has begun to ship, and may go on.
 func (v *View) shipping() bool { return v.Open && v.State.Ships(v.Lineage) && v.State.Halt == "" }
 
+// reliesOnVault reports whether the state knows of a vault that may have more: one that it has shipped to, or that its restore has read.
+func (v *View) reliesOnVault() bool { return v.State.Ships(v.Lineage) || v.State.Seen != nil }
+
 // Config is what a Keeper is made of.
 type Config struct {
 	Runtime loop.Runtime
