@@ -32,9 +32,9 @@ type restoreBackupCommand struct {
 	CalledLost string   `enum:",remake,drop" default:"" placeholder:"remake|drop" help:"What to do with a last disk's payments that a restore by the third release called lost. Give it when the restore stops and asks."`
 	consent
 
-	// leavesVault says that a move gives the outpost another vault, and newVault is its place if it is there already.
+	// leavesVault says that a move gives the outpost another vault. otherVaults has the places of those that the network file doesn't name.
 	leavesVault bool
-	newVault    string
+	otherVaults []string
 }
 
 func (*restoreBackupCommand) Help() string {
@@ -226,8 +226,8 @@ func (c *restoreBackupCommand) choose(ctx context.Context, r *folder.Replica, se
 	if err := set.Gather(ctx, c.Copies); err != nil {
 		return copies.Choice{}, err
 	}
-	if c.newVault != "" {
-		if err := set.AddVaultAt(ctx, c.newVault); err != nil {
+	for _, place := range c.otherVaults {
+		if err := set.AddVaultAt(ctx, place); err != nil {
 			return copies.Choice{}, err
 		}
 	}
@@ -240,10 +240,18 @@ func (c *restoreBackupCommand) choose(ctx context.Context, r *folder.Replica, se
 	choice, err := set.Choose(ctx)
 	// A restore from the genesis ended none that could have been kept.
 	if err == nil && c.KeepTokens && choice.EndsTokens && (choice.From == nil || choice.From.Index > 0) {
-		err = fmt.Errorf("%s is in the middle of a restore that has ended every token, so none can be kept. Nothing was changed. "+
-			"Leave out --keep-tokens, or give up that restore, with what other outposts have sent it, by adding %s", choice.Name, discardFlags(set.Sharing(choice.Copy)...))
+		err = tokensAreEnded(set, choice)
 	}
 	return choice, err
+}
+
+// tokensAreEnded advises giving up an unfinished restore only if the copy that it began with is there to take its place.
+func tokensAreEnded(set *folder.Copies, choice copies.Choice) error {
+	otherwise := "name the copy that that restore began with"
+	if from := choice.From; from != nil && slices.ContainsFunc(set.All, func(c *copies.Copy) bool { return c.Own.Life == from.Life && c.Last().Index >= from.Index }) {
+		otherwise = "give up that restore, with what other outposts have sent it, by adding " + discardFlags(set.Sharing(choice.Copy)...)
+	}
+	return fmt.Errorf("%s is in the middle of a restore that has ended every token, so none can be kept. Nothing was changed. Leave out --keep-tokens, or %s", choice.Name, otherwise)
 }
 
 func discardFlags(names ...string) string {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -146,7 +147,7 @@ func (c *moveOutpostCommand) move(ctx context.Context, env *Env, a *rosterAdmin,
 }
 
 // giveUpSite asks, and returns once the copies are known to do for a restore, and the old links have nothing more to bring.
-func (c *moveOutpostCommand) giveUpSite(ctx context.Context, env *Env, data *movedData, beside entry.Outpost) error {
+func (c *moveOutpostCommand) giveUpSite(ctx context.Context, env *Env, data *movedData, beside entry.Outpost) (err error) {
 	survivor, err := env.Client(ctx, c.Beside)
 	if err != nil {
 		return err
@@ -163,6 +164,14 @@ func (c *moveOutpostCommand) giveUpSite(ctx context.Context, env *Env, data *mov
 	if err := c.confirm(ctx, env, fmt.Sprintf(moveQuestion, c.Name, c.Beside, source, c.Beside, news.held, words.Time(news.sent))); err != nil {
 		return err
 	}
+	// Under `up`, the replicas that still run are stopped so that their data can be read. A refusal must not leave them so.
+	running := slices.DeleteFunc(data.ReplicasAt(data.home), func(r lab.Replica) bool { return !data.Supervised() || r.PID() == 0 })
+	defer func() {
+		for i := 0; i < len(running) && err != nil; i++ {
+			_, failed := data.Fault(context.WithoutCancel(ctx), "restart", running[i].Name, "")
+			err = errors.Join(err, failed)
+		}
+	}()
 	if err := data.StopOutpost(data.home); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,17 +29,27 @@ type movedData struct {
 // findData also checks any new vault that n names. One that is there already may be a copy of the old, so it is read too.
 func (c *moveOutpostCommand) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
 	d := &movedData{a, home, restoreBackupCommand{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, consent: consent{Yes: true}}}
+	former, err := a.Admin.FormerVaults(home)
+	if err != nil {
+		return nil, err
+	}
+	d.command.otherVaults = former
 	place := n.Outposts[home].Vault
 	if d.command.leavesVault = place != a.Network.Outposts[home].Vault; !d.command.leavesVault || !n.Outposts[home].HasVault() {
 		return d, nil
 	}
 	switch _, err := d.openVault(n); {
 	case err == nil:
-		d.command.newVault = vault.Resolve(a.Admin.Root(), place)
+		d.command.otherVaults = append(d.without(former, place), vault.Resolve(a.Admin.Root(), place))
 	case !errors.Is(err, vault.ErrMissing):
 		return nil, fmt.Errorf("--vault: %w", err)
 	}
 	return d, nil
+}
+
+// without drops a place, as the network file would give it, from a list of resolved ones.
+func (d *movedData) without(places []string, place string) []string {
+	return slices.DeleteFunc(slices.Clone(places), func(p string) bool { return p == vault.Resolve(d.Admin.Root(), place) })
 }
 
 func (d *movedData) openVault(n *network.Network) (*vault.Vault, error) {
@@ -69,8 +80,9 @@ func (d *movedData) vaultEnds() (shipping.Ends, error) {
 func (d *movedData) ofFirstReplica() *restoreBackupCommand {
 	restore := d.command
 	for _, r := range d.ReplicasAt(d.home)[1:] {
-		if r.Dir != "" && !raftgroup.Vacant(vfs.Default, r.DataDir()) {
-			restore.Copies = append(slices.Clip(restore.Copies), r.DataDir())
+		if r.Dir != "" {
+			folders := (&folder.Replica{Dir: r.Dir, DataDir: r.DataDir()}).DataFolders()
+			restore.Copies = slices.Concat(restore.Copies, slices.DeleteFunc(folders, func(data string) bool { return raftgroup.Vacant(vfs.Default, data) }))
 		}
 	}
 	return &restore
@@ -110,13 +122,29 @@ func (d *movedData) restore(ctx context.Context, env *Env) (*restoreReport, erro
 	}
 	report, err := d.ofFirstReplica().restore(ctx, env, first)
 	for i := 1; i < len(replicas) && err == nil; i++ {
-		_, err = folder.SetAside(replicas[i].DataDir())
+		_, err = folder.SetDataAside(replicas[i].Dir)
 	}
 	return report, err
 }
 
+// rememberVaults has a later move read the vaults that this one has read, since a new vault has nothing until the outpost has run.
+func (d *movedData) rememberVaults(place string) error {
+	old, read := d.Network.Outposts[d.home].Vault, slices.Clone(d.command.otherVaults)
+	if d.readsVault() && d.command.leavesVault {
+		read = append(read, vault.Resolve(d.Admin.Root(), old))
+	}
+	if len(read) == 0 {
+		return nil
+	}
+	read = slices.DeleteFunc(read, func(p string) bool { return slices.Contains(d.command.Discard, p) })
+	return d.Admin.SetFormerVaults(d.home, d.without(read, cmp.Or(place, old)))
+}
+
 // takeUpVault gives the restored outpost its new vault, if it has one. Under `up` it also makes a vault that is not there.
 func (d *movedData) takeUpVault(ctx context.Context, place string) error {
+	if err := d.rememberVaults(place); err != nil {
+		return err
+	}
 	if n := d.Network.Clone(); place != "" && place != n.Outposts[d.home].Vault {
 		n.Outposts[d.home].Vault = place
 		if err := d.SetSites(ctx, n); err != nil {

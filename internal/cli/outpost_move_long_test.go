@@ -40,6 +40,35 @@ func TestAMoveToANewVaultKeepsWhatTheOldOneHas(t *testing.T) {
 	o.run("vault create mars", 0, "new-vault is the vault of mars already")
 }
 
+// The new vault never gets anything, so only the old one has the payment.
+func TestAMoveThatIsRunAgainReadsTheVaultThatItLeft(t *testing.T) {
+	o := newFundedMars(t)
+	o.payIntoVault()
+	o.destroyMars()
+	o.run("fault fill-vault mars", 0, "")
+	const move = "outpost move mars --beside earth --vault new-vault --yes"
+	o.run(move, 0, "Restored mars from vault")
+	o.destroyMars()
+	o.run(move, 0, "mars-vault, as of")
+}
+
+func TestAMoveReadsWhatAnyReplicaHasSetAsideAndARefusalStopsNone(t *testing.T) {
+	o := newRunbook(t)
+	o.awaitHealth(openings)
+	o.run("fault kill mars/1", 0, "")
+	o.run("fault kill mars/3", 0, "")
+	o.awaitOutput("outpost move mars mistyped --beside earth --yes", 1, "Nothing was changed")
+	if o.lab().Replica(mars, 1).PID() == 0 {
+		t.Error("the refusal has stopped mars/2")
+	}
+	for _, line := range []string{"kill mars", "wipe mars/1", "wipe mars/3"} {
+		o.run("fault "+line, 0, "")
+	}
+	aside, err := folder.SetDataAside(o.lab().Replica(mars, 1).Dir)
+	o.check(err)
+	o.run("outpost move mars --beside earth --yes", 0, "Restored mars from "+aside)
+}
+
 func TestAMoveRefusesADarkOutpostThatStillWritesToItsVault(t *testing.T) {
 	o := newFundedMars(t)
 	o.payIntoVault()

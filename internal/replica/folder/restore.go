@@ -72,6 +72,14 @@ func (s *Copies) Unmatched() (names []string) {
 	return names
 }
 
+// DataFolders lists each place in the replica's folder that may have data: its own, and all that has been set aside.
+func (r *Replica) DataFolders() (all []string) {
+	for _, data := range append([]string{r.DataDir}, r.OldData()...) {
+		all = append(all, data, filepath.Join(data, raftgroup.SetAsideName))
+	}
+	return all
+}
+
 // Gather adds every copy that a restore can see: those that are named, the vault, and the replica's own data, set aside or not.
 // The caller must hold the folder's lock. If a copy can't be read, the error is a *copies.Unreadable.
 func (s *Copies) Gather(ctx context.Context, named []string) error {
@@ -79,11 +87,9 @@ func (s *Copies) Gather(ctx context.Context, named []string) error {
 	if r.Network.Outposts[r.Home].HasVault() {
 		names = append(names, VaultName)
 	}
-	for _, data := range append([]string{r.DataDir}, r.OldData()...) {
-		for _, dir := range []string{data, filepath.Join(data, raftgroup.SetAsideName)} {
-			if !s.discarded(dir) && !raftgroup.Vacant(vfs.Default, dir) {
-				names = append(names, dir)
-			}
+	for _, data := range r.DataFolders() {
+		if !s.discarded(data) && !raftgroup.Vacant(vfs.Default, data) {
+			names = append(names, data)
 		}
 	}
 	for i, name := range names {
@@ -103,15 +109,18 @@ func (s *Copies) Gather(ctx context.Context, named []string) error {
 
 // AddVaultAt adds a vault of the outpost that the network file doesn't name.
 func (s *Copies) AddVaultAt(ctx context.Context, place string) error {
+	if s.discarded(place) {
+		return nil
+	}
+	var b Backup
 	store, err := vault.At(place)
-	if err != nil || s.discarded(store.String()) {
-		return err
+	if err == nil {
+		b, err = s.replica.findVault(store)
 	}
-	b, err := s.replica.findVault(store)
 	if err != nil {
-		return err
+		return &copies.Unreadable{Name: place, Err: err}
 	}
-	return s.AddVault(ctx, store.String(), b.vault)
+	return s.AddVault(ctx, place, b.vault)
 }
 
 func (s *Copies) add(ctx context.Context, name string) error {

@@ -22,6 +22,27 @@ func (r *Replica) VaultStore() (vault.Store, error) {
 	return VaultStore(filepath.Dir(r.Dir), r.Network, r.Home)
 }
 
+// formerVaults is the content of an admin folder's file of that name.
+type formerVaults struct {
+	Places []string `toml:"places"`
+}
+
+func (a *Admin) formerVaultsPath(home entry.Outpost) string {
+	return filepath.Join(a.Dir, a.Network.Name(home)+".former-vaults")
+}
+
+// FormerVaults lists the vaults that moves have taken an outpost away from, and that nobody has discarded.
+func (a *Admin) FormerVaults(home entry.Outpost) ([]string, error) {
+	var former formerVaults
+	err := readOptional(a.formerVaultsPath(home), &former)
+	return former.Places, err
+}
+
+// SetFormerVaults replaces that list.
+func (a *Admin) SetFormerVaults(home entry.Outpost, places []string) error {
+	return WriteTOML(a.formerVaultsPath(home), formerVaults{places})
+}
+
 // VaultFault is an emulated fault of a replica's way to its vault.
 type VaultFault string
 
