@@ -50,6 +50,8 @@ func TestAMoveThatIsRunAgainReadsTheVaultThatItLeft(t *testing.T) {
 	o.run(move, 0, "Restored mars from vault")
 	o.destroyMars()
 	o.run(move, 0, "mars-vault, as of")
+	o.run("fault restore mars", 0, "")
+	o.run("balance mars:1 --timeout 2m", 0, "995.50")
 }
 
 func TestAMoveReadsWhatAnyReplicaHasSetAsideAndARefusalStopsNone(t *testing.T) {

@@ -6,6 +6,8 @@
 
 **Fix.** The admin folder remembers the vaults that moves have left, and a later move reads them or demands their discard. The refusal advises a discard only if another copy reaches as far as the one that the restore began with.
 
+**Wrong guess.** The restore at first recorded the ends of every vault that it read. The restored outpost then took its new vault for an emptied one, and waited. The tester's scripts showed that.
+
 **Test.** `cli.TestAMoveThatIsRunAgainReadsTheVaultThatItLeft`. The refusal's other wording has no test.
 
 **Cost.** Once an old vault has been deleted, the next move of that outpost needs `--discard` with its place.

@@ -38,9 +38,8 @@ type Set struct {
 	// passed has the vaults' lineages that a later one was begun in knowledge of.
 	passed []uint64
 	laid   int
-	// ends is how far the vaults went. It counts only if the outpost's own is among them.
-	ends    shipping.Ends
-	readOwn bool
+	// ends is how far the vault went that the restored outpost will use, so that it can tell if that gains more. It is nil unless that vault was read.
+	ends shipping.Ends
 }
 
 // source is where a copy is.
@@ -126,8 +125,8 @@ func PartName(whole string, lineage uint64) string {
 // AddVault adds every lineage of a vault or a backup. If there are several, each has a name of its own.
 func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 	lineages, err := v.Lineages()
-	if err == nil && v.Kind == vault.KindVault {
-		err = s.noteEnds(name, v)
+	if err == nil && name == VaultName && !s.LeavesVault {
+		s.ends, err = v.Ends()
 	}
 	if err != nil {
 		return err
@@ -148,19 +147,6 @@ func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 			s.passed = append(s.passed, l.Earlier...)
 		}
 	}
-	return nil
-}
-
-// noteEnds records how far a vault goes, so that the restored outpost can tell if it gains more.
-func (s *Set) noteEnds(name string, v *vault.Vault) error {
-	ends, err := v.Ends()
-	if err != nil {
-		return err
-	}
-	for lineage, end := range s.ends {
-		ends[lineage] = max(ends[lineage], end)
-	}
-	s.ends, s.readOwn = ends, s.readOwn || name == VaultName
 	return nil
 }
 
@@ -266,9 +252,7 @@ func (s *Set) Folder(c *Copy) string { return s.sources[c].dir }
 // Restore makes dir the data of the first replica of a new Raft group, whose log is the chosen one followed by the command.
 // The set can't be used afterwards.
 func (s *Set) Restore(choice Choice, dir string, slot int, listed network.SlotSet, restore ledger.Restore) error {
-	if restore.From = choice.Standing; s.readOwn && !s.LeavesVault {
-		restore.Vault = s.ends
-	}
+	restore.From, restore.Vault = choice.Standing, s.ends
 	// The outpost's clock is not this machine's to set, so the command has no reading.
 	command, err := (&ledger.Control{Restore: &restore}).Command(ledger.NewestFormat, 0)
 	if err != nil {
