@@ -333,3 +333,9 @@ func TestExitCodesOfTheFrame(t *testing.T) {
 		}
 	}
 }
+
+func (o *operator) lab() *lab.Lab {
+	l, err := lab.Attach(filepath.Join(o.dir, ".meridian"))
+	o.check(err)
+	return l
+}

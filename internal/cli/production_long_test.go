@@ -28,12 +28,6 @@ import (
 
 const mars = 1
 
-func (o *operator) lab() *lab.Lab {
-	l, err := lab.Attach(filepath.Join(o.dir, ".meridian"))
-	o.check(err)
-	return l
-}
-
 // keepPaying pays from Mars through one client until stop is called, which
 // gives the number of payments. Every one must be accepted.
 func (o *operator) keepPaying() (stop func() int) {

@@ -105,7 +105,7 @@ func (c *vouchCommand) Run(ctx context.Context, env *Env) error {
 	switch {
 	case self.GetRole() == "rejoining":
 		return fmt.Errorf("%s has no intact data to vouch for: it is %s", result.Replica, self.GetWhy())
-	case self.GetRole() == roleWaiting || self.GetWhy() == replica.WaitsForVault:
+	case self.GetRole() == roleWaiting || self.GetWhy() == replica.WaitsForVault || c.Discard != nil: // during an election, it gives that as its reason
 		if err := c.confirm(ctx, env, fmt.Sprintf(vouchWarning, result.Replica, self.GetWhy(), describeDisk(self))); err != nil {
 			return err
 		}

@@ -6,6 +6,8 @@
 
 **Fix.** A vouch is refused unless the vault answers and has not been emptied. `--discard vault` gives it up by name, as in a restore. Even then the vault is asked, and one that shows more than the disks refuses the vouch.
 
+**Wrong guess.** The first fix still took a vouch without asking the vault if the replica had yet to open its ledger. A test on a starved machine met that. Such a vouch is now refused.
+
 **Test.** `sim.TestAVouchNeedsTheVaultsAnswerUnlessTheVaultIsGivenUp` fails on the fifth release. `vault.txtar` runs the refusal and the flag on real processes.
 
 **Cost.** A script that vouches while the vault is away needs the flag.

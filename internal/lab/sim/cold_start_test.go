@@ -133,6 +133,9 @@ func TestAVouchNeedsTheVaultsAnswerUnlessTheVaultIsGivenUp(t *testing.T) {
 	}
 	w.SpoilVault(Far, VaultUnmounted)
 	second.Start()
+	second.process.Hold(second.loopName("apply"))
+	w.Require(w.vouchFor(second) != nil, "a vouch was taken before the ledger was open")
+	second.process.Release()
 	last.Start()
 	w.Sim.Run(time.Second)
 	err := w.vouchFor(second)

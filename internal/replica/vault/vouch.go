@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 )
@@ -9,7 +10,11 @@ import (
 // gives no answer, unless the operator has discarded the vault. The replica then passes without it.
 func (k *Keeper) MayVouch(discarded bool, done func(error)) {
 	v, ticket := k.Replica.View(), k.ticket.Load()
-	if !v.Open || v.Leading && ticket == 0 {
+	if !v.Open {
+		done(errors.New("this replica has no data open to compare with the vault; try again, unless `meridian status` shows it as rejoining"))
+		return
+	}
+	if v.Leading && ticket == 0 {
 		done(nil)
 		return
 	}
