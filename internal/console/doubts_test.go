@@ -119,3 +119,21 @@ func TestAPaymentInDoubtIsFollowedUntilItIsSettled(t *testing.T) {
 		h.paid(1)
 	})
 }
+
+func TestAnotherPaymentUnderItsKeyIsNotWhatWasSetAside(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	for account, samePage := range map[string]bool{"earth-1:1": false, "earth-1:2": true} {
+		h := signIn(t, l, account)
+		h.setAside(loseRequest)
+		h.neverSays("What you set aside was paid")
+		h.intercept("")
+		payer := h
+		if !samePage {
+			payer = signIn(t, l, account)
+		}
+		payer.payTen("next month's rent")
+		h.await("#paid", "What you set aside was not paid as you wrote it.")
+		h.paid(1)
+	}
+}

@@ -220,3 +220,23 @@ func TestADateInDoubtIsShownAsSuch(t *testing.T) {
 	h.eval(`(s => (s.selectedIndex = 1, s.dispatchEvent(new Event("change"))))(document.querySelector("#statement select"))`)
 	h.await("#statement", "Some dates may be too early. earth-1 could not trust its clock from 1 Jan 2031, 00:00 UTC on.")
 }
+
+func TestSigningOutEndsTheHoldersOtherTabs(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	h := signIn(t, l, "earth-1:1")
+	tab := func(account string) holder {
+		other := holder{h.newTab(), l, account, holderToken(t, l, &api.IssueTokenRequest{Account: account}).Secret}
+		other.at(0)
+		return other
+	}
+	own := tab(h.account)
+	own.payTen("a secret")
+	own.await("#paid", "Accepted.")
+	neighbour := tab("earth-1:2")
+	h.click("#sign-out")
+	own.await("#sign-in", "Sign in")
+	own.lacks("Holder 1", "a secret")
+	neighbour.payTen("rent")
+	neighbour.await("#paid", "Accepted.")
+}

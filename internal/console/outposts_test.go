@@ -3,21 +3,14 @@
 package console_test
 
 import (
-	"os/exec"
-	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/lab/labtest"
 )
 
 func TestAnOpenPageFollowsAJoinAndALeave(t *testing.T) {
 	l, p := start(t, lab.Options{Outposts: 3, Replicas: 1})
-	outpost := func(args string) {
-		if out, err := exec.Command(labtest.Binary(t), strings.Fields("outpost "+args+" --dir "+l.Dir())...).CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", args, err, out)
-		}
-	}
+	outpost := func(args string) { operate(t, l, "outpost "+args) }
 	const add, retire = "add vesta --link earth-1 --delay 2s --rate 2Mbit/s --replicas 1", "retire luna --forward-to earth-1:2 --yes"
 	p.fault("blackout", "luna")
 	outpost(add)

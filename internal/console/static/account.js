@@ -80,7 +80,7 @@ export class Account {
     const view = this.#view;
     if (view !== this.#read.view || outdated(this.#read, balance)) this.#read = { view, shown: await this.#list(view), ...readAt(balance) };
     const id = this.#open, opened = id && await this.#session.call("GetPayment", { id, unreleased: true }).then(
-      (found) => [details(found, this.#session.lastStatus, this.#style.named, balance.frozen && this.#name), this.#style.offer?.(found)],
+      (found) => [details(found, this.#session.lastStatus, this.#style.named, balance), this.#style.offer?.(found)],
       (failure) => note("bad", "No details.", explain(failure)));
     const { shown } = this.#read, entries = shown.entries.map((e) => asItStands(e, balance, this.#session.lastStatus));
     const unlisted = id && !entries.some((e) => e.id === id) && html("div", { class: "details unlisted" },

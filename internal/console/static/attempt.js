@@ -55,7 +55,7 @@ export const answerTo = async (session, payer, key) => (await answersTo(session,
 
 export const sameMoney = (a, b) => a.from === b.from && a.to === b.to && a.amount_minor === b.amount_minor;
 
-const sameTerms = (a, b) => ["memo", "release_at", "refund_of"].every((name) => (a[name] ?? "") === (b[name] ?? ""));
+export const sameTerms = (a, b) => ["memo", "release_at", "refund_of"].every((name) => (a[name] ?? "") === (b[name] ?? ""));
 
 // callOf gives the name and the request of the call that makes a payment.
 function callOf({ release_at = undefined, refund_of = undefined, ...plain }) {

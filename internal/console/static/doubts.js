@@ -1,7 +1,7 @@
 // The payments in doubt that the form no longer holds: those that were set aside, and those of the
 // owner's other tabs. Each is followed for as long as it is shown, since a restore can take an answer back.
 
-import { answersTo, review, sameMoney } from "./attempt.js";
+import { answersTo, review, sameMoney, sameTerms } from "./attempt.js";
 import { html, note } from "./dom.js";
 import { link, paymentWords } from "./entry.js";
 import { explain } from "./problems.js";
@@ -28,9 +28,10 @@ export class Doubts {
   }
 
   // take hands over the doubt that a payment would repeat, if there is one, so that it is sent with that key.
+  // One with another memo or date stays listed, since the payer may mean both.
   take(payment) {
     const doubt = this.open.find((d) => sameMoney(d.payment, payment));
-    this.list = this.open.filter((d) => d !== doubt);
+    this.list = this.open.filter((d) => d !== doubt || !sameTerms(d.payment, payment));
     return doubt;
   }
 
@@ -50,6 +51,9 @@ export class Doubts {
   describe(resend) {
     return this.list.map(({ payment, key, answer, like, otherTab }) => {
       const what = paymentWords(payment), which = otherTab ? "What you sent from another tab" : "What you set aside";
+      if (answer?.entry && !sameTerms(answer.entry, payment)) {
+        return note("warn", `${which} was not paid as you wrote it.`, `A payment of ${what} with another memo or date took its place: `, link(answer.entry.id), ". If you meant both, pay it again.");
+      }
       if (answer?.entry) return note("good", `${which} was paid.`, `${what} is saved as `, link(answer.entry.id), ".");
       if (answer) return note("", `${which} was refused.`, `${what}: ${explain(answer)} No money moved.`);
       if (like) return note("warn", `${which} seems to have been paid.`, `The outpost lost some records in a restore, but it has a payment of ${what}: `, link(like), ".");

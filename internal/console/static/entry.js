@@ -80,13 +80,17 @@ export function outlook(found, status) {
   return state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "The payee", status) : "The payee can spend it.";
 }
 
-export const FROZEN = "It can't be spent while the account is frozen.";
+// whyUnspendable gives the reason, if an account's holder can't spend what it is paid.
+export function whyUnspendable({ forward_to, frozen }) {
+  if (forward_to) return `The account is closed, so its money goes on to ${forward_to}.`;
+  return frozen && "It can't be spent while the account is frozen.";
+}
 
-// details shows an answer of GetPayment. frozen names an account that is known to be so.
-export function details(found, status, named, frozen) {
+// details shows an answer of GetPayment. balance is that of the account whose statement has it, if any.
+export function details(found, status, named, balance) {
   const { entry, state } = found;
   return [
-    html("p", {}, state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", entry.kind === "payment" && entry.to === frozen ? FROZEN : outlook(found, status)),
+    html("p", {}, state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", (entry.kind === "payment" && entry.to === balance?.account && whyUnspendable(balance)) || outlook(found, status)),
     facts([
       ["From", named(entry.from)],
       ["To", named(entry.to)],

@@ -2,7 +2,7 @@
 
 import { Account, outdated, readAt } from "./account.js";
 import { byId, foreign, html, note, refresh, show, template } from "./dom.js";
-import { FROZEN, money, orLater, progress, whenSpendable } from "./entry.js";
+import { money, orLater, progress, whenSpendable, whyUnspendable } from "./entry.js";
 import { showOverview } from "./overview.js";
 import { PayForm } from "./pay.js";
 import { poll, warnIfOld } from "./poll.js";
@@ -63,10 +63,8 @@ function balanceCard(balance, { sum, atLeast }) {
 }
 
 function incomingCard(balance, { payments, sum, atLeast }, status) {
-  const when = (found) => {
-    if (balance.frozen) return FROZEN;
-    return found.state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "You", status) : "You can spend it now.";
-  };
+  const when = (found) => whyUnspendable(balance)
+    || (found.state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "You", status) : "You can spend it now.");
   if (!payments.length) return html("p", { class: "soft" }, "None is known to be on its way. Money from another outpost shows once word of it has arrived.");
   const rest = payments.reduce((left, { entry }) => left - BigInt(entry.amount_minor), sum);
   return html("ul", {},

@@ -9,7 +9,7 @@ import { POLL_MS, poll, warnIfOld } from "./poll.js";
 import { explain } from "./problems.js";
 import { Session, otherReplicas } from "./session.js";
 import { staffPage } from "./staff.js";
-import { credentials, dropToken, forgetAll, keepToken, linkInAddress, takeLink } from "./tab.js";
+import { credentials, dropToken, keepToken, linkInAddress, signOutTogether, takeLink } from "./tab.js";
 import { moment, useDecimals } from "./words.js";
 
 // The session that the page shows.
@@ -112,10 +112,7 @@ byId("sign-in").addEventListener("submit", (event) => {
   keepToken(token);
   start({ token });
 });
-byId("sign-out").addEventListener("click", () => {
-  forgetAll();
-  current.end();
-});
+byId("sign-out").addEventListener("click", signOutTogether(() => current));
 // A browser may keep a page alive for its Back button, with the token in its memory.
 addEventListener("pageshow", (event) => event.persisted && current?.end());
 

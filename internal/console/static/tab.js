@@ -47,16 +47,28 @@ export function credentials() {
   return { token: sessionStorage.getItem(TOKEN), code: sessionStorage.getItem(LINK) };
 }
 
-export function forgetAll() {
-  sessionStorage.clear();
+// A holder is the same person with a new token. Staff tokens name nobody, so each counts as a person of its own.
+const ownerOf = ({ claims: { iss, aud, role, sub, ro, jti } }) => JSON.stringify([iss, aud, role, ro, sub ?? jti]);
+
+// signOutTogether gives the function that signs the person of current() out of all their tabs at this address.
+export function signOutTogether(current) {
+  const tabs = new BroadcastChannel("sign-out");
+  const end = () => {
+    sessionStorage.clear();
+    current().end();
+  };
+  tabs.addEventListener("message", ({ data }) => current() && ownerOf(current()) === data && end());
+  return () => {
+    tabs.postMessage(ownerOf(current()));
+    end();
+  };
 }
 
-// paymentStore keeps one person's payments, and erases anyone else's. A holder is the same person with
-// a new token. Staff tokens name nobody, so each counts as a person of its own.
+// paymentStore keeps one person's payments, and erases anyone else's.
 //
 // That person's open tabs at this address tell each other their doubts: inDoubt() gives this tab's, and hear takes another's.
 export function paymentStore(session, inDoubt, hear) {
-  const { iss, aud, role, sub, ro, jti } = session.claims, owner = JSON.stringify([iss, aud, role, ro, sub ?? jti]);
+  const owner = ownerOf(session);
   const saved = JSON.parse(sessionStorage.getItem(PAYMENT));
   if (saved?.owner !== owner) sessionStorage.removeItem(PAYMENT);
   const tabs = new BroadcastChannel(owner), ended = session.ended;

@@ -1,0 +1,40 @@
+//go:build long
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
+)
+
+func TestKnownIssueChoosingFinalWithdrawsACreditThatWasSpendable(t *testing.T) {
+	w := arrivalWorld(t)
+	w.Blackout(Third, true)
+	w.pass(2 * lightTime)
+	w.payWage()
+	w.awaitWage()
+	w.choose(Far, entry.OnceFinal)
+	w.pass(time.Minute)
+	available := w.balanceOf(farEarner).Available
+	knowntest.ExpectFailure(t, available == poor+wage, "the earner could spend %d, and now %d", poor+wage, available)
+}
+
+func TestKnownIssuePaymentsAreDatedEarlyAfterAPowerCutInTheDark(t *testing.T) {
+	w := CalmWorld(t)
+	w.cutFarsPower()
+	truly := w.missionTime()
+	early := truly.Sub(w.payLocally(Far).AcceptedAt)
+	knowntest.ExpectFailure(t, early < time.Minute, "its date is %v early", early)
+}
+
+func TestKnownIssueACutUplinkShowsAsUpForARoundTrip(t *testing.T) {
+	w := remoteWorld(t, 2)
+	w.links[uplink].Weather.Dark = true
+	w.pass(wayOut * 3 / 2)
+	link, _ := w.linkAtNear(uplink)
+	knowntest.ExpectFailure(t, link.State != api.LinkUp, "it shows as %q", link.State)
+}
