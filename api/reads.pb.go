@@ -59,7 +59,7 @@ type Entry struct {
 	// Set by the payee's home while a dated payment can't be spent, even if it is final.
 	Unreleased bool `protobuf:"varint,16,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
 	// A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
-	// payee's home sets it, in statements and in GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
+	// payee's home sets it, in statements, GetBooks and GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
 	SpendableBy *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=spendable_by,json=spendableBy,proto3" json:"spendable_by,omitempty"`
 	// The payment that this one pays back.
 	RefundOf string `protobuf:"bytes,40,opt,name=refund_of,json=refundOf,proto3" json:"refund_of,omitempty"`
@@ -70,7 +70,7 @@ type Entry struct {
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,43,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// Set for a "limit", unless that lifts the limit.
 	PerDayMinor *int64 `protobuf:"varint,44,opt,name=per_day_minor,json=perDayMinor,proto3,oneof" json:"per_day_minor,omitempty"`
-	// The account's balance after this entry. Only a statement of a period has it.
+	// The account's balance after this entry. Only a statement of a period has it, and not where the entries so far lack a spent credit and add up to less than zero.
 	BalanceMinor *int64 `protobuf:"varint,30,opt,name=balance_minor,json=balanceMinor,proto3,oneof" json:"balance_minor,omitempty"`
 	// The key of the request that made it, or of its atomic batch if the row had none. Only GetBooks and the feed of all accounts have it, for
 	// an entry that one of those accounts made while it was a bank's. It is empty if a restore has lost the key.

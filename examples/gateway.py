@@ -91,10 +91,22 @@ def post(page: m.AccountFeedPage) -> None:
         db.execute("replace into feed (rowid, cursor) values (1, ?)", [page.cursor])
 
 
+def first_page_if_final(request: m.GetBooksRequest) -> m.Books | None:
+    try:
+        books = ledger.get_books(request)
+    except MeridianError as error:
+        if error.reason != "late_credit":
+            raise
+        print(f"Waiting for the books: {error}", file=sys.stderr)
+        time.sleep(10)  # the credit is behind a backlog
+        return None
+    return books if books.coverage and books.coverage.final else None
+
+
 def final_books(since: str | None, until: str) -> m.Books:
     """Waits until a period can't change, and gives all its pages as one."""
     request = m.GetBooksRequest(since=m.Bound(accepted_at=since) if since else None, until=m.Bound(accepted_at=until))
-    while not ((books := ledger.get_books(request)).coverage or m.Coverage()).final:
+    while (books := first_page_if_final(request)) is None:
         time.sleep(0.5)
     while books.next_page:
         page = ledger.get_books(m.GetBooksRequest(page=books.next_page))

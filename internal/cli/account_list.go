@@ -54,6 +54,9 @@ func (c *listAccountsCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	closing := fmt.Sprintf("%d accounts at %s hold %s in all.\n", sum.Count, at, words.Amount(entry.Amount(sum.Total)))
+	if c.AsOf.bound == nil && sum.AsOfPosition != nil {
+		closing += fmt.Sprintf("These are the final balances, after position %d. They leave out pending payments and new accounts, which in a blackout can be weeks' worth. To count those, give --as-of a time.\n", *sum.AsOfPosition)
+	}
 	if text {
 		fmt.Fprint(env.Stdout, "\n", closing)
 	} else if out.encoder.Format != export.JSONList {

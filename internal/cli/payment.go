@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 )
 
@@ -188,10 +189,13 @@ func (r *paymentReport) writeTerms(rows io.Writer) {
 	case r.Held != 0:
 		fmt.Fprintf(rows, "Held\t%s until %s\n", words.Amount(r.Held), words.Time(r.ExpiresAt))
 	}
-	if r.EndedBy != "" {
+	switch {
+	case r.EndedBy != "":
 		fmt.Fprintf(rows, "Hold\t%s, as %s\n", r.HoldState, r.EndedBy)
-	} else if r.HoldState != "" {
+	case r.HoldState != "":
 		fmt.Fprintf(rows, "Hold\t%s\n", r.HoldState)
+	case r.Kind == entry.Hold.String():
+		fmt.Fprintf(rows, "Hold\tmay have ended; %s can't tell, so ask the payer's outpost\n", r.At)
 	}
 	if r.Refunded != 0 {
 		fmt.Fprintf(rows, "Refunded\t%s\n", words.Amount(r.Refunded))

@@ -149,7 +149,7 @@ func (a *allAccounts) appendLine(b []byte, line *books.Line, row *export.Row) []
 	case !a.out.text:
 		return a.out.encoder.AppendLine(b, line, row)
 	case line.Entry != nil:
-		row.Balance = &line.Balance
+		row.Balance = line.KnownBalance()
 		return a.out.appendText(b, line.Entry, row, line.Change)
 	case line.Closing:
 		return fmt.Appendf(b, "Closing balance: %s\n", words.Amount(line.Balance))

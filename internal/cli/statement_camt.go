@@ -110,7 +110,7 @@ func (a *allAccounts) gatherOne(ctx context.Context, statements *books.Statement
 		case err != nil:
 			return err
 		case first && page.OpeningMinor == nil:
-			return fmt.Errorf("%s: the period's balances are not known, since the account had spent a credit that bears a later date; choose a longer period", api.ReasonLateCredit)
+			return fmt.Errorf("%s: the period's balances are not known, since the account had spent a credit whose entry has yet to arrive, or bears a later date; ask again once the period is complete, or choose a longer one", api.ReasonLateCredit)
 		case first:
 			account.OpeningMinor, account.ClosingMinor = page.GetOpeningMinor(), page.GetClosingMinor()
 			a.noteCoverage(a.env, a.summary, page.Coverage)

@@ -46,10 +46,11 @@ func (s *service) readBooks(ctx context.Context, in booksRequest, kind string, w
 			return page, err
 		}
 		for _, a := range page.Accounts {
-			if err := l.CheckEnds(at.period, a.Ends); err != nil {
-				return page, fmt.Errorf("%s: %w", s.net().FormatAccount(a.ID), err)
+			if !a.Known() {
+				return page, fmt.Errorf("%s: %w", s.net().FormatAccount(a.ID), ledger.ErrLateCredit)
 			}
 		}
+		l.DateCredits(page.Rows)
 		return page, nil
 	})
 	return page, cursor{label: at.label, place: page.Next}.encode(), err

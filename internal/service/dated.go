@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
@@ -60,6 +61,17 @@ func (s *service) PayDatedBatch(ctx context.Context, in *api.PayDatedBatchReques
 // A program that knows of no dates takes every credit that it sees for paid, so reads show these only to a caller that asks.
 func (s *service) unreleased(row *ledger.Row) bool {
 	return row.Unreleased || row.Dated() && row.To.Home() != s.home && row.ReleaseAt() > s.node.Now()
+}
+
+// leastAlarm spaces out the runs of a feed that waits for the committed clock, which follows this replica's by a step.
+const leastAlarm = 100 * time.Millisecond
+
+// wakeAt has a waiting call run again at a release time, unless that is 0. Away from the payee's home a release changes no account, so nothing else would wake the call.
+func (s *service) wakeAt(ctx context.Context, release entry.Time) {
+	if w := callerOf(ctx).waiter; w != nil && release != 0 {
+		left := min(release.Sub(s.node.Now()), s.net().Mission(api.MaxWait))
+		w.alarm = time.Now().Add(max(s.net().Wall(left), leastAlarm))
+	}
 }
 
 // hides reports whether GetPayment must keep a row from its caller for now.

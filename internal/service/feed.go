@@ -21,6 +21,7 @@ import (
 type feedSource struct {
 	label label
 	topic watch.Topic
+	start func(l *ledger.Queries, since ledger.Bound) ([]byte, error)
 	read  func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error)
 }
 
@@ -30,12 +31,12 @@ func (s *service) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedS
 	} else if who := callerOf(ctx); in.AllAccounts {
 		accounts := who.Accounts()
 		who.sweeps = true
-		return feedSource{s.ofAccounts("feed", accounts), watch.Anything, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
+		return feedSource{s.ofAccounts("feed", accounts), watch.Anything, (*ledger.Queries).FeedOfAllCursor, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
 			return l.FeedOfAll(accounts, cursor, limit)
 		}}, nil
 	}
 	account, err := s.readable(ctx, in.Account)
-	return feedSource{s.feedLabel(account), watch.Account(account), func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
+	return feedSource{s.feedLabel(account), watch.Account(account), (*ledger.Queries).FeedCursor, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
 		if in.Unreleased {
 			return l.FeedWithUnreleased(account, cursor, limit)
 		}
@@ -62,7 +63,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				return ledger.Page{}, err
 			}
 			if at.place == nil {
-				if at.place, err = l.FeedCursor(since); err != nil {
+				if at.place, err = source.start(l, since); err != nil {
 					return ledger.Page{}, err
 				}
 				*start = at.encode()
@@ -71,6 +72,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 			in.Cursor = cursor{label: at.label, place: page.Next}.encode()
 			return page, err
 		})
+		s.wakeAt(ctx, page.NextRelease)
 		return len(page.Rows) > 0 || page.TakenBack != nil || page.More, err
 	})
 	if err != nil {

@@ -109,6 +109,8 @@ type waiter struct {
 	index                           *watch.Index
 	watch                           watch.Watch
 	vague                           bool
+	// alarm, if set, ends the next sleep even without news.
+	alarm time.Time
 
 	// The rest is guarded by the lobby's lock.
 	party        *party
@@ -189,8 +191,9 @@ func (w *waiter) sleep() {
 	case w.news:
 		due = w.notBefore
 	default:
-		due = earlier(due, w.expires) // every run checks the token
+		due = earlier(earlier(due, w.alarm), w.expires) // every run checks the token
 	}
+	w.alarm = time.Time{}
 	if w.timer == nil {
 		w.timer = time.AfterFunc(time.Until(due), w.wake)
 	} else {

@@ -30,15 +30,15 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	}
 
 	var found ledger.Found
-	var later ledger.Sequels
+	var later *ledger.Sequels
 	visible, topic := false, watch.Anything // a refusal changes no account
 	err = s.await(ctx, wait, &topic, func() (done bool, err error) {
 		found, err = scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) {
 			found, err := find(l)
 			rows := []ledger.Row{found.Row}
 			l.DateCredits(rows)
-			if found.Row = rows[0]; err == nil && s.knowsSequels(&found.Row) {
-				later, err = l.SequelsOf(found.Row.ID())
+			if found.Row = rows[0]; err == nil {
+				later, err = l.KnownSequels(&found.Row)
 			}
 			return found, err
 		})
@@ -48,7 +48,11 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 		if !found.Row.To.None() {
 			topic = watch.Account(found.Row.To)
 		}
-		return found.Refusal != 0 || hasReached(&found.Row, wanted) && !s.hides(callerOf(ctx), in, &found.Row), err
+		hidden := s.hides(callerOf(ctx), in, &found.Row)
+		if hidden && found.Row.To.Home() != s.home {
+			s.wakeAt(ctx, found.Row.ReleaseAt())
+		}
+		return found.Refusal != 0 || hasReached(&found.Row, wanted) && !hidden, err
 	})
 	switch {
 	case err != nil:

@@ -103,7 +103,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 			return none, err
 		}
 		if in.Incoming {
-			return l.Incoming(account, limit)
+			return l.Incoming(account, limit, in.Unreleased)
 		}
 		if in.Arrivals {
 			page, err := l.Arrivals(account, limit)
@@ -118,7 +118,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 		page, err := l.Statement(account, at.period, at.place, limit)
 		l.DateCredits(page.Rows)
 		next = cursor{label: at.label, place: page.Next}.encode()
-		if page.Ends != nil && l.CheckEnds(at.period, *page.Ends) == nil {
+		if page.Ends != nil && page.Ends.Known() {
 			opening, closing = new(int64(page.Ends.Opening)), new(int64(page.Ends.Closing))
 		}
 		return page, err
@@ -130,13 +130,13 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	for i := range page.Rows {
 		if row := &page.Rows[i]; in.Unreleased || row.From == account || !s.unreleased(row) {
 			e := s.entry(row)
-			if entries = append(entries, e); page.Balances != nil {
+			if entries = append(entries, e); page.Balances != nil && page.Balances[i] >= 0 {
 				e.BalanceMinor = (*int64)(&page.Balances[i])
 			}
 		}
 	}
 	return &api.Statement{
-		UnreleasedLeftOut: uint32(len(page.Rows) - len(entries)),
+		UnreleasedLeftOut: uint32(page.UnreleasedLeftOut + len(page.Rows) - len(entries)),
 		Entries:           entries, NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage,
 		OpeningMinor: opening, ClosingMinor: closing,
 		AdvisedMinor: sumOrEmpty(page.Ahead.Total()), ClearedThrough: stamp(page.Ahead.Through),

@@ -75,7 +75,7 @@ func (s *service) searchLike(ctx context.Context, like *api.FindPaymentsRequest_
 	if problem != nil {
 		return problem
 	}
-	search.Only, search.Digests = from, []uint32{ledger.AnyMemoDigest(to, entry.Amount(like.AmountMinor))}
+	search.Like(from, to, entry.Amount(like.AmountMinor))
 	return nil
 }
 

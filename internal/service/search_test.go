@@ -57,3 +57,14 @@ func TestAPayeesSearchLeavesOutADatedPayment(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchLikeAPaymentFindsOnlyThatPayers(t *testing.T) {
+	t.Parallel()
+	c, ctx := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}).Client(0, 0, client.Config{}), rig.Context(t)
+	rig.Must(c.Pay(ctx, &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5}))(t)
+	for payer, want := range map[string]int{"earth-1:1": 1, "earth-1:2": 0, "earth-1:3": 0} {
+		like := &api.FindPaymentsRequest_Like{From: payer, To: "earth-1:2", AmountMinor: 5}
+		found := rig.Must(c.FindPayments(ctx, &api.FindPaymentsRequest{Outpost: "earth-1", Within: durationpb.New(1000 * time.Hour), Like: like}))(t)
+		equal(t, "the payments of "+payer, len(found.Entries), want)
+	}
+}

@@ -127,9 +127,9 @@ func (s *service) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
 }
 
 // addSequels says what has become of an own hold, or how much of a payment to an own account has been refunded.
-func (s *service) addSequels(row *ledger.Row, later ledger.Sequels, out *api.GetPaymentResponse) {
+func (s *service) addSequels(row *ledger.Row, later *ledger.Sequels, out *api.GetPaymentResponse) {
 	switch {
-	case !s.knowsSequels(row):
+	case later == nil:
 		return
 	case row.Kind == entry.Payment:
 		out.RefundedMinor = new(int64(later.Amount))
@@ -145,8 +145,4 @@ func (s *service) addSequels(row *ledger.Row, later ledger.Sequels, out *api.Get
 		return
 	}
 	out.EndedBy = s.net().FormatID(later.Last.ID())
-}
-
-func (s *service) knowsSequels(row *ledger.Row) bool {
-	return row.Kind == entry.Hold && row.Outpost == s.home || row.Kind == entry.Payment && !row.To.None() && row.To.Home() == s.home
 }

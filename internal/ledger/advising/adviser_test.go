@@ -148,7 +148,8 @@ func TestACreditIsIncomingUntilItCanBeSpentAndThenAnArrival(t *testing.T) {
 			}
 		}
 	}
-	incoming, arrivals := lists(x.m.Incoming), lists(x.m.Arrivals)
+	incoming := lists(func(id entry.Account, limit int) (ledger.Page, error) { return x.m.Incoming(id, limit, true) })
+	arrivals := lists(x.m.Arrivals)
 	x.wages(1)
 	advice := x.wages(2)
 	x.m.Pay(Account(Mars, 2), miner, 9)

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"sort"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -33,35 +32,21 @@ func countAccepted(view *streamstore.View, s entry.Outpost, t entry.Time) (entry
 	return low, err
 }
 
-// balanceByDate gives no negative balance for a complete period, since no account ever had one. The entries can add
-// up to that if a restore dated a cover too late, or if a slow clock dated a debit before format 5. In a period that
-// is not complete the credit may just be on its way, which the caller learns from the Coverage.
+// No account ever had a negative balance, so entries that add up to one lack a credit, and the balance is not known.
+// The credit may have cleared ahead of its entry, or bear a later date: a restore can date a cover too late, and
+// before format 5 a slow clock could date a debit too early.
+
+// balanceByDate gives ErrLateCredit in place of a negative balance.
 func (qs *Queries) balanceByDate(id entry.Account, t entry.Time) (PastBalance, error) {
-	coverage, err := qs.Coverage(t)
-	if err != nil {
-		return PastBalance{}, err
-	}
 	balance, err := qs.balanceAccepted(id, t)
-	if err == nil && balance.Final < 0 && len(coverage.Awaited) == 0 {
+	if err == nil && balance.Final < 0 {
 		return PastBalance{FinalPosition: balance.FinalPosition}, ErrLateCredit
 	}
 	return balance, err
 }
 
-// CheckEnds gives ErrLateCredit if balanceByDate would for either end of a period.
-func (qs *Queries) CheckEnds(period Period, ends Ends) error {
-	check := func(b Bound, balance entry.Amount) error {
-		if balance >= 0 || b.Accepted == 0 {
-			return nil
-		}
-		coverage, err := qs.Coverage(b.Accepted - 1)
-		if err == nil && len(coverage.Awaited) == 0 {
-			return ErrLateCredit
-		}
-		return err
-	}
-	return cmp.Or(check(period.Since, ends.Opening), check(period.Until, ends.Closing))
-}
+// Known reports whether both balances can be shown.
+func (e Ends) Known() bool { return min(e.Opening, e.Closing) >= 0 }
 
 func (qs *Queries) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, error) {
 	name, at, err := qs.about(id)

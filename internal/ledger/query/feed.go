@@ -2,28 +2,65 @@ package query
 
 import (
 	"math"
+	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // FeedCursor starts a feed at a position or time, or with what is pending now if since is open.
 func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
-	p := qs.past(qs.current())
-	counts := p.tip.Counts
+	at := qs.current()
+	place, err := qs.feedStart(at, since)
+	if err != nil {
+		return nil, err
+	}
+	// A pending entry from before the start may be a dated credit, which the feed must give when it is released, and when it is final.
+	place.final = lower(place.final, at.tip.Counts)
+	return at.encodeFeed(place), nil
+}
+
+// FeedOfAllCursor is FeedCursor for FeedOfAll. That holds back no dated credit, so it need not read the pending entries from before its start.
+func (qs *Queries) FeedOfAllCursor(since Bound) ([]byte, error) {
+	at := qs.current()
+	place, err := qs.feedStart(at, since)
+	if err != nil {
+		return nil, err
+	}
+	return at.encodeFeed(place), nil
+}
+
+// feedStart gives the place after the held entries that lie before a feed's start.
+func (qs *Queries) feedStart(at moment, since Bound) (*feedPlace, error) {
+	counts := at.tip.Counts
 	if since != (Bound{}) {
 		var err error
-		if counts, err = p.countsAt(Period{Since: since}.before(), 0); err != nil {
+		if counts, err = qs.past(at).countsAt(Period{Since: since}.before(), 0); err != nil {
 			return nil, err
 		}
 	}
 	if since.Accepted != 0 {
-		if err := qs.rewindToDoubts(p.view, counts, since.Accepted); err != nil {
-			return nil, err
-		}
-		return p.encodeCursor(acceptedFeedCursor, counts, counts, []entry.Number{entry.Number(since.Accepted)}), nil
+		return &feedPlace{acceptedFeedCursor, counts, counts, int64(since.Accepted)}, qs.rewindToDoubts(at.view, counts, since.Accepted)
 	}
-	return p.encodeCursor(feedCursor, counts, counts, []entry.Number{entry.Number(max(since.Stamp, 0))}), nil
+	return &feedPlace{feedCursor, counts, counts, int64(max(since.Stamp, 0))}, nil
+}
+
+// releasedBefore says what an outpost had released before the time at which a feed starts. It is not set for a feed that starts at no time.
+func (qs *Queries) releasedBefore(at moment, place *feedPlace, home entry.Outpost) (releasePlace, error) {
+	if place.since == 0 || !at.anyDated {
+		return releasePlace{}, nil
+	}
+	since := Bound{Stamp: entry.Stamp(place.since)}
+	if place.tag == acceptedFeedCursor {
+		since = Bound{Accepted: entry.Time(place.since)}
+	}
+	start, err := qs.feedStart(at, since)
+	if err != nil {
+		return releasePlace{}, err
+	}
+	reach, err := dating.ReachAfter(at.calendar, at.view, home, start.seen[home])
+	return releasePlace{set: true, done: reach}, err
 }
 
 // rewindToDoubts lowers each count to before the entries that may truly be from a time or later, although their dates are earlier.
@@ -68,6 +105,12 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	if err != nil {
 		return page, err
 	}
+	atStart := sync.OnceValues(func() (releasePlace, error) { return qs.releasedBefore(at, place, id.Home()) })
+	if !releases.set {
+		if releases, err = atStart(); err != nil {
+			return page, err
+		}
+	}
 	final, seen := place.final, place.seen
 	if err := at.giveReleases(id, &releases, final, seen, &page, limit); err != nil {
 		return page, err
@@ -84,7 +127,14 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 				return err
 			}
 			done[row.Outpost], row.Unreleased = row.Number, row.Unreleased && row.To != id || releases.waits(id, &row)
-			inPeriod := place.includes(&row.Entry, qs.Genesis) || row.Dated() && row.To == id
+			inPeriod := place.includes(&row.Entry, qs.Genesis)
+			if !inPeriod && row.Dated() { // a dated credit belongs to the time of its release
+				start, err := atStart()
+				if err != nil {
+					return err
+				}
+				inPeriod = start.waits(id, &row)
+			}
 			if inPeriod && (unreleased || !releases.waits(id, &row)) {
 				page.Rows = append(page.Rows, row)
 			}
@@ -104,5 +154,22 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	}
 	qs.markCleared(at, page.Rows)
 	page.Next = releases.before(at.encodeFeed(place))
+	if err == nil && len(page.Rows) == 0 && at.anyDated && id.Home() != qs.Home {
+		page.NextRelease, err = at.nextRelease(id)
+	}
 	return page, err
+}
+
+// nextRelease gives the first time still to come at which the clock here releases a filed payment to another outpost's account, or 0.
+func (m moment) nextRelease(id entry.Account) (next entry.Time, _ error) {
+	now := m.reachOf(id.Home())
+	for payment, err := range dating.ReleasedTo(m.calendar, id, now, entry.Reach{Time: math.MaxInt64, Final: now.Final}, 0) {
+		if err != nil {
+			return 0, err
+		}
+		if next == 0 || payment.Time < next {
+			next = payment.Time
+		}
+	}
+	return next, nil
 }

@@ -82,6 +82,13 @@ type Search struct {
 	// account, Only names it, and the search reads just the blocks that have it.
 	Sees func(entry.Account) bool
 	Only entry.Account
+	// like, if set, has the payer, payee and amount that a payment must have.
+	like *entry.Entry
+}
+
+// Like narrows a search to one payer, payee and amount.
+func (q *Search) Like(from, to entry.Account, amount entry.Amount) {
+	q.Only, q.Digests, q.like = from, []uint32{AnyMemoDigest(to, amount)}, &entry.Entry{From: from, To: to, Amount: amount}
 }
 
 // FindPayments gives a page of a search, oldest first. An empty cursor asks for the first.
@@ -185,6 +192,9 @@ func newFinder(q Search) *finder {
 func (f *finder) matches(e *entry.Entry) bool {
 	if e.Kind != entry.Payment || e.AcceptedAt < f.Since || !f.Sees(e.From) && !f.Sees(e.To) {
 		return false
+	}
+	if like := f.like; like != nil {
+		return e.From == like.From && e.To == like.To && e.Amount == like.Amount
 	}
 	var space [2]uint32
 	return f.wants(AnyMemoDigest(e.To, e.Amount)) || slices.ContainsFunc(AppendDigests(space[:0], e.To, e.Amount, e.Memo), f.wants)

@@ -42,6 +42,31 @@ func (qs *Queries) SequelsOf(id entry.ID) (Sequels, error) {
 	return Sequels{last, found.Amount}, errors.Join(err, rowErr)
 }
 
+// KnownSequels is SequelsOf if this outpost knows them, and else nil. Every outpost knows how a hold ended once the hold's home has left.
+func (qs *Queries) KnownSequels(row *Row) (*Sequels, error) {
+	switch {
+	case row.Kind == entry.Hold && row.Outpost == qs.Home, row.Kind == entry.Payment && !row.To.None() && row.To.Home() == qs.Home:
+		found, err := qs.SequelsOf(row.ID())
+		return &found, err
+	case row.Kind == entry.Hold && qs.Summary().Roster.Left.Has(row.Outpost):
+		return qs.current().endOf(row)
+	}
+	return nil, nil
+}
+
+// endOf searches its payer's later entries for the end of another outpost's hold, since only a hold's home has an index of those.
+func (m moment) endOf(hold *Row) (*Sequels, error) {
+	for later, err := range m.view.Postings(hold.Outpost, hold.From, entry.Range{First: hold.Number + 1, Last: m.view.Count(hold.Outpost)}, false) {
+		if err != nil {
+			return nil, err
+		}
+		if later.Entry.Extras.Fields().Other == hold.ID() {
+			return &Sequels{m.row(hold.Outpost, later.Number, later.Entry), later.Entry.Amount}, nil
+		}
+	}
+	return nil, nil
+}
+
 func (m moment) records() holding.Records {
 	return holding.Records{Calendar: m.calendar, Held: m.view, Closings: m.closings}
 }

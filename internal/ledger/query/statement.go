@@ -80,17 +80,18 @@ func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) 
 }
 
 // Incoming gives the first payments to an account that are held here and can't be spent yet, in their final order.
-func (qs *Queries) Incoming(id entry.Account, limit int) (Page, error) {
-	return qs.fromOthers(id, limit, false)
+// It counts the dated ones and leaves them out, unless unreleased is set.
+func (qs *Queries) Incoming(id entry.Account, limit int, unreleased bool) (Page, error) {
+	return qs.fromOthers(id, limit, false, unreleased)
 }
 
 // Arrivals gives the last payments to an account from other outposts that can be spent, newest first.
 func (qs *Queries) Arrivals(id entry.Account, limit int) (Page, error) {
-	return qs.fromOthers(id, limit, true)
+	return qs.fromOthers(id, limit, true, false)
 }
 
 // fromOthers lists other outposts' payments to an account, going away from the point up to which they can be spent.
-func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, error) {
+func (qs *Queries) fromOthers(id entry.Account, limit int, arrived, unreleased bool) (Page, error) {
 	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.advised()}
 	if err != nil {
@@ -118,8 +119,12 @@ func (qs *Queries) fromOthers(id entry.Account, limit int, arrived bool) (Page, 
 		if err != nil || len(page.Rows) == limit {
 			return page, err
 		}
-		if (row.State == StateIncoming) != arrived && row.To == id && row.Kind < entry.Hold && (!arrived || !row.Unreleased) {
+		switch {
+		case (row.State == StateIncoming) == arrived || row.To != id || row.Kind >= entry.Hold:
+		case unreleased || !row.Unreleased:
 			page.Rows = append(page.Rows, row)
+		case !arrived:
+			page.UnreleasedLeftOut++
 		}
 	}
 	return page, nil

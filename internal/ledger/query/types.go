@@ -17,7 +17,7 @@ var (
 	// ErrNotFinal means that a read asked about a point that is not final here yet.
 	ErrNotFinal = errors.New("not final here yet")
 	// ErrLateCredit means that a balance by date would count a debit, and not the credit that paid for it.
-	ErrLateCredit = errors.New("the balance at that time is not known, since the account had spent a credit that bears a later date; ask for a later time, or go by stamp")
+	ErrLateCredit = errors.New("the balance at that time is not known, since the account had spent a credit whose entry has yet to arrive, or bears a later date; ask again once the period is complete, or for another time")
 	// ErrClosed means that the replica has moved on to another copy of the ledger.
 	ErrClosed = errors.New("the ledger was closed")
 	// ErrBadCursor means that a cursor did not come from the read that it was given to.
@@ -133,8 +133,12 @@ type Page struct {
 	Ahead money.Ahead
 	// Ends is set in the first page of a statement of a period.
 	Ends *Ends
-	// Balances is set in all its pages, and has the account's balance after each row.
+	// Balances is set in all its pages, and has the sum of the account's entries up to each row. Where that is negative, the balance is not known.
 	Balances []entry.Amount
+	// UnreleasedLeftOut counts the dated payments that a list of incoming ones has passed over.
+	UnreleasedLeftOut int
+	// NextRelease is set in an empty page of a feed away from the account's home, if the clock alone will bring it a dated credit.
+	NextRelease entry.Time
 	// More says that a feed of many accounts has yet to catch up.
 	More bool
 	// TakenBack is set in a feed. For each stream that a restore has cut since the cursor was made, it has the first number that is void.

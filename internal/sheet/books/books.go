@@ -30,10 +30,19 @@ func (r *Running) add(account entry.Account, amount entry.Amount) *entry.Amount 
 		return nil
 	}
 	r.balances[i] += amount
-	return &r.balances[i]
+	return known(&r.balances[i])
 }
 
-// Post gives the balances of an entry's accounts after it. Each is nil for an account that is not in the books, and is good until the next call.
+// known gives nil for a negative sum, which no account ever held. It lacks a credit whose entry has yet to arrive, or bears a later date.
+func known(sum *entry.Amount) *entry.Amount {
+	if *sum < 0 {
+		return nil
+	}
+	return sum
+}
+
+// Post gives the balances of an entry's accounts after it. Each is good until the next call.
+// It is nil if the account is not in the books, or its balance is not known.
 func (r *Running) Post(e *entry.Entry) (from, to *entry.Amount) {
 	return r.add(e.From, -e.Amount), r.add(e.To, e.Amount)
 }
@@ -47,6 +56,9 @@ type Line struct {
 	// Change is what the entry does to the account, and Balance the result.
 	Change, Balance entry.Amount
 }
+
+// KnownBalance is the line's Balance, or nil if that is not known.
+func (l *Line) KnownBalance() *entry.Amount { return known(&l.Balance) }
 
 // Statements regroups the books by account. What doesn't fit in a few megabytes waits in a temporary file. Close it when done.
 type Statements struct {

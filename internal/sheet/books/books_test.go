@@ -7,8 +7,22 @@ import (
 	"testing"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
+
+func TestARunningBalanceIsLeftOutWhileItLacksASpentCredit(t *testing.T) {
+	var r Running
+	spender, shop := entry.NewAccount(0, 1), entry.NewAccount(0, 2)
+	r.Open(spender, 0)
+	r.Open(shop, 0)
+	if from, to := r.Post(&entry.Entry{From: spender, To: shop, Amount: 4}); from != nil || *to != 4 {
+		t.Errorf("after the debit the balances are %v and %d", from, *to)
+	}
+	if _, to := r.Post(&entry.Entry{To: spender, Amount: 5}); *to != 1 {
+		t.Errorf("after the credit the balance is %d", *to)
+	}
+}
 
 func TestStatementsAreRegroupedWhateverFitsInMemory(t *testing.T) {
 	chance, page := rand.New(rand.NewPCG(1, 1)), new(api.Books)

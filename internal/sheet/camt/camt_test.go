@@ -37,8 +37,8 @@ func TestEntriesFitTheStandardAndLoseNothing(t *testing.T) {
 	long, fits := strings.Repeat("x", 32), strings.Repeat("k", 35)
 	for want, e := range map[string]*api.Entry{
 		`<Amt Ccy="EUR">12.50</Amt><CdtDbtInd>CRDT</CdtDbtInd><Sts><Cd>BOOK`:       {State: api.StateFinal},
-		"PDNG</Cd></Sts><BookgDt><DtTm>2031-03-01T00:00:00Z</DtTm></BookgDt><BkTx": {State: api.StateIncoming, AcceptedAt: timestamppb.New(day)},
-		"<ValDt><DtTm>2031-03-01T00:00:00Z<":                                       {ReleaseAt: timestamppb.New(day)},
+		"PDNG</Cd></Sts><BookgDt><DtTm>2031-03-01T00:00:00Z</DtTm></BookgDt><BkTx": {Outpost: "earth", State: api.StateIncoming, AcceptedAt: timestamppb.New(day)},
+		"<ValDt><DtTm>2031-03-01T00:00:00Z<":                                       {ReleaseAt: timestamppb.New(day), Unreleased: true},
 		"<EndToEndId>" + fits + "<":                                                {Key: fits},
 		"<EndToEndId>NOTPROVIDED<":                                                 {Key: fits + "1"},
 		"<AddtlTxInf>" + fits + "1<":                                               {Key: fits + "1"},
@@ -52,6 +52,30 @@ func TestEntriesFitTheStandardAndLoseNothing(t *testing.T) {
 		e.Kind = "payment"
 		if got := document(t, true, books.Line{Entry: e, Change: 12_50}); !strings.Contains(got, want) {
 			t.Errorf("want %s in\n%s", want, got)
+		}
+	}
+}
+
+func TestACreditHasAValueDateOnlyIfThatIsKnown(t *testing.T) {
+	on := func(n int) *timestamppb.Timestamp { return timestamppb.New(day.AddDate(0, 0, n-1)) }
+	for _, c := range []struct {
+		credit *api.Entry
+		want   string
+	}{
+		{&api.Entry{Outpost: "mars", State: api.StateFinal}, "2031-03-01"},
+		{&api.Entry{Outpost: "mars", State: api.StateIncoming, ReleaseAt: on(2), Unreleased: true}, "2031-03-02"},
+		{&api.Entry{Outpost: "mars", State: api.StateFinal, ReleaseAt: on(2)}, ""},
+		{&api.Entry{Outpost: "earth", State: api.StateFinal}, ""},
+		{&api.Entry{Outpost: "earth", State: api.StateAccepted}, ""},
+		{&api.Entry{Outpost: "earth", State: api.StateFinal, ReleaseAt: on(2)}, ""},
+		{&api.Entry{Outpost: "earth", State: api.StateIncoming, ReleaseAt: on(2), Unreleased: true}, ""},
+		{&api.Entry{Outpost: "earth", State: api.StateFinal, ReleaseAt: on(2), Unreleased: true}, "2031-03-02"},
+		{&api.Entry{Outpost: "earth", State: api.StateFinal, ReleaseAt: on(2), SpendableBy: on(3)}, "2031-03-03"},
+	} {
+		c.credit.To, c.credit.AcceptedAt = "mars:1", on(1)
+		_, value, _ := strings.Cut(document(t, true, books.Line{Entry: c.credit, Change: 1}), "<ValDt><DtTm>")
+		if got, _, _ := strings.Cut(value, "T"); got != c.want {
+			t.Errorf("the value date of %v is %q, want %q", c.credit, got, c.want)
 		}
 	}
 }

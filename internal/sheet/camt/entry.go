@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/google/uuid"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -24,17 +25,26 @@ func (w *Writer) entry(e *api.Entry, change int64) *reportEntry {
 	if len(e.Id) > maxID {
 		r.ID, r.LongID = "", e.Id
 	}
-	switch { // the value date is when the money leaves, or can be spent
-	case change < 0:
-		r.Value = &r.Booked
-	case e.SpendableBy != nil:
-		r.Value = new(dateTime(e.SpendableBy.AsTime()))
-	case e.ReleaseAt != nil:
-		r.Value = new(dateTime(e.ReleaseAt.AsTime()))
-	case e.State != api.StateIncoming:
-		r.Value = &r.Booked
+	if at := valueDate(e, change); at != nil {
+		r.Value = new(dateTime(at.AsTime()))
 	}
 	return r
+}
+
+// valueDate is when the money leaves, or can be spent. It is nil if the entry doesn't tell: another outpost's credit can wait for weeks after its dates.
+func valueDate(e *api.Entry, change int64) *timestamppb.Timestamp {
+	payeesHome, _, _ := strings.Cut(e.To, ":")
+	switch local := e.Outpost == payeesHome; {
+	case change < 0:
+		return e.AcceptedAt
+	case e.SpendableBy != nil:
+		return e.SpendableBy
+	case e.Unreleased && (local || e.State == api.StateFinal): // its payee's home says that it waits for nothing but its time
+		return e.ReleaseAt
+	case local && e.ReleaseAt == nil:
+		return e.AcceptedAt
+	}
+	return nil
 }
 
 // codeOf calls a payment a credit transfer, issued or received, and a refund its return. The rest are miscellaneous.

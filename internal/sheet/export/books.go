@@ -22,7 +22,10 @@ func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
 		return append(words.AppendAmount(append(b, kind...), line.Balance), ",,,,,,,,,,\n"...)
 	}
 	b = append(append(append(b, ','), line.Entry.Kind...), ',')
-	b = words.AppendAmount(append(words.AppendAmount(b, line.Change), ','), line.Balance)
+	b = append(words.AppendAmount(b, line.Change), ',')
+	if balance := line.KnownBalance(); balance != nil {
+		b = words.AppendAmount(b, *balance)
+	}
 	b = append(append(append(append(b, ','), line.Entry.Id...), ','), line.Entry.State...)
 	b = e.acceptances.append(append(b, ','), r.AcceptedAt)
 	b = append(append(append(append(b, ','), line.Entry.From...), ','), line.Entry.To...)

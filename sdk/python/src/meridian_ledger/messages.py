@@ -398,7 +398,7 @@ class Entry:
     """Set by the payee's home while a dated payment can't be spent, even if it is final."""
     spendable_by: Timestamp | None = None
     """A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
-    payee's home sets it, in statements and in GetPayment. It is unset for a credit that could be spent before that outpost kept such times."""
+    payee's home sets it, in statements, GetBooks and GetPayment. It is unset for a credit that could be spent before that outpost kept such times."""
     refund_of: str = ""
     """The payment that this one pays back."""
     hold: str = ""
@@ -409,7 +409,7 @@ class Entry:
     per_day_minor: int | None = None
     """Set for a "limit", unless that lifts the limit."""
     balance_minor: int | None = None
-    """The account's balance after this entry. Only a statement of a period has it."""
+    """The account's balance after this entry. Only a statement of a period has it, and not where the entries so far lack a spent credit and add up to less than zero."""
     key: str = ""
     """The key of the request that made it, or of its atomic batch if the row had none. Only GetBooks and the feed of all accounts have it, for
     an entry that one of those accounts made while it was a bank's. It is empty if a restore has lost the key."""
