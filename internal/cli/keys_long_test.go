@@ -145,6 +145,7 @@ func TestRunbookChangeKeys(t *testing.T) {
 	for _, name := range []string{"before.token", "after.token", "admin.token"} {
 		o.run(readWith+name, 1, endedByRotation)
 	}
+	o.awaitCalm(entries)
 	o.run("pay mars:1 earth:1 1.00 --token-file .meridian/admin/mars.token", 0, "")
 	o.awaitHealth(entries + 1)
 	o.awaitKeys()

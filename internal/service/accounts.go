@@ -18,10 +18,28 @@ func (s *service) Deposit(ctx context.Context, in *api.CashRequest) (*api.Answer
 }
 
 func (s *service) Withdraw(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
-	if in.Memo == entry.SettlementMemo && !callerOf(ctx).Operates() { // a bank could deposit the sum again, with the alarm ended
-		return nil, rpc.Problemf(api.ReasonForbidden, "only an operator may settle a cover; give the withdrawal another memo")
+	if in.Memo == entry.SettlementMemo {
+		if err := s.checkSettlement(ctx, in); err != nil {
+			return nil, err
+		}
 	}
 	return s.actOn(ctx, apiconnect.LedgerWithdrawProcedure, in, cashRequest(entry.Withdrawal, in))
+}
+
+// checkSettlement keeps a cover's settlement away from the banks. It would lower a bank's net deposits, which lets the bank create the sum again.
+func (s *service) checkSettlement(ctx context.Context, in *api.CashRequest) error {
+	if !callerOf(ctx).Operates() {
+		return rpc.Problemf(api.ReasonForbidden, "only an operator may settle a cover; give the withdrawal another memo")
+	}
+	account, err := s.permitted(ctx, token.Manage, in.Account)
+	if err != nil {
+		return err
+	}
+	l, err := s.ledgerFrom(ctx, s.node.Inspect)
+	if err == nil && account.Home() == s.home && new(l.Banks()).Of(account.Number()) != nil {
+		return rpc.Problemf(api.ReasonRejected, "%s is a bank's account, and the bank could deposit the sum again; pay it to an account of no bank, and settle the cover from there", in.Account)
+	}
+	return err
 }
 
 func cashRequest(kind entry.Kind, in *api.CashRequest) ledger.Request {

@@ -45,14 +45,12 @@ func TestEveryRoleAgainstEveryChangeOfAnAccount(t *testing.T) {
 			a, err = c.LimitAccount(ctx, &api.LimitAccountRequest{Key: key, Account: account, Limit: &api.LimitAccountRequest_None{None: true}})
 		case "close":
 			a, err = c.CloseAccount(ctx, &api.CloseAccountRequest{Key: key, Account: account, ForwardTo: "earth-1:2"})
-		case "settle":
-			a, err = c.Withdraw(ctx, &api.CashRequest{Key: key, Account: account, AmountMinor: 1, Memo: entry.SettlementMemo})
 		}
 		return client.Reason(err) + a.GetReason()
 	}
 	// Every role tries each change, and the operator last. The answers are the bank's.
 	for i, step := range [][2]string{
-		{"settle", api.ReasonForbidden}, {"rename", ""}, {"rename", ""},
+		{"rename", ""}, {"rename", ""},
 		{"limit", ""}, {"limit", ""}, {"lift", "set_by_operator"}, {"lift", ""},
 		{"freeze", ""}, {"freeze", ""}, {"close", "frozen_by_operator"}, {"close", "frozen_by_operator"}, {"unfreeze", "frozen_by_operator"}, {"close", "set_by_operator"},
 	} {
@@ -121,4 +119,13 @@ func TestRevokingABanksTokenEndsThoseThatItIssued(t *testing.T) {
 	wantGood("another issuer's token", true, others)
 	_, err = n.Client(0, 0, client.Config{Token: link.Secret}).SignIn(ctx, &api.SignInRequest{})
 	wantReason(t, err, api.ReasonTokenRevoked)
+}
+
+func TestNoCoverIsSettledByABankOrFromItsAccounts(t *testing.T) {
+	t.Parallel()
+	roles := everyRole(t, rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}))
+	for _, c := range [][3]string{{"bank", "earth-1:1", api.ReasonForbidden}, {"operator", "earth-1:1", api.ReasonRejected}, {"operator", "earth-1:10", ""}} {
+		a, err := roles[c[0]].Withdraw(rig.Context(t), &api.CashRequest{Key: "k", Account: c[1], AmountMinor: 1, Memo: entry.SettlementMemo})
+		equal(t, "the "+c[0]+"'s settlement from "+c[1], client.Reason(err)+a.GetReason(), c[2])
+	}
 }
