@@ -188,7 +188,11 @@ func TestAfterARestoreABankGetsOnlyNumbersThatAreKnownToBeUnused(t *testing.T) {
 
 func TestAfterARestoreABankDepositsNothingUntilItIsGivenALimit(t *testing.T) {
 	o := NewOutpost(t, Mars)
-	limited, unlimited := o.Charter("1"), o.Charter("2")
+	o.Writes = ledger.Format5
+	unlimited := o.Charter("2")
+	o.Writes = ledger.NewestFormat
+	limited := o.Charter("1")
+	Want(t, "the older bank's limit", new(o.Banks()).Of(2).Limit, nil)
 	command(t, o, banking.Command{Limit: &banking.Limit{Bank: limited, Amount: 500}})
 	o.Request(ledger.Request{Kind: entry.Withdrawal, From: Account(Mars, 1), Amount: 10})
 	restore(t, o, 7)

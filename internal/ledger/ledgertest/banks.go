@@ -7,6 +7,7 @@ import (
 )
 
 // Charter gives accounts such as "1-2" to a bank with the highest limit, as the issuing of its token does.
+// A bank that format 5 begins with no limit is left so.
 func (o *Outpost) Charter(text string) entry.Bank {
 	o.T.Helper()
 	accounts, err := entry.ParseAccountRanges(text)
@@ -16,7 +17,9 @@ func (o *Outpost) Charter(text string) entry.Bank {
 	earlier, err := o.DepositsBefore(draft)
 	Must(o.T, err)
 	Must(o.T, o.Control(ledger.Control{Part: banking.Part.Command(banking.Command{Finish: &banking.Finish{Index: draft.Index, Earlier: earlier}})}))
-	bank := new(o.Banks()).With(accounts).Bank
-	Must(o.T, o.Control(ledger.Control{Part: banking.Part.Command(banking.Command{Limit: &banking.Limit{Bank: bank, Amount: entry.MaxAmount}})}))
-	return bank
+	bank := new(o.Banks()).With(accounts)
+	if bank.Limit != nil {
+		Must(o.T, o.Control(ledger.Control{Part: banking.Part.Command(banking.Command{Limit: &banking.Limit{Bank: bank.Bank, Amount: entry.MaxAmount}})}))
+	}
+	return bank.Bank
 }
