@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -60,11 +61,13 @@ type site struct {
 	lost *lostOutpost
 	// frozen is the leader of an earlier life, which still has its memory and its disk.
 	frozen *Machine
+	// leftALeader says that its last loss left such a leader.
+	leftALeader bool
 	// source is what its current life was restored from, and sure how many own entries that has at least.
 	source *backup
 	sure   entry.Number
-	// began is when its current life first answered.
-	began time.Duration
+	// restored is when its current life was restored, and began when that first answered.
+	restored, began time.Duration
 }
 
 // lostOutpost is an outpost that has lost its disks and awaits a restore.
@@ -417,6 +420,7 @@ func (s *lossStorm) lose(m *Machine) {
 		site.frozen = leader
 		leader.Pause(true)
 	}
+	site.leftALeader = site.frozen != nil
 	for _, each := range s.Outposts[home] {
 		delete(s.answered, each)
 		if delete(s.ledgers, each); each != site.frozen {
@@ -496,7 +500,7 @@ func (s *lossStorm) bringBack(home entry.Outpost) {
 	}
 	s.replace(first)
 	restore(first, ledger.Restore{Rank: pick(s.Sim, 0, uint64(s.Sim.Now()), s.rand.Uint64N(1<<40))})
-	site.lost = nil
+	site.lost, site.restored = nil, s.Sim.Now()
 	for _, m := range s.Outposts[home] {
 		m.Start()
 	}
@@ -595,6 +599,8 @@ func (s *lossStorm) recover() {
 func (s *lossStorm) restoreAgainIfTold() {
 	for _, m := range s.Machines() {
 		if m.process != nil && m.Replica.Leading() && m.Replica.CheckDisks() != nil && m.alarmSays("since the restore read it") {
+			gained := slices.ContainsFunc(slices.Collect(maps.Values(s.Vaults[m.Home].putAt)), func(at time.Duration) bool { return at >= s.sites[m.Home].restored })
+			s.Require(gained && s.sites[m.Home].leftALeader, "%v has halted, though no old leader has put anything in its vault since its restore", m)
 			s.strike(m, []Fault{{"restore it again", func() { s.lose(m) }}})
 		}
 	}
