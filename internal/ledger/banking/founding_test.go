@@ -102,3 +102,19 @@ func TestAStepEncodesOnlyTheBanksThatHaveChanged(t *testing.T) {
 		t.Errorf("hashing 300 banks after one deposit takes %.0f allocations", allocations)
 	}
 }
+
+func TestFormat5sBanksKeepTheirLimits(t *testing.T) {
+	o := NewOutpost(t, Earth)
+	o.Writes = formats.V5
+	unlimited := o.Charter("1")
+	command(t, o, banking.Command{Limit: &banking.Limit{Bank: o.Charter("2-3"), Amount: 500}})
+	command(t, o, banking.Command{Begin: numbers(3, 4)})
+	command(t, o, banking.Command{Finish: &banking.Finish{Index: o.Banks().Draft.Index}})
+	redrawn := new(o.Banks()).Of(3).Bank
+	for _, o.Writes = range []formats.Format{formats.V5, formats.V6} {
+		for bank, want := range map[entry.Bank]ledger.Reason{unlimited: 0, redrawn: ledger.DepositLimit} {
+			r := ledger.Request{Kind: entry.Deposit, To: Account(Earth, bank.Accounts.At(0)), Amount: 1, Key: o.NewKey()}
+			Want(t, "the deposit of the bank with "+bank.Accounts.String(), o.Submit(&ledger.Batch{Bank: bank, Requests: []ledger.Request{r}})[0].Reason, want)
+		}
+	}
+}
