@@ -40,9 +40,6 @@ func (s *writtenSheet) describe(w io.Writer) {
 	}
 }
 
-// referencePrefix keeps an id such as mars-10 from reading as a date, which a sheet may not have as a reference.
-const referencePrefix = "lost-"
-
 // writeSheet writes the old copy's payments after the shared entries. It leaves out any that has no key, since nothing
 // could tell whether that has been paid since, the rows of atomic batches, which a sheet could pay in part,
 // and any that would move another holder's money.
@@ -97,7 +94,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			if at := row.ReleaseAt().UTC(); at.After(status.Clock.AsTime()) {
 				release = at.Format(time.RFC3339Nano)
 			}
-			_ = out.Write([]string{referencePrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), cell, release})
+			_ = out.Write([]string{sheet.LostPrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), cell, release})
 		}
 		first += entry.Number(len(rows))
 	}

@@ -17,7 +17,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger/restoring"
-	"meridian.example/meridian/internal/sheet/export"
+	"meridian.example/meridian/internal/sheet"
 )
 
 // givenUpSheets writes the entries that another outpost's restore drops here, as sheets in the replica's folder.
@@ -118,10 +118,10 @@ func givenUpStatus(e *entry.Entry, whyNotPlain string, remade bool) string {
 }
 
 func appendGivenUp(line []byte, n *network.Network, id entry.ID, e *entry.Entry, status string) []byte {
-	line = fmt.Appendf(line, "%s%s,%s,%s,%s,", referencePrefix, n.FormatID(id), n.AppendAccount(nil, e.From), n.AppendAccount(nil, e.To), words.Amount(e.Amount))
+	line = fmt.Appendf(line, "%s%s,%s,%s,%s,", sheet.LostPrefix, n.FormatID(id), n.AppendAccount(nil, e.From), n.AppendAccount(nil, e.To), words.Amount(e.Amount))
 	release := ""
 	if at := e.ReleaseAt(); at != 0 {
 		release = words.Time(at.UTC())
 	}
-	return fmt.Appendf(export.AppendCell(line, e.Memo), ",%s,%s\n", release, status)
+	return fmt.Appendf(line, "%s,%s,%s\n", sheet.MemoCell(e.Memo), release, status)
 }

@@ -48,7 +48,8 @@ func TestPaymentsThatAPeerHeldBehindAGapComeOutAsASheet(t *testing.T) {
 	o.check(err)
 	o.run("pay --run again --file "+sheets[0], 1, `the column "status"`)
 	heading, _, _ := strings.Cut(string(text), "\n")
-	rent := regexp.MustCompile(`(?m)^lost-mars-\d+,mars:1,earth:2,0.50,'=Rent\d+,,`).Find(text)
+	rent := regexp.MustCompile(`(?m)^lost-mars-\d+,mars:1,earth:2,0.50,memo:%3DRent\d+,,`).Find(text)
 	o.write("approved.csv", fmt.Sprintf("%s\n%sapproved\n", heading, rent))
 	o.run("pay --run again --file approved.csv --json --timeout 2m", 0, `"new":1,`)
+	o.run("statement mars:1 --json", 0, `"memo":"=Rent`)
 }

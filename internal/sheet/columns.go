@@ -19,7 +19,8 @@ import (
 
 // Headings are as header.names has them. Cells are as plainCell gives them.
 var (
-	statusHeading = regexp.MustCompile(`stat(us|ut|o$)|estado|статус|状态|状態|^(is_)?(pay\?|freigabe|freigegeben|ok|approv(e|ed|al)|authori[sz]ed|active|include|(pay(ment)?|approval|row|account)_state)\??$`)
+	statusHeading = regexp.MustCompile(`^((pay(ment)?|approval|row|account|transfer|zahlungs|freigabe)_?)?(stat(us|ut|o)|estado|статус|状态|状態)\??$|` +
+		`^(is_)?(pay\?|freigabe|freigegeben|ok|approv(e|ed|al)|authori[sz]ed|active|include|(pay(ment)?|approval|row|account)_state)\??$`)
 	// stopHeading holds back the rows that are marked under it.
 	stopHeading = regexp.MustCompile(`^(is_)?(paid|(on_)?hold|cancell?ed|void|skip|exclude|paid_?(on|at|date)|date_?paid|bezahlt_am|payé_le)\??$`)
 	goWord      = regexp.MustCompile(`^(approved|authori[sz]ed|pending|ready|ok|open|active)$`)

@@ -30,22 +30,27 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027",
 			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Fälligkeit / 15. Mai 2027",
 			"Vencimiento / 15 de mayo de 2027", "Scadenza / 05-15-27",
+			"due / Sat May 15 09:00:00 UTC 2027", "due / 09:00 15 May 2027", "due / 27-05-15", "due / 27.05.15",
 		},
 		"is not understood": {
 			"Eräpäivä / 15.5.", "Maksupäivä / 46522", "Tila / hyväksytty / peruttu", "status / peruttu / peruttu", "Hyväksytty / 1 / 0", "Huom /  / älä maksa", "Valuta / 15.5.", "tax / 1.00 / wait",
 			"unit / $ / €", "code / EUR / EUR / CHF", "x / Dr.", "approved / AB / ", "Statut / validé / en attente",
 			"State / approved / pending", "Pay / yes / no", "Result / ok / failed", "pay no earlier than / 2027-05-15", "Eräpäivä / 15.5.2027",
 			"지급일 / 2027년 5월 15일", "Дата выплаты / 15 мая 2027 г.", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / Saturday, May 15, 2027",
+			"Paid Status / Yes", "Hold Status / Y", "Hold Status / Active", "Cancellation Status / Approved", "Status of hold / open", "Sperrstatus / ja",
 			// These are harmless, but nothing says so.
 			"next pay date / 2027-04-10", "payment method / wire / cash", "payment ref / 2090-01-01", "debit account / 4100 / 4200", "statut / validé / valide\u0301",
 			"state / CA / NY", "approved by / Ann / Bo", "payee sort code / 12-03-45", "payment for / market 50", "key / 1 / 2",
 			"bank / 12-03-45", "pay / 0.00 / 12.00",
 		},
-		"a date that can't be read": {"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May", "Scadenza / subito / 15/05/2027"},
-		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "Währung / Euro / Franken"},
-		"a debit":                   {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
-		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / "},
-		"holds its row back":        {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N", "status / Draft", "Date paid / 2027-03-01 / "},
+		"a date that can't be read": {
+			"due / 15 May 09:00", "due / 15/05 09:00", "due / 15 May 9am", "due / 15 May 09.00", "due / 15-19 May 2027", "due / 15-19 May", "due / May 15-19",
+			"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May", "Scadenza / subito / 15/05/2027",
+		},
+		"a mix of currencies": {"currency / JPY / EUR", "Ccy / usd /  / eur", "Währung / Euro / Franken"},
+		"a debit":             {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
+		"a mix of statuses":   {"status / approved / pending", "Payment Status / ok / "},
+		"holds its row back":  {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N", "status / Draft", "Date paid / 2027-03-01 / "},
 	} {
 		for _, column := range columns {
 			text, heading := withColumn(column)
@@ -65,7 +70,8 @@ func TestOtherColumnsAreIgnored(t *testing.T) {
 		"net pay / 46522 / 1.250,00 / 20270515", "days paid / 20 / 21",
 		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ",
 		"status / approved / Approved. / ａｐｐｒｏｖｅｄ", "status / pending", "marital status / single / married", "approved / yes / yes", "paid / no / no",
-		"role / payee / payer",
+		"role / payee / payer", "Payment Status / ready", "ApprovalStatus / approved", "Zahlungsstatus / ok",
+		"due / Mon Feb 15 09:00:00 UTC 2027 / 2/15/2027 9:00 AM / 2027-02-15 09:00:00.000 +0100 / 15 Feb 2027 9h30 / 28-Feb-27 / Feb 15, 2027",
 		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "invoice / 1041 / 32.02.13 / A7",
 	} {
 		text, _ := withColumn(column)

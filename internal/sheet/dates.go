@@ -26,18 +26,21 @@ func isAhead(cell string, now func() time.Time) (ahead, known bool) {
 var wholeDate = regexp.MustCompile(`^(20\d\d ?[-./年년] ?\d\d? ?[-./月월] ?\d\d?[.日일]?|\d\d?[-./] ?\d\d?[-./] ?20\d\d|\d\d?/\d\d?/\d\d|\d\d[-.]\d\d[-.]\d\d|` +
 	`\d\d?(st|nd|rd|th|er)?[-. ]+(de )?\pL+[-., ]+(de )?20\d\d( ?г)?|\d\d?[- ][a-z]{3}[- ]\d\d|([a-z]+, )?[a-z]{3,9}\.? \d\d?(st|nd|rd|th)?, 20\d\d)([t ]\d\d?:\d\d.*)?$`)
 
+// timeOfDay matches a time in lower case, with any offset, whose numbers are no part of a date.
+var timeOfDay = regexp.MustCompile(`\d\d?:\d\d(:\d\d(\.\d+)?)?( ?(utc|gmt)?[+-][01]\d(:?\d\d|$))?|\b\d\d? ?([ap]\.?m|uhr|h(\d\d)?)\b`)
+
 // A spreadsheet shows a date that has lost its format as a count of days. These are from 2009 to 2173.
 const firstSerialDate, lastSerialDate = 40_000, 99_999
 
 // dateReadings gives the days that a text in lower case could mean. A month alone stands for its first day.
 func dateReadings(text string) (readings []time.Time) {
 	var numbers []int
-	month, named := 0, false
-	for _, part := range datePart.FindAllString(text, -1) {
+	month, beforeMonth, named := 0, 0, false
+	for _, part := range datePart.FindAllString(timeOfDay.ReplaceAllString(text, " "), -1) {
 		if n, err := strconv.Atoi(part); err == nil {
 			numbers = append(numbers, n)
 		} else if t, err := time.Parse("Jan", part[:min(len(part), len("Jan"))]); err == nil && (len(part) == len("Jan") || strings.HasPrefix(strings.ToLower(t.Month().String()), part)) {
-			month = int(t.Month())
+			month, beforeMonth = int(t.Month()), len(numbers)
 		} else {
 			named = true
 		}
@@ -51,9 +54,10 @@ func dateReadings(text string) (readings []time.Time) {
 		}
 	}
 	switch n := numbers; {
-	case month != 0 && len(n) >= 2 && n[0] > 31:
+	case len(n) > 3, month != 0 && len(n) > 2: // a number is left over, so any could be the year
+	case month != 0 && len(n) == 2 && n[0] > 31:
 		add(n[0], month, n[1])
-	case month != 0 && len(n) >= 2:
+	case month != 0 && len(n) == 2 && (n[1] > 31 || beforeMonth == 1): // 15-19 May has no year
 		add(n[1], month, n[0])
 	case month != 0 && len(n) == 1 && n[0] > 31:
 		add(n[0], month, 1)
@@ -61,11 +65,12 @@ func dateReadings(text string) (readings []time.Time) {
 		for month := range 12 {
 			add(n[1], month+1, n[0])
 		}
-	case len(n) >= 3 && n[0] > 31:
+	case len(n) == 3 && n[0] > 31:
 		add(n[0], n[1], n[2])
-	case len(n) >= 3:
+	case len(n) == 3:
 		add(n[2], n[1], n[0])
 		add(n[2], n[0], n[1])
+		add(n[0], n[1], n[2])
 	case len(n) == 2 && max(n[0], n[1]) > 99:
 		add(max(n[0], n[1]), min(n[0], n[1]), 1)
 	case len(n) == 1 && n[0] >= firstSerialDate && n[0] <= lastSerialDate:

@@ -76,7 +76,7 @@ const memoPrefix = "memo:"
 // plainMemo matches the memos that neither a spreadsheet nor a sheet's reader changes, or takes for anything but text.
 var plainMemo = regexp.MustCompile(`^(\pL\pL+( \pL+)*)?$`)
 
-// MemoCell gives the memo's cell in a row that has an original_key. A key repeats a request only with the very same memo.
+// MemoCell gives the memo's cell in a row that has an original_key, or a reference with LostPrefix. A key repeats a request only with the very same memo.
 func MemoCell(memo string) string {
 	if plainMemo.MatchString(memo) {
 		return memo
@@ -95,6 +95,19 @@ func originalMemo(cell string) (string, error) {
 		return "", fmt.Errorf("the memo %q is not as `backup compare` wrote it: %w", cell, err)
 	}
 	return memo, nil
+}
+
+// LostPrefix begins the reference of a payment that a restore lost. It keeps an id such as mars-10 from reading as a date.
+const LostPrefix = "lost-"
+
+// keylessMemo undoes MemoCell in a lost payment's row. A cell that MemoCell can't have written is the clerk's own text.
+func keylessMemo(reference, cell string) string {
+	if strings.HasPrefix(reference, LostPrefix) {
+		if memo, err := originalMemo(cell); err == nil && MemoCell(memo) == cell {
+			return memo
+		}
+	}
+	return cell
 }
 
 // checkKeys finds a payer's key that two rows have, and rows without keys among rows with them.

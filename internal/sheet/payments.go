@@ -96,6 +96,8 @@ func readPayment(n *network.Network, cells []string) (Payment, error) {
 	var badFrom, badTo, badAmount, badKey, badRelease error
 	if badKey = p.readKey(cells[6]); p.OriginalKey != "" {
 		p.Memo, badKey = originalMemo(p.Memo)
+	} else {
+		p.Memo = keylessMemo(p.Reference, p.Memo)
 	}
 	if cells[7] != "" {
 		p.Release, badRelease = ParseRelease(cells[7])
