@@ -111,8 +111,19 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 			return page, err
 		}
 	}
+	// belongs reports whether a row is from the feed's start or later. A dated credit belongs to the time of its release.
+	belongs := func(row *Row) (bool, error) {
+		if included := place.includes(&row.Entry, qs.Genesis); included || !row.Dated() {
+			return included, nil
+		}
+		if id.Home() != qs.Home && row.Outpost == id.Home() { // this goes by the clock, as in reachOf: its home's release may not be here yet
+			return row.To == id && int64(row.ReleaseAt()) >= place.since, nil
+		}
+		start, err := atStart()
+		return start.waits(id, row), err
+	}
 	final, seen := place.final, place.seen
-	if err := at.giveReleases(id, &releases, final, seen, &page, limit); err != nil {
+	if err := at.giveReleases(id, &releases, final, seen, belongs, &page, limit); err != nil {
 		return page, err
 	}
 	// drain reports the entries after done, up to top, and moves done past them.
@@ -127,15 +138,13 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 				return err
 			}
 			done[row.Outpost], row.Unreleased = row.Number, row.Unreleased && row.To != id || releases.waits(id, &row)
-			inPeriod := place.includes(&row.Entry, qs.Genesis)
-			if !inPeriod && row.Dated() { // a dated credit belongs to the time of its release
-				start, err := atStart()
-				if err != nil {
-					return err
-				}
-				inPeriod = start.waits(id, &row)
+			inPeriod, err := belongs(&row)
+			if err != nil {
+				return err
 			}
-			if inPeriod && (unreleased || !releases.waits(id, &row)) {
+			// A credit that may yet be released before the start would never come again as final.
+			undecided := int64(max(at.reading, row.ReleaseAt())) < place.since && !place.includes(&row.Entry, qs.Genesis)
+			if inPeriod && (unreleased && !undecided || !releases.waits(id, &row)) {
 				page.Rows = append(page.Rows, row)
 			}
 		}

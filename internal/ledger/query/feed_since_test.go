@@ -41,3 +41,44 @@ func TestAFeedThatStartsInABlackoutGivesTheReleasesAfterItsStart(t *testing.T) {
 		Want(t, "the final credits afterwards", given(f.final), "0 0 1 1 1")
 	}
 }
+
+func TestAFeedThatStartsLaterGivesACreditAsFinalOrNotAtAll(t *testing.T) {
+	for _, reader := range []entry.Outpost{Mars, Earth} {
+		for _, unreleased := range []bool{false, true} {
+			all, shop := NewFoundedOutposts(t), Account(Mars, 1)
+			mars, read := all[Mars], all[reader].Feed
+			if unreleased {
+				read = all[reader].FeedWithUnreleased
+			}
+			dated := func(wait time.Duration) entry.Number {
+				return mars.Request(ledger.Request{From: Account(Mars, 2), To: shop, Amount: 1, Release: ledger.ReleaseAfter(wait)}).ID(Mars).Number
+			}
+			early, late := dated(time.Hour), dated(5*time.Hour)
+			cursor, err := all[reader].FeedCursor(ledger.Bound{Accepted: mars.Clock.Add(3 * time.Hour)})
+			Must(t, err)
+			if reader != Mars {
+				Converge(all)
+			}
+			given, final := map[entry.Number]int{}, map[entry.Number]int{}
+			follow := func() {
+				page, err := read(shop, cursor, 100)
+				Must(t, err)
+				cursor = page.Next
+				for _, row := range page.Rows {
+					if given[row.Number]++; row.State == ledger.StateFinal && !row.Unreleased {
+						final[row.Number]++
+					}
+				}
+			}
+			for range 4 {
+				follow()
+				for _, o := range all {
+					o.Tick(2 * time.Hour)
+				}
+			}
+			Converge(all)
+			follow()
+			Want(t, fmt.Sprintf("at outpost %d, with unreleased %t, the early credit and the late one", reader, unreleased), fmt.Sprint(given[early], final[late]), "0 1")
+		}
+	}
+}

@@ -68,7 +68,7 @@ func (m moment) reachOf(home entry.Outpost) entry.Reach {
 
 // giveReleases adds to a page the credits that the feed passed over and that have been released since.
 // final and seen are how far the feed has come through each stream's final and pending entries.
-func (m moment) giveReleases(id entry.Account, p *releasePlace, final, seen []entry.Number, page *Page, limit int) (err error) {
+func (m moment) giveReleases(id entry.Account, p *releasePlace, final, seen []entry.Number, belongs func(*Row) (bool, error), page *Page, limit int) (err error) {
 	if !m.anyDated {
 		return nil
 	}
@@ -103,12 +103,17 @@ func (m moment) giveReleases(id entry.Account, p *releasePlace, final, seen []en
 		if err != nil {
 			return err
 		}
+		if ok, err := belongs(&row); err != nil {
+			return err
+		} else if !ok {
+			continue
+		}
 		if s := row.Outpost; row.Number <= final[s] || row.Number <= seen[s] && row.State != StateFinal { // the feed has yet to come to any other
 			page.Rows = append(page.Rows, row)
 		}
 	}
 	*p = releasePlace{set: true, done: p.goal}
-	return m.giveReleases(id, p, final, seen, page, limit) // that goal may have been an earlier page's
+	return m.giveReleases(id, p, final, seen, belongs, page, limit) // that goal may have been an earlier page's
 }
 
 // rowStamped gives the held entry that has a stamp.
