@@ -56,17 +56,17 @@ func newLobby(share *memory.Share, connections *gate.Connections) *lobby {
 
 // party is one token's part of the lobby.
 type party struct {
-	limits                 *limits
-	places, vague, resumed int
-	woken                  []*waiter
-	hasTurn                bool
-	jams                   map[*gate.Connection]*jam
+	limits                        *limits
+	places, vague, resumed, stuck int
+	woken                         []*waiter
+	hasTurn                       bool
+	jams                          map[*gate.Connection]*jam
 }
 
-// jam is a connection on which some of a token's woken reads are stuck, waiting for their caller to take the answers.
-// Each keeps a slot, so only a few may be. The connection's other reads wait behind them, and other connections' don't.
+// jam is a token's woken reads on one connection: how many have begun, and those behind them. A read that is stuck, waiting for its caller to
+// take the answer, keeps a slot. So once a token has a few such, each of its connections runs one read at a time, and holds up only its own.
 type jam struct {
-	stuck  int
+	begun  int
 	behind []*waiter
 }
 
@@ -80,17 +80,31 @@ func (p *party) jamOn(c *gate.Connection) *jam {
 	return p.jams[c]
 }
 
-// next takes the first woken read that is in no full jam, if there is one.
+// next takes the first woken read that need not wait in a jam, if there is one.
 func (p *party) next() *waiter {
 	for len(p.woken) > 0 {
 		w := shift(&p.woken)
-		j := p.jams[w.connection]
-		if j == nil || j.stuck < p.limits.resumed {
+		j := p.jamOn(w.connection)
+		if j.begun == 0 || p.stuck < p.limits.resumed {
+			j.begun++
 			return w
 		}
 		j.behind = append(j.behind, w)
 	}
 	return nil
+}
+
+// finish follows a run on a connection, and lets the reads behind it go on.
+func (p *party) finish(c *gate.Connection) {
+	j := p.jams[c]
+	if j.begun--; p.stuck < p.limits.resumed {
+		p.woken, j.behind = append(p.woken, j.behind...), nil
+	} else if len(j.behind) > 0 {
+		p.woken = append(p.woken, shift(&j.behind))
+	}
+	if j.begun == 0 && len(j.behind) == 0 {
+		delete(p.jams, c)
+	}
 }
 
 // waiter is what is kept of a read from one run of its handler to the next.
@@ -250,8 +264,7 @@ func shift[T any](queue *[]*T) *T {
 
 // resume runs a woken read. After resumedFor that leaves its turn to other tokens, and once it waits for its caller, to its token's other reads too.
 func (l *lobby) resume(w *waiter) {
-	p, ofLobby, ofParty := w.party, 1, 1
-	var stuckIn *jam
+	p, ofLobby, ofParty, ofStuck := w.party, 1, 1, 0
 	var overdue *time.Timer
 	l.mu.Lock()
 	overdue = time.AfterFunc(resumedFor, func() {
@@ -262,8 +275,7 @@ func (l *lobby) resume(w *waiter) {
 		}
 		l.resumed, ofLobby = l.resumed-ofLobby, 0
 		if _, stuck := w.call.Waited(); stuck {
-			p.resumed, ofParty, stuckIn = p.resumed-1, 0, p.jamOn(w.connection)
-			stuckIn.stuck++
+			p.resumed, p.stuck, ofParty, ofStuck = p.resumed-1, p.stuck+1, 0, 1
 		} else {
 			overdue.Reset(resumedFor)
 		}
@@ -277,11 +289,8 @@ func (l *lobby) resume(w *waiter) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.resumed, p.resumed, ofParty = l.resumed-ofLobby, p.resumed-ofParty, 0
-	if j := stuckIn; j != nil {
-		if j.stuck, j.behind, p.woken = j.stuck-1, nil, append(p.woken, j.behind...); j.stuck == 0 {
-			delete(p.jams, w.connection)
-		}
-	}
+	p.stuck -= ofStuck
+	p.finish(w.connection)
 	l.dispatch(p)
 }
 

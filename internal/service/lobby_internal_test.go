@@ -195,6 +195,41 @@ func TestAConnectionThatIsNotReadHoldsUpOnlyItsOwnReads(t *testing.T) {
 	}
 }
 
+func TestAPoolThatIsNotReadKeepsFewSlots(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		const pool, each = 32, 50
+		ss, index, readAgain := newShares(), new(watch.Index), make(chan struct{})
+		var begun, heard atomic.Int64
+		for range pool {
+			paused := ss.uncounted()
+			for range each {
+				feed := enterOn(ss, paused, 1, token.Gateway, classRead)
+				putToSleep(feed, index, 1, func() {
+					defer feed.awaitCaller()()
+					begun.Add(1)
+					<-readAgain
+				})
+			}
+		}
+		healthy := ss.uncounted()
+		for range each {
+			putToSleep(enterOn(ss, healthy, 1, token.Gateway, classRead), index, 2, func() { heard.Add(1) })
+		}
+		for _, topic := range []watch.Topic{1, 2} {
+			time.Sleep(5 * time.Second)
+			index.Changed(topic)
+		}
+		if synctest.Wait(); heard.Load() != each || begun.Load() > int64(pool+2*ss.byToken[1].limits.resumed) {
+			t.Errorf("%d healthy reads ran, and %d reads are stuck", heard.Load(), begun.Load())
+		}
+		close(readAgain)
+		if synctest.Wait(); begun.Load() != pool*each {
+			t.Errorf("once the pool was read again, %d feeds had run", begun.Load())
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestReadsThatAnyCommandWakesAreRationed(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		ss, index := newShares(), new(watch.Index)
