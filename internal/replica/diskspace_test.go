@@ -21,7 +21,11 @@ func TestOnlyAVotersRoomCountsTowardsAMajority(t *testing.T) {
 		d := &diskSpace{low: low, free: make([]atomic.Int64, 3)}
 		replicas := []MemberStatus{{Role: "leader", DiskFreeBytes: roomy}, {Role: "follower", DiskFreeBytes: low - 1}, {Role: string(role), DiskFreeBytes: roomy}}
 		all := network.FirstSlots(len(replicas))
-		d.update(network.ForSlots(all, func(slot int) MemberStatus { return replicas[slot] }), &raftgroup.Status{Counted: all, Voters: all.Without(2)})
+		voters := all
+		if role == raftgroup.RoleLearner {
+			voters = all.Without(2)
+		}
+		d.update(network.ForSlots(all, func(slot int) MemberStatus { return replicas[slot] }), &raftgroup.Status{Counted: all, Voters: voters})
 		if got := d.ofOutpost(); got != want {
 			t.Errorf("with the third replica %s, the outpost's space is %d, want %d", role, got, want)
 		}
