@@ -60,7 +60,7 @@ func (c *moveOutpostCommand) Run(ctx context.Context, env *Env) error {
 	switch {
 	case err != nil:
 		return err
-	case int(home) >= len(roster.Members) || !a.Network.Active().Has(home):
+	case int(home) >= len(roster.Members) || !a.Network.Active().Has(home) && !a.restoreNeeds(ctx, beside, roster.Members[home]):
 		return usagef("%s is not in the roster at %s, or has retired", c.Name, c.Beside)
 	}
 	result := rosterResult{Outpost: c.Name, membershipReport: newMembershipReport(roster.Members[home].Membership)}
@@ -92,7 +92,9 @@ func (a *rosterAdmin) hasMajority(ctx context.Context, home entry.Outpost) bool 
 
 // plan gives the network with the outpost at its new site, and the old links that it keeps.
 func (c *moveOutpostCommand) plan(was *network.Network, roster *api.Roster, home, beside entry.Outpost) (n *network.Network, kept []network.Link, _ error) {
-	n = was.Clone()
+	if n = was.Clone(); !n.Active().Has(home) {
+		n.Outposts[home].Edition = 0
+	}
 	n.Links = slices.DeleteFunc(n.Links, func(l network.Link) bool { return l.From == home || l.To == home })
 	if err := cmp.Or(addChannel(n, home, beside, time.Duration(c.Delay), c.Rate), c.apply(&n.Outposts[home])); err != nil {
 		return nil, nil, err

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/replica"
 )
 
 type retireOutpostCommand struct {
@@ -130,7 +132,7 @@ func (c *retireOutpostCommand) ask(ctx context.Context, env *Env, leaver *client
 func (c *retireOutpostCommand) withdraw(ctx context.Context, env *Env, a *rosterAdmin, _ entry.Outpost) (*api.Roster, error) {
 	sponsor, _, err := a.findSponsor(ctx)
 	if err == nil {
-		err = c.confirm(ctx, env, fmt.Sprintf("%s has no accounts yet. Its name and its slot are never used again.\nTurn %[1]s away?", c.Name))
+		err = c.confirm(ctx, env, fmt.Sprintf("No join of %s is known. If a restore has lost its join, this gives up all its accounts and payments.\nIts name and its slot are never used again.\nTurn %[1]s away?", c.Name))
 	}
 	if err != nil {
 		return nil, err
@@ -138,4 +140,18 @@ func (c *retireOutpostCommand) withdraw(ctx context.Context, env *Env, a *roster
 	return a.call(sponsor, func(at *client.Client) (*api.Roster, error) {
 		return at.RetireOutpost(ctx, &api.RetireOutpostRequest{Withdraw: c.Name})
 	})
+}
+
+// restoreNeeds reports whether an outpost is being restored from before a leaver had retired, and so waits for that leaver.
+func (a *rosterAdmin) restoreNeeds(ctx context.Context, restored entry.Outpost, leaver *api.Roster_Member) bool {
+	var alarms []*api.OutpostStatus_Alarm
+	_, err := a.call(restored, func(at *client.Client) (*api.Roster, error) {
+		status, err := at.GetStatus(ctx, &api.GetStatusRequest{})
+		if err == nil {
+			alarms = status.Outposts[restored].Alarms
+		}
+		return nil, err
+	})
+	return err == nil && leaver.Membership.State != api.MemberRetired &&
+		slices.ContainsFunc(alarms, func(alarm *api.OutpostStatus_Alarm) bool { return alarm.Kind == string(replica.AlarmRecovering) })
 }

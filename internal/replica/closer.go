@@ -265,13 +265,30 @@ func (c *closer) progress() string {
 	return "; " + fmt.Sprintf(awaited[wait.Reason], args...)
 }
 
+// wayOut says what to do if a restore waits for an outpost that may never answer.
+func (c *closer) wayOut(s *ledger.Summary) (advice string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.wait.Reason != closing.Unheard || !c.state.leading.Load() {
+		return ""
+	}
+	for _, o := range c.wait.Outposts {
+		if name := c.Network().Name(o); s.Roster.Vacant.Has(o) {
+			return fmt.Sprintf("; if %s has never started, run `meridian outpost retire %[1]s --unjoined`", name)
+		} else if advice == "" || !c.Network().Active().Has(o) {
+			advice = fmt.Sprintf("; if %s has retired since the copy was made, bring it back for a while with `meridian outpost move %[1]s --beside %s`", name, c.Network().Name(c.home))
+		}
+	}
+	return advice
+}
+
 // alarm describes the outpost's part in a restore, if it has one.
 func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 	switch {
 	case s.Recovering && s.Roster.Left.Has(c.home):
 		return Alarm{AlarmRecovering, "restored after its last entry; it can be stopped once the other outposts show it as retired" + c.progress()}, true
 	case s.Recovering:
-		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away" + c.progress()}, true
+		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away" + c.progress() + c.wayOut(s)}, true
 	case s.CatchingUp:
 		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away until its final history is as long as it was"}, true
 	case s.Answer.HasPromised() && !s.Halted:

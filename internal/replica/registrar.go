@@ -76,6 +76,9 @@ func (g *registrar) hear(heard link.PeerStatus) {
 	if err != nil || mayBeLost(own, heard.From, &peer) || json.Unmarshal(news.sites, &sites) != nil {
 		return
 	}
+	if own.Recovering { // a leaver that still answers may have the last copy of any stream, so its link stays open
+		sites = slices.DeleteFunc(sites, func(s roster.Site) bool { return s.Slot == heard.From && s.Edition == network.Retired })
+	}
 	if slices.ContainsFunc(sites, func(s roster.Site) bool { return own.Roster.Lacks(&s) }) {
 		g.propose(&roster.Command{Adopt: sites})
 	}

@@ -12,6 +12,8 @@ const (
 	pageSize = 64
 	// The budget is a page for each account. sparePages lets dense numbers come in any order, or begin at a high number.
 	sparePages = 1 << 17
+	// RegionSize is how many numbers HasNear answers for.
+	RegionSize = 64 * pageSize
 )
 
 // index gives each account its row.
@@ -20,6 +22,8 @@ type index struct {
 	paged  int                       // the length of all those lists
 	lists  List[[]int32]
 	sparse map[entry.Account]int32 // the accounts whose pages were over the budget
+	// sparseRegions has a bit for each region that has any of those, in words of 64.
+	sparseRegions map[entry.Account]uint64
 }
 
 // page has the rows of 64 account numbers, in order of number. Accounts are mostly added in that order, so their rows
@@ -54,13 +58,21 @@ func (x *index) Has(a entry.Account) bool {
 	return found
 }
 
+// HasNear reports whether any account is there whose number, divided by RegionSize, is the same as a's.
+func (x *index) HasNear(a entry.Account) bool {
+	pages, first := x.pages[a.Home()], int(a.Number()/RegionSize)*(RegionSize/pageSize)
+	pages = pages[min(first, len(pages)):min(first+RegionSize/pageSize, len(pages))]
+	return x.sparseRegions[a/RegionSize/64]>>(a/RegionSize%64)&1 != 0 || slices.ContainsFunc(pages, func(p page) bool { return p.held != 0 })
+}
+
 func (x *index) add(a entry.Account, row int32) {
 	pages, n := &x.pages[a.Home()], int(a.Number()/pageSize)
 	if longer := n + 1 - len(*pages); longer > 0 && x.paged+longer > sparePages+int(row) {
 		if x.sparse == nil {
-			x.sparse = map[entry.Account]int32{}
+			x.sparse, x.sparseRegions = map[entry.Account]int32{}, map[entry.Account]uint64{}
 		}
 		x.sparse[a] = row
+		x.sparseRegions[a/RegionSize/64] |= 1 << (a / RegionSize % 64)
 		return
 	} else if longer > 0 {
 		*pages, x.paged = append(*pages, make([]page, longer)...), x.paged+longer

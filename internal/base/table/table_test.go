@@ -43,3 +43,18 @@ func TestMemoryFollowsTheAccountsAndNotTheirNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRegionsWithAccountsNeedBeWalked(t *testing.T) {
+	var x index
+	want := map[uint32]bool{}
+	for row, number := range []uint32{1, RegionSize - 1, 3 * RegionSize, 60_000_000, 60_000_000 + 2*RegionSize} {
+		x.add(entry.NewAccount(1, number), int32(row))
+		want[number/RegionSize] = true
+	}
+	for region := range uint32(61_000_000 / RegionSize) {
+		number := region*RegionSize + 7
+		if got := x.HasNear(entry.NewAccount(1, number)); got != want[region] || x.HasNear(entry.NewAccount(2, number)) {
+			t.Errorf("region %d has accounts: %v", region, got)
+		}
+	}
+}

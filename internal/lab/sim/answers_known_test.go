@@ -38,3 +38,13 @@ func TestKnownIssueACutUplinkShowsAsUpForARoundTrip(t *testing.T) {
 	link, _ := w.linkAtNear(uplink)
 	knowntest.ExpectFailure(t, link.State != api.LinkUp, "it shows as %q", link.State)
 }
+
+func TestKnownIssueRestoresCreateMoneyForASpentCredit(t *testing.T) {
+	w := CalmWorld(t)
+	w.spendALostCredit(farEarner, func() {})
+	var owed entry.Amount
+	for home := range entry.Outpost(len(w.Outposts)) {
+		owed += w.ledgerOf(w.Leader(home)).Summary().Owed
+	}
+	knowntest.ExpectFailure(t, owed == 0, "covers have brought in %d", owed)
+}

@@ -31,7 +31,7 @@ func ReleasedBy(v calendar.View, home, stream entry.Outpost, payment *entry.Entr
 				break
 			}
 			if stream == home || payment.Stamp <= entry.Stamp(r.Amount) {
-				return r.Time
+				return max(r.Time, release) // a leaver releases ahead
 			}
 		}
 	}

@@ -42,6 +42,8 @@ func (c *Clerk) Apply(command *roster.Command) error {
 			return fmt.Errorf("this outpost has yet to hear of %s", command.Move.Name)
 		}
 		return r.Publish(*command.Move, c.Stamps.Reading)
+	case command.Withdraw != nil && c.Recovery.Recovering() && c.Format.Get() >= formats.V6: // likewise, if no member has survived to say that it never joined
+		return c.withdraw(*command.Withdraw)
 	case c.Recovery.Closing.Frozen():
 		return errors.New("an outpost is being restored, and none can join or leave until that is over")
 	case command.Welcome != nil:
@@ -78,15 +80,22 @@ func (c *Clerk) sponsor(command *roster.Command) error {
 			return fmt.Errorf("the name %s has been used for another outpost", command.Seat.Name)
 		}
 		return r.Publish(*command.Seat, c.Stamps.Reading)
-	case command.Withdraw != nil && r.Vacant.Has(*command.Withdraw):
-		site := r.Site(*command.Withdraw)
-		site.Edition, site.Withdrawn = network.Retired, true
-		r.Adopt(site)
 	case command.Withdraw != nil:
-		return errors.New("that outpost has joined, so it leaves by entries of its own")
+		return c.withdraw(*command.Withdraw)
 	case command.Join != nil && waiting.Has(command.Join.Of):
 		c.write(entry.Motion{Act: entry.Join, Of: command.Join.Of, Incarnation: r.Members[command.Join.Of].Incarnation, Start: command.Join.Start})
 	}
+	return nil
+}
+
+// withdraw turns away an outpost that has not joined.
+func (c *Clerk) withdraw(newcomer entry.Outpost) error {
+	if !c.Roster.Vacant.Has(newcomer) {
+		return errors.New("that outpost has joined, so it leaves by entries of its own")
+	}
+	site := c.Roster.Site(newcomer)
+	site.Edition, site.Withdrawn = network.Retired, true
+	c.Roster.Adopt(site)
 	return nil
 }
 

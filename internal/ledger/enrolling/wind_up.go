@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/roster"
 )
@@ -59,10 +60,25 @@ func (c *Clerk) empty(id, into entry.Account) bool {
 		return false
 	}
 	if open || !c.Forwards(id) || c.Own.Manager.ClosedInto(id).Home() == c.Home {
-		c.Own.Append(&request.Request{Kind: entry.Close, From: id, To: into, Memo: entry.LeavingMemo}, entry.Extras{})
+		c.Own.Append(&request.Request{Kind: entry.Close, From: id, To: c.payeeOf(id, into), Memo: entry.LeavingMemo}, entry.Extras{})
 	}
 	c.Forward(id)
 	return true
+}
+
+// payeeOf follows an account's closings until they leave this outpost. It gives the heir unless they end at an account that can be paid.
+func (c *Clerk) payeeOf(id, heir entry.Account) entry.Account {
+	// No account is closed into one that is closed already, so there is no circle within an outpost.
+	for next := c.Own.Manager.ClosedInto(id); !next.None() && c.Format.Get() >= formats.V6; next = c.Own.Manager.ClosedInto(id) {
+		if next.Home() == c.Home {
+			id = next
+		} else if c.Forwards(id) {
+			return next
+		} else {
+			break
+		}
+	}
+	return heir
 }
 
 // forwardDated releases some dated credits ahead of their time, and pays each on with its date. It does so in

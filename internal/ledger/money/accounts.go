@@ -188,3 +188,6 @@ func (as *Accounts) OpenBalances(lock sync.Locker) iter.Seq2[entry.Account, entr
 		all(func(id entry.Account, a *Account) bool { return a.Opened == 0 || yield(id, a.Final) })
 	}
 }
+
+// NamedNear reports whether an entry has named any account in the same region of table.RegionSize numbers.
+func (as *Accounts) NamedNear(id entry.Account) bool { return as.table.stored.HasNear(id) }

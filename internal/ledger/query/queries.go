@@ -110,6 +110,9 @@ func (qs *Queries) moment() moment {
 	ss := qs.streams
 	m := moment{home: ss.Home, founders: ss.Founders, view: ss.View, tip: ss.Tip, archive: ss.Archive, backlog: ss.Backlog, closings: qs.recovery.Closings}
 	m.released, m.calendar, m.anyDated, m.reading = qs.dated.Reach(), qs.dated.Calendar(), qs.dated.Used(), qs.order.Reading
+	if m.released.Time > m.reading && qs.streams.Roster.Leaving.Has(qs.Home) { // a leaver releases ahead only to pay the money on with its date
+		m.released.Time, m.released.Last = m.reading, entry.AnyStamp
+	}
 	m.parallel, m.caller = qs.accounts.Parallel, qs.caller
 	m.keyLog, m.drops = *qs.keyLog, qs.keys.Drops
 	if qs.caller != nil {

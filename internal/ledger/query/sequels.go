@@ -12,6 +12,7 @@ import (
 // Named gives the entry that a request names, or the zero Entry, and whether its payee here can spend it. The caller holds the lock.
 func (qs *Queries) Named(id entry.ID) (_ entry.Entry, spendable bool, _ error) {
 	at := qs.moment()
+	at.released = qs.dated.Reach() // an answer goes by the entries, and not by what reads show
 	if int(id.Stream) >= at.view.Streams() || at.closings.Name(id.Stream, id.Number) != id {
 		return entry.Entry{}, false, nil
 	}

@@ -2,22 +2,23 @@ package query
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/money"
 )
 
-const (
-	// numbersAtOnce is how many account numbers are tried under one hold of the lock, for which payments wait.
-	numbersAtOnce = 4096
-	// entriesAtOnce is how many entries are read before a check that the caller still waits.
-	entriesAtOnce = 1 << 20
-)
+// entriesAtOnce is how many entries are read before a check that the caller still waits.
+const entriesAtOnce = 1 << 20
 
 // eachAccount visits the open accounts among some numbers of an outpost, in order from a number on, until visit returns false.
-// It holds the lock during each visit, and lets go of it now and then.
+// It holds the lock during each visit, and lets go of it after each region of numbers, since payments wait for it.
 func (qs *Queries) eachAccount(home entry.Outpost, numbers entry.AccountRanges, from uint32, visit func(entry.Account, *money.Account) bool) {
 	for n := numbers.From(from); n != 0; {
 		qs.mu.RLock()
-		for i := 0; i < numbersAtOnce && n != 0; i++ {
+		end := n - n%table.RegionSize + table.RegionSize
+		if !qs.accounts.NamedNear(entry.NewAccount(home, n)) {
+			n = numbers.From(end)
+		}
+		for n != 0 && n < end {
 			id := entry.NewAccount(home, n)
 			if a := qs.accounts.Known(id); a != nil && !visit(id, a) {
 				n = 0

@@ -1,6 +1,7 @@
 package restoring_test
 
 import (
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -102,4 +103,41 @@ func TestALeaversHeirTakesOverItsUnsettledCovers(t *testing.T) {
 		settle(earth, 300)
 		Want(t, "what each owes in the end", owed(), [3]entry.Amount{})
 	}
+}
+
+func TestALeaverFollowsTheClosingsThatItsHoldersMade(t *testing.T) {
+	all, heir, hers := NewFoundedOutposts(t), Account(Ceres, 1), Account(Earth, 2)
+	earth, mars := all[Earth], all[Mars]
+	wage := RowFrom(1, 7)
+	wage.Release = ledger.ReleaseAfter(20 * Day)
+	earth.Request(wage)
+	mars.Request(ledger.Request{Kind: entry.Hold, From: Account(Mars, 1), To: Account(Mars, 4), Amount: 3, Release: ledger.ReleaseAfter(Day)})
+	for number, into := range []entry.Account{Account(Mars, 2), Account(Mars, 3), hers} {
+		Want(t, "a closing", mars.Request(ledger.Request{Kind: entry.Close, From: Account(Mars, uint32(number+1)), To: into}).Outcome, ledger.Accepted)
+	}
+	announceLeave(all, mars, heir)
+	windUp(mars)
+	awaitLeft(all, mars)
+	Want(t, "her balance, and the heir's", [2]entry.Amount{earth.BalanceOf(hers).Final, earth.BalanceOf(heir).Final}, [2]entry.Amount{4*OpeningBalance + 7, 2 * OpeningBalance})
+}
+
+func TestALeaverShowsNoCreditAsReleasedBeforeItsTime(t *testing.T) {
+	all, wage := NewFoundedOutposts(t), RowFrom(1, 7)
+	earth, mars := all[Earth], all[Mars]
+	wage.Release = ledger.ReleaseAfter(300 * Day)
+	number := earth.Request(wage).Number
+	announceLeave(all, mars, Account(Ceres, 1))
+	cursor, err := mars.FeedCursor(ledger.Bound{})
+	Must(t, err)
+	fed := func() bool {
+		page, err := mars.Feed(wage.To, cursor, 100)
+		Must(t, err)
+		cursor = page.Next
+		return slices.ContainsFunc(page.Rows, func(row ledger.Row) bool { return row.Outpost == Earth })
+	}
+	windUp(mars)
+	awaitLeft(all, mars)
+	Want(t, "whether it is released, and in the feed", [2]bool{!mars.Row(Earth, number).Unreleased, fed()}, [2]bool{})
+	mars.Tick(300 * Day)
+	Want(t, "the same once its time has come", [2]bool{!mars.Row(Earth, number).Unreleased, fed()}, [2]bool{true, true})
 }

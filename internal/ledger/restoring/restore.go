@@ -91,8 +91,9 @@ func (rc *Restorer) Restore(r *Restore) error {
 	if !rc.State.Recovering() { // a backup made during a recovery lacks the same keys as the one before
 		s.KeysUpTo = rc.Streams.OwnCount()
 	}
-	// A plan may have been cancelled since, and its promise could not be taken back.
-	rc.Order.ForgetUnpromised()
+	if rc.Format.Get() < formats.V6 {
+		rc.Order.ForgetUnpromised()
+	}
 	rc.Streams.LinkCursor = nil
 	rc.Keeper.Doubt(r.Life, r.KeepTokens)
 	for _, id := range r.Revoke {

@@ -111,15 +111,20 @@ func (r *Roster) Over(file *network.Network, home entry.Outpost) *network.Networ
 	byEdition := func(a, b Site) int { return cmp.Compare(a.Edition, b.Edition) }
 	for _, s := range slices.SortedStableFunc(slices.Values(r.Sites), byEdition) {
 		if (s.Slot == home || !r.Retired().Has(s.Slot)) && s.Edition == network.Retired {
-			if s.Edition--; s.Links == nil {
+			if s.Edition--; s.Links == nil || s.Slot == home && n.Outposts[home].Edition != 0 { // it may have been moved since
 				continue
 			}
 		}
-		if s.Edition > n.Outposts[s.Slot].Edition {
+		if filed := n.Outposts[s.Slot].Edition; s.Edition > filed || filed == network.Retired && s.Slot != home && r.needs(&s) {
 			s.PutIn(n)
 		}
 	}
 	return n.UpTo(len(r.Members))
+}
+
+// needs reports whether a site is that of a member whose retirement the roster lacks. A restore can undo one that a file still has.
+func (r *Roster) needs(s *Site) bool {
+	return !r.Vacant.Has(s.Slot) && r.Site(s.Slot).Edition != network.Retired
 }
 
 // PutIn gives an outpost of n this site. Of a link's two ends, the one with the later edition says whether there is such a link.
