@@ -72,6 +72,7 @@ func TestRunbookAddAndRemoveReplicas(t *testing.T) {
 	o.destroyMars()
 	o.run("backup restore --from-vault --replica mars/4 --yes", 0, "Restored mars/4")
 	o.bringMarsBack()
+	o.awaitCalm(entries)
 	o.run("pay mars:1 earth:1 1.00", 0, "")
 	o.awaitCalm(entries + 1)
 	o.requireReplicas(0, "earth/2")

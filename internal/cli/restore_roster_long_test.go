@@ -21,7 +21,6 @@ func awaitAdvice(t *testing.T, o *operator, command string) {
 // Only Mars has Earth's second payment, and the entries by which it left.
 func TestARestoreFromBeforeARetirementGetsAllBackFromTheLeaver(t *testing.T) {
 	o := newOperator(t)
-	o.write("network.toml", twoOutposts)
 	o.run("up --detach --base-port 0 --network network.toml --accounts accounts.csv", 0, "")
 	o.run("pay earth:1 mars:1 3.00 --wait final", 0, "")
 	o.run("backup create old --replica earth/1", 0, "")
@@ -31,7 +30,7 @@ func TestARestoreFromBeforeARetirementGetsAllBackFromTheLeaver(t *testing.T) {
 	o.run(retire, 0, "mars has retired")
 
 	o.run("fault kill earth", 0, "")
-	o.run("fault wipe earth/1", 0, "")
+	o.run("fault wipe earth", 0, "")
 	o.run("backup restore old --discard vault --replica earth/1 --yes", 0, "")
 	o.run("fault restart earth", 0, "")
 	awaitAdvice(t, o, "outpost move mars --beside earth")
@@ -45,7 +44,6 @@ func TestARestoreFromBeforeARetirementGetsAllBackFromTheLeaver(t *testing.T) {
 
 func TestARestoreOfEveryMemberCanTurnAwayAnOutpostThatNeverStarted(t *testing.T) {
 	o := newOperator(t)
-	o.write("network.toml", twoOutposts)
 	o.run("up --detach --base-port 0 --network network.toml --accounts accounts.csv", 0, "")
 	o.run("pay earth:1 mars:1 3.00 --wait final", 0, "")
 	o.run("outpost add vesta --link earth --delay 50m --rate 2Mbit/s --replicas 1", 0, "")
@@ -53,6 +51,7 @@ func TestARestoreOfEveryMemberCanTurnAwayAnOutpostThatNeverStarted(t *testing.T)
 	o.run("pay earth:1 mars:1 1.00 --wait final", 0, "")
 	for _, name := range []string{"earth", "mars"} {
 		o.run("fault kill "+name, 0, "")
+		o.run("fault wipe "+name, 0, "")
 	}
 	for _, name := range []string{"earth", "mars"} {
 		o.run("backup restore --from-vault --yes --replica "+name+"/1", 0, "")

@@ -1,3 +1,26 @@
 # What the fixes of format 6 cost
 
-A model wrote this, and made the measurements.
+A model made these measurements, on an otherwise idle virtual machine with 32 AMD EPYC cores. The fifth release, e175e0c4, and the fixed code ran in turns, three times each, with fresh seeds. Every run verified.
+The fixes were timed together, and not one by one. Figures are in the order of the runs.
+
+| Run | Figure | e175e0c4 | Fixed (4b8399ba) |
+|---|---|---|---|
+| `bench steady --duration 8s` | Median acknowledgement, ms | 5.0, 3.3, 2.7 | 4.2, 2.9, 2.4 |
+| | Its p99, ms | 13.6, 7.3, 6.1 | 9.7, 6.7, 5.1 |
+| `bench capacity --outposts 1 --payments 12000000` | Million a second | 1.41, 1.58, 1.61 | 1.41, 1.51, 1.58 |
+| With `--payments 500000 --random-memos 1` | Thousand a second | 233, 235, 247 | 246, 266, 282 |
+
+The host grew quieter as these ran, which favours the second of each pair. So acknowledgements show no gain, and batches may have lost 2 to 4%.
+
+| `bench conjunction --payments 100000000` | e175e0c4 | Fixed (346bb174) |
+|---|---|---|
+| `catchup_over_floor` | 1.224, 1.235, 1.214 | 1.209, 1.188, 1.193 |
+| `credits_s` | 1,348, 1,345, 1,343 | 1,358, 1,362, 1,371 |
+| `credits_excess_p99_s` | 102, 91, 96 | 88, 85, 88 |
+| `ack_p99_ms` | 67, 33, 54 | 53, 41, 51 |
+| `restart_s` | 0.70, 0.24, 1.09 | 1.60, 0.75, 0.50 |
+| Largest replica, MiB | 450, 449, 449 | 450, 450, 450 |
+
+Credits cleared about 1.3% later, in every run. That was not traced.
+
+Captures and refunds of old entries, cold starts that wait for a vault, and sheets were not timed, although fixes changed them. Each bug's own file has its costs in availability, formats and disk.

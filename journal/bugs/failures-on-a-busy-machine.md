@@ -9,3 +9,14 @@ A model ran all of CI on 32 cores with a load of 100 to 200, to find tests that 
 | `service.TestAnOperatorSetsAShare` | Spending the burst took 124 s under the race detector, in which the token earned another batch | The token that pays earns 1 a second in place of 100 |
 | `cli.TestMarsSpendsItsWagesBehindABacklogAfterAnUpgrade` | It wanted `cleared_through` gone as soon as the last entry was final. The last advice can reach further than that entry | The amounts are still checked at once. The test then waits for the field to go |
 | `cli.TestRestoreStorm`, and the same at peak load | Each lost an answer that was over a second old when its outpost was destroyed. Requests ran at a tenth of their rate or less, so we take it that the vault was starved too. Its lag was not recorded | None. They are fault tests, and the second is a promise |
+
+A second run, with a load of up to 350, failed these.
+
+| Test | Cause | Change |
+|---|---|---|
+| `cli.TestRunbookChangeKeys`, `cli.TestRunbookAddAndRemoveReplicas` | Each paid straight after a restore, which had not ended within the command's 10 s | They first wait for the restore to end, as the manual says to |
+| `cli.TestRestoreStorm` | As above. It and its peak form then ran three times on each of e175e0c4 and the fixed code, side by side on four cores, and all twelve passed | None |
+| `cli.TestRestoreOfALastDiskWithinARoundTrip` | By reading, a payment had not left its outpost within the test's 200 ms | None. It is a fault test's timing |
+| Two tests of `service` | A port that had just been reserved was in use. Not traced. A reservation lasts a minute, so another network's replica that was down for longer may have taken its old port back | None |
+
+The last three rows can still fail on a starved machine.

@@ -1,0 +1,24 @@
+# Open bugs that have no test yet
+
+Testers, all models, found these. There was no time to try a fix, unless a row says otherwise. The README has the bugs that do have a marked test.
+
+| Bug | What is known |
+|---|---|
+| `feed-gives-unreleased-after-restore` | A cursor's reach through the releases never falls. After every outpost is restored from older backups, it covers dated payments that still wait |
+| `wait-sleeps-through-pending-release` | Away from the payee's home, a feed that has passed over a pending dated payment finds it only in the calendar, which seems to lack it until it is final |
+| `many-unclaimed-slow-outpost` | Every step looks up every reopened account, and hashes their list as JSON. With 56,000, a restart took 23 s |
+| `false-time-in-blackout` | The console gives a time for incoming money for a few minutes of a blackout. The likely cause is old news that comes again by a relay |
+| K12 | Automatic numbers after a restore are still drawn at random |
+| K19 | A balance by date is refused if a cover is dated after its spending |
+| A sheet's `27-Mar-15` | It reads as 2015, so a row meant for 2027 is paid now |
+
+K1, K8, K16, K17, `statement-spans-restore` and `remade-last-entry-drops-cover` have marked tests, but have had no new attempt at a fix. The last needs a tail to stop at a leaver's last entry, as it does at `releasesAhead`.
+K15 has a likely cause, shown on real processes: `Clock.Heard` takes a peer's wall time to be of the moment when it is read, so two late heartbeats outvote the leader's own clock.
+
+## The recorded checks
+
+On e175e0c4, 28 storms checked 1.4 million calls, with 54 restores and 10 installed snapshots. On the fixed code, at commits from a83b0a7b to f8090099, 26 more ran.
+None forked, paid twice, overdrew, or lost more than a restore may. Of those 26, eight passed, four showed only known bugs, and seven failed for the harness or for rules that format 6 has outdated.
+
+**The other seven had waits that ended 2 to 7 s after a poll had the news.** The cores were very busy, and the cause was not found. The fix of `paused-reader-freezes-waits` is not ruled out.
+One of them also saw an unfreeze accepted for a closed account that was never frozen, which moves no money. Nobody has reviewed the seven changes to the recorder's rules.
