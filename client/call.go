@@ -198,6 +198,9 @@ func (c *call) attempt(to *replica, response proto.Message, start, deadline time
 	if router.size() > 1 {
 		one.Silence = silence + hold
 	}
+	if hold == 0 || !router.crowded() {
+		router.refresh()
+	}
 	leader, problem := to.Do(c.ctx, one)
 	if leader != "" {
 		router.follow(leader)

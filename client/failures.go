@@ -25,7 +25,9 @@ func failsAlone(p *rpc.Problem) bool {
 type failures struct {
 	doubt bool
 	// refusal is the last error that blamed the request, of those that may be the fault of their address.
-	refusal        *Error
+	refusal *Error
+	// pending is the last answer that the vault lacks the change.
+	pending        *Error
 	tried, refused []*replica
 }
 
@@ -37,6 +39,10 @@ func (f *failures) add(router *router, at *replica, own *Error, misdirected bool
 	failure, invalid := *own, own.Outcome == api.OutcomeInvalid
 	f.doubt, f.tried = f.doubt || own.Outcome == api.OutcomeUnknown, with(f.tried, at)
 	switch {
+	case own.Reason == api.ReasonVaultPending:
+		f.pending = own
+	case own.Reason == api.ReasonTokenRevoked && f.pending != nil: // a token that has revoked itself can't ask again
+		return f.pending, true
 	case invalid && misdirected:
 		f.refusal, f.refused = own, with(f.refused, at)
 	case invalid:

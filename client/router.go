@@ -16,6 +16,8 @@ import (
 const (
 	surveyGap     = 25 * time.Millisecond
 	surveyTimeout = time.Second
+	// A client that makes calls asks for the list of replicas this often.
+	refreshGap = 5 * time.Second
 	// A replica that has failed is probed this often while others name it as leader. The client returns only
 	// once it answers, since the others may not have noticed yet, or may reach it where the client can't.
 	probeGap = 250 * time.Millisecond
@@ -207,6 +209,16 @@ func (r *router) survey() {
 	r.surveyedAt = now
 	for _, p := range r.replicas {
 		r.probe(p, now)
+	}
+}
+
+// refresh learns of added replicas while there is still one to ask, and doesn't wait.
+func (r *router) refresh() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.config.Pinned && r.located.Load() && time.Since(r.surveyedAt) >= refreshGap {
+		r.surveyedAt = time.Now()
+		r.probe(r.current.Load(), r.surveyedAt)
 	}
 }
 

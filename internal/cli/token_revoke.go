@@ -90,7 +90,7 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 		done, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: r.ID, KeepIssued: c.KeepIssued})
 	}
 	if client.Reason(err) == api.ReasonVaultPending {
-		return fmt.Errorf("the revocation of %s is not settled: %w; run `meridian token revoke %[1]s` until it is", r.ID, err)
+		return fmt.Errorf("the revocation of %s is not settled: %w; run `meridian token revoke %[1]s` until it is, with an operator's token that still works", r.ID, err)
 	} else if err != nil {
 		return fmt.Errorf("the token %s may still work: %w", r.ID, err)
 	}

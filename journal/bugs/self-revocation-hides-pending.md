@@ -1,0 +1,13 @@
+# A token that revoked itself was never told that the vault lacked the revocation
+
+**Found by** a tester, a model. With the vault behind, a bank revoked its own token. The command said that the token "may still work: token_revoked", and never named the vault.
+
+**Cause.** The clients repeat a pending call. The repeat bore the revoked token, and its error replaced `vault_pending`.
+
+**Fix.** The Go client keeps `vault_pending` when a repeat is refused as `token_revoked`. The command says to repeat it with an operator's token.
+
+**Test.** The script `vault.txtar`.
+
+**Cost.** None. The revoked token still can't learn when the vault has the revocation.
+
+**Still open** in Python and TypeScript, where the same change failed its tests. The likely reason is that their first attempt gives up after 2 s, just before the pending answer. There was no time for another try, or for a marked test.
