@@ -14,6 +14,7 @@ A second run, with a load of up to 350, failed these.
 
 | Test | Cause | Change |
 |---|---|---|
+| Every test of `service` | The sweep ran while a read waited at a scripted node, which had no `Watches`, and so panicked | The scripted node has them |
 | `cli.TestRunbookChangeKeys`, `cli.TestRunbookAddAndRemoveReplicas` | Each paid straight after a restore, which had not ended within the command's 10 s | They first wait for the restore to end, as the manual says to |
 | `cli.TestRestoreStorm` | As above. It and its peak form then ran three times on each of e175e0c4 and the fixed code, side by side on four cores, and all twelve passed | None |
 | `cli.TestRestoreOfALastDiskWithinARoundTrip` | By reading, a payment had not left its outpost within the test's 200 ms | None. It is a fault test's timing |

@@ -44,3 +44,8 @@ These were only read.
 - **Covers and refunds after restores (f3a3ffc1, aff7e878).** Both old rules were wrong. A spent credit behind a gap is lost with the gap's holders, and must be covered; the new rule still needs a second lost outpost. A refund can outlive every closing that names its payment's incarnation.
   That second excuse was too wide, and 2e92f92c narrowed it to payments from another outpost. The checker still doesn't add such a refund to those of the remade payment, so it does not fully check that no restore lets refunds pass their payment. Names have a rule since 3325b5c6. Rotations and changes of replicas still have none.
 - **What CI races and skips.** No promise lost a check. Neither the simulator's package nor the link's starts a goroutine, and the other packages are raced. CI runs the slow tests and 300 seeds. `TestRandomRestoresOfAtomicBatches` has skipped three seeds in four since it was written (816500f7), and the power-cut test came with its script (ddc5bf44). So neither was eased, but CI never tests a real power cut.
+
+## After the review
+
+Another model read the change to `TestPaymentsThatAPeerHeldBehindAGapComeOutAsASheet` (000cfdf2), which it had not written. The old test pinned a memo's added apostrophe, and the new one also checks the memo that is paid.
+`TestRunbookAddAndRemoveReplicas` got the same wait as `TestRunbookChangeKeys`. Only its author has read that change.

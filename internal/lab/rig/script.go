@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
@@ -49,10 +50,13 @@ func (s *Script) Node(_ testing.TB, r *folder.Replica) service.Node {
 
 type scripted struct {
 	service.Node
-	script *Script
-	slot   int
-	net    *network.Network
+	script  *Script
+	slot    int
+	net     *network.Network
+	watches watch.Index
 }
+
+func (n *scripted) Watches() *watch.Index { return &n.watches }
 
 func (n *scripted) Network() *network.Network   { return n.net }
 func (n *scripted) Addresses() *network.Network { return n.net }
