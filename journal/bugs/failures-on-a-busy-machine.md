@@ -21,3 +21,6 @@ A second run, with a load of up to 350, failed these.
 | Two tests of `service` | A port that had just been reserved was in use. Not traced. A reservation lasts a minute, so another network's replica that was down for longer may have taken its old port back | None |
 
 The last three rows can still fail on a starved machine.
+
+A third run, on a quiet machine, failed `payrun.TestALeapThatIsNotCommittedYetMovesNoReservation`. It ended in 1.5 s, where its wait for the leap alone takes 2. So we infer that the outpost had committed no reading yet.
+The set-up took a first payment to ensure one, and now waits for it. No assertion changed, and only its author has read that change.

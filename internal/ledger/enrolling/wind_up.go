@@ -70,12 +70,13 @@ func (c *Clerk) empty(id, into entry.Account) bool {
 func (c *Clerk) payeeOf(id, heir entry.Account) entry.Account {
 	// No account is closed into one that is closed already, so there is no circle within an outpost.
 	for next := c.Own.Manager.ClosedInto(id); !next.None() && c.Format.Get() >= formats.V6; next = c.Own.Manager.ClosedInto(id) {
-		if next.Home() == c.Home {
+		switch {
+		case next.Home() == c.Home:
 			id = next
-		} else if c.Forwards(id) {
+		case c.Forwards(id):
 			return next
-		} else {
-			break
+		default:
+			return heir
 		}
 	}
 	return heir

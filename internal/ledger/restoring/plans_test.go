@@ -11,8 +11,8 @@ func TestARestoreKeepsTheConjunctionsThatItsCopyHasPlanned(t *testing.T) {
 	o := NewFoundedOutposts(t)[Mars]
 	plan := ledger.Plan{ID: 1, PromiseAt: o.Clock.Add(Day), Start: o.Clock.Add(2 * Day), End: o.Clock.Add(16 * Day), Until: o.Clock.Add(16 * Day)}
 	Must(t, o.Control(ledger.Control{Plan: &plan}))
-	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
-	closeAll(o, 7, 0)
+	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: 8}}))
+	closeAll(o, 8, 0)
 	o.Tick(Day)
 	Want(t, "whether it has promised the blackout", int64(o.Summary().Watermark.Time) >= int64(plan.End), true)
 }

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/sheet"
 )
@@ -141,11 +142,20 @@ func TestAReservationOutlastsALeapOfTheClock(t *testing.T) {
 	d.through(meddler{clockAhead: leap, leapt: leap}).expect("possible_duplicate", "two", row)
 }
 
+// setClock waits until the first outpost has committed a reading of its clock. A first payment can bear the genesis's.
+func (d *desk) setClock() {
+	d.expect("new", "once the clock is set", "r,a:1,a:9,2.00,Salary")
+	labtest.Await(d.t, "a committed clock", func() bool {
+		status, err := d.outposts[0].GetStatus(d.t.Context(), &api.GetStatusRequest{})
+		return err == nil && status.GetClockCommitted() != nil
+	})
+}
+
 func TestALeapThatIsNotCommittedYetMovesNoReservation(t *testing.T) {
 	longtest.Slow(t)
 	d := newDesk(t)
 	const row = "r,a:1,a:9,1.00,Salary"
-	d.expect("new", "once the clock is set", "r,a:1,a:9,2.00,Salary")
+	d.setClock()
 	d.through(meddler{uncommitted: 3 * reservationPeriod, beforePay: func(*api.PayBatchRequest) error {
 		d.expect("possible_duplicate", "two", row)
 		return nil
@@ -154,7 +164,7 @@ func TestALeapThatIsNotCommittedYetMovesNoReservation(t *testing.T) {
 
 func TestARunWaitsForALeapToBeCommitted(t *testing.T) {
 	d := newDesk(t)
-	d.expect("new", "once the clock is set", "r,a:1,a:9,2.00,Salary")
+	d.setClock()
 	d.outposts[0] = &returning{Outpost: d.outposts[0]}
 	d.expect("new", "one", "r,a:1,a:9,1.00,Salary")
 }
