@@ -24,3 +24,5 @@ The last three rows can still fail on a starved machine.
 
 A third run, on a quiet machine, failed `payrun.TestALeapThatIsNotCommittedYetMovesNoReservation`. It ended in 1.5 s, where its wait for the leap alone takes 2. So we infer that the outpost had committed no reading yet.
 The set-up took a first payment to ensure one, and now waits for it. No assertion changed, and only its author has read that change.
+
+A fourth run failed `payrun.TestAWaitIsTheSameThoughARestoreMadeItsPaymentLater` under the race detector: a new dated row read as replayed. By reading, the tests' desk told a run of its attempts in doubt only for plain batches. It now does so for dated ones too, as the command does.

@@ -71,6 +71,12 @@ func (o ownCalls) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.Pa
 	return o.Outpost.PayBatch(ctx, r)
 }
 
+func (o ownCalls) PayDatedBatch(ctx context.Context, r *api.PayDatedBatchRequest) (*api.PayBatchResponse, error) {
+	runOf.Store(r, o.run)
+	defer runOf.Delete(r)
+	return o.Outpost.PayDatedBatch(ctx, r)
+}
+
 // pay runs rows that are written "reference,from,to,amount,memo", with a and b for
 // the outposts. It gives each row's status, or its reason if it has one.
 func (d *desk) pay(name string, lines ...string) string {
