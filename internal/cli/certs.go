@@ -2,15 +2,19 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 )
@@ -41,10 +45,19 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	unlock, err := lockAdmin(ctx, l)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	l = l.Reread() // another command may have had the lock
+	if err := followRotations(ctx, l); err != nil {
+		return err
+	}
 	result := struct {
 		Expires      time.Time `json:"expires_at"`
 		Certificates []renewed `json:"certificates"`
-		// Unchecked lists the outposts that could not be asked whether they have been restored.
+		// Unchecked lists the outposts that could not be asked whether they have been restored, or have new keys.
 		Unchecked []string `json:"unchecked,omitempty"`
 	}{Expires: time.Now().Add(folder.CertificateLife).UTC().Truncate(time.Second)}
 	renew := func(name, dir string, write func() error) error {
@@ -75,6 +88,7 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 		if result.Unchecked != nil {
 			fmt.Fprintf(w, "Could not ask %s. A new token won't work if its outpost was restored and the old file was older than that, or damaged; `meridian token revoke admin/OUTPOST.token` then writes one that does.\n",
 				strings.Join(result.Unchecked, ", "))
+			fmt.Fprintln(w, "If another admin folder has changed the keys of such an outpost, its files here are out of date. Renew them with that folder.")
 		}
 		rows := newTable(w)
 		defer rows.Flush()
@@ -88,8 +102,26 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-// askLimit is how long an outpost gets to say whether it was restored. Most are out of reach from any one place.
+// askLimit is how long an outpost gets to say whether it was restored, or which keys it uses. Most are out of reach from any one place.
 const askLimit = 3 * time.Second
+
+// followRotations tells the admin folder of the rotations that another has made, as far as any replica answers. It would otherwise issue keys that have ended.
+func followRotations(ctx context.Context, l *lab.Lab) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	replicas := slices.DeleteFunc(l.Replicas(), func(r lab.Replica) bool { return !l.Admin.Holds(r.Home) })
+	keys := make([]*api.Keys, len(replicas))
+	var asking sync.WaitGroup
+	for i, r := range replicas {
+		own := l.Reread() // asking may change how the folder signs, which only that outpost accepts
+		asking.Go(func() { keys[i] = askForKeys(ctx, own, r).GetKeys() })
+	}
+	asking.Wait()
+	for i, r := range replicas {
+		err = errors.Join(err, l.Admin.FollowRotation(r.Home, keyring.Generation(keys[i].GetGeneration()), keyring.Generation(keys[i].GetOldestTokens())))
+	}
+	return err
+}
 
 // followRestores renews each token again that a restore has ended, and names the outposts that it could not ask.
 func followRestores(ctx context.Context, l *lab.Lab) (unchecked []string) {

@@ -53,7 +53,7 @@ func TestRestoreGivesABankNoEarlierLimitAndNoLostNumber(t *testing.T) {
 	const issue, open = "token issue --role bank --at mars --accounts 100-199 ", "account open mars --name Bakery --json --token-file bank.token"
 	o := newRunbook(t)
 	o.awaitHealth(openings)
-	o.run(issue+"--deposit-limit 500.00 --out bank.token", 0, "")
+	o.run(issue+"--deposit-limit 500.00 --key found --out bank.token", 0, "")
 	o.backUpMars("monday")
 	o.run("fault blackout mars", 0, "")
 	o.awaitStatus("mars>earth   dark")
@@ -65,6 +65,7 @@ func TestRestoreGivesABankNoEarlierLimitAndNoLostNumber(t *testing.T) {
 	o.run(open, 1, "no_account_numbers")
 	o.run("account open mars:120 --name Tailor --balance 2.00 --json --token-file bank.token", 1, "deposit_limit")
 	o.run(issue, 1, "--deposit-limit")
+	o.run(issue+"--deposit-limit 500.00 --key found", 1, "with a new key")
 	o.run(issue+"--deposit-limit 1.00 --unused-accounts 150-200", 2, "200 are not")
 	o.run(issue+"--deposit-limit 1.00 --unused-accounts 150-199", 0, "")
 	o.run(open+" --balance 1.00", 0, `"mars:150"`)

@@ -83,6 +83,14 @@ func (l *Ledger) controlOnce(c *Control) (answer, err error) {
 	return answer, nil
 }
 
+// CarriedOut reports whether a command of that call has taken effect.
+func (l *Ledger) CarriedOut(c *Call) (bool, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	record, found, err := l.keys.Lookup(new(c.key(l.Home)))
+	return found && record.Code == callDone, err
+}
+
 // mayUndo reports whether what a command once set has been changed since.
 func (l *Ledger) mayUndo(c *Control) bool {
 	switch {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
@@ -36,11 +38,11 @@ func keyedText(in *api.IssueTokenRequest, claims *token.Claims) []byte {
 	return request
 }
 
-// idOnce gives the ID of a request's first token, and whether that is on record. derive gives it for one sender, and its last call is for the one that counts.
+// idOnce gives the ID of a request's first token, and whether the request is known as a repeat. derive gives it for one sender, and its last call is for the one that counts.
 //
 // The sender is all of the admin folder's tokens together, or all of a bank's, since those are renewed between two runs of a script.
 // Format 5 went by the caller's own token, and the tokens that it recorded are still found that way.
-func (s *service) idOnce(ctx context.Context, derive func(sender token.ID) token.ID) (id token.ID, recorded bool, _ error) {
+func (s *service) idOnce(ctx context.Context, derive func(sender token.ID) token.ID) (id token.ID, repeated bool, _ error) {
 	l, err := s.ledgerFrom(ctx, s.node.Inspect)
 	if err != nil {
 		return 0, false, err
@@ -63,7 +65,40 @@ func (s *service) idOnce(ctx context.Context, derive func(sender token.ID) token
 	}
 	id = derive(s.tokens.Sender(who.Claims))
 	first, recorded := l.Token(ledger.TokenID(id))
-	return id, recorded, unlessUnread(l, who.mayRepeat(cmp.Or(token.ID(first.Issuer), who.ID)))
+	return id, recorded || ended, unlessUnread(l, who.mayRepeat(cmp.Or(token.ID(first.Issuer), who.ID)))
+}
+
+// charterOnce is charter, unless the request is a repeat. It gives the call under which to record the token, if the request has a key.
+//
+// A restore or a rotation that ends every token gives the request a new ID. The call outlasts both, so the repeat still changes no bank.
+func (s *service) charterOnce(ctx context.Context, in *api.IssueTokenRequest, claims token.Claims, repeated bool) (*ledger.Call, error) {
+	if in.Key == "" {
+		return nil, s.charter(ctx, in, &claims)
+	}
+	l, err := s.ledgerFrom(ctx, s.node.Inspect)
+	if err != nil {
+		return nil, err
+	}
+	ofAnyLife := claims
+	ofAnyLife.Life = 0
+	call := &ledger.Call{Fields: xxh3.Hash(keyedText(in, &ofAnyLife))}
+	if _, recorded := l.Token(ledger.TokenID(claims.ID)); recorded {
+		return call, nil
+	}
+	done, err := l.CarriedOut(call)
+	banks := l.Banks()
+	switch bank := banks.With(claims.Bank.Accounts); {
+	case err != nil:
+		return nil, s.node.Check(err)
+	case !done && !repeated:
+		return call, s.charter(ctx, in, &claims)
+	case bank == nil:
+		return nil, rpc.Problemf(api.ReasonRejected, "this key has been used for the same request, and the bank's accounts have changed since; check them, and use a new key")
+	case bank.LimitLost:
+		return nil, rpc.Problemf(api.ReasonRejected, "this key has been used for the same request, and a restore may have lost later changes to the bank; "+
+			"give its present deposit limit and unused accounts, with a new key")
+	}
+	return call, nil
 }
 
 // mayRepeat keeps a bank's token from fetching what another has issued, since revoking the caller would not end that.

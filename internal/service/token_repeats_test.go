@@ -61,3 +61,24 @@ func TestABanksNextTokenGetsNeitherASecondSetNorTheFirst(t *testing.T) {
 	wantReason(t, err, api.ReasonRejected)
 	equal(t, "the first token's repeat", rig.Must(first.IssueTokens(ctx, request))(t).Tokens[0].Secret, secret)
 }
+
+func TestARepeatForAnEndedBankTokenSetsNothingAgain(t *testing.T) {
+	t.Parallel()
+	n, ctx := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}), rig.Context(t)
+	issue := func(key, accounts string, limit int64) (*api.IssueTokenResponse, error) {
+		admin := n.Client(0, 0, client.Config{Token: rig.Must(n.DirectToken(0))(t)})
+		return admin.IssueToken(ctx, &api.IssueTokenRequest{Key: key, Role: api.RoleBank, Accounts: accounts, DepositLimitMinor: &limit})
+	}
+	rig.Must(issue("found", "100-199", 1000))(t)
+	rig.Must(issue("cut", "100-199", 5))(t)
+	rig.Must(issue("found", "500-599", 1000))(t)
+	rig.Must(issue("grow", "500-699", 1000))(t)
+	rotate(t, n, folder.Rotated{Generation: 1, Oldest: 1})
+
+	again := rig.Must(issue("found", "100-199", 1000))(t).Token
+	equal(t, "whether the new token is revoked", again.Revoked, false)
+	equal(t, "the limit after the repeat", again.GetDepositLimitMinor(), 5)
+	_, err := issue("found", "500-599", 1000)
+	wantReason(t, err, api.ReasonRejected)
+	equal(t, "the limit under a new key", rig.Must(issue("raise", "100-199", 1000))(t).Token.GetDepositLimitMinor(), 1000)
+}

@@ -54,12 +54,13 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 			}
 			record.ID = ledger.TokenID(claims.ID)
 		}
-		if claims.Role == token.Bank && !repeated {
-			if err := s.charter(ctx, in, &claims); err != nil {
+		command := ledger.Control{IssueToken: record}
+		if claims.Role == token.Bank {
+			if command.Call, err = s.charterOnce(ctx, in, claims, repeated); err != nil {
 				return nil, err
 			}
 		}
-		l, err := s.commitTokens(ctx, procedure, record, ledger.Control{IssueToken: record})
+		l, err := s.commitTokens(ctx, procedure, record, command)
 		if err != nil {
 			return nil, err
 		}

@@ -10,4 +10,5 @@
 
 **Cost.** None. The revoked token still can't learn when the vault has the revocation.
 
-**Still open** in Python and TypeScript, where the same change failed its tests. The likely reason is that their first attempt gives up after 2 s, just before the pending answer. There was no time for another try, or for a marked test.
+**Python and TypeScript** needed the same change, and one more. Their first attempt gave up after 2 s, just before the pending answer. A revocation's first attempt now gets 5 s,
+so a paused replica delays a revocation by 3 s more. Each package has a test of a token that revokes itself, which fails without the fix.

@@ -182,7 +182,7 @@ func (r *replay) closedInto(id entry.Account) entry.Account {
 
 func (r *replay) checkClosed(e *record, x entry.Extra) {
 	into, endsHold := r.closedInto(e.from), e.kind != entry.Hold && x.Sum != 0
-	if forwards := e.kind == entry.Payment && e.to == into; !into.None() && !forwards && !endsHold && e.kind != entry.Unfreeze {
+	if forwards := e.kind == entry.Payment && e.to == into; !into.None() && !forwards && !endsHold && e.kind != entry.Freeze && e.kind != entry.Unfreeze {
 		r.fail(RuleClosed, "%s is a %s, whose account is closed", r.id(e), r.describe(e.fields()))
 	}
 	if e.to.Home() == e.stream && !r.closedInto(e.to).None() && e.kind != entry.Void && e.kind != entry.Cover {

@@ -43,7 +43,7 @@ func (o *orders) answer(c change) request.Reason {
 		return request.FrozenByOperator
 	case c.byBank && (o.limited && loosens || c.Kind == entry.Close && (o.limited || o.closed)):
 		return request.SetByOperator
-	case o.closedByAnyone && (c.Kind == entry.Freeze || c.Kind == entry.Limit):
+	case o.closedByAnyone && c.Kind == entry.Limit:
 		return request.AccountClosed
 	case c.Kind == entry.Close:
 		o.closed, o.closedByAnyone = !c.byBank, true
@@ -138,6 +138,15 @@ func TestAFreezeOutlastsAClosing(t *testing.T) {
 		Want(t, "the unfreeze", mars.Request(ledger.Request{Kind: entry.Unfreeze, From: leaver}).Outcome, ledger.Accepted)
 		Want(t, "the capture after it", mars.Request(capture).Outcome, ledger.Accepted)
 	}
+}
+
+func TestABanksClosingKeepsNoOperatorFromFreezing(t *testing.T) {
+	b := newBranch(t)
+	id := b.open()
+	hold := b.Request(ledger.Request{Kind: entry.Hold, From: id, To: neighbour, Amount: 10, Release: ledger.ReleaseAfter(Day)}).ID(Mars)
+	Want(t, "the bank's closing", b.send(id, change{ledger.Request{Kind: entry.Close, To: neighbour}, true}), 0)
+	Want(t, "the operator's freeze", b.send(id, change{ledger.Request{Kind: entry.Freeze}, false}), 0)
+	Want(t, "the capture", b.Request(ledger.Request{Kind: request.Capture, From: id, To: neighbour, Amount: 10, Of: &hold}).Reason, request.Frozen)
 }
 
 func TestADaysTotalNeverWraps(t *testing.T) {

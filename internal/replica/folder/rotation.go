@@ -110,17 +110,30 @@ func (r *Rotation) For(slot int) (keyring.Signed, error) {
 
 // Commit has the admin folder use the new keys, for its own token too, and trust no certificate that has ended with the old ones.
 func (r *Rotation) Commit() error {
-	if err := r.admin.noteRotation(r.home, r.Rotated); err != nil {
+	if err := r.admin.useKeys(r.home, r.Rotated); err != nil {
 		return err
 	}
 	r.inUse = r.Rotated
-	if err := r.admin.amendCA(func(text []byte) []byte { return trust.EndBefore(text, r.keys.Outpost, uint32(r.Oldest)) }); err != nil {
-		return err
-	}
 	if current, err := r.admin.currentToken(r.home); err != nil || current != nil && current.Generation == r.Generation {
 		return err
 	}
 	return r.admin.RenewToken(r.home)
+}
+
+func (a *Admin) useKeys(home entry.Outpost, r Rotated) error {
+	if err := a.noteRotation(home, r); err != nil {
+		return err
+	}
+	return a.amendCA(func(text []byte) []byte { return trust.EndBefore(text, a.Network.Name(home), uint32(r.Oldest)) })
+}
+
+// FollowRotation has the folder use the keys that an outpost uses, if another admin folder has rotated them since this one last did.
+func (a *Admin) FollowRotation(home entry.Outpost, inUse, oldest keyring.Generation) error {
+	last, err := a.LastRotation(home)
+	if err != nil || inUse <= last.Generation {
+		return err
+	}
+	return a.useKeys(home, Rotated{Generation: inUse, Oldest: max(oldest, last.Oldest), Offered: last.Offered, Key: last.Key})
 }
 
 // WriteKeys puts a replica's keys and a new certificate in a folder.

@@ -91,6 +91,13 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(caught.exception.unsettled)
         self.assertEqual(self.connect().cancel_payment(cancellation).vault, "stored")
 
+    def test_a_token_that_revokes_itself_hears_what_the_vault_lacks(self):
+        issued = self.connect().issue_token(m.IssueTokenRequest(role="operator"))
+        for address in REPLICAS:
+            fault("hang-vault", address)
+            self.addCleanup(fault, "mend-vault", address)
+        self.fails("unknown", "vault_pending", self.connect(token=issued.secret).revoke_token, m.RevokeTokenRequest(id=issued.token.id))
+
     def test_an_ended_certificate_is_refused(self):
         stolen, sound, ca_file = (os.environ["TEST_" + name] for name in ("STOLEN", "SOUND", "ROTATED_CA"))
         self.fails("invalid", "untrusted", self.connect("https://" + stolen, ca_file=ca_file).locate, m.LocateRequest())

@@ -6,6 +6,7 @@ export class Failures {
   #last = new MeridianError("unavailable", "unreachable", "the call ended before it was sent");
   #doubt = false;
   #stands = false;
+  #pending?: MeridianError;
   readonly #refused = new Set<Replica>();
 
   constructor(private readonly writes: boolean) {}
@@ -14,6 +15,12 @@ export class Failures {
   add(error: MeridianError, at: Replica, replicas: Replica[]): boolean {
     this.#last = error;
     this.#doubt ||= this.writes && error.outcome === "unknown";
+    if (error.reason === "vault_pending") this.#pending = error;
+    // A token that has revoked itself can't ask again.
+    if (error.reason === "token_revoked" && this.#pending) {
+      this.#last = this.#pending;
+      return true;
+    }
     if (!error.unsettled) {
       this.#refused.add(at);
       this.#stands = (error.problem !== undefined && error.reason !== "bad_token") || replicas.every((r) => this.#refused.has(r));

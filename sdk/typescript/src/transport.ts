@@ -87,7 +87,9 @@ export class Failover implements Transport {
     const deadline = performance.now() + (timeoutMs ?? this.#timeoutMs + hold);
     const left = () => (signal?.aborted ? 0 : deadline - performance.now());
     const failures = new Failures(method.idempotency === Idempotency.IDEMPOTENCY_UNKNOWN);
-    for (let patience = firstPatienceMs, backoff = minBackoffMs; left() > 0; backoff = Math.min(2 * backoff, maxBackoffMs)) {
+    // A token that revokes itself gets only one answer.
+    let patience = firstPatienceMs + (method.name === Ledger.method.revokeToken.name ? vaultWaitMs : 0);
+    for (let backoff = minBackoffMs; left() > 0; backoff = Math.min(2 * backoff, maxBackoffMs)) {
       if (this.router.shouldLocate()) {
         await (this.#locating ??= this.#locate(Math.min(patience, left() / 2)));
         if (left() <= 0) break;

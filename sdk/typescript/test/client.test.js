@@ -68,6 +68,14 @@ test("what the vault lacks is not done", async () => {
   assert.equal((await connect().cancelPayment(cancellation)).vault, "stored");
 });
 
+test("a token that revokes itself hears what the vault lacks", async () => {
+  const { secret, token } = await connect().issueToken({ role: "operator" });
+  for (const address of replicas) await fault("hang-vault", address);
+  const error = await connect(replicas[0], { token: secret }).revokeToken({ id: token.id }).catch((thrown) => thrown);
+  for (const address of replicas) await fault("mend-vault", address);
+  assert.deepEqual([error.outcome, error.reason], ["unknown", "vault_pending"]);
+});
+
 test("added replicas are learned before they are needed", async (t) => {
   // This stands for an outpost's first replica. It is alone when first asked, and dies once it has named the others.
   let located = 0;

@@ -130,6 +130,8 @@ class Client(Calls):
         body, hold = json.dumps(encode(type(request), request), ensure_ascii=False, separators=(",", ":")).encode(), _hold(request)
         deadline, patience, backoff = time.monotonic() + self._timeout + hold, _FIRST_PATIENCE, _MIN_BACKOFF
         failures, router = _Failures(writes=kind != "read"), self._router
+        if name == "RevokeToken":  # a token that revokes itself gets only one answer
+            patience += _VAULT_WAIT
         while not self._closed:
             if router.should_locate():
                 self._locate(min(patience, max(deadline - time.monotonic(), _MIN_BACKOFF) / 2))
@@ -166,11 +168,17 @@ class _Failures:
     def __init__(self, writes: bool) -> None:
         self._writes, self._doubt, self._stands = writes, False, False
         self._last = MeridianError("unavailable", "unreachable", "the call ended before it was sent")
+        self._pending: MeridianError | None = None
         self._refused: set[Replica] = set()
 
     def add(self, error: MeridianError, at: Replica, replicas: list[Replica]) -> bool:
         """Returns whether the error stands. One that may be its address's fault stands once every address has given one."""
         self._last, self._doubt = error, self._doubt or (self._writes and error.outcome == "unknown")
+        if error.reason == "vault_pending":
+            self._pending = error
+        elif error.reason == "token_revoked" and self._pending:  # a token that has revoked itself can't ask again
+            self._last = self._pending
+            return True
         if error.unsettled:
             return False
         self._refused.add(at)
