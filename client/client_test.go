@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -67,7 +68,7 @@ func TestLeaderFailsWithThePaymentInHand(t *testing.T) {
 			var n atomic.Pointer[rig.Network]
 			var keys sync.Map // slot -> the key it got
 			script, seen := &rig.Script{}, &attempts{}
-			script.OnSubmit = func(slot int, b *ledger.Batch) error {
+			script.OnSubmit = func(slot network.Slot, b *ledger.Batch) error {
 				if keys.Store(slot, b.Requests[0].Key); slot == 0 {
 					fail(n.Load().Listener(0, 0))
 					script.Elect(2)
@@ -99,7 +100,7 @@ func TestOutcomeCoversEveryAttempt(t *testing.T) {
 		{[]error{errors.New("a bug"), replica.ErrOverloaded}, api.OutcomeUnknown, api.ReasonOverloaded},
 	} {
 		var next atomic.Int64
-		script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+		script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 			n := int(next.Add(1))
 			err := c.errs[min(n, len(c.errs))-1]
 			if n > len(c.errs) && !errors.Is(err, replica.ErrNoMajority) { // a replica itself tries again only for that
@@ -138,7 +139,7 @@ func TestNoLeaderIsUnavailableAndNotUnknown(t *testing.T) {
 }
 
 func TestASlowRefusalIsNotTriedAgainWithTooLittleTime(t *testing.T) {
-	script, seen := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+	script, seen := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 		time.Sleep(rpc.ElectionWait)
 		return replica.ErrDiskFull
 	}}, &attempts{}
@@ -150,7 +151,7 @@ func TestASlowRefusalIsNotTriedAgainWithTooLittleTime(t *testing.T) {
 
 func TestCallerThatLeavesIsToldWhetherItWasSent(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 		cancel()
 		<-t.Context().Done()
 		return nil
@@ -169,7 +170,7 @@ func TestConcurrentPaymentsShareRequests(t *testing.T) {
 		var mu sync.Mutex
 		var sizes []int
 		started.Add(callers)
-		script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
+		script := &rig.Script{OnSubmit: func(_ network.Slot, b *ledger.Batch) error {
 			started.Wait()
 			mu.Lock()
 			defer mu.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -25,7 +26,7 @@ func TestACancelledPaymentIsNotSentAgain(t *testing.T) {
 	busy := make(chan struct{}, senders)
 	started.Add(callers)
 	ctx, cancel := context.WithCancel(rig.Context(t))
-	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(_ network.Slot, b *ledger.Batch) error {
 		if b.Requests[0].Memo == "first" { // it keeps a sender busy while the others gather
 			busy <- struct{}{}
 			started.Wait()
@@ -76,7 +77,7 @@ func TestACancelledPaymentIsNotSentAgain(t *testing.T) {
 func TestACallerThatLeavesBetweenAttemptsIsToldWhy(t *testing.T) {
 	for failure, outcome := range map[error]string{replica.ErrDiskFull: api.OutcomeUnavailable, replica.ErrUnknown: api.OutcomeUnknown} {
 		var attempts atomic.Int64
-		script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+		script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 			if attempts.Add(1) == 1 {
 				return failure
 			}

@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -142,7 +143,7 @@ func TestGatheredPaymentsFitAProxysLimit(t *testing.T) {
 }
 
 func TestTheCallersDeadlineIsNamed(t *testing.T) {
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 		<-t.Context().Done()
 		return nil
 	}}

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
@@ -15,7 +16,7 @@ import (
 
 func TestWaitsAsLongAsARateLimitSays(t *testing.T) {
 	var calls, pause atomic.Int64
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 		if calls.Add(1)%2 == 1 {
 			return &rpc.Problem{Reason: api.ReasonRateLimited, RetryAfter: time.Duration(pause.Load())}
 		}
@@ -44,7 +45,7 @@ func TestWaitsAsLongAsARateLimitSays(t *testing.T) {
 func TestARateLimitedCallBeginsNoAttemptThatItHasNoTimeFor(t *testing.T) {
 	t.Parallel()
 	const held = 2 * time.Second
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 		time.Sleep(held)
 		return &rpc.Problem{Reason: api.ReasonRateLimited, RetryAfter: time.Millisecond}
 	}}

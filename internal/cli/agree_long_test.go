@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
@@ -119,7 +120,7 @@ func TestAnOutpostThatHaltsOnAForkAcceptsNoPayment(t *testing.T) {
 	var paying sync.WaitGroup
 	l := o.lab()
 	for n := range 6 {
-		c, err := l.Pinned(l.Replica(mars, n%3))
+		c, err := l.Pinned(l.Replica(mars, network.Slot(n%3)))
 		o.check(err)
 		paying.Go(func() {
 			defer c.Close()

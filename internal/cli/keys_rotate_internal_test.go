@@ -39,7 +39,7 @@ func (m member) Status() *api.Status {
 func startMembers(t *testing.T, breaking int) *lab.Lab {
 	script := new(rig.Script)
 	n := rig.Start(t, rig.Options{TLS: true, Node: func(t testing.TB, r *folder.Replica) service.Node {
-		return member{script.Node(t, r), r, r.Slot < breaking}
+		return member{script.Node(t, r), r, int(r.Slot) < breaking}
 	}})
 	dir := filepath.Join(t.TempDir(), "admin")
 	if err := os.CopyFS(dir, os.DirFS(n.Dir)); err != nil {

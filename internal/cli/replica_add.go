@@ -77,21 +77,21 @@ func (c *addReplicaCommand) Run(ctx context.Context, env *Env) error {
 }
 
 // choose prefers a number that has never been used, so that no old network file marks the new replica as removed.
-func (c *addReplicaCommand) choose(z *resize) (slot int, _ error) {
+func (c *addReplicaCommand) choose(z *resize) (slot network.Slot, _ error) {
 	last, err := z.Admin.LastAdded(z.home)
 	switch o := z.outpost(); {
 	case err != nil:
 		return 0, err
-	case c.Key != "" && c.Key == last.Key && o.Removed().Has(last.Number-1):
+	case c.Key != "" && c.Key == last.Key && o.Removed().Has(network.SlotNumbered(last.Number)):
 		return 0, fmt.Errorf("this key added %s/%d, which has since been removed; use another key", c.Outpost, last.Number)
-	case o.Listed().Has(last.Number-1) && c.repeats(last, o.Replicas[last.Number-1]):
-		return last.Number - 1, nil
+	case o.Listed().Has(network.SlotNumbered(last.Number)) && c.repeats(last, o.Replicas[last.Number-1]):
+		return network.SlotNumbered(last.Number), nil
 	case o.Listed()&^z.settled != 0:
-		return (o.Listed() &^ z.settled).End() - 1, nil
+		return (o.Listed() &^ z.settled).Last(), nil
 	case len(o.Replicas) < network.MaxReplicas:
-		return len(o.Replicas), nil
+		return network.Slot(len(o.Replicas)), nil
 	case o.Removed() != 0:
-		return slices.IndexFunc(o.Replicas, func(r network.Replica) bool { return r.Removed }), nil
+		return network.Slot(slices.IndexFunc(o.Replicas, func(r network.Replica) bool { return r.Removed })), nil
 	}
 	return 0, fmt.Errorf("%s has %d replicas, which is the most", c.Outpost, network.MaxReplicas)
 }
@@ -108,7 +108,7 @@ func (c *addReplicaCommand) repeats(last folder.Added, at network.Replica) bool 
 }
 
 // prepare writes the new replica's folder, then the admin folder's file, and then tells the others. Wherever it is cut off, `up` can start all that they need.
-func (c *addReplicaCommand) prepare(ctx context.Context, z *resize, slot int) error {
+func (c *addReplicaCommand) prepare(ctx context.Context, z *resize, slot network.Slot) error {
 	if err := z.requireVoters(ctx, slot); err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func (c *addReplicaCommand) prepare(ctx context.Context, z *resize, slot int) er
 	if err := errors.Join(z.Admin.WriteReplica(dir, z.home, slot), folder.WriteNetwork(dir, n)); err != nil {
 		return err
 	}
-	if err := errors.Join(z.Admin.SetNetwork(n), z.Admin.NoteAdded(z.home, folder.Added{Key: c.Key, Number: slot + 1, Unreported: true})); err != nil {
+	if err := errors.Join(z.Admin.SetNetwork(n), z.Admin.NoteAdded(z.home, folder.Added{Key: c.Key, Number: slot.Number(), Unreported: true})); err != nil {
 		return err
 	}
 	if err := z.tell(ctx, n, slot); err != nil {
@@ -136,7 +136,7 @@ func (c *addReplicaCommand) prepare(ctx context.Context, z *resize, slot int) er
 }
 
 // place gives the network with the new replica's addresses.
-func (c *addReplicaCommand) place(z *resize, slot int) (*network.Network, error) {
+func (c *addReplicaCommand) place(z *resize, slot network.Slot) (*network.Network, error) {
 	n, given := z.Network.Clone(), c.addressFlags != addressFlags{}
 	o := &n.Outposts[z.home]
 	if o.Listed().Has(slot) {
@@ -146,7 +146,7 @@ func (c *addReplicaCommand) place(z *resize, slot int) (*network.Network, error)
 		return n, nil
 	}
 	like := o.Present()[0]
-	if slot == len(o.Replicas) {
+	if int(slot) == len(o.Replicas) {
 		o.Replicas = append(o.Replicas, network.Replica{})
 	}
 	switch o.Replicas[slot] = c.addresses(like); {

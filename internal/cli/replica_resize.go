@@ -59,7 +59,7 @@ func (z *resize) look(ctx context.Context) bool {
 // membersIn gives an outpost's replicas as one of them knows them, and those that are neither joining nor leaving.
 func membersIn(s *api.Status) (members, settled network.SlotSet) {
 	for _, member := range s.Replicas {
-		slot := int(member.Number) - 1
+		slot := network.SlotNumbered(member.Number)
 		if members = members.With(slot); !member.Changing {
 			settled = settled.With(slot)
 		}
@@ -69,7 +69,7 @@ func membersIn(s *api.Status) (members, settled network.SlotSet) {
 
 func errOtherMembers(l *lab.Lab, home entry.Outpost, odd network.SlotSet) error {
 	return fmt.Errorf("nothing has changed, since the outpost and this admin folder's %s disagree about %s; finish adding or removing it, or copy the file from the admin folder that did",
-		folder.NetworkFile, l.Network.ReplicaName(home, odd.End()-1))
+		folder.NetworkFile, l.Network.ReplicaName(home, odd.Last()))
 }
 
 func (z *resize) await(ctx context.Context, otherwise string, done func() bool) error {
@@ -81,7 +81,7 @@ func (z *resize) await(ctx context.Context, otherwise string, done func() bool) 
 	return nil
 }
 
-func (z *resize) others(slot int) (others []lab.Replica) {
+func (z *resize) others(slot network.Slot) (others []lab.Replica) {
 	for other := range z.outpost().Listed().Without(slot).All() {
 		others = append(others, z.Replica(z.home, other))
 	}
@@ -89,7 +89,7 @@ func (z *resize) others(slot int) (others []lab.Replica) {
 }
 
 // requireVoters fails unless, one slot apart, the outpost has just the replicas in the admin folder's file, and they all vote.
-func (z *resize) requireVoters(ctx context.Context, except int) error {
+func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 	listed := z.outpost().Listed()
 	if odd := (listed ^ z.settled | (z.members ^ z.settled)).Without(except); odd != 0 {
 		return errOtherMembers(z.Lab, z.home, odd)
@@ -124,7 +124,7 @@ func awaitResizingFormat(ctx context.Context, replicas []lab.Replica, ask func(l
 const resizingFormat = 5
 
 // tell gives the outpost's replicas in n to all of them but one.
-func (z *resize) tell(ctx context.Context, n *network.Network, except int) error {
+func (z *resize) tell(ctx context.Context, n *network.Network, except network.Slot) error {
 	request := &api.SetReplicasRequest{}
 	for _, r := range n.Outposts[z.home].Replicas {
 		request.Replicas = append(request.Replicas, &api.SetReplicasRequest_Replica{Api: r.API, Raft: r.Raft, Link: r.Link, Removed: r.Removed})

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
@@ -68,7 +69,7 @@ func (c *restartCommand) Run(ctx context.Context, env *Env) error {
 
 // awaitSpare returns the replicas' statuses, by slot, once the outpost can do without any one of them: each votes,
 // has room, runs no risk, and has applied what was committed a moment before. One that is behind gets --timeout to catch up.
-func (c *restartCommand) awaitSpare(ctx context.Context, all []lab.Replica, ask func(lab.Replica) *api.Status) (map[int]*api.Status, error) {
+func (c *restartCommand) awaitSpare(ctx context.Context, all []lab.Replica, ask func(lab.Replica) *api.Status) (map[network.Slot]*api.Status, error) {
 	waiting, cancel := c.Timeout.limit(ctx)
 	defer cancel()
 	var committed uint64
@@ -129,7 +130,7 @@ func (c *restartCommand) restart(ctx context.Context, env *Env, l *lab.Lab, r la
 	}
 	host, _, _ := net.SplitHostPort(r.API)
 	cmd := exec.CommandContext(ctx, "sh", "-c", c.With)
-	cmd.Env = append(os.Environ(), "MERIDIAN_HOST="+host, "MERIDIAN_OUTPOST="+c.Outpost, "MERIDIAN_NUMBER="+strconv.Itoa(r.Slot+1))
+	cmd.Env = append(os.Environ(), "MERIDIAN_HOST="+host, "MERIDIAN_OUTPOST="+c.Outpost, "MERIDIAN_NUMBER="+strconv.Itoa(r.Slot.Number()))
 	cmd.Stdout, cmd.Stderr = env.Stderr, env.Stderr
 	cmd.WaitDelay = time.Second // the shell's children may outlive it, and keep its output open
 	if err := cmd.Run(); !errors.Is(err, exec.ErrWaitDelay) {

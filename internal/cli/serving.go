@@ -42,7 +42,7 @@ func servingReplica(ctx context.Context, r *folder.Replica) (string, error) {
 	}
 }
 
-func askReady(ctx context.Context, r *folder.Replica, slot int) (bool, error) {
+func askReady(ctx context.Context, r *folder.Replica, slot network.Slot) (bool, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, network.Origin(r.Peers()[slot].API)+"/readyz", nil)
 	if err != nil {
 		return false, err

@@ -144,7 +144,7 @@ type replicaReport struct {
 	// Changing says that it is being added or removed.
 	Changing bool `json:"changing,omitempty"`
 
-	slot  int
+	slot  network.Slot
 	reach string
 }
 
@@ -253,7 +253,7 @@ func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 		described = append(described, s.Replica)
 	}
 	for _, d := range described {
-		if r := o.replicaIn(int(d.GetNumber()) - 1); r != nil {
+		if r := o.replicaIn(network.SlotNumbered(d.GetNumber())); r != nil {
 			r.Role, r.Why, r.PID, r.Version, r.Term, r.Applied = d.Role, d.Why, int(d.Pid), d.Version, d.Term, d.Applied
 			r.RSSBytes, r.HistoryBytes, r.KeyBytes = d.RssBytes, d.HistoryBytes, d.KeyBytes
 			r.FinalPosition, r.AppliedAt = d.FinalPosition, optionalTime(d.AppliedAt)
@@ -277,12 +277,12 @@ func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 func (o *outpostReport) findLeader() {
 	o.Leader = 0
 	if i := slices.IndexFunc(o.Replicas, func(r replicaReport) bool { return r.Role == roleLeader }); i >= 0 {
-		o.Leader = o.Replicas[i].slot + 1
+		o.Leader = o.Replicas[i].slot.Number()
 	}
 }
 
 // replicaIn gives nil if the network file lists no replica in that slot.
-func (o *outpostReport) replicaIn(slot int) *replicaReport {
+func (o *outpostReport) replicaIn(slot network.Slot) *replicaReport {
 	if i := slices.IndexFunc(o.Replicas, func(r replicaReport) bool { return r.slot == slot }); i >= 0 {
 		return &o.Replicas[i]
 	}
@@ -298,7 +298,7 @@ func (o *outpostReport) takeAnnouncement(answers []*api.Status, i int) {
 	if reported := from.Outposts[i]; reported.Heard {
 		o.ReportedBy = from.Location.Outpost
 		o.takeStatus(reported)
-		for slot, role := range reported.Roles {
+		for slot, role := range network.Slotted(reported.Roles) {
 			if r := o.replicaIn(slot); r != nil {
 				r.Role = role
 			}

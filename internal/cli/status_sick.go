@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -12,7 +13,7 @@ import (
 // one that is idle or dead. best is the most authoritative of said, which is the answers of the outpost's replicas.
 func (o *outpostReport) findCuts(best *api.Status, said []*api.Status, answers map[string]*replicaAnswer) {
 	for _, byPeers := range best.Replicas {
-		r := o.replicaIn(int(byPeers.Number) - 1)
+		r := o.replicaIn(network.SlotNumbered(byPeers.Number))
 		if r == nil {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -42,9 +43,9 @@ func askReplica(ctx context.Context, l *lab.Lab, r lab.Replica) *api.Status {
 
 // askVoters returns the answers of the replicas that vote, by slot. No replica counts as voting during
 // an election, so it asks again for a while if there are too few.
-func askVoters(ctx context.Context, replicas []lab.Replica, needed int, ask func(lab.Replica) *api.Status) map[int]*api.Status {
+func askVoters(ctx context.Context, replicas []lab.Replica, needed int, ask func(lab.Replica) *api.Status) map[network.Slot]*api.Status {
 	for start := time.Now(); ; {
-		voters := map[int]*api.Status{}
+		voters := map[network.Slot]*api.Status{}
 		for _, r := range replicas {
 			if s := ask(r); votes(s) {
 				voters[r.Slot] = s

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 )
 
 func TestUpkeepWaitsOutAnElectionButNotAnOutage(t *testing.T) {
 	replicas := make([]lab.Replica, 3)
-	for slot := range replicas {
+	for slot := range network.Slotted(replicas) {
 		replicas[slot].Slot = slot
 	}
 	for _, c := range []struct {
@@ -41,7 +42,7 @@ func TestUpkeepWaitsOutAnElectionButNotAnOutage(t *testing.T) {
 func TestARestartWaitsUntilAReplicaCanBeSpared(t *testing.T) {
 	const room = 1 << 40
 	replicas := make([]lab.Replica, 3)
-	for slot := range replicas {
+	for slot := range network.Slotted(replicas) {
 		replicas[slot].Slot, replicas[slot].Name = slot, fmt.Sprint("mars/", slot+1)
 	}
 	for _, c := range []struct {

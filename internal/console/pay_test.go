@@ -59,7 +59,7 @@ func holderToken(t *testing.T, l *lab.Lab, request *api.IssueTokenRequest) *api.
 	return rig.Must(c.IssueToken(t.Context(), request))(t)
 }
 
-func (h holder) at(slot int) {
+func (h holder) at(slot network.Slot) {
 	h.t.Helper()
 	h.open(h.lab.Replica(network.Earth1, slot).API, h.token)
 	h.await("#pay", "Pay")

@@ -91,7 +91,7 @@ type fault struct {
 	value   *float64
 	outpost string
 	home    entry.Outpost
-	slots   []int // nil for links and for "leader"
+	slots   []network.Slot // nil for links and for "leader"
 }
 
 // CheckFault reports, as an ErrBadFault, what is wrong with how a fault is
@@ -129,7 +129,7 @@ func parseFault(n *network.Network, action, target, value string) (f fault, err 
 	switch f.outpost = outpost; {
 	case err != nil || which == leaderWord:
 	case single:
-		f.slots = make([]int, 1)
+		f.slots = make([]network.Slot, 1)
 		f.slots[0], err = parseSlot(n, f.home, target)
 	default:
 		for slot := range n.Outposts[f.home].Listed().All() {

@@ -100,7 +100,7 @@ func (l *Lab) Links(ctx context.Context) ([]emulator.LinkState, error) {
 // Replica is one replica of the network, whether or not it runs.
 type Replica struct {
 	Home entry.Outpost
-	Slot int
+	Slot network.Slot
 	Name string // such as "mars/2"
 	API  string // host:port
 	Dir  string // "" if its folder is not on this machine
@@ -108,7 +108,7 @@ type Replica struct {
 }
 
 // Replica describes the replica in a slot.
-func (l *Lab) Replica(home entry.Outpost, slot int) Replica {
+func (l *Lab) Replica(home entry.Outpost, slot network.Slot) Replica {
 	at := l.Network.Outposts[home].Replicas[slot]
 	r := Replica{Home: home, Slot: slot, Name: l.Network.ReplicaName(home, slot), API: at.API, link: at.Link}
 	if dir := folder.ReplicaDir(l.root, l.Network, home, slot); folder.HasNetwork(dir) { // a renewal leaves a folder with only a certificate and keys
@@ -152,7 +152,7 @@ func (l *Lab) FindReplica(ctx context.Context, name string) (Replica, error) {
 }
 
 // parseSlot reads the number in the name of one of home's replicas.
-func parseSlot(n *network.Network, home entry.Outpost, name string) (int, error) {
+func parseSlot(n *network.Network, home entry.Outpost, name string) (network.Slot, error) {
 	outpost, which, _ := strings.Cut(name, "/")
 	count := len(n.Outposts[home].Replicas)
 	number, err := strconv.Atoi(which)
@@ -162,7 +162,7 @@ func parseSlot(n *network.Network, home entry.Outpost, name string) (int, error)
 	if n.Outposts[home].Replicas[number-1].Removed {
 		return 0, fmt.Errorf("%s has been removed", name)
 	}
-	return number - 1, nil
+	return network.SlotNumbered(number), nil
 }
 
 // PID is the process that runs from the replica's folder on this machine, or 0.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -20,7 +21,7 @@ const stopWait = 15 * time.Second
 func (l *Lab) processDirs() []string {
 	n, dirs := l.Reread().Network, []string{folder.EmulatorDir(l.root)}
 	for home, o := range n.Outposts {
-		for slot := range o.Replicas {
+		for slot := range network.Slotted(o.Replicas) {
 			dirs = append(dirs, folder.ReplicaDir(l.root, n, entry.Outpost(home), slot))
 		}
 	}

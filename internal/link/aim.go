@@ -21,7 +21,7 @@ const (
 
 // Entrance is what an outpost's status says about where datagrams can reach it.
 type Entrance struct {
-	Leader       int // a slot, or -1
+	Leader       network.Slot // a slot, or -1
 	ReceiverDown bool
 }
 
@@ -46,7 +46,7 @@ type aim struct {
 // address is a receiver's host and port, or else a leader's slot.
 type address struct {
 	receiver string
-	leader   int
+	leader   network.Slot
 }
 
 func (s *channel) startAiming() {

@@ -16,13 +16,13 @@ func (o *outpost) arrive(to network.Destination, datagram []byte) {
 		return
 	}
 	if to != network.ToReceiver {
-		i := slices.IndexFunc(o.replicas, func(r *replica) bool { return r.slot == int(to) })
+		i := slices.IndexFunc(o.replicas, func(r *replica) bool { return r.slot == network.Slot(to) })
 		if i < 0 || !o.replicas[i].Deliver(datagram) {
 			return
 		}
 	}
 	for _, r := range o.replicas {
-		if r.slot != int(to) {
+		if r.slot != network.Slot(to) {
 			r.Deliver(datagram)
 		}
 	}

@@ -26,7 +26,7 @@ type Config struct {
 	// Addresses, if set, gives the network file as it is now. Only its addresses may have changed.
 	Addresses func() *network.Network
 	Home      entry.Outpost
-	Slot      int
+	Slot      network.Slot
 	Keys      *keyring.Ring
 	Ledger    Ledger
 	// Shards of unfinished groups are kept in Dir, which holds nothing else. SpareDisk, if set, is how

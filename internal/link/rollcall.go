@@ -163,7 +163,7 @@ func (r *roll) missed(replicas network.SlotSet, loss float64) (missed slots) {
 
 // misses reports whether the far leader seems unheard while its peers call. It takes one call less than a
 // report does, since a mistake costs a few copies here, and an election there.
-func (r *receiver) misses(leader int) bool {
+func (r *receiver) misses(leader network.Slot) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.callers().Has(leader) && slices.Max(r.roll[leader][:]) >= max(missedCallsAt(r.opener.Loss().Rate)-1, minMissedCalls)

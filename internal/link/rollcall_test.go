@@ -12,7 +12,7 @@ import (
 )
 
 // unanswered lists the slots at earth-1 whose calls have been missed for a time.
-func (w *world) unanswered(since time.Duration) (slots []int) {
+func (w *world) unanswered(since time.Duration) (slots []network.Slot) {
 	for _, r := range w.outposts[earth1].replicas {
 		if r.Unanswered(earth2) > since {
 			slots = append(slots, r.slot)
@@ -25,7 +25,7 @@ func TestAReplicaThatAloneIsCutOffFindsOut(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	for delay, limit := range map[time.Duration]time.Duration{time.Second: 12 * time.Second, 3 * time.Minute: 7*time.Minute + 30*time.Second} {
-		for slot := range 2 { // the leader, and a follower
+		for slot := range network.Slot(2) { // the leader, and a follower
 			w := production(t, 2, delay, true, nil)
 			w.run(3*delay + 2*time.Minute)
 			near := w.outposts[earth1]
@@ -90,7 +90,7 @@ func TestAReplicaThatWasDownAsALinkWentDarkIsNotUnanswered(t *testing.T) {
 				}
 			}
 			near.mute = 1 << 2
-			w.until(limit, func() bool { return slices.Equal(w.unanswered(0), []int{2}) })
+			w.until(limit, func() bool { return slices.Equal(w.unanswered(0), []network.Slot{2}) })
 		}
 	}
 }
@@ -109,7 +109,7 @@ func TestALeaderThatIsCutOffFindsOutThoughPassesAreNeverUpTogether(t *testing.T)
 }
 
 // requireUnanswered fails unless just the given slots are unanswered at each end of a pair.
-func (w *world) requireUnanswered(want ...int) {
+func (w *world) requireUnanswered(want ...network.Slot) {
 	w.t.Helper()
 	for _, o := range w.outposts {
 		for _, r := range o.replicas {

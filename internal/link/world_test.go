@@ -88,7 +88,7 @@ type outpost struct {
 type replica struct {
 	*Links
 	process *loop.Process
-	slot    int
+	slot    network.Slot
 	disk    vfs.FS
 }
 
@@ -150,9 +150,9 @@ func (w *world) until(limit time.Duration, done func() bool) time.Duration {
 	return (w.now() - start).Round(time.Second)
 }
 
-func (o *outpost) start() *replica { return o.startOn(vfs.NewMem(), len(o.replicas)) }
+func (o *outpost) start() *replica { return o.startOn(vfs.NewMem(), network.Slot(len(o.replicas))) }
 
-func (o *outpost) startOn(fs vfs.FS, slot int) *replica {
+func (o *outpost) startOn(fs vfs.FS, slot network.Slot) *replica {
 	p := o.sim.NewProcess()
 	send := func(id network.LinkID, to network.Destination, datagram []byte) int {
 		if o.mute&(1<<slot) != 0 {

@@ -39,7 +39,7 @@ type Config struct {
 
 	Network  *network.Network
 	Home     entry.Outpost
-	Slot     int
+	Slot     network.Slot
 	Openings network.Openings
 	Keys     *keyring.Ring
 	// SaveKeys keeps what the ring has learned, for the next start. It must be kept outside Dir, which a restore replaces.

@@ -7,18 +7,19 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 )
 
 // controller decides whether this replica may propose commands, and commits control commands:
 // those of operators, of the closer and of the auditor.
 type controller struct {
-	slot    int
+	slot    network.Slot
 	state   *state
 	digests confirmer
 	// reading is the outpost's clock, or 0 if that is unknown.
 	reading func() entry.Time
-	leader  func() int
+	leader  func() network.Slot
 	propose proposeFunc
 	// guard says why nothing may be proposed, if the vault shows that the disks may be old (R20).
 	guard func() error

@@ -37,8 +37,8 @@ type digests struct {
 	place
 	leading func() bool
 	log     *slog.Logger
-	leader  func() int
-	sendTo  func(slot int, report []byte)
+	leader  func() network.Slot
+	sendTo  func(slot network.Slot, report []byte)
 	// rebuild discards this replica's state, and copies the majority's.
 	rebuild func(cause error)
 	// onMayStep is called when mayStep becomes true.
@@ -152,7 +152,7 @@ func (d *digests) mayStep(last *ledger.Summary) bool {
 	return last.Format < ledger.Format2 || d.tracker.Ready(last.Index)
 }
 
-func (d *digests) hear(slot int, data []byte) {
+func (d *digests) hear(slot network.Slot, data []byte) {
 	report, err := agreement.ReadReport(data)
 	if err != nil {
 		return
@@ -176,7 +176,7 @@ func (d *digests) update(change func()) {
 	d.tracker.SetMembers(d.members(), d.slot)
 	change()
 	freed := held && d.tracker.Ready(step)
-	for slot := range network.MaxReplicas {
+	for slot := range network.Slot(network.MaxReplicas) {
 		if reply, due := d.tracker.Reply(slot); due {
 			d.send(slot, reply)
 		}
@@ -221,7 +221,7 @@ func (d *digests) tellLeader() {
 	}
 }
 
-func (d *digests) send(slot int, report agreement.Report) {
+func (d *digests) send(slot network.Slot, report agreement.Report) {
 	if step := d.ledger.Summary().Index; d.ledger.Ready() {
 		d.ready = step
 	}
@@ -256,7 +256,7 @@ func (d *digests) askAll() []waiter {
 	if d.idle++; d.idle > 1 {
 		report := t.Report()
 		report.Asks = true
-		for slot := range network.MaxReplicas {
+		for slot := range network.Slot(network.MaxReplicas) {
 			if slot != d.slot {
 				d.send(slot, report)
 			}

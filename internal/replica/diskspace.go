@@ -70,7 +70,7 @@ func (d *diskSpace) level(free int64) raftgroup.Space {
 	return raftgroup.SpaceEnough
 }
 
-func (d *diskSpace) ofReplica(slot int) raftgroup.Space { return d.level(d.free[slot].Load()) }
+func (d *diskSpace) ofReplica(slot network.Slot) raftgroup.Space { return d.level(d.free[slot].Load()) }
 
 // ofOutpost is low when payments are turned away, and critical when other streams are too.
 func (d *diskSpace) ofOutpost() raftgroup.Space { return d.level(d.ofMajority.Load()) }
@@ -94,4 +94,6 @@ func (d *diskSpace) alarm() string {
 func reserveOf(low int64) int64 { return 2 * low }
 
 // beyondReserve is how many bytes a replica's disk has above the reserve, which may be negative.
-func (d *diskSpace) beyondReserve(slot int) int64 { return d.free[slot].Load() - reserveOf(d.low) }
+func (d *diskSpace) beyondReserve(slot network.Slot) int64 {
+	return d.free[slot].Load() - reserveOf(d.low)
+}

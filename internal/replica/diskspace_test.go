@@ -25,7 +25,7 @@ func TestOnlyAVotersRoomCountsTowardsAMajority(t *testing.T) {
 		if role == raftgroup.RoleLearner {
 			voters = all.Without(2)
 		}
-		d.update(network.ForSlots(all, func(slot int) MemberStatus { return replicas[slot] }), &raftgroup.Status{Counted: all, Voters: voters})
+		d.update(network.ForSlots(all, func(slot network.Slot) MemberStatus { return replicas[slot] }), &raftgroup.Status{Counted: all, Voters: voters})
 		if got := d.ofOutpost(); got != want {
 			t.Errorf("with the third replica %s, the outpost's space is %d, want %d", role, got, want)
 		}

@@ -87,9 +87,9 @@ func (g *gossip) tell() []byte {
 	return data
 }
 
-func (g *gossip) hear(slot int, data []byte) {
+func (g *gossip) hear(slot network.Slot, data []byte) {
 	var s MemberStatus
-	if json.Unmarshal(data, &s) == nil && s.Slot == slot && slot < len(g.latest) {
+	if json.Unmarshal(data, &s) == nil && s.Slot == slot && int(slot) < len(g.latest) {
 		g.record(s)
 	}
 }
@@ -111,7 +111,7 @@ func (g *gossip) all() memberStatuses {
 	raft := g.groupStatus()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return network.ForSlots(raft.Members.With(g.slot), func(slot int) MemberStatus {
+	return network.ForSlots(raft.Members.With(g.slot), func(slot network.Slot) MemberStatus {
 		s := g.latest[slot]
 		if s.Role == "" || slot != g.slot && !raft.Up[slot] {
 			return MemberStatus{Slot: slot, Role: roleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}

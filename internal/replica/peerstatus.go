@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
@@ -126,7 +127,7 @@ func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 		copy(o.chains[s][:], r.Fixed(len(o.chains[s])))
 		o.Watermarks = append(o.Watermarks, entry.Stamp(since()))
 	}
-	o.Frontier, o.Leader = o.Watermarks[o.HeldBackBy], int(r.Below(256))-1
+	o.Frontier, o.Leader = o.Watermarks[o.HeldBackBy], network.SlotNumbered(r.Below(256))
 	for range r.Count() {
 		o.Roles = append(o.Roles, roles[r.Below(uint64(len(roles)))])
 	}

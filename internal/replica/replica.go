@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
@@ -63,7 +64,7 @@ func (r *Replica) DeliverDatagram(datagram []byte) bool {
 }
 
 // Leader is the slot of the outpost's leader, or -1.
-func (r *Replica) Leader() int { return r.group.leader() }
+func (r *Replica) Leader() network.Slot { return r.group.leader() }
 
 // Standing is this replica's place in its group. Unlike Status, it costs next to nothing.
 func (r *Replica) Standing() raftgroup.Status { return r.group.status() }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -50,7 +51,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	replicas.At(r.slot).Role = string(g.Role)
 	o.ReadsFormat = byte(oldestFormat)
 	for _, replica := range replicas.All() {
-		for len(o.Roles) < replica.Slot {
+		for len(o.Roles) < int(replica.Slot) {
 			o.Roles = append(o.Roles, roleOfVacancy(s))
 		}
 		o.Roles = append(o.Roles, replica.Role)
@@ -137,7 +138,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if replicas.Where(func(s MemberStatus) bool { return s.CertsExpiring }) != 0 {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
-	for slot, v := range r.verdicts(&g) {
+	for slot, v := range network.Slotted(r.verdicts(&g)) {
 		if sick := r.describeSickness(replicas.At(slot), &v, g.Apart[slot]); sick != "" {
 			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), sick)
 		}

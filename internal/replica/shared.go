@@ -16,7 +16,7 @@ type place struct {
 	net   *network.Network
 	atlas *atlas
 	home  entry.Outpost
-	slot  int
+	slot  network.Slot
 }
 
 // neverHeard reports whether nothing of an outpost's stream has come since the genesis.
@@ -67,11 +67,11 @@ func (g *groupRef) status() raftgroup.Status {
 	return raftgroup.Status{Role: raftgroup.RoleWaiting, Leader: -1, Members: g.listed}
 }
 
-func (g *groupRef) leader() int                      { return g.status().Leader }
-func (g *groupRef) forwardToLeader(payload []byte)   { g.Load().ForwardToLeader(payload) }
-func (g *groupRef) sendDigest(slot int, data []byte) { g.Load().SendDigest(slot, data) }
-func (g *groupRef) setQuickest(slots uint32)         { g.Load().SetQuickest(slots) }
-func (g *groupRef) rebuild(cause error)              { g.Load().Damaged(cause) }
+func (g *groupRef) leader() network.Slot                      { return g.status().Leader }
+func (g *groupRef) forwardToLeader(payload []byte)            { g.Load().ForwardToLeader(payload) }
+func (g *groupRef) sendDigest(slot network.Slot, data []byte) { g.Load().SendDigest(slot, data) }
+func (g *groupRef) setQuickest(slots uint32)                  { g.Load().SetQuickest(slots) }
+func (g *groupRef) rebuild(cause error)                       { g.Load().Damaged(cause) }
 
 func (g *groupRef) propose(command []byte, tag any, failed func(error)) {
 	g.Load().Propose(command, tag, failed)

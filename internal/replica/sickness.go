@@ -59,7 +59,7 @@ func (p place) restartRisks(m *MemberStatus, v *health.Verdict, apart uint64) (r
 	if v.Has(health.Unreached) {
 		reasons = append(reasons, "the other replicas can't connect to its API")
 	}
-	for slot := range network.MaxReplicas {
+	for slot := range network.Slot(network.MaxReplicas) {
 		if apart&(1<<slot) != 0 {
 			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.net.ReplicaName(p.home, slot))
 		}
@@ -74,7 +74,7 @@ func (r *Replica) describeSickness(m *MemberStatus, v *health.Verdict, apart uin
 		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
 	}
 	reasons := p.restartRisks(m, v, apart)
-	for slot := range network.MaxReplicas {
+	for slot := range network.Slot(network.MaxReplicas) {
 		if m.Unreached&(1<<slot) != 0 && r.isReached(slot) {
 			reasons = append(reasons, "unlike other replicas, it can't connect to the API of "+p.net.ReplicaName(p.home, slot))
 		}
@@ -114,7 +114,7 @@ func (r *Replica) verdicts(g *raftgroup.Status) []health.Verdict {
 func (r *Replica) Watch(name string, l health.Poster) { r.monitor.Watch(name, l, health.Background) }
 
 // SetUnreached says whether this replica fails to connect to another's API.
-func (r *Replica) SetUnreached(slot int, unreached bool) {
+func (r *Replica) SetUnreached(slot network.Slot, unreached bool) {
 	if unreached {
 		r.gossip.unreached.Or(1 << slot)
 	} else {
@@ -131,7 +131,7 @@ func (r *Replica) reachFault() health.Faults {
 }
 
 // isReached reports whether another replica is heard that has no trouble connecting to a slot's API.
-func (r *Replica) isReached(slot int) bool {
+func (r *Replica) isReached(slot network.Slot) bool {
 	return r.gossip.all().Where(func(m MemberStatus) bool {
 		return m.Slot != slot && m.Role != roleUnreachable && m.Unreached&(1<<slot) == 0
 	}) != 0

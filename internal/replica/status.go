@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/replica/clock"
@@ -14,7 +15,7 @@ import (
 
 // MemberStatus is one of the outpost's replicas, as it last described itself. Heartbeats carry it as JSON, which other releases read.
 type MemberStatus struct {
-	Slot int
+	Slot network.Slot
 	// Role is leader, follower, candidate, learner, waiting, rejoining or unreachable.
 	Role string
 	// Why says what a replica that doesn't vote is waiting for, and what an operator can do.
@@ -75,7 +76,7 @@ type OutpostStatus struct {
 	// Arrived is this outpost's clock when the status came.
 	Arrived entry.Time
 
-	Leader        int // -1 if there is none
+	Leader        network.Slot // -1 if there is none
 	Roles         []string
 	Version       string
 	FinalPosition entry.Position

@@ -154,7 +154,7 @@ func (t *timekeeper) confirm(outposts func() []OutpostStatus) {
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Confirm(peers, uptime) })
 }
 
-func (t *timekeeper) heard(slot int, wall entry.Time) {
+func (t *timekeeper) heard(slot network.Slot, wall entry.Time) {
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Heard(slot, wall, uptime) })
 }
 

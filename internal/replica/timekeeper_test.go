@@ -118,7 +118,7 @@ func TestTheTokensTimeDoesNotGoBackWhileMachinesAreNotHeard(t *testing.T) {
 	hear := func(want time.Duration, walls ...time.Duration) {
 		t.Helper()
 		host.uptime += keeper.net.Mission(wallLasts) + time.Second
-		for slot, wall := range walls {
+		for slot, wall := range network.Slotted(walls) {
 			keeper.heard(slot, noon.Add(wall))
 		}
 		if got := keeper.wall().Sub(noon); (got - want).Abs() > 15*time.Minute {

@@ -207,7 +207,7 @@ func (v *vaulting) HoldSnapshot() (*raftgroup.HeldSnapshot, error) { return v.ho
 // Reports implements vault.Replica.
 func (v *vaulting) Reports() network.BySlot[vault.Report] {
 	members := v.members()
-	return network.ForSlots(members.Slots(), func(slot int) vault.Report { return members.At(slot).Vault })
+	return network.ForSlots(members.Slots(), func(slot network.Slot) vault.Report { return members.At(slot).Vault })
 }
 
 // AwaitVaultAsync says whether the vault has all that this replica has applied. It waits two seconds at most.

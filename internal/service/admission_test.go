@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -34,7 +35,7 @@ func request(t *testing.T, n *rig.Network, method, path, secret string, body io.
 
 func TestJSON(t *testing.T) {
 	var amounts sync.Map
-	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(_ network.Slot, b *ledger.Batch) error {
 		amounts.Store(int64(b.Requests[0].Amount), true)
 		return nil
 	}}
@@ -89,7 +90,7 @@ func TestCallsInProgressAreBounded(t *testing.T) {
 
 func testCallsInProgressAreBounded(t *testing.T, atomic bool) {
 	arrived, release := make(chan struct{}), make(chan struct{})
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 		select {
 		case arrived <- struct{}{}:
 			<-release

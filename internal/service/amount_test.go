@@ -9,13 +9,14 @@ import (
 	"testing"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 )
 
 // callJSON makes an operator's call at a replica as curl would, with any further
 // headers as names and values in turn. It gives the status and the body.
-func callJSON(t *testing.T, n *rig.Network, slot int, method, body string, headers ...string) (int, string) {
+func callJSON(t *testing.T, n *rig.Network, slot network.Slot, method, body string, headers ...string) (int, string) {
 	t.Helper()
 	url := "http://" + n.Address(0, slot) + "/meridian.v1.Ledger/" + method
 	request := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, url, strings.NewReader(body)))(t)

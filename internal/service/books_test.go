@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 )
@@ -25,7 +26,7 @@ func TestAllPagesOfTheBooksShowOneMomentAtAnyReplica(t *testing.T) {
 	list, books := new(api.AccountList), new(api.Books)
 	var closing, entries int64
 	for i := 0; i == 0 || books.NextPage != ""; i++ {
-		c := n.Client(0, i%3, client.Config{Token: b.Secret, Pinned: true})
+		c := n.Client(0, network.Slot(i%3), client.Config{Token: b.Secret, Pinned: true})
 		if i == 0 || list.NextPage != "" {
 			list = rig.Must(c.ListAccounts(ctx, &api.ListAccountsRequest{Limit: 4, Page: list.NextPage}))(t)
 		}

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/service"
@@ -43,7 +44,7 @@ func followWithGoClients(t *testing.T, n *rig.Network, holders int) (heard *atom
 
 // sumOf adds up a metric over the replicas.
 func sumOf(t *testing.T, n *rig.Network, pattern string) (sum int) {
-	for slot := range 3 {
+	for slot := range network.Slot(3) {
 		response := rig.Must(http.Get("http://" + n.Address(0, slot) + "/metrics"))(t) //nolint:bodyclose // it is closed below
 		if match := regexp.MustCompile(`(?m)^` + pattern + `.* (\d+)$`).FindSubmatch(rig.Must(io.ReadAll(response.Body))(t)); match != nil {
 			sum += rig.Must(strconv.Atoi(string(match[1])))(t)

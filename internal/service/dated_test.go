@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 )
 
@@ -48,7 +49,7 @@ func TestNoRequestWorksThatAnotherReleaseWouldPayDifferently(t *testing.T) {
 		{apiconnect.LedgerPayBatchProcedure, batchOf(later), http.StatusBadRequest},
 		{apiconnect.LedgerPayDatedBatchProcedure, laterBatch, http.StatusBadRequest},
 	} {
-		for slot := range 2 {
+		for slot := range network.Slot(2) {
 			body, before := bytes.NewReader(rig.Must(proto.Marshal(c.request))(t)), script.Accepted()
 			r := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, "http://"+n.Address(0, slot)+c.procedure, body))(t)
 			r.Header.Set("Content-Type", "application/proto")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -42,7 +43,7 @@ func TestAnExpiredDeadlineIsNotBlamedOnTheLeader(t *testing.T) {
 		"Pay":        `{"key":"k","from":"earth-1:1","to":"earth-1:2","amount_minor":1}`,
 		"GetBalance": `{"account":"earth-1:1"}`,
 	} {
-		for slot := range 2 { // the leader, and a follower
+		for slot := range network.Slot(2) { // the leader, and a follower
 			_, text := callJSON(t, n, slot, method, body, "Connect-Timeout-Ms", "50")
 			if !strings.Contains(text, "unknown: ") || !strings.Contains(text, "deadline") || strings.Contains(text, "leader") {
 				t.Errorf("%s at slot %d: %s", method, slot, text)
@@ -71,7 +72,7 @@ func TestTheLeaderLearnsHowLongTheGoClientWaits(t *testing.T) {
 	t.Parallel()
 	script := new(rig.Script)
 	n := rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node { return impatientNode{script.Node(t, r), t} }})
-	for slot, where := range []string{"the leader", "a follower"} {
+	for slot, where := range network.Slotted([]string{"the leader", "a follower"}) {
 		eventually(t, "a payment at "+where, func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), shortWait)
 			defer cancel()

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -20,7 +21,7 @@ import (
 )
 
 // richLeader starts real replicas, and gives account 1 an extra 1,000 in the leader's memory.
-func richLeader(t *testing.T) (n *rig.Network, nodes []*replica.Node, leader int) {
+func richLeader(t *testing.T) (n *rig.Network, nodes []*replica.Node, leader network.Slot) {
 	t.Parallel()
 	n = rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node {
 		nodes = append(nodes, rig.Real(t, r).(*replica.Node))

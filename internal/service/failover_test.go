@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -31,7 +32,7 @@ func TestATokensShareOutlastsAFailover(t *testing.T) {
 	for range 6 {
 		rig.Must(holder.PayBatch(ctx, batchFrom("earth-1:1", client.NewKey(), burst/10, 1)))(t)
 	}
-	old := -1
+	old := network.Slot(-1)
 	eventually(t, "a leader", func() bool { old = nodes[0].Leader(); return old >= 0 })
 	eventually(t, "another leader", func() bool {
 		nodes[old].HandOver()

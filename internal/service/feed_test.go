@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 )
@@ -143,7 +144,7 @@ func TestFeedsResume(t *testing.T) {
 			pay()
 			// The followers' APIs die, and the leader's goes on.
 			led := awaitStatus(t, payer, func(s *api.Status) bool { return s.Location.Leader != "" })
-			leader := slices.Index([]string{n.Address(0, 0), n.Address(0, 1), n.Address(0, 2)}, led.Location.Leader)
+			leader := network.Slot(slices.Index([]string{n.Address(0, 0), n.Address(0, 1), n.Address(0, 2)}, led.Location.Leader))
 			first, second := (leader+1)%3, (leader+2)%3
 			reader := n.Client(0, leader, client.Config{Pinned: true, Addresses: []string{n.Address(0, first), n.Address(0, second)}})
 			follow(t, reader, func(entries []*api.Entry) bool {
@@ -152,7 +153,7 @@ func TestFeedsResume(t *testing.T) {
 						continue
 					}
 					got = append(got, e.Id)
-					if victim, due := map[int]int{3: first, 7: second}[len(got)]; due {
+					if victim, due := map[int]network.Slot{3: first, 7: second}[len(got)]; due {
 						n.Listener(0, victim).Kill()
 					}
 					for len(want) < min(len(got)+2, payments) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -86,7 +87,7 @@ func mayTryAgain(err error) bool {
 	return errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrNoMajority)
 }
 
-func (s *service) forward(ctx context.Context, leader int, procedure string, request, response proto.Message) *rpc.Problem {
+func (s *service) forward(ctx context.Context, leader network.Slot, procedure string, request, response proto.Message) *rpc.Problem {
 	who := callerOf(ctx)
 	if !s.forwards.take(ctx, who.share, who.privileged(), who.mayHold(forwardLimit)) {
 		return who.share.limits.overShare()

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -34,16 +35,16 @@ func wantReason(t *testing.T, err error, reason string) {
 
 func TestWriteIsNeverForwardedInALoop(t *testing.T) {
 	t.Parallel()
-	script := &rig.Script{Believes: func(slot int) int { return (slot + 1) % 3 }}
+	script := &rig.Script{Believes: func(slot network.Slot) network.Slot { return (slot + 1) % 3 }}
 	_, err := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, once).Pay(rig.Context(t), payment("k"))
 	wantReason(t, err, api.ReasonNoMajority)
 }
 
 func TestWriteWaitsOutAnElection(t *testing.T) {
 	var looks atomic.Int64
-	script := &rig.Script{Believes: func(slot int) int {
+	script := &rig.Script{Believes: func(slot network.Slot) network.Slot {
 		if slot == 1 && looks.Add(1) <= 3 {
-			return []int{0, -1, -1}[looks.Load()-1] // the dead leader, then none
+			return []network.Slot{0, -1, -1}[looks.Load()-1] // the dead leader, then none
 		}
 		return 2
 	}}
@@ -56,10 +57,10 @@ func TestWriteWaitsOutAnElection(t *testing.T) {
 }
 
 func TestWriteWaitsForANewLeaderToBeReady(t *testing.T) {
-	for slot, name := range []string{"at the leader", "at a follower"} {
+	for slot, name := range network.Slotted([]string{"at the leader", "at a follower"}) {
 		t.Run(name, func(t *testing.T) {
 			var tries atomic.Int64
-			script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+			script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 				if tries.Add(1) <= 3 {
 					return replica.ErrNoMajority
 				}
@@ -84,7 +85,7 @@ func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			arrived := make(chan []ledger.Request, 3)
 			script := &rig.Script{}
-			script.OnSubmit = func(slot int, b *ledger.Batch) error {
+			script.OnSubmit = func(slot network.Slot, b *ledger.Batch) error {
 				if arrived <- b.Requests; slot == 0 {
 					script.Elect(1)
 					return replica.ErrNotLeader
@@ -108,9 +109,9 @@ func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
 
 func TestLeaderThatStaysWithoutAMajorityTurnsWritesAway(t *testing.T) {
 	t.Parallel()
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error { return replica.ErrNoMajority }}
+	script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error { return replica.ErrNoMajority }}
 	n := rig.Start(t, rig.Options{Node: script.Node})
-	for slot := range 2 {
+	for slot := range network.Slot(2) {
 		_, err := n.Client(0, slot, once).Pay(rig.Context(t), payment("k"))
 		wantReason(t, err, api.ReasonNoMajority)
 	}
@@ -121,7 +122,7 @@ func TestForwardThatMayHaveArrivedIsUnknown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var n atomic.Pointer[rig.Network]
 			script := &rig.Script{}
-			script.OnSubmit = func(slot int, _ *ledger.Batch) error {
+			script.OnSubmit = func(slot network.Slot, _ *ledger.Batch) error {
 				if slot != 0 {
 					t.Error("the follower sent the payment again")
 				}
@@ -143,13 +144,13 @@ func TestASlowForwardOutlastsAMomentWithNoLeader(t *testing.T) {
 	t.Parallel()
 	var doubts atomic.Bool
 	script := &rig.Script{
-		Believes: func(slot int) int {
+		Believes: func(slot network.Slot) network.Slot {
 			if slot == 1 && doubts.Swap(false) {
 				return -1
 			}
 			return 0
 		},
-		OnSubmit: func(int, *ledger.Batch) error {
+		OnSubmit: func(network.Slot, *ledger.Batch) error {
 			time.Sleep(rpc.ElectionWait)
 			for doubts.Store(true); rpc.Pause(t.Context(), 50*time.Millisecond) && doubts.Load(); {
 				continue

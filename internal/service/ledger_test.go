@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/replica/folder"
@@ -96,7 +97,7 @@ func TestWrites(t *testing.T) {
 
 	t.Run("every replica gives the first answer", func(t *testing.T) {
 		first := rig.Must(c.Pay(ctx, payment("k")))(t)
-		for slot := range 3 {
+		for slot := range network.Slot(3) {
 			replica := n.Client(0, slot, client.Config{Pinned: true, NoBatching: true})
 			again := rig.Must(replica.Pay(ctx, payment("k")))(t)
 			equal(t, "the replay", verdicts(again)+" "+again.Id, "accepted:again "+first.Id)

@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -175,7 +176,7 @@ func (statusCollector) history(g gauges, here *api.OutpostStatus, now time.Time)
 // health reports on every replica of the outpost, since a sick one may not be able to answer a scrape.
 func (c statusCollector) health(g gauges, status *api.Status) {
 	for _, r := range status.Replicas {
-		g.flag("replica_sick", "Whether a replica of this outpost is alive but makes others wait.", r.Sick != "", "replica", c.s.net().ReplicaName(c.s.home, int(r.Number)-1))
+		g.flag("replica_sick", "Whether a replica of this outpost is alive but makes others wait.", r.Sick != "", "replica", c.s.net().ReplicaName(c.s.home, network.SlotNumbered(r.Number)))
 	}
 	g.seconds("stalled_seconds", "Wall time for which one of this replica's loops has been at one task.", status.Replica.Stalled)
 	for cause, wait := range status.Replica.Waits {

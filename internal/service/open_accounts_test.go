@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 )
@@ -25,7 +26,7 @@ func TestEachOpeningOfABatchIsDecidedByItself(t *testing.T) {
 		{Key: "e", Account: "earth-1:70005", BalanceMinor: -1},
 		{Account: "earth-1:70006"},
 	}}
-	for slot := range 3 { // two of them forward it
+	for slot := range network.Slot(3) { // two of them forward it
 		var got []string
 		answers := rig.Must(n.Client(0, slot, client.Config{Pinned: true}).OpenAccounts(rig.Context(t), batch))(t).Answers
 		for _, a := range answers {

@@ -23,7 +23,7 @@ func Replicas(r *http.Request) (replicas []network.Replica, own int) {
 	for slot := range o.Listed().With(s.slot).All() {
 		replicas = append(replicas, o.Replicas[slot])
 	}
-	return replicas, (o.Listed() & network.FirstSlots(s.slot)).Count()
+	return replicas, o.Listed().Place(s.slot)
 }
 
 // Origins names replicas as a browser does: in lower case, with the shortest form of an IPv6 address, and without a port that is the scheme's default.

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -70,7 +71,7 @@ func TestWastedBodiesArePacedForEveryRole(t *testing.T) {
 
 func TestAGatewaysBatchesMakeWayForAHoldersPayments(t *testing.T) {
 	var split, prompt atomic.Bool
-	script := &rig.Script{OnSubmit: func(_ int, batch *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(_ network.Slot, batch *ledger.Batch) error {
 		switch rows := len(batch.Requests); {
 		case batch.Atomic && rows != 1000:
 			t.Errorf("an atomic batch was cut to %d rows", rows)

@@ -21,7 +21,7 @@ func TestALeaderWhoseAPICannotBeReachedHandsOver(t *testing.T) {
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	leads := func(r *api.ReplicaStatus) bool { return r.Role == "leader" }
 	first := awaitStatus(t, n.Client(0, 0, client.Config{}), func(s *api.Status) bool { return slices.ContainsFunc(s.Replicas, leads) })
-	closed := slices.IndexFunc(first.Replicas, leads)
+	closed := network.Slot(slices.IndexFunc(first.Replicas, leads))
 	n.Listener(0, closed).Kill()
 
 	c := n.Client(0, (closed+1)%3, client.Config{Pinned: true})
@@ -43,11 +43,11 @@ func TestAFollowerThatCannotReachTheLeadersAPISaysSo(t *testing.T) {
 	}})
 	follows := func(r *api.ReplicaStatus) bool { return r.Role == "follower" }
 	first := awaitStatus(t, n.Client(0, 0, client.Config{}), func(s *api.Status) bool { return slices.ContainsFunc(s.Replicas, follows) })
-	cut := slices.IndexFunc(first.Replicas, follows)
+	cut := network.Slot(slices.IndexFunc(first.Replicas, follows))
 	wrong := *n.Network
 	wrong.Outposts = slices.Clone(wrong.Outposts)
 	wrong.Outposts[0].Replicas = slices.Clone(wrong.Outposts[0].Replicas)
-	for slot := range moves {
+	for slot := range network.Slotted(moves[:]) {
 		if slot != cut {
 			wrong.Outposts[0].Replicas[slot].API = "127.0.0.1:0"
 		}

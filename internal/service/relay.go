@@ -93,7 +93,7 @@ func (s *service) forwardIfPaused(next connect.ServerFunc) connect.ServerFunc {
 }
 
 // relay reads the whole request first. The transport would read it on a goroutine of its own, which can outlast the call and go on charging it.
-func (s *service) relay(leader int, w http.ResponseWriter, r *http.Request) {
+func (s *service) relay(leader network.Slot, w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		problem, ok := errors.AsType[*rpc.Problem](err)

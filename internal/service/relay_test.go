@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -79,7 +80,7 @@ func TestAFollowerWithAFullDiskTakesCallsThatLookSomethingUp(t *testing.T) {
 		apiconnect.LedgerListTokensProcedure:    `{}`,
 		apiconnect.LedgerGetRosterProcedure:     `{}`,
 	}
-	follower := (nodes[0].Leader() + 1) % len(nodes)
+	follower := (nodes[0].Leader() + 1) % network.Slot(len(nodes))
 	nodes[follower].full.Store(true)
 	for procedure, body := range calls {
 		r := rig.Must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.Address(0, follower)+procedure, strings.NewReader(body)))(t)

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -112,7 +113,7 @@ func (n *restoreEnding) Inspect(ctx context.Context) (*ledger.Ledger, error) {
 	return l, err
 }
 
-func (n *restoreEnding) Leader() int {
+func (n *restoreEnding) Leader() network.Slot {
 	n.reach("after admission")
 	return n.Node.Leader()
 }

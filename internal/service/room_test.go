@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -102,7 +103,7 @@ func TestOneTokenTakesOnlyHalfOfAFollowersWayToTheLeader(t *testing.T) {
 	service.LimitOpenFiles(t, 8*forwards)
 	var held atomic.Int64
 	release := make(chan struct{})
-	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(_ network.Slot, b *ledger.Batch) error {
 		if strings.HasPrefix(b.Requests[0].Key, "held") {
 			held.Add(1)
 			select {

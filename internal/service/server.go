@@ -67,8 +67,8 @@ type Node interface {
 	LogPaused() bool
 	Standing() raftgroup.Status
 	Blocked() string
-	SetUnreached(slot int, unreached bool)
-	Leader() int
+	SetUnreached(slot network.Slot, unreached bool)
+	Leader() network.Slot
 	Now() entry.Time
 	TokenTime() time.Time
 	TokenDisputed(expires time.Time) bool
@@ -113,7 +113,7 @@ type service struct {
 	node     Node
 	net      func() *network.Network // as the roster now has it
 	home     entry.Outpost
-	slot     int
+	slot     network.Slot
 	log      *slog.Logger
 	tokens   *token.Authority
 	folder   *folder.Replica
@@ -155,7 +155,7 @@ func Serve(ctx context.Context, config Config) error {
 	}
 	go s.sweep(ctx)
 	go s.awaitCatchUp(ctx)
-	for slot := range network.MaxReplicas {
+	for slot := range network.Slot(network.MaxReplicas) {
 		if slot != r.Slot {
 			go s.watchReach(ctx, slot)
 		}

@@ -25,6 +25,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -374,7 +375,7 @@ func heavyBatch(bytes int) *api.PayBatchRequest {
 
 func TestBodiesAreChargedByTheirRealSize(t *testing.T) {
 	arrived, release := make(chan struct{}), make(chan struct{})
-	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(_ network.Slot, b *ledger.Batch) error {
 		if len(b.Requests[0].Memo) > 0 {
 			arrived <- struct{}{}
 			<-release
@@ -440,7 +441,7 @@ func TestCallsToAnyReplicaUseOneShare(t *testing.T) {
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	term := func() (newest uint64) {
-		for slot := range 3 {
+		for slot := range network.Slot(3) {
 			c := n.Client(0, slot, client.Config{Pinned: true})
 			newest = max(newest, rig.Must(c.Locate(rig.Context(t), &api.LocateRequest{}))(t).Term)
 		}
@@ -449,7 +450,7 @@ func TestCallsToAnyReplicaUseOneShare(t *testing.T) {
 	eventually(t, "a round under one leader", func() bool {
 		const rows = 200
 		secret := n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Share: token.Share{Burst: 3 * rows, PerSecond: 1}})
-		pay := func(slot int) error {
+		pay := func(slot network.Slot) error {
 			config := once
 			config.Token = secret
 			_, err := n.Client(0, slot, config).PayBatch(rig.Context(t), batchFrom("earth-1:1", client.NewKey(), rows, rig.Balance+1))
@@ -460,7 +461,7 @@ func TestCallsToAnyReplicaUseOneShare(t *testing.T) {
 			return false
 		}
 		limited := 0
-		for slot := range 3 {
+		for slot := range network.Slot(3) {
 			err := pay(slot)
 			if err == nil && term() == before {
 				t.Fatalf("replica %d answered beyond the share", slot)
@@ -490,7 +491,7 @@ func TestOnlyRecordedAnswersUseAShare(t *testing.T) {
 func TestAHoldersWorkIsPaced(t *testing.T) {
 	t.Parallel()
 	var rows atomic.Int64
-	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(_ network.Slot, b *ledger.Batch) error {
 		rows.Add(int64(len(b.Requests)))
 		return ledger.ErrBadBatch
 	}}
@@ -541,7 +542,7 @@ func TestAnOperatorSetsAShare(t *testing.T) {
 func TestAHoldersBatchGoesInParts(t *testing.T) {
 	t.Parallel()
 	var parts, failAt, largest atomic.Int64
-	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(_ network.Slot, b *ledger.Batch) error {
 		if largest.Store(max(largest.Load(), int64(len(b.Requests)))); parts.Add(1) == failAt.Load() {
 			return replica.ErrNoMajority
 		}

@@ -16,14 +16,14 @@ type sites struct {
 	relays   []http.Handler // the same
 }
 
-func (s *service) peer(slot int) *rpc.Peer { return s.sites.Load().peers[slot] }
+func (s *service) peer(slot network.Slot) *rpc.Peer { return s.sites.Load().peers[slot] }
 
 // move takes up the addresses in n, keeping the connections to peers that have stayed.
 func (s *service) move(n *network.Network, tls *folder.TLS) {
 	old, next := s.sites.Load(), &sites{outposts: n.Outposts}
 	var replicas [network.MaxReplicas]network.Replica // the leader may be one that the file doesn't list yet
 	copy(replicas[:], n.Outposts[s.home].Replicas)
-	for slot, replica := range replicas {
+	for slot, replica := range network.Slotted(replicas[:]) {
 		next.relays = append(next.relays, s.newRelay(replica.API, tls.PeerClient(slot)))
 		if old != nil && old.peers[slot].Address == replica.API {
 			next.peers = append(next.peers, old.peers[slot])

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -17,7 +18,7 @@ func TestAHolderKeepsItsRateWhileACommitTakesASecond(t *testing.T) {
 	t.Parallel()
 	var inLog atomic.Int64
 	committed := make(chan struct{})
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 		inLog.Add(1)
 		select {
 		case <-committed:

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -23,7 +24,7 @@ import (
 // benchmarkCalls covers each kind of client, the sockets and the server, in one
 // process, over a scripted node that takes a millisecond to commit.
 func benchmarkCalls(b *testing.B, callers, payments int, call func(context.Context, payer) error) {
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+	script := &rig.Script{OnSubmit: func(network.Slot, *ledger.Batch) error {
 		time.Sleep(time.Millisecond)
 		return nil
 	}}

@@ -38,7 +38,7 @@ func (s *service) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.
 	status := s.node.Status()
 	status.Location = s.location(status.Replica.Term)
 	for _, r := range status.Replicas {
-		r.Api = s.peer(int(r.Number) - 1).Address
+		r.Api = s.peer(network.SlotNumbered(r.Number)).Address
 	}
 	if !callerOf(ctx).Audits() { // details name other customers' accounts, sums and the operator's folders
 		for _, o := range status.Outposts {

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -24,7 +25,7 @@ func TestALinkWorksOnce(t *testing.T) {
 	link := func() *api.IssueTokenResponse {
 		return rig.Must(operator.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleHolder, Account: "earth-1:1", Link: true}))(t)
 	}
-	signIn := func(slot int, code string) (*api.SignInResponse, error) {
+	signIn := func(slot network.Slot, code string) (*api.SignInResponse, error) {
 		return n.Client(0, slot, client.Config{Token: code, Pinned: true}).SignIn(ctx, &api.SignInRequest{})
 	}
 
@@ -32,7 +33,7 @@ func TestALinkWorksOnce(t *testing.T) {
 	var racing sync.WaitGroup
 	for i := range cap(secrets) {
 		racing.Go(func() {
-			if answer, err := signIn(i%3, issued.Secret); err == nil {
+			if answer, err := signIn(network.Slot(i%3), issued.Secret); err == nil {
 				secrets <- answer.Secret
 			} else if client.Reason(err) != api.ReasonLinkUsed {
 				t.Errorf("a sign-in that came second got %v", err)
@@ -66,7 +67,7 @@ type restoring struct {
 	applied atomic.Bool
 }
 
-func (n *restoring) Leader() int {
+func (n *restoring) Leader() network.Slot {
 	n.applied.Store(true)
 	return n.Node.Leader()
 }

@@ -10,7 +10,7 @@ type BySlot[T any] struct {
 }
 
 // ForSlots gathers a value for each slot.
-func ForSlots[T any](slots SlotSet, value func(slot int) T) BySlot[T] {
+func ForSlots[T any](slots SlotSet, value func(slot Slot) T) BySlot[T] {
 	values := make([]T, 0, slots.Count())
 	for slot := range slots.All() {
 		values = append(values, value(slot))
@@ -22,16 +22,16 @@ func ForSlots[T any](slots SlotSet, value func(slot int) T) BySlot[T] {
 func (b BySlot[T]) Slots() SlotSet { return b.slots }
 
 // At gives a slot's value, or a zero value if it has none.
-func (b BySlot[T]) At(slot int) *T {
+func (b BySlot[T]) At(slot Slot) *T {
 	if !b.slots.Has(slot) {
 		return new(T)
 	}
-	return &b.values[(b.slots & FirstSlots(slot)).Count()]
+	return &b.values[b.slots.Place(slot)]
 }
 
 // All yields the slots in order, with their values.
-func (b BySlot[T]) All() iter.Seq2[int, T] {
-	return func(yield func(int, T) bool) {
+func (b BySlot[T]) All() iter.Seq2[Slot, T] {
+	return func(yield func(Slot, T) bool) {
 		for slot := range b.slots.All() {
 			if !yield(slot, *b.At(slot)) {
 				return

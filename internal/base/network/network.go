@@ -197,8 +197,8 @@ func (n *Network) Names() []string {
 }
 
 // Slots yields every replica, as its outpost and slot.
-func (n *Network) Slots() iter.Seq2[entry.Outpost, int] {
-	return func(yield func(entry.Outpost, int) bool) {
+func (n *Network) Slots() iter.Seq2[entry.Outpost, Slot] {
+	return func(yield func(entry.Outpost, Slot) bool) {
 		for i, o := range n.Outposts {
 			if o.Edition == Retired {
 				continue
@@ -213,7 +213,7 @@ func (n *Network) Slots() iter.Seq2[entry.Outpost, int] {
 }
 
 // ReplicaName is how people refer to a replica, such as "mars/2" for slot 1.
-func (n *Network) ReplicaName(home entry.Outpost, slot int) string {
+func (n *Network) ReplicaName(home entry.Outpost, slot Slot) string {
 	return fmt.Sprintf("%s/%d", n.Name(home), slot+1)
 }
 

@@ -334,7 +334,8 @@ func (r *rig) bringBack(home entry.Outpost, harm ...string) (time.Duration, erro
 	if err != nil {
 		return 0, err
 	}
-	p := r.replicas[home][(leader.Slot+1)%len(r.replicas[home])]
+	listed := r.lab.Network.Outposts[home].Listed()
+	p := r.replicas[home][listed.Place(listed.After(leader.Slot))]
 	for _, action := range harm {
 		if err := r.faults(action, p.Name); err != nil {
 			return 0, err

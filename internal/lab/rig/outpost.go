@@ -112,12 +112,12 @@ func (n *Network) place(plan *network.Network, secure bool) {
 }
 
 // Address is a replica's API address.
-func (n *Network) Address(home entry.Outpost, slot int) string {
+func (n *Network) Address(home entry.Outpost, slot network.Slot) string {
 	return n.Network.Outposts[home].Replicas[slot].API
 }
 
 // Listener is where a replica's API listens.
-func (n *Network) Listener(home entry.Outpost, slot int) *Listener {
+func (n *Network) Listener(home entry.Outpost, slot network.Slot) *Listener {
 	return n.listeners[n.Address(home, slot)]
 }
 
@@ -130,7 +130,7 @@ func (n *Network) Mint(claims token.Claims) string {
 }
 
 // Client connects to one replica, as an operator unless the config has a token.
-func (n *Network) Client(home entry.Outpost, slot int, config client.Config) *client.Client {
+func (n *Network) Client(home entry.Outpost, slot network.Slot, config client.Config) *client.Client {
 	if config.Token == "" {
 		config.Token = n.Mint(token.Claims{Role: token.Operator, Home: home})
 	}

@@ -21,9 +21,9 @@ import (
 // and what becomes of each batch. It serves payments and Locate only. Slot 0 leads at first.
 type Script struct {
 	// OnSubmit, if set, sees each batch that reaches the leader, and can hold or fail it.
-	OnSubmit func(slot int, batch *ledger.Batch) error
+	OnSubmit func(slot network.Slot, batch *ledger.Batch) error
 	// Believes, if set, gives the slot that each replica takes for the leader.
-	Believes func(slot int) int
+	Believes func(slot network.Slot) network.Slot
 	// Overloaded is what every node says of itself.
 	Overloaded atomic.Bool
 	// Ahead is how far the nodes' time is ahead of this machine's.
@@ -51,7 +51,7 @@ func (s *Script) Node(_ testing.TB, r *folder.Replica) service.Node {
 type scripted struct {
 	service.Node
 	script  *Script
-	slot    int
+	slot    network.Slot
 	net     *network.Network
 	watches watch.Index
 }
@@ -83,11 +83,11 @@ func (n *scripted) TokenTime() time.Time { return time.Now().Add(n.script.Ahead)
 
 func (*scripted) TokenDisputed(time.Time) bool { return false }
 
-func (n *scripted) Leader() int {
+func (n *scripted) Leader() network.Slot {
 	if n.script.Believes != nil {
 		return n.script.Believes(n.slot)
 	}
-	return int(n.script.leader.Load())
+	return network.Slot(n.script.leader.Load())
 }
 
 func (n *scripted) Standing() raftgroup.Status {

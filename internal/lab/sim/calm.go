@@ -59,7 +59,7 @@ func (w *World) Roles(home entry.Outpost) (leader, second, last *Machine) {
 	leader = w.Leader(home)
 	all := w.Outposts[home]
 	n := min(len(all), 3)
-	return leader, all[(leader.Slot+1)%n], all[(leader.Slot+2)%n]
+	return leader, all[int(leader.Slot+1)%n], all[int(leader.Slot+2)%n]
 }
 
 // tryOnce sends one attempt at a payment to m and gives its error, which must

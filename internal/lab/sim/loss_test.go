@@ -496,7 +496,7 @@ func (s *lossStorm) bringBack(home entry.Outpost) {
 	}
 	first := pick(s.Sim, s.Outposts[home]...)
 	if first == site.frozen {
-		first = s.Outposts[home][(first.Slot+1)%len(s.Outposts[home])]
+		first = s.Outposts[home][int(first.Slot+1)%len(s.Outposts[home])]
 	}
 	s.replace(first)
 	restore(first, ledger.Restore{Rank: pick(s.Sim, 0, uint64(s.Sim.Now()), s.rand.Uint64N(1<<40))})

@@ -27,7 +27,7 @@ type Machine struct {
 	loops []string
 	w     *World
 	Home  entry.Outpost
-	Slot  int
+	Slot  network.Slot
 
 	disk    *vfs.MemFS
 	witness *witness.Memory
@@ -155,7 +155,7 @@ func (m *Machine) Start() {
 func (m *Machine) networkFile() *network.Network { return cmp.Or(m.file, m.w.Net) }
 
 // machine finds the one in a slot. An empty slot has one that never runs.
-func (w *World) machine(home entry.Outpost, slot int) *Machine {
+func (w *World) machine(home entry.Outpost, slot network.Slot) *Machine {
 	for _, m := range w.Outposts[home] {
 		if m.Slot == slot {
 			return m

@@ -17,7 +17,7 @@ type port struct {
 	process *loop.Process
 }
 
-func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
+func (p port) Send(to network.Slot, lane raftgroup.Lane, msg []byte) {
 	w := p.from.w
 	if p.from.process != p.process || p.from.longest > 0 && len(msg) > p.from.longest {
 		return
@@ -73,8 +73,8 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 			w.inject(id.To, delay, arrived)
 			continue
 		}
-		w.machine(id.To, int(to)).Receive(delay, func(r *replica.Replica) {
-			if m := w.machine(id.To, int(to)); !m.unheard && w.Sim.Now() >= m.missesUntil && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
+		w.machine(id.To, network.Slot(to)).Receive(delay, func(r *replica.Replica) {
+			if m := w.machine(id.To, network.Slot(to)); !m.unheard && w.Sim.Now() >= m.missesUntil && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
 				w.inject(id.To, 0, arrived)
 			}
 		})

@@ -31,7 +31,7 @@ func (z *resizer) list(m *Machine, removed bool) {
 		peer.file = peer.networkFile().Clone()
 	}
 	o := &z.Net.Outposts[m.Home]
-	if m.Slot == len(o.Replicas) {
+	if int(m.Slot) == len(o.Replicas) {
 		o.Replicas = append(o.Replicas, network.Replica{})
 	}
 	o.Replicas[m.Slot].Removed = removed
@@ -63,7 +63,7 @@ func (z *resizer) add(home entry.Outpost) *Machine {
 		m.Slot++
 	}
 	z.list(m, false)
-	z.Outposts[home] = slices.Insert(slices.Clone(z.Outposts[home]), m.Slot, m)
+	z.Outposts[home] = slices.Insert(slices.Clone(z.Outposts[home]), int(m.Slot), m)
 	m.Start()
 	z.follow(m, true, func() {})
 	return m

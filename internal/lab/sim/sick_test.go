@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -260,7 +261,7 @@ func TestStatusNamesAWrongClock(t *testing.T) {
 	wrong.clockOffset = -time.Hour
 	w.Sim.Run(time.Second)
 	for _, m := range w.Outposts[Far] {
-		for slot, r := range m.Replica.Status().Replicas {
+		for slot, r := range network.Slotted(m.Replica.Status().Replicas) {
 			w.Require((r.WrongClock.AsDuration()+time.Hour).Abs() < time.Second == (slot == wrong.Slot), "%v finds the clock of slot %d off by %v", m, slot, r.WrongClock)
 		}
 	}

@@ -27,7 +27,7 @@ func (s *Storm) repairs(m *Machine) []Fault {
 }
 
 func (s *Storm) processFaults(m *Machine) []Fault {
-	next := s.Outposts[m.Home][(m.Slot+1)%len(s.Outposts[m.Home])]
+	next := s.Outposts[m.Home][int(m.Slot+1)%len(s.Outposts[m.Home])]
 	return []Fault{
 		{"kill", m.Kill},
 		{"restart", func() { m.Kill(); m.Start() }},

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -35,16 +36,16 @@ func (m *Machine) queue(peer *Machine, lane raftgroup.Lane, size int) time.Durat
 }
 
 // Arriving implements raftgroup.ArrivalCounter.
-func (p port) Arriving(from int, lane raftgroup.Lane) uint64 {
+func (p port) Arriving(from network.Slot, lane raftgroup.Lane) uint64 {
 	return uint64(min(p.from.w.Sim.Now(), p.from.wiring.from[from][lane].long))
 }
 
 // measuredPort tells what a real transport learns from the kernel.
 type measuredPort struct{ port }
 
-func (measuredPort) Packets(int) health.Packets { return health.Packets{} }
+func (measuredPort) Packets(network.Slot) health.Packets { return health.Packets{} }
 
-func (p measuredPort) Backlog(to int) health.Backlog {
+func (p measuredPort) Backlog(to network.Slot) health.Backlog {
 	m := p.from
 	return health.Backlog{Wait: max(m.w.machine(m.Home, to).wiring.from[m.Slot][raftgroup.LaneLog].busy-m.w.Sim.Now(), 0)}
 }

@@ -124,7 +124,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 	sim.Delay = func(name string) time.Duration {
 		kind, id, _ := strings.Cut(name, " ")
 		if kind == "raft-log" {
-			return w.upTo(2*ms) + w.machine(entry.Outpost(id[0]), int(id[1]-'0')).diskDelay
+			return w.upTo(2*ms) + w.machine(entry.Outpost(id[0]), network.Slot(id[1]-'0')).diskDelay
 		}
 		return w.upTo(max(w.slowLoops[name], 200*time.Microsecond))
 	}
@@ -144,7 +144,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 		w.Checker.SoleClient(home, w.openingsAt(home)+1)
 		net.Outposts[home].Receiver = "simulated"
 		var machines []*Machine
-		for slot := range net.Outposts[home].Replicas {
+		for slot := range network.Slotted(net.Outposts[home].Replicas) {
 			m := &Machine{w: w, Home: home, Slot: slot, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}, diskFree: roomy}
 			w.Must(raftgroup.Format(m.disk, dataDir, 0, slot, len(net.Outposts[home].Replicas)))
 			machines = append(machines, m)

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/audit"
 	"meridian.example/meridian/internal/lab/labtest"
@@ -122,7 +123,7 @@ func (st *storm) do(action, target string, value ...any) {
 // victims gives the replicas' names, with the leader first more often than not.
 func (st *storm) victims() []string {
 	replicas := st.lab.ReplicasAt(st.site.home)
-	first, toLeader := st.IntN(len(replicas)), st.IntN(2) == 0
+	first, toLeader := network.Slot(st.IntN(len(replicas))), st.IntN(2) == 0
 	if leader, err := st.lab.Leader(st.ctx, st.site.home); err == nil && toLeader {
 		first = leader.Slot
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/part"
 )
 
@@ -106,7 +107,7 @@ type Snapshot struct {
 // Upload asks a replica to send its next snapshot. It stays with one replica, since each has its own key tables.
 type Upload struct {
 	Number uint64
-	Slot   int
+	Slot   network.Slot
 }
 
 // Damage describes damage, and lists extents that must not be used again.
@@ -123,7 +124,7 @@ type Command struct {
 	Adopt    *Adopt    `json:",omitempty"`
 	Halt     string    `json:",omitempty"`
 	// Slot is the replica that uploads first, with Begin.
-	Slot int `json:",omitempty"`
+	Slot network.Slot `json:",omitempty"`
 }
 
 // Progress is what the shipper has done since the last mark. Confirmed is a mark's index, or 0.
@@ -135,7 +136,7 @@ type Progress struct {
 // Reassign gives up the upload with a number, and begins the next.
 type Reassign struct {
 	Number uint64
-	Slot   int
+	Slot   network.Slot
 	Damage *Damage `json:",omitempty"`
 }
 

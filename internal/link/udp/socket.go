@@ -23,7 +23,7 @@ const errorLasts = 15 * time.Second
 type Socket struct {
 	conn     *Conn
 	home     entry.Outpost
-	slot     int
+	slot     network.Slot
 	network  atomic.Pointer[network.Network]
 	resolver Resolver
 	// receiverHeard is when the last heartbeat came, or when a receiver was first expected.
@@ -60,7 +60,7 @@ type Traffic struct {
 }
 
 // Listen binds the link address of one replica.
-func Listen(n *network.Network, home entry.Outpost, slot int, log *slog.Logger) (*Socket, error) {
+func Listen(n *network.Network, home entry.Outpost, slot network.Slot, log *slog.Logger) (*Socket, error) {
 	address := n.Outposts[home].Replicas[slot].Link
 	conn, err := Open(address, log)
 	if err != nil {

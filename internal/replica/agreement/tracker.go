@@ -37,7 +37,7 @@ type Tracker struct {
 	own       []Point
 	confirmed uint64
 	// order has the slots that have reported, by how far they have come, and then by who got there first.
-	order []int
+	order []network.Slot
 }
 
 // peer holds the highest index at which each thing is known of another replica.
@@ -63,14 +63,14 @@ func New(replicas int) *Tracker {
 }
 
 // SetMembers follows a change of the outpost's size. What was confirmed stays so.
-func (t *Tracker) SetMembers(members network.SlotSet, own int) {
+func (t *Tracker) SetMembers(members network.SlotSet, own network.Slot) {
 	self := members.Count() - members.Without(own).Count()
 	if members == t.members && self == t.self {
 		return
 	}
 	t.members, t.self = members, self
 	t.confirm(t.Latest())
-	for slot := range t.peers {
+	for slot := range network.Slotted(t.peers) {
 		if !members.Has(slot) { // another replica may take the slot
 			t.peers[slot] = peer{}
 		}
@@ -81,7 +81,7 @@ func (t *Tracker) SetMembers(members network.SlotSet, own int) {
 func (t *Tracker) majority() int { return t.members.Count()/2 + 1 }
 
 func (t *Tracker) count(holds func(*peer) bool) (n int) {
-	for i := range t.peers {
+	for i := range network.Slotted(t.peers) {
 		if t.members.Has(i) && holds(&t.peers[i]) {
 			n++
 		}
@@ -144,13 +144,13 @@ func (t *Tracker) Applied(p Point) {
 }
 
 // Hear takes another replica's report.
-func (t *Tracker) Hear(slot int, r Report) {
+func (t *Tracker) Hear(slot network.Slot, r Report) {
 	from := &t.peers[slot]
 	from.latest, from.ready = r.Latest.Index, max(from.ready, r.Ready)
 	if !slices.Contains(t.order, slot) {
 		t.order = append(t.order, slot)
 	}
-	slices.SortStableFunc(t.order, func(a, b int) int { return cmp.Compare(t.peers[b].latest, t.peers[a].latest) })
+	slices.SortStableFunc(t.order, func(a, b network.Slot) int { return cmp.Compare(t.peers[b].latest, t.peers[a].latest) })
 	if r.Asks {
 		from.asked = r.Latest.Index
 	}
@@ -213,7 +213,7 @@ func (t *Tracker) confirm(index uint64) {
 func (t *Tracker) Report() Report { return Report{Latest: t.latest(), Confirmed: t.at(t.confirmed)} }
 
 // Reply gives the report that a peer has asked for, once it can be given.
-func (t *Tracker) Reply(slot int) (_ Report, due bool) {
+func (t *Tracker) Reply(slot network.Slot) (_ Report, due bool) {
 	to := &t.peers[slot]
 	if to.asked == 0 || to.asked > t.confirmed {
 		return Report{}, false

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 // outpost is one tracker for each slot.
@@ -18,7 +20,7 @@ func newOutpost(digests ...uint64) (o outpost) {
 	return o
 }
 
-func (o outpost) tell(t *testing.T, from, to int, r Report) {
+func (o outpost) tell(t *testing.T, from, to network.Slot, r Report) {
 	t.Helper()
 	decoded, err := ReadReport(r.Append(nil))
 	if err != nil || decoded != r {
@@ -28,7 +30,7 @@ func (o outpost) tell(t *testing.T, from, to int, r Report) {
 }
 
 // exchange lets the given replicas hear all that each other knows.
-func (o outpost) exchange(t *testing.T, slots ...int) {
+func (o outpost) exchange(t *testing.T, slots ...network.Slot) {
 	for range 2 {
 		for _, from := range slots {
 			for _, to := range slots {
@@ -60,18 +62,18 @@ func (o outpost) verdicts() (letters string) {
 func TestOnlyAMajorityConfirmsOrOutvotes(t *testing.T) {
 	for _, c := range []struct {
 		digests []uint64
-		up      []int
+		up      []network.Slot
 		want    string
 	}{
 		{[]uint64{7}, nil, "c"},
 		{[]uint64{7, 7, 7}, nil, "www"},
-		{[]uint64{7, 7, 7}, []int{0, 1}, "ccw"},
-		{[]uint64{8, 7, 7}, []int{0, 1, 2}, "occ"},
-		{[]uint64{8, 7, 7}, []int{0, 1}, "ddw"},
-		{[]uint64{7, 8, 9}, []int{0, 1, 2}, "ddd"},
-		{[]uint64{7, 7, 7, 7, 7}, []int{0, 1}, "wwwww"},
-		{[]uint64{8, 8, 7, 7, 7}, []int{0, 1, 2, 3, 4}, "ooccc"},
-		{[]uint64{8, 8, 7, 7, 9}, []int{0, 1, 2, 3, 4}, "ddddd"},
+		{[]uint64{7, 7, 7}, []network.Slot{0, 1}, "ccw"},
+		{[]uint64{8, 7, 7}, []network.Slot{0, 1, 2}, "occ"},
+		{[]uint64{8, 7, 7}, []network.Slot{0, 1}, "ddw"},
+		{[]uint64{7, 8, 9}, []network.Slot{0, 1, 2}, "ddd"},
+		{[]uint64{7, 7, 7, 7, 7}, []network.Slot{0, 1}, "wwwww"},
+		{[]uint64{8, 8, 7, 7, 7}, []network.Slot{0, 1, 2, 3, 4}, "ooccc"},
+		{[]uint64{8, 8, 7, 7, 9}, []network.Slot{0, 1, 2, 3, 4}, "ddddd"},
 	} {
 		o := newOutpost(c.digests...)
 		if o.exchange(t, c.up...); o.verdicts() != c.want {
@@ -155,8 +157,8 @@ func TestAWrongStateIsNeverConfirmedAndARightOneNeverOutvoted(t *testing.T) {
 		}
 		sent := make([][]Report, replicas)
 		for range 1000 {
-			slot, from := rnd.IntN(replicas), rnd.IntN(replicas)
-			r, wrong := o[slot], slot < len(wrongFrom)
+			slot, from := network.Slot(rnd.IntN(replicas)), network.Slot(rnd.IntN(replicas))
+			r, wrong := o[slot], int(slot) < len(wrongFrom)
 			if index := r.Latest() + 1; rnd.IntN(4) == 0 && wrong && index >= wrongFrom[slot] {
 				r.Applied(Point{index, -index}) // all in the same way
 			} else if rnd.IntN(4) == 0 && (!wrong || index < wrongFrom[slot]) {
@@ -175,7 +177,7 @@ func TestAWrongStateIsNeverConfirmedAndARightOneNeverOutvoted(t *testing.T) {
 func TestTheQuickestAreThoseWhoGotFurthestFirst(t *testing.T) {
 	tracker := New(5)
 	for i, c := range []struct {
-		slot  int
+		slot  network.Slot
 		index uint64
 		want  uint32
 	}{{1, 1, 0}, {2, 1, 0b00110}, {3, 1, 0b00110}, {4, 2, 0b10010}, {3, 2, 0b11000}, {1, 2, 0b11000}, {4, 1, 0b01010}} {

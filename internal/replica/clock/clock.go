@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // Bound is how far the clock jumps to follow the wall time, in one step or several. Any wider gap, either way, raises an alarm.
@@ -85,7 +86,7 @@ func New(genesis entry.Time, replicas int, keepFor time.Duration) *Clock {
 }
 
 // Heard records a replica's wall time, this replica's own included.
-func (c *Clock) Heard(slot int, wall entry.Time, uptime time.Duration) {
+func (c *Clock) Heard(slot network.Slot, wall entry.Time, uptime time.Duration) {
 	c.walls[slot] = sample{wall, uptime}
 }
 

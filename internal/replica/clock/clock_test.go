@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/clock"
 )
 
@@ -23,7 +24,7 @@ func after(offsets ...time.Duration) (off time.Duration, alarm bool) {
 	var uptime time.Duration
 	for uptime < 10*time.Minute {
 		uptime += time.Second
-		for slot, offset := range offsets {
+		for slot, offset := range network.Slotted(offsets) {
 			c.Heard(slot, start.Add(uptime+offset), uptime)
 		}
 		off = c.Now(uptime).Sub(start.Add(uptime))
@@ -85,7 +86,7 @@ func TestAClockThatWasPulledAheadComesBack(t *testing.T) {
 
 func TestReplicaThatIsCatchingUpLearnsNoLeap(t *testing.T) {
 	c := clock.New(start.Add(-time.Minute), 3, time.Minute)
-	for slot := range 3 {
+	for slot := range network.Slot(3) {
 		c.Heard(slot, start.Add(decade), 0)
 	}
 	if got := c.Now(0); got != start.Add(decade) {

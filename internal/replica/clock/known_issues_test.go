@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/clock"
 )
 
@@ -15,7 +16,7 @@ func TestKnownIssueTheClockLagsByTheDelayOfItsHeartbeats(t *testing.T) {
 	c.Reach(start, 0)
 	var lag time.Duration
 	for uptime := time.Second; uptime < 10*time.Minute; uptime += time.Second {
-		for slot, late := range []time.Duration{0, delay, delay} {
+		for slot, late := range network.Slotted([]time.Duration{0, delay, delay}) {
 			c.Heard(slot, start.Add(uptime-late), uptime)
 		}
 		lag = start.Add(uptime).Sub(c.Now(uptime))

@@ -53,7 +53,7 @@ func (c *Clock) Vote(uptime time.Duration) Vote {
 }
 
 // HeardVote records another replica's Vote.
-func (c *Clock) HeardVote(slot int, v Vote, uptime time.Duration) {
+func (c *Clock) HeardVote(slot network.Slot, v Vote, uptime time.Duration) {
 	c.peers[slot] = peer{v, uptime, true}
 	c.dissent.last = uptime
 }
@@ -107,7 +107,7 @@ func (c *Clock) poll(uptime time.Duration) bool {
 // SetMembers says which replicas make up the outpost, and forgets what the others have said.
 func (c *Clock) SetMembers(members network.SlotSet) {
 	c.size = members.Count()
-	for slot := range c.peers {
+	for slot := range network.Slotted(c.peers) {
 		if !members.Has(slot) {
 			c.walls[slot], c.peers[slot] = sample{}, peer{}
 		}

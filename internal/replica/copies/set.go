@@ -251,7 +251,7 @@ func (s *Set) Folder(c *Copy) string { return s.sources[c].dir }
 
 // Restore makes dir the data of the first replica of a new Raft group, whose log is the chosen one followed by the command.
 // The set can't be used afterwards.
-func (s *Set) Restore(choice Choice, dir string, slot int, listed network.SlotSet, restore ledger.Restore) error {
+func (s *Set) Restore(choice Choice, dir string, slot network.Slot, listed network.SlotSet, restore ledger.Restore) error {
 	restore.From, restore.Vault = choice.Standing, s.ends
 	// The outpost's clock is not this machine's to set, so the command has no reading.
 	command, err := (&ledger.Control{Restore: &restore}).Command(ledger.NewestFormat, 0)

@@ -139,7 +139,7 @@ func (a *Admin) SetNetwork(n *network.Network) error {
 
 // WriteReplica writes or rewrites all of a replica's folder but its data. With
 // no data, the replica joins its outpost as an empty one.
-func (a *Admin) WriteReplica(dir string, home entry.Outpost, slot int) error {
+func (a *Admin) WriteReplica(dir string, home entry.Outpost, slot network.Slot) error {
 	secrets, err := a.secretsOf(dir, home, slot)
 	if err != nil {
 		return err
@@ -158,17 +158,17 @@ func (a *Admin) sharedFiles() []string {
 	return []string{NetworkFile, openingsFile}
 }
 
-func (a *Admin) secretsOf(dir string, home entry.Outpost, slot int) (replicaSecrets, error) {
+func (a *Admin) secretsOf(dir string, home entry.Outpost, slot network.Slot) (replicaSecrets, error) {
 	grant, err := a.grantFor(dir, home)
 	if err != nil {
 		return replicaSecrets{}, err
 	}
 	own := a.secretsAt(home)
-	return replicaSecrets{MadeFor: a.madeFor, Outpost: own.Outpost, Replica: slot + 1, TokenKey: own.TokenKey, LinkKeys: own.LinkKeys, Keys: grant}, nil
+	return replicaSecrets{MadeFor: a.madeFor, Outpost: own.Outpost, Replica: slot.Number(), TokenKey: own.TokenKey, LinkKeys: own.LinkKeys, Keys: grant}, nil
 }
 
 // WriteSecrets puts a replica's keys in its folder. Releases up to format 3 wrote only those of the listed links.
-func (a *Admin) WriteSecrets(dir string, home entry.Outpost, slot int) error {
+func (a *Admin) WriteSecrets(dir string, home entry.Outpost, slot network.Slot) error {
 	secrets, err := a.secretsOf(dir, home, slot)
 	if err != nil {
 		return err
@@ -178,7 +178,7 @@ func (a *Admin) WriteSecrets(dir string, home entry.Outpost, slot int) error {
 
 // RenewCertificate puts a new certificate in a replica's folder. A replica
 // that is running from there uses it from its next handshake.
-func (a *Admin) RenewCertificate(dir string, home entry.Outpost, slot int) error {
+func (a *Admin) RenewCertificate(dir string, home entry.Outpost, slot network.Slot) error {
 	grant, err := a.grantFor(dir, home)
 	if err != nil {
 		return err

@@ -130,7 +130,7 @@ func makeDir(dir string) error { return disk.MakeDir(vfs.Default, dir) }
 func syncDir(dir string) error { return disk.SyncDir(vfs.Default, dir) }
 
 // format makes the data with which a replica founds its outpost's Raft group.
-func (a *Admin) format(home entry.Outpost, slot int) error {
+func (a *Admin) format(home entry.Outpost, slot network.Slot) error {
 	n := a.Network
 	data, lineage := filepath.Join(ReplicaDir(a.Root(), n, home, slot), DataFolder), a.derive("lineage "+n.Name(home))
 	if err := raftgroup.Format(vfs.Default, data, binary.LittleEndian.Uint64(lineage[:]), slot, len(n.Outposts[home].Replicas)); err != nil {

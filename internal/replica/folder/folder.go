@@ -45,7 +45,7 @@ func LabDir(root string) string { return filepath.Join(root, "lab") }
 func EmulatorDir(root string) string { return filepath.Join(root, "emulator") }
 
 // ReplicaDir is where Create puts a replica's folder. Its name counts from 1.
-func ReplicaDir(root string, n *network.Network, home entry.Outpost, slot int) string {
+func ReplicaDir(root string, n *network.Network, home entry.Outpost, slot network.Slot) string {
 	return filepath.Join(root, fmt.Sprintf("%s-%d", n.Name(home), slot+1))
 }
 

@@ -47,7 +47,7 @@ func create(t *testing.T) *Admin {
 	return must(Create(t.TempDir(), production(), network.Listed(testOpenings)))
 }
 
-func (a *Admin) load(home entry.Outpost, slot int) *Replica {
+func (a *Admin) load(home entry.Outpost, slot network.Slot) *Replica {
 	return must(Load(ReplicaDir(a.Root(), a.Network, home, slot)))
 }
 

@@ -23,7 +23,7 @@ type Replica struct {
 	DataDir  string // the replica's own; missing or empty once wiped
 	Network  *network.Network
 	Home     entry.Outpost
-	Slot     int
+	Slot     network.Slot
 	Openings network.Openings // of every outpost, sorted by account
 	Keys     *keyring.Ring
 	TLS      *TLS
@@ -105,11 +105,11 @@ func (r *Replica) adopt(secrets replicaSecrets) (err error) {
 			err = fmt.Errorf("%s: %w", filepath.Join(r.Dir, secretsFile), err)
 		}
 	}()
-	r.Slot, r.secrets = secrets.Replica-1, secrets
+	r.Slot, r.secrets = network.SlotNumbered(secrets.Replica), secrets
 	if r.Home, err = r.Network.Outpost(secrets.Outpost); err != nil {
 		return err
 	}
-	if r.Slot < 0 || r.Slot >= len(r.Peers()) {
+	if r.Slot < 0 || int(r.Slot) >= len(r.Peers()) {
 		return fmt.Errorf("%s has no replica %d", secrets.Outpost, secrets.Replica)
 	}
 	return r.openRing()

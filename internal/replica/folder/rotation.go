@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/trust"
 )
 
@@ -101,7 +102,7 @@ func (a *Admin) Rotation(home entry.Outpost, next Rotated) (*Rotation, error) {
 }
 
 // For is what Replica.Install takes. It holds secrets.
-func (r *Rotation) For(slot int) (keyring.Signed, error) {
+func (r *Rotation) For(slot network.Slot) (keyring.Signed, error) {
 	o := r.admin.Network.Outposts[r.home]
 	cert, err := r.admin.certificate(peerName(o.Name, slot), o.Replicas[slot].API, r.Generation)
 	grant := r.keys.Grant(r.keys.Card(r.Generation, r.Oldest), r.keys.Card(r.inUse.Generation, r.inUse.Oldest))
@@ -137,7 +138,7 @@ func (a *Admin) FollowRotation(home entry.Outpost, inUse, oldest keyring.Generat
 }
 
 // WriteKeys puts a replica's keys and a new certificate in a folder.
-func (a *Admin) WriteKeys(dir string, home entry.Outpost, slot int) error {
+func (a *Admin) WriteKeys(dir string, home entry.Outpost, slot network.Slot) error {
 	return errors.Join(a.RenewCertificate(dir, home, slot), a.WriteSecrets(dir, home, slot))
 }
 

@@ -38,7 +38,7 @@ type TLS struct {
 
 // peerName is the name that a replica's certificate carries besides its hosts.
 // It ties the certificate to one slot of one outpost, wherever that runs.
-func peerName(outpost string, slot int) string {
+func peerName(outpost string, slot network.Slot) string {
 	return fmt.Sprintf("replica-%d%s", slot+1, trust.Domain(outpost))
 }
 
@@ -192,7 +192,7 @@ func (t *TLS) verifyPeer(state tls.ConnectionState) error {
 }
 
 // PeerClient dials the outpost's replica in a slot, at its Raft or API address, and accepts no other.
-func (t *TLS) PeerClient(slot int) *tls.Config {
+func (t *TLS) PeerClient(slot network.Slot) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: t.roots, ServerName: peerName(t.outpost, slot), VerifyConnection: t.verifyPeer,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return t.certificate(), nil },
@@ -200,8 +200,8 @@ func (t *TLS) PeerClient(slot int) *tls.Config {
 }
 
 // PeerSlot says which of the outpost's replicas is at the far end of a connection.
-func (t *TLS) PeerSlot(state tls.ConnectionState) (int, error) {
-	for slot := range network.MaxReplicas {
+func (t *TLS) PeerSlot(state tls.ConnectionState) (network.Slot, error) {
+	for slot := range network.Slot(network.MaxReplicas) {
 		if len(state.VerifiedChains) > 0 && state.VerifiedChains[0][0].VerifyHostname(peerName(t.outpost, slot)) == nil {
 			return slot, errors.Join(t.checkIssuer(state.VerifiedChains[0]), t.checkGeneration(state.VerifiedChains[0][0]))
 		}

@@ -3,6 +3,7 @@ package folder
 import (
 	"path/filepath"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -18,5 +19,5 @@ func ForgetWitness(dir string) error {
 	if err := ReadTOML(filepath.Join(dir, secretsFile), &secrets); err != nil {
 		return err
 	}
-	return witness.Forget(witness.Name{Network: secrets.Network, Outpost: secrets.Outpost, Slot: secrets.Replica - 1})
+	return witness.Forget(witness.Name{Network: secrets.Network, Outpost: secrets.Outpost, Slot: network.SlotNumbered(secrets.Replica)})
 }

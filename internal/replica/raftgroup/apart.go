@@ -1,13 +1,17 @@
 package raftgroup
 
-import "time"
+import (
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+)
 
 // apartTicks outlasts the moment in which one replica has noticed a start or a stop and another has not.
 const apartTicks = int(3 * time.Second / tick)
 
 // hears has a bit for each slot whose heartbeats this replica hears.
 func (g *Group) hears() (slots uint64) {
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		if g.isPeer(slot) && g.isUp(slot) {
 			slots |= 1 << slot
 		}
@@ -20,7 +24,7 @@ func (g *Group) hears() (slots uint64) {
 func (g *Group) findApart() {
 	var hears [maxReplicas]uint64
 	var heard uint64
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		if h := &g.peers[slot].hello; slot == g.config.Slot {
 			hears[slot] = g.hears()
 		} else if g.isUp(slot) {
@@ -38,7 +42,7 @@ func (g *Group) findApart() {
 }
 
 // apart has a bit for each replica that the one in slot has long failed to hear, though another hears it.
-func (g *Group) apart(slot int) uint64 {
+func (g *Group) apart(slot network.Slot) uint64 {
 	if p := &g.peers[slot]; g.ticks-p.missesSince >= apartTicks {
 		return p.misses
 	}
@@ -47,9 +51,9 @@ func (g *Group) apart(slot int) uint64 {
 
 // canCommit reports whether one of the slots, which are given as bits, is in touch with enough of them to make a majority.
 func (g *Group) canCommit(slots uint64) bool {
-	for leader := range g.peers {
+	for leader := range network.Slotted(g.peers) {
 		inTouch := 0
-		for slot := range g.peers {
+		for slot := range network.Slotted(g.peers) {
 			if slots&(1<<slot) != 0 && g.apart(leader)&(1<<slot) == 0 && g.apart(slot)&(1<<leader) == 0 {
 				inTouch++
 			}

@@ -53,8 +53,9 @@ func export(fs vfs.FS, dir, to string, c copying) (index uint64, err error) {
 type Restoration struct {
 	// From is what Export or Salvage wrote, or the folder of a stopped replica,
 	// which is salvaged. If it is empty, the new group starts from genesis.
-	From           string
-	Slot, Replicas int
+	From     string
+	Slot     network.Slot
+	Replicas int
 	// Vacant has those of the slots whose replicas have been removed.
 	Vacant network.SlotSet
 	// Lineage must not be zero, nor that of an earlier restoration of this outpost.
@@ -85,7 +86,7 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 		return errors.New("a restoration needs a lineage")
 	}
 	ms := founders(r.Replicas)
-	for slot := range ms {
+	for slot := range network.Slotted(ms) {
 		ms[slot].learner, ms[slot].vacant = slot != r.Slot, r.Vacant.Has(slot)
 	}
 	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take}

@@ -62,7 +62,7 @@ func TestRestore(t *testing.T) {
 			for _, other := range c.nodes {
 				if other != n {
 					c.sim.Run(2 * time.Second)
-					c.require(c.leader() == nil || other.slot == size-1, "led with too few disks")
+					c.require(c.leader() == nil || other.slot.Number() == size, "led with too few disks")
 					other.wipe()
 					c.start(other)
 				}

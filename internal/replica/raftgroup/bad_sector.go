@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 )
 
@@ -90,7 +91,7 @@ func (g *Group) reread(cause error, failures int) {
 // that are not blocked and hear each other. To ask that of all the others would have two replicas of five wait for each other.
 func (g *Group) othersAreWell() bool {
 	var well uint64
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.votes(slot) && !g.verdicts[slot].Has(health.Blocking) {
 			well |= 1 << slot
 		}

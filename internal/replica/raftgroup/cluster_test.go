@@ -63,7 +63,7 @@ type cluster struct {
 
 // node is a machine, which outlives its processes.
 type node struct {
-	slot    int
+	slot    network.Slot
 	file    networkFile
 	disk    *vfs.MemFS
 	fs      vfs.FS // disk, with faults
@@ -111,14 +111,14 @@ func newCluster(t testing.TB, seed uint64, replicas int) *cluster {
 	c.options = raftgroup.Options{SegmentBytes: 2 << 10, CacheBytes: 1 << 10, RetainBytes: 1 << 10, CatchUpBytes: 64 << 10, ChunkBytes: 200, TransferRate: 100 << 10}
 	c.sim.Delay = func(name string) time.Duration {
 		if slot, ok := strings.CutPrefix(name, "raft-log "); ok {
-			return c.upTo(ms) + c.diskDelay + c.at(int(slot[0]-'0')).diskDelay
+			return c.upTo(ms) + c.diskDelay + c.at(network.Slot(slot[0]-'0')).diskDelay
 		}
 		if slot, ok := strings.CutPrefix(name, "apply "); ok {
-			return c.upTo(100*time.Microsecond) + c.at(int(slot[0]-'0')).applyDelay
+			return c.upTo(100*time.Microsecond) + c.at(network.Slot(slot[0]-'0')).applyDelay
 		}
 		return c.upTo(100 * time.Microsecond)
 	}
-	for slot := range replicas {
+	for slot := range network.Slot(replicas) {
 		n := &node{slot: slot, file: networkFile{listed: network.FirstSlots(replicas)}, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}}
 		c.must(raftgroup.Format(n.disk, dataDir, 0, slot, replicas))
 		c.nodes = append(c.nodes, n)
@@ -127,7 +127,7 @@ func newCluster(t testing.TB, seed uint64, replicas int) *cluster {
 }
 
 // at finds the node in a slot. An empty slot has one that never runs.
-func (c *cluster) at(slot int) *node {
+func (c *cluster) at(slot network.Slot) *node {
 	for _, nodes := range [...][]*node{c.nodes, c.removed} {
 		if i := slices.IndexFunc(nodes, func(n *node) bool { return n.slot == slot }); i >= 0 {
 			return nodes[i]
@@ -167,7 +167,7 @@ func (c *cluster) upTo(d time.Duration) time.Duration { return time.Duration(c.r
 // runtime names a process's loops after its slot, so that one disk can be slow.
 type runtime struct {
 	*loop.Process
-	slot int
+	slot network.Slot
 }
 
 func (r runtime) NewLoop(name string) loop.Loop {
@@ -241,7 +241,7 @@ type port struct {
 	process *loop.Process
 }
 
-func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
+func (p port) Send(to network.Slot, lane raftgroup.Lane, msg []byte) {
 	c := p.c
 	if p.from.process != p.process || c.rand.Float64() < c.loss || c.drop != nil && c.drop(p.from, c.at(to), msg) {
 		return
@@ -268,7 +268,7 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 	}
 }
 
-func (p port) Arriving(from int, lane raftgroup.Lane) uint64 {
+func (p port) Arriving(from network.Slot, lane raftgroup.Lane) uint64 {
 	return uint64(min(p.c.sim.Now(), p.from.from[from][lane].long))
 }
 
@@ -392,7 +392,7 @@ func (c *cluster) awaitLeader() *node {
 func (c *cluster) followers() (nodes []*node) {
 	leader := c.awaitLeader()
 	for i := 1; i < len(c.nodes); i++ {
-		nodes = append(nodes, c.nodes[(leader.slot+i)%len(c.nodes)])
+		nodes = append(nodes, c.nodes[(int(leader.slot)+i)%len(c.nodes)])
 	}
 	return nodes
 }

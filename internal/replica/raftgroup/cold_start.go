@@ -10,7 +10,7 @@ type unsurePeers struct {
 
 // noteUnsure calls OnColdStart once such peers make a majority. They may have committed entries while this
 // replica was paused or cut off, and have lost them since, so its having stayed up then shows nothing.
-func (r *replica) noteUnsure(slot int) {
+func (r *replica) noteUnsure(slot network.Slot) {
 	g, u := r.g, &r.g.unsure
 	if u.commit != r.state.Commit {
 		*u = unsurePeers{commit: r.state.Commit}

@@ -2,6 +2,8 @@ package raftgroup
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 // Extent says what a replica holds.
@@ -21,7 +23,7 @@ func (g *Group) extent() Extent {
 		return Extent{}
 	}
 	e := Extent{Open: true, Lineage: r.identity.lineage, Snapshot: r.snapshot.Index, Base: r.log.Base().Index, Longest: r.log.Last().Index}
-	for slot, p := range g.peers {
+	for slot, p := range network.Slotted(g.peers) {
 		if g.isPeer(slot) && g.isUp(slot) && p.lineage == e.Lineage {
 			e.Longest = max(e.Longest, p.hello.last.Index)
 		}
@@ -46,7 +48,7 @@ func (g *Group) FetchCommitted(first, last uint64, maxBytes int64, done func(Ext
 }
 
 // YieldTo passes leadership to the replica in a slot, if that one is a current voter that can take payments.
-func (g *Group) YieldTo(slot int) {
+func (g *Group) YieldTo(slot network.Slot) {
 	g.post(func() {
 		r := g.replica
 		if r == nil || !r.leading() || !g.isUp(slot) || r.members().at(slot).learner || g.verdicts[slot].Blocked() {

@@ -87,7 +87,7 @@ const (
 // repeat and reorder them, but not change them.
 type Transport interface {
 	// Send never blocks, and is called from several loops. msg is read-only, and may be kept.
-	Send(to int, lane Lane, msg []byte)
+	Send(to network.Slot, lane Lane, msg []byte)
 }
 
 // Witness remembers the disk's latest state somewhere outside the disk, so that an old copy can be
@@ -104,8 +104,9 @@ type Config struct {
 	Runtime loop.Runtime
 	FS      vfs.FS
 	Dir     string
+	Slot    network.Slot
 	// Replicas counts the slots in the network file at the start, removed ones included.
-	Slot, Replicas int
+	Replicas int
 	// Listed, if set, gives the slots that the file has now, and those that it marks as removed. It must not block.
 	Listed    func() (listed, removed network.SlotSet)
 	Transport Transport
@@ -118,7 +119,7 @@ type Config struct {
 	// About, if set, gives what the heartbeats should tell the other replicas' OnAbout, whatever state the group is in.
 	// Neither may block.
 	About   func() []byte
-	OnAbout func(slot int, data []byte)
+	OnAbout func(slot network.Slot, data []byte)
 	// OnDeposed, if set, is called as soon as this replica is no longer the leader, even if ApplyLoop is stuck. It must not block.
 	OnDeposed func()
 	// OnColdStart, if set, is called when a majority without this replica has come back with disks that may be old. It must not block.
@@ -126,9 +127,9 @@ type Config struct {
 	// OnForward, if set, gets what another replica of the group passed to ForwardToLeader. It must not block.
 	OnForward func(data []byte)
 	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.
-	Space func(slot int) Space
+	Space func(slot network.Slot) Space
 	// OnDigest, if set, gets what another replica of the group passed to SendDigest. It runs in Deliver.
-	OnDigest func(slot int, data []byte)
+	OnDigest func(slot network.Slot, data []byte)
 	// Shipped, if set, gives the index after which the log is wanted for the vault, if any is. RetainBytes bounds what is kept. It must not block.
 	Shipped func() (index uint64, wanted bool)
 	// Forked, if set, reports whether the machine knows its log to be one side of a fork. The replica then neither

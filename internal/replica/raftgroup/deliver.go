@@ -1,10 +1,14 @@
 package raftgroup
 
-import "errors"
+import (
+	"errors"
+
+	"meridian.example/meridian/internal/base/network"
+)
 
 // Deliver takes a message from the replica in slot from. It keeps msg, and never changes it. If the
 // Raft loop is idle the message is handled within the call, so the caller must hold no lock.
-func (g *Group) Deliver(from int, msg []byte) {
+func (g *Group) Deliver(from network.Slot, msg []byte) {
 	if !g.isPeer(from) || g.halted.Load() {
 		return
 	}
@@ -36,7 +40,7 @@ func (g *Group) Deliver(from int, msg []byte) {
 
 // noteRefusal keeps for the status why a peer's message was refused. An outdated peer is logged too, since the
 // status may be out of reach while the outpost has no majority.
-func (g *Group) noteRefusal(from int, err error) {
+func (g *Group) noteRefusal(from network.Slot, err error) {
 	p := &g.peers[from]
 	if errors.Is(err, errOutdated) && p.refusal != err.Error() {
 		g.log.Warn("a replica is ignored", "replica", from+1, "cause", err)
@@ -44,7 +48,7 @@ func (g *Group) noteRefusal(from int, err error) {
 	p.refusal = err.Error()
 }
 
-func (g *Group) receive(from int, e envelope) error {
+func (g *Group) receive(from network.Slot, e envelope) error {
 	r := g.replica
 	switch {
 	case e.kind == kindHeartbeat:
@@ -86,7 +90,7 @@ func (g *Group) ForwardToLeader(data []byte) {
 
 // PeerDown says that a connection from the replica in slot has closed. It is
 // only a hint, and a false one does no harm.
-func (g *Group) PeerDown(slot int) {
+func (g *Group) PeerDown(slot network.Slot) {
 	if !g.isPeer(slot) {
 		return
 	}

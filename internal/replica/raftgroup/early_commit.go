@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
@@ -49,7 +50,7 @@ func (r *replica) announceSynced() {
 		return
 	}
 	msg := wire.Uint(wire.Uint(newEnvelope(kindSynced, r.identity.lineage, 16), last.Term), last.Index)
-	for slot, m := range ms {
+	for slot, m := range network.Slotted(ms) {
 		if !m.learner && r.g.isPeer(slot) && r.g.peers[slot].hello.run != 0 && !r.trails(slot) && c.told[slot] != last {
 			if r.trail.held[slot] != nil { // it has just become the quickest, and will get no other news of this entry
 				r.endTrailing()
@@ -62,7 +63,7 @@ func (r *replica) announceSynced() {
 
 // noteAnswer sees each message before Raft does. Raft survives the loss of any append, as long as it can probe a follower
 // in answer to a heartbeat's response or a rejection. So the append that follows one of those is never dropped.
-func (c *earlyCommit) noteAnswer(from int, m *pb.Message) {
+func (c *earlyCommit) noteAnswer(from network.Slot, m *pb.Message) {
 	if m.GetType() == pb.MsgHeartbeatResp || m.GetReject() {
 		c.probing[from] = true
 	}

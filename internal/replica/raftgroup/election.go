@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 // Only the leader's Raft node is ticked. Followers are timed here instead, so that they campaign
@@ -38,7 +40,7 @@ type election struct {
 	// turn is incremented to cancel a scheduled campaign.
 	turn     uint64
 	backoff  int
-	leader   int // the slot of the last leader
+	leader   network.Slot // the slot of the last leader
 	handOver []func()
 	// handOverUntil is the tick at which a hand-over is given up, or a leader that has stepped down may campaign again.
 	handOverUntil int
@@ -60,7 +62,7 @@ func (r *replica) observe(m *pb.Message) {
 	case t == pb.MsgVote && m.GetTerm() == r.state.Term && r.soft.RaftState == raft.StateCandidate:
 		// The vote may be split. The first time, settle it without a full wait.
 		if e.backoff <= 1 {
-			r.campaignSoon(2 * (r.g.config.Slot + 1))
+			r.campaignSoon(2 * r.g.config.Slot.Number())
 		}
 	case t == pb.MsgVote && r.node.BasicStatus().GetVote() == m.GetFrom():
 		r.awaitVotes()
@@ -101,7 +103,7 @@ func (r *replica) watchLeader() {
 	}
 }
 
-func (r *replica) onPeerDown(slot int) {
+func (r *replica) onPeerDown(slot network.Slot) {
 	switch {
 	case r.leading():
 		r.node.ReportUnreachable(r.members().at(slot).id)
@@ -114,8 +116,8 @@ func (r *replica) onPeerDown(slot int) {
 // after the last leader's goes first.
 func (r *replica) forgetLeader() {
 	_ = r.node.ForgetLeader() // never fails
-	n := max(r.g.seats().all().End(), r.election.leader+1)
-	r.campaignSoon((r.g.config.Slot - r.election.leader - 1 + n) % n)
+	n := max(r.g.seats().all().End(), r.election.leader.Number())
+	r.campaignSoon((int(r.g.config.Slot-r.election.leader) - 1 + n) % n)
 }
 
 func (r *replica) campaignSoon(turns int) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
@@ -55,7 +56,7 @@ type identity struct {
 
 // Format makes the folder of a founding member. It is for a new outpost only, all of whose
 // members must be given the same lineage.
-func Format(fs vfs.FS, dir string, lineage uint64, slot, replicas int) error {
+func Format(fs vfs.FS, dir string, lineage uint64, slot network.Slot, replicas int) error {
 	f := folder{fs, dir}
 	if err := errors.Join(checkSlot(slot, replicas), f.checkVacant()); err != nil {
 		return err
@@ -108,7 +109,7 @@ func checkVersion(what string, version, newest byte) error {
 	return disk.CheckVersion(what, version, min(max(version, folderVersion), newest))
 }
 
-func (f folder) readIdentity(slot int) (identity, error) {
+func (f folder) readIdentity(slot network.Slot) (identity, error) {
 	in, err := f.read(f.path(identityName))
 	if err != nil {
 		return identity{}, err

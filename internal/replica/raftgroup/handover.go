@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 )
 
@@ -29,16 +30,16 @@ type yielding struct {
 const lagTicks = int(time.Second / tick)
 
 // successor is the slot that is best placed to become the leader, or -1.
-func (r *replica) successor() int { return r.successorWith(0) }
+func (r *replica) successor() network.Slot { return r.successorWith(0) }
 
 // successorWith chooses among the voters that have the log up to index, whose disks are current and that can take payments:
 // first by free space, then by whether they are still replaying, then by health, then by the length of the log.
-func (r *replica) successorWith(index uint64) int {
-	g, best, progress := r.g, -1, r.progress()
-	applied := func(slot int) uint64 {
+func (r *replica) successorWith(index uint64) network.Slot {
+	g, best, progress := r.g, network.Slot(-1), r.progress()
+	applied := func(slot network.Slot) uint64 {
 		return min(g.peers[slot].hello.applied, r.commits[lagTicks-1], g.applied.Load())
 	}
-	for slot, m := range r.members() {
+	for slot, m := range network.Slotted(r.members()) {
 		h := &g.peers[slot].hello
 		if !g.isUp(slot) || m.learner || h.id != m.id || h.standing != standingCurrent || g.verdicts[slot].Blocked() || progress[slot].Match < index {
 			continue
@@ -54,14 +55,14 @@ func (r *replica) successorWith(index uint64) int {
 }
 
 // transferLeadership asks Raft to hand over to the replica in slot.
-func (r *replica) transferLeadership(slot int) {
+func (r *replica) transferLeadership(slot network.Slot) {
 	r.election.handOverUntil = r.g.ticks + handOverTicks
 	r.node.TransferLeader(r.members()[slot].id)
 }
 
 // readySuccessor is the best successor among those that have caught up, or -1 if there is none or a hand-over is under way.
 // Proposals wait during a hand-over, so handing over to a replica that is behind would stall the group.
-func (r *replica) readySuccessor() int {
+func (r *replica) readySuccessor() network.Slot {
 	if r.g.ticks < r.election.handOverUntil {
 		return -1
 	}
@@ -95,7 +96,7 @@ func (r *replica) yieldIfSick() {
 
 // cannotSendLogInTime reports whether a hand-over has just been given up because of the leader's own network. Another would
 // fare no better, since proposals fill the queue again in between.
-func (r *replica) cannotSendLogInTime(successor int) bool {
+func (r *replica) cannotSendLogInTime(successor network.Slot) bool {
 	g := r.g
 	own, tried := &g.verdicts[g.config.Slot], g.yielding.triedUntil
 	return tried > 0 && g.ticks < tried+handOverTicks && own.Slow && own.Cause() == health.RoundTrip &&

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"errors"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/health"
 )
@@ -32,7 +33,7 @@ func (g *Group) beat() {
 	now := g.config.Runtime.Now()
 	var paths []*health.Path
 	figures := make([]*health.Figures, len(g.peers))
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		if !g.isPeer(slot) {
 			continue
 		}
@@ -68,14 +69,14 @@ func (g *Group) beat() {
 func (g *Group) sendHellos() { g.sendHeartbeats(nil) }
 
 func (g *Group) sendHeartbeats(about []byte) {
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		if g.isPeer(slot) {
 			g.sendHeartbeat(slot, about)
 		}
 	}
 }
 
-func (g *Group) sendHeartbeat(slot int, about []byte) {
+func (g *Group) sendHeartbeat(slot network.Slot, about []byte) {
 	const size = 256
 	p := &g.peers[slot]
 	send := func(msg []byte) { g.config.Transport.Send(slot, LaneControl, msg) }
@@ -93,13 +94,13 @@ func (g *Group) sendHeartbeat(slot int, about []byte) {
 	}
 }
 
-func (g *Group) onAbout(from int, about []byte) {
+func (g *Group) onAbout(from network.Slot, about []byte) {
 	if len(about) > 0 && g.config.OnAbout != nil {
 		g.config.OnAbout(from, about)
 	}
 }
 
-func (g *Group) onHeartbeat(from int, e envelope) error {
+func (g *Group) onHeartbeat(from network.Slot, e envelope) error {
 	in := wire.Reader{Rest: e.body}
 	about, figures, timing := in.Bytes(), health.ReadFigures(&in), health.ReadTiming(&in)
 	if err := in.Err(); err != nil {
@@ -122,6 +123,6 @@ func (g *Group) onHeartbeat(from int, e envelope) error {
 // PacketCounter is a Transport over a real network, which is worth probing. It knows how many of its packets are lost, though it sends them again, and how long entries wait to be sent.
 // Its methods must not block.
 type PacketCounter interface {
-	Packets(to int) health.Packets
-	Backlog(to int) health.Backlog
+	Packets(to network.Slot) health.Packets
+	Backlog(to network.Slot) health.Backlog
 }

@@ -71,7 +71,7 @@ type hello struct {
 
 // votes reports whether the sender, which must not be empty, knows itself to be a voter. A new learner's members
 // are from before its admission, and have a voter of an earlier id in its slot.
-func (h *hello) votes(slot int) bool {
+func (h *hello) votes(slot network.Slot) bool {
 	return h.members.at(slot).id == h.id && !h.members.at(slot).learner
 }
 
@@ -132,13 +132,15 @@ type peer struct {
 	rivalHellos int
 }
 
-func (g *Group) isUp(slot int) bool { return g.ticks < g.peers[slot].upUntil }
+func (g *Group) isUp(slot network.Slot) bool { return g.ticks < g.peers[slot].upUntil }
 
 // answers reports whether the slot's current run hears this process, as only the one at the slot's address can.
-func (g *Group) answers(slot int) bool { return g.isUp(slot) && g.peers[slot].hello.echo == g.run }
+func (g *Group) answers(slot network.Slot) bool {
+	return g.isUp(slot) && g.peers[slot].hello.echo == g.run
+}
 
 // noteRival logs a second process of a slot once it has lasted, as on a machine that was replaced and has booted again.
-func (g *Group) noteRival(slot int, run uint64) {
+func (g *Group) noteRival(slot network.Slot, run uint64) {
 	const lasting = 30
 	p := &g.peers[slot]
 	if p.rival != run {
@@ -150,7 +152,7 @@ func (g *Group) noteRival(slot int, run uint64) {
 }
 
 // helloTo makes the next hello. There is none between two replicas, while the disk is neither open nor given up.
-func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
+func (g *Group) helloTo(slot network.Slot) (h hello, lineage uint64, ok bool) {
 	p := &g.peers[slot]
 	g.hellos++
 	h = hello{run: g.run, serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults, carrying: g.figures.Carrying, probeTook: p.path.ProbeTook()}
@@ -185,7 +187,7 @@ func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
 	return h, lineage, true
 }
 
-func (g *Group) onHello(from int, e envelope) error {
+func (g *Group) onHello(from network.Slot, e envelope) error {
 	h, err := decodeHello(e.body)
 	p, r := &g.peers[from], g.replica
 	switch {
@@ -247,7 +249,7 @@ func (g *Group) onHello(from int, e envelope) error {
 // echo starts to repeat a peer's new run in hellos, once every write queued so far is on disk. A
 // vote or acknowledgement from the peer's previous process may still be counted. Waiting for the
 // disk ensures that the hello shows the term or entries that it was about.
-func (r *replica) echo(slot int) {
+func (r *replica) echo(slot network.Slot) {
 	p := &r.g.peers[slot]
 	run := p.hello.run
 	if p.echo == run || r.echoing[slot] {

@@ -6,10 +6,12 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 // admit replaces a slot's member with the one that a rejoining peer asks to be, which is a learner if a voter can be spared.
-func (r *replica) admit(slot int, h *hello) {
+func (r *replica) admit(slot network.Slot, h *hello) {
 	ms := r.members()
 	was, size := ms.at(slot), ms.counted().Count()
 	if h.replaces != was.id || h.ticket == was.ticket && !was.vacant || was.leaving || !r.mayOverwrite() {
@@ -37,7 +39,7 @@ func (r *replica) admit(slot int, h *hello) {
 
 // hasLiveLearner reports whether there is a promotion to wait for.
 func (r *replica) hasLiveLearner() bool {
-	for slot, m := range r.members() {
+	for slot, m := range network.Slotted(r.members()) {
 		if m.learner && !m.vacant && !m.joining && r.g.isUp(slot) {
 			return true
 		}
@@ -54,7 +56,7 @@ type round struct {
 
 // promote turns a learner into a voter once it has every placement, and is as near to the leader as it will come: a round
 // of catching up was short, or not much shorter than the last. One that only keeps pace is worth more as a voter than not.
-func (r *replica) promote(slot int, progress tracker.Progress) {
+func (r *replica) promote(slot network.Slot, progress tracker.Progress) {
 	m, p, now := r.members()[slot], &r.g.peers[slot], r.g.ticks
 	if !m.learner || !r.g.isUp(slot) || p.hello.id != m.id || progress.Match == 0 {
 		return

@@ -23,10 +23,10 @@ const (
 	changeTicks = 4
 )
 
-func slotOf(id uint64) int { return int(id%idStep) - 1 }
+func slotOf(id uint64) network.Slot { return network.SlotNumbered(id % idStep) }
 
-func checkSlot(slot, replicas int) error {
-	if replicas < 1 || replicas > network.MaxReplicas || slot < 0 || slot >= replicas {
+func checkSlot(slot network.Slot, replicas int) error {
+	if replicas < 1 || replicas > network.MaxReplicas || !network.FirstSlots(replicas).Has(slot) {
 		return fmt.Errorf("no slot %d in a group of %d; a group has 1 to %d replicas", slot, replicas, network.MaxReplicas)
 	}
 	return nil
@@ -61,8 +61,8 @@ func founders(replicas int) members {
 }
 
 // at gives a slot's member. Slots past the end are vacant.
-func (ms members) at(slot int) member {
-	if slot < len(ms) {
+func (ms members) at(slot network.Slot) member {
+	if int(slot) < len(ms) {
 		return ms[slot]
 	}
 	return member{id: uint64(slot + 1), learner: true, vacant: true}
@@ -70,7 +70,7 @@ func (ms members) at(slot int) member {
 
 // counted has the slots that make up the group's size. A new one counts once it votes.
 func (ms members) counted() (slots network.SlotSet) {
-	for slot, m := range ms {
+	for slot, m := range network.Slotted(ms) {
 		if !m.vacant && (!m.joining || !m.learner) {
 			slots = slots.With(slot)
 		}
@@ -86,8 +86,8 @@ func (ms members) hasRemoved(id uint64) bool {
 func (ms members) plain() bool { return ms.seats().staying == network.FirstSlots(len(ms)) }
 
 func (ms members) with(m member) members {
-	for ms = slices.Clone(ms); len(ms) <= slotOf(m.id); {
-		ms = append(ms, ms.at(len(ms)))
+	for ms = slices.Clone(ms); len(ms) <= int(slotOf(m.id)); {
+		ms = append(ms, ms.at(network.Slot(len(ms))))
 	}
 	ms[slotOf(m.id)] = m
 	return ms
@@ -136,7 +136,7 @@ func (ms members) append(dst []byte) []byte {
 
 func readMembers(r *wire.Reader) members {
 	ms := make(members, r.Below(network.MaxReplicas+1))
-	for slot := range ms {
+	for slot := range network.Slotted(ms) {
 		ms[slot] = member{id: r.Uint(), ticket: r.Uint()}
 		flags := r.Below(1 << len(ms[slot].flags()))
 		for bit, set := range ms[slot].flags() {
@@ -204,7 +204,7 @@ func (r *replica) applyMembers(e *pb.Entry) error {
 	}
 	// Voters go first, since Raft must never be left with none.
 	for _, learners := range []bool{false, true} {
-		for slot := range max(len(was), len(next)) {
+		for slot := range network.Slot(max(len(was), len(next))) {
 			m := next.at(slot)
 			if m.learner != learners || m == was.at(slot) || r.node == nil { // Raft starts from the latest members
 				continue

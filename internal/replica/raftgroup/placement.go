@@ -107,7 +107,7 @@ func (r *replica) settlePlacement() bool {
 // doesn't count if its own disk may be old.
 func (g *Group) witnessStands() bool {
 	backers := network.SlotSet(0).With(g.config.Slot)
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		h := &g.peers[slot].hello
 		if g.trust.shown[slot].heard && h.echo == g.run && h.informed && h.placements[slot] == g.placement.known[slot] {
 			backers = backers.With(slot)
@@ -120,7 +120,7 @@ func (g *Group) witnessStands() bool {
 // of current ones. A peer that is rejoining learns it as it is admitted.
 func (g *Group) placementIsKept() bool {
 	var all, current network.SlotSet
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		h := &g.peers[slot].hello
 		if !g.trust.shown[slot].heard || h.placements[g.config.Slot] != g.placement.own && h.standing != standingEmpty {
 			continue
@@ -136,7 +136,7 @@ func (g *Group) placementIsKept() bool {
 // heard enough current peers that one knows each placement which its old disk kept.
 func (g *Group) inheritPlacements(lineage uint64, ms members) bool {
 	known, heard := witness.Placements{}, network.SlotSet(0)
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		if p := &g.peers[slot]; p.lineage == lineage && p.hello.echo == g.run && p.hello.standing == standingCurrent {
 			known = known.Merge(p.hello.placements)
 			heard = heard.With(slot)
@@ -152,7 +152,7 @@ func (g *Group) inheritPlacements(lineage uint64, ms members) bool {
 
 // onPlacedMessage takes a Raft message that names its sender's placement. That of an earlier one is dropped: it is from
 // a process that was paused or cut off while its disk was copied and started elsewhere.
-func (r *replica) onPlacedMessage(from int, body []byte) error {
+func (r *replica) onPlacedMessage(from network.Slot, body []byte) error {
 	var sender witness.Placements
 	in := wire.Reader{Rest: body}
 	if sender[from] = in.Uint(); sender[from] < r.g.placement.known[from] {

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 )
 
@@ -16,8 +17,8 @@ const (
 )
 
 // probe gives each peer its own round, so that no two probes share the card.
-func (g *Group) probe(slot int) {
-	if g.ticks%probeTicks/heartbeatTicks != slot || !g.isUp(slot) {
+func (g *Group) probe(slot network.Slot) {
+	if g.ticks%probeTicks/heartbeatTicks != int(slot) || !g.isUp(slot) {
 		return
 	}
 	for _, padding := range []int{0, probeBytes} {
@@ -27,7 +28,7 @@ func (g *Group) probe(slot int) {
 }
 
 // receiveProbe notes the time at once, since the Raft loop may be busy.
-func (g *Group) receiveProbe(from int, e envelope) {
+func (g *Group) receiveProbe(from network.Slot, e envelope) {
 	now, in := g.config.Runtime.Now(), wire.Reader{Rest: e.body}
 	serial := in.Uint()
 	long := len(in.Rest) > 0

@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 )
 
 type countingPort struct{ port }
 
-func (countingPort) Packets(int) health.Packets { return health.Packets{} }
-func (countingPort) Backlog(int) health.Backlog { return health.Backlog{} }
+func (countingPort) Packets(network.Slot) health.Packets { return health.Packets{} }
+func (countingPort) Backlog(network.Slot) health.Backlog { return health.Backlog{} }
 
 func TestFollowerWithANarrowCardIsNamed(t *testing.T) {
 	t.Run("idle", func(t *testing.T) { narrowCardIsNamed(t, health.CPU{}) })

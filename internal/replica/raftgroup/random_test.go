@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -56,9 +57,9 @@ type faultRun struct {
 	calm bool
 	// without names the faults that are left out.
 	without []string
-	copies  map[int]*vfs.MemFS
+	copies  map[network.Slot]*vfs.MemFS
 	// left has the machine that each replica has last moved from.
-	left map[int]place
+	left map[network.Slot]place
 	// lost has the replicas whose disk has been harmed, with the length of the
 	// history at the time. A group survives only a minority of those at once.
 	lost map[*node]int
@@ -69,7 +70,7 @@ type faultRun struct {
 }
 
 func newFaultRun(c *cluster, without ...string) *faultRun {
-	s := &faultRun{cluster: c, without: without, copies: map[int]*vfs.MemFS{}, left: map[int]place{}, lost: map[*node]int{}, latent: map[*node]bool{}}
+	s := &faultRun{cluster: c, without: without, copies: map[network.Slot]*vfs.MemFS{}, left: map[network.Slot]place{}, lost: map[*node]int{}, latent: map[*node]bool{}}
 	c.snapshotEvery = []int{5, 20, 100, 0}[c.rand.IntN(4)]
 	c.options.CatchUpBytes = 1 << (10 + 2*c.rand.IntN(4))
 	c.loss = []float64{0, 0, 0.02, 0.2}[c.rand.IntN(4)]
@@ -222,7 +223,7 @@ func (s *faultRun) strike(n *node) {
 		faults = append(faults,
 			fault{"pause", func() { n.pause(true) }},
 			fault{"hand over", func() { n.group.HandOver(func() {}) }},
-			fault{"false hint", func() { n.group.PeerDown(s.rand.IntN(len(s.nodes))) }})
+			fault{"false hint", func() { n.group.PeerDown(network.Slot(s.rand.IntN(len(s.nodes)))) }})
 	}
 	if _, again := s.lost[n]; again || len(s.lost) < (len(s.nodes)-1-s.spare)/2 {
 		faults = append(faults, s.diskFaults(n)...)

@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp/tcptest"
@@ -70,13 +71,13 @@ func startCounters(tb testing.TB) *counters {
 	const size = 3
 	cs := &counters{tb: tb, credentials: tcptest.Credentials(tb, size), replicas: make([]*counter, size)}
 	var listeners []net.Listener
-	for slot := range size {
+	for slot := range network.Slot(size) {
 		listeners = append(listeners, tcptest.Listen(tb))
 		cs.addresses, cs.dirs = append(cs.addresses, listeners[slot].Addr().String()), append(cs.dirs, tb.TempDir())
 		cs.must(raftgroup.Format(vfs.Default, cs.dirs[slot], 0, slot, size))
 		tb.Cleanup(func() { cs.must(witness.Forget(witness.Name{Network: cs.dirs[slot]})) })
 	}
-	for slot, listener := range listeners {
+	for slot, listener := range network.Slotted(listeners) {
 		cs.start(slot, listener)
 	}
 	return cs
@@ -88,7 +89,7 @@ func (cs *counters) must(err error) {
 	}
 }
 
-func (cs *counters) start(slot int, listener net.Listener) {
+func (cs *counters) start(slot network.Slot, listener net.Listener) {
 	w, err := witness.Open(witness.Name{Network: cs.dirs[slot]})
 	cs.must(err)
 	c, runtime := &counter{}, loop.NewReal()
@@ -120,10 +121,10 @@ func (cs *counters) await(what string, done func() bool) {
 }
 
 // commit has data acknowledged, and says by which slot.
-func (cs *counters) commit(data []byte) (slot int) {
+func (cs *counters) commit(data []byte) (slot network.Slot) {
 	answer := make(chan error, 1)
 	cs.await("an acknowledgement", func() bool {
-		if slot = slices.IndexFunc(cs.replicas, func(c *counter) bool { return c.leading.Load() }); slot < 0 {
+		if slot = network.Slot(slices.IndexFunc(cs.replicas, func(c *counter) bool { return c.leading.Load() })); slot < 0 {
 			return false
 		}
 		cs.replicas[slot].group.Load().Propose(data, answer, func(err error) { answer <- err })
@@ -141,7 +142,7 @@ func (cs *counters) awaitVoters() {
 func TestRealReplicasSurviveTheLeader(t *testing.T) {
 	cs := startCounters(t)
 	const each = 20
-	leader := 0
+	leader := network.Slot(0)
 	for range each {
 		leader = cs.commit(make([]byte, 20<<10))
 	}
@@ -150,7 +151,7 @@ func TestRealReplicasSurviveTheLeader(t *testing.T) {
 	for range each {
 		cs.commit([]byte("after"))
 	}
-	for slot, c := range cs.replicas {
+	for slot, c := range network.Slotted(cs.replicas) {
 		if slot == leader {
 			continue
 		}

@@ -96,6 +96,6 @@ func TestDeadLearnerDoesNotBlockAnotherRebuild(t *testing.T) {
 		c.kill(f[2 : len(c.nodes)/2+1]...)
 		c.converge()
 		c.kill(f[1])
-		c.requireNoService(c.nodes[(f[0].slot+len(c.nodes)-1)%len(c.nodes)])
+		c.requireNoService(c.nodes[(int(f[0].slot)+len(c.nodes)-1)%len(c.nodes)])
 	})
 }

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -24,7 +25,7 @@ func (g *Group) startRejoin(cause error) {
 
 // seekAdmission empties the folder and takes the new id, once a peer's committed members carry
 // this replica's ticket, and the group is known to have all that the folder has committed.
-func (g *Group) seekAdmission(from int, lineage uint64, ms members) {
+func (g *Group) seekAdmission(from network.Slot, lineage uint64, ms members) {
 	if ms == nil || g.rejoin.admitted || g.forked() {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -117,7 +118,7 @@ func (r *replica) startRaft() {
 		panic(err) // NewRawNode has no way to fail but by panicking itself
 	}
 	r.node = node
-	r.campaignSoon(r.g.config.Slot)
+	r.campaignSoon(int(r.g.config.Slot))
 }
 
 func (r *replica) leading() bool { return r.soft.RaftState == raft.StateLeader }
@@ -252,7 +253,7 @@ func (r *replica) send(m *pb.Message) {
 // members.
 func (r *replica) step(m *pb.Message) { _ = r.node.Step(m) }
 
-func (r *replica) onMessage(from int, body []byte) error {
+func (r *replica) onMessage(from network.Slot, body []byte) error {
 	m, err := decodeRaft(body)
 	if err != nil || slotOf(m.GetFrom()) != from {
 		return wire.ErrMalformed
@@ -315,7 +316,7 @@ func (r *replica) onTick() {
 		return
 	}
 	if r.leading() {
-		for slot, progress := range r.progress() {
+		for slot, progress := range network.Slotted(r.progress()) {
 			if !r.members()[slot].vacant {
 				r.offerSnapshot(slot, progress)
 				r.promote(slot, progress)

@@ -77,7 +77,7 @@ func (r *replica) trimForLeaver(m *pb.Message) {
 }
 
 // allHaveRemoved reports whether the network files of some replicas all mark a slot as removed.
-func (g *Group) allHaveRemoved(replicas network.SlotSet, slot int) bool {
+func (g *Group) allHaveRemoved(replicas network.SlotSet, slot network.Slot) bool {
 	for other := range replicas.All() {
 		removed := g.peers[other].hello.removed
 		if other == g.config.Slot {

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -82,7 +83,7 @@ func LastHeld(fs vfs.FS, dir string) (last raftlog.Point, err error) {
 
 // StateOf gives the state of a stopped replica's disk, as its witness would have it. If the error
 // wraps disk.ErrCorrupt, a replica that starts from dir uses none of it, and rejoins.
-func StateOf(fs vfs.FS, dir string, slot int) (state witness.DiskState, err error) {
+func StateOf(fs vfs.FS, dir string, slot network.Slot) (state witness.DiskState, err error) {
 	f := folder{fs, dir}
 	id, err := f.readIdentity(slot)
 	if err != nil {

@@ -33,7 +33,7 @@ func (s seats) enough(slots network.SlotSet, more int) bool {
 }
 
 func (ms members) seats() (s seats) {
-	for slot, m := range ms {
+	for slot, m := range network.Slotted(ms) {
 		if m.changing() {
 			s.changing = s.changing.With(slot)
 		} else if !m.vacant {
@@ -88,6 +88,6 @@ func (g *Group) Counted() network.SlotSet { return network.SlotSet(g.counted.Loa
 
 func (g *Group) size() int { return g.Counted().Count() }
 
-func (g *Group) isPeer(slot int) bool { return network.SlotSet(g.contacts.Load()).Has(slot) }
+func (g *Group) isPeer(slot network.Slot) bool { return network.SlotSet(g.contacts.Load()).Has(slot) }
 
 func (g *Group) hasPeers() bool { return g.contacts.Load() != 0 }

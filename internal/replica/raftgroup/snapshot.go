@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
@@ -69,7 +70,7 @@ func (g *Group) SaveSnapshot(snap Snapshot, done func(error)) {
 
 // leastCommit is the lowest of an index and those that the peers have last shown to be committed.
 func (g *Group) leastCommit(index uint64) uint64 {
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		if g.isPeer(slot) && g.seats().all().Has(slot) {
 			index = min(index, g.peers[slot].hello.commit.Index)
 		}
@@ -109,7 +110,7 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 func (r *replica) compact(covered uint64) {
 	g := r.g
 	index := covered
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		limit := g.config.Options.RetainBytes
 		if r.leading() && g.isUp(slot) && !r.logPaused(slot) {
 			limit = g.config.Options.CatchUpBytes

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
@@ -19,7 +20,7 @@ const maxTransferTasks = 4 * maxReplicas
 // follower fetches a snapshot by itself and restarts from it. It then accepts
 // the repeated offer like an empty append, and Raft carries on from there. So
 // the leader keeps no state about a transfer.
-func (r *replica) offerSnapshot(slot int, progress tracker.Progress) {
+func (r *replica) offerSnapshot(slot network.Slot, progress tracker.Progress) {
 	if base := r.log.Base(); r.g.isUp(slot) && progress.Next <= base.Index {
 		r.send(&pb.Message{
 			Type: pb.MsgSnap.Enum(), From: new(r.identity.id), To: new(r.members()[slot].id), Term: new(r.state.Term),
@@ -49,9 +50,9 @@ func (r *replica) onOffer(m *pb.Message) {
 
 // pickSource starts with the leader, and moves on after each failure, since
 // the leader's copy may be the damaged one.
-func (r *replica) pickSource(leader int) int {
-	sources := []int{leader}
-	for slot := range r.g.peers {
+func (r *replica) pickSource(leader network.Slot) network.Slot {
+	sources := []network.Slot{leader}
+	for slot := range network.Slotted(r.g.peers) {
 		if h := &r.g.peers[slot].hello; slot != leader && r.g.isUp(slot) && h.applied > r.state.Commit {
 			sources = append(sources, slot)
 		}
@@ -69,7 +70,7 @@ func (r *replica) onFiles(task func()) {
 	})
 }
 
-func (r *replica) onTransfer(from int, e envelope) {
+func (r *replica) onTransfer(from network.Slot, e envelope) {
 	if r.transferTasks >= maxTransferTasks {
 		return
 	}
@@ -101,7 +102,7 @@ func (r *replica) rejoinIfDamaged() {
 		return
 	}
 	g, ready := r.g, 0
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.votes(slot) && h.commit.Index >= r.snapshot.Index {
 			ready++
 		}
@@ -124,10 +125,10 @@ func (r *replica) startTransfers(s *stored) {
 		FS: c.FS, Loop: r.g.filesLoop, Runtime: c.Runtime,
 		Head: f.path(offeredName), Dir: f.path(incomingName),
 		ChunkBytes: c.Options.ChunkBytes, Rate: c.Options.TransferRate,
-		Send: func(to int, ask []byte) {
+		Send: func(to network.Slot, ask []byte) {
 			c.Transport.Send(to, LaneBulk, append(newEnvelope(kindAsk, r.identity.lineage, len(ask)), ask...))
 		},
-		Arriving: func(from int) uint64 { return r.g.arriving(from, LaneBulk) },
+		Arriving: func(from network.Slot) uint64 { return r.g.arriving(from, LaneBulk) },
 		List: func() ([]transfer.File, error) {
 			s, err := f.readSnapshot(f.path(offeredName))
 			if err != nil {

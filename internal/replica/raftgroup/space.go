@@ -2,6 +2,8 @@ package raftgroup
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 // Space is how much room a replica's disk has.
@@ -20,7 +22,7 @@ const (
 	SpaceCritical
 )
 
-func (g *Group) space(slot int) Space {
+func (g *Group) space(slot network.Slot) Space {
 	if g.config.Space == nil {
 		return SpaceEnough
 	}
@@ -28,13 +30,13 @@ func (g *Group) space(slot int) Space {
 }
 
 // standsAside reports whether the replica in slot is short of space, and the others can do without it.
-func (r *replica) standsAside(slot int) bool {
+func (r *replica) standsAside(slot network.Slot) bool {
 	g := r.g
 	if g.space(slot) == SpaceEnough {
 		return false
 	}
 	var able uint64
-	for other, m := range r.members() {
+	for other, m := range network.Slotted(r.members()) {
 		if !m.learner && g.space(other) == SpaceEnough && g.seemsCurrent(other) {
 			able |= 1 << other
 		}
@@ -45,7 +47,7 @@ func (r *replica) standsAside(slot int) bool {
 // seemsCurrent reports whether a slot's disk is up and current. Just after a start it assumes so
 // of peers that have not been heard yet, so that a replica which restarts on a full disk writes
 // nothing meanwhile.
-func (g *Group) seemsCurrent(slot int) bool {
+func (g *Group) seemsCurrent(slot network.Slot) bool {
 	p := &g.peers[slot]
 	switch {
 	case slot == g.config.Slot:
@@ -57,7 +59,7 @@ func (g *Group) seemsCurrent(slot int) bool {
 }
 
 // logPaused reports whether the replica in slot takes no entries or snapshots for now.
-func (r *replica) logPaused(slot int) bool {
+func (r *replica) logPaused(slot network.Slot) bool {
 	return r.g.space(slot) == SpaceCritical && slot != slotOf(r.soft.Lead) && r.standsAside(slot)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
@@ -78,7 +79,7 @@ func (s *stake) isIn(lineage uint64) bool { return s.lineage == nil || *s.lineag
 
 // judgeStake reports whether the folder may be given up to join a peer's group, and if so whether its data must be kept.
 // Until it can tell, it asks the peer for its outline.
-func (g *Group) judgeStake(peer int) (judged, keep bool) {
+func (g *Group) judgeStake(peer network.Slot) (judged, keep bool) {
 	s, p := &g.stake, &g.peers[peer]
 	if !s.isIn(p.lineage) {
 		return true, false
@@ -91,7 +92,7 @@ func (g *Group) judgeStake(peer int) (judged, keep bool) {
 	return true, keep
 }
 
-func (r *replica) tellTerms(to int) {
+func (r *replica) tellTerms(to network.Slot) {
 	r.g.config.Transport.Send(to, LaneControl, r.committedTerms().append(newEnvelope(kindTerms, r.identity.lineage, 0)))
 }
 

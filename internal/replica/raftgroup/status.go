@@ -35,7 +35,7 @@ const (
 type Status struct {
 	Role Role
 	// Leader is the leader's slot, or -1.
-	Leader int
+	Leader network.Slot
 	// HasMajority stays true through a prompt election.
 	HasMajority bool
 	// CutOff says that there has been no majority for longer than an election takes, so that nothing is gained by waiting for one.
@@ -80,7 +80,7 @@ func (g *Group) hasMajority() bool {
 		return !g.isPeer(leader) || !g.peers[leader].hello.stalled
 	}
 	up := 0
-	for slot, m := range r.members() {
+	for slot, m := range network.Slotted(r.members()) {
 		if !m.learner && (slot == g.config.Slot || g.isUp(slot) && g.peers[slot].hello.standing != standingEmpty) {
 			up++
 		}
@@ -97,7 +97,7 @@ func (g *Group) publish() {
 		// An operator stops a replica once it is no member. Until that is on disk, a reboot would wait for it.
 		s.Changing |= seatsIn(r.placements.kept[seatsPlace]).changing
 		s.Members |= s.Changing
-		for slot, m := range r.members() {
+		for slot, m := range network.Slotted(r.members()) {
 			if !m.learner {
 				s.Voters = s.Voters.With(slot)
 			}
@@ -115,7 +115,7 @@ func (g *Group) publish() {
 	}
 	s.CutOff, s.Health = g.cutOff(), g.verdicts
 	s.Why = g.why(s)
-	for slot := range g.peers {
+	for slot := range network.Slotted(g.peers) {
 		s.Up[slot], s.Apart[slot] = slot == g.config.Slot || g.isUp(slot), g.apart(slot)
 		if refusal := g.peers[slot].refusal; refusal != "" {
 			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, refusal), "; ")

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 // A command needs only a majority, and what it costs a follower is mostly waking up and syncing. So the
@@ -38,7 +40,9 @@ type trail struct {
 	held [maxReplicas]*pb.Message
 }
 
-func (r *replica) trails(slot int) bool { return r.trail.on && r.g.quickest.Load()&(1<<slot) == 0 }
+func (r *replica) trails(slot network.Slot) bool {
+	return r.trail.on && r.g.quickest.Load()&(1<<slot) == 0
+}
 
 // sendAppend sends entries or the news of a commit to a voter, now or at the end of the spell.
 func (r *replica) sendAppend(m *pb.Message) {

@@ -34,7 +34,7 @@ type showing [maxReplicas]struct {
 // hear records the highest term and the shortest log that a peer has shown. The shortest is
 // enough, because every hello covers all that this replica may have forgotten. A longer one might
 // never be reached, because a peer can lose an uncommitted tail.
-func (shown *showing) hear(slot int, h *hello) {
+func (shown *showing) hear(slot network.Slot, h *hello) {
 	s := &shown[slot]
 	if !s.heard || h.last.Less(s.last) {
 		s.last = h.last
@@ -84,7 +84,7 @@ func (g *Group) doubt() {
 }
 
 // unheard lists the peers that have shown nothing yet.
-func (g *Group) unheard() (slots []int) {
+func (g *Group) unheard() (slots []network.Slot) {
 	for slot := range g.awaited().All() {
 		if !g.trust.shown[slot].heard {
 			slots = append(slots, slot)
@@ -107,16 +107,16 @@ func (g *Group) heardEnough() bool {
 func (g *Group) oldCampaignsLost() bool {
 	shown := &g.trust.shown
 	term, _ := g.floor()
-	backs := func(slot int) bool {
+	backs := func(slot network.Slot) bool {
 		h := &g.peers[slot].hello
 		return h.echo == g.run && h.standing == standingCurrent && h.term == term && shown[slot].heard && h.votes(slot)
 	}
-	for leader := range g.peers {
+	for leader := range network.Slotted(g.peers) {
 		if !backs(leader) || !g.peers[leader].hello.leading {
 			continue
 		}
 		var holders network.SlotSet
-		for slot := range g.peers {
+		for slot := range network.Slotted(g.peers) {
 			if last := g.peers[slot].hello.last; backs(slot) && last.Term == term && shown[leader].last.Less(last) {
 				holders = holders.With(slot)
 			}
@@ -129,7 +129,7 @@ func (g *Group) oldCampaignsLost() bool {
 // outdateOldCampaigns makes an idle leader add an empty entry, which a peer with no witness may be
 // waiting for in oldCampaignsLost. That helps only in a group that has a majority without that
 // peer and one other. The entry must also come after the peer has seen the leader's log.
-func (r *replica) outdateOldCampaigns(slot int) {
+func (r *replica) outdateOldCampaigns(slot network.Slot) {
 	p, n := &r.g.peers[slot], r.g.size()
 	if r.leading() && p.hello.standing == standingUnsure && n-2 > n/2 &&
 		p.echo == p.hello.run && p.hello.echo == r.g.run && r.lastIndex == r.state.Commit {

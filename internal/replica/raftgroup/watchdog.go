@@ -4,6 +4,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 // Heartbeats are small and touch no disk, so they go on while nothing can be committed. The leader therefore watches its commits.
@@ -23,10 +25,10 @@ const (
 // ArrivalCounter is a Transport that can tell a long message which is on its way from one that is lost.
 type ArrivalCounter interface {
 	// Arriving changes whenever a part of a message has come on a lane, and the rest is still awaited. It must not block.
-	Arriving(from int, lane Lane) uint64
+	Arriving(from network.Slot, lane Lane) uint64
 }
 
-func (g *Group) arriving(from int, lane Lane) uint64 {
+func (g *Group) arriving(from network.Slot, lane Lane) uint64 {
 	if counter, ok := g.config.Transport.(ArrivalCounter); ok {
 		return counter.Arriving(from, lane)
 	}
@@ -110,7 +112,7 @@ func (r *replica) followersAdvance() (advanced bool) {
 // followersStarve reports whether a majority without the leader is ready for entries, and gets none.
 func (r *replica) followersStarve() bool {
 	g, starving := r.g, 0
-	for slot, m := range r.members() {
+	for slot, m := range network.Slotted(r.members()) {
 		h := &g.peers[slot].hello
 		if g.isUp(slot) && !m.learner && h.id == m.id && h.standing == standingCurrent &&
 			!h.writing && !r.logPaused(slot) && h.last.Index >= r.log.Base().Index {

@@ -42,7 +42,7 @@ type View struct {
 	Term           uint64
 	Applied        uint64
 	// Leader is the leader's slot, or -1.
-	Leader int
+	Leader network.Slot
 	// Restores counts the outpost's restores, with the one that it is Recovering from. RestoredAt dates the last.
 	Restores   int
 	RestoredAt entry.Time
@@ -65,7 +65,7 @@ type Config struct {
 	Store   Store
 	Owner   Owner
 	Replica Replica
-	Slot    int
+	Slot    network.Slot
 	// OnChange is called when Verdict may give another answer.
 	OnChange func()
 	Log      *slog.Logger

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -25,7 +26,7 @@ type arrivals [raftgroup.Lanes]atomic.Uint64
 var _ raftgroup.ArrivalCounter = (*Transport)(nil)
 
 // Arriving implements raftgroup.ArrivalCounter.
-func (t *Transport) Arriving(from int, lane raftgroup.Lane) uint64 {
+func (t *Transport) Arriving(from network.Slot, lane raftgroup.Lane) uint64 {
 	return t.arriving[from][lane].Load()
 }
 
@@ -92,7 +93,7 @@ func (t *Transport) ended(conn *tls.Conn) bool {
 	return err != nil
 }
 
-func (t *Transport) identify(ctx context.Context, conn *tls.Conn) (int, error) {
+func (t *Transport) identify(ctx context.Context, conn *tls.Conn) (network.Slot, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {

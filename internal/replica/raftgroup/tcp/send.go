@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -21,7 +22,7 @@ const messageOverhead = 256
 // sender is one lane to one peer.
 type sender struct {
 	transport *Transport
-	slot      int
+	slot      network.Slot
 	lane      raftgroup.Lane
 	wake      chan struct{}
 	socket    atomic.Pointer[net.TCPConn]

@@ -32,19 +32,19 @@ const (
 // Credentials prove which slot each end holds. *folder.TLS has these methods.
 type Credentials interface {
 	PeerServer() *tls.Config
-	PeerClient(slot int) *tls.Config
-	PeerSlot(tls.ConnectionState) (int, error)
+	PeerClient(slot network.Slot) *tls.Config
+	PeerSlot(tls.ConnectionState) (network.Slot, error)
 }
 
 // Receiver is where messages go. *raftgroup.Group has these methods.
 type Receiver interface {
-	Deliver(from int, msg []byte)
-	PeerDown(slot int)
+	Deliver(from network.Slot, msg []byte)
+	PeerDown(slot network.Slot)
 }
 
 // Config is what a Transport needs.
 type Config struct {
-	Slot int
+	Slot network.Slot
 	// Listener takes the peers' connections. Close closes it.
 	Listener net.Listener
 	// Addresses has the host:port of every slot, or "" for one that has no replica.
@@ -75,7 +75,7 @@ func New(c Config) *Transport {
 	}
 	t := &Transport{config: c, senders: make([][]*sender, network.MaxReplicas), arriving: make([]arrivals, network.MaxReplicas)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	for slot := range t.senders {
+	for slot := range network.Slotted(t.senders) {
 		if slot == c.Slot {
 			continue
 		}
@@ -89,7 +89,7 @@ func New(c Config) *Transport {
 }
 
 // Send implements raftgroup.Transport.
-func (t *Transport) Send(to int, lane raftgroup.Lane, msg []byte) {
+func (t *Transport) Send(to network.Slot, lane raftgroup.Lane, msg []byte) {
 	if !t.mute.Load() {
 		t.senders[to][lane].enqueue(msg)
 	}

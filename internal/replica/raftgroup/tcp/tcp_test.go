@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp/tcptest"
@@ -16,27 +17,27 @@ import (
 type end struct {
 	*tcp.Transport
 	messages chan []byte
-	down     chan int
+	down     chan network.Slot
 	// stall holds up the connection of any message that says so.
 	stall chan struct{}
 }
 
-func (e *end) Deliver(_ int, msg []byte) {
+func (e *end) Deliver(_ network.Slot, msg []byte) {
 	if string(msg) == "stall" {
 		<-e.stall
 	}
 	e.messages <- msg
 }
 
-func (e *end) PeerDown(slot int) {
+func (e *end) PeerDown(slot network.Slot) {
 	select {
 	case e.down <- slot:
 	default:
 	}
 }
 
-func start(t *testing.T, slot int, listener net.Listener, credentials tcp.Credentials, addresses ...string) *end {
-	e := &end{messages: make(chan []byte, 1<<16), down: make(chan int, 1), stall: make(chan struct{})}
+func start(t *testing.T, slot network.Slot, listener net.Listener, credentials tcp.Credentials, addresses ...string) *end {
+	e := &end{messages: make(chan []byte, 1<<16), down: make(chan network.Slot, 1), stall: make(chan struct{})}
 	e.Transport = tcp.New(tcp.Config{Slot: slot, Listener: listener, Addresses: addresses, Credentials: credentials})
 	e.Serve(e)
 	t.Cleanup(func() {
@@ -54,7 +55,7 @@ func pair(t *testing.T) (a, b *end, credentials []tcp.Credentials, addresses []s
 }
 
 // reach sends msg until it arrives, and gives what else arrived first.
-func reach(t *testing.T, from *end, slot int, to *end, lane raftgroup.Lane, msg []byte) (others []string) {
+func reach(t *testing.T, from *end, slot network.Slot, to *end, lane raftgroup.Lane, msg []byte) (others []string) {
 	t.Helper()
 	for range 600 {
 		from.Send(slot, lane, msg)

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 )
 
 const (
@@ -37,9 +38,9 @@ type Config struct {
 	// Rate is in bytes a second.
 	ChunkBytes, Rate int64
 	// Send carries a request to a peer's Source.Serve.
-	Send func(peer int, request []byte)
+	Send func(peer network.Slot, request []byte)
 	// Arriving changes while a long answer from a peer comes in.
-	Arriving func(peer int) uint64
+	Arriving func(peer network.Slot) uint64
 	// List reads the head once it has arrived.
 	List func() ([]File, error)
 	// Done ends each fetch. Without an error, Dir durably holds just the snapshot's files.
@@ -51,7 +52,7 @@ type Config struct {
 type Fetcher struct {
 	config Config
 	busy   bool
-	peer   int
+	peer   network.Slot
 	// files starts with the head, whose size comes with its first chunk.
 	files []File
 	// ask is the request that is out. Changing its serial cancels its timers.
@@ -78,7 +79,7 @@ func NewFetcher(c Config) *Fetcher {
 func (f *Fetcher) Progress() (done, total int64) { return f.done.Load(), f.total.Load() }
 
 // Start fetches a peer's newest snapshot. No fetch may be running.
-func (f *Fetcher) Start(peer int) {
+func (f *Fetcher) Start(peer network.Slot) {
 	f.busy, f.peer, f.patience = true, peer, retryAfter
 	f.files = []File{{File: disk.File{Name: f.config.Head, Size: f.config.ChunkBytes}}}
 	f.ask = ask{serial: f.config.Runtime.Uint64()}
@@ -175,7 +176,7 @@ func (f *Fetcher) open(want File) (err error) {
 }
 
 // Deliver takes a peer's answer.
-func (f *Fetcher) Deliver(peer int, answer []byte) {
+func (f *Fetcher) Deliver(peer network.Slot, answer []byte) {
 	if c, err := decodeChunk(answer); err == nil && f.busy && peer == f.peer && c.serial == f.ask.serial {
 		f.check(f.accept(c))
 	}

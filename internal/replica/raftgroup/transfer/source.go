@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // pinTime is how long a snapshot is held for a receiver that has gone quiet. It outlasts the
@@ -24,7 +25,7 @@ type Source struct {
 	head, dir string
 	files     []File
 
-	sessions map[int]*session
+	sessions map[network.Slot]*session
 	buf      []byte
 }
 
@@ -38,7 +39,7 @@ type session struct {
 
 // NewSource makes a source that has nothing to serve yet.
 func NewSource(fs vfs.FS, l loop.Loop) *Source {
-	return &Source{fs: fs, loop: l, sessions: map[int]*session{}}
+	return &Source{fs: fs, loop: l, sessions: map[network.Slot]*session{}}
 }
 
 // Publish makes a snapshot the one that new transfers get. Its files must stay until the next Publish.
@@ -48,7 +49,7 @@ func (s *Source) Publish(index uint64, head, dir string, files []File) {
 
 // Serve appends the answer to a peer's request to dst. A malformed request gets
 // nil. After an error, the answer ends the transfer.
-func (s *Source) Serve(peer int, dst, request []byte) ([]byte, error) {
+func (s *Source) Serve(peer network.Slot, dst, request []byte) ([]byte, error) {
 	a, malformed := decodeAsk(request)
 	if malformed == nil {
 		c, err := s.answer(peer, a)
@@ -57,7 +58,7 @@ func (s *Source) Serve(peer int, dst, request []byte) ([]byte, error) {
 	return nil, nil
 }
 
-func (s *Source) answer(peer int, a ask) (chunk, error) {
+func (s *Source) answer(peer network.Slot, a ask) (chunk, error) {
 	gone := chunk{serial: a.serial, verdict: verdictGone}
 	if a.snapshot == 0 {
 		if err := s.begin(peer); err != nil {
@@ -103,7 +104,7 @@ func (at *session) check(file File, offset int64, data []byte) error {
 	return file.verify(at.seen)
 }
 
-func (s *Source) begin(peer int) error {
+func (s *Source) begin(peer network.Slot) error {
 	if at := s.sessions[peer]; at != nil && at.index == s.index {
 		return nil
 	}
@@ -123,7 +124,7 @@ func (s *Source) begin(peer int) error {
 	return nil
 }
 
-func (s *Source) watch(peer int, at *session) {
+func (s *Source) watch(peer network.Slot, at *session) {
 	s.loop.After(pinTime, func() {
 		switch {
 		case s.sessions[peer] != at:
@@ -136,7 +137,7 @@ func (s *Source) watch(peer int, at *session) {
 	})
 }
 
-func (s *Source) end(peer int) error {
+func (s *Source) end(peer network.Slot) error {
 	at := s.sessions[peer]
 	if at == nil {
 		return nil

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 )
 
 const (
@@ -51,14 +52,14 @@ func newRig(tb testing.TB) *rig {
 	r.source.Publish(9, "/head", "/from", files)
 	r.fetcher = NewFetcher(Config{
 		FS: r.fs, Runtime: process, Loop: l, Head: "/offered", Dir: "/to", ChunkBytes: chunkBytes, Rate: rate,
-		Send: func(peer int, request []byte) {
+		Send: func(peer network.Slot, request []byte) {
 			if r.sent < r.cutAfter {
 				answer, err := r.source.Serve(0, nil, request)
 				r.sent, r.err = r.sent+len(answer), errors.Join(r.err, err)
 				l.Post(func() { r.fetcher.Deliver(peer, answer) })
 			}
 		},
-		Arriving: func(int) uint64 { return 0 },
+		Arriving: func(network.Slot) uint64 { return 0 },
 		List:     func() ([]File, error) { return files, nil },
 		Done:     func(err error) { r.done, r.err = true, errors.Join(r.err, err) },
 	})

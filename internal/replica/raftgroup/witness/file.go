@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 )
 
 const version = 2
@@ -19,7 +20,7 @@ const version = 2
 // Name says whose witness it is. A replica has one on a machine, wherever its data lies.
 type Name struct {
 	Network, Outpost string
-	Slot             int
+	Slot             network.Slot
 }
 
 // path includes the user, since one user can't write another's file. To a replica, another user is another machine.

@@ -25,7 +25,7 @@ func Credentials(tb testing.TB, replicas int) []tcp.Credentials {
 		tb.Fatal(err)
 	}
 	all := make([]tcp.Credentials, replicas)
-	for slot := range all {
+	for slot := range network.Slotted(all) {
 		replica, err := folder.Load(folder.ReplicaDir(admin.Root(), admin.Network, 0, slot))
 		if err != nil {
 			tb.Fatal(err)
