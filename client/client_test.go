@@ -81,7 +81,7 @@ func TestLeaderFailsWithThePaymentInHand(t *testing.T) {
 			if want := n.Load().Address(0, 0) + " unknown"; seen.list[0] != want {
 				t.Errorf("attempts %q, want the first %q", seen.list, want)
 			}
-			if key, _ := keys.Load(2); key != "once" {
+			if key, _ := keys.Load(network.Slot(2)); key != "once" {
 				t.Errorf("the new leader got the key %v", key)
 			}
 		})
