@@ -22,7 +22,9 @@ func (l *Ledger) chooseCredit(rule string) (refusal error) {
 	}
 	e, number := l.own.Append(&Request{Kind: entry.Choice, Memo: rule}, entry.Extras{})
 	l.clearer.State.Note(l.Home, number, e)
-	if l.own.Flush(); !onArrival {
+	if l.own.Flush(); !onArrival && l.format.Get() >= Format6 {
+		l.clearer.End()
+	} else if !onArrival {
 		l.clearer.Withdraw()
 	}
 	return nil

@@ -11,18 +11,6 @@ import (
 	"meridian.example/meridian/internal/base/knowntest"
 )
 
-func TestKnownIssueChoosingFinalWithdrawsACreditThatWasSpendable(t *testing.T) {
-	w := arrivalWorld(t)
-	w.Blackout(Third, true)
-	w.pass(2 * lightTime)
-	w.payWage()
-	w.awaitWage()
-	w.choose(Far, entry.OnceFinal)
-	w.pass(time.Minute)
-	available := w.balanceOf(farEarner).Available
-	knowntest.ExpectFailure(t, available == poor+wage, "the earner could spend %d, and now %d", poor+wage, available)
-}
-
 func TestKnownIssuePaymentsAreDatedEarlyAfterAPowerCutInTheDark(t *testing.T) {
 	w := CalmWorld(t)
 	w.cutFarsPower()

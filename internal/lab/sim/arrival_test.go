@@ -168,7 +168,7 @@ func TestTheChoiceIsMadeAsABacklogBecomesFinal(t *testing.T) {
 	w.requireOneLedger()
 }
 
-func TestChoosingToWaitTakesBackOnlyWhatIsUnspent(t *testing.T) {
+func TestChoosingToWaitTakesNothingBack(t *testing.T) {
 	w := arrivalWorld(t)
 	w.Watch()
 	w.Blackout(Third, true)
@@ -177,9 +177,9 @@ func TestChoosingToWaitTakesBackOnlyWhatIsUnspent(t *testing.T) {
 	w.awaitWage()
 	w.Wait(w.Pay(farEarner, w.RichAccount(Far), poor+1000))
 	w.choose(Far, entry.OnceFinal)
-	w.requireEarner(0, 1000)
+	w.requireEarner(wage-1000, wage)
 	w.Wait(w.Pay(w.RichAccount(Far), farEarner, 30))
-	w.requireEarner(30, 1000)
+	w.requireEarner(wage-1000+30, wage)
 	w.choose(Far, entry.OnArrival)
 	w.pass(5 * time.Second)
 	w.requireEarner(wage-1000+30, wage)

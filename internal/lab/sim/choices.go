@@ -23,7 +23,7 @@ func (w *World) ChooseCredit(home entry.Outpost, rule string) {
 						return
 					}
 					answered, w.count[home] = true, max(w.count[home], l.Summary().Credit.Last(home).Number)
-					if rule == entry.OnceFinal {
+					if rule == entry.OnceFinal && l.Format() < ledger.Format6 { // it takes nothing back since
 						w.Checker.ChoseFinal(home, called, w.tick())
 					}
 				})

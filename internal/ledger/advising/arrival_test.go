@@ -23,7 +23,7 @@ func TestWhatWasSpentOnArrivalIsNotCalledAdvised(t *testing.T) {
 	x.pass()
 	x.m.Hear(x.c)
 	x.m.Pay(miner, Account(Mars, 2), OpeningBalance+20)
-	Must(t, x.m.Control(ledger.Control{Credit: entry.OnceFinal}))
+	x.promise()
 	x.wantMoney(0, 0, 20)
 	page, err := x.m.Statement(miner, ledger.Period{}, nil, 1)
 	Must(t, err)
@@ -93,13 +93,13 @@ func TestACreditThatArrivesIsAddedOnlyToAnAdviceThatLacksIt(t *testing.T) {
 }
 
 func TestAWithdrawalLeavesWhatWasSpentOfBothKinds(t *testing.T) {
-	chooseFinal := func(x *conjunction) { Must(x.t, x.m.Control(ledger.Control{Credit: entry.OnceFinal})) }
-	for _, withdraw := range []func(*conjunction){chooseFinal, (*conjunction).promise} {
-		x := wageAndFee(t, 30)
-		Want(t, "spending more than either", x.m.Pay(miner, Account(Mars, 2), OpeningBalance+120).Outcome, ledger.Accepted)
-		withdraw(x)
-		x.wantMoney(0, 0, 120)
-	}
+	x := wageAndFee(t, 30)
+	Want(t, "spending more than either", x.m.Pay(miner, Account(Mars, 2), OpeningBalance+120).Outcome, ledger.Accepted)
+	Must(t, x.m.Control(ledger.Control{Credit: entry.OnceFinal}))
+	x.m.Tick(time.Minute)
+	x.wantMoney(10, 10, 120)
+	x.promise()
+	x.wantMoney(0, 0, 120)
 }
 
 // Otherwise the spent sum would be measured against the first advice, and the final history would seem to contradict that.

@@ -28,12 +28,14 @@ type Clearer struct {
 // clears reports whether credits may clear now. A restored outpost that once chose that needs them to find what it has spent.
 func (c *Clearer) clears() bool {
 	r := c.Recovery
-	return (c.State.OnArrival(r.Home) || r.Summing) && r.Fork == "" && r.Suspects == 0 && !r.Closing.Frozen()
+	return (c.State.OnArrival(r.Home) || r.Summing || c.State.Ending) && r.Fork == "" && r.Suspects == 0 && !r.Closing.Frozen()
 }
 
 // Follow starts or stops the clearing, before a step's work begins.
 func (c *Clearer) Follow() {
-	switch s, clears := c.State, c.clears(); {
+	s := c.State
+	s.Ending = s.Ending && !s.OnArrival(c.Streams.Home) && c.aheadOfFinal()
+	switch clears := c.clears(); {
 	case clears && s.Counts == nil:
 		s.Counts, s.Through, s.Lagging = slices.Clone(c.Streams.Tip.Counts), make([]entry.Stamp, c.Streams.Outposts), true
 		s.Counts[c.Streams.Home] = 0
@@ -42,6 +44,19 @@ func (c *Clearer) Follow() {
 	}
 }
 
+// aheadOfFinal reports whether any entry has cleared and is not final.
+func (c *Clearer) aheadOfFinal() bool {
+	for stream, count := range c.State.Counts {
+		if count > c.Streams.Tip.Counts[stream] {
+			return true
+		}
+	}
+	return false
+}
+
+// End stops the clearing, and leaves spendable what has cleared.
+func (c *Clearer) End() { c.State.Ending = c.State.Counts != nil }
+
 // Begin gives the work of a step that may make limit entries final, and further more. That runs without the lock.
 func (c *Clearer) Begin(limit, further int) Work {
 	var p *plan
@@ -49,7 +64,7 @@ func (c *Clearer) Begin(limit, further int) Work {
 		c.tally = nil
 	} else {
 		p = &plan{
-			counts: s.Counts, through: s.Through, held: c.Streams.Counts(), final: c.Streams.Tip.Counts,
+			counts: s.Counts, through: s.Through, held: c.Streams.Counts(), final: c.Streams.Tip.Counts, ending: s.Ending,
 			own: order.SpendableUpTo(c.Order.Watermark), limit: entry.Number(limit), finalLimit: entry.Number(limit + further),
 		}
 		if p.frontier, _ = c.Recovery.Frontier(c.Order); c.tally == nil {
@@ -93,6 +108,11 @@ func (c *Clearer) Install(summed *Summed, final []entry.Number) {
 			c.Accounts.Arrive(id, before, after)
 		}
 		reached := slices.Clone(summed.counts)
+		for stream := range summed.counts {
+			if summed.ending && entry.Outpost(stream) != c.Streams.Home { // the final history may have passed all that had cleared
+				summed.counts[stream] = max(summed.counts[stream], final[stream])
+			}
+		}
 		for stream, count := range s.Reached {
 			reached[stream] = max(reached[stream], count)
 		}
@@ -113,7 +133,7 @@ func (c *Clearer) Withdraw() {
 	for id := range c.Sums.accounts {
 		c.Sums.set(id, row{spent: c.Accounts.WithdrawArrived(id)})
 	}
-	c.State.Counts, c.State.Through, c.State.Lagging = nil, nil, false
+	c.State.Counts, c.State.Through, c.State.Lagging, c.State.Ending = nil, nil, false, false
 	c.Attach()
 }
 

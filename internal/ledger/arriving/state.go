@@ -36,6 +36,8 @@ type State struct {
 	Through []entry.Stamp  `json:",omitempty"`
 	// Lagging means that more could have cleared than the steps so far had time for.
 	Lagging bool `json:",omitempty"`
+	// Ending means that the outpost has chosen to wait again. What had cleared stays so, until the final history has passed it.
+	Ending bool `json:",omitempty"`
 	// Reached is the highest that Counts has been, and so has all that a debit can have relied on.
 	Reached []entry.Number `json:",omitempty"`
 }

@@ -19,6 +19,7 @@ type Summed struct {
 
 	// leftToFinality means that it summed nothing, and the cursors must move with the final history.
 	leftToFinality bool
+	ending         bool
 	counts         []entry.Number
 	through        []entry.Stamp
 	credits        *tally
@@ -97,10 +98,22 @@ type plan struct {
 	// The step rereads up to limit entries of a stream. It may make up to finalLimit final, as far as frontier.
 	limit, finalLimit entry.Number
 	frontier          entry.Stamp
+	// ending is the State's.
+	ending bool
+}
+
+// goal is the stamp up to which a stream clears. While the clearing ends, a cursor moves only to keep ahead
+// of the final history, and only until that has passed every credit that had cleared.
+func (p *plan) goal(stream entry.Outpost, usable entry.Stamp) entry.Stamp {
+	goal := min(max(usable, p.bounds[stream]), p.own)
+	if p.ending {
+		return min(goal, max(p.through[stream], p.frontier), slices.Max(p.through))
+	}
+	return goal
 }
 
 func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
-	s.counts, s.through = slices.Clone(p.counts), slices.Clone(p.through)
+	s.counts, s.through, s.ending = slices.Clone(p.counts), slices.Clone(p.through), p.ending
 	if left, err := p.leavesToFinality(view, s.credits.home); left || err != nil {
 		s.leftToFinality, s.More = true, true
 		return err
@@ -109,7 +122,7 @@ func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
 		if stream == s.credits.home {
 			continue
 		}
-		c := cursor{s.credits, stream, p.counts[stream], p.through[stream], min(max(in.Heard[stream].Usable, p.bounds[stream]), p.own)}
+		c := cursor{s.credits, stream, p.counts[stream], p.through[stream], p.goal(stream, in.Heard[stream].Usable)}
 		last, err := p.rereadTo(view, stream)
 		if err != nil {
 			return err
