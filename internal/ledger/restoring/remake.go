@@ -92,9 +92,16 @@ func (rc *Restorer) place(t *recovery.Tail, count entry.Number) (*tailPlace, err
 	return p, nil
 }
 
-// releasesAhead reports whether an entry begins a batch in which a leaver forwards dated credits. Its reach fits only the credits
-// that were waiting then, so a tail is made again only up to there, and the wind-up forwards them anew. Every other batch is of payments.
-func releasesAhead(e *entry.Entry) bool { return e.Kind == entry.Release && e.Extras.More() }
+// leftToWindUp reports whether an entry of a leaver fits only the state that it was made in. A tail is made again only up to there, and
+// the wind-up writes the rest anew. Such are a batch that forwards dated credits, whose reach fits the credits that were waiting, and the
+// last entry, which hands over the covers that were owed. Every other batch is of payments.
+func (rc *Restorer) leftToWindUp(e *entry.Entry) bool {
+	if e.Kind == entry.Roster && rc.Format.Get() >= formats.V6 {
+		motion, err := entry.MotionOf(rc.Home, e.Memo)
+		return err != nil || motion.Act == entry.Last
+	}
+	return e.Kind == entry.Release && e.Extras.More()
+}
 
 // TailAfter is closing.Leader's. It stops where remake would. An opening that is to get a new number has a stand-in for it.
 func (rc *Restorer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
@@ -129,7 +136,7 @@ func (rc *Restorer) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) 
 			e.To, p.renumbered[t.Entries[p.held].To], used[spare] = spare, spare, true
 		}
 		payee := rc.Accounts.Known(e.To)
-		if releasesAhead(&e) || e.Kind == entry.Open && (payee != nil || slices.Contains(paid, e.To)) ||
+		if rc.leftToWindUp(&e) || e.Kind == entry.Open && (payee != nil || slices.Contains(paid, e.To)) ||
 			e.Kind == entry.Payment && e.To.Home() != rc.Home && (payee == nil || payee.Opened > min(kept[e.To.Home()], e.Stamp-1)) {
 			break
 		}
@@ -201,7 +208,7 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 	}
 	for inBatch := false; p.held < p.Live(); {
 		e := p.next()
-		if releasesAhead(&e) || !inBatch && e.Extras.More() && !p.mayRemakeBatch(authorize) {
+		if rc.leftToWindUp(&e) || !inBatch && e.Extras.More() && !p.mayRemakeBatch(authorize) {
 			return nil
 		}
 		again, extras := request.For(&e), e.Extras

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
-func TestKnownIssueALeaversRemadeLastEntryHandsOverNoNewCover(t *testing.T) {
+func TestALeaverWhoseTailHasItsLastEntryHandsOverANewCover(t *testing.T) {
 	all := NewFoundedOutposts(t)
 	mars := all[Mars]
 	announceLeave(all, mars, Account(Ceres, 1))
@@ -35,6 +34,5 @@ func TestKnownIssueALeaversRemadeLastEntryHandsOverNoNewCover(t *testing.T) {
 	}
 	awaitLeft(all, mars)
 	Want(t, "the first new entry", mars.Row(Mars, committed+1).Kind, entry.Cover)
-	owed := all[Ceres].Summary().Owed
-	knowntest.ExpectFailure(t, owed == 500, "the heir owes %d", owed)
+	Want(t, "what the heir owes", all[Ceres].Summary().Owed, 500)
 }
