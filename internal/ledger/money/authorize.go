@@ -1,6 +1,11 @@
 package money
 
-import "meridian.example/meridian/internal/base/entry"
+import (
+	"cmp"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
 
 // Refusal says why an entry may not be made. It is 0 if it may.
 type Refusal uint8
@@ -79,8 +84,9 @@ func (as *Accounts) AuthorizeDeposit(amount entry.Amount) Refusal {
 
 // Numbering says how accounts are numbered when a request leaves that to the ledger.
 type Numbering struct {
-	// After, unless it is 0, makes the next number the first above it that no entry has named. The other fields then don't apply.
-	After uint32
+	// After, unless it is 0, makes the next number the first above it that no entry has named. UpTo, unless it is 0,
+	// is then the last that may be given, and the other fields don't apply.
+	After, UpTo uint32
 	// SkippedTo is the highest number that an opening lost in a restore may have had.
 	SkippedTo uint32
 	// FillGaps allows unused lower numbers once the last number of all is taken.
@@ -91,7 +97,7 @@ type Numbering struct {
 // else the lowest that no entry has ever named. It passes over the banks' numbers, and gives none if no number is left.
 func (as *Accounts) NextAccount(n Numbering) entry.Account {
 	if n.After != 0 {
-		for number := as.Unreserved(n.After + 1); number <= entry.MaxAccountNumber; number = as.Unreserved(number + 1) {
+		for number := as.Unreserved(n.After + 1); number <= cmp.Or(n.UpTo, entry.MaxAccountNumber); number = as.Unreserved(number + 1) {
 			if id := entry.NewAccount(as.home, number); as.table.Find(id) == nil {
 				return id
 			}
@@ -109,4 +115,16 @@ func (as *Accounts) NextAccount(n Numbering) entry.Account {
 		}
 	}
 	return entry.NewAccount(as.home, 0)
+}
+
+// OpenedNumbers has the number of every own account that was opened by a stamp. To stay small, it fills some gaps of less than span numbers.
+func (as *Accounts) OpenedNumbers(by entry.Stamp, span uint32) entry.AccountRanges {
+	spans := make([]entry.AccountRange, entry.MaxAccountNumber/span+1)
+	for id, a := range as.table.All() {
+		if n := id.Number(); id.Home() == as.home && a.Opened != 0 && a.Opened <= by {
+			r := &spans[n/span]
+			r.First, r.Last = min(cmp.Or(r.First, n), n), max(r.Last, n)
+		}
+	}
+	return entry.RangesOf(slices.DeleteFunc(spans, func(r entry.AccountRange) bool { return r.Last == 0 })...)
 }

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -14,7 +16,8 @@ import (
 // A restore may have lost openings unheard, whose numbers payers still have. It may even
 // follow a restore that nobody remembers, so no count of restores says how far to skip. From
 // Format4 on, automatic numbering therefore goes on at a place drawn from the new incarnation,
-// clear of every place where it is known to have stood.
+// clear of every place where it is known to have stood. From Format6 on it also keeps out of every
+// place where an earlier life can have stood, and gives no number rather than one of those.
 
 const (
 	// numbersSkipped is how many lost openings a restore allows for.
@@ -31,7 +34,49 @@ func drawNumber(life entry.Incarnation, n uint64) uint32 {
 }
 
 // SkipLostNumbers moves automatic numbering on, as the outpost's current life opens its incarnation.
-func (s *State) SkipLostNumbers(highest uint32) {
+func (s *State) SkipLostNumbers(accounts *money.Accounts) {
+	if s.format.Get() < formats.V6 {
+		s.skipBeforeFormat6(accounts.HighestAccount)
+		return
+	}
+	// Each earlier life chose among the accounts that its cut kept, so its choices can be made again.
+	var tried []entry.AccountRange
+	for i := range s.Closings {
+		if cut, ok := s.Closings[i].Cut(s.Home); ok && !cut.Vacant() {
+			tried, _ = choosePlace(cut.Opens, accounts.OpenedNumbers(cut.Floor, numbersSkipped), tried)
+		}
+	}
+	tried, found := choosePlace(s.Closing.Life, accounts.OpenedNumbers(math.MaxInt64, numbersSkipped), tried)
+	place := tried[len(tried)-1]
+	s.NumberedTo, s.LastNumber = place.First-1, cmp.Or(found.Last, place.First-1)
+}
+
+// numbersAfter has those that lost openings may have taken, if numbering stood at a number.
+func numbersAfter(number uint32) entry.AccountRange {
+	return entry.AccountRange{First: number + 1, Last: number + numbersSkipped}
+}
+
+// choosePlace adds a life's choices to those of earlier lives, up to the first that is clear of theirs and of the
+// opened accounts. It also gives the whole run of clear numbers that has that choice, or none.
+func choosePlace(life entry.Incarnation, opened entry.AccountRanges, tried []entry.AccountRange) ([]entry.AccountRange, entry.AccountRange) {
+	used := slices.Clone(tried)
+	for r := range opened.All {
+		used = append(used, r, numbersAfter(r.Last))
+	}
+	unused := entry.RangesOf(entry.AccountRange{First: 1, Last: entry.MaxAccountNumber}).Without(entry.RangesOf(used...))
+	for n := range uint64(maxDraws) {
+		place := numbersAfter(drawNumber(life, n))
+		tried = append(tried, place)
+		for r := range unused.All {
+			if r.First <= place.First && place.Last <= r.Last {
+				return tried, r
+			}
+		}
+	}
+	return tried, entry.AccountRange{}
+}
+
+func (s *State) skipBeforeFormat6(highest uint32) {
 	// Earlier formats skipped from the highest number, once for each restore so far.
 	skippedTo := uint32(min(uint64(highest)+numbersSkipped*uint64(len(s.Restorations)), entry.MaxAccountNumber))
 	if s.format.Get() < formats.V4 {
@@ -66,5 +111,9 @@ func (s *State) NumberAccount(accounts *money.Accounts) entry.Account {
 
 // Numbering says where automatic numbering goes on.
 func (s *State) Numbering() money.Numbering {
-	return money.Numbering{After: s.NumberedTo, SkippedTo: s.SkippedTo, FillGaps: s.format.Get() >= formats.V2}
+	n := money.Numbering{After: s.NumberedTo, SkippedTo: s.SkippedTo, FillGaps: s.format.Get() >= formats.V2}
+	if s.Tail == nil { // refusing a tail's opening would lose the payments after it
+		n.UpTo = s.LastNumber
+	}
+	return n
 }

@@ -33,6 +33,8 @@ type State struct {
 	Restorations []Restoration `json:",omitempty"`
 	// NumberedTo is where automatic numbering stands, or 0 if no restore since Format4 has moved it.
 	NumberedTo uint32 `json:",omitempty"`
+	// LastNumber is as far as it may go, or 0 if there has been no restore since Format6.
+	LastNumber uint32 `json:",omitempty"`
 	// Reopened lists the own accounts that have been opened as entry.UnclaimedName.
 	Reopened []entry.Account `json:",omitempty"`
 	TailState

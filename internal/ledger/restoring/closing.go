@@ -136,7 +136,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 	if s.Closing.Opens(c, rc.Home) {
 		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
 		s.Summing = c.OnArrival&(1<<rc.Home) != 0
-		s.SkipLostNumbers(rc.Accounts.HighestAccount)
+		s.SkipLostNumbers(rc.Accounts)
 		if err := rc.openWith(m); err != nil {
 			return err
 		}

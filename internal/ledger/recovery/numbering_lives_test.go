@@ -1,0 +1,83 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
+)
+
+// restored gives Mars from a copy with some chosen accounts, after the closings that opened these lives. It is the last, and the others' openings are lost.
+func restored(t *testing.T, chosen []uint32, lives ...entry.Incarnation) *Outpost {
+	o := NewOutpost(t, Mars)
+	for _, number := range chosen {
+		openAccount(o, number)
+	}
+	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: lives[len(lives)-1]}}))
+	for i, life := range lives {
+		cut := closing.Cut{Stream: Mars, Count: o.Count(Mars), Opens: life, Floor: o.Summary().Watermark.Time}
+		c := &closing.Closing{ID: uint64(2*i + 2), Cuts: []closing.Cut{cut}, Needs: make([]closing.Prefix, 3)}
+		Must(t, o.Control(ledger.Control{Move: &closing.Move{LastClosing: uint64(2 * i), Learn: c}}))
+	}
+	for _, peer := range []entry.Outpost{Earth, Ceres} {
+		o.Step(ledger.Step{Watermarks: []ledger.StreamWatermark{{Stream: peer, Watermark: entry.Watermark{Time: 1}}}})
+	}
+	o.Tick(0)
+	return o
+}
+
+func firstNumber(o *Outpost) uint32 {
+	a := openAccount(o, 0)
+	Want(o.T, "an opening that names no account", a.Outcome, ledger.Accepted)
+	return a.Account.Number()
+}
+
+// The first life would begin at a chosen account, and so begins elsewhere.
+func TestNoLifeNumbersWhereAnEarlierOneMayHave(t *testing.T) {
+	const first, others = 7, 60
+	chosen := []uint32{firstNumber(restored(t, nil, first))}
+	lost := firstNumber(restored(t, chosen, first))
+	for life := range entry.Incarnation(others) {
+		if next := firstNumber(restored(t, chosen, first, first+1+life)); next >= lost && next < lost+1_000_000 {
+			t.Errorf("life %d begins at %d, and the lost one began at %d", first+1+life, next, lost)
+		}
+	}
+}
+
+func TestNoNumberIsGivenNearAnAccountThatWasKept(t *testing.T) {
+	place := firstNumber(restored(t, nil, 7))
+	if next := firstNumber(restored(t, []uint32{place - 1, entry.MaxAccountNumber}, 7)); next == place {
+		t.Errorf("%d was given, which follows an account whose number was chosen", next)
+	}
+}
+
+func TestNoNumberIsGivenWhereAllMayHaveBeenUsed(t *testing.T) {
+	var everywhere []uint32
+	for number := uint32(1_000_000); number <= entry.MaxAccountNumber; number += 1_000_000 {
+		everywhere = append(everywhere, number)
+	}
+	o := restored(t, everywhere, 7)
+	o.UntilSnapshot()
+	o.Crash()
+	Want(t, "an opening that names no account", openAccount(o, 0).Reason, ledger.NoAccountNumbers)
+	Want(t, "one that does", openAccount(o, 20_000_001).Outcome, ledger.Accepted)
+}
+
+func TestNumbersLastForTwentyRestores(t *testing.T) {
+	for first := entry.Incarnation(1); first < 200; first += 20 {
+		var lives []entry.Incarnation
+		for i := range entry.Incarnation(20) {
+			lives = append(lives, first+i)
+		}
+		firstNumber(restored(t, nil, lives...))
+	}
+}
+
+func TestKnownIssueANumberThatNoCopyHintsAtCanBeGivenAgain(t *testing.T) {
+	given := firstNumber(restored(t, nil, 7))
+	lost := openAccount(NewOutpost(t, Mars), given)
+	knowntest.ExpectFailure(t, lost.Outcome != ledger.Accepted, "the life before could open %d by name", given)
+}
