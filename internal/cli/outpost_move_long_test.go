@@ -4,9 +4,11 @@ package cli_test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/folder"
@@ -87,6 +89,20 @@ func TestAMoveRefusesADarkOutpostThatStillWritesToItsVault(t *testing.T) {
 }
 
 // It is switched off during the move, as if it were dark. The new site has no link with its old neighbour.
+// awaitDismissals waits until an address has twice been sent a dismissal that counts a closing.
+func (o *operator) awaitDismissals(address string) {
+	socket, err := net.ListenPacket("udp", address)
+	o.check(err)
+	defer socket.Close()
+	o.check(socket.SetReadDeadline(time.Now().Add(3 * time.Minute)))
+	for seen, datagram := 0, make([]byte, 1500); seen < 2; {
+		n, _, err := socket.ReadFrom(datagram)
+		if o.check(err); n == 59 && datagram[0] == 5 && datagram[3] > 0 {
+			seen++
+		}
+	}
+}
+
 func TestTheOldSiteOfAMovedOutpostStopsOnceItCanBeReached(t *testing.T) {
 	o, stops := newProduction(t)
 	o.run("pay mars:1 earth:1 1.00 --wait final", 0, "")
@@ -105,6 +121,19 @@ func TestTheOldSiteOfAMovedOutpostStopsOnceItCanBeReached(t *testing.T) {
 	o.ship("ceres-1")
 	o.serve("ceres-1")
 	o.run("pay mars:1 earth:1 1.00 --wait final --timeout 3m", 0, "")
+
+	// The former neighbour gets a file without the old site, and keys that the old site can't check.
+	former := n.Name(n.Neighbours(ceres)[0])
+	o.awaitDismissals(n.Outposts[ceres].Replicas[0].Link)
+	for name, stop := range stops {
+		if strings.HasPrefix(name, former) {
+			o.copyFile(".meridian/admin/network.toml", "machines/"+name+"/network.toml")
+			stop()
+			o.serve(name)
+		}
+	}
+	o.awaitVoters()
+	o.run("keys rotate "+former+" --now --timeout 2m", 0, "")
 
 	o.serve("old-site")
 	labtest.Await(t, "the old site to halt", func() bool {

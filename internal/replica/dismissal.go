@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/roster"
 )
 
 // A move closes the links to an outpost's old site. If that site was only dark, it would never hear of its restore,
@@ -93,7 +94,7 @@ func (d *dismisser) oldWays(file, now *network.Network) []way {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(d.ways), func(w way) bool {
-		return !now.Active().Has(w.to) || w.edition >= now.Outposts[w.to].Edition || slices.ContainsFunc(current, func(c way) bool { return c.address == w.address })
+		return !now.Active().Has(w.to) || w.edition >= now.Outposts[w.to].Edition || leadsTo(current, w.address)
 	})
 }
 
@@ -107,12 +108,39 @@ func (d *dismisser) dismiss() {
 	if s.Recovering {
 		return
 	}
+	var lacked []roster.Dismissal
+	all := slices.Clone(s.Roster.Dismissals)
 	for _, w := range old {
-		notice := dismissal{dismissalVersion, byte(d.home), byte(w.to), uint64(len(s.Closings)), s.Answer.Root, s.Closings.Current(w.to)}
+		fresh := roster.Dismissal{To: w.to, Address: w.address, Current: s.Closings.Current(w.to)}
+		notice := dismissal{dismissalVersion, byte(d.home), byte(w.to), uint64(len(s.Closings)), s.Answer.Root, fresh.Current}
 		for _, secret := range d.keys.View().Link(now.Name(w.to)).Sealing {
-			d.send(w.address, notice.sign(d.net.ID, secret))
+			fresh.Datagrams = append(fresh.Datagrams, notice.sign(d.net.ID, secret))
+		}
+		if all = append(all, fresh); fresh.Datagrams != nil && s.Roster.LacksDismissal(&fresh) {
+			lacked = append(lacked, fresh)
 		}
 	}
+	if lacked != nil && s.Format >= ledger.Format6 { // if it fails, the next round brings it up again
+		d.commit(ledger.Control{Roster: &roster.Command{Keep: lacked}}, func(error) {})
+	}
+	d.sendOnce(all, waysFrom(d.home, now))
+}
+
+// sendOnce sends each distinct datagram of some dismissals, but to no address that is in use again.
+func (d *dismisser) sendOnce(all []roster.Dismissal, current []way) {
+	sent := map[[2]string]bool{}
+	for _, one := range all {
+		for _, datagram := range one.Datagrams {
+			if key := [2]string{one.Address, string(datagram)}; !sent[key] && !leadsTo(current, one.Address) {
+				sent[key] = true
+				d.send(one.Address, datagram)
+			}
+		}
+	}
+}
+
+func leadsTo(ways []way, address string) bool {
+	return slices.ContainsFunc(ways, func(w way) bool { return w.address == address })
 }
 
 func (d *dismisser) hear(datagram []byte) {

@@ -3,7 +3,6 @@ package replica
 import (
 	"testing"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -20,9 +19,4 @@ func TestOnlyAnAddressThatAMoveLeftBehindIsDismissed(t *testing.T) {
 			t.Errorf("with the site %+v, it dismisses %v", now.Outposts[1], old)
 		}
 	}
-}
-
-func TestKnownIssueANeighbourThatRestartsWithANewFileForgetsTheOldSite(t *testing.T) {
-	moved := neighbourAt("new:1", 5)
-	knowntest.ExpectFailure(t, len(new(dismisser).oldWays(moved, moved)) > 0, "nothing tells the old site to stop")
 }

@@ -10,5 +10,11 @@
 
 **Cost.** A new datagram of 59 bytes, every two seconds to each old address. An old site of the fifth release can't read it.
 
-**What is left.** A neighbour knows the old addresses only from its network file, or from before its last restart. So the old site is not told once every former neighbour has restarted with a file that lacks them, as after a newcomer's move. It may also be unable to check a dismissal after either end has rotated its keys, which was not tried.
-Keeping the addresses in the roster would end the first, and was not built. `replica.TestKnownIssueANeighbourThatRestartsWithANewFileForgetsTheOldSite` shows it.
+## Neighbours that forgot the old site
+
+A neighbour knew the old addresses only from its network file, or from before its last restart. It signed with its newest keys, which the old site can't check after a rotation, and it stopped once the moved outpost had retired.
+
+From format 6 the leader commits each dismissal as signed, with its address, to the roster. What a dismissal says stays true, so it is sent unchanged from then on.
+The test now gives the neighbour a file without the old site, restarts it and ends its keys before the old site returns. That failed before.
+
+**Cost.** Nothing says that an old site is gone for good, so its addresses get these datagrams for ever.

@@ -33,8 +33,11 @@ func (c *Clerk) Apply(command *roster.Command) error {
 		r.Adopt(site)
 		c.Streams.CommonFormat = max(c.Streams.CommonFormat, formats.V5)
 	}
+	for _, d := range command.Keep {
+		r.Keep(d)
+	}
 	switch {
-	case command.Adopt != nil:
+	case command.Adopt != nil || command.Keep != nil:
 	case c.Streams.CommonFormat < formats.V5:
 		return errors.New("the roster can change only once every outpost runs this release, and this one has yet to hear that they all do")
 	case command.Move != nil: // a closing may be waiting for just this

@@ -19,6 +19,8 @@ type Command struct {
 	Welcome *Reports `json:",omitempty"`
 	// WindUp says that the others stay connected without this outpost.
 	WindUp bool `json:",omitempty"`
+	// Keep has dismissals that the leader has signed, from format 6 on.
+	Keep []Dismissal `json:",omitempty"`
 }
 
 // Reports sums up those of the members.

@@ -34,6 +34,8 @@ type Roster struct {
 	Stage Stage `json:",omitempty"`
 	// Sweep is how far this outpost has gone through its accounts, if it is closing them.
 	Sweep Sweep `json:",omitzero"`
+	// Dismissals is empty before format 6.
+	Dismissals []Dismissal `json:",omitempty"`
 }
 
 // Member is one outpost. A founder has no Incarnation.
