@@ -37,18 +37,27 @@ type registrar struct {
 	committing atomic.Bool
 }
 
-// lacked lists the first few sites that a neighbour's last status lacks.
+// lacked lists the first few sites that a neighbour's last status lacks. A neighbour that has not
+// been heard gets this outpost's own site, since its reports may be going to the one before.
 func (g *registrar) lacked(r *roster.Roster) (sites []roster.Site) {
-	var wanted entry.Outposts
+	var wanted, neighbours, reported entry.Outposts
+	for _, l := range g.Network().Links {
+		if l.From == g.home {
+			neighbours |= 1 << l.To
+		}
+	}
 	for _, heard := range g.reports() {
-		_, linked := g.Network().Link(network.LinkID{From: g.home, To: heard.Peer.From})
+		reported |= 1 << heard.Peer.From
 		news := readRosterNews(&wire.Reader{Rest: heard.Peer.Data}, g.net.Founders())
 		// Each neighbour has its own share, or a dark one would hold up the rest.
-		for i, room := 0, sitesAtOnce; linked && i < len(r.Sites) && room > 0; i++ {
+		for i, room := 0, sitesAtOnce; neighbours.Has(heard.Peer.From) && i < len(r.Sites) && room > 0; i++ {
 			if news.lacks(&r.Sites[i]) {
 				wanted, room = wanted|1<<r.Sites[i].Slot, room-1
 			}
 		}
+	}
+	if neighbours&^reported != 0 && r.Site(g.home).Edition != 0 {
+		wanted |= 1 << g.home
 	}
 	for slot := range wanted.All() {
 		sites = append(sites, r.Site(slot))
@@ -126,11 +135,15 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 func (g *registrar) nextForOthers(p *rosterProgress) *roster.Command {
 	r := &p.Roster
 	quiet := slices.Repeat([]time.Duration{network.Unreachable}, entry.MaxOutposts)
+	var frozen entry.Outposts
 	for _, heard := range g.reports() {
 		quiet[heard.Peer.From] = heard.Quiet
+		if peer, err := g.readStatus(heard.Peer.Data, len(p.statuses)); err == nil && staysFrozen(p.Closings, heard.Peer.From, &peer.answer) {
+			frozen |= 1 << heard.Peer.From
+		}
 	}
 	for o := range (r.Left &^ r.Retired()).All() {
-		if (o == g.home || quiet[o] > leaverSilence || p.statuses[o].Frozen) && p.unfinished(o) == 0 {
+		if (o == g.home || quiet[o] > leaverSilence || frozen.Has(o)) && p.unfinished(o) == 0 {
 			site := r.Site(o)
 			site.Edition = network.Retired
 			return &roster.Command{Adopt: []roster.Site{site}}
@@ -145,4 +158,12 @@ func (g *registrar) nextForOthers(p *rosterProgress) *roster.Command {
 		}
 	}
 	return nil
+}
+
+// staysFrozen reports whether an outpost waits for a closing that has not come. A leaver then can't close its own links.
+// If that closing is known here, the outpost's status is only out of date.
+func staysFrozen(known closing.Closings, o entry.Outpost, a *closing.Answer) bool {
+	since, related := known.Since(a.LastClosing)
+	freed := related && len(since) > 0 && !a.Halted && (!a.Recovering || a.Life == known.Current(o))
+	return a.Frozen() && !freed
 }

@@ -87,18 +87,32 @@ func TestRandomJoinsAndLeaves(t *testing.T) {
 func TestRandomJoinsAndLeavesWithRestores(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	eachTenthSeed(t, func(t *testing.T, v Variant) {
-		sim := loop.NewSim(v.Seed)
-		v.Dated, v.Shops = v.Seed%4 == 1, v.Seed%4 == 2
-		s, stop := beginLossesOn(t, v, sim, growingNetwork(sim, v, pick(sim, 1, 1, 3)))
-		s.furnish = s.users.begin
-		s.changeRoster(20 * time.Second)
-		var extra func(*Storm, *Machine) []Fault
-		if v.Seed%4 == 3 {
-			extra = (*Storm).creditFaults
-		}
-		t.Logf("%+v", s.run(stop, extra))
-	})
+	eachTenthSeed(t, joinAndLeaveWithRestores)
+}
+
+// journal/bugs/seeds-7283-and-7297.md says what these once showed.
+func TestJoinsAndLeavesWithRestoresThatOnceFailed(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	for _, seed := range []uint64{7283, 7297} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			joinAndLeaveWithRestores(t, Variant{Seed: seed, Speed: network.DefaultSpeed})
+		})
+	}
+}
+
+func joinAndLeaveWithRestores(t *testing.T, v Variant) {
+	sim := loop.NewSim(v.Seed)
+	v.Dated, v.Shops = v.Seed%4 == 1, v.Seed%4 == 2
+	s, stop := beginLossesOn(t, v, sim, growingNetwork(sim, v, pick(sim, 1, 1, 3)))
+	s.furnish = s.users.begin
+	s.changeRoster(20 * time.Second)
+	var extra func(*Storm, *Machine) []Fault
+	if v.Seed%4 == 3 {
+		extra = (*Storm).creditFaults
+	}
+	t.Logf("%+v", s.run(stop, extra))
 }
 
 // Keys and replicas change while outposts join and leave, amid every other fault.
