@@ -132,7 +132,7 @@ func TestTheOldSiteOfAMovedOutpostStopsOnceItCanBeReached(t *testing.T) {
 			o.serve(name)
 		}
 	}
-	o.awaitVoters()
+	o.run("balance "+former+":1 --timeout 2m", 0, "")
 	o.run("keys rotate "+former+" --now --timeout 2m", 0, "")
 
 	o.serve("old-site")
