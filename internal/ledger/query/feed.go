@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -95,20 +96,27 @@ func (qs *Queries) FeedWithUnreleased(id entry.Account, cursor []byte, limit int
 }
 
 func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased bool) (Page, error) {
-	releases, cursor := cutReleasePlace(cursor)
 	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position}
 	if err != nil {
 		return page, err
 	}
+	releases, cursor := cutReleasePlace(cursor, len(at.tip.Counts))
 	place, err := at.resumeFeed(cursor, &page)
 	if err != nil {
 		return page, err
 	}
-	atStart := sync.OnceValues(func() (releasePlace, error) { return qs.releasedBefore(at, place, id.Home()) })
+	releases.forget(page.TakenBack)
+	home, final, seen := id.Home(), place.final, place.seen
+	// The fifth release reads no cursor that has unfiled credits.
+	followsUnfiled := home != qs.Home && qs.Format() >= formats.V6
+	atStart := sync.OnceValues(func() (releasePlace, error) { return qs.releasedBefore(at, place, home) })
 	if !releases.set {
 		if releases, err = atStart(); err != nil {
 			return page, err
+		}
+		if followsUnfiled && seen[home] > final[home] { // any pending entry from before the start may be one
+			releases.unfiled = unfiledCredits{entry.Range{First: final[home] + 1, Last: seen[home]}, qs.Genesis}
 		}
 	}
 	// belongs reports whether a row is from the feed's start or later. A dated credit belongs to the time of its release.
@@ -116,14 +124,13 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 		if included := place.includes(&row.Entry, qs.Genesis); included || !row.Dated() {
 			return included, nil
 		}
-		if id.Home() != qs.Home && row.Outpost == id.Home() { // this goes by the clock, as in reachOf: its home's release may not be here yet
+		if home != qs.Home && row.Outpost == home { // this goes by the clock, as in reachOf: its home's release may not be here yet
 			return row.To == id && int64(row.ReleaseAt()) >= place.since, nil
 		}
 		start, err := atStart()
 		return start.waits(id, row), err
 	}
-	final, seen := place.final, place.seen
-	if err := at.giveReleases(id, &releases, final, seen, belongs, &page, limit); err != nil {
+	if err := at.giveReleases(id, &releases, place, belongs, &page, limit); err != nil {
 		return page, err
 	}
 	// drain reports the entries after done, up to top, and moves done past them.
@@ -141,6 +148,9 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 			inPeriod, err := belongs(&row)
 			if err != nil {
 				return err
+			}
+			if followsUnfiled && row.Outpost == home && row.State != StateFinal && releases.waits(id, &row) {
+				releases.unfiled.add(&row)
 			}
 			// A credit that may yet be released before the start would never come again as final.
 			undecided := int64(max(at.reading, row.ReleaseAt())) < place.since && !place.includes(&row.Entry, qs.Genesis)
@@ -163,22 +173,8 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	}
 	qs.markCleared(at, page.Rows)
 	page.Next = releases.before(at.encodeFeed(place))
-	if err == nil && len(page.Rows) == 0 && at.anyDated && id.Home() != qs.Home {
-		page.NextRelease, err = at.nextRelease(id)
+	if err == nil && len(page.Rows) == 0 && home != qs.Home {
+		page.NextRelease, err = at.nextRelease(id, &releases)
 	}
 	return page, err
-}
-
-// nextRelease gives the first time still to come at which the clock here releases a filed payment to another outpost's account, or 0.
-func (m moment) nextRelease(id entry.Account) (next entry.Time, _ error) {
-	now := m.reachOf(id.Home())
-	for payment, err := range dating.ReleasedTo(m.calendar, id, now, entry.Reach{Time: math.MaxInt64, Final: now.Final}, 0) {
-		if err != nil {
-			return 0, err
-		}
-		if next == 0 || payment.Time < next {
-			next = payment.Time
-		}
-	}
-	return next, nil
 }

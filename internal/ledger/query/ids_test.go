@@ -105,21 +105,3 @@ func TestFeedShowsEntriesThatTakeLostNumbers(t *testing.T) {
 	rows := o.Rows(ledger.Period{})
 	Want(t, "the history's last id", rows[len(rows)-1].ID(), entry.ID{Stream: Mars, Number: 7, Incarnation: 0xb})
 }
-
-func TestStatementPagesLeaveOutEntriesThatTakeLostNumbers(t *testing.T) {
-	all := NewOutposts(t)
-	o := all[Mars]
-	payAmounts(o, 5, 6, 7)
-	all[Earth].Tick(time.Hour)
-	all[Earth].Pay(Account(Earth, 1), Account(Mars, 2), 99)
-	all[Earth].Tick(time.Second)
-	o.Hear(all[Earth])
-	page, err := o.Statement(Account(Mars, 2), ledger.Period{}, nil, 1)
-	Must(t, err)
-	Want(t, "the first page", amountsOf(page.Rows), "[99]")
-	o.CutMars(5, 0xa)
-	payAmounts(o, 16)
-	page, err = o.Statement(Account(Mars, 2), ledger.Period{}, page.Next, 10)
-	Must(t, err)
-	Want(t, "the rest", amountsOf(page.Rows), "[5 1000]")
-}

@@ -27,14 +27,3 @@ func TestKnownIssueARestoreTakesBackWhatAFeedGaveAsFinal(t *testing.T) {
 	Must(t, err)
 	knowntest.ExpectFailure(t, len(page.TakenBack) == 0, "it takes back %v", page.TakenBack)
 }
-
-func TestKnownIssueAStatementGoesOnAcrossARestore(t *testing.T) {
-	o := NewOutposts(t)[Mars]
-	payAmounts(o, 5, 6, 7)
-	page, err := o.Statement(Account(Mars, 2), ledger.Period{}, nil, 1)
-	Must(t, err)
-	Want(t, "the first page", amountsOf(page.Rows), "[7]")
-	o.CutMars(5, 0xa)
-	page, err = o.Statement(Account(Mars, 2), ledger.Period{}, page.Next, 10)
-	knowntest.ExpectFailure(t, err != nil, "after a lost payment it goes on with %s", amountsOf(page.Rows))
-}

@@ -1,61 +1,31 @@
 package query
 
 import (
+	"cmp"
+	"iter"
 	"math"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/dating"
 )
 
 // A reader may take any credit in its feed for paid. So a feed passes over a dated credit that is
 // not released, and gives it once it is. The cursor says which releases the feed has dealt with.
 
-// releasesCursor begins a feed's cursor once the outpost has filed a dated payment.
-const releasesCursor = 'd'
-
-// releasePlace is how far a feed has come through the releases. Its reaches never fall, even in a restore, so no credit comes twice.
-type releasePlace struct {
-	// set is false in a cursor from before the first dated payment, and in one that no page has used yet.
-	set bool
-	// done has been dealt with. If a page ended on the way to goal, stamp and stream name the payment that is next.
-	done, goal entry.Reach
-	stamp      entry.Stamp
-	stream     entry.Outpost
+// unfiledCredits says where a feed away from the payee's home has passed over pending dated payments
+// within that home. The clock alone releases those, and the calendar lacks them until they are final.
+type unfiledCredits struct {
+	entry.Range
+	// next is no later than their first release, or 0 if there are none.
+	next entry.Time
 }
 
-// cutReleasePlace splits a feed's cursor. What is left of a damaged one is empty, which no feed takes.
-func cutReleasePlace(cursor []byte) (p releasePlace, rest []byte) {
-	if len(cursor) == 0 || cursor[0] != releasesCursor {
-		return p, cursor
+func (u *unfiledCredits) add(row *Row) {
+	if u.next == 0 {
+		u.First, u.next = row.Number, row.ReleaseAt()
 	}
-	r := wire.Reader{Rest: cursor[1:]}
-	stamp := func() entry.Stamp { return entry.Stamp(r.Below(math.MaxInt64 + 1)) }
-	reach := func() entry.Reach { return entry.Reach{Time: entry.Time(stamp()), Last: stamp(), Final: stamp()} }
-	if p.set, p.done, p.stamp = true, reach(), stamp(); p.stamp != 0 {
-		p.goal, p.stream = reach(), entry.Outpost(r.Below(entry.MaxOutposts))
-	}
-	return p, r.Rest
-}
-
-// before undoes cutReleasePlace.
-func (p *releasePlace) before(rest []byte) []byte {
-	if !p.set {
-		return rest
-	}
-	reach := func(buf []byte, r entry.Reach) []byte {
-		return wire.Uint(wire.Uint(wire.Uint(buf, uint64(r.Time)), uint64(r.Last)), uint64(r.Final))
-	}
-	buf := wire.Uint(reach([]byte{releasesCursor}, p.done), uint64(p.stamp))
-	if p.stamp != 0 {
-		buf = wire.Uint(reach(buf, p.goal), p.stream)
-	}
-	return append(buf, rest...)
-}
-
-// waits reports whether a row is a dated credit of the account whose release the feed has yet to give.
-func (p *releasePlace) waits(id entry.Account, row *Row) bool {
-	return row.Dated() && row.To == id && !p.done.Releases(row.ReleaseAt(), row.Stamp, row.Outpost == id.Home())
+	u.First, u.Last, u.next = min(u.First, row.Number), max(u.Last, row.Number), min(u.next, row.ReleaseAt())
 }
 
 // reachOf says which dated payments to an outpost's accounts are released. For another outpost, that goes by the clock here.
@@ -67,53 +37,137 @@ func (m moment) reachOf(home entry.Outpost) entry.Reach {
 }
 
 // giveReleases adds to a page the credits that the feed passed over and that have been released since.
-// final and seen are how far the feed has come through each stream's final and pending entries.
-func (m moment) giveReleases(id entry.Account, p *releasePlace, final, seen []entry.Number, belongs func(*Row) (bool, error), page *Page, limit int) (err error) {
-	if !m.anyDated {
+func (m moment) giveReleases(id entry.Account, p *releasePlace, read *feedPlace, belongs func(*Row) (bool, error), page *Page, limit int) (err error) {
+	if !p.set && !m.anyDated && id.Home() == m.home {
 		return nil
 	}
 	if !p.set {
-		if p.done, err = dating.ReachAfter(m.calendar, m.view, id.Home(), final[id.Home()]); err != nil {
+		if p.done, err = dating.ReachAfter(m.calendar, m.view, id.Home(), read.final[id.Home()]); err != nil {
 			return err
 		}
 		p.set = true
 	}
-	for s, count := range final {
+	now := m.reachOf(id.Home())
+	if err := m.fallBack(p, now, read); err != nil {
+		return err
+	}
+	for s, count := range read.final {
 		if count > m.tip.Counts[s] { // the cursor is ahead of this outpost, whose calendar may lack what the feed passed over
 			return nil
 		}
 	}
-	if p.stamp == 0 {
-		p.goal = p.done.Join(m.reachOf(id.Home()))
-	}
-	if p.goal == p.done {
-		return nil
-	}
-	for payment, err := range dating.ReleasedTo(m.calendar, id, p.done, p.goal, p.stamp) {
-		switch {
-		case err != nil:
-			return err
-		case payment.Stamp == p.stamp && payment.Stream < p.stream:
-			continue
-		case len(page.Rows) == limit:
-			p.stamp, p.stream = payment.Stamp, payment.Stream
-			return nil
+	for p.done != now { // the first goal may be an earlier page's
+		if p.stamp == 0 {
+			p.goal = now
 		}
-		row, err := m.rowStamped(payment.Stream, payment.Stamp)
+		room := limit - len(page.Rows)
+		rows, err := m.nextReleased(id, p, read, belongs, room+1)
 		if err != nil {
 			return err
 		}
-		if ok, err := belongs(&row); err != nil {
-			return err
-		} else if !ok {
-			continue
+		if page.Rows = append(page.Rows, rows[:min(room, len(rows))]...); len(rows) > room {
+			p.stamp, p.stream = rows[room].Stamp, rows[room].Outpost
+			return nil
 		}
-		if s := row.Outpost; row.Number <= final[s] || row.Number <= seen[s] && row.State != StateFinal { // the feed has yet to come to any other
-			page.Rows = append(page.Rows, row)
+		p.done, p.stamp = p.goal, 0
+		p.given = slices.DeleteFunc(p.given, func(g givenCredits) bool { return covers(p.done, g.reach) })
+		if err := m.narrowUnfiled(id, p); err != nil {
+			return err
 		}
 	}
-	*p = releasePlace{set: true, done: p.goal}
-	return m.giveReleases(id, p, final, seen, belongs, page, limit) // that goal may have been an earlier page's
+	return nil
+}
+
+// nextReleased gives the credits that a feed owes on the way to its goal, in final order: all of them, or at least the first so many.
+func (m moment) nextReleased(id entry.Account, p *releasePlace, read *feedPlace, belongs func(*Row) (bool, error), least int) (rows []Row, _ error) {
+	passedOver := givenCredits{p.goal, read.final, read.seen} // the feed has yet to come to any other
+	for _, source := range []iter.Seq2[Row, error]{m.filedReleases(id, p), m.unfiledWaiting(id, p)} {
+		enough := len(rows) + least
+		for row, err := range source {
+			if err != nil {
+				return nil, err
+			}
+			if row.Stamp == p.stamp && row.Outpost < p.stream || !passedOver.has(&row) || slices.ContainsFunc(p.given, func(g givenCredits) bool { return g.has(&row) }) {
+				continue
+			}
+			if ok, err := belongs(&row); err != nil {
+				return nil, err
+			} else if ok {
+				rows = append(rows, row)
+			}
+			if len(rows) == enough {
+				break
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b Row) int { return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Outpost, b.Outpost)) })
+	return rows, nil
+}
+
+// filedReleases gives the calendar's payments to an account that lie between a place and its goal.
+func (m moment) filedReleases(id entry.Account, p *releasePlace) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for payment, err := range dating.ReleasedTo(m.calendar, id, p.done, p.goal, p.stamp) {
+			var row Row
+			if err == nil {
+				row, err = m.rowStamped(payment.Stream, payment.Stamp)
+			}
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
+}
+
+// unfiledWaiting gives a place's unfiled credits that are still pending, from its stamp on. It reads nothing unless the goal may release one.
+func (m moment) unfiledWaiting(id entry.Account, p *releasePlace) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		home, within := id.Home(), p.unfiled.Range
+		if p.unfiled.next == 0 || p.unfiled.next > p.goal.Time {
+			return
+		}
+		before, err := m.view.CountAt(home, max(p.stamp-1, 0))
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		within.First = max(within.First, before+1, m.tip.Counts[home]+1)
+		for found, err := range m.view.Postings(home, id, within, false) {
+			if row := m.row(home, found.Number, found.Entry); (err != nil || row.Stamp >= p.stamp && p.waits(id, &row)) && !yield(row, err) {
+				return
+			}
+		}
+	}
+}
+
+// narrowUnfiled drops the unfiled credits that are released, once a place has reached its goal.
+func (m moment) narrowUnfiled(id entry.Account, p *releasePlace) error {
+	if p.unfiled.next > p.done.Time {
+		return nil
+	}
+	var left unfiledCredits
+	for row, err := range m.unfiledWaiting(id, p) {
+		if err != nil {
+			return err
+		}
+		left.add(&row)
+	}
+	p.unfiled = left
+	return nil
+}
+
+// nextRelease gives the first time at which the clock here brings a dated credit to the feed of another outpost's account, or 0.
+func (m moment) nextRelease(id entry.Account, p *releasePlace) (entry.Time, error) {
+	now, next := m.reachOf(id.Home()), p.unfiled.next
+	for payment, err := range dating.ReleasedTo(m.calendar, id, now, entry.Reach{Time: math.MaxInt64, Final: now.Final}, 0) {
+		if err != nil {
+			return 0, err
+		}
+		if next == 0 || payment.Time < next {
+			next = payment.Time
+		}
+	}
+	return next, nil
 }
 
 // rowStamped gives the held entry that has a stamp.

@@ -17,6 +17,16 @@ type till struct {
 	pending, final map[entry.ID]int
 }
 
+func newTill(at *Outpost, since ledger.Bound) *till {
+	cursor, err := at.FeedCursor(since)
+	Must(at.T, err)
+	return &till{at, cursor, map[entry.ID]int{}, map[entry.ID]int{}}
+}
+
+func payDated(o *Outpost, to entry.Account, wait time.Duration) entry.ID {
+	return o.Request(ledger.Request{From: Account(o.Self, 2), To: to, Amount: 1, Release: ledger.ReleaseAfter(wait)}).ID(o.Self)
+}
+
 func (f *till) read(shop entry.Account, limit, pages int) {
 	for t := f.at.T; pages > 0; pages-- {
 		page, err := f.at.Feed(shop, f.cursor, limit)
@@ -94,5 +104,38 @@ func TestAFeedGivesADatedCreditOnceItIsReleased(t *testing.T) {
 				Want(t, "how often a credit came as final", f.final[id], 1)
 			}
 		}
+	}
+}
+
+func TestAFeedAwayFromHomeGivesAPendingCreditAtItsRelease(t *testing.T) {
+	for _, startsLate := range []bool{false, true} {
+		all, shop := NewFoundedOutposts(t), Account(Mars, 1)
+		earth, mars := all[Earth], all[Mars]
+		Converge(all)
+		f := newTill(earth, ledger.Bound{})
+		last, first, second := payDated(mars, shop, 5*time.Hour), payDated(mars, shop, 2*time.Hour), payDated(mars, shop, 2*time.Hour)
+		mars.Tick(time.Second)
+		earth.Hear(mars) // Ceres is dark
+		if earth.Tick(time.Hour); startsLate {
+			f = newTill(earth, ledger.Bound{Accepted: earth.Clock})
+		}
+		given := func(as map[entry.ID]int) [3]int {
+			f.read(shop, 1, 100)
+			return [...]int{as[first], as[second], as[last]}
+		}
+		for _, step := range []struct {
+			next  entry.ID
+			given [3]int
+		}{{first, [...]int{0, 0, 0}}, {last, [...]int{1, 1, 0}}} {
+			Want(t, "the pending credits", given(f.pending), step.given)
+			page, err := earth.Feed(shop, f.cursor, 1)
+			Must(t, err)
+			due := earth.Row(Mars, step.next.Number)
+			Want(t, "when a waiting feed wakes", page.NextRelease, due.ReleaseAt())
+			earth.Tick(due.ReleaseAt().Sub(earth.Clock))
+		}
+		Want(t, "the pending credits at the end", given(f.pending), [...]int{1, 1, 1})
+		Converge(all)
+		Want(t, "the final credits", given(f.final), [...]int{1, 1, 1})
 	}
 }

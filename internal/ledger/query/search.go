@@ -159,7 +159,10 @@ func (q *Search) remaining(at moment, cursor []byte) (done, end entry.Number, er
 	if err != nil {
 		return 0, 0, err
 	}
-	end = min(numbers[1], cuts.Kept(q.Stream), view.Count(q.Stream))
+	if numbers[1] > cuts.Kept(q.Stream) {
+		return 0, 0, ErrRestored
+	}
+	end = min(numbers[1], view.Count(q.Stream))
 	return min(numbers[0], end), end, nil
 }
 

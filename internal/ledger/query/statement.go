@@ -1,11 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -132,7 +132,7 @@ func (qs *Queries) fromOthers(id entry.Account, limit int, arrived, unreleased b
 
 // Statement gives a page of an account's entries, pending and final, newest
 // first: by acceptance time if either bound is one, and else by stamp. An empty
-// cursor asks for the first page.
+// cursor asks for the first page. After a restore of any outpost, a later page is ErrRestored.
 func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, limit int) (Page, error) {
 	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.advised()}
@@ -154,11 +154,7 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 	// top can fill between pages, with entries that belonged on an earlier one.
 	shown := []entry.Number{unbounded, 0}
 	if len(cursor) > 0 {
-		var cuts closing.Closings
-		if upTo, cuts, err = at.decodeCursor(tag, cursor, 1, len(shown)); err == nil {
-			upTo, shown = upTo[:at.view.Streams()], upTo[at.view.Streams():]
-			clampToCuts(upTo, cuts)
-		}
+		upTo, shown, err = at.resumeStatement(tag, cursor)
 	} else if ends {
 		upTo, err = p.countsAt(last, unbounded)
 	}
@@ -198,4 +194,13 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 		err = p.addBalances(id, period, ranges, &page, len(cursor) == 0)
 	}
 	return page, err
+}
+
+// resumeStatement reads a cursor. That doesn't say where the earlier pages began, so any restore may have taken back one of their entries.
+func (m moment) resumeStatement(tag byte, cursor []byte) (upTo cut, shown []entry.Number, _ error) {
+	numbers, closings, err := m.decodeCursor(tag, cursor, 1, 2)
+	if err != nil || len(closings) > 0 {
+		return nil, nil, cmp.Or(err, ErrRestored)
+	}
+	return numbers[:m.view.Streams()], numbers[m.view.Streams():], nil
 }
