@@ -11,6 +11,11 @@ func (l *Ledger) releaseDue() error {
 	if err := l.releaser.CatchUp(); err != nil || l.recovery.Unfit() {
 		return err
 	}
+	if l.format.Get() >= Format6 && !l.streams.Doubts.Lasts(l.Home) {
+		if err := l.releaser.DateRelease(l.order.Reading); err != nil {
+			return err
+		}
+	}
 	reach, more, err := l.releaser.Due(l.order.Reading)
 	if err != nil || reach == (entry.Reach{}) {
 		return err

@@ -7,7 +7,7 @@ func (l *Ledger) recordSpendable() {
 	if l.format.Get() < Format5 {
 		return
 	}
-	p := spendable.Progress{Now: l.order.Reading, Final: l.streams.Tip.Stamp}
+	p := spendable.Progress{Now: l.order.Reading, Final: l.streams.Tip.Stamp, DatedLater: l.format.Get() >= Format6}
 	// An outpost that is unfit lets nobody spend anything.
 	if !l.recovery.Unfit() {
 		p.Through = max(l.reached, p.Final-1, l.accounts.Coverage().Through())

@@ -50,7 +50,7 @@ func (s *service) readBooks(ctx context.Context, in booksRequest, kind string, w
 				return page, fmt.Errorf("%s: %w", s.net().FormatAccount(a.ID), ledger.ErrLateCredit)
 			}
 		}
-		l.DateCredits(page.Rows)
+		s.dateCredits(l, page.Rows)
 		return page, nil
 	})
 	return page, cursor{label: at.label, place: page.Next}.encode(), err

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
@@ -61,6 +62,11 @@ func (s *service) PayDatedBatch(ctx context.Context, in *api.PayDatedBatchReques
 // A program that knows of no dates takes every credit that it sees for paid, so reads show these only to a caller that asks.
 func (s *service) unreleased(row *ledger.Row) bool {
 	return row.Unreleased || row.Dated() && row.To.Home() != s.home && row.ReleaseAt() > s.node.Now()
+}
+
+func (s *service) dateCredits(l *ledger.Queries, rows []ledger.Row) {
+	tick := s.net().Tick()
+	l.DateCredits(rows, network.OnTick(s.node.Now(), tick, 0), tick)
 }
 
 // leastAlarm spaces out the runs of a feed that waits for the committed clock, which follows this replica's by a step.

@@ -36,7 +36,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 		found, err = scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) {
 			found, err := find(l)
 			rows := []ledger.Row{found.Row}
-			l.DateCredits(rows)
+			s.dateCredits(l, rows)
 			if found.Row = rows[0]; err == nil {
 				later, err = l.KnownSequels(&found.Row)
 			}

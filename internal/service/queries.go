@@ -107,7 +107,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 		}
 		if in.Arrivals {
 			page, err := l.Arrivals(account, limit)
-			l.DateCredits(page.Rows)
+			s.dateCredits(l, page.Rows)
 			return page, err
 		}
 		if at.place == nil { // later pages leave out what has arrived since the first
@@ -116,7 +116,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 			}
 		}
 		page, err := l.Statement(account, at.period, at.place, limit)
-		l.DateCredits(page.Rows)
+		s.dateCredits(l, page.Rows)
 		next = cursor{label: at.label, place: page.Next}.encode()
 		if page.Ends != nil && page.Ends.Known() {
 			opening, closing = new(int64(page.Ends.Opening)), new(int64(page.Ends.Closing))

@@ -16,7 +16,7 @@ func (w *World) readCredits(l *ledger.Ledger, payee entry.Account, called int64)
 	if err != nil {
 		return err
 	}
-	l.DateCredits(page.Rows)
+	l.DateCredits(page.Rows, clock, 0)
 	for _, row := range page.Rows {
 		if row.Outpost != payee.Home() && !row.Dated() {
 			w.Checker.SawCredit(check.CreditRead{

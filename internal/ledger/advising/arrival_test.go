@@ -69,7 +69,7 @@ func TestAnArrivedCreditStaysSpendableWhenAnAdviceComes(t *testing.T) {
 	x.wantMoney(OpeningBalance+130, 130, 0)
 	fee := []ledger.Row{x.m.Row(Ceres, AccountsEach+1)}
 	Want(t, "the fee", fee[0].State, ledger.StateSpendable)
-	if x.m.DateCredits(fee); fee[0].SpendableBy == 0 || fee[0].SpendableBy > x.m.Clock.Add(-9*time.Minute) {
+	if x.m.DateCredits(fee, x.m.Clock, 0); fee[0].SpendableBy == 0 || fee[0].SpendableBy > x.m.Clock.Add(-9*time.Minute) {
 		t.Errorf("it arrived ten minutes before %v, and is called spendable by %v", x.m.Clock.UTC(), fee[0].SpendableBy.UTC())
 	}
 	x.end(OpeningBalance + 130)

@@ -34,7 +34,7 @@ func TestAStatementSaysWhenEachCreditBecameSpendable(t *testing.T) {
 
 	page, err := x.m.Statement(miner, ledger.Period{}, nil, 4)
 	Must(t, err)
-	x.m.DateCredits(page.Rows)
+	x.m.DateCredits(page.Rows, x.m.Clock, 0)
 	for _, row := range page.Rows {
 		if late := row.SpendableBy.Sub(want[row.Amount]); late < -time.Second || late > time.Minute {
 			t.Errorf("the entry of %d was spendable by %v, want %v", row.Amount, row.SpendableBy.UTC(), want[row.Amount].UTC())
@@ -42,6 +42,6 @@ func TestAStatementSaysWhenEachCreditBecameSpendable(t *testing.T) {
 	}
 	Want(t, "the rows", len(page.Rows), 4)
 	atPayer := []ledger.Row{x.e.Row(Earth, AccountsEach+1)}
-	x.e.DateCredits(atPayer)
+	x.e.DateCredits(atPayer, x.e.Clock, 0)
 	Want(t, "the time at the payer's home", atPayer[0].SpendableBy, 0)
 }

@@ -44,7 +44,7 @@ func TestWagesAreReleasedAtTheirTimeWithEveryLinkDark(t *testing.T) {
 	mars.Tick(time.Millisecond)
 	wantMoney(mars, worker, 1300, 0)
 	rows := []ledger.Row{mars.Row(Earth, paid.Number)}
-	mars.DateCredits(rows)
+	mars.DateCredits(rows, mars.Clock, 0)
 	Want(t, "whether it waits", rows[0].Unreleased, false)
 	Want(t, "when it became spendable", rows[0].SpendableBy, due)
 	Want(t, "the entry", mars.Row(Mars, AccountsEach+1).Kind, entry.Release)

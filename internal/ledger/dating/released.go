@@ -6,16 +6,36 @@ import (
 )
 
 // ownReleases lists the outpost's own Release entries by the time up to which each is complete. A record's
-// Time is when its entry was made, and its Amount holds the Final of the Reach.
+// Time is a reading from after its commit, and its Amount holds the Final of the Reach. Format 5 has the entry's own date.
 const ownReleases = overdue + 1
 
-func ownRelease(e *entry.Entry, home entry.Outpost) calendar.Record {
-	reach := e.Extras.Reach()
+func ownRelease(reach entry.Reach, home entry.Outpost, stamp entry.Stamp, by entry.Time) calendar.Record {
 	if reach.Last != entry.AnyStamp {
 		reach.Time--
 	}
-	return calendar.Record{List: ownReleases, Place: calendar.Place{At: int64(reach.Time), Stamp: e.Stamp}, Stream: home, Time: e.AcceptedAt, Amount: entry.Amount(reach.Final)}
+	return calendar.Record{List: ownReleases, Place: calendar.Place{At: int64(reach.Time), Stamp: stamp}, Stream: home, Time: by, Amount: entry.Amount(reach.Final)}
 }
+
+// DateRelease gives the newest own Release a time, if it has none, which holds for any before it too. now must have been read after its commit.
+func (r *Releaser) DateRelease(now entry.Time) error {
+	if !r.undated {
+		return nil
+	}
+	r.undated = false
+	newest, _, err := r.firstOf(calendar.Query{List: releasesBy(r.Home), After: calendar.Start, UpTo: calendar.End}, 1)
+	if err != nil || newest.Stamp == 0 {
+		return err
+	}
+	record := ownRelease(r.booked, r.Home, newest.Stamp, now)
+	dated, _, err := r.firstOf(calendar.Query{List: ownReleases, After: calendar.Place{At: record.At, Stamp: record.Stamp - 1}, UpTo: record.Place}, 1)
+	if err == nil && dated.Stamp == 0 {
+		r.calendar.Add(record)
+	}
+	return err
+}
+
+// Undated reports whether a released payment may still lack the time of its release.
+func (s *State) Undated() bool { return s.undated }
 
 // mostSearched bounds the Release entries that are read for a payment which became final after its time.
 const mostSearched = 4096

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/storage/calendar"
@@ -51,11 +52,13 @@ func (r *Releaser) Close() error {
 func (r *Releaser) Checkpoint() *calendar.Checkpoint { return r.calendar.Checkpoint() }
 
 // Book follows the accounts' booking of an own entry. A Release frees its money at the next CatchUp.
-func (r *Releaser) Book(e *entry.Entry) {
+func (r *Releaser) Book(e *entry.Entry, format formats.Format) {
 	switch {
 	case e.Kind == entry.Release:
 		r.booked = e.Extras.Reach()
-		r.calendar.Add(ownRelease(e, r.Home))
+		if r.undated = format >= formats.V6; !r.undated {
+			r.calendar.Add(ownRelease(r.booked, r.Home, e.Stamp, e.AcceptedAt))
+		}
 	case !e.Dated():
 		return
 	}

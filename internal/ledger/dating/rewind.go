@@ -30,7 +30,7 @@ func (r *Releaser) Rewind(held *streamstore.View, filed, kept []entry.Number) er
 	if err := r.reachBack(held, upTo[r.Home]); err != nil {
 		return err
 	}
-	r.final = 0
+	r.final, r.undated = 0, true
 	err := each(r.calendar.View, func(payment *calendar.Record) {
 		if payment.Stamp <= upTo[payment.Stream] {
 			return

@@ -31,6 +31,8 @@ type State struct {
 	filedSum, waitingSum uint64
 
 	calendar *calendar.Calendar
+	// undated is set if the newest own Release may have no time in the calendar yet. It only spares looking there.
+	undated bool
 	// manifest is the calendar's, from Load until it is opened.
 	manifest []byte
 	// lock excludes changes while a snapshot is encoded.
@@ -105,7 +107,7 @@ func (s *State) Load(data []byte) error {
 	in := wire.Reader{Rest: data}
 	s.reach = entry.Reach{Time: entry.Time(in.Int()), Last: entry.Stamp(in.Int()), Final: entry.Stamp(in.Int())}
 	s.booked, s.final = s.reach, entry.Stamp(in.Int())
-	s.filedSum = in.Uint()
+	s.filedSum, s.undated = in.Uint(), true
 	waitingSum := in.Uint()
 	s.manifest = slices.Clone(in.Bytes())
 	for id := entry.Account(0); len(in.Rest) > 0; {

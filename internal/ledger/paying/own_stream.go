@@ -111,7 +111,7 @@ func (own *OwnStream) bookTerms(n entry.Number, e *entry.Entry) {
 func (own *OwnStream) follow(e *entry.Entry) {
 	own.Stamps.Pass(e.Stamp)
 	if !e.Extras.None() {
-		own.Releaser.Book(e)
+		own.Releaser.Book(e, own.Format.Get())
 	}
 	if e.Kind != entry.Payment {
 		own.Banks.Book(e)

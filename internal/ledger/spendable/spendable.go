@@ -33,6 +33,8 @@ type Progress struct {
 	Now entry.Time
 	// InDoubt means that Now may be too early. Credits then get the time at which the doubt ends.
 	InDoubt bool
+	// DatedLater gives the credits the next step's time, since Now was read before this step was committed. Format 5 doesn't.
+	DatedLater bool
 	// Through holds for every stream and every account. ByStream, which may be nil, goes further for some streams.
 	Through  entry.Stamp
 	ByStream []entry.Stamp
@@ -57,7 +59,13 @@ func (r *Record) Follow(p Progress) {
 			through = max(through, p.ByStream[i-1])
 		}
 		t.retreat(max(through, p.Final))
-		if !p.InDoubt && (i == 0 || through > p.Through) {
+		if i > 0 && through == p.Through {
+			through = 0
+		}
+		if p.DatedLater {
+			through, t.undated = t.undated, through
+		}
+		if !p.InDoubt && through != 0 {
 			if t.start == 0 {
 				t.start = before
 			}
@@ -80,6 +88,13 @@ func (r *Record) By(stream entry.Outpost, stamp entry.Stamp) (by entry.Time) {
 	return by
 }
 
+// Undated reports whether a credit that By has no time for will get that of a step to come.
+func (r *Record) Undated(stream entry.Outpost, stamp entry.Stamp) bool {
+	return slices.ContainsFunc([]int{0, 1 + int(stream)}, func(i int) bool {
+		return i < len(r.timelines) && r.timelines[0].start != 0 && r.timelines[0].end() < stamp && stamp <= r.timelines[i].undated
+	})
+}
+
 // Apply implements part.State.
 func (*Record) Apply(part.Env, *struct{}) error {
 	return errors.New("the record of spendable credits takes no commands")
@@ -92,7 +107,7 @@ func (*Record) Restore(part.Env) {}
 func (r *Record) Hash() (hash uint64) {
 	var space [16]byte
 	for _, t := range r.timelines {
-		hash = xxh3.HashSeed(wire.Words(space[:0], uint64(t.start), t.sum), hash) | 1
+		hash = xxh3.HashSeed(wire.Words(space[:0], uint64(t.start), t.sum+uint64(t.undated)), hash) | 1
 	}
 	return hash
 }
@@ -100,8 +115,10 @@ func (r *Record) Hash() (hash uint64) {
 // Freeze implements part.Large.
 func (r *Record) Freeze() func() []byte {
 	timelines := slices.Clone(r.timelines)
-	for i := range timelines {
-		timelines[i].spans = slices.Clone(timelines[i].spans)
+	for i, t := range timelines {
+		if timelines[i].spans = slices.Clone(t.spans); t.undated != 0 {
+			timelines[i].spans = append(timelines[i].spans, span{upTo: t.undated})
+		}
 	}
 	return func() (data []byte) {
 		for _, t := range timelines {
@@ -120,7 +137,11 @@ func (r *Record) Load(data []byte) error {
 	for len(from.Rest) > 0 {
 		t := timeline{start: entry.Stamp(from.Int())}
 		for range from.Count() {
-			t.replace(len(t.spans), len(t.spans), readSpan(&from))
+			if s := readSpan(&from); s == (span{upTo: s.upTo}) {
+				t.undated = s.upTo
+			} else {
+				t.replace(len(t.spans), len(t.spans), s)
+			}
 		}
 		r.timelines = append(r.timelines, t)
 	}

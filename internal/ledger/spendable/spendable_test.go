@@ -103,3 +103,16 @@ func TestAStreamRunsAheadAndIsTakenBack(t *testing.T) {
 	want(2, 3, at(5))
 	want(2, 4, at(9))
 }
+
+func TestASnapshotKeepsTheCreditsThatAwaitTheirTime(t *testing.T) {
+	var r, loaded Record
+	for i := range entry.Stamp(3) {
+		r.Follow(Progress{Now: genesis, Through: 1 + i, DatedLater: true})
+	}
+	if err := loaded.Load(r.Freeze()()); err != nil || loaded.Hash() != r.Hash() || loaded.By(1, 3) != 0 || !loaded.Undated(1, 3) {
+		t.Fatalf("the record changed in a snapshot: %v", err)
+	}
+	if loaded.Follow(Progress{Now: genesis + 1, Through: 3, DatedLater: true}); loaded.By(1, 3) != genesis+1 {
+		t.Errorf("the credit is spendable by %d", loaded.By(1, 3))
+	}
+}

@@ -64,6 +64,8 @@ type timeline struct {
 	start entry.Stamp
 	spans []span
 	sum   uint64 // of the spans' hashes
+	// undated is how far the last step came, or 0. The next step gives it a time.
+	undated entry.Stamp
 }
 
 func (t *timeline) end() entry.Stamp {
@@ -120,6 +122,7 @@ func (t *timeline) joinClosest() {
 
 // retreat forgets all that lies above a stamp.
 func (t *timeline) retreat(to entry.Stamp) {
+	t.undated = min(t.undated, to)
 	switch {
 	case to >= t.end():
 	case to <= t.start:
