@@ -169,10 +169,15 @@ func (t *timekeeper) heardOf(s *MemberStatus, members network.SlotSet) {
 	if !members.Has(s.Slot) {
 		return
 	}
-	t.heard(s.Slot, s.Wall)
-	if s.Slot != t.slot {
-		t.update(func(c *clock.Clock, uptime time.Duration) { c.HeardVote(s.Slot, s.Clock, uptime) })
+	if s.Slot == t.slot {
+		t.heard(s.Slot, t.host.Wall()) // the description may have waited for locks since
+		return
 	}
+	t.update(func(c *clock.Clock, uptime time.Duration) {
+		c.Heard(s.Slot, s.Wall, uptime)
+		c.HeardEcho(s.Slot, s.Clock, t.slot, uptime)
+		c.HeardVote(s.Slot, s.Clock, uptime)
+	})
 }
 
 // reach takes in the reading of a ledger that has just been opened, which is 0 at genesis.

@@ -69,9 +69,11 @@ type Clock struct {
 
 	// size is how many replicas count towards a majority.
 	size    int
-	walls   []sample
+	walls   []heardWall
 	peers   []peer
 	keepFor time.Duration
+	// began is the first uptime at which it was told a time.
+	began time.Duration
 }
 
 // sample is a time that was heard at some uptime.
@@ -82,12 +84,12 @@ type sample struct {
 
 // New makes the clock of a group of replicas, which forgets a replica's wall time after keepFor.
 func New(genesis entry.Time, replicas int, keepFor time.Duration) *Clock {
-	return &Clock{genesis: genesis.Reading(), size: replicas, walls: make([]sample, replicas), peers: make([]peer, replicas), keepFor: keepFor, inTouchUntil: math.MaxInt64}
+	return &Clock{genesis: genesis.Reading(), size: replicas, walls: make([]heardWall, replicas), peers: make([]peer, replicas), keepFor: keepFor, inTouchUntil: math.MaxInt64, began: math.MaxInt64}
 }
 
 // Heard records a replica's wall time, this replica's own included.
 func (c *Clock) Heard(slot network.Slot, wall entry.Time, uptime time.Duration) {
-	c.walls[slot] = sample{wall, uptime}
+	c.walls[slot], c.began = heardWall{sample: sample{wall, uptime}}, min(c.began, uptime)
 }
 
 // HeardOthers records the newest reading that has come from any other outpost, or 0. An outpost that is alone in its network doesn't call it.
@@ -101,7 +103,7 @@ func (c *Clock) HeardOthers(reading entry.Time, uptime time.Duration) {
 // and for another outpost's reading as it was sent. The genesis
 // itself doesn't set a clock, because that is what an unset clock reads.
 func (c *Clock) Reach(t entry.Time, uptime time.Duration) {
-	if c.now != 0 {
+	if c.began = min(c.began, uptime); c.now != 0 {
 		c.advance(uptime)
 	} else if t == c.genesis {
 		return
@@ -208,12 +210,7 @@ func (c *Clock) Wall(uptime time.Duration) entry.Time { return c.NearestWall(0, 
 // NearestWall is t, unless a majority's wall clocks are all on one side of it, and then the nearest of those.
 // So if only two of three are heard, one that is wrong moves nothing. It is 0 if no majority was heard lately.
 func (c *Clock) NearestWall(t entry.Time, uptime time.Duration) entry.Time {
-	walls := make([]entry.Time, 0, 8)
-	for _, s := range c.walls {
-		if age := uptime - s.at; s.time != 0 && age <= c.keepFor {
-			walls = append(walls, s.time.Add(age))
-		}
-	}
+	walls := c.appendWalls(make([]entry.Time, 0, 8), uptime)
 	majority := c.size/2 + 1
 	if len(walls) < majority {
 		return 0
@@ -224,10 +221,8 @@ func (c *Clock) NearestWall(t entry.Time, uptime time.Duration) entry.Time {
 
 // FastestWall is the highest wall time that was heard lately, or 0.
 func (c *Clock) FastestWall(uptime time.Duration) (wall entry.Time) {
-	for _, s := range c.walls {
-		if age := uptime - s.at; s.time != 0 && age <= c.keepFor {
-			wall = max(wall, s.time.Add(age))
-		}
+	for _, t := range c.appendWalls(make([]entry.Time, 0, 8), uptime) {
+		wall = max(wall, t)
 	}
 	return wall
 }

@@ -19,6 +19,9 @@ type Vote struct {
 	Time entry.Time
 	// Lapsed says that the clock may have stood still while its machine was off.
 	Lapsed bool
+	// Uptime is the replica's own, and Echoes has the others', by slot.
+	Uptime time.Duration
+	Echoes []time.Duration
 }
 
 // peer is another replica's last Vote.
@@ -49,7 +52,7 @@ func (c *Clock) Vote(uptime time.Duration) Vote {
 	if c.now != 0 {
 		c.advance(uptime)
 	}
-	return Vote{c.now, !c.kept}
+	return Vote{c.now, !c.kept, uptime, c.echoes(uptime)}
 }
 
 // HeardVote records another replica's Vote.
@@ -109,7 +112,7 @@ func (c *Clock) SetMembers(members network.SlotSet) {
 	c.size = members.Count()
 	for slot := range network.Slotted(c.peers) {
 		if !members.Has(slot) {
-			c.walls[slot], c.peers[slot] = sample{}, peer{}
+			c.walls[slot], c.peers[slot] = heardWall{}, peer{}
 		}
 	}
 }
