@@ -1,12 +1,14 @@
-# `spendable_by` is early by one commit
+# `spendable_by` was early by one commit
 
-This bug is open. No fix was tried, for lack of time.
+**Found by** a tester, a model, on real processes. Reads showed a payment as unreleased up to 20 mission seconds after its `spendable_by`, at 60x on a busy disk. Credits from other outposts were `incoming` after theirs.
 
-**Found by** a tester, a model, on real processes. Reads showed a payment as unreleased up to 20 mission seconds after its `spendable_by`, at 60x on a busy disk. At speed 1 that is under a second.
+**Cause.** The time was the clock reading in the step's command, which is taken before the step is proposed, and rounded down. The money can be spent only once that step is committed.
 
-**Cause.** The time is the clock reading in the step's command, which is taken before the step is proposed. The money can be spent only once that step is committed.
+**Fix.** From format 6, a credit and a release get the next step's reading, since the leader proposes a step only once the last is applied. A read adds a tick. A read between the two steps gives its own clock, since a wait for `spendable` returns just then.
+A release that is made while the clock is in doubt now gets the time at which the doubt ends, as other credits did.
 
-**A fix to try.** Record the next step's reading, rounded up, since the leader has one step in flight at a time. That changes replicated state, both the record of spendable credits and the calendar's releases, so it needs a format.
-A read between the two steps has no such reading yet, and a wait for `spendable` returns just then. It could give its own clock.
+An undated payment within one outpost keeps its `accepted_at`. No read shows it before it can be spent, though a balance that is read during its commit lacks it. A later time would take a record for each command.
 
-**Test.** `dating.TestKnownIssueSpendableByIsEarlyByOneCommit` is expected to fail.
+**Test.** `dating.TestSpendableByIsAfterEveryReadThatShowedACreditWaiting` fails if either half of the fix is left out. The tester's script holds.
+
+**Cost.** The record of spendable credits and the calendar change in format 6. Times from format 5 gain only the tick. A release that a restore gets back from a peer has the time at which the restore ended, as other credits do.
