@@ -4,8 +4,6 @@ Testers, all models, found these. There was no time to try a fix, unless a row s
 
 | Bug | What is known |
 |---|---|
-| `feed-gives-unreleased-after-restore` | A cursor's reach through the releases never falls. After every outpost is restored from older backups, it covers dated payments that still wait |
-| `wait-sleeps-through-pending-release` | Away from the payee's home, a feed that has passed over a pending dated payment finds it only in the calendar, which seems to lack it until it is final |
 | `many-unclaimed-slow-outpost` | Every step looks up every reopened account, and hashes their list as JSON. With 56,000, a restart took 23 s |
 | `false-time-in-blackout` | The console gives a time for incoming money for a few minutes of a blackout. The likely cause is old news that comes again by a relay |
 | `newcomer-misses-neighbours-move` | Sites go only to neighbours that have been heard, and the newcomer reports to the old site |
@@ -15,8 +13,7 @@ Testers, all models, found these. There was no time to try a fix, unless a row s
 | K19 | A balance by date is refused if a cover is dated after its spending |
 | A sheet's `27-Mar-15` | It reads as 2015, so a row meant for 2027 is paid now |
 
-K1, K8, K16, K17, `statement-spans-restore` and `remade-last-entry-drops-cover` have marked tests, but have had no new attempt at a fix. The last needs a tail to stop at a leaver's last entry, as it does at `releasesAhead`.
-K15 has a likely cause, shown on real processes: `Clock.Heard` takes a peer's wall time to be of the moment when it is read, so two late heartbeats outvote the leader's own clock.
+K1, K8, K16, K17 and `remade-last-entry-drops-cover` have marked tests, but have had no new attempt at a fix. The last needs a tail to stop at a leaver's last entry, as it does at `releasesAhead`.
 
 ## The recorded checks
 

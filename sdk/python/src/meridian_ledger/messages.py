@@ -398,7 +398,8 @@ class Entry:
     """Set by the payee's home while a dated payment can't be spent, even if it is final."""
     spendable_by: Timestamp | None = None
     """A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
-    payee's home sets it, in statements, GetBooks and GetPayment. It is unset for a credit that could be spent before that outpost kept such times."""
+    payee's home sets it, in statements, GetBooks and GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
+    An undated payment within one outpost can be spent as it is accepted, and has its accepted_at."""
     refund_of: str = ""
     """The payment that this one pays back."""
     hold: str = ""
