@@ -15,6 +15,9 @@ type Hooks struct{ l *Ledger }
 // Hooks gives the ledger's hooks for tests.
 func (l *Ledger) Hooks() Hooks { return Hooks{l} }
 
+// Reading is the clock as of the last command, which may be later than the summary's.
+func (h Hooks) Reading() entry.Time { return h.l.order.Reading }
+
 // AddInMemory changes an account's available balance, as bad memory would.
 func (h Hooks) AddInMemory(id entry.Account, amount entry.Amount) {
 	h.l.mu.Lock()

@@ -12,7 +12,11 @@ import (
 // Every past balance is the balance after some cut, and is worked out from the nearest cut at which it is known, whether that lies before it or after.
 
 // standing is the balances of the account that a read is about: the final one, and that after all its entries here, even those behind a gap.
-type standing struct{ final, total entry.Amount }
+type standing struct {
+	final, total entry.Amount
+	// uncleared is its pending credits from other outposts, less what has cleared ahead. It is right only at its home.
+	uncleared entry.Amount
+}
 
 // balanceAfter gives the balance after a cut of held entries, of the account that the moment is about.
 // In a blackout the final balance may be weeks of entries back, so it may work from the total instead.

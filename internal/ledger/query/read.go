@@ -19,7 +19,8 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 	}
 	at = qs.moment()
 	in, out := qs.accounts.Pending(id)
-	at.cleared, at.standing = qs.clearedFor(id), standing{a.Final, a.Final + entry.Amount(in.Lo-out.Lo)}
+	total := a.Final + entry.Amount(in.Lo-out.Lo)
+	at.cleared, at.standing = qs.clearedFor(id), standing{a.Final, total, total - a.Available - qs.holds.Held(id) - qs.dated.Waiting(id)}
 	name, err = qs.accounts.ReadName(a)
 	return name, at, err
 }

@@ -79,57 +79,6 @@ func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) 
 	})
 }
 
-// Incoming gives the first payments to an account that are held here and can't be spent yet, in their final order.
-// It counts the dated ones and leaves them out, unless unreleased is set.
-func (qs *Queries) Incoming(id entry.Account, limit int, unreleased bool) (Page, error) {
-	return qs.fromOthers(id, limit, false, unreleased)
-}
-
-// Arrivals gives the last payments to an account from other outposts that can be spent, newest first.
-func (qs *Queries) Arrivals(id entry.Account, limit int) (Page, error) {
-	return qs.fromOthers(id, limit, true, false)
-}
-
-// fromOthers lists other outposts' payments to an account, going away from the point up to which they can be spent.
-func (qs *Queries) fromOthers(id entry.Account, limit int, arrived, unreleased bool) (Page, error) {
-	_, at, err := qs.about(id)
-	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.advised()}
-	if err != nil {
-		return page, err
-	}
-	ranges := make([]entry.Range, at.view.Streams())
-	for s := range entry.Outpost(at.view.Streams()) {
-		if s == qs.Home {
-			ranges[s] = entry.Range{First: 1}
-			continue
-		}
-		settled := max(at.tip.Counts[s], at.cleared.arrivedIn(s))
-		if through := at.cleared.Through; through != 0 {
-			cleared, err := at.view.SkipTo(s, through)
-			if err != nil {
-				return page, err
-			}
-			settled = max(settled, cleared)
-		}
-		if ranges[s] = (entry.Range{First: settled + 1, Last: unbounded}); arrived {
-			ranges[s] = entry.Range{First: 1, Last: settled}
-		}
-	}
-	for row, err := range at.postings(id, ranges, stampOf, arrived) {
-		if err != nil || len(page.Rows) == limit {
-			return page, err
-		}
-		switch {
-		case (row.State == StateIncoming) == arrived || row.To != id || row.Kind >= entry.Hold:
-		case unreleased || !row.Unreleased:
-			page.Rows = append(page.Rows, row)
-		case !arrived:
-			page.UnreleasedLeftOut++
-		}
-	}
-	return page, nil
-}
-
 // Statement gives a page of an account's entries, pending and final, newest
 // first: by acceptance time if either bound is one, and else by stamp. An empty
 // cursor asks for the first page. After a restore of any outpost, a later page is ErrRestored.
