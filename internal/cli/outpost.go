@@ -199,7 +199,7 @@ var errRetiredMeanwhile = errors.New("has retired meanwhile")
 func (a *rosterAdmin) await(ctx context.Context, at, home entry.Outpost, state string) (*api.Roster, error) {
 	for a.unlock(); ; {
 		roster, err := a.rosterAt(ctx, at)
-		if err == nil && roster.Members[home].Membership.State == state || err != nil && !client.Unsettled(err) {
+		if err == nil && int(home) < len(roster.Members) && roster.Members[home].Membership.State == state || err != nil && !client.Unsettled(err) {
 			return roster, err
 		}
 		if !a.Reread().Network.Active().Has(home) {

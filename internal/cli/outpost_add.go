@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -49,7 +50,9 @@ func (c *addOutpostCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	if roster.Members[home].Membership.State == api.MemberJoining {
+	if joining, err := c.isJoining(roster, home); err != nil {
+		return err
+	} else if joining {
 		if err := c.start(ctx, a, home); err != nil {
 			return err
 		}
@@ -171,4 +174,12 @@ func (c *addOutpostCommand) start(ctx context.Context, a *rosterAdmin, home entr
 		return err
 	}
 	return a.StartOutpost(ctx, home)
+}
+
+// isJoining goes by the sponsor's roster.
+func (c *addOutpostCommand) isJoining(roster *api.Roster, home entry.Outpost) (bool, error) {
+	if int(home) >= len(roster.Members) {
+		return false, fmt.Errorf("a restore has made the sponsor forget %s; run the same command again", c.Name)
+	}
+	return roster.Members[home].Membership.State == api.MemberJoining, nil
 }

@@ -190,16 +190,14 @@ func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run, option
 	return run.Prepare(payments)
 }
 
-// missionTime is the time that a sheet's dates are compared with. A network that runs faster than
-// the wall clock is asked for it. If no outpost answers, the run will fail and say so.
+// missionTime is the time that a sheet's dates are compared with. An outpost is asked for it, since this
+// machine's clock may be fast. If no outpost answers, the run will fail and say so.
 func missionTime(ctx context.Context, run *payrun.Run) time.Time {
-	if run.Network.Speed != 1 {
-		for _, outpost := range run.Outposts {
-			asking, stop := context.WithTimeout(ctx, 2*time.Second)
-			status, err := outpost.GetStatus(asking, &api.GetStatusRequest{})
-			if stop(); err == nil {
-				return status.GetClock().AsTime().Local()
-			}
+	for _, outpost := range run.Outposts {
+		asking, stop := context.WithTimeout(ctx, 2*time.Second)
+		status, err := outpost.GetStatus(asking, &api.GetStatusRequest{})
+		if stop(); err == nil {
+			return status.GetClock().AsTime().Local()
 		}
 	}
 	return time.Now()

@@ -98,6 +98,14 @@ func (r *statusReport) linkWords(l linkReport) string {
 	return cmp.Or(map[string]string{api.LinkGap: "planned gap", api.LinkUnknown: "not known"}[l.State], l.State)
 }
 
+// linkAsOf says of when a link's state is. Nothing here can know of a later cut.
+func (r *statusReport) linkAsOf(l linkReport) string {
+	if known := r.linkState(l.From, l.To); known != nil && !known.AsOf.IsZero() {
+		return words.Time(known.AsOf.Truncate(time.Second))
+	}
+	return "-"
+}
+
 func (l linkReport) catchUpWords() string {
 	switch {
 	case l.CatchUp != nil:

@@ -44,6 +44,10 @@ func TestALinkHasTheStateThatItsReceiverGives(t *testing.T) {
 	if up, down := both.Links[0], both.Links[1]; up.State != api.LinkUp || up.Dark || down.State != api.LinkDark || !down.Dark {
 		t.Errorf("the links are %+v", both.Links)
 	}
+	var table strings.Builder
+	if both.writeLinks(&table); !strings.HasSuffix(strings.Split(table.String(), "\n")[2], "2031-01-01T12:00:00Z") {
+		t.Errorf("status doesn't say when the link was up:%s", &table)
+	}
 	want := []string{"MISSED CONTACT: earth has heard nothing from ceres in 1h00m of booked time.", "Nothing is heard on mars>earth."}
 	if got := both.linkNotes(); !slices.Equal(got, want) {
 		t.Errorf("status says %q, want %q", got, want)

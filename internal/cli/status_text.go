@@ -82,10 +82,10 @@ func (r *statusReport) writeLinks(w io.Writer) {
 	}
 	rows := newTable(w)
 	defer rows.Flush()
-	fmt.Fprintln(rows, "\nLINK\tSTATE\tBACKLOG\tSIZE\tUSE\tLOSS\tTO CATCH UP\tDELAY\tRATE")
+	fmt.Fprintln(rows, "\nLINK\tSTATE\tBACKLOG\tSIZE\tUSE\tLOSS\tTO CATCH UP\tDELAY\tRATE\tAS OF")
 	for _, l := range r.Links {
-		fmt.Fprintf(rows, "%s>%s\t%s\t%d\t%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\n", l.From, l.To, r.linkWords(l), l.BacklogEntries, roughBytes(l.BacklogBytes), 100*l.Use, 100*l.Loss, l.catchUpWords(),
-			besideFile(roughSeconds(l.Delay), roughSeconds(l.FileDelay)), besideFile(network.RoughRate(l.Rate), network.RoughRate(l.FileRate)))
+		fmt.Fprintf(rows, "%s>%s\t%s\t%d\t%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\t%s\n", l.From, l.To, r.linkWords(l), l.BacklogEntries, roughBytes(l.BacklogBytes), 100*l.Use, 100*l.Loss, l.catchUpWords(),
+			besideFile(roughSeconds(l.Delay), roughSeconds(l.FileDelay)), besideFile(network.RoughRate(l.Rate), network.RoughRate(l.FileRate)), r.linkAsOf(l))
 	}
 }
 

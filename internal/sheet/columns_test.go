@@ -38,6 +38,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"State / approved / pending", "Pay / yes / no", "Result / ok / failed", "pay no earlier than / 2027-05-15", "Eräpäivä / 15.5.2027",
 			"지급일 / 2027년 5월 15일", "Дата выплаты / 15 мая 2027 г.", "تاريخ الدفع / 2027-05-15 09:00", "Credit date / Saturday, May 15, 2027",
 			"Paid Status / Yes", "Hold Status / Y", "Hold Status / Active", "Cancellation Status / Approved", "Status of hold / open", "Sperrstatus / ja",
+			"release / +3d", "relase_at / +3d", "release_after / 3d",
 			// These are harmless, but nothing says so.
 			"next pay date / 2027-04-10", "payment method / wire / cash", "payment ref / 2090-01-01", "debit account / 4100 / 4200", "statut / validé / valide\u0301",
 			"state / CA / NY", "approved by / Ann / Bo", "payee sort code / 12-03-45", "payment for / market 50", "key / 1 / 2",

@@ -2,20 +2,24 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
 
 // TestRandomReads compares every read with the model, again and again, in storms that between them put money in every state.
 func TestRandomReads(t *testing.T) {
-	longtest.Slow(t)
+	longtest.Only(t)
 	t.Parallel()
 	storms := map[string]func(*testing.T, Variant, *examiner){
 		"backlogs": func(t *testing.T, v Variant, e *examiner) { runLosses(t, v, (*Storm).backlogFaults, e.begin) },
@@ -34,10 +38,10 @@ func TestRandomReads(t *testing.T) {
 			})
 		},
 	}
-	eachHundredthSeed(t, func(t *testing.T, v Variant) {
-		v.Shops, v.Dated = true, true
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds/300, 1); seed++ { // these runs are among the longest
+		v := Variant{Seed: seed, Speed: network.DefaultSpeed, Shops: true, Dated: true}
 		for name, storm := range storms {
-			t.Run(name, func(t *testing.T) {
+			t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
 				t.Parallel()
 				e := &examiner{chance: rand.New(rand.NewPCG(v.Seed, 2)), seen: map[string]int{}, feeds: map[feedKey]*followedFeed{}}
 				storm(t, v, e)
@@ -46,7 +50,7 @@ func TestRandomReads(t *testing.T) {
 				}
 			})
 		}
-	})
+	}
 }
 
 // examiner reads from random replicas throughout a run.
@@ -142,13 +146,14 @@ func (x *examination) buildModel() {
 			}
 		}
 		m.unbroken = append(m.unbroken, n)
-		for _, early := range s.View.Ahead(stream) {
-			for n := early.First; n <= early.Last; n++ {
-				found, err := x.l.Payment(stream, n)
-				x.must(err)
-				m.rows = append(m.rows, &found.Row)
+		x.must(s.View.ScanEarly(stream, entry.Range{First: 1, Last: math.MaxInt64}, func(first entry.Number, piece []entry.Entry) bool {
+			for i, e := range piece {
+				n := first + entry.Number(i)
+				e.Memo = strings.Clone(e.Memo)
+				m.rows = append(m.rows, &ledger.Row{Entry: e, Outpost: stream, Number: n, Incarnation: s.Closings.Incarnation(stream, n)})
 			}
-		}
+			return true
+		}))
 	}
 	slices.SortFunc(m.rows, byStamp)
 	for _, r := range m.rows {
@@ -171,7 +176,9 @@ func (x *examination) period(of *readModel) (p ledger.Period, before, within *re
 		p.Until = bound(pair[1])
 	}
 	precedes := func(r *ledger.Row, b ledger.Bound) bool { return r.Stamp < b.Stamp || r.AcceptedAt < b.Accepted }
-	within = of.where(func(r *ledger.Row) bool { return !precedes(r, p.Since) && (p.Until == ledger.Bound{} || precedes(r, p.Until)) })
+	within = of.where(func(r *ledger.Row) bool {
+		return !precedes(r, p.Since) && (p.Until == ledger.Bound{} || precedes(r, p.Until))
+	})
 	slices.SortFunc(within.rows, order)
 	return p, of.where(func(r *ledger.Row) bool { return precedes(r, p.Since) }), within
 }

@@ -31,10 +31,10 @@ func everyChange() (all []change) {
 	return all
 }
 
-// orders is the table "Who may undo what" of docs/banks.md: what an operator has set on an account, and whether anyone has closed it.
+// orders is the table "Who may undo what" of docs/banks.md: what an operator has set on an account, and whether anyone has closed or frozen it.
 type orders struct {
-	frozen, closed, limited, closedByAnyone bool
-	limit                                   entry.Amount
+	frozen, closed, limited, closedByAnyone, frozenByAnyone bool
+	limit                                                   entry.Amount
 }
 
 func (o *orders) answer(c change) request.Reason {
@@ -43,7 +43,7 @@ func (o *orders) answer(c change) request.Reason {
 		return request.FrozenByOperator
 	case c.byBank && (o.limited && loosens || c.Kind == entry.Close && (o.limited || o.closed)):
 		return request.SetByOperator
-	case o.closedByAnyone && c.Kind == entry.Limit:
+	case o.closedByAnyone && (c.Kind == entry.Limit || c.Kind == entry.Unfreeze && !o.frozenByAnyone):
 		return request.AccountClosed
 	case c.Kind == entry.Close:
 		o.closed, o.closedByAnyone = !c.byBank, true
@@ -53,6 +53,7 @@ func (o *orders) answer(c change) request.Reason {
 	default:
 		o.frozen = c.Kind == entry.Freeze
 	}
+	o.frozenByAnyone = c.Kind == entry.Freeze || o.frozenByAnyone && c.Kind != entry.Unfreeze
 	return 0
 }
 

@@ -30,9 +30,9 @@ func (m *Manager) Receives(id entry.Account) bool {
 // Refuse gives the reason, if any, why a closed account or a limit forbids a new entry. tried is what its payer pays earlier in the same atomic batch.
 func (m *Manager) Refuse(e *entry.Entry, tried entry.Amount, now entry.Time) request.Reason {
 	// A hold is a promise to its payee, so it can still end once its payer is closed. A freeze stops its capture, so that can still be set and lifted.
-	freezes := e.Kind == entry.Freeze || e.Kind == entry.Unfreeze
-	outlivesClosing := e.Reserves() < 0 || e.Kind == entry.Close || e.Kind == entry.Rename || freezes && *m.Common >= formats.V6
 	closed := func(id entry.Account) bool { return !m.ClosedInto(id).None() }
+	freezes := e.Kind == entry.Freeze || e.Kind == entry.Unfreeze && closed(e.From) && m.Accounts.Known(e.From).Frozen
+	outlivesClosing := e.Reserves() < 0 || e.Kind == entry.Close || e.Kind == entry.Rename || freezes && *m.Common >= formats.V6
 	switch a, pays := m.AllowanceOf(e.From, now), e.Amount+e.Reserves(); {
 	case e.Kind == entry.Open && m.Standing.Leaving.Has(m.Home):
 		return request.OutpostLeaving

@@ -53,6 +53,14 @@ func (m moment) aroundCleared(upTo bool) ([]entry.Range, error) {
 		settled := max(m.tip.Counts[s], m.cleared.arrivedIn(s))
 		if through := m.cleared.Through; through != 0 {
 			cleared, err := m.view.SkipTo(s, through)
+			if err == nil && upTo { // the next early piece may begin with some more
+				err = m.view.ScanEarly(s, entry.Range{First: cleared + 1, Last: unbounded}, func(first entry.Number, piece []entry.Entry) bool {
+					if piece[0].Stamp <= through {
+						cleared = first + entry.Number(len(piece)-1)
+					}
+					return false
+				})
+			}
 			if err != nil {
 				return nil, err
 			}

@@ -65,6 +65,7 @@ func TestACreditHasAValueDateOnlyIfThatIsKnown(t *testing.T) {
 		{&api.Entry{Outpost: "mars", State: api.StateFinal}, "2031-03-01"},
 		{&api.Entry{Outpost: "mars", State: api.StateIncoming, ReleaseAt: on(2), Unreleased: true}, "2031-03-02"},
 		{&api.Entry{Outpost: "mars", State: api.StateFinal, ReleaseAt: on(2)}, ""},
+		{&api.Entry{Outpost: "mars", State: api.StateFinal, DateInDoubt: true}, ""},
 		{&api.Entry{Outpost: "earth", State: api.StateFinal}, ""},
 		{&api.Entry{Outpost: "earth", State: api.StateAccepted}, ""},
 		{&api.Entry{Outpost: "earth", State: api.StateFinal, ReleaseAt: on(2)}, ""},

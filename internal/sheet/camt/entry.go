@@ -34,15 +34,19 @@ func (w *Writer) entry(e *api.Entry, change int64) *reportEntry {
 // valueDate is when the money leaves, or can be spent. It is nil if the entry doesn't tell: another outpost's credit can wait for weeks after its dates.
 func valueDate(e *api.Entry, change int64) *timestamppb.Timestamp {
 	payeesHome, _, _ := strings.Cut(e.To, ":")
+	accepted := e.AcceptedAt
+	if e.DateInDoubt {
+		accepted = nil
+	}
 	switch local := e.Outpost == payeesHome; {
 	case change < 0:
-		return e.AcceptedAt
+		return accepted
 	case e.SpendableBy != nil:
 		return e.SpendableBy
 	case e.Unreleased && (local || e.State == api.StateFinal): // its payee's home says that it waits for nothing but its time
 		return e.ReleaseAt
 	case local && e.ReleaseAt == nil:
-		return e.AcceptedAt
+		return accepted
 	}
 	return nil
 }

@@ -203,11 +203,17 @@ func checkMethod(block *part) error {
 	return nil
 }
 
+// endOfDay is XML Schema's other way to write the next day's start.
+var endOfDay = regexp.MustCompile(`T24:00:00(\.0+)?($|[Z+-])`)
+
 // execution reads a date or a time, which is UTC unless it has an offset.
 func execution(block *part) (time.Time, error) {
 	date := block.get(dateField)
 	t, err := time.Parse(time.DateOnly+"Z07:00", date.text)
-	if err != nil {
+	if endOfDay.MatchString(date.text) {
+		t, err = words.ParseTime(strings.Replace(date.text, "T24", "T00", 1))
+		t = t.Add(24 * time.Hour)
+	} else if err != nil {
 		t, err = words.ParseTime(date.text)
 	}
 	if err != nil {

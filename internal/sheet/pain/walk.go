@@ -1,6 +1,7 @@
 package pain
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/xml"
 	"errors"
@@ -99,9 +100,13 @@ type walker struct {
 
 // walk calls end as each part ends. If the file can't be read to its end, it says where and why.
 func walk(source io.Reader, end func([]*part)) (line int, err error) {
-	d, w := xml.NewDecoder(words.NewTextReader(source)), walker{end: end}
+	const mark = "\ufeff"
+	file := bufio.NewReader(source)
+	start, _ := file.Peek(len(mark)) // the decoder meets any error again
+	marked := string(start) == mark
+	d, w := xml.NewDecoder(words.NewTextReader(file)), walker{end: end}
 	d.CharsetReader = func(label string, text io.Reader) (io.Reader, error) {
-		if strings.HasPrefix(strings.ToLower(label), "utf-16") { // its byte-order mark has been heeded already
+		if marked || strings.HasPrefix(strings.ToLower(label), "utf-16") { // its byte-order mark has been heeded already
 			return text, nil
 		}
 		return charset.NewReaderLabel(label, text)

@@ -31,6 +31,17 @@ const maxWaitMs = 30_000;
 const vaultWaitMs = 3000;
 const vaultPending = "it is in force, but the outpost's vault doesn't have it yet, so losing the outpost's disks would undo it";
 
+/** Waits for work that other calls share, or until the signal. The work goes on. */
+function untilSignal(work: Promise<void>, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const stop = () => {
+      resolve();
+    };
+    signal?.addEventListener("abort", stop);
+    void work.then(resolve, reject).finally(() => signal?.removeEventListener("abort", stop));
+  });
+}
+
 /** Waits for a time, or until the signal. */
 export async function pause(ms: number, signal?: AbortSignal): Promise<void> {
   await setTimeout(ms, undefined, { signal }).catch(() => undefined);
@@ -91,7 +102,7 @@ export class Failover implements Transport {
     let patience = firstPatienceMs + (method.name === Ledger.method.revokeToken.name ? vaultWaitMs : 0);
     for (let backoff = minBackoffMs; left() > 0; backoff = Math.min(2 * backoff, maxBackoffMs)) {
       if (this.router.shouldLocate()) {
-        await (this.#locating ??= this.#locate(Math.min(patience, left() / 2)));
+        await untilSignal((this.#locating ??= this.#locate(Math.min(patience, left() / 2))), signal);
         if (left() <= 0) break;
       }
       const replica = this.router.current;

@@ -92,6 +92,22 @@ test("added replicas are learned before they are needed", async (t) => {
   }
 });
 
+test("a signal ends a call that waits for the list of replicas", async (t) => {
+  const stop = new globalThis.AbortController();
+  let locating;
+  const silent = createServer((request) => {
+    locating = request.socket;
+    stop.abort();
+  }).listen(0, "127.0.0.1");
+  t.after(() => silent.close().closeAllConnections());
+  await once(silent, "listening");
+  const address = `127.0.0.1:${silent.address().port}`;
+  const client = connect(address, { addresses: [address, replicas[0]] });
+  await assert.rejects(client.getStatus({}, { signal: stop.signal }), MeridianError);
+  assert.ok(locating);
+  assert.equal(client.address, address, "it waited until the replica was given up");
+});
+
 test("errors have their details", async () => {
   const client = connect();
   const request = payment(2, opening + 1n);
