@@ -1,0 +1,21 @@
+# Every read against one model
+
+A model wrote `sim.TestRandomReads`, and found two bugs with it. They showed in the simulator, and were not tried on real processes.
+
+The test runs four kinds of storm: with backlogs, credit on arrival, covers and retirements. All have holds, refunds, closings and dated payments, and the first three have restores.
+Ten times a second it lists the entries that one replica holds, and works every figure out from that list. It compares balances now and in the past, statements, the books, lists of holds, incoming
+credits and arrivals, look-ups, searches, settlements, and feeds whose cursors last the whole run. It logs how many rows it has compared in each state.
+
+The model takes the sum that has cleared ahead from the ledger, since advices are in no history. It doesn't reach the service's conversions or the exports.
+
+| Bug | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| A pending dated credit was missing from the incoming ones, and from their count, once a later credit had cleared ahead or on arrival | The list began after the last entry that had cleared. But a dated credit doesn't clear with those around it | The list begins after the final entries, unless the balance shows that no such credit exists | `advising.TestADatedCreditStaysIncomingWhileLaterOnesClear` |
+| A credit that an advice had cleared behind a gap was neither incoming nor an arrival | The list of arrivals ended at the last whole piece that the advice covers | It takes in the next piece | `advising.TestACreditThatClearedBehindAGapIsAnArrival` |
+
+**Cost.** A list of incoming credits reads all of the account's pending credits while a dated one waits among those that have cleared, or an advice is ahead of the arrivals.
+
+## Differences that stay
+
+Behind a gap, only the entries that pay an account of this outpost are indexed. So during a catch-up its statement and its balance by date have those, while the books, searches and other outposts' accounts lack them.
+Such a period's `coverage` is not complete in either. The model has that rule.

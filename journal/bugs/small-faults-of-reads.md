@@ -1,0 +1,26 @@
+# Small faults that testers saw once
+
+Testers, all models, noted these with no script. Each test here failed before its fix.
+
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| An unfreeze was accepted for a closed account that was never frozen | Format 6 let every unfreeze outlive a closing | It gets `account_closed` again, unless the account is frozen | `managing.TestABankUndoesNothingThatAnOperatorHasSet` |
+| In production, a clerk's fast clock could pay a file before its date | Only an emulated network was asked for the time | Every network is. The clerk's clock still counts if no outpost answers in 2 s | `cli.TestAClerksFastClockMakesNoDateCome` |
+| A pain.001 with a UTF-8 byte-order mark that declares ISO-8859-1 was paid with a garbled memo | It was decoded twice | The mark decides, as it did for UTF-16 | `sheet.TestEveryFormOfPain001GivesTheSamePayments` |
+| `T24:00:00` was refused as an execution time | Go's parser has no hour 24 | It is the next day's start | The same |
+| `outpost add` panicked while its sponsor was restored | It took the sponsor's roster to have the newcomer | It says to run it again. The race itself was not repeated | `cli.TestAnAddEndsWithAnErrorIfTheSponsorHasForgottenIt` |
+| The TypeScript client ignored `signal` during `Locate` | Calls share that request, so it has no signal | A call stops waiting for it | `a signal ends a call that waits for the list of replicas` |
+
+**Cost.** A file with dates makes one more call in production.
+
+## Left as they are
+
+| Lead | Why |
+|---|---|
+| With leads, a credit was spendable before its stamp | The bound is the payee's own stamps. The manual now says so |
+| A dry run passed `+3d` under a misspelled heading | Fixed earlier. `sheet.TestAColumnThatSpeaksAgainstPayingStopsTheSheet` now has those cases |
+| camt.053 with no `--until` ends a moment after its entries were read | Its closing balance is marked as expected, and other outposts' entries can be missing from it anyway |
+| A statement closes without a credit that has cleared ahead | That is the sum of its entries, and it names the sum that has cleared |
+| A restore moves a credit's `ValDt` | The restored outpost knows no earlier time that is sure |
+| `Cdtr/Nm` must match even if it was transliterated | It refuses the row and pays nothing wrongly. A way round it would be a feature |
+| A capture's key is the payer's or the payee's, by the token | The schema says so |
