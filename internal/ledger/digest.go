@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/recovery"
 )
 
 // From Format2 on, each command ends in a digest that replicas compare (R13).
@@ -67,6 +68,9 @@ func (l *Ledger) appendState(dst []byte) ([]byte, error) {
 	small := l.smallState()
 	if small.Fork != "" {
 		small.Fork = "fork" // releases may word the reason differently
+	}
+	if l.format.Get() >= Format6 && len(small.Reopened.All()) > 0 {
+		dst, small.Reopened = wire.Words(dst, small.Reopened.Hash()), recovery.ReopenedAccounts{}
 	}
 	text, err := json.Marshal(small)
 	return append(dst, text...), err

@@ -137,18 +137,19 @@ type Ledger struct {
 	keys     *keying.Index
 	streams  *streams.Held
 
-	own      *paying.OwnStream
-	reader   *commandReader
-	batches  *paying.Applier
-	ingester *intake.Ingester
-	restorer *restoring.Restorer
-	adviser  *advising.Adviser
-	clearer  *arriving.Clearer
-	releaser *dating.Releaser
-	keeper   *revoking.Keeper
-	clerk    *enrolling.Clerk
-	upkeep   upkeep
-	debts    paying.Debts
+	own       *paying.OwnStream
+	reader    *commandReader
+	batches   *paying.Applier
+	ingester  *intake.Ingester
+	restorer  *restoring.Restorer
+	unclaimed restoring.UnclaimedSweep
+	adviser   *advising.Adviser
+	clearer   *arriving.Clearer
+	releaser  *dating.Releaser
+	keeper    *revoking.Keeper
+	clerk     *enrolling.Clerk
+	upkeep    upkeep
+	debts     paying.Debts
 
 	accountFiles *money.Folder
 

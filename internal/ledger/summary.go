@@ -14,9 +14,10 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Watermark: entry.Watermark{Count: l.streams.OwnCount(), Time: l.order.Watermark},
 		Usable:    l.order.Usable(l.Home), Heard: l.order.Heard,
 		Lead: l.order.CurrentLead(), Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.ForkEnding(), Halted: st.Halted, LinkCursor: l.streams.LinkCursor,
-		Closings: st.Closings, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.restorer.Unclaimed(), Stuck: l.own.Manager.Stuck(),
+		Closings: st.Closings, V1Restores: st.V1Restores, Restorations: st.Restorations, Stuck: l.own.Manager.Stuck(),
 		Answer: l.restorer.Answer(), Recovering: l.recovery.Recovering(), CatchingUp: st.CatchingUp(), Rank: l.recovery.CurrentRank(), Fit: !l.recovery.Unfit(),
 	}
+	s.UnclaimedCount, s.Unclaimed = l.unclaimed.Advance(l.restorer)
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.Refuted, l.streams.CommonFormat
 	s.Accounts, s.NameBytes, s.Summary = l.accounts.Len(), l.accounts.NameBytes(), l.adviser.Summary()
 	s.Owed, s.HeldAtPromise = l.clerk.Owed(), st.HeldAtPromise

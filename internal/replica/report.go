@@ -14,9 +14,6 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// unclaimedListed is how many accounts the alarm names at a time.
-const unclaimedListed = 20
-
 // Outposts gives the newest status of every outpost by index, with what holds each one back.
 func (r *Replica) Outposts() []OutpostStatus {
 	all := r.outposts()
@@ -101,9 +98,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 			}
 			alarm(AlarmUnforwarded, "closed accounts have money, and forward to an account that is closed or lost; name another with `meridian account close`, starting with %s", strings.Join(names, ", "))
 		}
-		if n := len(s.Unclaimed); n > 0 {
+		if n := s.UnclaimedCount; n > 0 {
 			var names []string
-			for _, id := range s.Unclaimed[:min(n, unclaimedListed)] {
+			for _, id := range s.Unclaimed {
 				names = append(names, r.Network().FormatAccount(id))
 			}
 			if n > len(names) {

@@ -80,8 +80,9 @@ type Summary struct {
 	Restorations []recovery.Restoration
 	// Dropped says that a restore has taken entries out of the own stream. It may have made some of them again.
 	Dropped bool
-	// Unclaimed lists the own accounts that a restore has opened again, while they have money.
-	Unclaimed []entry.Account
+	// UnclaimedCount counts the own accounts that a restore has opened again, while they have money. Unclaimed has the first few.
+	UnclaimedCount int
+	Unclaimed      []entry.Account
 	// Stuck lists some of the own closed accounts whose money can't be forwarded.
 	Stuck []entry.Account
 	// Owed is what covers have brought in, here or at a leaver whose money came here, and no withdrawal has settled.

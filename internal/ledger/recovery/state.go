@@ -36,7 +36,7 @@ type State struct {
 	// LastNumber is as far as it may go, or 0 if there has been no restore since Format6.
 	LastNumber uint32 `json:",omitempty"`
 	// Reopened lists the own accounts that have been opened as entry.UnclaimedName.
-	Reopened []entry.Account `json:",omitempty"`
+	Reopened ReopenedAccounts `json:",omitzero"`
 	TailState
 	revoking.Tallies
 }

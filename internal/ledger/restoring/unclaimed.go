@@ -25,12 +25,43 @@ func (rc *Restorer) ReopenUnclaimed() {
 	rc.Own.Flush()
 }
 
-// Unclaimed lists the reopened accounts that still have money.
-func (rc *Restorer) Unclaimed() (ids []entry.Account) {
-	for _, id := range rc.State.Reopened {
-		if a := rc.Accounts.Known(id); a != nil && a.HasMoney() && rc.Accounts.Name(a) == entry.UnclaimedName && rc.State.MadeSinceARestore(a.Opened) {
-			ids = append(ids, id)
+const (
+	// unclaimedPerStep trades a step's time, about 0.1 ms, against how soon the alarm follows a long list.
+	unclaimedPerStep = 256
+	// unclaimedListed is how many accounts the alarm names at a time.
+	unclaimedListed = 20
+)
+
+// UnclaimedSweep follows which of the reopened accounts still have money. It only feeds an alarm, so it is no replicated state.
+type UnclaimedSweep struct {
+	// found has what the last look at each reopened account showed.
+	found       []bool
+	count, next int
+}
+
+// Advance looks at the next few accounts. It gives how many are known to be unclaimed, and the first of those.
+func (w *UnclaimedSweep) Advance(rc *Restorer) (count int, first []entry.Account) {
+	all := rc.State.Reopened.All()
+	w.found = append(w.found, make([]bool, len(all)-len(w.found))...)
+	for range min(len(all), unclaimedPerStep) {
+		is := rc.isUnclaimed(all[w.next])
+		switch was := w.found[w.next]; {
+		case is && !was:
+			w.count++
+		case was && !is:
+			w.count--
+		}
+		w.found[w.next], w.next = is, (w.next+1)%len(all)
+	}
+	for i := 0; len(first) < min(w.count, unclaimedListed); i++ {
+		if w.found[i] {
+			first = append(first, all[i])
 		}
 	}
-	return ids
+	return w.count, first
+}
+
+func (rc *Restorer) isUnclaimed(reopened entry.Account) bool {
+	a := rc.Accounts.Known(reopened)
+	return a != nil && a.HasMoney() && rc.Accounts.Name(a) == entry.UnclaimedName && rc.State.MadeSinceARestore(a.Opened)
 }
