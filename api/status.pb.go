@@ -598,6 +598,8 @@ type ReplicaStatus struct {
 	Stalled *durationpb.Duration `protobuf:"bytes,21,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Why a rolling restart would leave the outpost short of this replica, although it votes now. Empty if it would not.
 	RestartRisk string `protobuf:"bytes,22,opt,name=restart_risk,json=restartRisk,proto3" json:"restart_risk,omitempty"`
+	// Its disk is nearly full, so it takes no entries. It still votes.
+	LogPaused bool `protobuf:"varint,23,opt,name=log_paused,json=logPaused,proto3" json:"log_paused,omitempty"`
 	// It is being added or removed, or is no member of its outpost at all.
 	Changing      bool `protobuf:"varint,30,opt,name=changing,proto3" json:"changing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -786,6 +788,13 @@ func (x *ReplicaStatus) GetRestartRisk() string {
 		return x.RestartRisk
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetLogPaused() bool {
+	if x != nil {
+		return x.LogPaused
+	}
+	return false
 }
 
 func (x *ReplicaStatus) GetChanging() bool {
@@ -1736,7 +1745,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
 	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
-	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\x94\a\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xb3\a\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1762,7 +1771,9 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\vwrong_clock\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"wrongClock\x123\n" +
 	"\astalled\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\astalled\x12!\n" +
-	"\frestart_risk\x18\x16 \x01(\tR\vrestartRisk\x12\x1a\n" +
+	"\frestart_risk\x18\x16 \x01(\tR\vrestartRisk\x12\x1d\n" +
+	"\n" +
+	"log_paused\x18\x17 \x01(\bR\tlogPaused\x12\x1a\n" +
 	"\bchanging\x18\x1e \x01(\bR\bchanging\x1aS\n" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +

@@ -1,23 +1,21 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
-	"meridian.example/meridian/internal/service/rpc"
 )
 
-// withFullFollower starts a network, pauses the log of one of Earth's followers, and gives its address.
-func withFullFollower(t *testing.T) (o *operator, address string) {
+// withFullFollower starts a network, pauses the log of one of Earth's followers, and gives its name and address.
+func withFullFollower(t *testing.T) (o *operator, name, address string) {
 	t.Helper()
 	o = newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
@@ -30,32 +28,48 @@ func withFullFollower(t *testing.T) (o *operator, address string) {
 		return strings.Contains(string(out), "takes no more entries")
 	})
 	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
-	return o, earth.Replicas[slot].API
+	return o, fmt.Sprint("earth/", slot+1), earth.Replicas[slot].API
 }
 
-func TestKnownIssueAFullFollowerFailsAnAddWithNoMajority(t *testing.T) {
+func TestAFullFollowerLeavesNoChangeOfSizeHalfDone(t *testing.T) {
 	longtest.Slow(t)
-	o, _ := withFullFollower(t)
-	out, err := o.command("replica add earth --timeout 10s").CombinedOutput()
-	knowntest.ExpectFailure(t, err == nil, "payments go on, but the add gave %v: %s", err, out)
+	o, full, address := withFullFollower(t)
+	refusal := "nothing has changed, since the disk of " + full
+	o.run("replica add earth --timeout 2m", 3, refusal)
+	o.run(fmt.Sprintf("replica remove earth/%d --timeout 2m", o.status("")[0].Leader), 3, refusal)
+
+	// A disk can also fill while a change is under way, and its replica must still be told.
+	_, err := pinnedWithNewToken(t, o, "operator", address).SetReplicas(rig.Context(t), &api.SetReplicasRequest{})
+	o.check(err)
+	o.run("replica remove "+full+" --timeout 2m", 0, "which leaves 2")
+	o.run("replica add earth --timeout 2m", 0, "earth has 3 replicas")
 }
 
-func TestKnownIssueAFullFollowerRefusesANewerTokenAfterARotation(t *testing.T) {
-	longtest.Slow(t)
-	o, full := withFullFollower(t)
-	o.run("token issue --role auditor --at earth --out new.token --timeout 2m", 0, "")
+func pinnedWithNewToken(t *testing.T, o *operator, role, address string) *client.Client {
+	t.Helper()
+	o.run("token issue --role "+role+" --at earth --out new.token --timeout 2m", 0, "")
 	secret := strings.TrimSpace(string(rig.Must(os.ReadFile(o.path("new.token")))(t)))
-	c := rig.Must(client.New(client.Config{Addresses: []string{full}, Token: secret, Pinned: true, MaxAttempts: 2}))(t)
-	defer c.Close()
+	c := rig.Must(client.New(client.Config{Addresses: []string{address}, Token: secret, Pinned: true}))(t)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestAFullFollowerTakesANewerTokenAfterARotation(t *testing.T) {
+	longtest.Slow(t)
+	o, _, full := withFullFollower(t)
+	c := pinnedWithNewToken(t, o, "auditor", full)
 	read := func() error {
 		_, err := c.GetBalance(rig.Context(t), &api.GetBalanceRequest{Account: "earth:1"})
 		return err
 	}
-	labtest.Await(t, "the follower to take the token", func() bool { return read() == nil })
 	o.run("keys rotate earth --timeout 2m", 0, "")
-	var err error
-	for ctx := rig.Context(t); err == nil && rpc.Pause(ctx, 100*time.Millisecond); { // until it uses the new keys
-		err = read()
+	labtest.Await(t, "the follower to use the new keys", func() bool {
+		return rig.Must(c.GetStatus(rig.Context(t), &api.GetStatusRequest{}))(t).Keys.GetGeneration() > 0
+	})
+	o.check(read())
+
+	o.run("token revoke new.token --timeout 2m", 0, "")
+	if failure, ok := errors.AsType[*client.Error](read()); !ok || failure.Reason != api.ReasonTokenRevoked {
+		t.Errorf("the revoked token gets %v", failure)
 	}
-	knowntest.ExpectFailure(t, err == nil, "after the rotation the follower answered: %v", err)
 }

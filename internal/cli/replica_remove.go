@@ -64,6 +64,7 @@ func remove(ctx context.Context, z *resize, old lab.Replica) error {
 	if z.settled.Without(old.Slot) == 0 {
 		return fmt.Errorf("%s is its outpost's only replica; add another first", old.Name)
 	}
+	z.cancelsAddition = !z.settled.Has(old.Slot)
 	if err := z.requireVoters(ctx, old.Slot); err != nil {
 		return err
 	}

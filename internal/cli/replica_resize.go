@@ -20,6 +20,8 @@ type resize struct {
 	home entry.Outpost
 	// members has the replicas that the outpost last said it has, and settled those that are neither joining nor leaving.
 	members, settled network.SlotSet
+	// cancelsAddition says that the replica to remove has not joined. That waits for no replica's log.
+	cancelsAddition bool
 }
 
 // beginResize locks the admin folder, and asks the outpost which replicas it has.
@@ -88,7 +90,7 @@ func (z *resize) others(slot network.Slot) (others []lab.Replica) {
 	return others
 }
 
-// requireVoters fails unless, one slot apart, the outpost has just the replicas in the admin folder's file, and they all vote.
+// requireVoters fails unless, one slot apart, the outpost has just the replicas in the admin folder's file, and they all vote and take entries.
 func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 	listed := z.outpost().Listed()
 	if odd := (listed ^ z.settled | (z.members ^ z.settled)).Without(except); odd != 0 {
@@ -101,6 +103,8 @@ func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 		switch s := voters[r.Slot]; {
 		case s == nil:
 			return &exitError{exitUnsettled, fmt.Errorf("nothing has changed, since %s is not voting; start it or replace it first", r.Name)}
+		case s.Replica.LogPaused && !z.cancelsAddition:
+			return &exitError{exitUnsettled, fmt.Errorf("nothing has changed, since the disk of %s is too full to store the change; add space there, or remove or replace that replica first", r.Name)}
 		case s.Keys == nil: // only an earlier release leaves these out
 			return fmt.Errorf("nothing has changed; upgrade every replica of %s first", z.outpost().Name)
 		}

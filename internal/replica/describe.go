@@ -75,7 +75,7 @@ func (r *Replica) Status() *api.Status {
 func (r *Replica) describeReplica(m *MemberStatus, v *health.Verdict, apart uint64, wrongClock time.Duration) *api.ReplicaStatus {
 	out := &api.ReplicaStatus{
 		Number: uint32(m.Slot + 1), Pid: int32(m.PID), Role: m.Role, Why: m.Why, Version: m.Version,
-		Term: m.Term, Commit: m.Commit, Applied: m.Applied,
+		Term: m.Term, Commit: m.Commit, Applied: m.Applied, LogPaused: m.LogPaused,
 		RssBytes: m.RSSBytes, HistoryBytes: m.HistoryBytes, KeyBytes: m.KeyBytes, DiskFreeBytes: m.DiskFreeBytes,
 		CertificatesExpireAt: entry.WallTimestamp(m.CertsExpire), Clock: entry.Timestamp(m.Wall),
 		FinalPosition: uint64(m.FinalPosition), AppliedAt: entry.Timestamp(m.AppliedAt), Sick: r.describeSickness(m, v, apart),

@@ -75,7 +75,7 @@ func (g *gossip) self() MemberStatus {
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
 	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.vote(), g.hearing(), g.unreached.Load()
-	s.Standstill, s.Vault, s.Keys = g.standstill(), g.vault(), g.keys()
+	s.Standstill, s.Vault, s.Keys, s.LogPaused = g.standstill(), g.vault(), g.keys(), raft.LogPaused
 	return s
 }
 

@@ -29,6 +29,8 @@ type MemberStatus struct {
 	CertsExpire            time.Time
 	CertsExpiring          bool
 	ReadsFormat            byte
+	// LogPaused says that it takes no entries, for lack of space.
+	LogPaused bool `json:",omitempty"`
 	// CertTrouble says why the certificate file can't be used, if it can't.
 	CertTrouble string `json:",omitempty"`
 	// StartTrouble says why the replica could not start again from its folder, if it could not.

@@ -174,6 +174,10 @@ func (s *service) authenticate(ctx context.Context, header http.Header, who *cal
 		return problem
 	}
 	// A token of a restore that this replica has yet to apply looks just like one that a restore has ended. Nor may it have a token's record yet.
+	if s.node.LogPaused() {
+		who.Claims, problem = s.verifyAtLeader(ctx, who)
+		return problem
+	}
 	if _, err := s.node.Inspect(ctx); err != nil {
 		return errNoLeader
 	}
@@ -264,9 +268,7 @@ func ConfirmToken(r *http.Request) error {
 	if callerOf(r.Context()).Direct {
 		return nil
 	}
-	s := serviceOf(r)
-	_, err := s.ledgerFrom(r.Context(), s.node.Inspect)
-	return err
+	return serviceOf(r).confirmToken(r.Context())
 }
 
 // confirmingToken runs next only if ConfirmToken passes.

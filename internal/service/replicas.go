@@ -10,7 +10,7 @@ import (
 )
 
 func (s *service) SetReplicas(ctx context.Context, in *api.SetReplicasRequest) (*api.Done, error) {
-	if _, err := s.ledgerFrom(ctx, s.node.Inspect); err != nil || len(in.Replicas) == 0 { // only a majority knows whether the token still holds
+	if err := s.confirmToken(ctx); err != nil || len(in.Replicas) == 0 {
 		return &api.Done{}, err
 	}
 	var replicas []network.Replica

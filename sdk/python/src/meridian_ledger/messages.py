@@ -1333,6 +1333,8 @@ class ReplicaStatus:
     """The longest wall time for which one of its loops has been at one task."""
     restart_risk: str = ""
     """Why a rolling restart would leave the outpost short of this replica, although it votes now. Empty if it would not."""
+    log_paused: bool = False
+    """Its disk is nearly full, so it takes no entries. It still votes."""
     changing: bool = False
     """It is being added or removed, or is no member of its outpost at all."""
 
