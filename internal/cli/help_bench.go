@@ -5,6 +5,7 @@ var benchFigures = map[string]string{
 	"bench steady": `The network takes peak load for a wall minute. Every time counts from when a request was due to be sent.
 
   - ack_p50_ms, ack_p99_ms, ack_p999_ms, ack_max_ms: until it is answered, retries included.
+  - slowest_call_ms: the longest from sending to the answer. The rest of ack_max_ms was spent waiting for one of --clients.
   - finality_excess_p99_s: until it is final at the worst outpost, less the floor.
   - final_at_payee_p50_s, final_p50_from_OUTPOST_s, final_p99_from_OUTPOST_s: until it is final at the payee's outpost, overall and for each pair of outposts.
   - spendable_p50_from_OUTPOST_s, spendable_p99_from_OUTPOST_s: until the payee can spend it. 100 payments are timed each wall second, to within 10 wall ms or 0.5%.

@@ -24,6 +24,9 @@ const (
 	// mostClients is for all outposts together. Each may come to have a connection to every replica of its outpost,
 	// and those must fit in 20,000 open files.
 	mostClients = 4096
+	// Payments that share requests need no connections, so an open loop has enough senders for answers that take this long.
+	joinedPatience    = time.Second / 2
+	mostJoinedClients = 1 << 15
 )
 
 // traffic describes one phase of load. With neither payments nor duration, it
@@ -65,6 +68,8 @@ type outpostLoad struct {
 	latency, shedLatency              durations
 	lastAnswer                        time.Time
 	longestGap, recentGap             time.Duration
+	// slowestCall counts from when a request was sent, and not from when it was due.
+	slowestCall time.Duration
 }
 
 // site is what all loads of a run know of one outpost.
@@ -132,12 +137,21 @@ func (r *rig) startLoad(t traffic) *load {
 		scheduled += s.left
 		s.home, s.rate = home, t.rate*r.population.Share(home)/float64(t.batch)
 		s.arrivals = r.population.Generator(home, r.sites[home].requests.Add(1))
-		l.startWorkers(s, r.singleClientsEach(), openBatchClients)
+		l.startWorkers(s, r.openSingleClients(s.rate), openBatchClients)
 	}
 	return l
 }
 
 func (r *rig) singleClientsEach() int { return min(singleClients, mostClients/len(r.sites)) }
+
+// openSingleClients is the senders for so many single payments a second. With too few, payments would queue here as
+// soon as answers were slow, and that wait would grow for as long as they stayed so (journal/bugs/K37.md).
+func (r *rig) openSingleClients(rate float64) int {
+	if !r.options.Join {
+		return r.singleClientsEach()
+	}
+	return max(r.singleClientsEach(), int(min(rate*joinedPatience.Seconds(), mostJoinedClients)))
+}
 
 func (l *load) startWorkers(s *schedule, forSingles, forBatches int) {
 	n := l.clients
@@ -167,15 +181,15 @@ func (l *load) stop() error {
 	return l.wait()
 }
 
-// answered records a request that was due at some time.
-func (o *outpostLoad) answered(due time.Time, accepted, refused, repeated int) {
+// answered records a request that was due at some time, and was sent then or later.
+func (o *outpostLoad) answered(due, sent time.Time, accepted, refused, repeated int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := time.Now()
 	o.accepted, o.refused, o.repeated = o.accepted+int64(accepted), o.refused+int64(refused), o.repeated+int64(repeated)
 	o.latency.add(now.Sub(due), accepted+refused+repeated)
 	o.longestGap, o.recentGap = max(o.longestGap, now.Sub(o.lastAnswer)), max(o.recentGap, now.Sub(o.lastAnswer))
-	o.lastAnswer = now
+	o.lastAnswer, o.slowestCall = now, max(o.slowestCall, now.Sub(sent))
 }
 
 func (o *outpostLoad) turnedAway(sent time.Time, payments int) {
@@ -202,7 +216,7 @@ func (l *load) total() *outpostLoad {
 		o := &l.outposts[i]
 		sum.accepted, sum.refused = sum.accepted+o.accepted, sum.refused+o.refused
 		sum.repeated, sum.shed = sum.repeated+o.repeated, sum.shed+o.shed
-		sum.longestGap = max(sum.longestGap, o.longestGap)
+		sum.longestGap, sum.slowestCall = max(sum.longestGap, o.longestGap), max(sum.slowestCall, o.slowestCall)
 		sum.latency.micros.Merge(o.latency.micros)
 		sum.shedLatency.micros.Merge(o.shedLatency.micros)
 	}
@@ -223,6 +237,7 @@ func (l *load) reportAnswers(f *Figures) {
 	f.add("ack_p99_ms", total.latency.ms(99))
 	f.add("ack_p999_ms", total.latency.ms(99.9))
 	f.add("ack_max_ms", total.latency.ms(100))
+	f.add("slowest_call_ms", milliseconds(total.slowestCall))
 	f.add("longest_gap_ms", milliseconds(total.longestGap))
 }
 

@@ -96,7 +96,7 @@ func (s *sender) send(t ticket) error {
 		return fmt.Errorf("%s gave %d answers to %d payments", s.rig.network.Name(t.home), len(answers), len(s.requests))
 	}
 	s.rig.checker.Reflected(t.home, floor, final)
-	return s.record(t, answers, final)
+	return s.record(t, sent, answers, final)
 }
 
 // compose fills in the next call. Without habits, each call has a generator of its
@@ -166,7 +166,7 @@ func (s *sender) call(home entry.Outpost) (answers []*api.Answer, final entry.Po
 	return answers, final, err
 }
 
-func (s *sender) record(t ticket, answers []*api.Answer, final entry.Position) error {
+func (s *sender) record(t ticket, sent time.Time, answers []*api.Answer, final entry.Position) error {
 	s.receipts = s.receipts[:0]
 	var cleared entry.Stamp
 	for i, message := range answers {
@@ -195,7 +195,7 @@ func (s *sender) record(t ticket, answers []*api.Answer, final entry.Position) e
 			})
 		}
 	}
-	s.outposts[t.home].answered(t.due, len(s.receipts), t.payments-len(s.receipts), len(answers)-t.payments)
+	s.outposts[t.home].answered(t.due, sent, len(s.receipts), t.payments-len(s.receipts), len(answers)-t.payments)
 	if s.timed != nil {
 		s.timed(t.home, t.due)
 	}
