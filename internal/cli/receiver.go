@@ -58,7 +58,7 @@ func (c *receiverCommand) Run(ctx context.Context, env *Env) error {
 // load gives the outpost, and its network's id.
 func (c *receiverCommand) load(dir string) (network.Outpost, string, error) {
 	path := filepath.Join(dir, folder.NetworkFile)
-	n, err := network.Load(path)
+	n, err := network.LoadKnown(path)
 	if err != nil {
 		return network.Outpost{}, "", err
 	}

@@ -2,10 +2,12 @@
 
 **Found by** a tester, which was a model. After those steps, the receiver could not read a network file with `vault`. It ignored a replaced machine, `status` blamed that machine, and the receiver exited at its next start.
 
-**Cause.** The changelog's steps restarted only replicas.
+**Cause.** The changelog's steps restarted only replicas. And a receiver refused any key that it didn't know, although it needs only addresses.
 
-**Fix.** They now upgrade the receiver too, as the steps from the fifth release do. No code changed.
+**Fix.** The steps now upgrade the receiver too. A receiver of this release passes over unknown keys, so a later release's file can't strand it. The fifth release's receiver needs neither, since this release adds no key to the file.
 
-**Test.** None in the repository. The tester's script follows the changelog's steps, and failed before the change and passed after it.
+**Test.** `cli.TestAReceiverThatWasLeftBehindReadsALaterReleasesFile` fails without the change to the code. The tester's script follows the changelog's steps, and holds.
 
-**Not done.** `status` still doesn't show a receiver's release, so it can't name one that an operator has left behind.
+**Cost.** A receiver no longer reports a misspelt key. Replicas and commands still do.
+
+**Not done.** `status` doesn't show a receiver's release.

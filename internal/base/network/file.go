@@ -67,12 +67,17 @@ type linkFile struct {
 }
 
 // Load reads and checks a network file.
-func Load(path string) (*Network, error) {
+func Load(path string) (*Network, error) { return load(path, true) }
+
+// LoadKnown is Load for a process that needs only addresses, and so can pass over the keys of a later release.
+func LoadKnown(path string) (*Network, error) { return load(path, false) }
+
+func load(path string, strict bool) (*Network, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("network file: %w", err)
 	}
-	n, err := Parse(data)
+	n, err := parse(data, strict)
 	if err != nil {
 		return nil, fmt.Errorf("network file %s: %w", path, err)
 	}
@@ -80,7 +85,9 @@ func Load(path string) (*Network, error) {
 }
 
 // Parse reads and checks the text of a network file. Unknown keys are errors.
-func Parse(data []byte) (*Network, error) {
+func Parse(data []byte) (*Network, error) { return parse(data, true) }
+
+func parse(data []byte, strict bool) (*Network, error) {
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	// Check the version first, so that a later version's new keys are not reported as
 	// misspellings.
@@ -92,7 +99,11 @@ func Parse(data []byte) (*Network, error) {
 		return nil, fmt.Errorf("it has version %d and this release reads %d; run the release that wrote it, or a later one", head.Version, fileVersion)
 	}
 	var f networkFile
-	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&f); err != nil {
+	decoder := toml.NewDecoder(bytes.NewReader(data))
+	if strict {
+		decoder.DisallowUnknownFields()
+	}
+	if err := decoder.Decode(&f); err != nil {
 		return nil, explain(err)
 	}
 	n, err := f.network()
