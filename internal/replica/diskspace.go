@@ -78,6 +78,9 @@ func (d *diskSpace) ofOutpost() raftgroup.Space { return d.level(d.ofMajority.Lo
 // spare is how many bytes the fullest disk can take before it is low.
 func (d *diskSpace) spare() int64 { return max(d.least.Load()-d.low, 0) }
 
+// spareAt is how many bytes a replica's disk can take before it is low, which may be negative.
+func (d *diskSpace) spareAt(slot network.Slot) int64 { return d.free[slot].Load() - d.low }
+
 // alarm says what a full disk is costing, or is empty if none is full.
 func (d *diskSpace) alarm() string {
 	least := d.least.Load()

@@ -118,7 +118,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.vault.connect(&c, chores, *r.controller, r.time, r.gossip.all, func() { apply.Post(machine.updateSending) })
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: len(c.Network.Outposts[c.Home].Replicas), Listed: c.listed,
-		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica,
+		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica, Spare: func() int64 { return r.space.spareAt(c.Slot) },
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
 		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, Forked: r.vault.halted, OnColdStart: r.vault.doubt, OnFatal: c.OnFatal,
 		Upgraded: func() bool { return max(ledger.Format(c.Network.Format), state.format()) >= ledger.Format5 },

@@ -75,7 +75,7 @@ func (s *Copies) Unmatched() (names []string) {
 // DataFolders lists each place in the replica's folder that may have data: its own, and all that has been set aside.
 func (r *Replica) DataFolders() (all []string) {
 	for _, data := range append([]string{r.DataDir}, r.OldData()...) {
-		all = append(all, data, filepath.Join(data, raftgroup.SetAsideName))
+		all = append(append(all, data), raftgroup.AllSetAside(vfs.Default, data)...)
 	}
 	return all
 }
@@ -233,7 +233,7 @@ func (r *Replica) findVault(store vault.Store) (b Backup, err error) {
 func (r *Replica) findData(name string, notBackup error) (b Backup, err error) {
 	b.data, err = filepath.Abs(name)
 	marked := b.data
-	if filepath.Base(marked) == raftgroup.SetAsideName {
+	if raftgroup.IsSetAside(filepath.Base(marked)) {
 		marked = filepath.Dir(marked)
 	}
 	home := filepath.Dir(marked)

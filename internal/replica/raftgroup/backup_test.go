@@ -264,3 +264,31 @@ func TestADeposedLeadersLongerLogEndsEarlier(t *testing.T) {
 	newer, err := raftgroup.LastHeld(c.leader().disk, dataDir)
 	c.require(err == nil && stale.Index > newer.Index && stale.Less(newer), "the logs end at %+v and %+v: %v", stale, newer, err)
 }
+
+func TestARestoredGroupServesWithAMajorityAndNoFewer(t *testing.T) {
+	eachSize(t, []int{2, 3, 4, 5, 6, 7}, func(_ *testing.T, c *cluster) {
+		first, majority := c.nodes[0], len(c.nodes)/2+1
+		c.kill(c.nodes...)
+		c.history = nil
+		c.restoreFrom(first, "")
+		c.vouch(first)
+		join := func(nodes ...*node) {
+			for _, n := range nodes {
+				n.wipe()
+				c.start(n)
+			}
+		}
+		join(c.nodes[1 : majority-1]...)
+		c.requireNoService(first)
+		join(c.nodes[majority-1])
+		c.converge()
+
+		c.kill(c.nodes[majority-1])
+		c.requireNoService(first)
+		c.start(c.nodes[majority-1])
+		join(c.nodes[majority:]...)
+		c.converge()
+		c.kill(c.nodes[:len(c.nodes)-majority]...)
+		c.converge()
+	})
+}

@@ -84,6 +84,8 @@ type node struct {
 	cardBusy time.Duration
 	// badSector is a file that can't be read, until it is moved or replaced.
 	badSector string
+	// capacity, if set, is how many bytes its disk takes before it is low.
+	capacity int64
 
 	monitor *health.Monitor
 	process *loop.Process // nil while it is down
@@ -208,6 +210,7 @@ func (c *cluster) tryStart(n *node) error {
 		Listed:    func() (listed, removed network.SlotSet) { return n.file.listed, n.file.removed },
 		Upgraded:  func() bool { return !c.outdated },
 		Transport: transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
+		Space: c.space, Spare: func() int64 { return c.spareAt(n) },
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {
 			c.require(errors.Is(err, errorfs.ErrInjected), "slot %d halted: %v", n.slot, err)

@@ -128,6 +128,8 @@ type Config struct {
 	OnForward func(data []byte)
 	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.
 	Space func(slot network.Slot) Space
+	// Spare, if set, is how many bytes this replica's disk can take before it is low, which may be negative. It must not block.
+	Spare func() int64
 	// OnDigest, if set, gets what another replica of the group passed to SendDigest. It runs in Deliver.
 	OnDigest func(slot network.Slot, data []byte)
 	// Shipped, if set, gives the index after which the log is wanted for the vault, if any is. RetainBytes bounds what is kept. It must not block.
@@ -154,7 +156,7 @@ type Options struct {
 	// PendingBytes bounds the proposals that await their outcome.
 	PendingBytes int64
 	// RetainBytes bounds the log that is kept behind the snapshot for a peer that lacks it. While
-	// that peer is up, the leader uses the larger bound CatchUpBytes.
+	// that peer is up or fetching a snapshot, the larger bound CatchUpBytes applies.
 	RetainBytes, CatchUpBytes int64
 	// Snapshots are copied in chunks of ChunkBytes, at TransferRate bytes a second.
 	ChunkBytes, TransferRate int64

@@ -251,7 +251,7 @@ func (f folder) dropIncoming() error {
 }
 
 // clear discards the replica's data. It moves the machine's files to where the next snapshot will
-// be fetched, so that only the chunks that differ have to be copied.
+// be fetched, unless more is there already, so that only the chunks that differ have to be copied.
 func (f folder) clear() error {
 	if err := disk.MakeDir(f.fs, f.dir); err != nil {
 		return err
@@ -261,8 +261,8 @@ func (f folder) clear() error {
 	}
 	states, err := f.states()
 	for _, path := range states {
-		if _, missing := f.fs.Stat(f.path(incomingName)); missing != nil {
-			err = errors.Join(err, f.fs.Rename(path, f.path(incomingName)))
+		if incoming := f.path(incomingName); f.bytesUnder(path) > f.bytesUnder(incoming) {
+			err = errors.Join(err, f.fs.RemoveAll(incoming), f.fs.Rename(path, incoming))
 		}
 		err = errors.Join(err, f.fs.RemoveAll(path))
 	}

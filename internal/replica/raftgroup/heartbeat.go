@@ -106,11 +106,14 @@ func (g *Group) onHeartbeat(from network.Slot, e envelope) error {
 	if err := in.Err(); err != nil {
 		return err
 	}
-	g.onAbout(from, about)
 	p := &g.peers[from]
-	was := p.hello
+	was, rivalHellos := p.hello, p.rivalHellos
 	e.body = in.Rest
-	if err := g.onHello(from, e); err != nil || p.hello.run == was.run && p.hello.serial == was.serial {
+	err := g.onHello(from, e)
+	if p.rivalHellos == rivalHellos {
+		g.onAbout(from, about)
+	}
+	if err != nil || p.hello.run == was.run && p.hello.serial == was.serial {
 		return err
 	}
 	figures.Faults, figures.Carrying = p.hello.faults, p.hello.carrying

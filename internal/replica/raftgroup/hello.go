@@ -18,6 +18,9 @@ const (
 	// steadyTicks is how long a process must keep asking to rejoin before the leader acts.
 	// Otherwise one late message from a process that is long gone could remove a healthy member.
 	steadyTicks = 3
+	// fetchingTicks is how long the log is kept for a silent peer that needed a snapshot. It outlasts a restart
+	// or a busy network, since a log that has been dropped can cost the peer another whole snapshot.
+	fetchingTicks = int(30 * time.Second / tick)
 )
 
 // standing is what a replica knows of its own disk.
@@ -117,6 +120,8 @@ type peer struct {
 	// since is the tick at which its current run, or that run's request to rejoin, was first heard. It counts as up until the tick
 	// upUntil.
 	since, upUntil int
+	// It may be fetching a snapshot until the tick fetchingUntil.
+	fetchingUntil int
 	// echo is the run to repeat in hellos to the peer. See replica.echo.
 	echo uint64
 	// refusal is why the peer's last message was refused.
@@ -137,6 +142,11 @@ func (g *Group) isUp(slot network.Slot) bool { return g.ticks < g.peers[slot].up
 // answers reports whether the slot's current run hears this process, as only the one at the slot's address can.
 func (g *Group) answers(slot network.Slot) bool {
 	return g.isUp(slot) && g.peers[slot].hello.echo == g.run
+}
+
+// isHeardBy reports whether a hello's sender still hears this process. One that has lost the slot's address goes on repeating the last run that it heard.
+func (g *Group) isHeardBy(h *hello) bool {
+	return h.echo == g.run && network.SlotSet(h.hears).Has(g.config.Slot)
 }
 
 // noteRival logs a second process of a slot once it has lasted, as on a machine that was replaced and has booted again.
@@ -193,7 +203,7 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 	switch {
 	case err != nil:
 		return err
-	case h.run != p.hello.run && h.echo != g.run && g.answers(from):
+	case h.run != p.hello.run && !g.isHeardBy(&h) && g.answers(from):
 		g.noteRival(from, h.run)
 		return nil
 	case isOutdated(h.run):
@@ -217,6 +227,9 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 		p.since = g.ticks
 	}
 	p.hello, p.lineage, p.upUntil, p.refusal = h, e.lineage, g.ticks+upTicks, ""
+	if p.fetchingUntil = 0; r != nil && h.commit.Index < r.log.Base().Index {
+		p.fetchingUntil = g.ticks + fetchingTicks
+	}
 	switch {
 	case g.rejoin != nil:
 		if isNew {

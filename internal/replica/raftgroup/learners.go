@@ -77,6 +77,27 @@ func (r *replica) promote(slot network.Slot, progress tracker.Progress) {
 	}
 }
 
+// seatTheAbsent lets a restored group serve with a majority of its slots. Too few voters would commit on too few disks,
+// so a learner that is down is exchanged for a voter that nobody holds, like one that has lost its disk.
+func (r *replica) seatTheAbsent() {
+	g, ms := r.g, r.members()
+	if ms.durable() {
+		return
+	}
+	var present, absent network.SlotSet
+	for slot := range ms.counted().All() {
+		switch up := slot == g.config.Slot || g.isUp(slot); {
+		case up && !ms[slot].learner:
+			present = present.With(slot)
+		case !up && ms[slot].learner:
+			absent = absent.With(slot)
+		}
+	}
+	if absent != 0 && ms.seats().enough(present, 1) && r.allAreLevel(present) {
+		r.proposeMember(member{id: ms[absent.End()-1].id + idStep})
+	}
+}
+
 // feedLearners sends learners only committed entries. After a power loss the replicas vote only
 // for the longest log among them. A learner can't campaign, so if it alone had that log, no leader
 // could be elected.

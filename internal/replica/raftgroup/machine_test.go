@@ -32,6 +32,8 @@ type machine struct {
 	parts []disk.File
 	saved int
 	opens int
+	// openedWith is how many values the snapshot had that it was last opened with.
+	openedWith int
 }
 
 func (m *machine) Open(dir string, snap *raftgroup.Snapshot) error {
@@ -54,7 +56,7 @@ func (m *machine) Open(dir string, snap *raftgroup.Snapshot) error {
 		m.c.require(string(snap.State) == fmt.Sprint(len(m.values)), "slot %d: state %q with %d values", m.n.slot, snap.State, len(m.values))
 	}
 	m.open, m.saved, m.saving = true, len(m.values), false
-	m.opens++
+	m.opens, m.openedWith = m.opens+1, len(m.values)
 	return nil
 }
 

@@ -54,6 +54,45 @@ func TestOutrunRebuildKeepsWhatItHasCopied(t *testing.T) {
 	c.require(*sent < 40_000, "%d bytes were sent", *sent)
 }
 
+// Another replica's files can differ throughout, so a second fetch may cost as much as the first.
+func TestTheLogIsKeptForARebuildThroughOrdinaryFaults(t *testing.T) {
+	for name, fault := range map[string]func(c *cluster, n *node, meanwhile func()){
+		"a change of leader": func(c *cluster, _ *node, meanwhile func()) {
+			meanwhile()
+			old := c.leader()
+			old.pause(true)
+			c.await(5*time.Second, "another leader", func() bool { return c.leader() != nil })
+			old.pause(false)
+		},
+		"a second of silence": func(c *cluster, n *node, meanwhile func()) {
+			n.isolate(true)
+			c.sim.Run(time.Second)
+			meanwhile()
+			n.isolate(false)
+		},
+	} {
+		c := newCluster(t, 1, 5)
+		c.snapshotEvery = 1000
+		c.start(c.nodes...)
+		c.commit(3010)
+		n := c.followers()[0]
+		c.kill(n)
+		n.wipe()
+		n.rate = 3000
+		c.start(n)
+		fetching := func() bool { return strings.Contains(n.group.Status().Why, "fetching") }
+		c.await(5*time.Second, "the fetch", fetching)
+		fault(c, n, func() {
+			c.snapshotEvery = 50
+			c.commit(120)
+		})
+		c.await(time.Minute, "a snapshot", func() bool { return n.machine.openedWith > 0 })
+		if n.machine.openedWith > 3010 {
+			t.Errorf("after %s, the first snapshot was of no use", name)
+		}
+	}
+}
+
 func TestInstalledSnapshotFreesTheLog(t *testing.T) {
 	c := startedCluster(t, 1, 3)
 	n := c.followers()[0]

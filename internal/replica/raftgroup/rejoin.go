@@ -39,7 +39,7 @@ func (g *Group) seekAdmission(from network.Slot, lineage uint64, ms members) {
 	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.placement.known}
 	g.reopen(func() error {
 		if keep || g.folder.has(settingAsideName) {
-			g.log.Error("setting the data aside for `meridian backup compare`", "folder", g.folder.path(SetAsideName), "cause", errUnproved)
+			g.log.Error("setting the data aside for `meridian backup compare`", "under", g.folder.dir, "cause", errUnproved)
 			if err := g.folder.moveAside(); err != nil {
 				return err
 			}

@@ -322,6 +322,7 @@ func (r *replica) onTick() {
 				r.promote(slot, progress)
 			}
 		}
+		r.seatTheAbsent()
 		r.resize()
 		r.yieldIfSick()
 		r.yieldIfShortOfSpace()
@@ -334,6 +335,7 @@ func (r *replica) onTick() {
 	r.expireProposals()
 	r.expireReads()
 	r.rejoinIfDamaged()
+	r.watchCrowding()
 }
 
 // progress is the leader's view of each slot.

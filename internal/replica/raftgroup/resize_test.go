@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -121,5 +122,24 @@ func TestARemovedReplicaSaysSo(t *testing.T) {
 	c.sim.Run(5 * time.Second)
 	if why := gone.group.Status().Why; !strings.Contains(why, "has been removed") {
 		t.Errorf("it says %q", why)
+	}
+}
+
+// Its peers dial the new address, so the old process hears nothing. It goes on sending what it last knew.
+func TestAProcessThatStillRunsDoesNotBlockTheNextInItsSlot(t *testing.T) {
+	for _, removed := range []bool{true, false} {
+		c := startedCluster(t, 1, 3)
+		z, n := &resizing{faultRun: &faultRun{cluster: c}, file: c.nodes[0].file}, c.followers()[0]
+		whole := z.file
+		if removed {
+			z.list(n, networkFile{whole.listed.Without(n.slot), whole.removed.With(n.slot)})
+			c.await(time.Minute, "the removal", z.settle)
+		}
+		next := &node{slot: n.slot, file: whole, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}}
+		c.nodes = append(slices.DeleteFunc(c.nodes, func(other *node) bool { return other == n }), next)
+		z.list(next, whole)
+		c.start(next)
+		c.await(10*time.Second, "the next to vote", next.is(raftgroup.RoleFollower))
+		c.converge()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -263,4 +264,14 @@ func TestOwnSnapshotSparesTheOneJustFetched(t *testing.T) {
 		c.converge()
 		c.require(lagging.group.Status().ID == id, "a sound replica was rebuilt")
 	}
+}
+
+// journal/bugs/K39.md shows that the two can't tell this from a case in which going on loses payments.
+func TestKnownIssueARebootedMajorityWaitsForAMachineThatStaysDown(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	c.cutPower(c.nodes...)
+	c.start(c.nodes[:2]...)
+	knowntest.ExpectFailure(t, c.sim.RunUntil(30*time.Second, func() bool { return c.leader() != nil }), "two sound replicas elect no leader")
+	c.start(c.nodes[2])
+	c.converge()
 }

@@ -112,7 +112,7 @@ func (r *replica) compact(covered uint64) {
 	index := covered
 	for slot := range network.Slotted(g.peers) {
 		limit := g.config.Options.RetainBytes
-		if r.leading() && g.isUp(slot) && !r.logPaused(slot) {
+		if (g.isUp(slot) || g.ticks < g.peers[slot].fetchingUntil) && !r.logPaused(slot) {
 			limit = g.config.Options.CatchUpBytes
 		}
 		if g.isPeer(slot) && g.seats().all().Has(slot) {

@@ -141,6 +141,7 @@ func (r *replica) startTransfers(s *stored) {
 				return nil, errUnproved
 			}
 			offered = s.point
+			r.rejoinIfCrowded()
 			return s.files, nil
 		},
 		Done: func(err error) {

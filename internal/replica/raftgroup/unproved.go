@@ -1,10 +1,12 @@
 package raftgroup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -24,7 +26,7 @@ const (
 	// nearTerms is more elections than a replica is likely to miss. One that does miss more only sets its data aside for nothing.
 	nearTerms = 1 << 16
 
-	// SetAsideName is the folder, inside the replica's own, of the data that it has moved aside.
+	// SetAsideName is the folder, inside the replica's own, of the data that it has moved aside. Further ones add "-2" and so on.
 	SetAsideName = "set-aside"
 	// settingAsideName is that folder until all the data is in it.
 	settingAsideName = SetAsideName + ".part"
@@ -95,19 +97,35 @@ func (f folder) has(name string) bool {
 	return !errors.Is(err, os.ErrNotExist)
 }
 
-// SetAside gives the folder of the data that a replica has moved aside, or "" if there is none.
-func SetAside(fs vfs.FS, dir string) string {
-	path := fs.PathJoin(dir, SetAsideName)
-	if _, err := fs.Stat(path); err != nil {
-		return ""
-	}
-	return path
+// IsSetAside reports whether a name is one that moveAside gives.
+func IsSetAside(name string) bool {
+	return name == SetAsideName || strings.HasPrefix(name, SetAsideName+"-")
 }
 
-// moveAside moves the replica's data to SetAsideName. After a crash it finishes what it began. There is room for only one such folder.
+// AllSetAside gives the folders of the data that a replica has moved aside.
+func AllSetAside(fs vfs.FS, dir string) (paths []string) {
+	names, _ := fs.List(dir) // a missing folder has none
+	slices.Sort(names)
+	for _, name := range names {
+		if IsSetAside(name) {
+			paths = append(paths, fs.PathJoin(dir, name))
+		}
+	}
+	return paths
+}
+
+// SetAside gives the first of those, or "" if there is none.
+func SetAside(fs vfs.FS, dir string) string { return cmp.Or(AllSetAside(fs, dir)...) }
+
+// moveAside moves the replica's data to a new folder. After a crash it finishes what it began.
 func (f folder) moveAside() error {
-	if f.has(SetAsideName) {
-		return fmt.Errorf("%w; %s has such data already, so move that elsewhere, start this replica again, and give both to `meridian backup compare`", errUnproved, f.path(SetAsideName))
+	taken, err := f.fs.List(f.dir)
+	if err != nil {
+		return err
+	}
+	name := SetAsideName
+	for n := 2; slices.Contains(taken, name); n++ {
+		name = fmt.Sprint(SetAsideName, "-", n)
 	}
 	to := folder{f.fs, f.path(settingAsideName)}
 	states, err := f.states()
@@ -122,5 +140,5 @@ func (f folder) moveAside() error {
 	if err := errors.Join(disk.SyncDir(f.fs, to.dir), disk.SyncDir(f.fs, f.dir)); err != nil {
 		return err
 	}
-	return errors.Join(f.fs.Rename(to.dir, f.path(SetAsideName)), disk.SyncDir(f.fs, f.dir))
+	return errors.Join(f.fs.Rename(to.dir, f.path(name)), disk.SyncDir(f.fs, f.dir))
 }

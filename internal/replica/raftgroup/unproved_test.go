@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,11 +31,15 @@ func TestAMoveAsideOutlastsAPowerCutAndReplacesNoEarlierOne(t *testing.T) {
 				must(f.moveAside())
 			}
 			must(errors.Join(f.clear(), f.format(identity{lineage: 8, id: 1, replicas: 3})))
-			if err := f.moveAside(); !errors.Is(err, errUnproved) || Vacant(f.fs, f.dir) {
-				t.Errorf("a second move gives %v", err)
+			must(f.moveAside())
+			var lineages []uint64
+			for _, dir := range AllSetAside(f.fs, f.dir) {
+				state, err := StateOf(f.fs, dir, 0)
+				must(err)
+				lineages = append(lineages, state.Lineage)
 			}
-			if state, err := StateOf(f.fs, SetAside(f.fs, f.dir), 0); err != nil || state.Lineage != 7 {
-				t.Errorf("after %d operations, what is kept is %+v: %v", allowed, state, err)
+			if !slices.Equal(lineages, []uint64{7, 8}) || !Vacant(f.fs, f.dir) {
+				t.Errorf("after %d operations, the lineages that are kept are %v", allowed, lineages)
 			}
 		}
 	}

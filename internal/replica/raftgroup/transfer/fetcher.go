@@ -238,12 +238,11 @@ func (f *Fetcher) nextFile() error {
 		if err != nil {
 			return err
 		}
-		f.total.Store(f.files[0].Size)
 		for _, file := range files {
 			file.Name = c.FS.PathJoin(c.Dir, file.Name)
 			f.files = append(f.files, file)
-			f.total.Add(file.Size)
 		}
+		f.total.Store(Bytes(f.files))
 		if err := f.prune(); err != nil {
 			return err
 		}

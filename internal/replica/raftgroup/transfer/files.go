@@ -28,6 +28,14 @@ type File struct {
 // Valid reports whether a snapshot may list a file: it must stay within its folder.
 func Valid(f disk.File) bool { return f.Size >= 0 && filepath.IsLocal(f.Name) }
 
+// Bytes adds up the sizes of some files.
+func Bytes(files []File) (total int64) {
+	for _, f := range files {
+		total += f.Size
+	}
+	return total
+}
+
 // Write extends the file's size and checksum.
 func (f *File) Write(data []byte) (int, error) {
 	f.Size, f.Sum = f.Size+int64(len(data)), crc32.Update(f.Sum, castagnoli, data)

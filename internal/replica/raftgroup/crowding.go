@@ -1,0 +1,50 @@
+package raftgroup
+
+import (
+	"errors"
+
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+)
+
+// A replica that has fallen behind the leader's log fetches a snapshot beside its own data, so that it can vote meanwhile.
+// If its disk has room for only one of the two, it rejoins instead, which mends its own files in place. As after
+// damage, it deletes nothing until the others have committed that they can do without its data.
+
+var errCrowded = errors.New("it is too far behind for the log, and its disk has no room for a snapshot beside its own data")
+
+// rejoinIfCrowded runs on the files loop.
+func (r *replica) rejoinIfCrowded() {
+	g, f := r.g, r.g.folder
+	offered, err := f.readSnapshot(f.path(offeredName))
+	if err != nil || g.config.Spare == nil { // no fetch has got that far
+		return
+	}
+	lacking := transfer.Bytes(offered.files) - f.bytesUnder(f.path(incomingName)) - g.config.Spare()
+	if lacking <= 0 || lacking > transfer.Bytes(r.files) {
+		return
+	}
+	r.post(func() {
+		if r.lacks(offered.point) && g.othersAreWell() {
+			g.startRejoin(errCrowded)
+		}
+	})
+}
+
+// watchCrowding looks again now and then while the log is paused, since the disk may have filled in the middle of a fetch.
+func (r *replica) watchCrowding() {
+	if r.g.ticks%upTicks == 0 && r.logPaused(r.g.config.Slot) {
+		r.onFiles(r.rejoinIfCrowded)
+	}
+}
+
+// bytesUnder adds up the files at or below a path, leaving out any that it can't see.
+func (f folder) bytesUnder(path string) (bytes int64) {
+	if info, err := f.fs.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := f.fs.List(path)
+	for _, name := range names {
+		bytes += f.bytesUnder(f.fs.PathJoin(path, name))
+	}
+	return bytes
+}
