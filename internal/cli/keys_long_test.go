@@ -240,3 +240,14 @@ func TestUpgradedFoldersChangeKeys(t *testing.T) {
 	u.pay("mars:1 earth:1 1.00 --key again")
 	u.awaitHealth(u.entries)
 }
+
+func TestKeysEndAtOnceBesideThePreviousRelease(t *testing.T) {
+	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u.upgradeAll("mars")
+	for _, outpost := range []string{"mars", "earth"} {
+		u.run("keys rotate --now "+outpost, 0, "generation 1")
+		u.pay("mars:1 earth:1 1.00 --key there-" + outpost)
+		u.pay("earth:1 mars:1 1.00 --key back-" + outpost)
+		u.awaitHealth(u.entries)
+	}
+}
