@@ -166,11 +166,7 @@ func (c *extraColumn) objectTo(cell string, now func() time.Time) string {
 	case stopWord.MatchString(cell), c.holds == holdsStops && marked, c.holds == holdsStatuses && no.MatchString(cell):
 		return "a status that holds its row back"
 	case c.holds == holdsPayDates:
-		if ahead, known := isAhead(cell, now); ahead {
-			return "a date that may still be ahead"
-		} else if !known {
-			return "a date that can't be read"
-		}
+		return objectToDate(cell, now)
 	case !c.expects(cell):
 		return "something that is not understood, and may hold its row back"
 	}

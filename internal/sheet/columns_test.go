@@ -30,7 +30,8 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027",
 			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Fälligkeit / 15. Mai 2027",
 			"Vencimiento / 15 de mayo de 2027", "Scadenza / 05-15-27",
-			"due / Sat May 15 09:00:00 UTC 2027", "due / 09:00 15 May 2027", "due / 27-05-15", "due / 27.05.15",
+			"due / Sat May 15 09:00:00 UTC 2027", "due / 09:00 15 May 2027", "due / 27-05-15", "due / 27.05.15", "due / 27-Mar-15", "due / 28-Feb-27", "due / 27 May 15", "due / 27-Mai-15",
+			"due / Samstag, 1. Mai 2027", "due / samedi 1 mai 2027", "due / sábado, 1 de mayo de 2027", "due / mar. 1 juin 2027", "due / 2027. május 1.",
 		},
 		"is not understood": {
 			"Eräpäivä / 15.5.", "Maksupäivä / 46522", "Tila / hyväksytty / peruttu", "status / peruttu / peruttu", "Hyväksytty / 1 / 0", "Huom /  / älä maksa", "Valuta / 15.5.", "tax / 1.00 / wait",
@@ -46,6 +47,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 		},
 		"a date that can't be read": {
 			"due / 15 May 09:00", "due / 15/05 09:00", "due / 15 May 9am", "due / 15 May 09.00", "due / 15-19 May 2027", "due / 15-19 May", "due / May 15-19",
+			"due / 令和9年5月25日", "due / R9.5.25", "due / 1-2 mai 2027",
 			"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May", "Scadenza / subito / 15/05/2027",
 		},
 		"a mix of currencies": {"currency / JPY / EUR", "Ccy / usd /  / eur", "Währung / Euro / Franken"},
@@ -72,7 +74,8 @@ func TestOtherColumnsAreIgnored(t *testing.T) {
 		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ",
 		"status / approved / Approved. / ａｐｐｒｏｖｅｄ", "status / pending", "marital status / single / married", "approved / yes / yes", "paid / no / no",
 		"role / payee / payer", "Payment Status / ready", "ApprovalStatus / approved", "Zahlungsstatus / ok",
-		"due / Mon Feb 15 09:00:00 UTC 2027 / 2/15/2027 9:00 AM / 2027-02-15 09:00:00.000 +0100 / 15 Feb 2027 9h30 / 28-Feb-27 / Feb 15, 2027",
+		"due / Mon Feb 15 09:00:00 UTC 2027 / 2/15/2027 9:00 AM / 2027-02-15 09:00:00.000 +0100 / 15 Feb 2027 9h30 / 26-Feb-27 / Feb 15, 2027 / Mar 1st, 2027 / Mon 01/02/27",
+		"due / lundi 01/02/2027 / 01.02.2027 г. / 2027年2月 / 2027年3月1日 月曜日 / 2027년 3월 1일 / Montag, 1. Juni 2026 / 15-Dez-26 / Mon Mar 1 09:00 CET 2027",
 		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "invoice / 1041 / 32.02.13 / A7",
 	} {
 		text, _ := withColumn(column)

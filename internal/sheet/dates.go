@@ -10,21 +10,31 @@ import (
 	"meridian.example/meridian/internal/base/words"
 )
 
-// isAhead reports whether a cell has a date that is later than now in any of its readings, as 01/02/2027 has two, and whether it has a date at all.
-func isAhead(cell string, now func() time.Time) (ahead, known bool) {
+// objectToDate says what is wrong with a pay date, unless it has come in every reading. 01/02/2027 has two.
+func objectToDate(cell string, now func() time.Time) string {
+	const ahead, advice = "a date that may still be ahead", " (write it like 2027-03-31)"
 	if t, err := words.ParseTime(cell); err == nil && strings.Contains(cell, ":") {
-		return t.After(now()), true
+		if t.After(now()) {
+			return ahead
+		}
+		return ""
 	}
 	readings := dateReadings(cell)
-	return slices.ContainsFunc(readings, func(date time.Time) bool {
-		year, month, day := now().Date()
-		return date.After(time.Date(year, month, day, 0, 0, 0, 0, time.UTC))
-	}), len(readings) > 0
+	if len(readings) == 0 {
+		return "a date that can't be read" + advice
+	}
+	year, month, day := now().Date()
+	switch today := time.Date(year, month, day, 0, 0, 0, 0, time.UTC); {
+	case slices.MinFunc(readings, time.Time.Compare).After(today):
+		return ahead
+	case slices.MaxFunc(readings, time.Time.Compare).After(today):
+		return ahead + ", since it can be read in several ways" + advice
+	}
+	return ""
 }
 
-// wholeDate matches a cell in lower case that is plainly a date, in any language, and no code or amount.
-var wholeDate = regexp.MustCompile(`^(20\d\d ?[-./年년] ?\d\d? ?[-./月월] ?\d\d?[.日일]?|\d\d?[-./] ?\d\d?[-./] ?20\d\d|\d\d?/\d\d?/\d\d|\d\d[-.]\d\d[-.]\d\d|` +
-	`\d\d?(st|nd|rd|th|er)?[-. ]+(de )?\pL+[-., ]+(de )?20\d\d( ?г)?|\d\d?[- ][a-z]{3}[- ]\d\d|([a-z]+, )?[a-z]{3,9}\.? \d\d?(st|nd|rd|th)?, 20\d\d)([t ]\d\d?:\d\d.*)?$`)
+// shortDate matches a cell in lower case such as 15-dez-26.
+var shortDate = regexp.MustCompile(`^\d\d?[- ][a-z]{3}[- ]\d\d([t ]\d\d?:\d\d.*)?$`)
 
 // timeOfDay matches a time in lower case, with any offset, whose numbers are no part of a date.
 var timeOfDay = regexp.MustCompile(`\d\d?:\d\d(:\d\d(\.\d+)?)?( ?(utc|gmt)?[+-][01]\d(:?\d\d|$))?|\b\d\d? ?([ap]\.?m|uhr|h(\d\d)?)\b`)
@@ -32,19 +42,39 @@ var timeOfDay = regexp.MustCompile(`\d\d?:\d\d(:\d\d(\.\d+)?)?( ?(utc|gmt)?[+-][
 // A spreadsheet shows a date that has lost its format as a count of days. These are from 2009 to 2173.
 const firstSerialDate, lastSerialDate = 40_000, 99_999
 
-// dateReadings gives the days that a text in lower case could mean. A month alone stands for its first day.
-func dateReadings(text string) (readings []time.Time) {
-	var numbers []int
-	month, beforeMonth, named := 0, 0, false
-	for _, part := range datePart.FindAllString(timeOfDay.ReplaceAllString(text, " "), -1) {
+// plainWord matches the words of a date that are neither a month nor an era.
+var plainWord = regexp.MustCompile(`^((mon|tues?|wed(nes)?|thu(rs?)?|fri|sat(ur)?|sun)(day)?|st|nd|rd|th|t|z|utc|gmt|[年月日년월일])$`)
+
+// writtenDate is what a text in lower case has of a date.
+type writtenDate struct {
+	numbers []int
+	// month is the one that it names in English, or 0. beforeMonth counts the numbers before that.
+	month, beforeMonth int
+	// unknown has the count of numbers before each word that is not understood, which may be a month or an era.
+	unknown []int
+}
+
+func splitDate(text string) (d writtenDate) {
+	parts := datePart.FindAllString(timeOfDay.ReplaceAllString(text, " "), -1)
+	for _, part := range parts {
 		if n, err := strconv.Atoi(part); err == nil {
-			numbers = append(numbers, n)
+			d.numbers = append(d.numbers, n)
 		} else if t, err := time.Parse("Jan", part[:min(len(part), len("Jan"))]); err == nil && (len(part) == len("Jan") || strings.HasPrefix(strings.ToLower(t.Month().String()), part)) {
-			month, beforeMonth = int(t.Month()), len(numbers)
-		} else {
-			named = true
+			d.month, d.beforeMonth = int(t.Month()), len(d.numbers)
+		} else if !plainWord.MatchString(part) {
+			d.unknown = append(d.unknown, len(d.numbers))
 		}
 	}
+	if d.unknown != nil && parts[0] == "mar" { // it may be a French or a Spanish Tuesday
+		d.month = 0
+	}
+	return d
+}
+
+// dateReadings gives the days that a text in lower case could mean. A month alone stands for its first day.
+func dateReadings(text string) (readings []time.Time) {
+	d := splitDate(text)
+	month, named := d.month, d.month == 0 && d.unknown != nil
 	add := func(year, month, day int) {
 		if year < 100 {
 			year += 2000
@@ -53,18 +83,21 @@ func dateReadings(text string) (readings []time.Time) {
 			readings = append(readings, t)
 		}
 	}
-	switch n := numbers; {
+	switch n := d.numbers; {
 	case len(n) > 3, month != 0 && len(n) > 2: // a number is left over, so any could be the year
 	case month != 0 && len(n) == 2 && n[0] > 31:
 		add(n[0], month, n[1])
-	case month != 0 && len(n) == 2 && (n[1] > 31 || beforeMonth == 1): // 15-19 May has no year
+	case month != 0 && len(n) == 2 && (n[1] > 31 || d.beforeMonth == 1): // 15-19 May has no year
 		add(n[1], month, n[0])
+		add(n[0], month, n[1])
 	case month != 0 && len(n) == 1 && n[0] > 31:
 		add(n[0], month, 1)
-	case named && wholeDate.MatchString(text) && len(n) == 2: // a month's name in another language could be any month's
+	case named && len(n) == 2 && (max(n[0], n[1]) > 99 || shortDate.MatchString(text)): // a month's name in another language could be any month's
 		for month := range 12 {
 			add(n[1], month+1, n[0])
+			add(n[0], month+1, n[1])
 		}
+	case named && len(n) == 3 && (slices.Max(n) < 100 || slices.Contains(d.unknown, 1) || slices.Contains(d.unknown, 2)): // as in R9.3.25, or 1-2 mai 2027
 	case len(n) == 3 && n[0] > 31:
 		add(n[0], n[1], n[2])
 	case len(n) == 3:

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,32 @@ func TestAWorkbooksReleaseTimeIsReadFromItsNumber(t *testing.T) {
 			if rows, _, err := Payments(file, network.Reference(), Options{}); err != nil || rows[0].Release != ledger.ReleaseAt(entry.TimeOf(secondOfMarch)) {
 				t.Errorf("%+v, from 1904: %t, gave %+v, %v", style, from1904, rows, err)
 			}
+		}
+	}
+}
+
+func TestAReleaseCellMeansTheTimeThatItShows(t *testing.T) {
+	for _, test := range []struct{ format, stored, want string }{
+		{`yyyy-mm-dd hh:mm" UTC"`, "46477.75", "2027-03-31T18:00Z"},
+		{`yyyy-mm-dd"T"hh:mm"-05:00"`, "46477.75", ""},
+		{`yyyy-mm-dd hh:mm" EST"`, "46477.75", ""},
+		{`dd/mm/yyyy hh:mm" UTC-5"`, "46477.75", ""},
+		{`d" de "mmmm" de "yyyy`, "46477", "2027-03-31"},
+		{`yyyy-mm-dd`, "2027-03-31T00:00:00", "2027-03-31"},
+		{`dd/mm/yyyy hh:mm`, "2027-03-31T18:00:00.000", "2027-03-31T18:00Z"},
+	} {
+		b := payroll(t)
+		b.text("F3", "release_at")
+		b.number("F4", "123456")
+		b.format("F4", test.format)
+		kind := "n"
+		if strings.Contains(test.stored, "T") {
+			kind = "d"
+		}
+		b.edit("><v>123456<", fmt.Sprintf(" t=%q><v>%s<", kind, test.stored))
+		got, err := read(b.saved().String())
+		if want, _ := ParseRelease(test.want); (err != nil) != (want == 0) || err == nil && got[0].Release != want {
+			t.Errorf("%s as %s: got %v, %v, want %q", test.stored, test.format, got, err, test.want)
 		}
 	}
 }

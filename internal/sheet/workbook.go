@@ -117,6 +117,8 @@ func (w *worksheet) records(yield func(record) bool) {
 				if row.Text[w.places[i]] = words.Time(cell.Time.Round(time.Second)); errors.Is(cell.Unclear, xlsx.ErrFormat) {
 					cell.Unclear = nil
 				}
+			case w.columns[i] == "release_at" && cell.Date: // the library's text has an offset's digits wrong
+				cell.Unclear = errors.New("has no date, or a format that adds a time zone; enter it as text, like 2027-03-31T18:00+02:00")
 			case cell.Unclear == nil && cell.Date && w.columns[i] == "reference" && w.places[i] < len(row.Text):
 				r.unclear = errDateReference(strings.TrimSpace(row.Text[w.places[i]]))
 			case cell.Unclear == nil && i != w.amount:

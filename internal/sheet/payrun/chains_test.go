@@ -3,6 +3,7 @@ package payrun
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/api"
@@ -99,6 +100,14 @@ func TestARowIsPaidOnlyUnderItsSendersKey(t *testing.T) {
 		t.Errorf("the sender's retry got %v", retry)
 	}
 	d.expectCancel("accepted", "order-1")
+}
+
+func TestRowsWithTheirSendersKeysKeepTheirPayersOrder(t *testing.T) {
+	var rows []string
+	for i := range 20 {
+		rows = append(rows, fmt.Sprintf("r%d,a:1,a:9,%d,m%[1]d,key:k%[1]d", i, rig.Balance/100/10))
+	}
+	newDesk(t).withKeys().expect(strings.TrimSpace(strings.Repeat("new ", 10)+strings.Repeat("insufficient_funds ", 10)), "lost", rows...)
 }
 
 func TestARowWithItsSendersKeyCanFundTheNext(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/xuri/excelize/v2"
+
+	"meridian.example/meridian/internal/base/words"
 )
 
 // Cell is what a cell's text doesn't tell. Its errors read on from the cell's name.
@@ -131,7 +133,11 @@ func (e *examiner) checkFormat(c *storedCell, cell *Cell, shown string) {
 	}
 	first := own.sectionsFor(cell)[0]
 	cell.Date = first.kind == dateSection || c.Type == "d"
-	if (cell.Date || first.kind == unknownSection) && cell.value() > 0 && cell.value() <= lastDay {
+	switch {
+	case first.mayShowZone(): // so its number may not be in UTC
+	case c.Type == "d":
+		cell.Time, _ = words.ParseTime(cell.Number) // a time of day alone stands for none
+	case (cell.Date || first.kind == unknownSection) && cell.value() > 0 && cell.value() <= lastDay:
 		settings := e.book.file.WorkBook.WorkbookPr
 		cell.Time, _ = excelize.ExcelDateToTime(cell.value(), settings != nil && settings.Date1904) // only a negative number fails
 	}

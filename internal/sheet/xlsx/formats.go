@@ -150,6 +150,13 @@ func (f *format) forNumber(number float64) []section {
 
 func (s *section) bare() bool { return strings.TrimSpace(s.before+s.within+s.after) == "" }
 
+var zoneLiteral = regexp.MustCompile(`\d|\p{Lu}\pL`)
+
+// mayShowZone reports whether a date's section adds an offset, or a name such as CET or Berlin.
+func (s *section) mayShowZone() bool {
+	return zoneLiteral.MatchString(strings.NewReplacer("UTC", "", "GMT", "", "Uhr", "").Replace(s.before + " " + s.after))
+}
+
 // misgrouped reports whether the library puts a section's spaces in the wrong places, as it does in # ##0.00.
 func (s *section) misgrouped() bool {
 	return s.kind == digitsSection && strings.Contains(s.skeleton, ".") && strings.ContainsAny(s.within, " '\u00a0\u202f")
