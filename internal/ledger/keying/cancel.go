@@ -33,7 +33,10 @@ func (ix *Index) Cancel(key *keys.Key) (request.Answer, error) {
 	return request.Answer{Outcome: request.Refused, Reason: request.Cancelled, Replayed: settled}, nil
 }
 
-func cancelled(record keys.Record) bool { return request.Reason(record.Code) == request.Cancelled }
+// cancelled reports whether a record is a cancellation. A batch that was refused for a cancelled row has the same code, but has fields.
+func (ix *Index) cancelled(record keys.Record) bool {
+	return request.Reason(record.Code) == request.Cancelled && (record.Fields == 0 || ix.Format.Get() < formats.V6)
+}
 
 // mostKeylessCredits bounds the blocks that one answer decodes under the ledger's lock. Beyond it, an account's cancelled keys are in doubt.
 // It decides answers, so it is part of the format.

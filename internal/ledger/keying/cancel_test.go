@@ -50,6 +50,30 @@ func TestACancelledKeyNeverPays(t *testing.T) {
 	Want(t, "a payer that lost no key", cancel(2, "paid").Reason, request.Cancelled)
 }
 
+func TestABatchCallsOnlyCancelledKeysCancelled(t *testing.T) {
+	earth := NewFoundedOutposts(t)[Earth]
+	row := func(key string) ledger.Request {
+		r := RowFrom(1, 5)
+		r.Key = key
+		return r
+	}
+	reasons := func(key string, rows ...ledger.Request) string {
+		result := earth.Receipt(&ledger.Batch{Key: key, Atomic: true, Requests: rows})
+		text := result.Batch.Reason.String() + ":"
+		for _, a := range result.Answers {
+			text += " " + a.Reason.String()
+		}
+		return text
+	}
+	earth.Request(ledger.Request{Kind: request.Cancel, From: Account(Earth, 1), Key: "b"})
+	for range 2 {
+		Want(t, "a batch with a cancelled row", reasons("all", row("a"), row("b"), row("c")), "cancelled: batch_refused cancelled batch_refused")
+	}
+	Want(t, "that batch without the row", reasons("all", row("a"), row("c")), "key_reused: key_reused key_reused")
+	Want(t, "a payment under its key", earth.Request(row("all")).Reason, request.KeyReused)
+	Want(t, "a batch whose own key is cancelled", reasons("b", row("a"), row("c")), "cancelled: batch_refused batch_refused")
+}
+
 func TestTheKeyOfADepositThatWasKeptIsNotCalledCancelled(t *testing.T) {
 	earth := NewFoundedOutposts(t)[Earth]
 	Want(t, "the deposit", earth.Request(ledger.Request{Kind: entry.Deposit, To: Account(Earth, 1), Amount: 5, Key: "till"}).Outcome, ledger.Accepted)

@@ -105,7 +105,7 @@ func (ix *Index) Find(key *keys.Key) (keys.Record, bool, error) { return ix.Find
 // Replay answers rows whose key has a record.
 func (ix *Index) Replay(bank entry.Bank, key *keys.Key, record keys.Record, fields uint64, rows []request.Logged) (request.Answer, error) {
 	switch {
-	case record.Fields != fields && !cancelled(record):
+	case record.Fields != fields && !ix.cancelled(record):
 		return ix.Reused(rows[0].Scope(), key, record)
 	case record.Code != 0:
 		return ix.replayRefusal(bank, record, rows)

@@ -133,7 +133,7 @@ func (ix *Index) RefusalStands(scope entry.Account, key *keys.Key, record keys.R
 	if doubt := ix.InDoubt(record); doubt || !k.changedSince(r) {
 		return !doubt, nil
 	}
-	if cancelled(record) {
+	if ix.cancelled(record) {
 		lost, err := ix.mayHaveLostKey(scope)
 		return !lost, err
 	}

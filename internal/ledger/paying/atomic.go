@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
 )
 
@@ -47,13 +48,15 @@ func (ba *Applier) answerAtomic(b *request.LoggedBatch, answers []request.Answer
 			ba.recordKey(b, verdict, answers)
 		}
 	}
+	// A row whose own key is cancelled has its answer already, and no other row may be called so.
+	blames := verdict.Reason != request.Cancelled || !b.RowKeys || ba.Format.Get() < formats.V6
 	for i := range answers {
 		switch {
 		case answers[i].Outcome != 0 && (answers[i].Outcome != request.Invalid || verdict.Outcome == request.Invalid):
 			// The row has an answer of its own, which outranks the batch's.
 		case verdict.Outcome == request.Invalid:
 			answers[i] = verdict
-		case verdict.Number == entry.Number(i):
+		case blames && verdict.Number == entry.Number(i):
 			answers[i] = request.Answer{Outcome: request.Refused, Reason: verdict.Reason, Replayed: verdict.Replayed}
 		default:
 			answers[i] = request.Answer{Outcome: request.Refused, Reason: request.BatchRefused, Replayed: verdict.Replayed}
