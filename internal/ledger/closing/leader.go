@@ -49,7 +49,7 @@ type Leader struct {
 	// Refuted has a bit for each stream whose latest piece contradicted the entries that are held.
 	Refuted uint64
 	Random  func() uint64
-	// Wall is the wall clock. It dates a closing, and decides nothing else.
+	// Wall is the wall clock. It dates a closing, and may keep a floor as high as the newest kept entry.
 	Wall entry.Time
 	// Rehearse plays a rehearsal from the end of the final history.
 	Rehearse func(history.Rehearsal) ([]history.Shortfall, error)

@@ -232,6 +232,32 @@ func TestWhereTheCloserCuts(t *testing.T) {
 	}
 }
 
+func TestWithNoSurvivorAPromiseBindsOnlyItsMaker(t *testing.T) {
+	for name, test := range map[string]struct {
+		given func(l *Leader)
+		floor entry.Stamp // Earth's
+	}{
+		"Mars's last entries lie ahead of every clock":   {func(*Leader) {}, 33},
+		"their time has come since the copies were made": {func(l *Leader) { l.Wall = 70 }, 50},
+		"every outpost has promised":                     {func(l *Leader) { l.Peers[mars].Heard[earth].Time, l.Peers[mars].Heard[ceres].Time = 45, 60 }, 45},
+		"nobody waited for the others":                   {func(l *Leader) { l.Peers[earth].Roster.Aside, l.Peers[ceres].Roster.Aside = true, true }, 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := promised(mars)
+			l.Streams = counts{earth: 3, mars: 5, ceres: 3}
+			for _, p := range l.Peers {
+				p.Recovering, p.Stamping = true, 33
+				p.Heard[earth], p.Heard[ceres] = entry.Watermark{Count: 3, Time: 32}, entry.Watermark{Count: 3, Time: 32}
+			}
+			test.given(l)
+			c, wait, err := l.choose()
+			if c == nil || c.Shown != test.floor || c.Cuts[earth].Floor != test.floor || c.Cuts[mars].Floor != 50 {
+				t.Fatalf("it chooses %+v, %+v, %v; want Earth's floor at %d", c, wait, err, test.floor)
+			}
+		})
+	}
+}
+
 func TestAnEarlierProposalIsKeptOnlyIfItMayHaveBeenDecided(t *testing.T) {
 	for name, test := range map[string]struct {
 		accepted []entry.Outpost

@@ -140,6 +140,7 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		if c.Shown, err = l.newestOf(counts, newest); err != nil {
 			return nil, Wait{}, err
 		}
+		c.Shown = min(c.Shown, l.lowestWatermark(c.Cuts))
 	}
 	c.Shown = min(c.Shown, l.lostWatermark(c.Cuts))
 	for i := range c.Cuts { // no new entry may sort among those that a lost outpost showed as final
@@ -182,6 +183,21 @@ func (l *Leader) lostWatermark(cuts []Cut) (bound entry.Stamp) {
 		bound = max(bound, cut.Floor)
 	}
 	return bound
+}
+
+// lowestWatermark bounds every frontier and advice when all outposts are lost, unless one had made a promise that no copy has.
+// Without it they would all take on the promise under which one of them has paid. The copies' clocks may be old, so the wall clock counts too.
+func (l *Leader) lowestWatermark(cuts []Cut) entry.Stamp {
+	bound := entry.Stamp(math.MaxInt64)
+	for _, cut := range cuts {
+		if !l.Peers[cut.Stream].Roster.Aside && !l.self().Roster.Vacant.Has(cut.Stream) { // finality waits only for members
+			bound = min(bound, cut.Floor)
+		}
+	}
+	for _, p := range l.participants() {
+		bound = max(bound, p.Stamping, p.Tail.Advised)
+	}
+	return max(bound, entry.Stamp(l.Wall))
 }
 
 // consistentCount is how much of a lost stream fits every survivor's final history and
