@@ -26,7 +26,7 @@ const (
 // Done says that an operator's change is committed.
 type Done struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set by RevokeToken, as in an Answer.
+	// Set by RevokeToken and CancelConjunction, as in an Answer.
 	Vault         string `protobuf:"bytes,1,opt,name=vault,proto3" json:"vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -198,19 +198,31 @@ func (c *cancelPlanCommand) Run(ctx context.Context, env *Env) error {
 	plans = slices.DeleteFunc(plans, func(p planReport) bool { return c.ID != 0 && p.ID != c.ID })
 	switch {
 	case len(plans) == 0:
+		if c.ID != 0 { // an earlier run may have left its cancellation short of the vault
+			if err := cancelPlan(ctx, env, c.Outpost, c.ID); err != nil && client.Reason(err) != api.ReasonRejected {
+				return err
+			}
+		}
 		return fmt.Errorf("there is no such plan at an outpost that takes this token; `meridian conjunction list%s` shows those that are not over or cancelled", env.dirFlag())
 	case len(plans) > 1:
 		return usagef("there are %d plans; give an outpost and a plan's number, as `meridian conjunction list%s` shows them", len(plans), env.dirFlag())
 	}
 	plan := plans[0]
-	outpost, err := env.Client(ctx, plan.Outpost)
-	if err != nil {
-		return err
-	}
-	if _, err := outpost.CancelConjunction(ctx, &api.CancelConjunctionRequest{Id: plan.ID}); err != nil {
+	if err := cancelPlan(ctx, env, plan.Outpost, plan.ID); err != nil {
 		return err
 	}
 	return env.Print(map[string]any{"outpost": plan.Outpost, "id": plan.ID, "cancelled": true}, func(w io.Writer) {
 		fmt.Fprintf(w, "Cancelled %s's plan %d. If it goes dark now, every outpost's finality waits for it.\n", plan.Outpost, plan.ID)
 	})
+}
+
+func cancelPlan(ctx context.Context, env *Env, at string, id uint64) error {
+	outpost, err := env.Client(ctx, at)
+	if err != nil {
+		return err
+	}
+	if _, err = outpost.CancelConjunction(ctx, &api.CancelConjunctionRequest{Id: id}); client.Reason(err) == api.ReasonVaultPending {
+		return fmt.Errorf("%w; repeat `meridian conjunction cancel %s %d%s` until it says that there is no such plan", err, at, id, env.dirFlag())
+	}
+	return err
 }

@@ -123,7 +123,13 @@ func (s *service) CancelConjunction(ctx context.Context, in *api.CancelConjuncti
 	if in.Id == 0 {
 		return nil, malformed("give the id of the plan, as ListConjunctions shows it")
 	}
-	return s.change(ctx, apiconnect.LedgerCancelConjunctionProcedure, in, ledger.Control{CancelPlan: in.Id})
+	const procedure = apiconnect.LedgerCancelConjunctionProcedure
+	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.Done, error) {
+		if err := s.control(ctx, procedure, in, ledger.Control{Call: call, CancelPlan: in.Id}); err != nil {
+			return nil, err
+		}
+		return &api.Done{Vault: s.node.AwaitVault(ctx)}, nil
+	})
 }
 
 func (s *service) SetLead(ctx context.Context, in *api.SetLeadRequest) (*api.Done, error) {

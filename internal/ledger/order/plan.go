@@ -83,13 +83,12 @@ func (s *State) CancelPlan(id uint64) error {
 // keepPlans makes the promises that are due and forgets the plans that are over.
 func (s *State) keepPlans(count entry.Number) {
 	over := func(p Plan) bool { return p.Until <= s.Reading }
-	due := func(p Plan) bool { return !p.Promised && p.PromiseAt <= s.Reading }
-	if !slices.ContainsFunc(s.Plans, over) && !slices.ContainsFunc(s.Plans, due) {
+	if !slices.ContainsFunc(s.Plans, over) && !slices.ContainsFunc(s.Plans, s.due) {
 		return
 	}
 	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), over)
 	for i, p := range s.Plans {
-		if due(p) {
+		if s.due(p) {
 			s.Plans[i].Promised = true
 			s.promise(p.Until, count)
 		}
@@ -115,3 +114,12 @@ func (s *Stamps) FollowContacts(lead time.Duration, until entry.Time, count entr
 func (s *Schedule) ForgetUnpromised() {
 	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), func(p Plan) bool { return !p.Promised })
 }
+
+// ForgetOverdue drops the plans whose promises are due and have not been made, and counts them.
+func (s *State) ForgetOverdue() int {
+	had := len(s.Plans)
+	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), s.due)
+	return had - len(s.Plans)
+}
+
+func (s *State) due(p Plan) bool { return !p.Promised && p.PromiseAt <= s.Reading }

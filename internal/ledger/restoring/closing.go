@@ -140,6 +140,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		if err := rc.openWith(m); err != nil {
 			return err
 		}
+		rc.forgetOverduePlans()
 		rc.leaveRoom() // or all that it must show again might not become final before its clock has passed the floor
 		rc.ReopenUnclaimed()
 	}
@@ -148,6 +149,14 @@ func (rc *Restorer) learn(m *closing.Move) error {
 	s.HeldAtPromise = nil
 	s.Closings, s.Pinned, rc.Streams.LinkCursor, rc.Streams.Refuted = append(slices.Clone(s.Closings), *c), 0, nil, 0
 	return nil
+}
+
+// forgetOverduePlans keeps a promise from going out as the recovery ends. Its plan may have been cancelled
+// since the copy was made, and the operator would have no time to say so. It needs the lock.
+func (rc *Restorer) forgetOverduePlans() {
+	if rc.Format.Get() >= formats.V6 && rc.Order.ForgetOverdue() > 0 {
+		rc.Log.Warn("a conjunction whose promise fell due before the restore ended has been dropped; plan it again if it is still to come")
+	}
 }
 
 // heardAfter is the watermarks that a cut gives its stream, of which so many entries are held.

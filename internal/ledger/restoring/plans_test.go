@@ -2,6 +2,7 @@ package restoring_test
 
 import (
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -15,4 +16,25 @@ func TestARestoreKeepsTheConjunctionsThatItsCopyHasPlanned(t *testing.T) {
 	closeAll(o, 8, 0)
 	o.Tick(Day)
 	Want(t, "whether it has promised the blackout", int64(o.Summary().Watermark.Time) >= int64(plan.End), true)
+}
+
+func TestARestoreMakesNoPromiseThatMayBeUnwanted(t *testing.T) {
+	for name, test := range map[string]struct {
+		moved  bool
+		outage time.Duration
+	}{
+		"the old site's":                  {moved: true},
+		"one that fell due in the outage": {outage: Day + time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := NewFoundedOutposts(t)[Mars]
+			plan := ledger.NewPlan(o.Clock.Add(2*Day), 14*Day, Day, 0)
+			Must(t, o.Control(ledger.Control{Plan: &plan}))
+			Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: 8, Moved: test.moved}}))
+			o.Tick(test.outage)
+			closeAll(o, 8, 0)
+			o.Tick(Day)
+			Want(t, "whether it has promised the blackout", int64(o.Summary().Watermark.Time) >= int64(plan.End), false)
+		})
+	}
 }

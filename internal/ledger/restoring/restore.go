@@ -39,6 +39,8 @@ type Restore struct {
 	From *recovery.Standing `json:",omitempty"`
 	// Vault, from Format6 on, is how far the outpost's vault went when the restore read it. It is nil if the restore did without.
 	Vault shipping.Ends `json:",omitzero"`
+	// Moved, from Format6 on, says that the outpost has a new site, which its planned conjunctions don't darken.
+	Moved bool `json:",omitempty"`
 	// Ruling settles the entries of a tail that a restore by format 3 may or may not have had.
 	Ruling recovery.Ruling `json:",omitempty"`
 	// V1ID is set in place of Life by format 1.
@@ -91,7 +93,7 @@ func (rc *Restorer) Restore(r *Restore) error {
 	if !rc.State.Recovering() { // a backup made during a recovery lacks the same keys as the one before
 		s.KeysUpTo = rc.Streams.OwnCount()
 	}
-	if rc.Format.Get() < formats.V6 {
+	if r.Moved || rc.Format.Get() < formats.V6 {
 		rc.Order.ForgetUnpromised()
 	}
 	rc.Streams.LinkCursor = nil

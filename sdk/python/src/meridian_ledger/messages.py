@@ -349,7 +349,7 @@ class DatedPayment:
 class Done:
     """Done says that an operator's change is committed."""
     vault: str = ""
-    """Set by RevokeToken, as in an Answer."""
+    """Set by RevokeToken and CancelConjunction, as in an Answer."""
 
 
 @dataclass(kw_only=True, slots=True)
