@@ -265,17 +265,35 @@ func (c *closer) progress() string {
 	return "; " + fmt.Sprintf(awaited[wait.Reason], args...)
 }
 
+// mayHoldJoin has the outposts that may hold a join which this restored one lacks. A member
+// doesn't once it has said so during the restore. Only the leader knows.
+func (c *closer) mayHoldJoin(s *ledger.Summary, newcomer entry.Outpost) entry.Outposts {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	holders := s.Roster.Current() &^ (1 << c.home)
+	for o, p := range c.peers {
+		if p != nil && !p.Roster.Vacant.Has(newcomer) {
+			holders |= 1 << o
+		} else if p != nil && (p.Frozen() || p.Roster.Aside) {
+			holders &^= 1 << o
+		}
+	}
+	return holders
+}
+
 // wayOut says what to do if a restore waits for an outpost that may never answer.
 func (c *closer) wayOut(s *ledger.Summary) (advice string) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.wait.Reason != closing.Unheard || !c.state.leading.Load() {
+	wait := c.wait
+	c.mu.Unlock()
+	if wait.Reason != closing.Unheard || !c.state.leading.Load() {
 		return ""
 	}
-	for _, o := range c.wait.Outposts {
-		if name := c.Network().Name(o); s.Roster.Vacant.Has(o) {
+	sponsor, _ := s.Roster.Sponsor()
+	for _, o := range wait.Outposts {
+		if name, vacant := c.Network().Name(o), s.Roster.Vacant.Has(o); vacant && sponsor == c.home && c.mayHoldJoin(s, o) == 0 {
 			return fmt.Sprintf("; if %s has never started, run `meridian outpost retire %[1]s --unjoined`", name)
-		} else if advice == "" || !c.Network().Active().Has(o) {
+		} else if !vacant && (advice == "" || !c.Network().Active().Has(o)) {
 			advice = fmt.Sprintf("; if %s has retired since the copy was made, bring it back for a while with `meridian outpost move %[1]s --beside %s`", name, c.Network().Name(c.home))
 		}
 	}

@@ -155,6 +155,7 @@ func (p *rosterProgress) membership(o entry.Outpost) *api.Membership {
 }
 
 // keepsPaths fails if the other outposts would not stay connected after a leave, or without a newcomer that is turned away.
+// It also fails if that newcomer's join may only be missing from the copy that this outpost is restored from.
 func (r *Replica) keepsPaths(c *roster.Command) error {
 	if c == nil || c.Leave.None() && c.Withdraw == nil {
 		return nil
@@ -167,6 +168,9 @@ func (r *Replica) keepsPaths(c *roster.Command) error {
 		return fmt.Errorf("%w: without %s, no path of links would join %s and %s", ledger.ErrControl, p.net.Name(without), p.net.Name(a), p.net.Name(b))
 	}
 	if c.Withdraw != nil {
+		if holders := slices.Collect(r.closer.mayHoldJoin(p.Summary, *c.Withdraw).All()); p.Recovering && r.leading.Load() && len(holders) > 0 {
+			return fmt.Errorf("%w: %s may have joined, since %s has not reported lacking its join", ledger.ErrControl, p.net.Name(*c.Withdraw), p.net.Name(holders[0]))
+		}
 		if gap, found := p.net.Gap(p.net.Active() &^ (1 << *c.Withdraw)); found && p.Roster.Vacant.Has(*c.Withdraw) {
 			return refuse(*c.Withdraw, gap.From, gap.To)
 		}

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/roster"
 )
 
@@ -46,4 +47,23 @@ func TestANewcomerIsToldOfAMoveFromBeforeItStarted(t *testing.T) {
 	w.awaitRosterAt(Third, "the newcomer to hear of the move", hasMove)
 	w.severed = nil
 	w.awaitServing(Third)
+}
+
+func TestARestoredSponsorTurnsAwayNoOutpostWhoseJoinAnotherMayHold(t *testing.T) {
+	w := pairWorld(t, network.DefaultSpeed)
+	w.Must(w.seat(Near, Third))
+	w.pass(time.Minute)
+	backup := w.backUp(Near)
+	w.Restart(Third)
+	w.awaitRosterAt(Far, "the join", func(r *roster.Roster) bool { return r.First(entry.Join, Third) != nil })
+	w.Stop(Third)
+	w.Blackout(Near, true)
+	w.destroy(Near)
+	w.beginRestore(Near, backup, ledger.Restore{})
+	for range 2 { // before and after it has heard the other member
+		w.pass(5 * time.Minute)
+		w.requireRefusal(w.changeAt(Near, roster.Command{Withdraw: new(Third)}), "may have joined")
+		w.Require(!w.Leader(Near).alarmSays("--unjoined"), "its alarm advises what it refuses")
+		w.Blackout(Near, false)
+	}
 }
