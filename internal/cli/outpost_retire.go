@@ -46,8 +46,24 @@ func (c *retireOutpostCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	result := rosterResult{Outpost: c.Name, membershipReport: membershipReport{Membership: api.MemberRetired}}
-	if !a.Network.Active().Has(home) {
+	finish := func() error {
+		if result.Membership == api.MemberRetired {
+			if err := a.StopOutpost(home); err != nil {
+				return err
+			}
+		}
 		return env.Print(result, result.write)
+	}
+	done := !a.Network.Active().Has(home)
+	if done && c.Unjoined { // a restore may have undone that
+		_, roster, err := a.findSponsor(ctx)
+		if err != nil {
+			return err
+		}
+		done = int(home) >= len(roster.Members) || roster.Members[home].Membership.State == api.MemberRetired
+	}
+	if done {
+		return finish()
 	}
 	begin := c.announce
 	if c.Unjoined {
@@ -59,7 +75,7 @@ func (c *retireOutpostCommand) Run(ctx context.Context, env *Env) error {
 	}
 	if c.Wait && roster.Members[home].Membership.State != api.MemberRetired {
 		if roster, err = a.awaitRetired(ctx, home); errors.Is(err, errRetiredMeanwhile) {
-			return env.Print(result, result.write)
+			return finish()
 		} else if err != nil {
 			return err
 		}
@@ -73,7 +89,7 @@ func (c *retireOutpostCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	result.membershipReport = newMembershipReport(roster.Members[home].Membership)
-	return env.Print(result, result.write)
+	return finish()
 }
 
 // awaitRetired returns once a leaver says that it has retired. If `up` runs the network, the sponsor must have heard that too.
@@ -92,23 +108,29 @@ func (c *retireOutpostCommand) announce(ctx context.Context, env *Env, a *roster
 	if err != nil {
 		return nil, usagef("--forward-to: %w", err)
 	}
+	retired := func(r *api.Roster) bool {
+		return int(home) < len(r.GetMembers()) && r.Members[home].Membership.State == api.MemberRetired
+	}
 	roster, err := a.rosterAt(ctx, home)
-	if err != nil { // it may have been stopped after it retired
-		if roster, _ = a.rosterAt(ctx, into.Home()); int(home) >= len(roster.GetMembers()) {
-			return nil, err
+	if err != nil {
+		err = fmt.Errorf("%s must be running to leave; if it is destroyed, restore it first with `meridian outpost move`: %w", c.Name, err)
+	} else if !retired(roster) {
+		roster, err = a.call(home, func(at *client.Client) (*api.Roster, error) {
+			if err := c.ask(ctx, env, at); err != nil {
+				return nil, err
+			}
+			return at.RetireOutpost(ctx, &api.RetireOutpostRequest{ForwardTo: c.ForwardTo})
+		})
+		if client.Reason(err) != api.ReasonHalted {
+			return roster, err
 		}
 	}
-	if roster.Members[home].Membership.State == api.MemberRetired {
-		return roster, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("%s must be running to leave; if it is destroyed, restore it first with `meridian outpost move`: %w", c.Name, err)
-	}
-	return a.call(home, func(at *client.Client) (*api.Roster, error) {
-		if err := c.ask(ctx, env, at); err != nil {
-			return nil, err
+	if err != nil { // it may have been stopped or restored after it retired
+		if heirs, _ := a.rosterAt(ctx, into.Home()); retired(heirs) {
+			return heirs, nil
 		}
-		return at.RetireOutpost(ctx, &api.RetireOutpostRequest{ForwardTo: c.ForwardTo})
-	})
+	}
+	return roster, err
 }
 
 // ask shows what is at stake.

@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -46,6 +47,29 @@ func TestAnOutpostJoinsMovesAndRetiresInProduction(t *testing.T) {
 	o.run("verify", 0, "it has retired")
 }
 
+func TestALeaverThatIsRestoredAfterItHasRetiredLeavesTheAdminFolder(t *testing.T) {
+	o, stops := newProduction(t)
+	const retire = "outpost retire ceres --forward-to earth:1 --yes"
+	o.check(os.CopyFS(o.path("other/admin"), os.DirFS(o.path(".meridian/admin"))))
+	o.run("pay mars:1 earth:1 1.00 --wait final --timeout 2m", 0, "")
+	o.run(retire, 0, "")
+	labtest.Await(t, "Earth to call Ceres retired", func() bool {
+		out, _ := o.command("outpost list --dir other").Output()
+		return strings.Contains(string(out), "retired")
+	})
+	stops["ceres-1"]()
+	o.check(os.RemoveAll(o.path("machines/ceres-1/data")))
+	o.run("backup restore --from-peers --yes --dir machines/ceres-1", 0, "")
+	tokens, err := filepath.Glob(o.path("machines/ceres-1/*.token"))
+	o.check(errors.Join(err, os.Rename(tokens[0], o.path(".meridian/admin/ceres.token"))))
+	o.serve("ceres-1")
+	labtest.Await(t, "Ceres to answer", func() bool {
+		out, _ := o.command("balance ceres:1 --timeout 2s").CombinedOutput()
+		return strings.Contains(string(out), "halted")
+	})
+	o.run(retire, 0, "ceres has retired")
+}
+
 func TestAMoveStrandsNoPaymentInFlightAndNoOutpost(t *testing.T) {
 	o := newOperator(t)
 	o.write("network.toml", strings.Replace(twoOutposts, `"10s"`, `"4m"`, 1))
@@ -72,4 +96,21 @@ func TestAMoveStrandsNoPaymentInFlightAndNoOutpost(t *testing.T) {
 	labtest.Await(t, "Mars to serve", func() bool { return o.command("balance mars:1").Run() == nil })
 	o.run("balance mars:1", 0, "5.00")
 	o.run("pay mars:1 earth:1 1.00 --wait final", 0, "")
+}
+
+func TestOnlyRetireStopsARetiredOutpost(t *testing.T) {
+	o := newFundedMars(t)
+	const retire = "outpost retire mars --forward-to earth:1 --yes"
+	o.run("pay mars:1 earth:1 1.00 --wait final --timeout 2m", 0, "")
+	o.run("fault blackout mars", 0, "") // so that it has not retired before the command ends
+	o.run(retire, 0, "")
+	o.run("fault restore mars", 0, "")
+	leaver := o.lab().ReplicasAt(mars)[0]
+	o.awaitText("outpost list", "retired")
+	if leaver.PID() == 0 {
+		t.Error("a listing has stopped it")
+	}
+	if o.run(retire, 0, "mars has retired"); leaver.PID() != 0 {
+		t.Error("it still runs")
+	}
 }

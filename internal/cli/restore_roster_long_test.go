@@ -50,16 +50,25 @@ func TestARestoreOfEveryMemberCanTurnAwayAnOutpostThatNeverStarted(t *testing.T)
 	o.run("fault kill vesta", 0, "")
 	o.run("pay earth:1 mars:1 1.00 --wait final", 0, "")
 	for _, name := range []string{"earth", "mars"} {
+		o.run("backup create "+name+"-monday --replica "+name+"/leader", 0, "")
+	}
+	o.restoreAllWithoutVesta(func(string) string { return "--from-vault" })
+	// Those backups lack the turning away, which the admin folder has by now.
+	o.restoreAllWithoutVesta(func(name string) string { return name + "-monday --discard vault" })
+}
+
+func (o *operator) restoreAllWithoutVesta(from func(outpost string) string) {
+	for _, name := range []string{"earth", "mars"} {
 		o.run("fault kill "+name, 0, "")
 		o.run("fault wipe "+name, 0, "")
 	}
 	for _, name := range []string{"earth", "mars"} {
-		o.run("backup restore --from-vault --yes --replica "+name+"/1", 0, "")
+		o.run("backup restore "+from(name)+" --yes --replica "+name+"/1", 0, "")
 		o.run("fault restart "+name, 0, "")
 	}
-	awaitAdvice(t, o, "outpost retire vesta --unjoined")
+	awaitAdvice(o.t, o, "outpost retire vesta --unjoined")
 	o.run("outpost retire vesta --unjoined --yes", 0, "vesta has retired")
-	labtest.Await(t, "both to serve", func() bool {
+	labtest.Await(o.t, "both to serve", func() bool {
 		return o.command("balance earth:1").Run() == nil && o.command("balance mars:1").Run() == nil
 	})
 	o.run("pay mars:1 earth:1 4.00 --wait final", 0, "")

@@ -17,8 +17,8 @@ import (
 	"meridian.example/meridian/internal/replica/vault"
 )
 
-// FollowRoster brings the admin folder's network file up to date with an outpost's roster. If Start is
-// running the network, it stops the outposts that have retired. The caller must hold the admin folder's lock.
+// FollowRoster brings the admin folder's network file up to date with an outpost's roster.
+// The caller must hold the admin folder's lock.
 func (l *Lab) FollowRoster(ctx context.Context, roster *api.Roster) (err error) {
 	n := l.Network.Clone()
 	for slot, m := range roster.Members {
@@ -36,11 +36,6 @@ func (l *Lab) FollowRoster(ctx context.Context, roster *api.Roster) (err error) 
 		}
 		if _, n, err = replica.ReadSite(n, m.Site); err != nil {
 			return err
-		}
-		if edition == network.Retired && slot < len(l.Network.Outposts) {
-			if err := l.StopOutpost(entry.Outpost(slot)); err != nil {
-				return err
-			}
 		}
 	}
 	if reflect.DeepEqual(n, l.Network) {
