@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Not covered.** Once a waiting restore has run long enough to cut a snapshot, that log is gone, and it is ranked as before.
+**After a snapshot.** A waiting restore that had cut a snapshot no longer had that log, and was not checked. From format 6 a restore's first command has an outline of its copy's committed terms, which the state keeps until the restore ends.
+An outline doesn't show whether a side had any requests, so such a restore is taken to have some. `copies.TestAWaitingRestoreIsOneSideOfAForkAfterItsSnapshotToo` failed before. This case was not run on real processes.

@@ -158,6 +158,8 @@ type Standing struct {
 	// Term and Index are those of the last entry of that life's log.
 	Term  uint64 `json:",omitempty"`
 	Index uint64 `json:",omitempty"`
+	// Outline has the term, last index and checksum of each of that log's committed terms. It is nil before Format6.
+	Outline [][3]uint64 `json:",omitempty"`
 }
 
 // RankAfter gives a life at least the rank that it asks for, and more than the last life's. Two restores at one instant must not have one rank.

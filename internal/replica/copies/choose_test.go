@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 // copyOf makes a copy from a picture of its log, such as "1.ab 2.c|d". A digit sets the term, a letter is a request
@@ -220,4 +221,18 @@ func TestARestoreThatRecordedNoSourceIsComparedWithNothing(t *testing.T) {
 	waiting.From = nil
 	wantRefused(t, unplaced, "backup / data", waiting, copyOf("backup", "1.a"))
 	wantChosen(t, "data", 5, waiting)
+}
+
+func TestAWaitingRestoreIsOneSideOfAForkAfterItsSnapshotToo(t *testing.T) {
+	outlined := func(name, picture string, terms ...raftgroup.Span) *Copy {
+		c := copyOf(name, picture).holding(2)
+		c.Terms = append(raftgroup.Terms{{Term: 1, Last: 2, Sum: '.'}}, terms...)
+		return c
+	}
+	disk := outlined("disk", "1.a 2.xy", raftgroup.Span{Term: 2, Last: 5, Sum: 'x'})
+	data := copyOf("data", "1.a 2.xy 3....>.").waitingSince(1, disk).holding(2)
+	wantRefused(t, forked, "data / vault", data, outlined("vault", "1.a 2.b", raftgroup.Span{Term: 2, Last: 4, Sum: 'b'}))
+	wantRefused(t, forked, "data / vault", data, outlined("vault", "1.a 2.bcd", raftgroup.Span{Term: 2, Last: 6, Sum: 'b'}))
+	wantChosen(t, "data", 10, data, disk, outlined("backup", "1.a"))
+	wantChosen(t, "vault", 6, data, outlined("vault", "1.a 2.xyz", raftgroup.Span{Term: 2, Last: 6, Sum: 'x'}))
 }

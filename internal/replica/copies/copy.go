@@ -57,15 +57,25 @@ func (c *Copy) standing() *ledger.Standing {
 	}
 	s, last := c.Own, c.Last()
 	s.Term, s.Index = last.Term, last.Index
+	for _, span := range c.Terms {
+		s.Outline = append(s.Outline, [3]uint64{span.Term, span.Last, span.Sum})
+	}
 	return &s
 }
 
-// beforeRestore is the log that standing speaks of, or nil if that is not known.
+// beforeRestore is the log that standing speaks of, or nil if that is not known. If a snapshot has covered it, it has only Terms, and no Log.
 func (c *Copy) beforeRestore() *Copy {
-	if c.Waiting {
+	if !c.Waiting {
+		return c
+	} else if c.Origin != nil || c.From.Outline == nil {
 		return c.Origin
 	}
-	return c
+	var origin Copy
+	for _, span := range c.From.Outline {
+		origin.Terms = append(origin.Terms, raftgroup.Span{Term: span[0], Last: span[1], Sum: span[2]})
+		origin.Base, origin.Commit = span[1], span[1]
+	}
+	return &origin
 }
 
 // requestedFrom reports whether the copy may have a request at or after an index.
@@ -75,7 +85,9 @@ func (c *Copy) requestedFrom(index uint64) bool {
 
 // parting gives the first index at which the logs of two copies of one life are seen to differ.
 func parting(a, b *Copy) (index uint64, differ bool) {
-	index, differ = partingOfEntries(a, b)
+	if a.Log != nil && b.Log != nil {
+		index, differ = partingOfEntries(a, b)
+	}
 	if at, outlined := a.Terms.Parting(b.Terms); outlined && (!differ || at < index) {
 		return at, true
 	}
