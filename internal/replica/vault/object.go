@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
@@ -79,9 +80,12 @@ func (v *Vault) put(name string, data []byte) error {
 		return fmt.Errorf("%s would have %d bytes, which is more than an object may", name, len(data))
 	}
 	// Another share can be mounted in the vault's place at any time. The first look keeps the object out of it,
-	// and the second keeps an object that went there after all from counting as stored.
-	if err := v.checkInPlace(); err != nil {
-		return err
+	// and the second keeps an object that went there after all from counting as stored. On a slow store,
+	// the look after one object serves as the look before the next.
+	if v.now() >= time.Duration(v.seenUntil.Load()) {
+		if err := v.checkInPlace(); err != nil {
+			return err
+		}
 	}
 	if err := v.store.Put(v.root+name, data); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -38,6 +39,8 @@ type bucket struct {
 	// prefix is empty, or ends with a slash.
 	prefix   string
 	patience time.Duration
+	// plain is set once the server has said that it has no conditional writes.
+	plain atomic.Bool
 }
 
 // Bucket is the store at s3://bucket/prefix. The server and the region come from the URL's parameters
@@ -129,12 +132,24 @@ func (b *bucket) request(what string, do func(ctx context.Context, allow func(by
 	return fmt.Errorf("%s in %s: %w", what, b, err)
 }
 
-// Put asks the server to keep an object that it has. Some servers ignore that, and nothing rests on it.
+// Put asks the server to keep an object that it has. Some servers ignore or refuse that, and nothing rests on it.
 func (b *bucket) Put(name string, data []byte) error {
+	plain := b.plain.Load()
+	err := b.put(name, data, plain)
+	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.StatusCode == http.StatusNotImplemented && !plain {
+		b.plain.Store(true)
+		return b.put(name, data, true)
+	}
+	return err
+}
+
+func (b *bucket) put(name string, data []byte, plain bool) error {
 	// A multipart upload drops the condition, and leaves its parts behind if the process dies.
 	// The server checks the MD5, so the body needs no signature in chunks, which not every server reads.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	options.SetMatchETagExcept("*")
+	if !plain {
+		options.SetMatchETagExcept("*")
+	}
 	return b.request("write "+name, func(ctx context.Context, allow func(int64)) error {
 		allow(int64(len(data)))
 		// net/http may go on reading a body after its request has failed, so it gets a copy.

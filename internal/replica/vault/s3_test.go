@@ -160,3 +160,15 @@ func TestOnlyAPathIsTakenForAFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerWithNoConditionalWritesIsAStore(t *testing.T) {
+	t.Parallel()
+	sound := vaulttest.FakeS3(t)
+	vaulttest.Contract(t, openBucket(t, "s3://vaults/mars"+vaulttest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("If-None-Match") != "" {
+			http.Error(w, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
+			return
+		}
+		sound.ServeHTTP(w, r)
+	}))))
+}

@@ -1,12 +1,16 @@
 package vault
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net/url"
 	"os"
+	"sync/atomic"
+	"time"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -61,7 +65,17 @@ type marker struct {
 	Owner
 	// Making is random. It tells a vault from one that was made again in its place.
 	Making string `json:"making"`
+	// Sum is the CRC-32 of the text before it. A marker from before format 6 has none.
+	Sum string `json:"sum,omitempty"`
 }
+
+const (
+	sumField = `,"sum":`
+	// mendMarker is all that a damaged marker needs, since every object proves whose it is.
+	mendMarker = "delete it and make the vault again, which keeps its content"
+)
+
+func markerSum(text []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) }
 
 // Vault is a store that has been found to be an outpost's vault or backup.
 type Vault struct {
@@ -75,6 +89,8 @@ type Vault struct {
 	root string
 	// making is the marker's.
 	making string
+	// seenUntil is the time up to which the last look at the marker is about as fresh as a new one would be.
+	seenUntil atomic.Int64
 }
 
 func (v *Vault) String() string { return v.store.String() }
@@ -93,8 +109,9 @@ func readMarker(s Store) (m marker, err error) {
 	if err != nil {
 		return m, err
 	}
-	if json.Unmarshal(data, &m) != nil || m.Version == 0 || m.Outpost == "" || m.Kind == "" {
-		return marker{}, disk.Corruptf("%s in %s is malformed; delete it and make the vault again, which keeps its content", markerName, s)
+	summed, _, _ := bytes.Cut(data, []byte(sumField))
+	if json.Unmarshal(data, &m) != nil || m.Version == 0 || m.Outpost == "" || m.Kind == "" || m.Sum != "" && m.Sum != markerSum(summed) {
+		return marker{}, disk.Corruptf("%s in %s is malformed; %s", markerName, s, mendMarker)
 	}
 	return m, disk.CheckVersion("the vault at "+s.String(), m.Version, version)
 }
@@ -106,18 +123,41 @@ func Open(s Store, owner Owner) (*Vault, error) {
 	case err != nil:
 		return nil, err
 	case m.Owner != owner:
-		return nil, fmt.Errorf("%w: %s holds the data of %s, and this is %s", ErrForeign, s, m.Owner, owner)
+		return nil, m.foreignTo(owner, s)
 	}
 	return &Vault{Owner: owner, Kind: m.Kind, store: s, root: url.QueryEscape(owner.Outpost+"."+owner.Network) + "/", making: m.Making}, nil
 }
 
+func (m marker) foreignTo(owner Owner, s Store) error {
+	err := fmt.Errorf("%w: %s holds the data of %s, and this is %s", ErrForeign, s, m.Owner, owner)
+	if m.String() == owner.String() {
+		err = fmt.Errorf("%w with another genesis", err)
+	}
+	if m.Sum == "" {
+		err = fmt.Errorf("%w; if it is the right place, then its %s is damaged, so %s", err, markerName, mendMarker)
+	}
+	return err
+}
+
 // checkInPlace fails unless the store is still the vault that was opened.
 func (v *Vault) checkInPlace() error {
+	began := v.now()
+	v.seenUntil.Store(0)
 	now, err := openAs(v.store, v.Owner, v.Kind)
 	if err == nil && now.making != v.making {
 		return fmt.Errorf("the %s at %s has been made again", v.Kind, v)
+	} else if ended := v.now(); err == nil {
+		v.seenUntil.Store(int64(ended + ended - began))
 	}
 	return err
+}
+
+// now is 0 unless a Keeper times the store.
+func (v *Vault) now() time.Duration {
+	if watched, ok := v.store.(*watchedStore); ok {
+		return watched.now()
+	}
+	return 0
 }
 
 // openAs is Open for a writer.
@@ -134,9 +174,10 @@ func Create(s Store, owner Owner, kind Kind) (*Vault, error) {
 	if v, err := openAs(s, owner, kind); !errors.Is(err, ErrMissing) {
 		return v, err
 	}
-	data, err := json.Marshal(marker{version, kind, owner, rand.Text()})
+	data, err := json.Marshal(marker{version, kind, owner, rand.Text(), ""})
 	if err == nil {
-		err = s.Put(markerName, append(data, '\n'))
+		data = bytes.TrimSuffix(data, []byte("}"))
+		err = s.Put(markerName, fmt.Appendf(data, "%s%q}\n", sumField, markerSum(data)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("make a %s at %s: %w", kind, s, err)
