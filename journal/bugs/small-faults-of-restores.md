@@ -1,0 +1,16 @@
+# Small faults of restores, vaults and the roster that are left
+
+Testers, all models, noted these without a script. Another model went through them by reading, and ran none of them. Those that were fixed have files of their own.
+
+| Fault | Outcome |
+|---|---|
+| After the sheet of `backup compare` has paid a row, a retry with a `payee_name` gets `key_reused` | Left, and now in the command's help. A copy has only a hash of that name, so the sheet can't repeat it. Nothing is paid twice |
+| For up to 10 s after a running outpost's vault is put back to an older copy, a cancellation answers `stored` | Left. The command is in the vault behind a gap, at which a restore stops and says so, and the next survey mends it. Seeing it sooner costs a request for each object |
+| One flipped bit in a file that two snapshots share leaves neither whole | Left. The vault has one copy of those bytes, and the restore refuses rather than guess |
+| A contact plan with no column of rates or delays is refused | The manual was unclear. The refusal keeps a column in other units from being ignored |
+| `backup compare vault` compares the running lineage with itself once the earlier ones are pruned | Left. Only lineages of which nothing was dropped are pruned, so the answer is true |
+| In a rolling upgrade with the vault away, `slow_replica` says that the restarted replica isn't heard | Not looked into |
+| A site has no vault, so another admin folder keeps the old one after `outpost move --vault` | Not looked into |
+| Edits by hand to a moved outpost's addresses are overridden while the file has an older `edition` | Not looked into |
+| A newcomer whose only relay goes into a planned conjunction may hold up finality | Not looked into. The manual says so of any outpost behind that relay |
+| An account that is opened under a lead is `unknown_payee` elsewhere for that long | Left. A payment must sort after its payee's opening |
