@@ -12,7 +12,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
-	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -149,7 +148,7 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 // headerBytes is the memory of a request's headers and path.
 func headerBytes(r *http.Request) int64 {
 	const field = 96
-	bytes := 2*len(r.RequestURI) + len(r.Host) + len(r.Trailer)*(field+front.MaxHeaderBytes/100)
+	bytes := 2*len(r.RequestURI) + len(r.Host)
 	for name, values := range r.Header {
 		for _, value := range values {
 			bytes += field + len(name) + len(value)

@@ -144,8 +144,8 @@ func ofConnection(name string) bool {
 	return name == "Connection" || name == "Transfer-Encoding" || name == "Keep-Alive" || name == "Proxy-Connection" || name == "Upgrade"
 }
 
-func expectsContinue(h http.Header) bool {
-	return httpguts.HeaderValuesContainsToken(h["Expect"], "100-continue")
+func expectsContinue(expect ...string) bool {
+	return httpguts.HeaderValuesContainsToken(expect, "100-continue")
 }
 
 type datedText struct {

@@ -19,6 +19,8 @@ const (
 	watchAfter = 25 * time.Millisecond
 	// maxDiscard is how much of an unread request is skipped to keep its connection.
 	maxDiscard = 256 << 10
+	// slackBytes of dropped headers, or of input that waits, fit in what a connection and its call count as.
+	slackBytes = 1 << 10
 )
 
 // http1 is a connection that speaks HTTP/1, and the wire of its one call. The call runs on the goroutine that has read its headers.
@@ -41,9 +43,8 @@ type http1 struct {
 }
 
 func (h *http1) next() bool {
-	h.turn <- struct{}{}
 	c := h.conn
-	if h.closing {
+	if !h.awaitTurn() || h.closing {
 		return h.refuse(0)
 	}
 	c.socket.interrupted.Store(false)
@@ -61,8 +62,11 @@ func (h *http1) next() bool {
 		return h.refuse(http.StatusBadRequest)
 	}
 	call := new(Call)
-	h.body, h.invites, h.closing = r.Body, expectsContinue(r.Header) && r.ProtoMinor > 0, r.Close || r.ProtoMinor == 0
+	h.body, h.invites, h.closing = r.Body, expectsContinue(r.Header["Expect"]...) && r.ProtoMinor > 0, r.Close || r.ProtoMinor == 0
 	delete(r.Header, "Expect")
+	if r.Trailer = nil; len(head) > slackBytes { // all values share one array, which keeps those of the deleted headers
+		r.Header = r.Header.Clone()
+	}
 	call.begin(c, h, r)
 	h.mu.Lock()
 	h.call = call
@@ -75,6 +79,22 @@ func (h *http1) next() bool {
 		h.offerReading()
 	}
 	return !call.run() && !call.handedOver
+}
+
+// awaitTurn waits for the call before this one to end, which a feed may never do. It reports whether there was room to keep the input meanwhile.
+func (h *http1) awaitTurn() (kept bool) {
+	c, bytes := h.conn, int64(cap(h.conn.early))
+	switch {
+	case bytes <= slackBytes || len(h.turn) == 0:
+		kept = true
+	case c.place.Grow(bytes):
+		defer c.place.Grow(-bytes)
+		kept = true
+	default:
+		c.early = nil
+	}
+	h.turn <- struct{}{}
+	return kept
 }
 
 // awaitHeaders gives a request's headers once they are all in the buffer, or else the status to refuse it with.
@@ -127,7 +147,7 @@ func (h *http1) refuse(status int) bool {
 
 // offerReading follows the end of a request, after which the call needs the connection only for writing.
 func (h *http1) offerReading() {
-	h.body = nil
+	h.body, h.call.request.Trailer = nil, nil // no handler reads trailers, and there can be thousands
 	h.conn.socket.await(longAgo)
 	h.conn.release()
 	h.mu.Lock()

@@ -24,6 +24,8 @@ const (
 	emptyTable = 0x20
 	// A quiet connection has room for a table of smallTable short fields. A full one takes fullTableBytes, with its maps.
 	smallTable, fullTableBytes = 32, 24 << 10
+	// splitFieldBytes is the buffer that a table's decoder keeps, once a field has come in two frames.
+	splitFieldBytes = 2 * largeBuffer
 
 	// maxStreams is above all the feeds and payments that a token's share allows, so that no call waits for a stream of its connection.
 	maxStreams = 1 << 17
@@ -45,6 +47,9 @@ type http2Conn struct {
 	// These belong to the reader. decoder has the caller's table of headers, until the caller has emptied it for good. So many fields may be in it.
 	decoder *hpack.Decoder
 	fields  int
+	// split says that a block of headers has come in several frames, and tableBytes is what the connection counts for its decoder.
+	split      bool
+	tableBytes int64
 	// greeted says that the caller has sent its settings, and settled that it has acknowledged ours.
 	greeted, settled bool
 	// received is the part of connectionWindow that has been used.
@@ -52,6 +57,8 @@ type http2Conn struct {
 
 	mu      sync.Mutex
 	streams map[uint32]*stream
+	// mostStreams is the most that this map of streams has held.
+	mostStreams int
 	// lastID is the newest stream, and lastReset the newest that the server has reset.
 	lastID, lastReset uint32
 	ended             time.Time
@@ -154,13 +161,13 @@ func (h *http2Conn) readFrame() error {
 		return errProtocol
 	}
 	if h.settled && h.decoder != nil && h.emptiesTable(header) {
-		if h.decoder = nil; h.fields > smallTable {
-			h.conn.place.Grow(-fullTableBytes)
+		if h.decoder = nil; h.tableBytes > 0 {
+			h.conn.place.Grow(-h.tableBytes)
 		}
 	}
 	r.framer.ReadMetaHeaders = cmp.Or(h.decoder, r.tableless)
 	frame, err := r.framer.ReadFrameForHeader(header)
-	if header.Type == http2.FrameHeaders && !h.countTable(frame) {
+	if header.Type == http2.FrameHeaders && !h.countTable(header, frame) {
 		return errNoRoom
 	}
 	if err == nil {
@@ -207,11 +214,17 @@ func (h *http2Conn) emptiesTable(header http2.FrameHeader) bool {
 	return header.Type == http2.FrameHeaders && start < len(block) && block[start] == emptyTable
 }
 
+// staticField is a block of headers that changes no table.
+var staticField = []byte{0x82}
+
 // countTable counts the connection as larger, once its table of headers may be, and reports whether there was room.
-func (h *http2Conn) countTable(frame http2.Frame) bool {
-	if h.decoder == nil || h.fields > smallTable {
+func (h *http2Conn) countTable(header http2.FrameHeader, frame http2.Frame) bool {
+	if h.decoder == nil {
 		return true
 	}
+	// A decoder keeps the buffer that it read last. After an error here, the frame has had one too.
+	_, _ = h.decoder.Write(staticField)
+	_ = h.decoder.Close()
 	if f, ok := frame.(*http2.MetaHeadersFrame); ok && !f.Truncated {
 		for _, field := range f.Fields {
 			h.fields += 1 + int(field.Size())/128
@@ -219,7 +232,15 @@ func (h *http2Conn) countTable(frame http2.Frame) bool {
 	} else {
 		h.fields = smallTable + 1
 	}
-	return h.fields <= smallTable || h.conn.place.Grow(fullTableBytes)
+	more := -h.tableBytes
+	if h.fields > smallTable {
+		more += fullTableBytes
+	}
+	if h.split = h.split || !header.Flags.Has(http2.FlagHeadersEndHeaders); h.split {
+		more += splitFieldBytes
+	}
+	h.tableBytes += more
+	return more == 0 || h.conn.place.Grow(more)
 }
 
 func (h *http2Conn) handle(frame http2.Frame) error {
@@ -357,8 +378,17 @@ func (h *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	}
 	h.uncovered++
 	h.streams[s.id], h.lastID = s, s.id
+	h.mostStreams = max(h.mostStreams, len(h.streams))
 	go s.run()
 	return nil
+}
+
+// forget removes a stream. A map never shrinks, so one that is mostly empty is replaced. The caller holds the lock.
+func (h *http2Conn) forget(s *stream) {
+	const smallMap = 32
+	if delete(h.streams, s.id); h.mostStreams > smallMap && len(h.streams) < h.mostStreams/8 {
+		h.streams, h.mostStreams = maps.Collect(maps.All(h.streams)), len(h.streams)
+	}
 }
 
 // goAway tells the caller which calls were started, and has no more started. It reports whether none is in progress.

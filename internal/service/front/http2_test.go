@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -248,5 +249,34 @@ func FuzzFrames(f *testing.F) {
 		go func() { _, _ = io.Copy(io.Discard, conn) }()
 		_ = conn.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
 		_, _ = io.WriteString(conn, input)
+	})
+}
+
+func TestAConnectionKeepsNothingOfABurstOfCalls(t *testing.T) {
+	const connections, burst = 10, 4000
+	synctest.Test(t, func(t *testing.T) {
+		listener := piped(t, func(c *Call, _ *http.Request) {
+			c.Cover()
+			time.Sleep(time.Second)
+		})
+		var heap [connections + 1]runtime.MemStats
+		for i := range heap {
+			caller := newCaller(listener.dial(t))
+			for id := range uint32(burst) {
+				if err := caller.call(2*id+1, true); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(2 * time.Second)
+			synctest.Wait()
+			caller.heard = nil
+			runtime.GC()
+			runtime.GC() // which empties the pools
+			runtime.ReadMemStats(&heap[i])
+		}
+		// The test's own end of the connection is in that too.
+		if each := int64(heap[connections].HeapAlloc-heap[0].HeapAlloc) / connections; each > 4*quietBytes {
+			t.Errorf("an idle connection keeps %d KiB", each>>10)
+		}
 	})
 }

@@ -61,6 +61,10 @@ func newStream(h *http2Conn, f *http2.MetaHeadersFrame) (*stream, error) {
 	values := make([]string, len(f.RegularFields()))
 	for i, field := range f.RegularFields() {
 		name := http.CanonicalHeaderKey(field.Name)
+		if name == "Expect" {
+			s.invites = s.invites || !s.complete && expectsContinue(field.Value)
+			continue
+		}
 		earlier, repeated := r.Header[name]
 		if !repeated {
 			earlier = values[i : i : i+1]
@@ -77,9 +81,8 @@ func newStream(h *http2Conn, f *http2.MetaHeadersFrame) (*stream, error) {
 		return nil, s.errorOf(http2.ErrCodeProtocol)
 	}
 	if r.Host = cmp.Or(f.PseudoValue("authority"), r.Header.Get("Host")); !s.complete {
-		r.ContentLength, s.invites = s.left, expectsContinue(r.Header)
+		r.ContentLength = s.left
 	}
-	delete(r.Header, "Expect")
 	return s, nil
 }
 
@@ -340,7 +343,7 @@ func (s *stream) end(broken bool) {
 	}
 	s.cover()
 	h.mu.Lock()
-	delete(h.streams, s.id)
+	h.forget(s)
 	h.ended = time.Now()
 	done := h.retired && len(h.streams) == 0
 	h.mu.Unlock()
