@@ -16,9 +16,6 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// curlDefault is what curl sends unless told otherwise. Connect would answer it with no explanation.
-const curlDefault = "application/x-www-form-urlencoded"
-
 // admissionMux puts admission in front of every handler that Connect mounts.
 type admissionMux struct {
 	s     *service
@@ -108,7 +105,7 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
-	most := int64(rpc.MaxRequestBytes(g.pattern))
+	most, badHeader := int64(rpc.MaxRequestBytes(g.pattern)), checkHeaders(r.Header, g.class == classStream)
 	switch signsIn := g.pattern == apiconnect.LedgerSignInProcedure; {
 	case r.Method != http.MethodPost && g.ofLedger: // Connect would take a GET's request from its URL, unmetered
 		return malformed("every call is a POST, with its request as the body")
@@ -120,8 +117,8 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 		return rpc.Problemf(api.ReasonForbidden, "this call needs %s", g.needs)
 	case r.ContentLength > most:
 		return rpc.TooLarge(g.pattern)
-	case r.Header.Get("Content-Type") == curlDefault && g.ofLedger:
-		return malformed(`add the header "Content-Type: application/json"`)
+	case badHeader != nil && g.ofLedger:
+		return badHeader
 	case who.unwelcome, g.class == classPayment && g.s.node.Overloaded():
 		return errOverloaded
 	}

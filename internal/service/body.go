@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
@@ -53,7 +54,7 @@ var encodingHeaders = [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-
 // compressedBy gives the header that says that a request is compressed, or "".
 func compressedBy(r *http.Request) string {
 	for _, name := range encodingHeaders {
-		if r.Header.Get(name) == "gzip" {
+		if strings.EqualFold(r.Header.Get(name), "gzip") {
 			return name
 		}
 	}

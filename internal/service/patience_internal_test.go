@@ -85,7 +85,7 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 
 			const pay = apiconnect.LedgerPayProcedure
 			request, answer, start := httptest.NewRequestWithContext(t.Context(), http.MethodPost, pay, nil), &playedCall{ResponseRecorder: httptest.NewRecorder(), on: s.shares.connect()}, time.Now()
-			request.Header = http.Header{"Authorization": {"Bearer " + secret}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
+			request.Header = http.Header{"Authorization": {"Bearer " + secret}, "Content-Type": {rpc.ContentType}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
 			s.withAdmission(pay, accessOf(pay), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				time.Sleep(c.atLeader)
 				callerOf(r.Context()).recordProblem(errBusy)

@@ -41,8 +41,9 @@ const (
 
 // http2Conn is a connection that speaks HTTP/2.
 type http2Conn struct {
-	conn *conn
-	out  frameWriter
+	conn       *conn
+	out        frameWriter
+	unfinished unfinished
 
 	// These belong to the reader. decoder has the caller's table of headers, until the caller has emptied it for good. So many fields may be in it.
 	decoder *hpack.Decoder
@@ -195,10 +196,15 @@ func (h *http2Conn) readFrame() error {
 }
 
 func (h *http2Conn) reset(id uint32, code http2.ErrCode) error {
-	h.mu.Lock()
-	h.lastReset = max(h.lastReset, id)
-	h.mu.Unlock()
+	h.ignore(id)
 	return h.out.reset(id, code)
+}
+
+// ignore lets the caller go on sending a request that the server has ended.
+func (h *http2Conn) ignore(id uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lastReset = max(h.lastReset, id)
 }
 
 // emptiesTable reports whether the frame whose payload comes next in the buffer begins by emptying the table of headers.
@@ -250,6 +256,9 @@ func (h *http2Conn) handle(frame http2.Frame) error {
 	// A request may go on after the server has reset it, since the two may cross. After the caller's own end it may not (RFC 9113, 5.1).
 	over := !unused && id > h.lastReset && (s == nil || s.complete || s.reset)
 	h.mu.Unlock()
+	if f, ok := frame.(interface{ StreamEnded() bool }); ok && f.StreamEnded() || frame.Header().Type == http2.FrameRSTStream {
+		h.unfinished.ended(id)
+	}
 	switch f := frame.(type) {
 	case *http2.SettingsFrame:
 		return h.handleSettings(f)

@@ -280,3 +280,20 @@ func TestAConnectionKeepsNothingOfABurstOfCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEarlyAnswerIsNotOvertakenByItsReset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCaller(piped(t, func(c *Call, _ *http.Request) { c.WriteHeader(http.StatusUnauthorized) }).dial(t))
+		want := func(when, heard string) {
+			t.Helper()
+			if synctest.Wait(); strings.Join(c.heard, " ") != heard {
+				t.Errorf("%s the caller has heard %q, want %q", when, c.heard, heard)
+			}
+		}
+		_ = errors.Join(c.call(1, false), c.call(3, false), c.call(5, false))
+		want("at first", "401 401 401")
+		_ = errors.Join(c.WriteData(1, true, []byte("rest")), c.WriteRSTStream(3, http2.ErrCodeCancel), c.WriteData(5, false, []byte("more")))
+		time.Sleep(time.Second)
+		want("with one request unfinished", "401 401 401 NO_ERROR")
+	})
+}

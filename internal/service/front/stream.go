@@ -339,7 +339,7 @@ func (s *stream) end(broken bool) {
 	case broken:
 		_ = h.reset(s.id, http2.ErrCodeInternal) // a failure cuts the connection
 	case !complete:
-		_ = h.reset(s.id, http2.ErrCodeNo) // likewise
+		h.resetSoon(s.id)
 	}
 	s.cover()
 	h.mu.Lock()
