@@ -124,7 +124,10 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, furthe
 		fault, err = f.moved[place].overdraft(streams, before.Counts)
 	}
 	f.moved = f.moved[:0]
-	flows := f.flows.Take()        // while the last lots are hashed
+	flows := f.flows.Take()                                // while the last lots are hashed
+	if cap(f.moved) > 2*max(f.flows.largest, alwaysKept) { // the flows have shrunk
+		f.moved = nil
+	}
 	if err == nil && fault == "" { // before the merge, it would wait for the last step to be installed
 		err = f.sampleIfDue(streams)
 	}

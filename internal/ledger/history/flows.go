@@ -40,6 +40,8 @@ type Flows struct {
 	// list and earlier are the results of the last two calls of Take.
 	list, earlier []Flow
 	packed        entry.Packed
+	// largest is the most that a Take has needed of the present buffers, and smallTakes counts the last ones that needed far less.
+	largest, smallTakes int
 }
 
 // sums has the low 64 bits of an account's totals. in starts from the net of all earlier flows, so
@@ -183,9 +185,12 @@ func (fs *Flows) Take() []Flow {
 		fs.began[row], fs.remoteIn[row] = s.in, 0
 	}
 	clear(fs.touched)
-	fs.list, fs.earlier, fs.carries = fs.moves.appendFlows(list), fs.list, nil
+	list = fs.moves.appendFlows(list)
+	needed := max(len(list), (len(fs.moves.segments)-1)*segmentMoves)
+	fs.list, fs.earlier, fs.carries = list, fs.list, nil
 	fs.moves.clear()
-	return fs.list
+	fs.shrinkAfter(needed)
+	return list
 }
 
 // touchedRows counts the accounts that entries have named since the last Take, with "no account".

@@ -103,3 +103,25 @@ func TestHighNumbersAtManyOutpostsTakeLittleMemory(t *testing.T) {
 		t.Errorf("the pages of %d accounts take %d MiB to list", len(want), listed>>20)
 	}
 }
+
+func TestFlowsGiveBackTheMemoryOfLargeSteps(t *testing.T) {
+	var fs Flows
+	fs.Begin(book{many: true}, nil)
+	step := func(payments uint32) {
+		for i := range payments {
+			fs.Add(0, []entry.Entry{{From: entry.NewAccount(0, i+1), To: entry.NewAccount(1, i+1), Amount: 1}})
+		}
+		if flows := fs.Take(); len(flows) != 2*int(payments) {
+			t.Fatalf("%d payments gave %d flows", payments, len(flows))
+		}
+	}
+	step(100_000)
+	step(100_000)
+	large := fs.Bytes()
+	for range 100 {
+		step(400)
+	}
+	if fs.Bytes() > large/20 {
+		t.Errorf("small steps keep %d KiB of the %d that large ones took", fs.Bytes()>>10, large>>10)
+	}
+}
