@@ -2,6 +2,7 @@ package advising
 
 import (
 	"iter"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
@@ -12,6 +13,7 @@ type Copy []copiedTotals
 
 type copiedTotals struct {
 	rows  iter.Seq2[entry.Account, *row]
+	count int
 	based bool
 }
 
@@ -21,22 +23,24 @@ func (a *Author) Copy() (c Copy) {
 		t := a.totals[d.Receiver]
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		c = append(c, copiedTotals{t.rows.Freeze(&t.mu), d.Base != 0})
+		c = append(c, copiedTotals{t.rows.Freeze(&t.mu), t.rows.Len(), d.Base != 0})
 	}
 	return c
 }
 
 // Append encodes the totals as one string of bytes.
 func (c Copy) Append(buf []byte) []byte {
-	var all []byte
+	const usualRow = 20 // an account, a total of up to five bytes, and a stamp
+	start := len(buf)
 	for _, totals := range c {
+		buf = slices.Grow(buf, usualRow*totals.count)
 		for id, r := range totals.rows {
-			if all = wire.Uint(wire.Uint(wire.Uint(all, id), r.total.Hi), r.total.Lo); totals.based {
-				all = wire.Int(all, r.paid)
+			if buf = wire.Uint(wire.Uint(wire.Uint(buf, id), r.total.Hi), r.total.Lo); totals.based {
+				buf = wire.Int(buf, r.paid)
 			}
 		}
 	}
-	return wire.Bytes(buf, all)
+	return wire.BytesFrom(buf, start)
 }
 
 // Read reads what Append wrote, given the drafts that were saved with it.
