@@ -26,6 +26,7 @@ type moveOutpostCommand struct {
 	siteFlags
 	Discard    []string `placeholder:"COPY" sep:"none" help:"As for 'backup restore'. Give 'vault' if that was destroyed too."`
 	KeepTokens bool     `help:"As for 'backup restore'."`
+	Revoke     []string `placeholder:"ID" help:"As for 'backup restore'."`
 	consent
 	timeoutFlag
 }
@@ -110,8 +111,15 @@ func (c *moveOutpostCommand) plan(was *network.Network, roster *api.Roster, home
 			n.Links, kept = append(n.Links, l), append(kept, l)
 		}
 	}
-	if has, had := len(n.Outposts[home].Replicas), len(was.Outposts[home].Replicas); has < had {
-		return nil, nil, usagef("give --replica %d times, since %s has that many; `meridian replica remove` can shrink it afterwards", had, c.Name)
+	if site, old := &n.Outposts[home], &was.Outposts[home]; len(site.Replicas) < len(old.Replicas) {
+		if had := old.Listed().Count(); len(site.Replicas) != had {
+			return nil, nil, usagef("give --replica %d times, since %s has that many; `meridian replica add` or `remove` can change that afterwards", had, c.Name)
+		}
+		for slot, r := range old.Replicas { // the others keep their numbers
+			if r.Removed {
+				site.Replicas = slices.Insert(site.Replicas, slot, r)
+			}
+		}
 	}
 	return n, kept, nil
 }

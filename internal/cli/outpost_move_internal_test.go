@@ -27,3 +27,19 @@ func TestAMoveCountsOnlyMembersAsRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveNeedsNoAddressesForARemovedReplica(t *testing.T) {
+	was := &network.Network{Outposts: []network.Outpost{{}, {Replicas: []network.Replica{{API: "gone", Removed: true}, {}, {}, {}}}}}
+	c := &moveOutpostCommand{Delay: span(time.Second), Rate: "2Mbit/s", siteFlags: siteFlags{Replica: []string{"a,a,a", "b,b,b", "c,c,c"}}}
+	n, _, err := c.plan(was, &api.Roster{}, 1, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if o := &n.Outposts[1]; o.Listed() != was.Outposts[1].Listed() || o.Replicas[1].API != "a" || o.Replicas[3].API != "c" {
+		t.Errorf("the replicas are %v", o.Replicas)
+	}
+	c.Replica = c.Replica[:1]
+	if _, _, err := c.plan(was, &api.Roster{}, 1, 0); err == nil {
+		t.Error("one address did for three replicas")
+	}
+}

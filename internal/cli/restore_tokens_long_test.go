@@ -76,13 +76,13 @@ func TestRestoreRevivesNoRevokedToken(t *testing.T) {
 		t.Run(from, func(t *testing.T) {
 			o := newRunbook(t)
 			o.run("token issue --role gateway --at mars --out gateway.token", 0, "")
-			labelled, err := o.mars().IssueToken(t.Context(), &api.IssueTokenRequest{Role: api.RoleOperator, Label: token.AdminLabel})
-			o.check(err)
-			o.write("labelled.token", labelled.Secret)
+			if _, err := o.mars().IssueToken(t.Context(), &api.IssueTokenRequest{Role: api.RoleOperator, Label: token.AdminLabel}); err == nil {
+				t.Error("a token can pass for the admin folder's")
+			}
 			o.backUpMars("monday")
 			o.run("token issue --role operator --at mars --out operator.token", 0, "")
 			o.copyFile(adminToken, "admin.token")
-			leaked := []string{"gateway.token", "monday.token", "operator.token", "labelled.token", "admin.token"}
+			leaked := []string{"gateway.token", "monday.token", "operator.token", "admin.token"}
 			for _, file := range leaked {
 				o.run("token revoke "+file, 0, "Revoked")
 			}

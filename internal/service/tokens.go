@@ -91,6 +91,8 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, from 
 		return none, nil, malformed("a token's lifetime is from a second to 10 years")
 	case !entry.ValidText(in.Label):
 		return none, nil, malformed("a label is up to %d characters of valid UTF-8", entry.MaxMemoRunes)
+	case !(&ledger.Token{Label: in.Label}).IssuedHere(): // it would end at the next rotation
+		return none, nil, malformed("the label %q is kept for tokens that the outpost has not issued; choose another", in.Label)
 	}
 	now := s.node.TokenTime()
 	claims := token.Claims{Role: token.Role(in.Role), ReadOnly: in.ReadOnly, Expires: now.Add(lifetime + time.Second - 1)}

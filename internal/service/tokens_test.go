@@ -141,3 +141,12 @@ func TestAReplicaThatIsBehindCallsNoGoodTokenRevoked(t *testing.T) {
 	equal(t, "the error once it has caught up", pay(7), nil)
 	wantReason(t, pay(5), api.ReasonTokenRevoked)
 }
+
+func TestNoIssuedTokenPassesForAnAdminFolders(t *testing.T) {
+	t.Parallel()
+	operator := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}).Client(0, 0, client.Config{})
+	for _, label := range []string{token.AdminLabel, token.RestoreLabel} {
+		_, err := operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleGateway, Label: label})
+		wantReason(t, err, api.ReasonMalformed)
+	}
+}

@@ -31,7 +31,7 @@ const (
 )
 
 // AdminLabel is the label under which a token that the admin folder signed is listed. It proves
-// nothing, since an operator can give any token any label.
+// nothing, since earlier releases let an operator give it to any token.
 const AdminLabel = "made by the admin folder"
 
 // ID names a token in the ledger's records. It is not a secret, and never 0. A token's is odd.

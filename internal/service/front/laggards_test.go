@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // maxLaggards is what their share holds while the budget has plenty to spare.
@@ -37,23 +39,29 @@ func TestOnlySoManyUncoveredCallsWaitForTheirBodies(t *testing.T) {
 	}
 }
 
+// withYoungLaggards gives a server whose places are nearly all taken by callers that keep sending slow requests.
+func withYoungLaggards(t *testing.T) pipes {
+	const start, rest = "GET / HTTP/1.1\r\n", "Host: x\r\n\r\n"
+	listener := piped(t, func(*Call, *http.Request) {})
+	for i := range time.Duration(maxLaggards - 20) {
+		conn := listener.dial(t)
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		go func() {
+			time.Sleep(i * safeLag * 2 / 3 / maxLaggards)
+			for range 6 {
+				fmt.Fprint(conn, start)
+				time.Sleep(safeLag * 2 / 3)
+				fmt.Fprint(conn, rest)
+			}
+		}()
+	}
+	time.Sleep(safeLag)
+	return listener
+}
+
 func TestLaggardsThatStayYoungDoNotShutOutNewCallers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const start, rest = "GET / HTTP/1.1\r\n", "Host: x\r\n\r\n"
-		listener := piped(t, func(*Call, *http.Request) {})
-		for i := range time.Duration(maxLaggards - 20) {
-			conn := listener.dial(t)
-			go func() { _, _ = io.Copy(io.Discard, conn) }()
-			go func() {
-				time.Sleep(i * safeLag * 2 / 3 / maxLaggards)
-				for range 6 {
-					fmt.Fprint(conn, start)
-					time.Sleep(safeLag * 2 / 3)
-					fmt.Fprint(conn, rest)
-				}
-			}()
-		}
-		time.Sleep(safeLag)
+		listener := withYoungLaggards(t)
 		began := time.Now()
 		for range 10 {
 			conn := listener.dial(t)
@@ -68,6 +76,18 @@ func TestLaggardsThatStayYoungDoNotShutOutNewCallers(t *testing.T) {
 		if took := time.Since(began); took > safeLag/5 {
 			t.Errorf("ten new callers waited %v", took)
 		}
+		time.Sleep(5 * safeLag)
+	})
+}
+
+func TestKnownIssueSlowHeadersSlowNewConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, began := withYoungLaggards(t), time.Now()
+		for range 200 {
+			listener.dial(t).Close()
+		}
+		took := time.Since(began)
+		knowntest.ExpectFailure(t, took < safeLag, "200 new callers waited %v", took)
 		time.Sleep(5 * safeLag)
 	})
 }
