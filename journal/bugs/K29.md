@@ -8,3 +8,6 @@ A model [found this](../front.md#a-second-models-tests) when the server was writ
 
 We weighed two changes on paper, and built neither. A shorter hold would let the same flood cut off those handshakes. Dating a connection from its first slow request helps only until the flood learns to reconnect.
 What tells the two apart is their address, and a firewall's limit on connections for each address does that.
+
+`flood.TestUnreadAnswersStayWithinMemory/TLS` has such a flood. It failed once, when a new connection was not opened within the client's 2 s. The replica had four threads, and so one place for handshakes, on a host with a load of 80.
+That was not traced. Three more runs passed, as did three of the program from before [K28](K28.md) and [K22](K22.md).
