@@ -1,13 +1,11 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -80,25 +78,11 @@ func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, e
 	who := callerOf(ctx)
 	who.releasePage() // a stream has sent its last page
 	return func(l *ledger.Ledger) (none T, _ error) {
-		if !acquire(ctx, who.share.scans) {
-			return none, ctx.Err()
+		turn := scanTurn{caller: who}
+		defer turn.release()
+		if err := turn.await(ctx); err != nil {
+			return none, err
 		}
-		defer func() { <-who.share.scans }()
-		if meter := who.share.scanMeter(); s.shares.owes(meter) {
-			// One at a time, since what each will cost is not known until it has run.
-			if !acquire(ctx, who.share.lateScan) {
-				return none, ctx.Err()
-			}
-			defer func() { <-who.share.lateScan }()
-			if err := who.awaitTurn(ctx, meter, 0); err != nil {
-				return none, err
-			}
-		}
-		var slot gate.Slot
-		if !slot.Await(ctx, s.shares.room.scans, scanBytes) {
-			return none, cmp.Or[error](ctx.Err(), errOverloaded)
-		}
-		defer slot.Release()
 		if problem := who.takePage(ctx, 0); problem != nil {
 			return none, problem
 		}

@@ -13,20 +13,38 @@ type feedKey struct {
 	at      entry.Outpost
 	account entry.Account
 	ofAll   bool
+	// late starts at the time of its first page, and also gives the credits that wait.
+	late bool
 }
 
-// followedFeed has the entries that a feed has given, and whether as final.
+func (key feedKey) read(l *ledger.Ledger, cursor []byte, limit int) (ledger.Page, error) {
+	switch {
+	case key.ofAll:
+		return l.FeedOfAll(only(key.account), cursor, limit)
+	case key.late:
+		return l.FeedWithUnreleased(key.account, cursor, limit)
+	}
+	return l.Feed(key.account, cursor, limit)
+}
+
+// followedFeed has the entries that a feed has given, and whether as final. Those that it has shown while they waited are apart.
 type followedFeed struct {
-	cursor []byte
-	given  map[entry.ID]bool
+	cursor         []byte
+	since          entry.Time
+	given, waiting map[entry.ID]bool
 }
 
 func (x *examination) followFeeds() {
 	for home := range entry.Outpost(len(x.model.final)) {
 		for _, number := range []uint32{1, accountsEach} {
 			id := entry.NewAccount(home, number)
-			if x.follow(feedKey{x.at.Home, id, false}); home == x.at.Home {
-				x.follow(feedKey{home, id, true})
+			late := feedKey{at: x.at.Home, account: id, late: true}
+			if x.chance.IntN(20) == 0 {
+				delete(x.feeds, late)
+			}
+			x.follow(late)
+			if x.follow(feedKey{at: x.at.Home, account: id}); home == x.at.Home {
+				x.follow(feedKey{at: home, account: id, ofAll: true})
 			}
 		}
 	}
@@ -35,9 +53,13 @@ func (x *examination) followFeeds() {
 // follow reads a feed to its end, and requires that it has then given just what the model has.
 func (x *examination) follow(key feedKey) {
 	if x.feeds[key] == nil {
-		cursor, err := x.l.FeedCursor(ledger.Bound{Position: 1})
+		since := ledger.Bound{Position: 1}
+		if key.late {
+			since = ledger.Bound{Accepted: x.model.now}
+		}
+		cursor, err := x.l.FeedCursor(since)
 		x.must(err)
-		x.feeds[key] = &followedFeed{cursor, map[entry.ID]bool{}}
+		x.feeds[key] = &followedFeed{cursor, since.Accepted, map[entry.ID]bool{}, map[entry.ID]bool{}}
 	}
 	f, m := x.feeds[key], x.model.of(key.account)
 	// Away from the payee's home a release goes by the clock, and one from a third outpost is sure only once it is final.
@@ -45,10 +67,7 @@ func (x *examination) follow(key feedKey) {
 		return !key.ofAll && r.Dated() && r.To == key.account && (m.unreleased(r) || r.To.Home() != m.home && r.ReleaseAt() > m.now)
 	}
 	for more := true; more; {
-		page, err := x.l.Feed(key.account, f.cursor, 1+x.chance.IntN(50))
-		if key.ofAll {
-			page, err = x.l.FeedOfAll(only(key.account), f.cursor, 1+x.chance.IntN(50))
-		}
+		page, err := key.read(x.l, f.cursor, 1+x.chance.IntN(50))
 		if errors.Is(err, ledger.ErrNotFound) || errors.Is(err, ledger.ErrBadCursor) { // the outpost has yet to hear of the account, or of a restore or a join
 			x.seen["refused feeds"]++
 			return
@@ -59,6 +78,10 @@ func (x *examination) follow(key feedKey) {
 		}
 		for i := range page.Rows {
 			r := &page.Rows[i]
+			if key.late && r.Unreleased && r.To == key.account {
+				f.waiting[r.ID()] = true
+				continue
+			}
 			wasFinal, came := f.given[r.ID()]
 			if x.state("a feed", r); waits(r) || wasFinal || came && r.State != ledger.StateFinal {
 				x.Require(false, "the feed %+v gives %+v, which waits (%t) or has come before (%t)", key, *r, waits(r), came)
@@ -70,6 +93,9 @@ func (x *examination) follow(key feedKey) {
 		}
 	}
 	for _, r := range m.where(m.isUnbroken).rows {
+		if r.AcceptedAt < f.since && (r.To != key.account || r.ReleaseAt() < f.since) && !f.waiting[r.ID()] {
+			continue
+		}
 		unsure := r.Dated() && r.To == key.account && r.Outpost != r.To.Home() && !m.isFinal(r)
 		asFinal, came := f.given[r.ID()]
 		if overtaken := r.Outpost != m.home && !key.ofAll; !waits(r) && (m.isFinal(r) && !asFinal || !came && !unsure && !overtaken) {

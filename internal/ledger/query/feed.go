@@ -61,6 +61,9 @@ func (qs *Queries) releasedBefore(at moment, place *feedPlace, home entry.Outpos
 		return releasePlace{}, err
 	}
 	reach, err := dating.ReachAfter(at.calendar, at.view, home, start.seen[home])
+	if last := entry.Time(place.since - 1); reach.Time > last { // a leaver releases ahead, which reads don't show
+		reach.Time, reach.Last = last, entry.AnyStamp
+	}
 	return releasePlace{set: true, done: reach}, err
 }
 
@@ -121,11 +124,14 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	}
 	// belongs reports whether a row is from the feed's start or later. A dated credit belongs to the time of its release.
 	belongs := func(row *Row) (bool, error) {
-		if included := place.includes(&row.Entry, qs.Genesis); included || !row.Dated() {
+		switch included := place.includes(&row.Entry, qs.Genesis); {
+		case included || !row.Dated() || row.To != id:
 			return included, nil
-		}
-		if home != qs.Home && row.Outpost == home { // this goes by the clock, as in reachOf: its home's release may not be here yet
-			return row.To == id && int64(row.ReleaseAt()) >= place.since, nil
+		case int64(row.ReleaseAt()) >= place.since:
+			return true, nil
+		case home != qs.Home && (row.Outpost == home || row.State != StateFinal):
+			// Its home's release may not be here yet. One within that home goes by the clock, as in reachOf, and any other is judged once it is final.
+			return false, nil
 		}
 		start, err := atStart()
 		return start.waits(id, row), err

@@ -82,3 +82,35 @@ func TestAFeedThatStartsLaterGivesACreditAsFinalOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedAtAThirdOutpostGivesACreditAsFinalOrNotAtAll(t *testing.T) {
+	all, shop := NewFoundedOutposts(t), Account(Mars, 1)
+	earth, mars, ceres := all[Earth], all[Mars], all[Ceres]
+	Converge(all)
+	early, late := payDated(earth, shop, time.Hour), payDated(earth, shop, 5*time.Hour)
+	for _, o := range all {
+		o.Tick(2 * time.Hour)
+	}
+	mars.Hear(all...) // it releases the first
+	ceres.Tick(time.Hour)
+	cursor, err := ceres.FeedCursor(ledger.Bound{Accepted: ceres.Clock})
+	Must(t, err)
+	last := map[entry.ID]string{}
+	follow := func() {
+		page, err := ceres.FeedWithUnreleased(shop, cursor, 100)
+		Must(t, err)
+		cursor = page.Next
+		for _, row := range page.Rows {
+			last[row.ID()] = fmt.Sprint(row.State, row.Unreleased)
+		}
+	}
+	ceres.Hear(earth)
+	follow()
+	Want(t, "the late credit at first", last[late], "incoming true")
+	for _, o := range all {
+		o.Tick(4 * time.Hour)
+	}
+	Converge(all)
+	follow()
+	Want(t, "the last word of each credit", [...]string{last[early], last[late]}, [...]string{"", "final false"})
+}

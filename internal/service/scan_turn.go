@@ -1,0 +1,65 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"meridian.example/meridian/internal/service/gate"
+)
+
+// scanTurn is what a scan holds while it runs: a place among its token's scans, perhaps the one for a token in debt, and a slot.
+type scanTurn struct {
+	*caller
+	placed, late bool
+	room         gate.Slot
+	waited       time.Duration
+}
+
+// await takes those. It waits behind other scans for maxLineWait in all. The wait for the token's own debt comes on top, or a long scan's successor would never run.
+func (t *scanTurn) await(ctx context.Context) error {
+	if t.placed = t.queueFor(ctx, t.share.scans); !t.placed {
+		return cmp.Or[error](ctx.Err(), t.share.limits.overShare())
+	}
+	if meter := t.share.scanMeter(); t.shares.owes(meter) {
+		// One at a time, since what each will cost is not known until it has run.
+		if t.late = t.queueFor(ctx, t.share.lateScan); !t.late {
+			return cmp.Or[error](ctx.Err(), t.share.limits.overShare())
+		}
+		if err := t.awaitTurn(ctx, meter, 0); err != nil {
+			return err
+		}
+	}
+	lane := t.shares.room.scans
+	if !t.room.Take(lane, scanBytes) && !t.inTime(ctx, func(ctx context.Context) bool { return t.room.Await(ctx, lane, scanBytes) }) {
+		return cmp.Or[error](ctx.Err(), errOverloaded)
+	}
+	return nil
+}
+
+func (t *scanTurn) queueFor(ctx context.Context, places chan<- struct{}) bool {
+	select {
+	case places <- struct{}{}:
+		return true
+	default:
+		return t.inTime(ctx, func(ctx context.Context) bool { return acquire(ctx, places) })
+	}
+}
+
+func (t *scanTurn) inTime(ctx context.Context, wait func(context.Context) bool) bool {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, maxLineWait-t.waited)
+	defer cancel()
+	granted := wait(ctx)
+	t.waited += time.Since(start)
+	return granted
+}
+
+func (t *scanTurn) release() {
+	if t.room.Release(); t.late {
+		<-t.share.lateScan
+	}
+	if t.placed {
+		<-t.share.scans
+	}
+}
