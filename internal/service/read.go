@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -38,7 +39,9 @@ func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) 
 	}
 	who.reads++
 	l, err := barrier(ctx)
-	if err != nil {
+	if errors.Is(err, replica.ErrNoMajority) && who.waiter != nil && s.node.LogPaused() { // it began to wait before that, so it wasn't relayed
+		return nil, rpc.Problemf(api.ReasonDiskFull, "this replica has run short of disk space; ask again")
+	} else if err != nil {
 		return nil, err
 	}
 	// Only l is sure to know of every acknowledged revocation. The replica may have

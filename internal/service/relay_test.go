@@ -119,3 +119,41 @@ func TestARelayedCallThatIsAbandonedLeavesNoCharge(t *testing.T) {
 	}
 	eventually(t, "their memory to be given back", func() bool { return inUse() == 0 })
 }
+
+// fillsAfterARead is a replica whose disk fills while a call waits there.
+type fillsAfterARead struct {
+	service.Node
+	armed, full atomic.Bool
+}
+
+func (n *fillsAfterARead) LogPaused() bool { return n.full.Load() }
+
+func (n *fillsAfterARead) Read(ctx context.Context) (*ledger.Ledger, error) {
+	if n.full.Swap(n.armed.Load()) {
+		return nil, replica.ErrNoMajority
+	}
+	return n.Node.Read(ctx)
+}
+
+func TestAWaitSaysThatItsReplicasDiskHasFilled(t *testing.T) {
+	t.Parallel()
+	node := new(fillsAfterARead)
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: func(t testing.TB, r *folder.Replica) service.Node {
+		node.Node = rig.Real(t, r)
+		return node
+	}})
+	ctx := rig.Context(t)
+	rig.Must(n.Client(0, 0, client.Config{}).GetBalance(ctx, &api.GetBalanceRequest{Account: "earth-1:1"}))(t)
+	body := strings.NewReader(`{"payer":"earth-1:1","key":"unsent","wait_for":"final","wait":"1s"}`)
+	r := rig.Must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.Address(0, 0)+apiconnect.LedgerGetPaymentProcedure, body))(t)
+	r.Header = http.Header{"Authorization": {"Bearer " + n.Mint(token.Claims{Role: token.Operator})}, "Content-Type": {"application/json"}}
+	node.armed.Store(true)
+	response, err := http.DefaultClient.Do(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if answer := string(rig.Must(io.ReadAll(response.Body))(t)); !strings.Contains(answer, api.ReasonDiskFull) {
+		t.Errorf("the wait ends with %s", answer)
+	}
+}

@@ -9,6 +9,7 @@ Testers, all models, noted these with no script. Each test here failed before it
 | A pain.001 with a UTF-8 byte-order mark that declares ISO-8859-1 was paid with a garbled memo | It was decoded twice | The mark decides, as it did for UTF-16 | `sheet.TestEveryFormOfPain001GivesTheSamePayments` |
 | `T24:00:00` was refused as an execution time | Go's parser has no hour 24 | It is the next day's start | The same |
 | `outpost add` panicked while its sponsor was restored | It took the sponsor's roster to have the newcomer | It says to run it again. The race itself was not repeated | `cli.TestAnAddEndsWithAnErrorIfTheSponsorHasForgottenIt` |
+| A wait ended with a false `no_majority` as its follower's disk filled | Only a new call is passed to the leader | It gets `disk_full`, and its retry is passed on | `service.TestAWaitSaysThatItsReplicasDiskHasFilled` |
 | The TypeScript client ignored `signal` during `Locate` | Calls share that request, so it has no signal | A call stops waiting for it | `a signal ends a call that waits for the list of replicas` |
 
 **Cost.** A file with dates makes one more call in production.
