@@ -19,5 +19,5 @@ K1, K8, K16, K17 and `remade-last-entry-drops-cover` have marked tests, but have
 On e175e0c4, 28 storms checked 1.4 million calls, with 54 restores and 10 installed snapshots. On the fixed code, at commits from a83b0a7b to f8090099, 26 more ran.
 None forked, paid twice, overdrew, or lost more than a restore may. Of those 26, eight passed, four showed only known bugs, and seven failed for the harness or for rules that format 6 has outdated.
 
-**The other seven had waits that ended 2 to 7 s after a poll had the news.** The cores were very busy, and the cause was not found. The fix of `paused-reader-freezes-waits` is not ruled out.
-One of them also saw an unfreeze accepted for a closed account that was never frozen, which moves no money. Nobody has reviewed the seven changes to the recorder's rules.
+**The other seven had waits that ended 2 to 7 s after a poll had the news.** The cause was [a lack of CPU](slow-waits-on-busy-cores.md).
+Nobody has reviewed the seven changes to the recorder's rules.

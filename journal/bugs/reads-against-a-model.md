@@ -15,6 +15,8 @@ The model takes the sum that has cleared ahead from the ledger, since advices ar
 
 **Cost.** A list of incoming credits reads all of the account's pending credits while a dated one waits among those that have cleared, or an advice is ahead of the arrivals.
 
+One run of 48 failed in the checker, which took `clock_in_doubt` for a recorded refusal. It now lets only an unsettled key get that answer, any number of times.
+
 ## Differences that stay
 
 Behind a gap, only the entries that pay an account of this outpost are indexed. So during a catch-up its statement and its balance by date have those, while the books, searches and other outposts' accounts lack them.

@@ -41,6 +41,8 @@ func (a Answer) reach() Reach { return Reach{a.Final, a.Cleared, a.Arrived} }
 const (
 	reasonNoFunds   = "insufficient_funds"
 	reasonKeyReused = "key_reused"
+	// reasonClockInDoubt leaves its key unused.
+	reasonClockInDoubt = "clock_in_doubt"
 )
 
 // Accepted reports whether the request became an entry.

@@ -247,6 +247,10 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"wrong receipt", RuleExactlyOnce, "its receipt", func(r *run) { r.Holds(1, 2, wantAmount(5)) }},
 		{"retry gets another id", RuleRetry, "number 5", func(r *run) { r.attempts[1].Number = 5 }},
 		{"retry is not replayed", RuleRetry, "false", func(r *run) { r.attempts[1].Replayed = false }},
+		{"retry meets a doubt", RuleRetry, "only a new request", func(r *run) {
+			r.attempts[1].Answer, r.attempts[1].Called = Answer{Reason: reasonClockInDoubt}, r.attempts[0].Returned+1
+			r.attempts[1].Returned = r.attempts[1].Called + 1
+		}},
 		{"reused key is taken", RuleRetry, "both", func(r *run) { r.attempts[5].Answer = r.attempts[1].Answer }},
 		{"true retry is refused", RuleRetry, "said to be reused", func(r *run) { r.attempts[5].Fields = r.attempts[0].Fields }},
 		{"reference paid twice", RuleRetry, "and then again", func(r *run) {
