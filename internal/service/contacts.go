@@ -136,7 +136,7 @@ type contactList struct {
 }
 
 func (s *service) GetContacts(ctx context.Context, in *api.GetContactsRequest) (*api.ContactPlan, error) {
-	found, err := inspect(ctx, s, gated(ctx, s, func(l *ledger.Queries) (contactList, error) {
+	found, err := inspect(ctx, s, gated(ctx, func(l *ledger.Queries) (contactList, error) {
 		plan := l.Summary().Contacts
 		var since entry.Time
 		if in.Upcoming > 0 {

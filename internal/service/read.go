@@ -73,11 +73,11 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 
 // scan is read for work that may be long. Only a few run at once, and fewer for one token.
 func scan[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, error)) (T, error) {
-	return read(ctx, s, gated(ctx, s, f))
+	return read(ctx, s, gated(ctx, f))
 }
 
 // gated makes f wait for its turn and for a slot, and charges the token for its time and for its result. f's searches end with ctx.
-func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, error)) func(*ledger.Ledger) (T, error) {
+func gated[T any](ctx context.Context, f func(*ledger.Queries) (T, error)) func(*ledger.Ledger) (T, error) {
 	who := callerOf(ctx)
 	who.releasePage() // a stream has sent its last page
 	return func(l *ledger.Ledger) (none T, _ error) {

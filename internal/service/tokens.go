@@ -224,7 +224,7 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 		}
 		after = last - 1
 	}
-	return inspect(ctx, s, gated(ctx, s, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
+	return inspect(ctx, s, gated(ctx, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
 		out, seen := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}, 0
 		oldest, inUse := s.tokens.Generations()
 		out.OldestTokens, out.KeyGeneration = uint32(oldest), uint32(inUse)

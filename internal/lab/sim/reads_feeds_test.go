@@ -68,7 +68,7 @@ func (x *examination) follow(key feedKey) {
 	}
 	for more := true; more; {
 		page, err := key.read(x.l, f.cursor, 1+x.chance.IntN(50))
-		if errors.Is(err, ledger.ErrNotFound) || errors.Is(err, ledger.ErrBadCursor) { // the outpost has yet to hear of the account, or of a restore or a join
+		if errors.Is(err, ledger.ErrNotFound) || errors.Is(errors.Unwrap(err), ledger.ErrBadCursor) { // the outpost has yet to hear of the account, or of a restore or a join
 			x.seen["refused feeds"]++
 			return
 		}
