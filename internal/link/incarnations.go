@@ -6,7 +6,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/closing"
-	"meridian.example/meridian/internal/storage/block"
 )
 
 // Incarnations says which incarnation of each stream an outpost accepts and sends (R14). A payload is labelled with
@@ -102,15 +101,7 @@ func (l *Links) followIncarnations(h *Holdings) {
 		l.nextReport = 0
 		for _, out := range l.out {
 			out.live.announcing, out.repair.timeline = announcing{}, timeline{}
-			out.live.queue = slices.DeleteFunc(out.live.queue, func(p block.Piece) bool {
-				if p.Stream == s {
-					out.live.queuedBytes -= len(p.Data)
-				}
-				return p.Stream == s
-			})
-			for _, f := range out.live.flights {
-				f.entries[s] = nil
-			}
+			out.live.forget(s)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
@@ -48,20 +47,6 @@ func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
 	o := conjunction{shrink: 1, thin: 8, loss: 0.02, lightTimes: 1.3, farOnly: true, returning: []entry.Outpost{earth1, ceres}}.run(t)
 	knowntest.ExpectFailure(t, o.overFloor() <= 1.08, "it took %.2f times the floor, want at most 1.08", o.overFloor())
 	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.25))
-}
-
-// At 60x a link counts as dark only after 90 s, and the measure of loss leaves out long runs. So the sender never learns of these outages.
-func TestKnownIssueFrequentBriefOutagesHoldUpFinality(t *testing.T) {
-	t.Parallel()
-	r := rhythm{lit: 320 * time.Second, dark: 70 * time.Second, way: bothWays}
-	// The standstill is one round trip or two, by where the sender's lap stands when the link returns.
-	var longest time.Duration
-	for seed := uint64(0); seed < 6 && longest <= time.Hour; seed++ {
-		o := conjunction{shrink: 1, thin: 8, loss: 0.02, lightTimes: 1.3, farOnly: true, seed: seed, during: r.start}.run(t)
-		atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.35))
-		longest = max(longest, o.standstill)
-	}
-	knowntest.ExpectFailure(t, longest <= time.Hour, "no more of the backlog came in order for %v, want at most an hour", longest)
 }
 
 func TestKnownIssueASlowLinkIsFarFromItsFloor(t *testing.T) {
@@ -105,21 +90,5 @@ func TestKnownIssueALesserLinkAloneIsSlowToReachAMuteOutpost(t *testing.T) {
 	c.during = func(w *world) { w.model(mars, ceres).Weather.Dark = true }
 	o := c.run(t)
 	knowntest.ExpectFailure(t, o.overFloor() <= 3, "it took %.2f times the floor, want at most 3", o.overFloor())
-	atMost(t, "catch-up", o.took, scale(o.trueFloor, 9))
-}
-
-// At the lower rate, live entries alone would take three quarters of the link. At the higher they outrun it, and
-// those that touch the far end's accounts should still get through.
-func TestKnownIssueHeavyLiveTrafficWaitsBehindABacklog(t *testing.T) {
-	t.Parallel()
-	for _, rate := range []float64{8000, 30_000} {
-		w := newWorld(t, pair(2*time.Minute, 250_000), 1, 1, Options{})
-		w.rate = rate
-		w.grow(earth1, 5e6)
-		w.run(5 * time.Minute)
-		old := w.outposts[earth1].streams().Count(earth1)
-		w.run(10 * time.Minute)
-		arrived := w.outposts[earth2].streams()[earth1].After(old).Size()
-		knowntest.ExpectFailure(t, arrived > 0, "at %.0f payments a second, %d new entries arrived in ten minutes", rate, arrived)
-	}
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 7)) // 4.2 to 6.7, by where the lap stands when the link returns
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -35,8 +36,8 @@ const (
 	// While a backlog drains, live stripes are sent busyTicks apart. That delays live entries, but
 	// larger stripes need less parity, which shortens the catch-up (journal/lanes.md).
 	busyTicks = 20
-	// Beside a backlog, live entries that would take over mostLoad of what the link delivers get no stripes, since they
-	// and their parity would not fit the lane's share. Nor do they beyond starvingLoss, where a stripe takes twice the bytes of a group.
+	// Beside a backlog, live entries that would take over mostLoad of what the link delivers take turns (turns.go), since they
+	// and their parity would not fit the lane's share. Beyond starvingLoss they get no stripes, since a stripe takes twice the bytes of a group.
 	mostLoad, starvingLoss = 0.55, 0.75
 )
 
@@ -62,7 +63,7 @@ func (l *Links) floodOwnEntries(h *Holdings, now time.Duration) {
 		v.floodedUpTo = count
 	}
 	upTo := count
-	if v.rate >= block.Size && now-v.floodedAt < 2*l.timing.tick {
+	if v.rate >= block.Size && now-v.floodedAt < 5*l.timing.tick/2 { // after part of a block, the next whole one takes two ticks
 		upTo = before / block.Size * block.Size // a tick's wait lets the store seal the block
 	}
 	for v.floodedUpTo < upTo {
@@ -102,8 +103,10 @@ type liveLane struct {
 	// offered and cut are the bytes of both since weighedAt.
 	offered, cut int
 	weighedAt    time.Duration
-	// While either is set, entries are left to the repair lane. An overloaded link sends them in order, and a starved one ahead of its backlog.
+	// An overloaded link sends only some new entries ahead of its backlog. A starved one leaves that to the repair lane.
 	overloaded, starved bool
+	turns
+	behindGaps int64 // about how many bytes wait behind gaps at the far end
 	// backlogFrom is where each stream's backlog starts, or 0 if it has none.
 	backlogFrom [entry.MaxOutposts]entry.Number
 	passState
@@ -113,6 +116,9 @@ type liveLane struct {
 type passState struct {
 	queue       []block.Piece
 	queuedBytes int
+	// unread has the blocks that must be made plain before they join the queue.
+	unread      []block.Piece
+	unreadBytes int
 	sending     *pace.Job
 	nextFlush   time.Duration
 	announcing
@@ -139,13 +145,14 @@ func (s *liveLane) makeWayFor(b *backlog) {
 	}
 	takes := func(shards int) time.Duration { return s.airtime(int(float64(shards) / arrives)) }
 	s.overloaded = s.load > mostLoad && takes(b.unsent) > maxLiveWait
+	s.behindGaps = int64(float64(s.far().behindGaps()) * b.bytesPerEntry() * plainGrowth)
 	s.starved = s.long() && 1-arrives > starvingLoss && takes(b.lacking) > s.delay()/starvedBatches
 }
 
 // inFlight is a stream's entries in the stripes that are counted on, or in the queue for one.
 func (s *liveLane) inFlight(stream entry.Outpost) spans.Set {
 	entries := s.flights.entries(stream)
-	for _, p := range s.queue {
+	for _, p := range slices.Concat(s.queue, s.unread) {
 		if p.Stream == stream {
 			entries = append(entries, p.Range())
 		}
@@ -214,20 +221,53 @@ func (s *liveLane) offerLive(p block.Piece) {
 		}
 	case quickest:
 	}
-	if s.offered += len(p.Data); s.overloaded || s.starved || s.wouldLieUnread(p) {
+	bytes, unread := len(p.Data), s.wouldLieUnread(p)
+	if unread {
+		bytes = int(plainGrowth * float64(bytes))
+	}
+	if s.offered += bytes; !s.admits(p, bytes, s.now()) || s.starved {
 		return
 	}
 	// An overflow drops the whole queue. That leaves a few long gaps, which are cheaper to report
 	// than many short ones.
-	if s.liveShare.Hold(int64(s.queuedBytes)); s.liveShare.Over() || s.airtime(s.ShardsFor(s.queuedBytes)) > maxLiveWait {
-		s.queue, s.queuedBytes = nil, 0
+	waiting, patience := s.queuedBytes+s.unreadBytes, maxLiveWait
+	if s.overloaded { // a turn's pieces come all at once
+		patience = s.timing.flood
 	}
+	if s.liveShare.Hold(int64(waiting)); s.liveShare.Over() || s.airtime(s.ShardsFor(waiting)) > patience {
+		s.queue, s.queuedBytes, s.unread, s.unreadBytes = nil, 0, nil, 0
+	}
+	if unread {
+		s.unread, s.unreadBytes = append(s.unread, p), s.unreadBytes+len(p.Data)
+	} else {
+		s.enqueue(p)
+	}
+}
+
+func (s *liveLane) enqueue(p block.Piece) {
 	s.queue, s.queuedBytes = append(s.queue, p), s.queuedBytes+len(p.Data)
+}
+
+// forget drops all that the lane has of a stream, whose incarnation has changed.
+func (s *liveLane) forget(stream entry.Outpost) {
+	without := func(pieces []block.Piece, bytes *int) []block.Piece {
+		return slices.DeleteFunc(pieces, func(p block.Piece) bool {
+			if p.Stream == stream {
+				*bytes -= len(p.Data)
+			}
+			return p.Stream == stream
+		})
+	}
+	s.queue, s.unread, s.passedOver[stream] = without(s.queue, &s.queuedBytes), without(s.unread, &s.unreadBytes), nil
+	for _, f := range s.flights {
+		f.entries[stream] = nil
+	}
 }
 
 // flushLive sends the next live stripe, if one is due.
 func (s *liveLane) flushLive(now time.Duration) {
-	s.liveShare.Hold(int64(s.queuedBytes))
+	s.makePlain()
+	s.liveShare.Hold(int64(s.queuedBytes + s.unreadBytes))
 	queued := s.ShardsFor(s.queuedBytes)
 	overfull := queued >= maxLiveShards || s.airtime(queued) > maxLiveWait/2
 	if s.sending != nil || now < s.nextFlush && !overfull {

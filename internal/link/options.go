@@ -16,6 +16,8 @@ type Options struct {
 	GroupBlocks int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int
+	// AheadBytes bounds what an overloaded link adds to the far end's disk behind a gap.
+	AheadBytes int64
 	// Memory is the budget that the inbox and every queue take their shares from.
 	Memory *memory.Budget
 	// Intake is the bytes of a backlog that the far end is taken to add to its streams in a wall second.
@@ -26,6 +28,7 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	o.GroupBlocks = cmp.Or(o.GroupBlocks, 256)
 	o.InboxBytes = cmp.Or(o.InboxBytes, int(memory.Inbox.Most))
+	o.AheadBytes = cmp.Or(o.AheadBytes, 2<<30)
 	o.Intake = cmp.Or(o.Intake, 30e6)
 	return o
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"sort"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -11,8 +12,8 @@ import (
 // A stored block needs a model, which the far end makes from the blocks before it. So a new block that overtakes a
 // backlog must go plain, or it would lie unread until the catch-up ends. That takes a fifth more bytes (journal/plain-blocks.md).
 
-// mostPlainLoad is the heaviest load whose blocks, once plain, still fit in the half of a link that urgent groups get.
-const mostPlainLoad = 0.35
+// plainGrowth is about how many times larger a block is without its model.
+const plainGrowth = 1.2
 
 // markPlain chooses the groups that overtake a backlog of their stream: the fresh ones, and those that fill a short gap, as
 // when an earlier leader's stripe was lost. A group keeps its form once it has been read, since other bytes would make another group.
@@ -24,7 +25,7 @@ func (r *repairLane) markPlain(wanted []spans.Set) {
 		return g.Fresh || i < len(gaps) && gaps[i].Last-gaps[i].First < longest
 	}
 	var oldest [entry.MaxOutposts]entry.Number
-	if r.live.load < mostPlainLoad && r.airtime(r.backlog.bulk) > r.timing.flood {
+	if r.airtime(r.backlog.bulk) > r.timing.flood {
 		for _, g := range r.backlog.groups {
 			if first, known := g.cell.Entries().First, &oldest[g.cell.Stream]; (*known == 0 || first < *known) && !overtakes(g) {
 				*known = first
@@ -39,9 +40,25 @@ func (r *repairLane) markPlain(wanted []spans.Set) {
 	r.live.backlogFrom = oldest
 }
 
-// wouldLieUnread reports whether a piece should be left to the repair lane, which reads it from the store and can make it plain.
+// wouldLieUnread reports whether a piece must be made plain.
 func (s *liveLane) wouldLieUnread(p block.Piece) bool {
 	return block.NeedsModel(p.Data) && s.backlogFrom[p.Stream] != 0
+}
+
+// makePlain queues the unread blocks that have been committed here, since only the store has their models.
+func (s *liveLane) makePlain() {
+	s.unread = slices.DeleteFunc(s.unread, func(p block.Piece) bool {
+		if !s.held[p.Stream].Covers(p.Range()) {
+			return false
+		}
+		s.unreadBytes -= len(p.Data)
+		if plain, err := s.streams.Piece(p.Stream, p.First, p.Last(), true); err != nil {
+			s.damaged(err)
+		} else {
+			s.enqueue(plain)
+		}
+		return true
+	})
 }
 
 // recordsOf gives a group.Source its pieces.

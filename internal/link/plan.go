@@ -52,9 +52,7 @@ func (r *repairLane) plan(now time.Duration) {
 		if r.maySend(stream) {
 			wanted[stream] = r.wantedOf(stream, now)
 		}
-		if !r.live.overloaded {
-			fresh[stream] = r.source.flooded[stream].After(r.timeline.newestAt(stream, freshSince))
-		}
+		fresh[stream] = r.live.carriedAfter(stream, r.timeline.newestAt(stream, freshSince))
 	}
 	// Fresh groups that are repeated without end lose nothing by joining, and each round has made some.
 	joiningFresh := now >= r.nextJoin && r.long() && r.repeats().For == pending
@@ -68,7 +66,7 @@ func (r *repairLane) plan(now time.Duration) {
 		begun := g.begun(dark) || r.outlook.Silent && g.begun(nil) // a silent link may be lit
 		return oldest || g.partlyKept() || begun && (g.Fresh && !joiningFresh || !g.Fresh && !joining)
 	})
-	if r.long() && !r.live.starved {
+	if r.long() && (!r.live.starved || r.live.overloaded) {
 		b.cut(wanted, fresh, min(freshBlocks, b.grid.Most), loose)
 	}
 	b.cut(wanted, wanted, b.grid.Most, loose)
@@ -122,7 +120,7 @@ func (r *repairLane) wantedOf(stream entry.Outpost, now time.Duration) spans.Set
 		return batched(wait, 0)
 	case !r.affordsCopies():
 		return unsent
-	case r.long() && (r.state != steady || r.busy() && r.lastReason != policy.Needed):
+	case r.long() && (r.state != steady || r.busy() && !r.lastReason.Pressing()):
 		return batched(wait, wait/2).With(lacking.UpTo(r.timeline.ripe[stream])...)
 	case r.busy():
 		return unsent
@@ -170,8 +168,11 @@ func (r *repairLane) sendable(g *sentGroup) bool {
 }
 
 // prompt reports whether the link repairs gaps at once, and not at the next round. That pays where a repair takes only
-// seconds. A recovering outpost doesn't hurry, so that the report with its ballot goes ahead of the entries from its backup.
-func (r *repairLane) prompt() bool { return r.belief.lit && !r.long() && !r.incarnations.Recovering }
+// seconds, and on a ring, where every relay's wait adds up.
+// A recovering outpost doesn't hurry, so that the report with its ballot goes ahead of the entries from its backup.
+func (r *repairLane) prompt() bool {
+	return r.belief.lit && (!r.long() || r.oneWay() && !r.busy()) && !r.incarnations.Recovering
+}
 
 // promiseAtRisk reports whether the far end may lack entries that this outpost's promise counts.
 // The promise is useless without them, and the link will be dark before a report could ask for

@@ -86,6 +86,12 @@ func (s *sender) breakOff() {
 
 func (s *channel) long() bool { return s.delay() >= longDelay }
 
+// oneWay reports whether the link has no opposite, so that the far end's reports come only by way of other outposts.
+func (s *channel) oneWay() bool {
+	_, ok := s.net().Link(network.LinkID{From: s.link.To, To: s.Home})
+	return !ok
+}
+
 // far is the far end's newest report, or nil.
 func (s *channel) far() *report { return s.announcer.reports[s.link.To] }
 
