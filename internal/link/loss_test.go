@@ -73,7 +73,7 @@ func TestTheFirstReportsOfASlowLinkWriteOffNoShards(t *testing.T) {
 				for f, shards := range sent {
 					g := groupOf[f]
 					counts := slices.Contains(s.repair.backlog.groups, g) && slices.Contains(g.Flights, f) && s.outlook.Dark.Lit(f.Span) == 1
-					needless := g.Fresh || g.Lacks == 0 // copies of live entries are joined and sent again
+					needless := g.Fresh || g.Lacks == 0 || s.farHolds(g.cell.Stream).Covers(g.cell.Entries()) // copies of live entries are joined and sent again
 					if f.Start > returned+time.Minute && f.End > w.now()-2*delay && !counts && !needless {
 						t.Fatalf("at %v, %d shards that left at %v no longer count, though no report can have shown them", w.now(), shards, f.End)
 					}

@@ -112,7 +112,7 @@ func (r *repairLane) policyLink(weave int, now time.Duration) *policy.Link {
 	forecast.Rate = max(forecast.Rate, r.trialLoss())
 	return &policy.Link{
 		Outlook: r.outlook, Loss: forecast, Reported: r.forecast.Worst(r.loss(), r.timing.flood, now), Delay: max(r.delay(), longDelay), Repeats: r.repeats(),
-		Extras: r.long(), Weave: weave, Ahead: r.ahead, Run: r.runShards(), WholeWeave: r.wholeWeave(),
+		Shard: r.airtime(1), Extras: r.long(), Weave: weave, Ahead: r.ahead, Run: r.runShards(), WholeWeave: r.wholeWeave(),
 	}
 }
 

@@ -33,9 +33,10 @@ type Group struct {
 	// It is the share of a copy that is still due to make up for that.
 	Joined float64
 
-	sentFor erasure.Loss // what its last needed shards were to make up for
-	lap     int          // the last lap that added to owed
-	owed    float64      // shards still to send in a lap or a repeat
+	attempts attempts
+	sentFor  erasure.Loss // what its last needed shards were to make up for
+	lap      int          // the last lap that added to owed
+	owed     float64      // shards still to send in a lap or a repeat
 	// firstAt and lastAt are when it was sent anything but extras, and extraAt is when it may have more of those.
 	firstAt, lastAt, extraAt time.Duration
 	calmIn                   int // the last Policy.Look in which it was fresh and wanted nothing
@@ -66,11 +67,17 @@ func (g *Group) Sent(c Choice, l *Link, shards int, now time.Duration) *Flight {
 		g.extraAt = now + l.Delay/extrasPerDelay*time.Duration(shards)/time.Duration(max(g.Lacks, shards))
 		return f
 	}
+	copied := g.Fresh && g.owed > 0 // by Repeats, and not for being short
 	if g.sentFor = l.lossFor(g); g.Joined > 0 {
 		g.Joined, shards = g.Joined-float64(shards)/l.Whole(g), 0
 	}
 	if g.owed, g.lastAt = max(g.owed-float64(shards), 0), now; g.firstAt == 0 {
 		g.firstAt = now
+	}
+	if c.Reason == Repeat {
+		g.attempts.owed -= float64(f.Shards)
+	} else if !copied {
+		g.attempt(l, f.Shards, now)
 	}
 	return f
 }

@@ -47,7 +47,12 @@ func (p *Laps) owing(groups []*Group, l *Link, now time.Duration) func(*Group) f
 		if g.lap != p.lap {
 			if g.lap, g.owed = p.lap, whole; !p.Repeating() {
 				g.owed = l.shortfall(g, l.Known)
+			} else {
+				g.attempts = attempts{}
 			}
+		}
+		if p.Repeating() {
+			g.attempts.toppedUpAt = 0
 		}
 		if g.owed = min(g.owed, whole); g.Passed {
 			g.owed, g.lap = 0, 0

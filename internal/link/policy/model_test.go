@@ -46,6 +46,7 @@ type outcome struct {
 	// standstill is the longest that no more came in order. It counts from when the link was first found rhythmic, if it was.
 	standstill time.Duration
 	rhythmic   bool
+	longest    time.Duration // of all standstills, from the start
 }
 
 // catchUp begins as the link comes back from a blackout, which the sender knows at once.
@@ -63,6 +64,7 @@ func (w weather) catchUp(r *rand.Rand) (o outcome) {
 		inOrder int
 		sparing bool
 		moved   time.Duration
+		lastIn  time.Duration
 	)
 	for range groupCount {
 		groups = append(groups, &Group{Lacks: groupSize})
@@ -88,7 +90,7 @@ func (w weather) catchUp(r *rand.Rand) (o outcome) {
 				}
 			}
 		}
-		l := &Link{Outlook: known.Outlook(asOf, notice, now), Loss: loss, Reported: loss, Delay: light, Extras: true, Weave: 24, Run: 512, WholeWeave: perSecond * 1320}
+		l := &Link{Outlook: known.Outlook(asOf, notice, now), Loss: loss, Reported: loss, Delay: light, Shard: time.Second / perSecond, Extras: true, Weave: 24, Run: 512, WholeWeave: perSecond * 1320}
 		if l.Rhythmic && !o.rhythmic {
 			o.rhythmic, o.standstill, moved = true, 0, now
 		}
@@ -116,6 +118,7 @@ func (w weather) catchUp(r *rand.Rand) (o outcome) {
 		}
 		for ; inOrder < groupCount && lacks[inOrder] == 0; inOrder++ {
 			o.standstill, moved = max(o.standstill, now-moved), now
+			o.longest, lastIn = max(o.longest, now-lastIn), now
 		}
 		o.took = now + light
 	}
@@ -145,6 +148,26 @@ func TestAnyFlappingLinkStaysNearItsFloor(t *testing.T) {
 			}
 			if irregular == 0 && o.standstill > lit+dark+10*time.Minute {
 				t.Error("want a standstill of at most a cycle and 10 minutes")
+			}
+		})
+	}
+}
+
+// An outage cuts a weave short, a round trip tells the sender, and the top-up may have to wait out another outage. No second round trip may follow.
+func TestUnforeseenOutagesCostFinalityOneRoundTrip(t *testing.T) {
+	longtest.Slow(t)
+	const weave = light / 3
+	for _, c := range []struct {
+		lit, dark time.Duration
+		irregular float64
+	}{{30 * time.Minute, 14 * time.Minute, 0}, {30 * time.Minute, 14 * time.Minute, 0.7}, {7 * time.Minute, 4 * time.Minute, 0.7}, {5 * time.Minute, time.Minute, 0.7}} {
+		t.Run(fmt.Sprint(c.lit, c.dark, c.irregular), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(6) {
+				r := rand.New(rand.NewPCG(seed, 0))
+				if o := (weather{flapping(c.lit, c.dark, c.irregular, r), true}).catchUp(r); o.longest > 4*light-weave {
+					t.Errorf("with seed %d finality stood still for %v", seed, o.longest)
+				}
 			}
 		})
 	}

@@ -31,6 +31,7 @@ type Link struct {
 	Outlook
 	Loss, Reported erasure.Loss  // the first is a Forecast of the second
 	Delay          time.Duration // the light time, or more, since it spaces the laps
+	Shard          time.Duration // how long one takes to send
 	Repeats        Repeats
 	// Extras allows shards that are probably not needed, which pays where a round trip is long.
 	Extras bool
@@ -96,8 +97,12 @@ type Reason int
 const (
 	Nothing Reason = iota // nothing is worth sending
 	Needed                // it is short, or it is its turn in a lap, or a repeat is due
+	Repeat                // finality waits for it, and its top-up may be lost too
 	Extra                 // no group needs anything, and this one would outlast the shortest outage
 )
+
+// Pressing reports whether the link has no room to spare.
+func (r Reason) Pressing() bool { return r == Needed || r == Repeat }
 
 // Choice is what to send next.
 type Choice struct {
@@ -120,6 +125,11 @@ func (p *Policy) Look() { p.look++ }
 func (p *Policy) Next(groups []*Group, l *Link, now time.Duration) Choice {
 	if c := l.headOfLine(groups, now); c.Reason != Nothing {
 		return c
+	}
+	if !p.Repeating() { // laps repeat every group
+		if c := l.repeatLate(groups, now); c.Reason != Nothing {
+			return c
+		}
 	}
 	blind := l.Silent || l.Due
 	// A shard that leaves in the dark counts for nothing, so a short group would be sent again and again.

@@ -48,6 +48,14 @@ func TestExtrasFirstMakeUpForReportedLoss(t *testing.T) {
 	if got, want := new(Policy).Next(groups, link, time.Hour), (Choice{Extra, 0, 457, false}); got != want {
 		t.Errorf("chose %+v, want %+v", got, want)
 	}
+	const needs = 2000 // if half are lost
+	for now := time.Hour; min(groups[0].Counted(nil), groups[1].Counted(nil)) < needs; now += time.Minute {
+		c := new(Policy).Next(groups, link, now)
+		g := groups[c.Group]
+		if g.Sent(c, link, c.Shards, now).Span = (Span{now, now}); c.Reason != Extra || g.Counted(nil) > 1.2*needs {
+			t.Fatalf("chose %+v while a group was still short", c)
+		}
+	}
 }
 
 func TestUrgentGroupsSeldomFallShortAtHeavyLoss(t *testing.T) {
@@ -96,7 +104,7 @@ func trial(groupCount int, arrives float64, lit, dark int, heard bool) (took, fl
 	var p Policy
 	var forecast Forecast
 	var history [][]int // lacks, by the second in which the last shard left
-	link, needed := &Link{Delay: delay * time.Second, Extras: true, Weave: 1, Run: perSecond, Outlook: Outlook{Silent: !heard}}, groupCount*shards
+	link, needed := &Link{Delay: delay * time.Second, Shard: time.Second / perSecond, Extras: true, Weave: 1, Run: perSecond, Outlook: Outlook{Silent: !heard}}, groupCount*shards
 	for t, capacity := 0, 0.0; needed > 0; t++ {
 		now, loss, share := time.Duration(t)*time.Second, stated, arrives
 		if old := t - 2*delay; old >= 0 && heard {
