@@ -54,13 +54,16 @@ func (s *channel) passLeft(now time.Duration) time.Duration {
 }
 
 // sendGapProbe is all that the live lane does in a planned gap. It sends a few bytes, so that the far
-// end can tell if the link is lit after all, and now and then every announcement.
+// end can tell if the link is lit after all, and now and then every announcement. A link with no opposite relays
+// announcements as usual. It takes a lap of the network to learn that it is lit, and others' repairs wait for the reports that it carries.
 func (s *liveLane) sendGapProbe(now time.Duration) {
 	s.nextFlush = now + s.timing.silenceOn(s.link)/probesPerSilence - s.timing.tick/2
 	payload := []byte{tagEnd}
-	if now >= s.nextFlood {
+	if now >= s.nextFlood || s.oneWay() && now >= s.nextRelay {
 		payload = append(s.incarnations.appendLabels(s.appendAnnouncements(nil, now), len(s.in)), tagEnd)
-		s.nextFlood = now + gapFloods*s.timing.flood
+		if !s.oneWay() {
+			s.nextFlood, s.floods = now+gapFloods*s.timing.flood, 0
+		}
 	}
 	s.launch(&pace.Job{Stripe: s.Cut(frame.Live, payload, 0)}, nil, func() {})
 }

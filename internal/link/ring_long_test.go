@@ -8,7 +8,6 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -27,18 +26,35 @@ func longRing() (net *network.Network, lap time.Duration) {
 	return net, lap
 }
 
-// A sender on a ring learns that its gap is wrong only once a report has come the whole way round, and its entries
-// then need another lap. The limit is that of TestLopsidedNetworks in lab/sim, which fails so with seed 1000001 at speed 1.
-func TestKnownIssueAWrongGapCostsAOneWayRingSeveralLaps(t *testing.T) {
+// ringWithAWrongGap is given a plan, after some time, by which its first link is dark for a month.
+func ringWithAWrongGap(t *testing.T, after time.Duration) (_ *world, lap time.Duration) {
 	t.Parallel()
-	const limit = 12*time.Minute + 40*time.Second
 	net, lap := longRing()
 	w, l := newWorld(t, net, 1, 1, Options{}), net.Links[0]
 	w.rate = 0
-	w.run(10 * time.Second)
+	w.run(after)
 	w.announce([]contacts.Contact{{Link: l.ID(), Start: entry.Time(30 * 24 * time.Hour), End: contacts.Forever, Rate: l.Rate, Delay: l.Delay}})
 	w.run(2 * time.Second)
-	w.grow(l.From, 10)
-	took := w.until(3*lap, w.caughtUp())
-	knowntest.ExpectFailure(t, took <= limit, "it took %v with a lap of %v, want at most %v", took, lap, limit)
+	return w, lap
+}
+
+// ringLimit is that of TestLopsidedNetworks in lab/sim.
+const ringLimit = 12*time.Minute + 40*time.Second
+
+// A sender on a ring learns that its gap is wrong only once a report has come the whole way round, and its entries then need another lap.
+func TestAWrongGapCostsAOneWayRingLittleMoreThanTwoLaps(t *testing.T) {
+	w, lap := ringWithAWrongGap(t, 10*time.Second)
+	w.grow(0, 10)
+	atMost(t, "the entries' way round", w.until(3*lap, w.caughtUp()), ringLimit)
+}
+
+// The report that asks for the lost entries must cross the link that rests.
+func TestAWrongGapDoesNotHoldUpOtherRepairsOnARing(t *testing.T) {
+	const from = 12
+	w, lap := ringWithAWrongGap(t, 15*time.Minute)
+	w.model(from, from+1).Weather.Dark = true
+	w.grow(from, 10)
+	w.run(30 * time.Second)
+	w.model(from, from+1).Weather.Dark = false
+	atMost(t, "the repair's way round", w.until(4*lap, w.caughtUp()), ringLimit)
 }

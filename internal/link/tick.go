@@ -86,8 +86,8 @@ func (l *Links) tick() {
 		l.aged, l.aging = l.aging, l.held
 		l.inbox.repeatWatermarks()
 		l.wake()
-		l.judgePlan(now)
 	}
+	l.judgePlan(now)
 	if round || changed || young {
 		l.routes = l.newRoutes(now)
 		l.publishStatus(now)

@@ -92,11 +92,13 @@ func (l *Links) ignoreGaps(link network.Link, lit entry.Time, now time.Duration)
 	}
 	v.litInGap[link.ID()] = lit
 	if _, known := v.misplanned[link.ID()]; !known {
+		reported := now
 		if link.To == l.Home {
+			reported += l.timing.report
 			l.Log.Warn("a link is lit in a planned gap, so its gaps are ignored until the plan is right again", "from", l.net().Name(link.From))
 		}
 		for _, s := range l.out { // the link's sender may hear of this only by way of other links that rest
-			s.live.nextFlood = now + l.timing.report
+			s.live.nextFlood, s.live.floods = reported, 0
 		}
 	}
 	for _, id := range []network.LinkID{link.ID(), {From: link.To, To: link.From}} {

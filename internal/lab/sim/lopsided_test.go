@@ -45,19 +45,28 @@ func lopsidedNetwork(sim *loop.Sim, outposts, replicas int) *network.Network {
 func TestLopsidedNetworks(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	EachSeed(t, func(t *testing.T, v Variant) {
-		sim := loop.NewSim(v.Seed)
-		outposts, replicas := pick(sim, 3, 4, 4, 6, 16), 3
-		if outposts > 4 {
-			replicas = 1
+	EachSeed(t, lopsidedStorm)
+}
+
+// This seed draws a one-way ring of 16 outposts, and a contact plan that wrongly has one of its links dark.
+func TestALongRingWithAWrongContactPlanConverges(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	lopsidedStorm(t, Variant{Seed: 1000001, Speed: 1})
+}
+
+func lopsidedStorm(t *testing.T, v Variant) {
+	sim := loop.NewSim(v.Seed)
+	outposts, replicas := pick(sim, 3, 4, 4, 6, 16), 3
+	if outposts > 4 {
+		replicas = 1
+	}
+	RunStormOn(t, v, sim, lopsidedNetwork(sim, outposts, replicas), func(s *Storm, m *Machine) []Fault {
+		faults := s.linkFaults(m)
+		if spare := s.Net.Links[outposts:]; len(spare) > 0 && s.rand.IntN(2) == 0 {
+			id := pick(sim, spare...).ID()
+			faults = append(faults, Fault{fmt.Sprint("link ", id, " is lost for good"), func() { s.severed = append(s.severed, id) }})
 		}
-		RunStormOn(t, v, sim, lopsidedNetwork(sim, outposts, replicas), func(s *Storm, m *Machine) []Fault {
-			faults := s.linkFaults(m)
-			if spare := s.Net.Links[outposts:]; len(spare) > 0 && s.rand.IntN(2) == 0 {
-				id := pick(sim, spare...).ID()
-				faults = append(faults, Fault{fmt.Sprint("link ", id, " is lost for good"), func() { s.severed = append(s.severed, id) }})
-			}
-			return faults
-		})
+		return faults
 	})
 }
