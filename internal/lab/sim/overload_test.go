@@ -97,9 +97,7 @@ func TestAGrowingBacklogHasAnAlarmAndNoTimeToCatchUp(t *testing.T) {
 func TestTheShortfallStaysTrueWhenReportsAreCoarsened(t *testing.T) {
 	w := narrowWorld(t, 1)
 	w.payFor(80*time.Minute, 2.5, func() {})
-	// So far behind, the link carries more than narrowEntries. The backlog grows by 1,860 of each minute's 3,500 payments.
-	const carried = 1640
-	w.payFor(90*time.Minute, 2.5, w.overloaded(2.5*narrowEntries/carried))
+	w.payFor(90*time.Minute, 2.5, w.overloaded(2.5))
 }
 
 // catchesUp ends a blackout and pays on until the link is up. It requires that every time to catch up that
@@ -226,7 +224,8 @@ func TestALinkWithTooFewPassesIsOverloaded(t *testing.T) {
 		_, l := w.linkAtNear(uplink)
 		w.Require(l.CatchUp == nil, "before the alarm, the link shows as {%v}", l)
 	})
-	w.payFor(70*time.Minute, 0.5, w.overloaded(1.5))
+	const litShare = 20.0 / (20 + 40)
+	w.payFor(70*time.Minute, 0.5, w.overloaded(0.5/litShare))
 }
 
 // Each batch is more than the link carries until the next, so the backlog never ends. The first can't be told from a single payroll.
