@@ -1,6 +1,7 @@
 package payrun
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -69,6 +70,10 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 		if len(response.Answers) != len(rows) {
 			return errShort
 		}
+		stuck := clockInDoubt(response.Answers)
+		if stuck != nil && s.atomic {
+			return stuck
+		}
 		var doubtful []*Row
 		for i, answer := range response.Answers {
 			rows[i].outstanding = answer.Outcome != api.OutcomeRefused
@@ -76,11 +81,21 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 				doubtful = append(doubtful, rows[i])
 			}
 		}
-		if err := s.examine(ctx, doubtful); err != nil {
+		if err := cmp.Or(s.examine(ctx, doubtful), stuck); err != nil {
 			return err
 		}
 		rows = s.remaining(rows, response.Answers)
 		s.advance(unsettled - len(rows))
+	}
+	return nil
+}
+
+// clockInDoubt gives an error if the outpost could not count a row's wait. That passes, as an outage does.
+func clockInDoubt(answers []*api.Answer) error {
+	for _, a := range answers {
+		if a.Reason == api.ReasonClockInDoubt {
+			return &client.Error{Outcome: api.OutcomeUnavailable, Reason: a.Reason, Message: a.Message}
+		}
 	}
 	return nil
 }
@@ -119,6 +134,7 @@ func (s *sender) take(row *Row, a *api.Answer) bool {
 		row.settle(New, a.Id, "", "")
 	case a.Reason == reasonBatchRefused || a.Reason == reasonInvalidBatch:
 		row.settle(Refused, "", reasonBatchRefused, batchRefused)
+	case a.Reason == api.ReasonClockInDoubt: // it stays unsettled
 	case answersInDoubt(a):
 		row.settle(Unsettled, "", ReasonInDoubt, unconfirmedRefusal)
 		return false
