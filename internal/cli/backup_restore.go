@@ -32,6 +32,8 @@ type restoreBackupCommand struct {
 	CalledLost string   `enum:",remake,drop" default:"" placeholder:"remake|drop" help:"What to do with a last disk's payments that a restore by the third release called lost. Give it when the restore stops and asks."`
 	consent
 
+	// moved says that the restore is part of a move.
+	moved bool
 	// leavesVault says that a move gives the outpost another vault. otherVaults has the places of those that the network file doesn't name.
 	leavesVault bool
 	otherVaults []string
@@ -310,7 +312,7 @@ func (c *restoreBackupCommand) firstCommand() (restore ledger.Restore, operator 
 	life := closing.NewLife(rand.Uint64())
 	operator = folder.OperatorClaims(0, life)
 	operator.ID = token.OfRestore(life)
-	restore = ledger.Restore{Life: life, Rank: uint64(max(time.Now().UnixNano(), 0)), Ruling: recovery.Ruling(c.CalledLost)}
+	restore = ledger.Restore{Life: life, Rank: uint64(max(time.Now().UnixNano(), 0)), Moved: c.moved, Ruling: recovery.Ruling(c.CalledLost)}
 	restore.Operator = &ledger.Token{ID: ledger.TokenID(operator.ID), Role: string(operator.Role), Label: token.RestoreLabel, Issued: time.Now(), Expires: operator.Expires}
 	for _, text := range c.Revoke {
 		id, err := token.ParseID(strings.TrimSpace(text))

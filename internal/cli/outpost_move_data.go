@@ -28,7 +28,7 @@ type movedData struct {
 
 // findData also checks any new vault that n names. One that is there already may be a copy of the old, so it is read too.
 func (c *moveOutpostCommand) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
-	d := &movedData{a, home, restoreBackupCommand{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, consent: consent{Yes: true}}}
+	d := &movedData{a, home, restoreBackupCommand{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, consent: consent{Yes: true}, moved: true}}
 	if _, _, err := d.command.firstCommand(); err != nil { // a mistyped flag must stop the move before it changes anything
 		return nil, err
 	}

@@ -26,6 +26,7 @@ func (o *operator) payIntoVault() {
 
 func TestAMoveToANewVaultKeepsWhatTheOldOneHas(t *testing.T) {
 	o := newFundedMars(t)
+	o.run("conjunction plan mars --start +9d --for 14d --yes", 0, "")
 	o.payIntoVault()
 	o.destroyMars()
 	const move, old = "outpost move mars --beside earth --vault new-vault --yes", ".meridian/mars-vault"
@@ -40,6 +41,7 @@ func TestAMoveToANewVaultKeepsWhatTheOldOneHas(t *testing.T) {
 	labtest.Await(t, "Mars to serve", func() bool { return o.command("balance mars:1").Run() == nil })
 	o.run("balance mars:1", 0, "995.50")
 	o.run("vault create mars", 0, "new-vault is the vault of mars already")
+	o.awaitOutput("conjunction list mars --json", 0, "[]") // the plan was the old site's
 }
 
 // The new vault never gets anything, so only the old one has the payment.
