@@ -10,7 +10,6 @@ Testers, all models, found these. There was no time to try a fix, unless a row s
 | `leaver-never-learns-it-retired` | Seen in six runs of nine, when an outpost was retired just after its restore or move |
 | K12 | Automatic numbers after a restore are still drawn at random |
 | K19 | A balance by date is refused if a cover is dated after its spending |
-| A sheet's `27-Mar-15` | It reads as 2015, so a row meant for 2027 is paid now |
 
 K1, K8, K16, K17 and `remade-last-entry-drops-cover` have marked tests, but have had no new attempt at a fix. The last needs a tail to stop at a leaver's last entry, as it does at `releasesAhead`.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/order"
@@ -58,6 +59,17 @@ func TestADatedCreditDoesNotClearOnArrival(t *testing.T) {
 		mars.Tick(lead)
 		wantArrived(t, mars, 1)
 	}
+}
+
+func TestKnownIssueThePayeesLeadClearsACreditBeforeItsStamp(t *testing.T) {
+	earth, mars := chosen(t)
+	Must(t, earth.Control(ledger.Control{Lead: new(time.Hour)}))
+	Must(t, mars.Control(ledger.Control{Lead: new(2 * time.Hour)}))
+	earth.Request(wage(7))
+	earth.Tick(time.Second)
+	mars.Hear(earth)
+	early := mars.BalanceOf(miner).Ahead.Unspent
+	knowntest.ExpectFailure(t, early == 0, "%d can be spent an hour before its stamp", early)
 }
 
 func TestADebitLeavesRoomForACover(t *testing.T) {

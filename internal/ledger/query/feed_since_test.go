@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
@@ -113,4 +114,17 @@ func TestAFeedAtAThirdOutpostGivesACreditAsFinalOrNotAtAll(t *testing.T) {
 	Converge(all)
 	follow()
 	Want(t, "the last word of each credit", [...]string{last[early], last[late]}, [...]string{"", "final false"})
+}
+
+func TestKnownIssueAFeedAwayFromHomeGivesAReleaseFromBeforeItsStart(t *testing.T) {
+	all, shop := NewFoundedOutposts(t), Account(Mars, 1)
+	earth := all[Earth]
+	earth.Request(ledger.Request{From: Account(Earth, 2), To: shop, Amount: 1, Release: ledger.ReleaseAfter(time.Hour)})
+	Converge(all)
+	earth.Tick(2 * time.Hour)
+	cursor, err := earth.FeedCursor(ledger.Bound{Accepted: earth.Clock})
+	Must(t, err)
+	page, err := earth.Feed(shop, cursor, 100)
+	Must(t, err)
+	knowntest.ExpectFailure(t, len(page.Rows) == 0, "it gives %d credits that were due an hour before its start", len(page.Rows))
 }
