@@ -1171,6 +1171,7 @@ type GetStatementRequest struct {
 	Page string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	// List only the payments to the account that are "incoming", in the order in which they will
 	// become final, up to the limit. Only its home lists them. It takes no period, and there is no next page.
+	// With `unreleased`, the other dated payments that wait follow them.
 	Incoming bool `protobuf:"varint,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// List only the latest payments to the account from other outposts that can be spent, newest first by stamp. The rest is as for `incoming`.
 	Arrivals bool `protobuf:"varint,7,opt,name=arrivals,proto3" json:"arrivals,omitempty"`

@@ -32,7 +32,7 @@ func TestAPayerIsNotToldThatMoneyHasArrivedWhileOnlyTheWayThereIsDark(t *testing
 	h := signIn(t, l, "earth-1:1")
 	labtest.Fault(t, l, "blackout", "earth-1>earth-2", "")
 	h.submit("#pay", "to", "earth-2:2", "amount", "5")
-	h.await("#paid", "It is not known when the payee can spend it, since earth-2 has not confirmed it yet.")
+	h.await("#paid", "earth-2 has not yet confirmed that the payee can spend it.")
 	labtest.Fault(t, l, "restore", "earth-1>earth-2", "")
 	h.await("#paid", "The payee can spend it.")
 }

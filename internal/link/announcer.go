@@ -17,6 +17,9 @@ const (
 	// is longer than any round trip.
 	growthStep    = 30 * time.Second
 	growthSamples = 512
+	// An outpost's last reports before a blackout come again by each longer path, some a few seconds newer. So a report ends
+	// a silence only if it covers this part of it. News that really keeps coming by a detour then counts a ninth later.
+	echoRatio = 10
 )
 
 // announcer keeps each outpost's newest announcement, that is, its watermarks and its report, so
@@ -25,6 +28,7 @@ type announcer struct {
 	reports    []*report
 	arrived    []time.Duration    // when each report came
 	renewed    []time.Duration    // when each outpost's status last changed here
+	renewedBy  []time.Duration    // when the report that changed it was made
 	watermarks []*StreamWatermark // by StreamWatermark.slot
 	growth     [][]sample         // each stream's length at its home
 }
@@ -37,7 +41,7 @@ type sample struct {
 func newAnnouncer(outposts int) *announcer {
 	return &announcer{
 		reports: make([]*report, outposts), arrived: make([]time.Duration, outposts), renewed: make([]time.Duration, outposts),
-		watermarks: make([]*StreamWatermark, 2*outposts), growth: make([][]sample, outposts),
+		renewedBy: make([]time.Duration, outposts), watermarks: make([]*StreamWatermark, 2*outposts), growth: make([][]sample, outposts),
 	}
 }
 
@@ -47,9 +51,9 @@ func (a *announcer) hearReport(r *report, now time.Duration) bool {
 		return false
 	}
 	if old := a.reports[r.from]; old == nil { // a relay may have kept it for weeks
-		a.renewed[r.from] = r.made
-	} else if !bytes.Equal(old.status, r.status) {
-		a.renewed[r.from] = now
+		a.renewed[r.from], a.renewedBy[r.from] = r.made, r.made
+	} else if !bytes.Equal(old.status, r.status) && (r.made-a.renewedBy[r.from]).Abs() >= (now-a.renewed[r.from])/echoRatio {
+		a.renewed[r.from], a.renewedBy[r.from] = now, r.made
 	}
 	a.reports[r.from], a.arrived[r.from] = r, now
 	g := a.growth[r.from]

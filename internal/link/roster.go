@@ -103,7 +103,7 @@ func (b *inbox) widen(n int) {
 
 func (a *announcer) widen(n int) {
 	a.reports, a.watermarks, a.growth = entry.Fit(a.reports, n), entry.Fit(a.watermarks, 2*n), entry.Fit(a.growth, n)
-	a.arrived, a.renewed = entry.Fit(a.arrived, n), entry.Fit(a.renewed, n)
+	a.arrived, a.renewed, a.renewedBy = entry.Fit(a.arrived, n), entry.Fit(a.renewed, n), entry.Fit(a.renewedBy, n)
 	for from, r := range a.reports {
 		a.reports[from] = r.fit(n)
 	}

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/roster"
 )
 
 // In mission time.
@@ -58,6 +59,7 @@ func (r *Replica) outlook(statuses []OutpostStatus) *outlook {
 		o.Links = o.net.Links
 	}
 	if s := r.announcer.summary(); s != nil && s.Roster.Changed() {
+		o.roster = &s.Roster
 		o.least = entry.Fit(s.Roster.Bounds(make([]entry.Stamp, len(s.Usable))), len(statuses))
 	}
 	return o
@@ -71,6 +73,8 @@ type outlook struct {
 	statuses []OutpostStatus
 	// least is by stream, or nil: the watermark that the roster gives it, whatever has been heard.
 	least []entry.Stamp
+	// roster is nil while the founders are the only members.
+	roster *roster.Roster
 }
 
 // estimate finds when the last thing that the entry needs will reach at: the
@@ -111,7 +115,7 @@ func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
 			silent = append(silent, s)
 		}
 		// Here, a stream that is heard and behind is a backlog on the move. From afar, that looks like a dark link.
-		late = late || o.behind(s, s) || at != o.home && o.behind(s, at)
+		late = late || o.delayed(s) || o.behind(s, s) || at != o.home && o.behind(s, at)
 	}
 	if queued > 0 {
 		drained = max(drained, queueMoves.Add(o.airtime(queued, func(l network.Link) bool { return l.To == at })))
@@ -326,8 +330,17 @@ func (o *outlook) overdue(s entry.Outpost) bool {
 	return s != o.home && o.news(s).State == api.NewsDark
 }
 
+// delayed reports whether an outpost's news comes later than its distance and the plans explain, if at all.
+func (o *outlook) delayed(s entry.Outpost) bool {
+	return s != o.home && slices.Contains([]string{api.NewsDark, api.NewsLate}, o.news(s).State)
+}
+
+// lastHeard is when the newest news of s left it. With none, it is when news was first owed.
 func (o *outlook) lastHeard(s entry.Outpost) entry.Time {
-	return max(o.statuses[s].Clock, entry.TimeOf(o.net.Genesis))
+	if !o.statuses[s].Heard {
+		return max(o.memberSince(s), o.memberSince(o.home))
+	}
+	return max(o.statuses[s].Clock, o.memberSince(s))
 }
 
 // nextLit gives the first time from t when none of the outposts is in a planned blackout.

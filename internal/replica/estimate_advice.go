@@ -42,7 +42,7 @@ func (o *outlook) summed(row ledger.Row, author, at entry.Outpost) entry.Time {
 		if s == at {
 			continue
 		}
-		if o.watermark(s, author) < row.Stamp && (o.overdue(s) || o.behind(s, s) || o.behind(s, author)) {
+		if o.watermark(s, author) < row.Stamp && (o.delayed(s) || o.behind(s, s) || o.behind(s, author)) {
 			return 0
 		}
 		ready = max(ready, o.route(s, author, o.passes(s, row)).Arrival)

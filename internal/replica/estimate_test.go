@@ -221,3 +221,18 @@ func TestAPlanThatIsRunningOutIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTimeIsGivenWhileNeededNewsComesLate(t *testing.T) {
+	net := network.Reference()
+	net.Genesis = noon.Add(-30 * 24 * time.Hour).UTC()
+	o := outlook{Forecast: contacts.Forecast{Links: net.Links, Now: noon}, net: net, home: network.Earth1, statuses: steady(net)}
+	row := ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon), AcceptedAt: noon}}
+	if e := o.estimate(row, network.Earth1); e.At == 0 {
+		t.Fatal("no time is given although all is well")
+	}
+	ceres := &o.statuses[network.Ceres]
+	ceres.Clock, ceres.Arrived = ceres.Clock.Add(-20*time.Minute), noon
+	if e := o.estimate(row, network.Earth1); e.At != 0 || e.Spendable != 0 {
+		t.Errorf("it goes by the direct link, and gives %v and %v", e.At.Sub(noon), e.Spendable.Sub(noon))
+	}
+}

@@ -25,6 +25,9 @@ type linkState struct {
 // judgeLink goes by what the link's receiver has seen, and by nothing else. news has the verdict on every outpost.
 func (o *outlook) judgeLink(l network.Link, seen link.Sighting, news []News) linkState {
 	v := linkState{state: api.LinkUnknown, asOf: seen.AsOf}
+	if !o.members(l.From, l.To, o.home) && !seen.Lit {
+		return v
+	}
 	late := o.bookedSilence(l, seen).Missed > o.margin()
 	if late && o.Plan.Covers(l.ID(), o.Now) {
 		if missed := o.missedBy(l, seen.Since, seen.AsOf); missed > o.margin() {
@@ -32,7 +35,7 @@ func (o *outlook) judgeLink(l network.Link, seen link.Sighting, news []News) lin
 		}
 	}
 	heard := l.To == o.home || news[l.To].State == api.NewsCurrent || news[l.To].State == api.NewsLate
-	began := max(seen.PassBegan, entry.TimeOf(o.net.Genesis))
+	began := max(seen.PassBegan, o.memberSince(l.From), o.memberSince(l.To))
 	gap := seen.Gap && (!seen.IgnoresGaps || !heard || !seen.Lit || seen.Doubted) // a link may be lit against the plan
 	switch far := &o.statuses[l.To]; {
 	case gap && v.missed == 0:
@@ -55,7 +58,7 @@ func (o *outlook) bookedSilence(l network.Link, seen link.Sighting) contacts.Sil
 	if seen.AsOf == 0 || seen.Lit {
 		return contacts.Silence{}
 	}
-	return o.unheardBetween(l, max(seen.Since, entry.TimeOf(o.net.Genesis)), seen.AsOf)
+	return o.unheardBetween(l, max(seen.Since, o.memberSince(l.From), o.memberSince(l.To)), seen.AsOf)
 }
 
 // missedBy is the booked time between two times of sending that counts against a silent link. A planned

@@ -32,13 +32,33 @@ type News struct {
 
 // allNews judges every outpost. This one is judged by what the others' silences have in common.
 func (o *outlook) allNews() []News {
+	all := make([]News, len(o.statuses))
 	var others []News
-	for s := range entry.Outpost(len(o.statuses)) {
-		if s != o.home {
-			others = append(others, o.news(s))
+	for s := range entry.Outpost(len(all)) {
+		if s == o.home {
+			continue
+		}
+		if all[s] = o.news(s); o.members(s, o.home) {
+			others = append(others, all[s])
 		}
 	}
-	return slices.Insert(others, int(o.home), o.ownNews(others))
+	all[o.home] = o.ownNews(others)
+	return all
+}
+
+// members reports whether some outposts have all joined and not retired. Only members owe each other news.
+func (o *outlook) members(some ...entry.Outpost) bool {
+	return o.roster == nil || !slices.ContainsFunc(some, (o.roster.Vacant | o.roster.Retired() | ^o.net.Active()).Has)
+}
+
+// memberSince is the date of an outpost's join, or the genesis.
+func (o *outlook) memberSince(s entry.Outpost) entry.Time {
+	if o.roster != nil {
+		if join := o.roster.First(entry.Join, s); join != nil {
+			return join.Date
+		}
+	}
+	return entry.TimeOf(o.net.Genesis)
 }
 
 func (o *outlook) ownNews(others []News) News {
@@ -63,6 +83,9 @@ func (o *outlook) margin() time.Duration { return max(overdueAfter, o.net.Missio
 func (o *outlook) news(s entry.Outpost) News {
 	margin := o.margin()
 	n := News{State: api.NewsCurrent, Silence: o.silence(s, o.lastHeard(s)), Light: o.unplanned(s, o.home, o.Now).Delay}
+	if !o.members(s, o.home) {
+		n.Silence = contacts.Silence{}
+	}
 	if n.Until == 0 && n.Missed <= margin {
 		return n
 	}

@@ -112,7 +112,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if errors.Is(r.digests.stalled(), errDisputed) {
 		alarm(AlarmDiverged, "the replicas have come to different states and no majority agrees, so payments and reads are turned away; start any that are down, and restart the others one at a time")
 	}
-	if detail := r.time.alarm(r.leading.Load()); detail != "" {
+	// A newcomer takes no payments, and the members' first news sets its clock.
+	awaitsNews := s != nil && s.Roster.Vacant.Has(r.home) && len(r.links.Status().Outposts) == 0
+	if detail := r.time.alarm(r.leading.Load()); detail != "" && !awaitsNews {
 		alarm(AlarmClock, "%s", detail)
 	}
 	if detail := r.space.alarm(); detail != "" {

@@ -133,9 +133,14 @@ func (r *Replica) describeRoster(s *api.Status, statuses []OutpostStatus) {
 	}
 	sponsor, _ := p.Roster.Sponsor()
 	s.Sponsor = p.net.Name(sponsor)
+	joining := p.membership(r.home).State == api.MemberJoining
 	for o, out := range s.Outposts {
-		if out.Membership = p.membership(entry.Outpost(o)); out.Membership.State == api.MemberRetired && entry.Outpost(o) != r.home {
-			out.News, out.Overdue, out.DueAt, out.Alarms = api.NewsCurrent, nil, nil, nil // none is expected
+		other := entry.Outpost(o) != r.home
+		switch out.Membership = p.membership(entry.Outpost(o)); {
+		case other && (out.Membership.State == api.MemberRetired || joining && !p.net.Active().Has(entry.Outpost(o))): // a newcomer's file says so first
+			out.Membership, out.Overdue, out.Alarms = &api.Membership{State: api.MemberRetired}, nil, nil
+		case other && p.Roster.Vacant.Has(r.home): // it holds none of the roster yet
+			out.Membership = nil
 		}
 	}
 	for o, stream := range s.Outposts[r.home].Streams {

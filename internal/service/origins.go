@@ -51,11 +51,11 @@ func isReplicaOrigin(origin string, replicas []network.Replica) bool {
 }
 
 // allowReplicaOrigins lets a console that one replica served call the outpost's other replicas,
-// so that it keeps working when that one stops. Pages from any other origin are not allowed.
+// so that it keeps working when that one stops or is removed. Pages from any other origin are not allowed.
 func allowReplicaOrigins(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s := serviceOf(r)
-		if origin := r.Header.Get("Origin"); origin != "" && isReplicaOrigin(origin, s.sites.Load().outposts[s.home].Present()) {
+		if origin := r.Header.Get("Origin"); origin != "" && isReplicaOrigin(origin, s.sites.Load().outposts[s.home].Replicas) {
 			h := w.Header()
 			h.Set("Access-Control-Allow-Origin", origin)
 			h.Add("Vary", "Origin")

@@ -67,7 +67,7 @@ export function whenSpendable({ entry, silent, clock }, time, who, status) {
   if (silent.length) return `${unknown} ${list(silent)} ${silent.length > 1 ? "are" : "is"} out of contact.`;
   const there = status.outposts.find((o) => o.name === homeOf(entry.to));
   if (there.alarms.some((a) => REPAIRS.includes(a.kind))) return `${unknown} ${there.name} is waiting for repairs.`;
-  return there.name === status.location.outpost ? `${unknown} word from another outpost is late.` : `${unknown} ${there.name} has not confirmed it yet.`;
+  return there.name === status.location.outpost ? `${unknown} word from another outpost is late.` : `${there.name} has not yet confirmed that ${who.toLowerCase()} can spend it.`;
 }
 
 // outlook says when a payment's payee can spend it, as far as this outpost can tell.

@@ -46,14 +46,15 @@ export class Faults {
 
   // The list is rebuilt only when an outpost has joined or retired, since that closes it.
   #offer(names) {
-    const { options, value } = this.#choice;
+    const { options, value, length: offered } = this.#choice;
     if (names.join() === [...options].map((o) => o.value).join()) return;
     show(this.#choice, names.map((name) => html("option", {}, name)));
-    if (names.includes(value)) this.#choice.value = value;
+    if (offered) this.#choice.value = value; // if that outpost has retired, none is chosen
   }
 
   async #press(request) {
     if (this.#panel.ariaBusy === "true") return;
+    if (!request.outpost) return show(this.#result, note("warn", "Nothing was done.", "Choose an outpost."));
     this.#panel.ariaBusy = "true";
     clearTimeout(this.#clearing);
     show(this.#result, note("", "Working…"));

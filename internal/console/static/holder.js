@@ -2,7 +2,7 @@
 
 import { Account, outdated, readAt } from "./account.js";
 import { byId, foreign, html, note, refresh, show, template } from "./dom.js";
-import { money, orLater, progress, whenSpendable, whyUnspendable } from "./entry.js";
+import { link, money, orLater, progress, title, whenSpendable, whyUnspendable } from "./entry.js";
 import { showOverview } from "./overview.js";
 import { PayForm } from "./pay.js";
 import { poll, warnIfOld } from "./poll.js";
@@ -12,6 +12,8 @@ import { date, instant, list } from "./words.js";
 // Each costs a call every time that the page is brought up to date.
 const SHOWN_INCOMING = 5;
 const SHOWN_ARRIVALS = 5;
+// A page of holds can be short, so several are read.
+const SHOWN_HOLDS = 20, HOLD_PAGES = 3;
 // The most that are added up, since every row that is read counts against the token's share.
 const SUMMED_INCOMING = 200;
 // Holders hear of a planned conjunction this many seconds ahead, which covers the last monthly payday before it.
@@ -21,8 +23,8 @@ export const HOLDER_POLL_MS = 2000;
 
 // readIncoming gives the next payments that have reached the outpost and can't be spent yet, and the sum of all such.
 async function readIncoming(session, b) {
-  // Pending credits from the same outpost are available already, or wait for their dates.
-  const least = BigInt(b.final_minor) + BigInt(b.pending_in_minor) - BigInt(b.pending_out_minor) - BigInt(b.available_minor) - BigInt(b.dated_in_minor ?? 0) - BigInt(b.held_minor ?? 0);
+  // Pending credits from the same outpost are available already, unless they wait for their dates.
+  const least = BigInt(b.final_minor) + BigInt(b.pending_in_minor) - BigInt(b.pending_out_minor) - BigInt(b.available_minor) - BigInt(b.held_minor ?? 0);
   // Money that has cleared ahead is available before it is pending, so the balance then doesn't give the sum.
   const ahead = Boolean(b.cleared_through || b.spent_ahead_minor);
   if (!ahead && least <= 0n) return { payments: [], sum: 0n, atLeast: false };
@@ -38,6 +40,27 @@ async function readArrivals(session, balance) {
   return { entries, ...readAt(balance) };
 }
 
+// readHolds gives the open holds that expire first, since the statement has them behind all that was paid since.
+async function readHolds(session, balance) {
+  const holds = [];
+  let page;
+  for (let calls = 0; calls < HOLD_PAGES && holds.length < SHOWN_HOLDS && page !== ""; calls++) {
+    const got = await session.call("ListHolds", { account: balance.account, limit: SHOWN_HOLDS - holds.length, page });
+    holds.push(...got.holds);
+    page = got.next_page ?? "";
+  }
+  return { holds, more: page !== "", ...readAt(balance) };
+}
+
+function holdsCard({ holds, more }, account) {
+  return holds.length > 0 && [
+    html("h3", {}, "Open holds"),
+    html("ul", {},
+      holds.map((e) => html("li", {}, title(e, account, (other) => other), " ", link(e.id), html("div", { class: "soft" }, `Expires ${date(e.expires_at)} UTC`))),
+      more && html("li", {}, "The statement has any that expire later.")),
+  ];
+}
+
 const payer = (entry) => [html("b", {}, money(entry.amount_minor)), ` from ${entry.from}`, entry.memo && [": ", foreign(entry.memo)]];
 
 function arrivalsCard({ entries }) {
@@ -47,14 +70,15 @@ function arrivalsCard({ entries }) {
   ];
 }
 
-function balanceCard(balance, { sum, atLeast }) {
+function balanceCard(balance, incoming) {
+  const { atLeast } = incoming, sum = incoming.sum - BigInt(balance.dated_in_minor ?? 0);
   return [
     html("h2", {}, foreign(balance.name), " ", html("span", { class: "soft" }, balance.account)),
     html("p", { class: `available ${balance.available_minor.length > 8 ? "long" : ""}` }, money(balance.available_minor)),
     html("p", { class: "soft" }, balance.frozen ? "in the account" : "available to spend now", sum > 0n && [", with ", atLeast, money(String(sum)), " more on its way"]),
     BigInt(balance.cleared_ahead_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.cleared_ahead_minor), " of it is not final yet.",
       balance.cleared_through && " Its details may not be in the statement."),
-    BigInt(balance.dated_in_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.dated_in_minor), " more has been paid for a later date. The statement says when each payment is due."),
+    BigInt(balance.dated_in_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.dated_in_minor), " more has been paid for a later date."),
     BigInt(balance.held_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.held_minor), " more is on hold. The statement says for whom."),
     balance.per_day_minor && html("p", { class: "soft" }, "You can pay ", money(balance.per_day_minor), " a day, and have used ", money(balance.paid_today_minor), " since midnight UTC."),
     balance.forward_to && note("warn", "This account is closed.", `Its money goes to ${balance.forward_to}.`),
@@ -64,6 +88,7 @@ function balanceCard(balance, { sum, atLeast }) {
 
 function incomingCard(balance, { payments, sum, atLeast }, status) {
   const when = (found) => whyUnspendable(balance)
+    || (found.entry.unreleased && `It is due ${date(found.entry.release_at)} UTC. ${whenSpendable(found, found.expected_spendable_at, "You", status)}`)
     || (found.state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "You", status) : "You can spend it now.");
   if (!payments.length) return html("p", { class: "soft" }, "None is known to be on its way. Money from another outpost shows once word of it has arrived.");
   const rest = payments.reduce((left, { entry }) => left - BigInt(entry.amount_minor), sum);
@@ -74,6 +99,7 @@ function incomingCard(balance, { payments, sum, atLeast }, status) {
 
 // delays says what trouble in the network means for a holder's money.
 function delays({ unheard, home }) {
+  if (home.retired) return note("warn", `${home.name} has closed for good.`, "No money can be paid to or from its accounts.");
   const here = `That doesn't hold up payments within ${home.name}.`, any = "Money between any two outposts may have to wait.";
   const until = (o) => (o.news === "dark" ? "" : ` until ${date(o.due)} UTC, as planned`);
   if (unheard.includes(home)) return note("warn", `${home.name} is out of contact with the other outposts${until(home)}.`, `${here} Money to or from anywhere else has to wait.`);
@@ -100,24 +126,27 @@ export function holderPage(session) {
   byId("console").append(template("dashboard"));
   document.title = `${name} · Meridian`;
 
-  const style = { named: (other) => other, mark: (entry) => progress(entry, name, session.lastStatus), offer: (found) => offer(session, found, () => readNow()) };
+  const style = { named: (other) => other, mark: (entry) => progress(entry, name, session.lastStatus), offer: (found) => offer(session, found, changed) };
   const account = new Account(session, name, byId("statement"), style, () => readNow());
-  let arrivals = { entries: [] };
+  let arrivals = { entries: [] }, holds = { holds: [], more: false };
+  const changed = () => {
+    holds = { holds: [], more: false }; // a release leaves the payee's balance as it was
+    readNow();
+  };
   const read = async () => {
     const balance = await account.update(), incoming = await readIncoming(session, balance);
-    if (outdated(arrivals, balance)) arrivals = await readArrivals(session, balance).catch((failure) => {
-      if (failure.reason !== "malformed") throw failure;
-      return { entries: [], ...readAt(balance) }; // during an upgrade, only replicas of the last release may be answering
-    });
+    if (outdated(arrivals, balance)) arrivals = await readArrivals(session, balance);
+    if (outdated(holds, balance)) holds = await readHolds(session, balance);
     if (session.ended.aborted) return;
     refresh(byId("balance"), balanceCard(balance, incoming));
     refresh(byId("incoming"), incomingCard(balance, incoming, session.lastStatus));
+    refresh(byId("holds"), holdsCard(holds, name));
     refresh(byId("arrivals"), arrivalsCard(arrivals));
   };
   const report = warnIfOld(byId("account-problem"), byId("holder"), "old", "These figures may be out of date.", "Your account can't be shown.");
   const readNow = poll(session, read, report, { every: HOLDER_POLL_MS });
   new PayForm(session, readNow);
-  byId("paid").addEventListener("click", ({ target }) => {
+  byId("holder").addEventListener("click", ({ target }) => {
     if (!target.dataset.lookUp) return;
     account.open(target.dataset.lookUp);
     byId("statement").scrollIntoView();

@@ -40,7 +40,7 @@ export class Lookup {
     const report = warnIfOld(problem, part, "old", "This may be out of date.", "Could not look that up.");
     try {
       const account = what.includes(":") && parseAccount(what, this.#session.outposts);
-      const read = account && !key.trim() ? this.#account(account, answer) : this.#payment(account ? { payer: account, key } : { id: what }, answer);
+      const read = account && !key.trim() ? this.#account(account, answer) : this.#payment(account ? { payer: account, key } : { id: what.toLowerCase() }, answer);
       this.readNow = poll(this.#session, read, report, { until: this.#question.signal });
     } catch (error) {
       report(error);

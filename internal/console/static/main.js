@@ -15,6 +15,11 @@ import { moment, useDecimals } from "./words.js";
 // The session that the page shows.
 let current;
 
+// The page reloads itself to reach new replicas, but only once nobody has touched it for this long.
+const IDLE_MS = 60000;
+let usedAt = 0;
+for (const use of ["keydown", "pointerdown"]) addEventListener(use, () => { usedAt = Date.now(); }, { capture: true });
+
 function askForToken(problem) {
   dropToken();
   for (const id of ["who", "clock", "contact", "page"]) show(byId(id));
@@ -76,6 +81,8 @@ function run(token) {
     showHeader(status, holder);
     record(picture);
     showPicture(picture);
+    byId("pay").hidden = picture.home.retired;
+    if (Date.now() - usedAt > IDLE_MS && await session.outgrown()) location.reload();
   };
   poll(session, read, warnIfOld(byId("contact"), document.body, "stale", "Out of contact."), { every: holder ? HOLDER_POLL_MS : POLL_MS });
   addEventListener("resize", () => picture && showPicture(picture), { signal: session.ended });

@@ -34,9 +34,13 @@ function drawLink(link, a, b, roomy) {
     roomy && svg("path", { d: `M${length - 46} 5 l9 -5` }));
 }
 
-function drawLightTime(link, a, b) {
+// A label goes as near to its link's middle as the labels in taken allow, and joins them.
+function drawLightTime(link, a, b, taken) {
   const text = span(link.delay), half = 3.2 * text.length + 5;
-  return svg("g", { class: "light-time", transform: `translate(${(a.x + b.x) / 2} ${(a.y + b.y) / 2})` },
+  const places = [0.5, 0.4, 0.6, 0.3, 0.7].map((part) => ({ half, x: a.x + part * (b.x - a.x), y: a.y + part * (b.y - a.y) }));
+  const at = places.find((p) => taken.every((q) => Math.abs(p.x - q.x) > half + q.half || Math.abs(p.y - q.y) > 18)) ?? places[0];
+  taken.push(at);
+  return svg("g", { class: "light-time", transform: `translate(${at.x} ${at.y})` },
     svg("rect", { x: -half, y: -9, width: 2 * half, height: 18, rx: 9 }),
     svg("text", { y: 4, "text-anchor": "middle" }, text));
 }
@@ -55,7 +59,7 @@ function drawReplicas(outpost, radius) {
 
 // A caption goes on the side that faces away from the links.
 function drawCaption(outpost, place, { radius, narrow }, holds) {
-  const lines = [["name", outpost.name], ["state", narrow ? outpost.brief : outpost.state]];
+  const lines = [["name", outpost.name], ["state", narrow || outpost.membership?.step ? outpost.brief : outpost.state]];
   if (holds) lines.push(["holds", "holds finality back"]);
   const top = Math.sin(place.angle) < 0.01 ? -radius - 1 - 14 * lines.length : radius + 25;
   return lines.map(([kind, text], i) => svg("text", { class: `${kind} halo`, y: top + 14 * i, "text-anchor": "middle" }, text));
@@ -87,9 +91,9 @@ export function drawMap({ outposts, links, outgoing, holder }, width) {
   const at = new Map(outposts.map((o, i) => [o.name, layout.places[i]]));
   // A pair is labelled with the delay that has been learned, if it has one.
   const pairs = new Map([...links, ...outgoing].map((l) => [[l.from, l.to].sort().join(), l]));
-  const label = `Map of ${outposts.length} outposts. The table of outposts has the same news.`;
+  const labels = [], label = `Map of ${outposts.length} outposts. The table of outposts has the same news.`;
   return svg("svg", { width, height: layout.height, role: "img", "aria-label": label },
     links.map((l) => drawLink(l, at.get(l.from), at.get(l.to), layout.roomy)),
-    layout.roomy && !layout.narrow && [...pairs.values()].map((l) => drawLightTime(l, at.get(l.from), at.get(l.to))),
+    layout.roomy && !layout.narrow && [...pairs.values()].map((l) => drawLightTime(l, at.get(l.from), at.get(l.to), labels)),
     outposts.map((o) => drawOutpost(o, at.get(o.name), layout, o === holder)));
 }

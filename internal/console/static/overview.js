@@ -55,7 +55,7 @@ const days = (n) => (n > 999 ? "999+ d" : `${Math.floor(n)} d`);
 
 function condition(o) {
   if (o.alarms.length) return o.alarms.map((a) => tag("bad", `alarm: ${a.kind.replace("_", " ")}`));
-  if (o.silent || !o.heard) return tag(o.tone, o.brief);
+  if (o.silent || o.retired || !o.heard) return tag(o.tone, o.brief);
   return tag(o.tone, o.news === "late" ? "late" : o.tone === "good" ? "well" : "weakened");
 }
 

@@ -40,7 +40,7 @@ function outpostOf(reported, status, faults) {
   const site = status.location.outposts.find((s) => s.name === reported.name);
   const here = reported.name === status.location.outpost, age = seconds(reported.age), { news } = reported;
   const silent = !here && ["gap", "conjunction", "dark"].includes(news);
-  const numbers = site.replicas.map((_, i) => site.numbers?.[i] ?? i + 1).filter((n) => reported.roles[n - 1] !== "removed");
+  const numbers = (site?.replicas ?? []).map((_, i) => site.numbers?.[i] ?? i + 1).filter((n) => reported.roles[n - 1] !== "removed");
   const roles = numbers.map((n) => (faults?.down.includes(`${reported.name}/${n}`) ? "down" : reported.roles[n - 1] ?? "unknown"));
   const unwell = roles.some((role) => role !== "unknown" && roleTone(role) !== "good");
 
@@ -50,6 +50,8 @@ function outpostOf(reported, status, faults) {
   else if (news === "conjunction") [tone, state] = ["warn", reported.conjunction_of === reported.name ? "in conjunction" : "out of reach"];
   else if (news === "dark") [tone, state] = ["bad", `dark · ${reported.heard ? state : "never heard"}`];
   else if (!reported.heard) [tone, state] = ["", "no news yet"];
+  const retired = reported.membership?.state === "retired";
+  if (retired) [tone, state] = ["", "retired"];
   if (reported.alarms.length) tone = "bad";
   let brief = silent && news === "dark" ? "dark" : state.replace(/^news /, "");
   const change = reported.membership;
@@ -57,7 +59,7 @@ function outpostOf(reported, status, faults) {
     const waits = change.waiting_for?.length ? `, waits for ${change.waiting_for.join(", ")}` : "";
     [state, brief] = [`${change.state}${waits} · ${state}`, change.state];
   }
-  return { ...reported, due: reported.due_at ?? reported.gap_until, age, here, silent, numbers, roles, tone, state, brief };
+  return { ...reported, due: reported.due_at ?? reported.gap_until, age, here, silent, retired, numbers, roles, tone, state, brief };
 }
 
 function linkOf(link, status, faults) {
@@ -102,17 +104,18 @@ function troublesOf(outposts, links, home, unheard) {
   for (const o of outposts) {
     for (const a of o.alarms) add("bad", `Alarm at ${o.name}: ${a.kind.replace("_", " ")}.`, a.detail ? sentence(a.detail) : ALARMS[a.kind]);
     const { state, step, waiting_for: awaited } = o.membership ?? {};
+    if (o.retired) add("warn", `${o.name} has retired.`, "It takes no payments, and gets no more news. Its accounts and history can still be read.");
     if (step) add("", `${o.name} is ${state}.`, sentence(step) + (awaited?.length ? ` It waits for ${list(awaited)}.` : ""));
     o.roles.forEach((role, i) => {
       if (role !== "unknown" && roleTone(role) !== "good") add("warn", `${o.name}/${o.numbers[i]} is ${role === "candidate" || role === "learner" ? "a " : ""}${role}.`);
     });
   }
   const silent = new Set(outposts.filter((o) => o.silent).map((o) => o.name));
-  const addLinks = (tone, headline, which) => {
+  const addLinks = (tone, headline, which, more = "") => {
     const some = links.filter(which);
-    if (some.length) add(tone, headline, `${list(some.map((l) => `${l.from} → ${l.to}`))}.`);
+    if (some.length) add(tone, headline, `${list(some.map((l) => `${l.from} → ${l.to}`))}.${more}`);
   };
-  addLinks("bad", "A planned contact has not come:", (l) => l.missed);
+  addLinks("bad", "A planned contact has not come:", (l) => l.missed, " That may be an earlier contact. It shows until word of a later one arrives.");
   addLinks("warn", "Cut in the emulator:", (l) => l.cut);
   addLinks("warn", "Nothing is heard to get through:", (l) => l.state === "dark" && !l.cut && !l.missed && !silent.has(l.from) && !silent.has(l.to));
   addLinks("warn", "Behind:", (l) => l.state === "behind" && !l.planned);
@@ -136,20 +139,22 @@ function blame(holder, home) {
 
 // faults is what the emulator itself reports, or undefined.
 export function pictureOf(status, chart, faults) {
-  const outposts = status.outposts.filter((o) => o.membership?.state !== "retired" || o.name === status.location.outpost).map((reported) => outpostOf(reported, status, faults));
+  // A retired outpost and the members no longer hear each other.
+  const all = status.outposts.map((reported) => outpostOf(reported, status, faults)), home = all.find((o) => o.here);
+  const outposts = all.filter((o) => o.here || !(o.retired || home.retired));
   const named = new Map(outposts.map((o) => [o.name, o]));
   // The chart has the links as the replica's file had them. The status has any that a join or a move has changed since.
   const stated = (l) => chart.links.find((c) => c.from === l.from && c.to === l.to) ?? { from: l.from, to: l.to, delay_s: seconds(l.delay) };
   const current = status.link_states?.length ? status.link_states.map(stated) : chart.links;
   const links = current.filter((l) => named.has(l.from) && named.has(l.to)).map((link) => linkOf(link, status, faults));
-  const home = named.get(status.location.outpost), holder = named.get(home.held_back_by), now = instant(status.clock);
+  const holder = home.retired ? undefined : named.get(home.held_back_by), now = instant(status.clock);
   // A cause that lies with this outpost stands for the silence of all the others.
   const unheard = home.news === "current" ? outposts.filter((o) => o.news !== "current") : [home];
   return {
     status, outposts, links, home, now, unheard, holder,
     outgoing: links.filter((l) => l.sender),
     blame: blame(holder, home),
-    lag: home.frontier ? Math.max(0, now - instant(home.frontier)) : undefined,
+    lag: home.frontier && !home.retired ? Math.max(0, now - instant(home.frontier)) : undefined,
     troubles: troublesOf(outposts, links, home, unheard),
   };
 }

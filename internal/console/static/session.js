@@ -1,6 +1,6 @@
 // A token, and the way to whichever of the outpost's replicas answers.
 
-import { instant, seconds } from "./words.js";
+import { instant, list, seconds } from "./words.js";
 
 // A call has this long, beyond the round trips that it takes to connect to a replica and ask.
 const CALL_MS = 6000, ROUND_TRIPS = 4;
@@ -52,12 +52,14 @@ function claimsOf(token) {
 
 const procedure = (name) => `/meridian.v1.Ledger/${name}`;
 
+const readOthers = (limit) => fetch("/console/other-replicas", { signal: AbortSignal.timeout(Math.ceil(limit)) }).then((response) => response.json());
+
 let others;
 
 // otherReplicas gives the origins of the outpost's other replicas, or none while that is not known. The page
 // asks as it loads, so that someone can still sign in after the replica that served it has died.
 export function otherReplicas() {
-  others ??= fetch("/console/other-replicas", { signal: AbortSignal.timeout(FIRST_CALL_MS) }).then((response) => response.json()).catch(() => {
+  others ??= readOthers(FIRST_CALL_MS).catch(() => {
     others = undefined;
     return [];
   });
@@ -188,12 +190,25 @@ export class Session {
     return Promise.any([location.origin, ...elsewhere].map(read)).catch(({ errors }) => this.#fail(errors));
   }
 
+  // These are the outpost's replicas, as of the last status.
+  get #addresses() {
+    return this.lastStatus?.location.outposts.find((o) => o.name === this.home).replicas ?? this.chart.addresses;
+  }
+
+  // outgrown says whether a reload would reach a new replica. The browser lets a page call only those that there were as it loaded.
+  async outgrown() {
+    const allowed = await otherReplicas(), { addresses, origins, slot } = this.chart;
+    const reached = addresses.filter((_, i) => i === slot || allowed.includes(origins[i]));
+    if (!others || !this.#live.includes(location.origin) || this.#addresses.every((address) => reached.includes(address))) return false;
+    return (await readOthers(this.#callLimit).catch(() => [])).some((origin) => !allowed.includes(origin));
+  }
+
   // status asks every replica, and gives the answer of the one that knows best.
   async status() {
     this.chart ??= await this.#readChart();
     // The page's own replica is reached as the page was, which may be through a tunnel.
     // One that has moved since is left out until a reload: the page may not call its new address, and its old one may be anyone's.
-    const now = this.lastStatus?.location.outposts.find((o) => o.name === this.home).replicas ?? this.chart.addresses;
+    const now = this.#addresses;
     this.#origins = this.chart.origins.with(this.chart.slot, location.origin).filter((_, slot) => slot === this.chart.slot || now.includes(this.chart.addresses[slot]));
     const results = await this.#askAll();
     // A replica that is cut off goes on answering, since it can't learn of a revocation.
@@ -201,7 +216,11 @@ export class Session {
     if (revoked) this.#fail([revoked.reason]);
     const answers = results.flatMap((r) => r.value ?? []).sort((a, b) => authority(b.status) - authority(a.status));
     this.#live = answers.map((a) => a.origin);
-    if (!answers.length) this.#fail(results.map((r) => r.reason));
+    if (!answers.length) {
+      const added = now.filter((address) => !this.chart.addresses.includes(address));
+      const moved = added.length ? [new Failure(0, `The outpost does not answer here. It also has a page at ${list(added)}.`)] : [];
+      this.#fail([...moved, ...results.map((r) => r.reason)]);
+    }
     for (const origin of this.#origins) {
       const was = this.#answering.get(origin);
       if (!this.#live.includes(origin)) was?.abort();

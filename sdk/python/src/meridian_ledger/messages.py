@@ -592,7 +592,8 @@ class GetStatementRequest:
     period, account, outpost or network."""
     incoming: bool = False
     """List only the payments to the account that are "incoming", in the order in which they will
-    become final, up to the limit. Only its home lists them. It takes no period, and there is no next page."""
+    become final, up to the limit. Only its home lists them. It takes no period, and there is no next page.
+    With `unreleased`, the other dated payments that wait follow them."""
     arrivals: bool = False
     """List only the latest payments to the account from other outposts that can be spent, newest first by stamp. The rest is as for `incoming`."""
     unreleased: bool = False
