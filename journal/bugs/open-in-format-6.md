@@ -4,7 +4,6 @@ Testers, all models, found these. There was no time to try a fix, unless a row s
 
 | Bug | What is known |
 |---|---|
-| `false-time-in-blackout` | The console gives a time for incoming money for a few minutes of a blackout. The likely cause is old news that comes again by a relay |
 | `newcomer-misses-neighbours-move` | Sites go only to neighbours that have been heard, and the newcomer reports to the old site |
 | `sim.TestRandomJoinsAndLeavesWithRestores`, fresh seeds 7283 and 7297 | Both fail on e175e0c4 too, and neither was traced. In the first a retired outpost halts as superseded. In the second the alarms missed covers, and now dated releases never come |
 | `leaver-never-learns-it-retired` | Seen in six runs of nine, when an outpost was retired just after its restore or move |
