@@ -89,14 +89,14 @@ func only(id entry.Account) entry.AccountRanges {
 	return entry.RangesOf(entry.AccountRange{First: id.Number(), Last: id.Number()})
 }
 
-// credits requires that each credit from another outpost is either incoming or an arrival, and that the balance has every arrival that is not final.
+// credits requires that each credit that waits for its date or is from another outpost is either incoming or an arrival, and that the balance has every arrival that is not final.
 func (x *examination) credits(id entry.Account, m *readModel, ahead entry.Amount) {
 	incoming, err := x.l.Incoming(id, math.MaxInt, true)
 	x.must(err)
 	arrivals, err := x.l.Arrivals(id, math.MaxInt)
 	x.must(err)
 	for _, r := range incoming.Rows {
-		x.Require(r.State == ledger.StateIncoming, "%v lists %+v as incoming", x.at, r)
+		x.Require(r.State == ledger.StateIncoming || r.Unreleased, "%v lists %+v as incoming", x.at, r)
 	}
 	for _, r := range arrivals.Rows {
 		if r.State == ledger.StateSpendable {
@@ -109,7 +109,7 @@ func (x *examination) credits(id entry.Account, m *readModel, ahead entry.Amount
 	both := slices.Concat(incoming.Rows, arrivals.Rows)
 	slices.SortFunc(both, func(a, b ledger.Row) int { return byStamp(&a, &b) })
 	x.same("the lists of credits", both, m.where(func(r *ledger.Row) bool {
-		return r.To == id && r.Outpost != m.home && r.Kind < entry.Hold && (!m.isFinal(r) || !m.unreleased(r))
+		return r.To == id && r.Kind < entry.Hold && (r.Outpost != m.home || m.unreleased(r))
 	}).rows)
 }
 

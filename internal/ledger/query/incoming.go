@@ -1,9 +1,14 @@
 package query
 
-import "meridian.example/meridian/internal/base/entry"
+import (
+	"math"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/dating"
+)
 
 // Incoming gives the first payments to an account that are held here and can't be spent yet, in their final order.
-// It counts the dated ones and leaves them out, unless unreleased is set.
+// It counts the dated ones and leaves them out, unless unreleased is set. Then the others that wait for their dates follow.
 func (qs *Queries) Incoming(id entry.Account, limit int, unreleased bool) (Page, error) {
 	return qs.fromOthers(id, limit, false, unreleased)
 }
@@ -39,7 +44,26 @@ func (qs *Queries) fromOthers(id entry.Account, limit int, arrived, unreleased b
 			page.UnreleasedLeftOut++
 		}
 	}
-	return page, nil
+	if unreleased {
+		err = at.addWaiting(&page, id, limit)
+	}
+	return page, err
+}
+
+// addWaiting fills a page with the dated payments to an account that wait, and are final or from its own outpost.
+func (m moment) addWaiting(page *Page, id entry.Account, limit int) error {
+	all := entry.Reach{Time: math.MaxInt64, Final: entry.AnyStamp}
+	for payment, err := range dating.ReleasedTo(m.calendar, id, m.released, all, 0) {
+		if err != nil || len(page.Rows) == limit {
+			return err
+		}
+		row, err := m.rowStamped(payment.Stream, payment.Stamp)
+		if err != nil {
+			return err
+		}
+		page.Rows = append(page.Rows, row)
+	}
+	return nil
 }
 
 // aroundCleared gives other outposts' entries up to the point to which the moment's account can spend them, or after it.
