@@ -26,7 +26,7 @@ const (
 // Entry is one item of an outpost's stream.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its index in the final history, from 1. It is 0 while pending, and in statements.
+	// Its index in the final history, from 1. It is 0 while pending, and in statements and account feeds.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// With the outpost, its place in the order. It can lie ahead of every clock.
 	Stamp   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`

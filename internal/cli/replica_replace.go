@@ -66,6 +66,9 @@ func (c *replaceCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	if err := requireNewestNetwork(l); err != nil {
+		return err
+	}
 	old, err := findReplica(ctx, l, c.Replica)
 	if err != nil {
 		return err
@@ -125,8 +128,8 @@ Replace %s anyway?`, voters, needed, old.Name)
 	return err
 }
 
-// shareNetwork writes the network file into the folders that are on this machine.
-func shareNetwork(l *lab.Lab, n *network.Network) (err error) {
+// localFolders lists the processes' folders that are on this machine.
+func localFolders(l *lab.Lab, n *network.Network) []string {
 	dirs := []string{folder.EmulatorDir(l.Dir())}
 	for _, r := range l.Replicas() {
 		dirs = append(dirs, r.Dir)
@@ -134,12 +137,26 @@ func shareNetwork(l *lab.Lab, n *network.Network) (err error) {
 	for _, o := range n.Outposts {
 		dirs = append(dirs, folder.ReceiverDir(l.Dir(), o))
 	}
-	for _, dir := range dirs {
-		if _, missing := os.Stat(dir); missing == nil {
-			err = errors.Join(err, folder.WriteNetwork(dir, n))
-		}
+	return slices.DeleteFunc(dirs, func(dir string) bool { _, missing := os.Stat(dir); return missing != nil })
+}
+
+// shareNetwork writes the network file into those folders.
+func shareNetwork(l *lab.Lab, n *network.Network) (err error) {
+	for _, dir := range localFolders(l, n) {
+		err = errors.Join(err, folder.WriteNetwork(dir, n))
 	}
 	return err
+}
+
+// requireNewestNetwork fails if shareNetwork would drop a replica that another admin folder has added.
+func requireNewestNetwork(l *lab.Lab) error {
+	for _, dir := range localFolders(l, l.Network) {
+		path := filepath.Join(dir, folder.NetworkFile)
+		if theirs, err := network.Load(path); err == nil && l.Network.CheckSlotsOf(theirs) != nil { // a file that can't be read is no loss
+			return fmt.Errorf("nothing has changed, since another admin folder has added a replica; copy %s over this admin folder's", path)
+		}
+	}
+	return nil
 }
 
 func (r replaceResult) write(w io.Writer) {

@@ -34,6 +34,10 @@ func beginResize(ctx context.Context, env *Env, outpost string) (_ *resize, unlo
 		return nil, nil, err
 	}
 	z.Lab = z.Reread() // another command may have had the lock
+	if err := requireNewestNetwork(z.Lab); err != nil {
+		unlock()
+		return nil, nil, err
+	}
 	asking, cancel := context.WithTimeout(ctx, electionPatience)
 	defer cancel()
 	if err := z.await(asking, "nothing has changed, since "+outpost+" has no leader", func() bool { return true }); err != nil {

@@ -365,7 +365,7 @@ class DoubtSpan:
 class Entry:
     """Entry is one item of an outpost's stream."""
     position: int = 0
-    """Its index in the final history, from 1. It is 0 while pending, and in statements."""
+    """Its index in the final history, from 1. It is 0 while pending, and in statements and account feeds."""
     stamp: Timestamp | None = None
     """With the outpost, its place in the order. It can lie ahead of every clock."""
     outpost: str = ""
