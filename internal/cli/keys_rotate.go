@@ -149,7 +149,7 @@ func (c *rotateCommand) reach(ctx context.Context, l *lab.Lab, home entry.Outpos
 }
 
 // requireListed fails if a replica shows that the network file has other replicas than the outpost. One that the file
-// lacks would be shut out, and one that was removed would get the new keys. A replica with no majority may be behind the file.
+// lacks would be passed over, and one that was removed would get new keys. A replica with no majority may be behind the file.
 func requireListed(l *lab.Lab, home entry.Outpost, status *api.Status) error {
 	o := &l.Network.Outposts[home]
 	members, _ := membersIn(status)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -97,6 +98,10 @@ func (z *resize) others(slot network.Slot) (others []lab.Replica) {
 // requireVoters fails unless, one slot apart, the outpost has just the replicas in the admin folder's file, and they all vote and take entries.
 func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 	listed := z.outpost().Listed()
+	// An added replica votes a moment before its addition is over.
+	for start := time.Now(); (z.members&^z.settled).Without(except) != 0 && time.Since(start) < electionPatience && rpc.Pause(ctx, upkeepPoll); {
+		z.look(ctx)
+	}
 	if odd := (listed ^ z.settled | (z.members ^ z.settled)).Without(except); odd != 0 {
 		return errOtherMembers(z.Lab, z.home, odd)
 	}
@@ -165,7 +170,11 @@ func (z *resize) result(r lab.Replica, done bool) resizeResult {
 }
 
 func (z *resize) advise(w io.Writer, r resizeResult) {
-	if !z.Supervised() {
+	switch {
+	case z.Supervised():
+	case z.outpost().Receiver == "":
+		fmt.Fprintf(w, "Copy %s to the other outposts before the next change, since they send only to the replicas that they know of. None needs a restart.\n", r.NetworkFile)
+	default:
 		fmt.Fprintf(w, "Copy %s to the outpost's receiver now, and to the other outposts when you can. None needs a restart.\n", r.NetworkFile)
 	}
 	if r.Done && r.Replicas%2 == 0 {

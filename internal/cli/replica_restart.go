@@ -48,6 +48,13 @@ func (c *restartCommand) Run(ctx context.Context, env *Env) error {
 		return usagef("say how to restart one replica, with --with")
 	}
 	all := l.ReplicasAt(home)
+	for _, r := range all {
+		if s := askReplica(ctx, l, r); votes(s) {
+			if err := requireListed(l, home, s); err != nil {
+				return err
+			}
+		}
+	}
 	result := struct {
 		Restarted []string `json:"restarted"`
 	}{}

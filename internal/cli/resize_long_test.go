@@ -10,6 +10,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 func (o *operator) requireReplicas(outpost int, want ...string) {
@@ -97,4 +101,24 @@ func TestProductionAddAndRemoveReplicas(t *testing.T) {
 	o.run("pay earth:1 mars:1 1.00 --wait final --timeout 2m", 0, "")
 	o.serve("mars-2")
 	o.awaitHealth(openings + 1 + stop())
+}
+
+func TestProductionRemovalRightAfterAnAddition(t *testing.T) {
+	o, _ := newProduction(t)
+	file := filepath.Join(o.lab().Admin.Dir, folder.NetworkFile)
+	before := rig.Must(os.ReadFile(file))(t)
+	at := freeAddresses(o).Outposts[mars].Replicas[0]
+	o.run(fmt.Sprintf("replica add mars --new-api %s --new-raft %s --new-link %s", at.API, at.Raft, at.Link), 0, "")
+	o.ship("mars-4")
+	o.serve("mars-4")
+	l := o.lab()
+	labtest.Await(t, "the new replica to vote", func() bool {
+		s, _ := l.Status(t.Context(), l.Replica(mars, 3))
+		return s.GetReplica().GetRole() == "follower"
+	})
+	o.run("replica remove mars/1 --timeout 2m", 0, "which leaves 3")
+
+	// A file from before would have a rolling restart pass over the new replica.
+	o.check(os.WriteFile(file, before, 0o600))
+	o.run("replica restart mars --with false --timeout 2m", 1, "disagree about mars/4")
 }

@@ -42,16 +42,17 @@ func askReplica(ctx context.Context, l *lab.Lab, r lab.Replica) *api.Status {
 }
 
 // askVoters returns the answers of the replicas that vote, by slot. No replica counts as voting during
-// an election, so it asks again for a while if there are too few.
+// an election, so it asks again for a while if some answer and too few vote.
 func askVoters(ctx context.Context, replicas []lab.Replica, needed int, ask func(lab.Replica) *api.Status) map[network.Slot]*api.Status {
 	for start := time.Now(); ; {
-		voters := map[network.Slot]*api.Status{}
+		voters, answered := map[network.Slot]*api.Status{}, false
 		for _, r := range replicas {
-			if s := ask(r); votes(s) {
+			s := ask(r)
+			if answered = answered || s != nil; votes(s) {
 				voters[r.Slot] = s
 			}
 		}
-		if len(voters) >= min(needed, len(replicas)) || time.Since(start) > electionPatience || !rpc.Pause(ctx, upkeepPoll) {
+		if !answered || len(voters) >= min(needed, len(replicas)) || time.Since(start) > electionPatience || !rpc.Pause(ctx, upkeepPoll) {
 			return voters
 		}
 	}

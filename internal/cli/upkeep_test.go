@@ -81,3 +81,12 @@ func TestARestartWaitsUntilAReplicaCanBeSpared(t *testing.T) {
 		})
 	}
 }
+
+func TestUpkeepWaitsForNoElectionIfNoReplicaAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		if askVoters(t.Context(), make([]lab.Replica, 2), 2, func(lab.Replica) *api.Status { return nil }); time.Since(start) > 0 {
+			t.Errorf("it waited %v", time.Since(start))
+		}
+	})
+}

@@ -181,7 +181,10 @@ func (n *Node) SetFaults(f folder.Faults) {
 
 // TokenTime is the time by which tokens expire.
 func (n *Node) TokenTime() time.Time {
-	now := n.Wall()
+	now := n.time.wall()
+	if n.time.alone() { // TokenDisputed has the caller try again
+		now = 0
+	}
 	if !n.host.folder.Anchor.Wall.IsZero() {
 		now = entry.TimeOf(time.Now()) // an emulated network's tokens expire in real time, whatever its clocks show
 	}
@@ -191,7 +194,7 @@ func (n *Node) TokenTime() time.Time {
 	return now.UTC()
 }
 
-// TokenDisputed reports whether a token that TokenTime lets through may have expired, since the clock is in doubt and the machines disagree.
+// TokenDisputed reports whether a token that TokenTime lets through may have expired, since the machines disagree on the time or have yet to be heard.
 func (n *Node) TokenDisputed(expires time.Time) bool {
 	return n.host.folder.Anchor.Wall.IsZero() && n.time.disputed(expires)
 }

@@ -121,8 +121,14 @@ func (t *timekeeper) accepted() {
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Accept(uptime) })
 }
 
-// disputed reports whether the clock is in doubt, and the machines can't show that a time is still to come. It takes no lock.
+// alone reports whether this machine's clock is all that there is to go by, as at an empty replica that has heard no peer.
+func (t *timekeeper) alone() bool { return t.lastNow.at(0) == 0 && t.lastMajority.at(0) == 0 }
+
+// disputed reports whether the clock is in doubt or unknown, and the machines can't show that a time is still to come. It takes no lock.
 func (t *timekeeper) disputed(at time.Time) bool {
+	if t.alone() {
+		return !at.After(t.host.Wall().UTC())
+	}
 	return t.lastDisputed.at(0) != 0 && !at.After(t.lastDisputed.at(t.host.Uptime()).UTC())
 }
 

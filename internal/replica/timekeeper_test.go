@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/doubts"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type fixedHost struct {
@@ -160,5 +161,20 @@ func TestATokenIsDisputedWhileTheClockIsInDoubtAndTheMachinesDisagree(t *testing
 		if keeper.heard(2, keeper.now()); keeper.disputed(expired) || keeper.inDoubt() {
 			t.Errorf("%s, a majority for the clock leaves it in doubt", name)
 		}
+	}
+}
+
+func TestAnEmptyReplicasOwnClockExpiresNoToken(t *testing.T) {
+	fast, expires := &fixedHost{wall: noon.Add(1000 * time.Hour), uptime: time.Minute}, noon.Add(time.Hour).UTC()
+	keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, fast, nil, nil)
+	n := &Node{Replica: &Replica{time: keeper}, host: &host{folder: new(folder.Replica)}}
+	keeper.heard(0, fast.wall)
+	if n.TokenTime().After(expires) || !n.TokenDisputed(expires) || n.TokenDisputed(fast.wall.Add(time.Hour).UTC()) {
+		t.Errorf("alone, it judges tokens at %v, and disputes this one: %t", n.TokenTime(), n.TokenDisputed(expires))
+	}
+	keeper.heard(1, noon)
+	keeper.heard(2, noon)
+	if !n.TokenTime().Equal(noon.UTC()) || n.TokenDisputed(expires) {
+		t.Errorf("with its peers, it judges tokens at %v, and disputes this one: %t", n.TokenTime(), n.TokenDisputed(expires))
 	}
 }

@@ -1,0 +1,19 @@
+# Small faults of replicas and their upkeep
+
+**Found by** testers and a reviewer, all models, who left no script. Each test below failed before its fix.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| An empty replica whose clock was months ahead called good tokens expired, by the code | Until it heard a peer, it judged by its own clock alone | It answers `no_majority` for such a token, so the caller turns to another replica | `replica.TestAnEmptyReplicasOwnClockExpiresNoToken` |
+| An outpost with no majority also paged for its vault | Nothing is shipped then, so the lag grew | The lag raises no alarm without a majority | `sim.TestALostMajorityIsNotBlamedOnTheVault` |
+| `replica remove` said that the outpost and the admin folder disagree, just after an added replica began to vote | Its mark is cleared 200 ms later | The command waits up to 10 s for a change that is under way | `cli.TestProductionRemovalRightAfterAnAddition` |
+| `replica restart` went by an outdated network file, by the code | It never compared the file with the outpost | It refuses, as `keys rotate` does | The same |
+| With every replica down, each `replica replace` took 10 s | It waited for an election | It waits only if some replica answers | `cli.TestUpkeepWaitsForNoElectionIfNoReplicaAnswers` |
+
+**Cost.** A command that is refused for an unfinished change now takes 10 s to say so.
+
+## Left as they are
+
+- With no receiver, other outposts send only to the replicas in their own files. `replica add` and `remove` now say to copy the file before the next change. An outpost whose known replicas are all gone is still deaf until it is copied. This was not run.
+- While the clock is in doubt, a hold that has truly expired can be captured until the clock is set. The outpost knows no better time, and to refuse every capture would harm more. This was not run.
+- `fault reboot` keeps the saved clock, which a real reboot ends. The simulator covers that case.
