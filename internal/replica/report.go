@@ -121,7 +121,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		alarm(AlarmDisk, "%s", detail)
 	}
 	o.VaultLag = r.vault.watch.lag(replicas)
-	if detail := r.vault.watch.alarm(replicas, o.VaultLag); detail != "" {
+	if detail := r.vault.watch.alarm(replicas, o.VaultLag, g.HasMajority); detail != "" {
 		alarm(AlarmVault, "%s", detail)
 	}
 	if replicas.At(r.slot).ReceiverSilent {

@@ -55,8 +55,8 @@ func (v *vaultWatch) lag(members memberStatuses) *time.Duration {
 	return cmp.Or(v.keeper.Report().Lag, members.At(v.group.leader()).Vault.Lag, new(v.Lacks()))
 }
 
-// alarm says what is wrong with the vault, if anything.
-func (v *vaultWatch) alarm(members memberStatuses, lag *time.Duration) string {
+// alarm says what is wrong with the vault, if anything. With no majority nothing is shipped, which is no fault of the vault.
+func (v *vaultWatch) alarm(members memberStatuses, lag *time.Duration, hasMajority bool) string {
 	if err := v.check(); errors.Is(err, ErrHalted) {
 		return err.Error()
 	}
@@ -68,7 +68,7 @@ func (v *vaultWatch) alarm(members memberStatuses, lag *time.Duration) string {
 	}
 	l := v.state.ledger.Load()
 	tooEarly := l != nil && l.Format() < ledger.Format5
-	if !tooEarly && (lag == nil || *lag < vaultBehind) {
+	if !tooEarly && (!hasMajority || lag == nil || *lag < vaultBehind) {
 		v.behindSince.Store(nil)
 	} else {
 		v.behindSince.CompareAndSwap(nil, new(v.now()))
@@ -108,13 +108,14 @@ func (v *vaultWatch) alarm(members memberStatuses, lag *time.Duration) string {
 }
 
 // waitingForVault describes the replicas that serve nothing until the vault answers, if there are any.
+// A learner waits for its data instead, and is cleared by its peers once it has that.
 func waitingForVault(members memberStatuses) (alarm string) {
 	for _, m := range members.All() {
 		who, leads := fmt.Sprint("replica ", m.Slot+1), m.Role == string(raftgroup.RoleLeader)
 		if leads {
 			who = "this outpost"
 		}
-		if m.Vault.Waits && (alarm == "" || leads) {
+		if m.Vault.Waits && m.Role != string(raftgroup.RoleLearner) && (alarm == "" || leads) {
 			alarm = who + " serves nothing until its vault answers, since its disks may be old"
 			if m.Vault.Trouble != "" {
 				alarm += ": " + m.Vault.Trouble + "; mend that, or, if the vault is gone and the disks are no old copies, run `meridian replica vouch --discard vault`"

@@ -7,7 +7,7 @@
 **Fix.** When a fetch learns the snapshot's size, and now and then while its log is paused, the replica works out whether the snapshot fits only without its own data. If so, and if the others are well, it rejoins.
 That is the path of a damaged disk: it deletes nothing until the others have committed its removal, and then mends its own files in place. A rejoin now keeps the larger of its own files and a partial fetch, where it kept the fetch even if that was empty.
 
-**Rejected.** Linking unchanged files into the new copy keeps the vote, but key tables differ between replicas, and are most of the data. It would still need room for most of a second copy.
+**Rejected.** Linking unchanged files into the new copy keeps the vote, but key tables can differ between replicas, and are most of the data. It would still need room for most of a second copy.
 
 **Tests.** `raftgroup.TestALaggingReplicaNeedsNoRoomForTwoCopies` and `TestAReplicaWhoseDiskFillsDuringAFetchCatchesUp` fail without the fix. `TestALaggingReplicaKeepsDataThatItMustOrCanKeep` has the cases that must not rejoin.
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,8 +59,8 @@ func (w *World) Roles(home entry.Outpost) (leader, second, last *Machine) {
 	w.Await(10*time.Second, "a leader", func() bool { return w.Leader(home) != nil })
 	leader = w.Leader(home)
 	all := w.Outposts[home]
-	n := min(len(all), 3)
-	return leader, all[int(leader.Slot+1)%n], all[int(leader.Slot+2)%n]
+	at, n := slices.Index(all, leader), min(len(all), 3)
+	return leader, all[(at+1)%n], all[(at+2)%n]
 }
 
 // tryOnce sends one attempt at a payment to m and gives its error, which must

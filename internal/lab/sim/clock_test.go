@@ -15,9 +15,8 @@ import (
 // speedUpLeaderClock makes the outpost's clock leap on its leader alone, and waits until the others
 // hold a watermark from the future.
 func (w *World) speedUpLeaderClock() (leader *Machine) {
-	leader, second, _ := w.Roles(Far)
+	leader, second, third := w.Roles(Far)
 	// Only the leader hears the second replica's fast clock, so only it sees a majority ahead.
-	third := w.Outposts[Far][3-leader.Slot-second.Slot]
 	third.Kill()
 	leader.clockOffset, second.clockOffset = 40*time.Minute, 40*time.Minute
 	w.Await(5*time.Second, "the fast watermark to arrive", func() bool {

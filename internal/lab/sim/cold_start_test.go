@@ -53,7 +53,10 @@ func TestCurrentDisksServeOnceTheVaultAnswersOrIsGivenUp(t *testing.T) {
 	w := vaultWorld(t)
 	for _, end := range []func(){
 		func() { w.SpoilVault(Far, VaultWell) },
-		func() { w.Must(w.vouchWithoutVault(w.Outposts[Far][(w.Leader(Far).Slot+1)%3])) },
+		func() {
+			_, second, _ := w.Roles(Far)
+			w.Must(w.vouchWithoutVault(second))
+		},
 	} {
 		for _, m := range w.Outposts[Far] {
 			m.CutPower()

@@ -183,6 +183,10 @@ func (w *World) Heal() {
 	}
 	clear(w.stalled)
 	w.keepTo(nil)
+	if !w.started {
+		w.started = true
+		afterFirstStart(w)
+	}
 }
 
 // readError is what the operating system gives for a bad sector.

@@ -28,6 +28,8 @@ type Machine struct {
 	w     *World
 	Home  entry.Outpost
 	Slot  network.Slot
+	// starved keeps entries and snapshots from it.
+	starved bool
 
 	disk    *vfs.MemFS
 	witness *witness.Memory
@@ -160,6 +162,9 @@ func (w *World) machine(home entry.Outpost, slot network.Slot) *Machine {
 		if m.Slot == slot {
 			return m
 		}
+	}
+	if m := w.joiner; m != nil && m.Home == home && m.Slot == slot {
+		return m
 	}
 	return &Machine{w: w, Home: home, Slot: slot}
 }

@@ -24,9 +24,9 @@ func (w *World) imageDisks() (putBack func()) {
 		images = append(images, m.copyDisk())
 	}
 	return func() {
-		for _, m := range w.Outposts[Far] {
+		for i, m := range w.Outposts[Far] {
 			m.CutPower()
-			m.disk = images[m.Slot]
+			m.disk = images[i]
 			m.disk = m.copyDisk()
 		}
 	}

@@ -37,7 +37,7 @@ func (p port) Send(to network.Slot, lane raftgroup.Lane, msg []byte) {
 }
 
 func (m *Machine) tell(peer *Machine, lane raftgroup.Lane, size int, arrive func(*raftgroup.Group)) {
-	if m.mute || peer.deaf || m.wiring.apart == peer || peer.wiring.apart == m {
+	if m.mute || peer.deaf || m.wiring.apart == peer || peer.wiring.apart == m || peer.starved && lane != raftgroup.LaneControl {
 		return
 	}
 	now := m.w.Sim.Now()
@@ -83,7 +83,11 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 
 // inject hands a datagram to every replica of an outpost, as its receiver does.
 func (w *World) inject(to entry.Outpost, delay time.Duration, datagram []byte) {
-	for _, m := range w.Outposts[to] {
+	machines := w.Outposts[to]
+	if w.joiner != nil && w.joiner.Home == to {
+		machines = append(slices.Clip(machines), w.joiner)
+	}
+	for _, m := range machines {
 		m.Receive(delay, func(r *replica.Replica) {
 			if w.Sim.Now() >= m.missesUntil && !m.missesCopies {
 				r.DeliverDatagram(datagram)

@@ -261,7 +261,8 @@ func TestStatusNamesAWrongClock(t *testing.T) {
 	wrong.clockOffset = -time.Hour
 	w.Sim.Run(time.Second)
 	for _, m := range w.Outposts[Far] {
-		for slot, r := range network.Slotted(m.Replica.Status().Replicas) {
+		for _, r := range m.Replica.Status().Replicas {
+			slot := network.Slot(r.Number - 1)
 			w.Require((r.WrongClock.AsDuration()+time.Hour).Abs() < time.Second == (slot == wrong.Slot), "%v finds the clock of slot %d off by %v", m, slot, r.WrongClock)
 		}
 	}

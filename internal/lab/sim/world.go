@@ -26,6 +26,9 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
+// afterFirstStart lets a test be run again on another shape of group.
+var afterFirstStart = func(*World) {}
+
 var narrate = flag.Bool("narrate", false, "print every fault and log line")
 
 const (
@@ -75,6 +78,10 @@ type World struct {
 	// supervised restarts a replica that halts on an injected error. It can take
 	// a moment to halt, so one that was hit just before the end would stay down.
 	supervised bool
+	// started says that the machines have been started once.
+	started bool
+	// joiner, if set, is a machine that is being added to its outpost, and that the test knows nothing of.
+	joiner *Machine
 
 	rosterState
 	clients

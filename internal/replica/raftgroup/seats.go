@@ -32,6 +32,11 @@ func (s seats) enough(slots network.SlotSet, more int) bool {
 	return (slots&s.staying).Count() >= s.staying.Count()/2+more && (slots&s.all()).Count() >= s.all().Count()/2+more
 }
 
+// mayDecide reports whether some slots may have been a majority. During a change, either way of counting makes one.
+func (s seats) mayDecide(slots network.SlotSet) bool {
+	return seats{staying: s.staying}.enough(slots, 1) || seats{staying: s.all()}.enough(slots, 1)
+}
+
 func (ms members) seats() (s seats) {
 	for slot, m := range network.Slotted(ms) {
 		if m.changing() {
@@ -79,8 +84,20 @@ func (g *Group) followSeats() {
 	}
 	if r := g.replica; r != nil {
 		counted |= s.changing & r.members().counted()
+	} else if shown := g.countedByPeers(); shown != 0 { // the file may list a replica that has yet to join
+		counted = shown
 	}
 	g.counted.Store(uint32(counted))
+}
+
+// countedByPeers has the slots that any peer with a current disk counts.
+func (g *Group) countedByPeers() (slots network.SlotSet) {
+	for slot := range network.Slotted(g.peers) {
+		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.votes(slot) {
+			slots |= h.members.counted()
+		}
+	}
+	return slots
 }
 
 // Counted has the slots of which an acknowledgement promises a majority. It takes no lock.
