@@ -48,7 +48,11 @@ func (o *outlook) allNews() []News {
 
 // members reports whether some outposts have all joined and not retired. Only members owe each other news.
 func (o *outlook) members(some ...entry.Outpost) bool {
-	return o.roster == nil || !slices.ContainsFunc(some, (o.roster.Vacant | o.roster.Retired() | ^o.net.Active()).Has)
+	if o.roster == nil {
+		return true
+	}
+	current := o.net.Active() &^ o.roster.Vacant &^ o.roster.Retired()
+	return !slices.ContainsFunc(some, func(s entry.Outpost) bool { return !current.Has(s) })
 }
 
 // memberSince is the date of an outpost's join, or the genesis.
