@@ -292,7 +292,8 @@ func (c *closer) wayOut(s *ledger.Summary) (advice string) {
 	sponsor, _ := s.Roster.Sponsor()
 	for _, o := range wait.Outposts {
 		if name, vacant := c.Network().Name(o), s.Roster.Vacant.Has(o); vacant && sponsor == c.home && c.mayHoldJoin(s, o) == 0 {
-			return fmt.Sprintf("; if %s has never started, run `meridian outpost retire %[1]s --unjoined`", name)
+			return fmt.Sprintf("; if %s has never started, run `meridian outpost retire %[1]s --unjoined`; "+
+				"if it has retired or is destroyed, run `meridian outpost move %[1]s --beside %s`", name, c.Network().Name(c.home))
 		} else if !vacant && (advice == "" || !c.Network().Active().Has(o)) {
 			advice = fmt.Sprintf("; if %s has retired since the copy was made, bring it back for a while with `meridian outpost move %[1]s --beside %s`", name, c.Network().Name(c.home))
 		}

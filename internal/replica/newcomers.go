@@ -75,10 +75,9 @@ func (c *Config) recalled() []roster.Site {
 	sites, moved := splitSaved(c.Newcomers)
 	for slot := c.Network.Founders() + len(sites); slot < len(c.Network.Outposts); slot++ {
 		site := roster.SiteIn(c.Network, entry.Outpost(slot))
-		// The file has no card, so any site that a peer sends is better. It has no links either for one that has retired.
-		if site.Withdrawn = site.Edition == network.Retired; !site.Withdrawn {
-			site.Edition = 0
-		}
+		// The file has no card, so any site that a peer sends is better. One that it has as retired is asked too,
+		// since it doesn't say whether that one had joined.
+		site.Edition = 0
 		sites = append(sites, site)
 	}
 	return append(sites, moved...)

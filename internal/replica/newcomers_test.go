@@ -39,3 +39,24 @@ func TestAFolderRemembersTheMovesThatABackupLacks(t *testing.T) {
 		t.Errorf("it adopts %+v again", got)
 	}
 }
+
+func TestARestoreAsksANewcomerThatTheFileHasAsRetired(t *testing.T) {
+	c := Config{Network: network.Scaled(2, 1)}
+	backup, err := roster.Of(c.Network.Names())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Network.Outposts = append(c.Network.Outposts, network.Outpost{Name: "vesta", Incarnation: 7, Edition: network.Retired})
+	for _, site := range forgotten(c.recalled(), &backup) {
+		backup.Adopt(site)
+	}
+	if len(backup.Members) != 3 || backup.Retired() != 0 {
+		t.Errorf("its closing would leave the newcomer out, with the roster %+v", backup)
+	}
+	moved := backup.Site(2)
+	moved.Edition, moved.Links = 5, []network.Link{{From: 0, To: 2}}
+	backup.Adopt(moved)
+	if _, linked := backup.Over(c.Network, 0).Link(moved.Links[0].ID()); !linked {
+		t.Error("a move gives it no link")
+	}
+}

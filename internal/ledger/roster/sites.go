@@ -123,8 +123,9 @@ func (r *Roster) Over(file *network.Network, home entry.Outpost) *network.Networ
 }
 
 // needs reports whether a site is that of a member whose retirement the roster lacks. A restore can undo one that a file still has.
+// It may have undone the join too.
 func (r *Roster) needs(s *Site) bool {
-	return !r.Vacant.Has(s.Slot) && r.Site(s.Slot).Edition != network.Retired
+	return (!r.Vacant.Has(s.Slot) || s.Edition != 0) && r.Site(s.Slot).Edition != network.Retired
 }
 
 // PutIn gives an outpost of n this site. Of a link's two ends, the one with the later edition says whether there is such a link.
