@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/base/longtest"
@@ -75,6 +76,22 @@ func (o *operator) serveFromOldDisks() {
 	o.run("fault restore-old mars", 0, "")
 	o.run("fault reboot mars", 0, "")
 	labtest.Await(o.t, "the vouch", func() bool { return o.command("replica vouch mars/1 --discard vault --yes").Run() == nil })
+}
+
+func TestOldDisksListNoTokensWhileTheyWaitForTheirVault(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("account freeze mars:1 --timeout 2m", 0, "") // which waits for the vault
+	o.run("fault kill mars", 0, "")
+	o.check(os.Rename(o.path(".meridian/mars-vault"), o.path("away")))
+	o.run("fault restart mars", 0, "")
+	labtest.Await(t, "Mars to say what it waits for", func() bool {
+		out, err := o.command("token list --at mars --timeout 3s").CombinedOutput()
+		if err == nil {
+			t.Fatalf("it lists %s", out)
+		}
+		return strings.Contains(string(out), "waits for its vault")
+	})
 }
 
 // newFork puts Mars's disk back while its vault is away, so that both sides acknowledge a payment under one id.

@@ -24,6 +24,9 @@ func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 // inspect is read for tokens and plans, which an operator must be able to manage while the outpost recovers.
 func inspect[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
 	l, err := s.ledgerFrom(ctx, s.node.Inspect)
+	if err == nil { // disks that may be old would list a revoked token as good
+		err = s.node.CheckDisks()
+	}
 	if err != nil {
 		return none, err
 	}
