@@ -69,6 +69,12 @@ func (c *replaceCommand) Run(ctx context.Context, env *Env) error {
 	if err := requireNewestNetwork(l); err != nil {
 		return err
 	}
+	unlock, err := lockAdmin(ctx, l)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	l = l.Reread() // another command may have had the lock
 	old, err := findReplica(ctx, l, c.Replica)
 	if err != nil {
 		return err

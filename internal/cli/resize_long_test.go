@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
@@ -121,4 +122,26 @@ func TestProductionRemovalRightAfterAnAddition(t *testing.T) {
 	// A file from before would have a rolling restart pass over the new replica.
 	o.check(os.WriteFile(file, before, 0o600))
 	o.run("replica restart mars --with false --timeout 2m", 1, "disagree about mars/4")
+}
+
+func TestAReplacementUndoesNoChangeThatIsMadeBesideIt(t *testing.T) {
+	o, stops := newProduction(t)
+	stops["mars-2"]()
+	l := o.lab()
+	unlock := rig.Must(folder.Lock(l.Admin.Dir))(t)
+	replace, done := o.command("replica replace mars/2 --yes --new-api "+freeAddresses(o).Outposts[mars].Replicas[0].API), make(chan error, 1)
+	go func() { done <- replace.Run() }()
+	select {
+	case err := <-done:
+		t.Fatalf("it ended while another command had the admin folder: %v", err)
+	case <-time.After(2 * time.Second):
+	}
+	other := l.Network.Clone()
+	other.Outposts[mars].Lead = time.Minute
+	o.check(l.Admin.SetNetwork(other))
+	unlock()
+	o.check(<-done)
+	if now := o.lab().Network.Outposts[mars]; now.Lead != time.Minute || now.Replicas[1] == other.Outposts[mars].Replicas[1] {
+		t.Errorf("one of the changes is lost: %+v", now)
+	}
 }

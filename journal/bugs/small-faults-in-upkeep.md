@@ -8,6 +8,7 @@
 | An outpost with no majority also paged for its vault | Nothing is shipped then, so the lag grew | The lag raises no alarm without a majority | `sim.TestALostMajorityIsNotBlamedOnTheVault` |
 | `replica remove` said that the outpost and the admin folder disagree, just after an added replica began to vote | Its mark is cleared 200 ms later | The command waits up to 10 s for a change that is under way | `cli.TestProductionRemovalRightAfterAnAddition` |
 | `replica restart` went by an outdated network file, by the code | It never compared the file with the outpost | It refuses, as `keys rotate` does | The same |
+| `replica replace` could undo a change that another command made at the same time, by the code | It rewrote the network file with no lock | It locks the admin folder, and then reads the file | `cli.TestAReplacementUndoesNoChangeThatIsMadeBesideIt` |
 | With every replica down, each `replica replace` took 10 s | It waited for an election | It waits only if some replica answers | `cli.TestUpkeepWaitsForNoElectionIfNoReplicaAnswers` |
 
 **Cost.** A command that is refused for an unfinished change now takes 10 s to say so.
