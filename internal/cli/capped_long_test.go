@@ -101,6 +101,7 @@ func (c *capped) place(receiver bool) *network.Network {
 		l.Delay, l.Jitter, l.Rate, l.Loss = limiterDelay, 0, *cappedRate, limiterLoss
 	}
 	c.check(lab.Place(n, 0))
+	c.t.Cleanup(lab.HoldPorts(n))
 	return n
 }
 

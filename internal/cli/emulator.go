@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 
+	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/replica/folder"
 )
@@ -36,5 +37,6 @@ func (c *emulatorCommand) Run(ctx context.Context, env *Env) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(25)
 	}
+	defer lab.HoldPorts(f.Network)() // the emulator starts before the replicas, and outlasts their faults
 	return c.claim(ctx, env.Dir, func(ctx context.Context) error { return emulator.Run(ctx, f, c.Seed, env.Logger()) })
 }

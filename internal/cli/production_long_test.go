@@ -120,6 +120,7 @@ func freeAddresses(o *operator) *network.Network {
 	o.check(err)
 	n.Emulator = &network.Emulator{}
 	o.check(lab.Place(n, 0))
+	o.t.Cleanup(lab.HoldPorts(n))
 	n.Emulator = nil
 	for i := range n.Links {
 		n.Links[i].Via = ""

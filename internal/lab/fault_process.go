@@ -19,7 +19,7 @@ func stop(_ context.Context, h hit) error { return h.end(false) }
 // end reserves the replica's UDP port against other labs while the replica is down. Its closed
 // connections already reserve its TCP ports.
 func (r Replica) end(force bool) error {
-	_, _ = reservePort(r.link) // whoever has the TCP twin keeps them off too
+	_, _ = reservePort(loopbackAt(guardOf(r.link))) // whoever else has that port keeps them off too
 	return endProcess(r.Dir, force)
 }
 

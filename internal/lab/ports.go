@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -34,7 +34,7 @@ func Place(n *network.Network, base int) (err error) {
 	for i, e := range endpoints {
 		secure := *e.Address == SecureLoopback
 		if base != 0 {
-			*e.Address = net.JoinHostPort(loopback, strconv.Itoa(base+i))
+			*e.Address = loopbackAt(base + i)
 		} else if err := pickPort(e); err != nil {
 			return fmt.Errorf("find a free port: %w", err)
 		}
@@ -49,9 +49,7 @@ func Place(n *network.Network, base int) (err error) {
 func KeepPorts(n, was *network.Network) error {
 	had, highest := map[string]string{}, 0
 	for _, e := range was.Endpoints() {
-		_, port, _ := net.SplitHostPort(*e.Address)
-		number, _ := strconv.Atoi(port) // the folder's addresses have been checked
-		had[e.What], highest = *e.Address, max(highest, number)
+		had[e.What], highest = *e.Address, max(highest, portOf(*e.Address))
 	}
 	for _, e := range n.Endpoints() {
 		for *e.Address = had[e.What]; *e.Address == ""; {
@@ -59,7 +57,7 @@ func KeepPorts(n, was *network.Network) error {
 				if err := pickPort(e); err != nil {
 					return fmt.Errorf("find a free port: %w", err)
 				}
-			} else if *e.Address = net.JoinHostPort(loopback, strconv.Itoa(highest)); tryPort(e) != nil {
+			} else if *e.Address = loopbackAt(highest); tryPort(e) != nil {
 				*e.Address = ""
 			}
 		}
@@ -74,8 +72,8 @@ func pickPort(e network.Endpoint) (err error) {
 		if *e.Address, err = reservePort(loopback + ":0"); err != nil || e.Protocol == "tcp" {
 			return err
 		}
-		reserved := int(netip.MustParseAddrPort(*e.Address).Port())
-		*e.Address = net.JoinHostPort(loopback, strconv.Itoa(min(reserved, 2*firstEphemeralPort-1-reserved)))
+		reserved := portOf(*e.Address)
+		*e.Address = loopbackAt(min(reserved, mirror(reserved)))
 		if err = tryPort(e); err == nil {
 			break
 		}
@@ -83,9 +81,60 @@ func pickPort(e network.Endpoint) (err error) {
 	return err
 }
 
+// mirror pairs each port that the kernel hands out with one that it doesn't.
+func mirror(port int) int { return 2*firstEphemeralPort - 1 - port }
+
+// guardOf is the TCP port whose reservation keeps other labs off an address that pickPort gave.
+func guardOf(address string) int { return max(portOf(address), mirror(portOf(address))) }
+
+func loopbackAt(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
+
+// portOf is 0 for an address that has none.
+func portOf(address string) int {
+	_, port, _ := net.SplitHostPort(address)
+	number, _ := strconv.Atoi(port)
+	return number
+}
+
+// HoldPorts keeps the kernel from handing out again the ports that it picked for n, however long their processes are down.
+// Only Linux lets a listener share a port with the socket that holds it. Elsewhere a reservation lasts reservePort's minute.
+func HoldPorts(n *network.Network) (release func()) {
+	var sockets []int
+	if endpoints := n.Endpoints(); runtime.GOOS == "linux" && portOf(*endpoints[0].Address) >= firstEphemeralPort {
+		defer holdForks()()
+		for _, e := range endpoints {
+			socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+			if err != nil {
+				break
+			}
+			sockets = append(sockets, socket)
+			syscall.CloseOnExec(socket)
+			if syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil {
+				_ = syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: guardOf(*e.Address)}) // it fails if the listener came first
+			}
+		}
+	}
+	return func() {
+		for _, socket := range sockets {
+			syscall.Close(socket)
+		}
+	}
+}
+
+// holdForks keeps this process from starting a child, which would keep a socket open after we have closed it, until its exec.
+// On other systems than Linux, package net takes the same lock, so holding it could deadlock.
+func holdForks() (release func()) {
+	if runtime.GOOS != "linux" {
+		return func() {}
+	}
+	syscall.ForkLock.RLock()
+	return syscall.ForkLock.RUnlock
+}
+
 // reservePort takes a TCP port and leaves it in TIME_WAIT. For about a minute
 // the kernel then gives it to nobody else, while a listener can still ask for it.
 func reservePort(wanted string) (string, error) {
+	defer holdForks()()
 	listener, err := net.Listen("tcp", wanted)
 	if err != nil {
 		return "", err
@@ -104,6 +153,7 @@ func reservePort(wanted string) (string, error) {
 }
 
 func tryPort(e network.Endpoint) (err error) {
+	defer holdForks()()
 	var socket io.Closer
 	if e.Protocol == "udp" {
 		socket, err = net.ListenPacket(e.Protocol, *e.Address)

@@ -100,6 +100,7 @@ func (n *Network) place(plan *network.Network, secure bool) {
 	if err := lab.Place(plan, 0); err != nil {
 		n.t.Fatal(err)
 	}
+	n.t.Cleanup(lab.HoldPorts(plan))
 	for home, slot := range plan.Slots() {
 		address := &plan.Outposts[home].Replicas[slot].API
 		l := Must(net.Listen("tcp", *address))(n.t)
