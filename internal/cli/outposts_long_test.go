@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
-	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
@@ -77,17 +75,7 @@ func TestAMoveStrandsNoPaymentInFlightAndNoOutpost(t *testing.T) {
 	o.run("pay earth:1 mars:1 8.00", 0, "")
 	o.run("outpost add phobos --link mars --delay 1s --rate 2Mbit/s --replicas 1 --wait --timeout 5m", 0, "phobos is a member")
 	o.run("pay mars:1 earth:1 3.00", 0, "")
-	// The payment leaves at one of the sender's next ticks, which a starved machine may put off until after the kill.
-	var carried emulator.Count
-	for range 10 {
-		labtest.Await(t, "Mars to send more", func() bool {
-			links, err := o.lab().Links(t.Context())
-			o.check(err)
-			before := carried
-			carried = links[slices.IndexFunc(links, func(l emulator.LinkState) bool { return l.Link == "mars>earth" })].Counters.Carried
-			return carried != before
-		})
-	}
+	o.awaitSentFromMars()
 	o.run("fault kill mars", 0, "")
 	for _, name := range []string{"mars-1", "mars-vault"} {
 		o.check(os.RemoveAll(filepath.Join(o.dir, ".meridian", name)))

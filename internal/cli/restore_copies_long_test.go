@@ -5,6 +5,7 @@ package cli_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +37,25 @@ func (o *operator) replacePayment(uncommitted, acknowledged []*api.Payment) (dep
 	return deposed, o.pay(acknowledged)[0]
 }
 
+// awaitSentFromMars lets a payment that Mars has just acknowledged leave for Earth. It leaves at one of
+// the leader's next ticks, which a starved machine may put off for any time.
+func (o *operator) awaitSentFromMars() {
+	o.t.Helper()
+	l, sent := o.lab(), uint64(0)
+	for range 10 {
+		labtest.Await(o.t, "Mars's leader to send more", func() bool {
+			leader, err := l.Leader(o.t.Context(), mars)
+			o.check(err)
+			status, _ := l.Status(o.t.Context(), leader)
+			before := sent
+			if i := slices.IndexFunc(status.GetLinks(), func(l *api.LinkStatus) bool { return l.To == "earth" }); i >= 0 {
+				sent = status.Links[i].SentBytes
+			}
+			return sent != before
+		})
+	}
+}
+
 // leaveLastDisk stops Mars, and wipes its other disks. It gives the data folder that is left.
 func (o *operator) leaveLastDisk(last string) string {
 	o.run("fault kill mars", 0, "")
@@ -60,7 +80,7 @@ func TestRestoreOfALastDiskWithinARoundTrip(t *testing.T) {
 	o.run("fault delay mars 3m", 0, "")
 	uncommitted, acknowledged := payments("uncommitted", 1), payments("acknowledged", 1)
 	deposed, id := o.replacePayment(uncommitted, acknowledged)
-	time.Sleep(200 * time.Millisecond) // for the payment to leave
+	o.awaitSentFromMars()
 	compare := o.restoreLastDisk(deposed)
 	o.mustGuard(acknowledged, []string{id})
 	o.awaitCalm(openings + 1)

@@ -8,7 +8,7 @@ A model ran all of CI on 32 cores with a load of 100 to 200, to find tests that 
 | `cli.TestTheSideOfAForkThatIsGivenUpIsPaidAgainUnderItsKeys` | By reading: a blackout leaves datagrams in flight. If Mars is back on its old disk before Earth's last report arrives, it rightly halts. Six more runs did not show it | The set-up waits until nothing is in flight |
 | `service.TestAnOperatorSetsAShare` | Spending the burst took 124 s under the race detector, in which the token earned another batch | The token that pays earns 1 a second in place of 100 |
 | `cli.TestMarsSpendsItsWagesBehindABacklogAfterAnUpgrade` | It wanted `cleared_through` gone as soon as the last entry was final. The last advice can reach further than that entry | The amounts are still checked at once. The test then waits for the field to go |
-| `cli.TestRestoreStorm`, and the same at peak load | Each lost an answer that was over a second old when its outpost was destroyed. Requests ran at a tenth of their rate or less, so we take it that the vault was starved too. Its lag was not recorded | None. They are fault tests, and the second is a promise |
+| `cli.TestRestoreStorm`, and the same at peak load | Each lost an answer that was over a second old when its outpost was destroyed. Requests ran at a tenth of their rate or less, so we take it that the vault was starved too. Its lag was not recorded | [Below](#the-restore-storms) |
 
 A second run, with a load of up to 350, failed these.
 
@@ -16,13 +16,27 @@ A second run, with a load of up to 350, failed these.
 |---|---|---|
 | Every test of `service` | The sweep ran while a read waited at a scripted node, which had no `Watches`, and so panicked | The scripted node has them |
 | `cli.TestRunbookChangeKeys`, `cli.TestRunbookAddAndRemoveReplicas` | Each paid straight after a restore, which had not ended within the command's 10 s | They first wait for the restore to end, as the manual says to |
-| `cli.TestRestoreStorm` | As above. It and its peak form then ran three times on each of e175e0c4 and the fixed code, side by side on four cores, and all twelve passed | None |
-| `cli.TestRestoreOfALastDiskWithinARoundTrip` | By reading, a payment had not left its outpost within the test's 200 ms | None. It is a fault test's timing |
-| Two tests of `service` | A port that had just been reserved was in use. Not traced. A reservation lasts a minute, so another network's replica that was down for longer may have taken its old port back | None |
-
-The last three rows can still fail on a starved machine.
+| `cli.TestRestoreStorm` | As above. It and its peak form then ran three times on each of e175e0c4 and the fixed code, side by side on four cores, and all twelve passed | [Below](#the-restore-storms) |
+| `cli.TestRestoreOfALastDiskWithinARoundTrip` | By reading, a payment had not left its outpost within the test's 200 ms | It waits until Mars's leader has sent ten more times, which took 160 to 230 ms in three runs. The test of moves shares that wait |
+| Two tests of `service` | A port that had just been reserved was in use. Not traced. A reservation lasts a minute, so another network's replica that was down for longer may have taken its old port back | [In the product](ports-clash.md) |
 
 A third run, on a quiet machine, failed `payrun.TestALeapThatIsNotCommittedYetMovesNoReservation`. It ended in 1.5 s, where its wait for the leap alone takes 2. So we infer that the outpost had committed no reading yet.
 The set-up took a first payment to ensure one, and now waits for it. No assertion changed, and only its author has read that change.
 
 A fourth run failed `payrun.TestAWaitIsTheSameThoughARestoreMadeItsPaymentLater` under the race detector: a new dated row read as replayed. By reading, the tests' desk told a run of its attempts in doubt only for plain batches. It now does so for dated ones too, as the command does.
+
+## The restore storms
+
+The storms require that a restore loses no answer that is over a second old. The manual promises that of a healthy vault, and the test never asked whether the vault's disk was healthy.
+
+| Tried | The old test |
+|---|---|
+| Three storms on one shared core | Lost no answer. The vault still got an object about every 250 ms, so a lack of CPU is not the cause |
+| 400 ms added to each `fsync`, which only folders get | Passed |
+| 350 ms added to each `fsync` and `fdatasync` | Failed just as in CI, at 82 to 92 requests a second where CI's worst round had 83 |
+
+On such a disk one object takes 0.7 s, and an answer can wait for two objects and a commit. Only making payments wait for the vault could keep the second, and the manual promises that none does.
+
+The test now stores small files beside the vaults, with code of its own. If six took longer than the last second, that time counts in the second's place, and the load goes on until the disk has had time for its answers.
+On a healthy disk the limit, the load and the seed are as before. The new test passes with the 350 ms, and fails if a planted bug holds each object back for a second.
+A planted pause of 1.7 s between marks passed, since the storm's freezes hurry the vault every 300 ms.
