@@ -100,4 +100,3 @@ These held:
 
 - A snapshot rewrites every held sum, closed account and limit, and a row stays in memory once an account has had one.
 - Those rows are counted in the memory budget, but the other parts' leasts leave no room to reserve them any.
-- The checker doesn't add a refund that names another outpost's lost id to the refunds of the payment that was made again from it.

@@ -38,7 +38,7 @@ No storm lost an acknowledged payment beyond what a restore may lose. None paid 
 | Scratch files and a pruned snapshot came back after a power cut | Their deletion is not synced | Nothing. They only take room, and the restore went on from them |
 
 The other failures were the driver's or the checker's. The driver had not copied a restored outpost's token, followed a moved outpost's addresses, or installed the new program where `fault restart` looks for it.
-These rules were changed to say what the manual does, and nobody else has reviewed the changes:
+These rules were changed to say what the manual does. [A review](bugs/K69.md) found that one hid a bug:
 
 - An outpost may deny a newcomer's name until the join is final there. A newcomer's openings count as its bank's deposits.
 - A leaver unfreezes accounts to forward their money, and its freed holds are `released`. It releases dated credits early to pay them on, so a closed account's feed gives them before their date.

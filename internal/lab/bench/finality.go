@@ -129,6 +129,7 @@ func (r *rig) awaitFinal(last []entry.Number) (end entry.Position, when time.Tim
 type sample struct {
 	due         time.Time
 	home, payee entry.Outpost
+	to          entry.Account // only creditWaits sets it
 	number      entry.Number
 	position    entry.Position
 }

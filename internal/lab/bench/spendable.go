@@ -18,7 +18,7 @@ const (
 	spendableSamples = 100
 	// Polls thin out as a wait grows, which adds at most 1/spendablePrecision to it.
 	spendablePrecision = 200
-	// One timed credit in so many is read again later, to see that it has stayed spendable.
+	// One timed credit in so many is read again later, to see that it has stayed spendable. Its polls read its payee's balance too.
 	rereadOneIn = 4
 )
 
@@ -49,7 +49,7 @@ func (r *rig) newCreditWaits() *creditWaits {
 }
 
 func (w *creditWaits) offer(due time.Time, r *check.Receipt) {
-	s := sample{due: due, home: r.From.Home(), payee: r.To.Home(), number: r.Number}
+	s := sample{due: due, home: r.From.Home(), payee: r.To.Home(), to: r.To, number: r.Number}
 	if s.home == s.payee {
 		return
 	}
@@ -98,6 +98,11 @@ func (w *creditWaits) await(s sample) bool {
 // readCredit reports whether the payee's home calls a credit spendable, and shows the checker its answer. An outage shows as a wait.
 func (r *rig) readCredit(s sample) bool {
 	read := check.CreditRead{Clock: entry.Time(r.sites[s.payee].committed.Load()), Called: int64(time.Since(r.began))}
+	if s.number%rereadOneIn == 1 { // until the entry arrives, only a balance tells whether an advice has cleared it
+		if b, err := r.clients[s.payee].GetBalance(r.ctx, &api.GetBalanceRequest{Account: r.network.FormatAccount(s.to)}); err == nil {
+			read.Advised = new(stampOf(b.ClearedThrough))
+		}
+	}
 	there, err := r.clients[s.payee].GetPayment(r.ctx, &api.GetPaymentRequest{Id: r.id(s.home, s.number)})
 	if err != nil && client.Reason(err) != api.ReasonNotFound {
 		return false
@@ -107,6 +112,7 @@ func (r *rig) readCredit(s sample) bool {
 	if read.Unknown = err != nil; read.Spendable {
 		paid := audit.Fields(r.network, there.Entry)
 		read.Payee, read.Amount, read.By = paid.To, paid.Amount, entry.Time(stampOf(there.Entry.SpendableBy))
+		read.Stamp = stampOf(there.Entry.Stamp)
 	}
 	r.checker.SawCredit(read)
 	return read.Spendable

@@ -69,6 +69,7 @@ type outpost struct {
 	mu       sync.Mutex
 	firstOwn entry.Number // from here on the stream is ours alone; 0 if it never is
 	tally    []bucket
+	upkeep   upkeep
 	// acceptedBy maps a Reach to the highest number that had been accepted within it.
 	acceptedBy map[Reach]entry.Number
 	receipts   []held

@@ -81,25 +81,32 @@ func TestCreditOnArrival(t *testing.T) {
 
 func TestACreditThatWasCalledSpendableStaysSo(t *testing.T) {
 	read := func(spendable bool, called int64, by entry.Time) CreditRead {
-		return CreditRead{ID: entry.ID{Stream: 1, Number: 2}, Payee: bob, Amount: 50, Spendable: spendable, By: by, Clock: entry.Time(called), Called: called, Returned: called + 1}
+		return CreditRead{ID: entry.ID{Stream: 1, Number: 2}, Payee: bob, Amount: 50, Stamp: 9, Spendable: spendable, By: by, Clock: entry.Time(called), Called: called, Returned: called + 1}
 	}
 	unknown := func(called int64) CreditRead {
 		r := read(false, called, 0)
 		r.Unknown = true
 		return r
 	}
+	advised := func(through entry.Stamp) CreditRead {
+		r := unknown(15)
+		r.Advised = &through
+		return r
+	}
 	for name, c := range map[string]struct {
 		reads []CreditRead
 		want  string
 	}{
-		"incoming, and then spendable":         {[]CreditRead{read(false, 15, 0), read(true, 18, 17)}, ""},
-		"the end of the choice takes it back":  {[]CreditRead{read(true, 18, 17), read(false, 50, 0)}, ""},
-		"two reads that overlap":               {[]CreditRead{read(true, 17, 17), read(false, 17, 0)}, ""},
-		"it cleared before its entry came":     {[]CreditRead{unknown(15), read(true, 18, 14)}, ""},
-		"it is forgotten":                      {[]CreditRead{read(true, 18, 17), unknown(25)}, "and then incoming"},
-		"it is incoming again":                 {[]CreditRead{read(true, 18, 17), read(false, 25, 0)}, "and then incoming"},
-		"its time is before the truth":         {[]CreditRead{read(false, 15, 0), read(true, 18, 14)}, "but was incoming at"},
-		"a balance has less than was promised": {[]CreditRead{read(true, 47, 17)}, "a later balance has 40"},
+		"incoming, and then spendable":           {[]CreditRead{read(false, 15, 0), read(true, 18, 17)}, ""},
+		"the end of the choice takes it back":    {[]CreditRead{read(true, 18, 17), read(false, 50, 0)}, ""},
+		"two reads that overlap":                 {[]CreditRead{read(true, 17, 17), read(false, 17, 0)}, ""},
+		"it cleared before its entry came":       {[]CreditRead{unknown(15), read(true, 18, 14)}, ""},
+		"a balance had it before its entry came": {[]CreditRead{advised(9), read(true, 18, 14)}, ""},
+		"a balance lacked it after its time":     {[]CreditRead{advised(8), read(true, 18, 14)}, "but was incoming at"},
+		"it is forgotten":                        {[]CreditRead{read(true, 18, 17), unknown(25)}, "and then incoming"},
+		"it is incoming again":                   {[]CreditRead{read(true, 18, 17), read(false, 25, 0)}, "and then incoming"},
+		"its time is before the truth":           {[]CreditRead{read(false, 15, 0), read(true, 18, 14)}, "but was incoming at"},
+		"a balance has less than was promised":   {[]CreditRead{read(true, 47, 17)}, "a later balance has 40"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := arrivalRun()

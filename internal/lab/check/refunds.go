@@ -29,6 +29,25 @@ func (r *replay) noteRefund(e *record, of entry.ID) {
 	r.terms.refunds[of] = sum
 }
 
+// refundedBeforeRemade sums the refunds that name a payment by the number that it had on a last disk, if a restore made it again.
+func (r *replay) refundedBeforeRemade(payment *record, life entry.Incarnation, number entry.Number) (amount entry.Amount) {
+	former := entry.ID{Stream: payment.stream, Number: number}
+	for i := range r.Closings {
+		cut, found := r.Closings[i].Cut(payment.stream)
+		if !found {
+			continue
+		}
+		if sum := r.terms.refunds[former]; sum.payer == payment.from && sum.payee == payment.to {
+			amount += sum.amount
+		}
+		if cut.Opens == life && number <= cut.Count+cut.Remade {
+			return amount
+		}
+		former.Incarnation = cut.Opens
+	}
+	return 0
+}
+
 // checkRefunds reads the history again if it had refunds, since memory has no room for every payment that might get one.
 func (r *replay) checkRefunds(ctx context.Context) error {
 	left := r.terms.refunds
@@ -41,6 +60,7 @@ func (r *replay) checkRefunds(ctx context.Context) error {
 	}
 	defer source.Close()
 	var counts [256]entry.Number
+	covers := map[entry.ID]entry.Number{} // by incarnation, with no number
 	var e record
 	for reader := newPackedReader(source); len(left) > 0; {
 		if err := reader.next(&e); errors.Is(err, io.EOF) {
@@ -50,7 +70,12 @@ func (r *replay) checkRefunds(ctx context.Context) error {
 		}
 		counts[e.stream]++
 		id := r.Closings.Name(e.stream, counts[e.stream])
+		life := entry.ID{Stream: id.Stream, Incarnation: id.Incarnation}
+		if e.kind == entry.Cover {
+			covers[life]++
+		}
 		if sum, found := left[id]; found {
+			sum.amount += r.refundedBeforeRemade(&e, id.Incarnation, id.Number-covers[life])
 			if e.kind != entry.Payment || e.from != sum.payer || e.to != sum.payee || e.amount < sum.amount || sum.first <= reader.position {
 				r.fail(RuleRefund, "%s is a %s, and %s refunds %d of it to %s, from position %d on", r.network.FormatID(id), r.describe(e.fields()),
 					r.network.FormatAccount(sum.payee), sum.amount, r.network.FormatAccount(sum.payer), sum.first)

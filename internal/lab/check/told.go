@@ -15,11 +15,19 @@ type CreditRead struct {
 	// Spendable means that it was called spendable or final. By is its spendable_by, or 0.
 	Spendable bool
 	By        entry.Time
+	Stamp     entry.Stamp
 	// Unknown means that the outpost lacked the entry. An advice may have let the payee spend it all the same.
+	// Advised, if it is set, is how far advices reached in a balance of the payee that was read first, after Clock.
 	Unknown bool
+	Advised *entry.Stamp
 	// Clock is a time that the outpost's committed clock had reached before the read, or 0.
 	Clock            entry.Time
 	Called, Returned int64 // on the clock of Attempt
+}
+
+// showsWaiting reports whether the read proves that its credit, which has that stamp, could not yet be spent.
+func (read *CreditRead) showsWaiting(stamp entry.Stamp) bool {
+	return !read.Spendable && (!read.Unknown || read.Advised != nil && *read.Advised < stamp)
 }
 
 // SawCredit records such a read for Credits. All of them are kept in memory.
@@ -73,7 +81,7 @@ func (c *Checker) compareCreditReads(before, read *CreditRead) {
 	switch {
 	case !read.Spendable && c.binds(before, period{read.Called, read.Returned}):
 		c.Fail(RuleStays, "%s was called spendable, and then incoming", c.network.FormatID(read.ID))
-	case !before.Spendable && !before.Unknown && before.Returned < read.Called && read.By != 0 && read.By < before.Clock:
+	case before.showsWaiting(read.Stamp) && before.Returned < read.Called && read.By != 0 && read.By < before.Clock:
 		c.Fail(RuleStays, "%s is said to have been spendable by %v, but was incoming at %v", c.network.FormatID(read.ID), read.By.UTC(), before.Clock.UTC())
 	}
 }

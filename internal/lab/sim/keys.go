@@ -3,6 +3,7 @@ package sim
 import (
 	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/keyring/keyringtest"
+	"meridian.example/meridian/internal/lab/check"
 )
 
 // keyFiles are the keys in a replica's folder. They are outside its data, so faults of the disk leave them alone.
@@ -20,4 +21,12 @@ func (k *keyFiles) open(m *Machine) *keyring.Ring {
 func (k *keyFiles) save(known keyring.Known) error {
 	k.known = known
 	return nil
+}
+
+// showUpkeep shows the checker a running replica's keys and members.
+func (m *Machine) showUpkeep(calm bool) {
+	keys, group := m.Replica.Keys().View(), m.Replica.Standing()
+	m.w.Checker.SawReplica(m.Home, m.Slot, check.ShownReplica{
+		Keys: check.Keys{InUse: uint32(keys.InUse), Oldest: uint32(keys.Oldest)}, Members: group.Members, Applied: group.Applied, Calm: calm,
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -48,9 +49,13 @@ func (a *admins) offer(home entry.Outpost, now bool) *keyring.Grant {
 func (a *admins) rotate(now bool, told ...*Machine) {
 	grant := a.offer(told[0].Home, now)
 	a.inUse[told[0].Home] = grant.Card
+	var slots network.SlotSet
 	for _, m := range told {
 		m.give(grant)
+		slots |= 1 << m.Slot
 	}
+	to := check.Keys{InUse: uint32(grant.Card.Generation), Oldest: uint32(grant.Card.Oldest)}
+	a.Checker.Rotated(told[0].Home, to, slots, len(a.Outposts[told[0].Home]))
 }
 
 // awaitOneKey waits until each link opens under one key alone, which the newest generations of its ends make.

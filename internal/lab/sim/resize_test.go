@@ -31,10 +31,12 @@ func (z *resizer) list(m *Machine, removed bool) {
 		peer.file = peer.networkFile().Clone()
 	}
 	o := &z.Net.Outposts[m.Home]
+	was := o.Listed()
 	if int(m.Slot) == len(o.Replicas) {
 		o.Replicas = append(o.Replicas, network.Replica{})
 	}
 	o.Replicas[m.Slot].Removed = removed
+	z.Checker.ChangingReplicas(m.Home, was, o.Listed())
 	for _, peer := range z.Outposts[m.Home] {
 		z.Sim.After(z.upTo(200*ms), func() { peer.file = nil })
 	}
@@ -47,6 +49,7 @@ func (z *resizer) follow(m *Machine, member bool, then func()) {
 		if leader := z.Leader(m.Home); leader != nil {
 			if s := leader.Replica.Standing(); s.HasMajority && s.Changing == 0 && s.Members.Has(m.Slot) == member {
 				z.busy[m.Home] = false
+				z.Checker.ChangedReplicas(m.Home, s.Applied)
 				z.done++
 				then()
 				return

@@ -38,6 +38,7 @@ func (w *World) Watch() {
 		if m.process == nil {
 			continue
 		}
+		m.showUpkeep(false)
 		own := m.Own()
 		if own.FinalPosition > 0 {
 			w.Checker.SawHash(m.String(), own.FinalPosition, own.FinalHash)
@@ -130,6 +131,7 @@ func (w *World) Finish() entry.Hash {
 	var first []byte
 	for _, m := range w.staying() {
 		packed := w.export(m)
+		m.showUpkeep(true)
 		if first == nil {
 			first = packed
 		}
