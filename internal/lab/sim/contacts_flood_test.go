@@ -63,3 +63,15 @@ func TestTheNewestContactPlanWinsEverywhere(t *testing.T) {
 	w.loadMarkedPlan(Far, 5000)
 	w.awaitMarkedPlan(5000)
 }
+
+func TestABackupKeepsTheContactPlan(t *testing.T) {
+	w := CalmWorld(t)
+	w.Blackout(Far, true) // so that no other outpost can give the plan back
+	w.loadMarkedPlan(Far, 1000)
+	backup := w.backUp(Far)
+	w.destroy(Far)
+	w.Blackout(Far, false)
+	w.restore(Far, backup, ledger.Restore{})
+	w.recovered(Far)
+	w.awaitMarkedPlan(1000)
+}

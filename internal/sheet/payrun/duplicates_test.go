@@ -34,6 +34,7 @@ type desk struct {
 	allow    []string
 	retry    bool
 	atomic   bool
+	dry      bool
 	last     *Run
 	stuck    error // of the last run
 	// moreColumns ends the heading.
@@ -98,7 +99,11 @@ func (d *desk) pay(name string, lines ...string) string {
 		d.last.Outposts[home] = ownCalls{outpost, d.last}
 	}
 	rows := rig.Must(d.last.Prepare(rig.Must(payments, err)(d.t)))(d.t)
-	if d.stuck = d.last.Pay(rig.Context(d.t), rows); (d.stuck != nil) != (len(having(Unsettled, rows)) > 0) {
+	work := d.last.Pay
+	if d.dry {
+		work = d.last.Preview
+	}
+	if d.stuck = work(rig.Context(d.t), rows); (d.stuck != nil) != (len(having(Unsettled, rows)) > 0) {
 		d.t.Errorf("%s: %d rows are unsettled, and the error is %v", name, len(having(Unsettled, rows)), d.stuck)
 	}
 	var outcomes []string
