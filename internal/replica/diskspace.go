@@ -60,9 +60,11 @@ func (d *diskSpace) update(replicas memberStatuses, group *raftgroup.Status) {
 	}
 }
 
+func (d *diskSpace) critical() int64 { return d.low / 2 }
+
 func (d *diskSpace) level(free int64) raftgroup.Space {
 	switch {
-	case free < d.low/2:
+	case free < d.critical():
 		return raftgroup.SpaceCritical
 	case free < d.low:
 		return raftgroup.SpaceLow
@@ -78,8 +80,8 @@ func (d *diskSpace) ofOutpost() raftgroup.Space { return d.level(d.ofMajority.Lo
 // spare is how many bytes the fullest disk can take before it is low.
 func (d *diskSpace) spare() int64 { return max(d.least.Load()-d.low, 0) }
 
-// spareAt is how many bytes a replica's disk can take before it is low, which may be negative.
-func (d *diskSpace) spareAt(slot network.Slot) int64 { return d.free[slot].Load() - d.low }
+// spareAt is how many bytes a replica's disk can take before its log pauses, which may be negative.
+func (d *diskSpace) spareAt(slot network.Slot) int64 { return d.free[slot].Load() - d.critical() }
 
 // alarm says what a full disk is costing, or is empty if none is full.
 func (d *diskSpace) alarm() string {

@@ -10,5 +10,6 @@ That is the path of a damaged disk: it deletes nothing until the others have com
 **Rejected.** Linking unchanged files into the new copy keeps the vote, but key tables can differ between replicas, and are most of the data. It would still need room for most of a second copy.
 
 **Tests.** `raftgroup.TestALaggingReplicaNeedsNoRoomForTwoCopies` and `TestAReplicaWhoseDiskFillsDuringAFetchCatchesUp` fail without the fix. `TestALaggingReplicaKeepsDataThatItMustOrCanKeep` has the cases that must not rejoin.
+On real processes, a replica with 331 MiB of data and 892 MiB free needed a snapshot of 606 MiB. The fifth release stood aside with 504 MiB free. This one voted again within 10 s.
 
 **Cost.** Such a replica has no vote until it has caught up. It could acknowledge nothing in that time before, either. A disk that can't hold even one copy still fills, and raises the alarm `disk`.

@@ -84,7 +84,7 @@ type node struct {
 	cardBusy time.Duration
 	// badSector is a file that can't be read, until it is moved or replaced.
 	badSector string
-	// capacity, if set, is how many bytes its disk takes before it is low.
+	// capacity, if set, is how many bytes its disk takes before its log pauses.
 	capacity int64
 
 	monitor *health.Monitor

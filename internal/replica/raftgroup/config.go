@@ -128,7 +128,7 @@ type Config struct {
 	OnForward func(data []byte)
 	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.
 	Space func(slot network.Slot) Space
-	// Spare, if set, is how many bytes this replica's disk can take before it is low, which may be negative. It must not block.
+	// Spare, if set, is how many bytes this replica's disk can take before its space is critical, which may be negative. It must not block.
 	Spare func() int64
 	// OnDigest, if set, gets what another replica of the group passed to SendDigest. It runs in Deliver.
 	OnDigest func(slot network.Slot, data []byte)

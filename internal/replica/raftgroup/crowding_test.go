@@ -8,9 +8,6 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// criticalBelow is the spare room at which a node's log pauses.
-const criticalBelow = -4000
-
 func (c *cluster) used(n *node) (bytes int64) {
 	for _, path := range c.files(n.disk, dataDir) {
 		info, err := n.disk.Stat(path)
@@ -28,7 +25,7 @@ func (c *cluster) spareAt(n *node) int64 {
 }
 
 func (c *cluster) space(slot network.Slot) raftgroup.Space {
-	if c.spareAt(c.at(slot)) < criticalBelow {
+	if c.spareAt(c.at(slot)) < 0 {
 		return raftgroup.SpaceCritical
 	}
 	return raftgroup.SpaceEnough
