@@ -29,6 +29,7 @@ var parts = []part.Kind{
 	holding.Part,
 	managing.Part,
 	spendable.Part,
+	spendable.FinalPart,
 	closing.StagedPart,
 }
 

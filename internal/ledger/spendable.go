@@ -15,4 +15,8 @@ func (l *Ledger) recordSpendable() {
 	}
 	p.InDoubt = l.streams.Doubts.Lasts(l.Home)
 	l.streams.Spendable.Follow(p)
+	if l.format.Get() >= Format6 {
+		p.Through, p.ByStream = max(l.reached, p.Final-1), nil
+		spendable.FinalPart.In(l.parts).Follow(p)
+	}
 }

@@ -5,7 +5,7 @@
 **Cause.** Whether a credit from before `since` belongs to the feed went by the payee's home's releases that were held so far. So the answer changed when that release arrived.
 
 **Fix.** A credit whose release time is `since` or later always belongs. Away from its payee's home, any other is judged only once, when it is final.
-It is then given unless its release is known to be earlier, so such a feed can have one credit too many, and never one too few.
+It is then given unless its release is [known to be earlier](feed-since-gives-earlier-releases.md).
 
 The [model of reads](reads-against-a-model.md) got such feeds too. It showed that a leaver's early release, which reads don't show, kept a credit out of a feed that started later. That no longer counts.
 

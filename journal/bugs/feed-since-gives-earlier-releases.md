@@ -1,17 +1,12 @@
-# Away from the payee's home, a feed gives a release from before its start
+# Away from the payee's home, a feed with `since` gave earlier releases
 
-This is open.
+**Found by** a tester, a model, on real processes. Mars went dark and released a final payment from Earth. Earth's feed of the payee gave it by Earth's clock, and a feed that started minutes later gave it again.
 
-A tester, a model, dated a payment from Earth to Mars, and Mars released it in the dark. Earth's feed of the payee gave it at its time. A new feed at Earth, with a later `since`, gave it again under the same id.
+**Cause.** Away from home a release goes by the clock, but a feed's start went only by the home's release entries, which had not arrived.
 
-**Cause.** Such a payment is released once it is both due and final. A feed leaves it out only if it holds the home's release from before `since`.
+**Fix.** A credit is left out if it was both due and final here before `since`. Going by its date alone would lose one that became final later, which the earlier feed could not give either.
+Nothing said when an entry had become final, so format 6 keeps a timeline of that, like the one of spendable credits. That one would not do, since advices run ahead of finality.
 
-**Why it was left.** Three fixes were considered, and none was built.
+**Test.** `query.TestFeedsAwayFromHomeShareOutTheReleasesAroundAStart` failed before. The tester's script holds.
 
-- Going by the due time alone would lose every credit that became final after `since`, which is worse than a repeat.
-- The record of when credits became spendable here counts advices too, so it would lose the same credits after a blackout.
-- The cursor could carry the final stamp of the moment when it was made. That helps only if `since` is not in the past.
-
-A fix needs a replicated record of when each stamp became final here.
-
-**Test.** `query.TestKnownIssueAFeedAwayFromHomeGivesAReleaseFromBeforeItsStart`.
+**Cost.** A new part in snapshots and digests, of at most 640 KiB. Its times are up to a minute late, so a credit that became final just before `since`, or in format 5, can still come in both feeds.

@@ -129,8 +129,8 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 			return included, nil
 		case int64(row.ReleaseAt()) >= place.since:
 			return true, nil
-		case home != qs.Home && (row.Outpost == home || row.State != StateFinal):
-			// Its home's release may not be here yet. One within that home goes by the clock, as in reachOf, and any other is judged once it is final.
+		case home != qs.Home && (row.Outpost == home || row.State != StateFinal || qs.wasFinalBefore(row, entry.Time(place.since))):
+			// Its home's release may not be here yet, so this goes by the clock, as in reachOf. One from another outpost is judged once it is final.
 			return false, nil
 		}
 		start, err := atStart()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
@@ -116,15 +115,20 @@ func TestAFeedAtAThirdOutpostGivesACreditAsFinalOrNotAtAll(t *testing.T) {
 	Want(t, "the last word of each credit", [...]string{last[early], last[late]}, [...]string{"", "final false"})
 }
 
-func TestKnownIssueAFeedAwayFromHomeGivesAReleaseFromBeforeItsStart(t *testing.T) {
+func TestFeedsAwayFromHomeShareOutTheReleasesAroundAStart(t *testing.T) {
 	all, shop := NewFoundedOutposts(t), Account(Mars, 1)
 	earth := all[Earth]
-	earth.Request(ledger.Request{From: Account(Earth, 2), To: shop, Amount: 1, Release: ledger.ReleaseAfter(time.Hour)})
 	Converge(all)
+	final := payDated(earth, shop, time.Hour)
+	Converge(all)
+	overdue := payDated(earth, shop, time.Hour) // Mars is dark from here on
+	first := newTill(earth, ledger.Bound{})
 	earth.Tick(2 * time.Hour)
-	cursor, err := earth.FeedCursor(ledger.Bound{Accepted: earth.Clock})
-	Must(t, err)
-	page, err := earth.Feed(shop, cursor, 100)
-	Must(t, err)
-	knowntest.ExpectFailure(t, len(page.Rows) == 0, "it gives %d credits that were due an hour before its start", len(page.Rows))
+	first.read(shop, 10, 100)
+	second := newTill(earth, ledger.Bound{Accepted: earth.Clock})
+	second.read(shop, 10, 100)
+	Converge(all)
+	second.read(shop, 10, 100)
+	Want(t, "the credits of the first feed", [...]int{first.final[final], first.final[overdue]}, [...]int{1, 0})
+	Want(t, "the credits of the second feed", [...]int{second.final[final], second.final[overdue]}, [...]int{0, 1})
 }

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/spendable"
 	"meridian.example/meridian/internal/storage/calendar"
 )
 
@@ -50,4 +52,12 @@ func (qs *Queries) dateArrivals(rows []Row, now entry.Time) (_ calendar.View, la
 		lastRelease = now
 	}
 	return qs.dated.Calendar(), lastRelease
+}
+
+// wasFinalBefore reports whether a row is known to have been final here before a time.
+func (qs *Queries) wasFinalBefore(row *Row, t entry.Time) bool {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	by := spendable.FinalPart.In(qs.parts).By(row.Outpost, row.Stamp)
+	return by != 0 && by.Add(network.LongestTick) < t
 }

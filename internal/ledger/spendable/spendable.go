@@ -22,6 +22,9 @@ import (
 // Part keeps the Record in the ledger's state.
 var Part = part.Define[Record, struct{}]("spendable")
 
+// FinalPart keeps another Record, from format 6 on, of when entries became final here. Only then can a dated credit be released.
+var FinalPart = part.Define[Record, struct{}]("finality")
+
 // Record is the replicated state.
 type Record struct {
 	// timelines has one for all streams, and then one for each stream that has ever been ahead of that.
