@@ -10,3 +10,4 @@ Reading all pending entries for each page would have needed no new cursor, but a
 **Test.** `query.TestAFeedAwayFromHomeGivesAPendingCreditAtItsRelease` failed before. It also has a feed that starts after the payment, and an outpost whose calendar is empty. In the tester's script the wait now ends 0.1 s after the poll.
 
 **Cost.** That range is read twice at each such release. The fifth release can't read the cursor, so the fix begins with format 6.
+At first one part of the cursor came in any format, and `cli.TestRollingUpgradeUnderLoadWithMarsDark` showed that the fourth release refused it.

@@ -111,7 +111,7 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	}
 	releases.forget(page.TakenBack)
 	home, final, seen := id.Home(), place.final, place.seen
-	// The fifth release reads no cursor that has unfiled credits.
+	// Earlier releases read no cursor that has unfiled credits.
 	followsUnfiled := home != qs.Home && qs.Format() >= formats.V6
 	atStart := sync.OnceValues(func() (releasePlace, error) { return qs.releasedBefore(at, place, home) })
 	if !releases.set {
@@ -136,8 +136,10 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 		start, err := atStart()
 		return start.waits(id, row), err
 	}
-	if err := at.giveReleases(id, &releases, place, belongs, &page, limit); err != nil {
-		return page, err
+	if releases.set || at.anyDated || followsUnfiled {
+		if err := at.giveReleases(id, &releases, place, belongs, &page, limit); err != nil {
+			return page, err
+		}
 	}
 	// drain reports the entries after done, up to top, and moves done past them.
 	drain := func(done []entry.Number, top func(s entry.Outpost) (scan, reached entry.Number)) error {

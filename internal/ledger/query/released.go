@@ -38,9 +38,6 @@ func (m moment) reachOf(home entry.Outpost) entry.Reach {
 
 // giveReleases adds to a page the credits that the feed passed over and that have been released since.
 func (m moment) giveReleases(id entry.Account, p *releasePlace, read *feedPlace, belongs func(*Row) (bool, error), page *Page, limit int) (err error) {
-	if !p.set && !m.anyDated && id.Home() == m.home {
-		return nil
-	}
 	if !p.set {
 		if p.done, err = dating.ReachAfter(m.calendar, m.view, id.Home(), read.final[id.Home()]); err != nil {
 			return err
