@@ -1,0 +1,26 @@
+package closing
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/ledger/history"
+)
+
+// Earth's slow clock dated a debit 40, as it could before format 5. Mars has lost the credit, and its clock had been heard at 45.
+func TestKnownIssueTheCoverOfAnOldDebitIsDatedAfterIt(t *testing.T) {
+	debit := history.Shortfall{Account: entry.NewAccount(earth, 1), Amount: 5, By: 999, Spent: 40}
+	l := promised(mars)
+	l.Rehearse = short(debit)
+	for _, p := range l.Peers {
+		p.Reads5, p.Clocks[mars] = true, 45
+	}
+	c := propose(t, l)
+	move, wait, err := l.learn(&c)
+	if move == nil || len(move.Covers) != 1 {
+		t.Fatal(move, wait, err)
+	}
+	dated := c.Cuts[0].Opening(nil, move.Covers)[0].AcceptedAt
+	knowntest.ExpectFailure(t, dated <= debit.Spent, "the cover is dated %d, so no balance is given from %d until then", dated, debit.Spent)
+}
