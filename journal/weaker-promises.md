@@ -28,15 +28,15 @@ A **choice** is a change that users gain from. A **bug** was written down in pla
 
 | | The exception | Verdict | Why, and what was done |
 |---|---|---|---|
-| 15 | New entries wait behind a backlog on a busy link | Bug | It is a [known issue](../docs/known-issues.md) |
+| 15 | New entries wait behind a backlog on a busy link | Bug, fixed | [K49](bugs/K49.md). New entries that don't all fit get a third of the link |
 | 16 | A newcomer loses its payments if every founder forgets its join | Bug, open | [No fix exists](bugs/K1.md): those founders can't tell a dark newcomer from none |
 | 17 | A replica that missed the fourth release's vouch is overwritten | Bug, fixed | [K4](bugs/K4.md) |
 | 18 | A sheet that is cut inside its last amount is paid | Bug, fixed | [K3](bugs/K3.md) |
 | 19 | A rotation can succeed and leave the old keys in use | Bug, fixed | [K23](bugs/K23.md) |
 | 20 | A flood, or a million accounts, takes a replica past its memory | Bug, fixed in part | [The flood](bugs/K24.md) is fixed. A million wages now peak at 507 MiB against 545, in shorter runs than the first. Three million take 825 against 690, which is a known issue |
 | 21 | While memory is short, one large request ends others' waiting reads | Bug, fixed in part | Memory stayed short after any large catch-up, and is now given back. During one, at a full replica, payments still outrank waits. That is a known issue |
-| 22 | Brief outages hold finality still, and a lesser link is slow by itself | Bug | It is a [known issue](../docs/known-issues.md) |
-| 23 | A wrong plan holds up a one-way ring for three laps | Bug | It is a [known issue](../docs/known-issues.md) |
+| 22 | Brief outages hold finality still, and a lesser link is slow by itself | Bug, fixed in part | [Brief outages](bugs/K51.md) are fixed. [The lesser link](bugs/K64.md) is a known issue |
+| 23 | A wrong plan holds up a one-way ring for three laps | Bug, fixed | [K55](bugs/K55.md) |
 | 24 | Closing a frozen account pays its money out | Choice | Otherwise the money would be stranded, and its outpost could never retire. The holder still can't move it. The bugs around this are fixed: [a lifted freeze](bugs/closed-frozen-hold.md), and [a bank that could redirect the money](bugs/bank-redirects-seized-account.md) |
 | 25 | A dated payment is hidden from its payee until its release | Choice | A till that reads `final` would otherwise take it for paid. A statement counts what it left out, and `unreleased` lists it |
 | 26 | A balance by date can be refused as `late_credit` | Choice, over a bug | The refusal replaces a negative balance that no account ever had. The late cover behind it is a known issue |

@@ -21,7 +21,7 @@ A second run, with a load of up to 350, failed these.
 | Two tests of `service` | A port that had just been reserved was in use. Not traced. A reservation lasts a minute, so another network's replica that was down for longer may have taken its old port back | [In the product](ports-clash.md) |
 
 A third run, on a quiet machine, failed `payrun.TestALeapThatIsNotCommittedYetMovesNoReservation`. It ended in 1.5 s, where its wait for the leap alone takes 2. So we infer that the outpost had committed no reading yet.
-The set-up took a first payment to ensure one, and now waits for it. No assertion changed, and only its author has read that change.
+The set-up took a first payment to ensure one, and now waits for it. No assertion changed.
 
 A fourth run failed `payrun.TestAWaitIsTheSameThoughARestoreMadeItsPaymentLater` under the race detector: a new dated row read as replayed. By reading, the tests' desk told a run of its attempts in doubt only for plain batches. It now does so for dated ones too, as the command does.
 

@@ -42,10 +42,52 @@ These were only read.
 - **`stays-spendable` (02ef9fa6).** The old rule was wrong: an advice makes a credit spendable before its entry arrives, so `not_found` does not show that `spendable_by` is early. The excuse is the benchmark's alone, and the simulator never uses it.
   But nothing replaced the check there, though a balance could, and the large run was not repeated. The rule compares with the committed clock, so neither version sees the open bug in `TestKnownIssueSpendableByIsEarlyByOneCommit`.
 - **Covers and refunds after restores (f3a3ffc1, aff7e878).** Both old rules were wrong. A spent credit behind a gap is lost with the gap's holders, and must be covered; the new rule still needs a second lost outpost. A refund can outlive every closing that names its payment's incarnation.
-  That second excuse was too wide, and 2e92f92c narrowed it to payments from another outpost. The checker still doesn't add such a refund to those of the remade payment, so it does not fully check that no restore lets refunds pass their payment. Names have a rule since 3325b5c6. Rotations and changes of replicas still have none.
+  That second excuse was too wide, and 2e92f92c narrowed it to payments from another outpost. The checker still doesn't add such a refund to those of the remade payment, so it does not fully check that no restore lets refunds pass their payment. Names have a rule since 3325b5c6. Rotations and changes of replicas had none. [K67](K67.md) and [K68](K68.md) have since filled these gaps.
 - **What CI races and skips.** No promise lost a check. Neither the simulator's package nor the link's starts a goroutine, and the other packages are raced. CI runs the slow tests and 300 seeds. `TestRandomRestoresOfAtomicBatches` has skipped three seeds in four since it was written (816500f7), and the power-cut test came with its script (ddc5bf44). So neither was eased, but CI never tests a real power cut.
 
 ## After the review
 
 Another model read the change to `TestPaymentsThatAPeerHeldBehindAGapComeOutAsASheet` (000cfdf2), which it had not written. The old test pinned a memo's added apostrophe, and the new one also checks the memo that is paid.
-`TestRunbookAddAndRemoveReplicas` got the same wait as `TestRunbookChangeKeys`. Only its author has read that change.
+`TestRunbookAddAndRemoveReplicas` got the same wait as `TestRunbookChangeKeys`.
+
+## A second review
+
+Another model read every line that was removed or altered since 9b13d523 in a test, a script, the simulator or the checker. It had written none of those that it judges here, and judged by reading alone. No seed was dropped.
+
+### Looser, with a reason
+
+- **`link.TestNeitherLaneStarves…` and `TestTrafficThatOutrunsALink…`** ask for 0.6 of the link in order, where they asked for 0.9 and 0.8. The old figures were possible only by [starving new entries](K63.md), which the brief forbids. Both lanes together must still carry as much as before.
+- **The checker's `clock_in_doubt` (b1c3036d)** no longer counts as a key's answer. The old rule was wrong, since that outcome is `unavailable`. A new rule fails it for a key that was settled.
+- **The checker lets a closed account be frozen,** as format 6 does. Such an entry still needs a request behind it.
+- **`link.TestTheFirstReportsOfASlowLinkWriteOffNoShards`** excuses a group whose entries the far end has reported. Its shards are needless, so the old test was wrong.
+
+### As strict, or stricter
+
+- **Three tests of choosing `final`** pinned [K17](K17.md). They keep exact amounts, a restore still tests the withdrawal, and the checker has lost its excuse.
+- **`query.TestAStatementEndsAtARestore`** replaces a test that pinned a statement of two histories. The model of `managing` follows the new rules for closed accounts.
+- **`cli.TestAFullFollowerLeavesNoChangeOfSizeHalfDone`** wants a refusal where its marked test wanted success. That one was wrong: a change waits for every replica that stays.
+- **`raftgroup.TestAMoveAside…`** now requires both copies. **`sheet.TestOtherColumnsAreIgnored`** moved `28-Feb-27` from paid to refused, which is the fix's cost.
+- **`cli.TestRestoreRevivesNoRevokedToken`** can no longer issue a token with the admin folder's label, and checks that refusal. Only the replay of format 2 spared that label.
+- **The link's and the simulator's limits** of [K63](K63.md), [K64](K64.md) and [K66](K66.md) were put back or tightened. The ring keeps its limit.
+- **The marked tests that were removed** each have an ordinary successor that asks for as much.
+
+The rest follow a new type, signature or wording, or move set-up into a helper.
+
+### Three earlier changes
+
+- **`awaitCalm` in `TestRunbookAddAndRemoveReplicas`.** The old test was wrong to pay during a restore, which turns payments away. It loses an accidental limit of 10 s, and gains a check of the history's length.
+- **payrun's `setClock`** waits for what the first payment was meant to ensure. No assertion changed.
+- **payrun's `ownCalls.PayDatedBatch`** tells a run of its attempts as the command does. Only that run is told, so another's payment still reads as replayed.
+
+### The recorder's looser rules
+
+A tester changed these in its own checker, which is not in the repository.
+
+| It now allows | Verdict |
+|---|---|
+| A leaver's early release to stay hidden until its date | Right, and a new rule requires it |
+| `not_spendable` for a refund of a credit that came ahead of a backlog | It follows the manual, but that promise is weaker than the fifth release's. It is the stated price of [fixing a loss](refund-outlives-lost-payment.md). The excuse is too wide, since it asks for no sign of a backlog |
+| `clock_in_doubt` for a batch's row | Right. It needs a wait, an unanswered key and a sign of doubt |
+| A remade capture to be dated after its hold's expiry | Right, since the other choice is to lose an acknowledged capture. It needs a request before the expiry, and a last disk |
+| An unfreeze of a closed account that is not frozen | It names a bug, and still fails a strict run. That bug is fixed, so the excuse should go |
+| A feed to sleep through a pending release | Narrower than before. [That bug](wait-sleeps-through-pending-release.md) is fixed too, so the excuse should go |
