@@ -39,7 +39,7 @@ A **choice** is a change that users gain from. A **bug** was written down in pla
 | 23 | A wrong plan holds up a one-way ring for three laps | Bug, fixed | [K55](bugs/K55.md) |
 | 24 | Closing a frozen account pays its money out | Choice | Otherwise the money would be stranded, and its outpost could never retire. The holder still can't move it. The bugs around this are fixed: [a lifted freeze](bugs/closed-frozen-hold.md), and [a bank that could redirect the money](bugs/bank-redirects-seized-account.md) |
 | 25 | A dated payment is hidden from its payee until its release | Choice | A till that reads `final` would otherwise take it for paid. A statement counts what it left out, and `unreleased` lists it |
-| 26 | A balance by date can be refused as `late_credit` | Choice, over a bug | The refusal replaces a negative balance that no account ever had. The late cover behind it is a known issue |
+| 26 | A balance by date can be refused as `late_credit` | Choice, over a bug | The refusal replaces a negative balance that no account ever had. [K19](bugs/K19.md) has the late cover behind it |
 | 27 | One gateway can't pay one payee for two businesses under one run and reference | Choice | [That is the very input](control-totals.md#references) of a paid row whose payer was edited, which used to pay twice. The stop moves no money, and another reference ends it |
 | 28 | Other columns can stop a sheet, and more sheets need a total | Choice | Such sheets paid rows that were marked as not due, or wrong amounts. `--ignore-column` or a total ends the stop |
 

@@ -4,4 +4,4 @@ On e175e0c4, 28 storms checked 1.4 million calls, with 54 restores and 10 instal
 None forked, paid twice, overdrew, or lost more than a restore may. Of those 26, eight passed, four showed only known bugs, and seven failed for the harness or for rules that format 6 has outdated.
 
 **The other seven had waits that ended 2 to 7 s after a poll had the news.** The cause was [a lack of CPU](slow-waits-on-busy-cores.md).
-Nobody has reviewed the seven changes to the recorder's rules.
+A tester has [judged the recorder's excuses](K69.md), and another model [that tester's own](review-of-changed-tests.md#the-recorders-looser-rules).
