@@ -26,12 +26,7 @@ var (
 	stormRounds = flag.Int("storm-rounds", 4, "how often it destroys some")
 )
 
-const (
-	fewestAnswers = 10
-	// vaultWrites is the most synced writes in a row that an answer waits for until its vault has it: the object that is being
-	// put, a new leader's vote and first entry, that object again, a mark, and its own object.
-	vaultWrites = 6
-)
+const fewestAnswers = 10
 
 // answered is a request that an outpost has answered. check says how it fares now, if that is wrong.
 type answered struct {
@@ -49,7 +44,6 @@ type restoreStorm struct {
 	rows int
 	// longTexts makes memos as long as they may be, and gives accounts such names. `verify` checks those at every outpost.
 	longTexts bool
-	disk      *labtest.DiskWatch
 }
 
 func (s *restoreStorm) text(short string) string {
@@ -173,17 +167,6 @@ func (s *restoreStorm) load() (stop func()) {
 	return stop
 }
 
-// lastSecond gives the start of the time whose answers a restore may lose. A healthy vault is promised to lack under a second.
-// A vault is not healthy if its disk took longer than that for vaultWrites.
-func (s *restoreStorm) lastSecond() time.Time {
-	promised, possible := time.Now().Add(-time.Second), s.disk.Before(vaultWrites)
-	if possible.Before(promised) {
-		s.t.Logf("the vaults' disk took %v to store %d small files", time.Since(possible), vaultWrites)
-		return possible
-	}
-	return promised
-}
-
 // round destroys outposts under load, and restores them from their vaults alone. It forgets the answers of their last second.
 func (s *restoreStorm) round(dark bool, lost ...entry.Outpost) {
 	stop := s.load()
@@ -197,13 +180,12 @@ func (s *restoreStorm) round(dark bool, lost ...entry.Outpost) {
 		return !slices.ContainsFunc(s.answers[:], func(answers []answered) bool { return len(answers) < fewestAnswers })
 	})
 	const busy = 2500 * time.Millisecond
-	before, began := s.keysUsed(), time.Now()
+	before := s.keysUsed()
 	time.Sleep(busy)
 	s.t.Logf("%.0f requests a second", float64(s.keysUsed()-before)/busy.Seconds())
-	labtest.Await(s.t, "the disk to have had time for those answers", func() bool { return s.disk.Before(vaultWrites).After(began) })
 	var safe [3]time.Time
 	for _, home := range lost {
-		safe[home] = s.lastSecond()
+		safe[home] = time.Now().Add(-time.Second)
 		s.run("fault kill "+outpostNames[home], 0, "")
 	}
 	stop()
@@ -241,7 +223,7 @@ func newRestoreStorm(t *testing.T, network string, env ...string) *restoreStorm 
 	o.write("network.toml", network)
 	o.write("accounts.csv", strings.Replace(runbookAccounts, "Mine,0", "Mine,100000.00", 1))
 	o.run(upSmall+" --detach", 0, "")
-	return &restoreStorm{operator: o, rows: 20, disk: labtest.WatchDisk(t)}
+	return &restoreStorm{operator: o, rows: 20}
 }
 
 func TestRestoreStorm(t *testing.T) { newRestoreStorm(t, threeOutposts).rounds() }

@@ -37,6 +37,8 @@ The storms require that a restore loses no answer that is over a second old. The
 
 On such a disk one object takes 0.7 s, and an answer can wait for two objects and a commit. Only making payments wait for the vault could keep the second, and the manual promises that none does.
 
-The test now stores small files beside the vaults, with code of its own. If six took longer than the last second, that time counts in the second's place, and the load goes on until the disk has had time for its answers.
-On a healthy disk the limit, the load and the seed are as before. The new test passes with the 350 ms, and fails if a planted bug holds each object back for a second.
-A planted pause of 1.7 s between marks passed, since the storm's freezes hurry the vault every 300 ms.
+**A change to the test was tried, and rejected on review.** It stored small files beside the vaults, and if six took longer than the last second, it excused that time in the second's place.
+It passed with the 350 ms, and still failed when a planted bug held each object back for a second. But the manual has no such threshold, and calls a bucket healthy at 200 ms a request, so the test was less strict.
+
+The storms are therefore as they were, and **can still fail on a disk that slow**.
+They also have a blind spot. A planted pause of 1.7 s between marks passed, we think since the storm's freezes hurry the vault every 300 ms.
