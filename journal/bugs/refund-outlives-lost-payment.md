@@ -10,7 +10,7 @@ The service also looked the payment up before the refund's key.
 refund is refused with `not_spendable`. So an outpost that keeps its disks never has a refund without its payment.
 If a restore has ended a payment's id and kept its refund, a retry takes the payment's fields from the refund's own entry, and is replayed.
 
-**What is left.** If the shop's outpost is lost too, with every other holder of the payment, a third outpost may still hold the refund. That is [a spent credit of which no copy is left](open-in-format-6.md).
+**What is left.** If the shop's outpost is lost too, with every other holder of the payment, a third outpost may still hold the refund. That is [a spent credit of which no copy is left](K8.md).
 A refused refund has no entry, so its retry gets `lost` once its payment is lost. It pays nothing either way.
 
 **Tests.** `advising.TestNoPaymentIsRefundedThatARestoreElsewhereCouldDrop` and `service.TestARefundsRetryIsReplayedAfterARestoreHasEndedItsPaymentsID` failed before.

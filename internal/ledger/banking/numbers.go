@@ -1,6 +1,10 @@
 package banking
 
-import "meridian.example/meridian/internal/base/entry"
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
 
 // Numberer picks the numbers of the accounts that a bank opens without naming them.
 // It only remembers where its searches ended, so it is no part of the replicated state.
@@ -37,6 +41,15 @@ func (s *State) Automatic(accounts entry.AccountRanges, life entry.Incarnation) 
 		return entry.AccountRanges{}
 	}
 	return accounts
+}
+
+// Reserved has every bank's account numbers.
+func (s *State) Reserved() entry.AccountRanges {
+	var all []entry.AccountRange
+	for i := range s.Banks {
+		all = slices.AppendSeq(all, s.Banks[i].Accounts.All)
+	}
+	return entry.RangesOf(all...)
 }
 
 // Unreserved gives the lowest account number from n on that is no bank's. It may lie beyond the last.

@@ -34,7 +34,7 @@ func drawNumber(life entry.Incarnation, n uint64) uint32 {
 }
 
 // SkipLostNumbers moves automatic numbering on, as the outpost's current life opens its incarnation.
-func (s *State) SkipLostNumbers(accounts *money.Accounts) {
+func (s *State) SkipLostNumbers(accounts *money.Accounts, banks entry.AccountRanges) {
 	if s.format.Get() < formats.V6 {
 		s.skipBeforeFormat6(accounts.HighestAccount)
 		return
@@ -43,10 +43,10 @@ func (s *State) SkipLostNumbers(accounts *money.Accounts) {
 	var tried []entry.AccountRange
 	for i := range s.Closings {
 		if cut, ok := s.Closings[i].Cut(s.Home); ok && !cut.Vacant() {
-			tried, _ = choosePlace(cut.Opens, accounts.OpenedNumbers(cut.Floor, numbersSkipped), tried)
+			tried, _ = choosePlace(cut.Opens, accounts.OpenedNumbers(cut.Floor, numbersSkipped), banks, tried)
 		}
 	}
-	tried, found := choosePlace(s.Closing.Life, accounts.OpenedNumbers(math.MaxInt64, numbersSkipped), tried)
+	tried, found := choosePlace(s.Closing.Life, accounts.OpenedNumbers(math.MaxInt64, numbersSkipped), banks, tried)
 	place := tried[len(tried)-1]
 	s.NumberedTo, s.LastNumber = place.First-1, cmp.Or(found.Last, place.First-1)
 }
@@ -56,17 +56,21 @@ func numbersAfter(number uint32) entry.AccountRange {
 	return entry.AccountRange{First: number + 1, Last: number + numbersSkipped}
 }
 
-// choosePlace adds a life's choices to those of earlier lives, up to the first that is clear of theirs and of the
-// opened accounts. It also gives the whole run of clear numbers that has that choice, or none.
-func choosePlace(life entry.Incarnation, opened entry.AccountRanges, tried []entry.AccountRange) ([]entry.AccountRange, entry.AccountRange) {
+// choosePlace adds a life's choices to those of earlier lives, up to the first that is clear of theirs, of the
+// opened accounts and of the banks. Numbering jumps over a bank's range, so the numbers after one may be lost too. It also
+// gives the whole run of clear numbers that has that choice, or none.
+func choosePlace(life entry.Incarnation, opened, banks entry.AccountRanges, tried []entry.AccountRange) ([]entry.AccountRange, entry.AccountRange) {
 	used := slices.Clone(tried)
-	for r := range opened.All {
+	for _, r := range slices.AppendSeq(slices.Collect(opened.All), banks.All) {
 		used = append(used, r, numbersAfter(r.Last))
 	}
 	unused := entry.RangesOf(entry.AccountRange{First: 1, Last: entry.MaxAccountNumber}).Without(entry.RangesOf(used...))
-	for n := range uint64(maxDraws) {
+	for n, left := uint64(0), maxDraws; left > 0; n++ {
 		place := numbersAfter(drawNumber(life, n))
-		tried = append(tried, place)
+		if banks.Has(place.First) && n < maxDraws*maxDraws {
+			continue
+		}
+		tried, left = append(tried, place), left-1
 		for r := range unused.All {
 			if r.First <= place.First && place.Last <= r.Last {
 				return tried, r

@@ -16,6 +16,10 @@ func restored(t *testing.T, chosen []uint32, lives ...entry.Incarnation) *Outpos
 	for _, number := range chosen {
 		openAccount(o, number)
 	}
+	return restore(t, o, lives...)
+}
+
+func restore(t *testing.T, o *Outpost, lives ...entry.Incarnation) *Outpost {
 	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: lives[len(lives)-1]}}))
 	for i, life := range lives {
 		cut := closing.Cut{Stream: Mars, Count: o.Count(Mars), Opens: life, Floor: o.Summary().Watermark.Time}
@@ -64,6 +68,21 @@ func TestNoNumberIsGivenWhereAllMayHaveBeenUsed(t *testing.T) {
 	o.Crash()
 	Want(t, "an opening that names no account", openAccount(o, 0).Reason, ledger.NoAccountNumbers)
 	Want(t, "one that does", openAccount(o, 20_000_001).Outcome, ledger.Accepted)
+}
+
+// Any life whose numbering stood in a bank's range went on at that range's end.
+func TestNumberingKeepsClearOfBanksAndOfWhatFollowsThem(t *testing.T) {
+	for life := entry.Incarnation(1); life <= 20; life++ {
+		o := NewOutpost(t, Mars)
+		o.Charter("10000000-49999999")
+		o.Charter("50000000-50999999")
+		if life%2 == 0 {
+			openAccount(o, 50_000_000)
+		}
+		if next := firstNumber(restore(t, o, 100+life, life)); next < 52_000_000 {
+			t.Errorf("life %d begins at %d", life, next)
+		}
+	}
 }
 
 func TestNumbersLastForTwentyRestores(t *testing.T) {

@@ -139,7 +139,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		if rc.Format.Get() >= formats.V6 { // only a restore that waits is compared by it, and every step hashes it
 			s.From = nil
 		}
-		s.SkipLostNumbers(rc.Accounts)
+		s.SkipLostNumbers(rc.Accounts, rc.Own.Banks.Reserved())
 		if err := rc.openWith(m); err != nil {
 			return err
 		}
