@@ -25,3 +25,4 @@ Testers, all models, noted these with no script. Each test here failed before it
 | A restore moves a credit's `ValDt` | The restored outpost knows no earlier time that is sure |
 | `Cdtr/Nm` must match even if it was transliterated | It refuses the row and pays nothing wrongly. A way round it would be a feature |
 | A capture's key is the payer's or the payee's, by the token | The schema says so |
+| A hub's memory and CPU use rose over 33 mission hours of faults | In one run of 66 hours at 900x, its memory levelled off near 120 MiB, and its CPU use had no trend |
