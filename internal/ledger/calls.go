@@ -105,3 +105,10 @@ func (l *Ledger) mayUndo(c *Control) bool {
 	}
 	return false
 }
+
+// FormerOperators gives the senders of calls from before Format6, if a restore has dropped their records.
+func (l *Ledger) FormerOperators() ([]TokenID, entry.Incarnation) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.recovery.Former.Operators, l.recovery.Former.Life
+}

@@ -129,7 +129,7 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 	if in.DepositLimitMinor != nil {
 		// A late repeat of the call must not undo a later limit.
 		limit := &banking.Limit{Bank: bank.Bank, Amount: entry.Amount(*in.DepositLimitMinor)}
-		_, _, err = commit(banking.Command{Limit: limit}, &ledger.Call{Key: "limit of " + claims.ID.String()})
+		_, _, err = commit(banking.Command{Limit: limit}, limitCall(claims.ID))
 	}
 	if unused, _ := askedUnused(in, accounts); err == nil && !unused.Empty() { // askedBank has checked them
 		_, _, err = commit(banking.Command{Unused: &banking.Unused{Bank: bank.Bank, Numbers: unused}}, &ledger.Call{Key: "numbers of " + claims.ID.String()})

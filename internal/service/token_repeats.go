@@ -86,6 +86,9 @@ func (s *service) charterOnce(ctx context.Context, in *api.IssueTokenRequest, cl
 		return call, nil
 	}
 	done, err := l.CarriedOut(call)
+	if !done && err == nil {
+		done, err = s.limitedBeforeRestore(l, in, claims)
+	}
 	banks := l.Banks()
 	switch bank := banks.With(claims.Bank.Accounts); {
 	case err != nil:
@@ -100,6 +103,19 @@ func (s *service) charterOnce(ctx context.Context, in *api.IssueTokenRequest, cl
 	}
 	return call, nil
 }
+
+// limitedBeforeRestore reports whether format 5 set a bank's limit for this request, under a token that a restore has since ended.
+func (s *service) limitedBeforeRestore(l *ledger.Ledger, in *api.IssueTokenRequest, claims token.Claims) (done bool, err error) {
+	var senders []ledger.TokenID
+	senders, claims.Life = l.FormerOperators()
+	for i := 0; i < len(senders) && !done && err == nil; i++ {
+		done, err = l.CarriedOut(limitCall(s.tokens.IDFor(token.ID(senders[i]), keyedText(in, &claims))))
+	}
+	return done, err
+}
+
+// limitCall is that which sets a bank's limit as a token is issued.
+func limitCall(issued token.ID) *ledger.Call { return &ledger.Call{Key: "limit of " + issued.String()} }
 
 // mayRepeat keeps a bank's token from fetching what another has issued, since revoking the caller would not end that.
 func (c *caller) mayRepeat(issuer token.ID) error {

@@ -97,6 +97,7 @@ func (rc *Restorer) Restore(r *Restore) error {
 		rc.Order.ForgetUnpromised()
 	}
 	rc.Streams.LinkCursor = nil
+	rc.Keeper.NoteFormer()
 	rc.Keeper.Doubt(r.Life, r.KeepTokens)
 	for _, id := range r.Revoke {
 		rc.Keeper.Revoke(id, false)

@@ -42,7 +42,8 @@ type Lives struct {
 	// TokenFloor is the expiry before which revocations have been forgotten. A restore leaves it as the backup has it.
 	TokenFloor entry.Time `json:",omitempty"`
 	// TokensSinceFloor counts those that have been issued since the floor was last raised, from Format5 on.
-	TokensSinceFloor int `json:",omitempty"`
+	TokensSinceFloor int    `json:",omitempty"`
+	Former           Former `json:",omitzero"`
 }
 
 // Tallies is the replicated state of those tallies.

@@ -1,0 +1,13 @@
+# After an upgrade and a restore, a repeated request put a bank's old limit back
+
+**Found by** a tester, a model, on real processes. The fifth release issued a bank's token under a key. After the upgrade and a restore, an operator cut the limit to 0, and a repeat of the first command raised it again.
+
+**Cause.** Format 5 recorded such a request only under an id that is derived from its sender and the outpost's life. A restore drops the sender's record, and begins another life.
+
+**Fix.** The first restore in format 6 keeps the ids of the newest 128 operators' tokens, and the life that it ends. A keyed request for a bank is looked for under each.
+
+**Test.** `cli.TestARepeatFromBeforeAnUpgradeResetsNoLimitAfterARestore` failed before.
+
+**Cost.** Up to 3 kB of state.
+
+**Not covered.** If the fifth release itself made a restore after the request, it has dropped the sender's record. Nothing then tells the repeat from a new request.
