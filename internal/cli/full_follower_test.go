@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -69,7 +68,21 @@ func TestAFullFollowerTakesANewerTokenAfterARotation(t *testing.T) {
 	o.check(read())
 
 	o.run("token revoke new.token --timeout 2m", 0, "")
-	if failure, ok := errors.AsType[*client.Error](read()); !ok || failure.Reason != api.ReasonTokenRevoked {
-		t.Errorf("the revoked token gets %v", failure)
+	_, ofStatus := c.GetStatus(rig.Context(t), &api.GetStatusRequest{})
+	for _, err := range []error{read(), ofStatus} {
+		if client.Reason(err) != api.ReasonTokenRevoked {
+			t.Errorf("the revoked token gets %v", err)
+		}
+	}
+}
+
+func TestAFullFollowerShowsNoStatusToATokenThatWasRevokedSince(t *testing.T) {
+	longtest.Slow(t)
+	o, _, full := withFullFollower(t)
+	c := pinnedWithNewToken(t, o, "operator", full)
+	rig.Must(c.GetStatus(rig.Context(t), &api.GetStatusRequest{}))(t)
+	o.run("token revoke new.token --timeout 2m", 0, "")
+	if _, err := c.GetStatus(rig.Context(t), &api.GetStatusRequest{}); client.Reason(err) != api.ReasonTokenRevoked {
+		t.Errorf("the revoked token gets %v", err)
 	}
 }

@@ -170,7 +170,15 @@ func (s *service) authenticate(ctx context.Context, header http.Header, who *cal
 	if who.secret == "" || !strings.EqualFold(scheme, "Bearer") {
 		return rpc.Problemf(api.ReasonNoToken, `every call needs the header "Authorization: Bearer <token>"`)
 	}
-	if who.Claims, problem = s.verify(who.secret, s.node); problem != errEndedByRestore && problem != errNotOnRecord {
+	who.Claims, problem = s.verify(who.secret, s.node)
+	// Such a call is answered here, where a paused log hides revocations. With no leader to ask, it is still answered.
+	if problem == nil && who.watching && !who.Direct && s.node.LogPaused() {
+		if _, ended := s.verifyAtLeader(ctx, who); ended != nil && ended.Reason == api.ReasonTokenRevoked {
+			who.Claims = nil
+			return ended
+		}
+	}
+	if problem != errEndedByRestore && problem != errNotOnRecord {
 		return problem
 	}
 	// A token of a restore that this replica has yet to apply looks just like one that a restore has ended. Nor may it have a token's record yet.
