@@ -103,7 +103,7 @@ func (ad *Adviser) draft(next *intake.Step) error {
 	}
 	view := ad.Streams.View
 	return ad.Author.Schedule(&Outlook{
-		Based: ad.Streams.CommonFormat >= formats.V5, Confirmed: next.Confirmed,
+		Based: ad.Streams.CommonFormat >= formats.V5, Confirmed: next.Confirmed, KeepsAhead: ad.Format.Get() >= formats.V6,
 		Behind: next.Behind, Usable: ad.Roster.Bounds(ad.Order.Usable(ad.Home)), Now: ad.Order.Reading, StepEntries: next.Limit,
 		Streams: view, Final: ad.Streams.Tip.Point, Accounts: ad.Accounts,
 		// Promises put watermarks weeks ahead, where the receiver's own would not be. And money

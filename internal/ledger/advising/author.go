@@ -81,6 +81,8 @@ type Outlook struct {
 	// Based means that advices may have a base. Confirmed is then that of the step.
 	Based     bool
 	Confirmed []entry.Stamp
+	// KeepsAhead means that a draft which is far ahead of the final history doesn't wait for it. Before format 6 it did.
+	KeepsAhead bool
 	// Usable is each stream's usable watermark. Limit bounds every advice besides.
 	Usable []entry.Stamp
 	Limit  func() (entry.Stamp, error)
@@ -141,7 +143,11 @@ func (a *Author) startRound(d *Draft, o *Outlook) error {
 		return err
 	}
 	aboutToBeFinal, err := d.countsAt(o.Streams, min(through, o.Usable[d.Receiver]))
-	if err == nil && d.lacks(aboutToBeFinal) > o.StepEntries {
+	worthWaiting := o.StepEntries
+	if o.KeepsAhead { // no credit clears until the finalizer has come as far as the draft
+		worthWaiting += between(o.Final.Counts, d.Summed)
+	}
+	if err == nil && d.lacks(aboutToBeFinal) > worthWaiting {
 		through = min(through, o.Final.Stamp) // the finalizer is about to sum those entries anyway
 	}
 	if d.Through = max(d.Through, through); err == nil && d.Through >= d.Floor {

@@ -42,6 +42,20 @@ func TestARoundLeavesToTheFinalizerWhatItIsAboutToSum(t *testing.T) {
 	}
 }
 
+// The receiver's own backlog has come, so weeks of entries are being made final. One late round then has more than a step's worth to sum.
+func TestALateRoundDoesNotWaitForAFinalizerThatIsFarBehind(t *testing.T) {
+	const final, advised, now = 10, 1_000_000, 1_000_101
+	a := Author{Drafts: []Draft{{Receiver: 1, Through: advised, Summed: []entry.Number{advised, 0}}}}
+	err := a.Schedule(&Outlook{
+		Behind: 1 << 1, Usable: []entry.Stamp{now, now}, StepEntries: 100, Streams: evenStreams{}, Accounts: evenStreams{}, KeepsAhead: true,
+		Final: history.Point{Stamp: final, Counts: []entry.Number{final, final}},
+		Limit: func() (entry.Stamp, error) { return history.Endless, nil },
+	})
+	if err != nil || a.Drafts[0].Through != now {
+		t.Errorf("the drafts are %+v, want one through %d: %v", a.Drafts, now, err)
+	}
+}
+
 // BenchmarkARound writes an advice when a million accounts have been paid, and the receiver has confirmed all but some.
 func BenchmarkARound(b *testing.B) {
 	const accounts = 1_000_000
