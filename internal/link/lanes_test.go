@@ -133,3 +133,18 @@ func TestAnOverloadedLinkBoundsWhatWaitsBehindAGap(t *testing.T) {
 		}
 	}
 }
+
+// The link is overloaded only while the burst lasts. What was passed over then must not wait an hour for the backlog.
+func TestABurstBesideABacklogGoesAheadOnceItIsOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(2*time.Minute, 100_000), 1, 1, Options{})
+	home, far := w.outposts[earth1], w.outposts[earth2]
+	w.rate = 10
+	w.grow(earth1, 1e7)
+	w.run(5 * time.Minute)
+	burst := entry.Range{First: home.streams().Count(earth1) + 1}
+	w.rate = 30_000
+	w.run(30 * time.Second)
+	w.rate, burst.Last = 10, home.streams().Count(earth1)
+	t.Log(w.until(12*time.Minute, func() bool { return far.readable[earth1].Covers(burst) }))
+}

@@ -46,10 +46,14 @@ func (s *liveLane) admits(p block.Piece, bytes int, now time.Duration) bool {
 	return true
 }
 
-// carriedAfter is the entries of a stream, after some number, that were to go ahead of the backlog. It forgets those before.
+// carriedAfter is the entries of a stream, after some number, that should go ahead of the backlog. It forgets those before.
+// Once an overload is over there is room for what it passed over, which may have been only a burst.
 func (s *liveLane) carriedAfter(stream entry.Outpost, n entry.Number) spans.Set {
-	s.passedOver[stream] = s.passedOver[stream].After(n)
-	return s.source.flooded[stream].After(n).Minus(s.passedOver[stream])
+	carried := s.source.flooded[stream].After(n)
+	if s.passedOver[stream] = s.passedOver[stream].After(n); s.overloaded {
+		return carried.Minus(s.passedOver[stream])
+	}
+	return carried
 }
 
 // behindGaps is how many entries the report's outpost holds but can't yet put in order. A nil report shows none.

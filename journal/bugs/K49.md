@@ -11,6 +11,7 @@ The brief asks that neither lane starves.
 
 - The live lane makes blocks plain itself, once its outpost has committed them. So all new entries go ahead while they fit in 55% of what the link delivers. That is 46% at a stored block's size.
 - Beyond that it takes turns. About once a minute it carries a run of new entries, for a third of the link, and passes the rest over to the backlog. Lost entries of a turn are repaired ahead of the backlog too.
+  Once the overload ends, so is what it passed over lately. The first version left that out, and another model saw a burst wait for a whole backlog (`TestABurstBesideABacklogGoesAheadOnceItIsOver`).
 - No turn begins while the far end has about 2 GiB behind gaps, by its last report and what has been sent since. Turns resume as the backlog reaches those entries. A 2 Mbit/s link takes at least 7 hours of overload to get there.
   This is the sender's estimate. The store's own cap is still a count of pieces, and entries that all fit the link are bounded only by that.
 - A heavy stream that had once been cut within a block tended to stay so, which made its load look a fifth higher. It now waits half a tick longer for a whole block.
