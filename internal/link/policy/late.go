@@ -55,10 +55,12 @@ func (l *Link) recentOutages(now time.Duration) (longest, blackoutEnd time.Durat
 // attempt records shards that were needed.
 func (g *Group) attempt(l *Link, shards int, now time.Duration) {
 	a := &g.attempts
-	if _, blackoutEnd := l.recentOutages(now); a.begunAt == 0 || l.Reported.Rate > a.loss+steepRise || !l.Silent && a.begunAt <= blackoutEnd {
+	longest, blackoutEnd := l.recentOutages(now)
+	if a.begunAt == 0 || l.Reported.Rate > a.loss+steepRise || !l.Silent && a.begunAt <= blackoutEnd {
 		*a = attempts{begunAt: now, loss: l.lossFor(g).Rate}
 	}
-	if a.supplied {
+	// Small groups that were lost whole are cut afresh, and so forget their attempts.
+	if a.supplied || g.Urgent && !g.Fresh && longest > 0 {
 		if now-a.toppedUpAt > l.Delay/2 { // until then the same outage is still coming to light
 			a.topUp = 0
 		}
