@@ -19,10 +19,10 @@ func drawnTrouble(t *testing.T) {
 	for seed := range uint64(12) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		c := conjunction{shrink: 1, loss: 0.02, seed: seed, payments: fullConjunction * (0.5 + r.Float64()/2), lightTimes: 1.3 + r.Float64(), farOnly: true}
-		var trouble string
+		trouble, limit := "", 1.15
 		if seed%3 == 2 {
 			rate := 2e6 / (2 + 3*r.Float64())
-			c.payments /= 2
+			c.payments, limit = c.payments/2, 1.12
 			c.inBlackout, trouble = marsLinksBecome(0, int64(rate)), fmt.Sprintf("%.0f bit/s", rate)
 		} else {
 			lit := scale(time.Minute, 2+58*r.Float64()*r.Float64()).Round(time.Second)
@@ -33,7 +33,7 @@ func drawnTrouble(t *testing.T) {
 			t.Parallel()
 			o := c.run(t)
 			t.Logf("%s: %.0f million, %s: %v", t.Name(), c.payments/1e6, trouble, o)
-			withinLimit(t, o.took, scale(o.trueFloor, 1.2))
+			withinLimit(t, o.took, scale(o.trueFloor, limit))
 		})
 	}
 }

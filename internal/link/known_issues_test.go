@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
@@ -55,6 +56,15 @@ func TestKnownIssueASlowLinkIsFarFromItsFloor(t *testing.T) {
 	o := conjunction{shrink: 1, thin: thin, loss: 0.02, payments: 134e6, lightTimes: 1.8, farOnly: true, inBlackout: marsLinksBecome(0, 750_000/thin)}.run(t)
 	knowntest.ExpectFailure(t, o.overFloor() <= 1.12, "it took %.2f times the floor, want at most 1.12", o.overFloor())
 	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.35))
+}
+
+// A steep rise in loss is counted on only once it has lasted a round trip, so the first top-ups fall short too.
+func TestKnownIssueASlowLinkHoldsUpFinalityForTwoRoundTrips(t *testing.T) {
+	t.Parallel()
+	const thin = 8
+	o := conjunction{shrink: 1, thin: thin, loss: 0.02, seed: 5, payments: 134e6, lightTimes: 1.3, farOnly: true, inBlackout: marsLinksBecome(0, 540_000/thin)}.run(t)
+	knowntest.ExpectFailure(t, o.standstill <= time.Hour, "no more of the backlog came in order for %v, want at most an hour", o.standstill)
+	atMost(t, "the longest standstill", o.standstill, 100*time.Minute)
 }
 
 func TestASmallBacklogIsNearItsFloorOnASlowLinkAndOnTwoLinks(t *testing.T) {

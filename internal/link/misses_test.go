@@ -8,9 +8,10 @@ import (
 )
 
 // knownMisses are the cases that are expected to miss their limits, each with how many times its limit it may take.
-// The README lists each kind under "Known issues". Most take minutes, so CI runs a quick one of each kind (known_issues_test.go).
+// docs/known-issues.md lists each kind. Most take minutes, so CI runs a quick one of each kind (known_issues_test.go).
 var knownMisses = map[string]float64{
 	"TestAnyLinkDeliversNearItsFloor/489":                    1.3,
+	"TestFullFlap/narrow/forward/lit=60,dark=30":             1.02,
 	"TestFullOutage/narrow/for=2m0s/forward/before=30m0s":    1.8,
 	"TestFullOutage/reference/for=2m0s/both/before=11m0s":    1.5,
 	"TestFullOutage/reference/for=2m0s/forward/before=11m0s": 1.5,
@@ -19,8 +20,11 @@ var knownMisses = map[string]float64{
 	"TestFullOutage/reference/for=30s/forward/before=30m0s":  1.45,
 	"TestFullOutage/reference/for=5s/both/before=30m0s":      1.45,
 	"TestFullOutage/reference/for=5s/forward/before=30m0s":   1.45,
-	"TestFullTrouble/drawn/3":                                1.06,
-	"TestFullTrouble/drawn/5":                                1.03,
+	"TestFullTrouble/drawn/2":                                1.06,
+	"TestFullTrouble/drawn/3":                                1.106,
+	"TestFullTrouble/drawn/7":                                1.03,
+	"TestFullTrouble/drawn/8":                                1.03,
+	"TestFullTrouble/drawn/11":                               1.05,
 	"TestFullTrouble/relay/left=10h30m0s/planned=false":      1.02,
 	"TestFullTrouble/relay/left=10h30m0s/planned=true":       1.02,
 	"TestFullTrouble/two-links/484-million":                  1.04,

@@ -52,4 +52,7 @@ A catch-up with such outages takes 2 to 9% longer. The steady full conjunction t
 
 A one-way outage shows only after 44 minutes, the weave that it cut took 7, and the top-up may meet another outage. Only shards that are sent before any outage is known could shorten that, and every healthy catch-up would pay for them.
 Repeats also wait until a first outage is known to have ended, since it may be a blackout. So `TestKnownIssueUnforeseenOutagesHoldUpFinality` keeps its limit of 54 minutes, takes 72 as before, and stays marked.
-One drawn conjunction of the link simulation, lit for 15 minutes and dark for 10 one way, still stands for 85. That was not traced.
+One drawn conjunction of the link simulation stood for 85, since small groups that were cut afresh forgot that they were late. It now stands for 74.
+
+A link with a third of its stated rate still stands for up to 91, because the sender doubts a steep loss for a round trip. Two attempts left that figure as it was, and slowed those catch-ups by up to 3%:
+repeating such top-ups too, and sizing the oldest by the reported loss. Neither was kept. `link.TestKnownIssueASlowLinkHoldsUpFinalityForTwoRoundTrips` is marked.
