@@ -1,6 +1,6 @@
 # Small faults of restores, vaults and the roster that are left
 
-Testers, all models, noted these without a script. Another model went through them by reading, and ran none of them. Those that were fixed have files of their own.
+Testers, all models, noted these without a script. Another model went through them by reading, and ran none on real processes. The first two and the ignored edit have marked tests, and there was no time to try a fix. Those that were fixed have files of their own.
 
 | Fault | Outcome |
 |---|---|
