@@ -52,7 +52,11 @@ Another model read the change to `TestPaymentsThatAPeerHeldBehindAGapComeOutAsAS
 
 ## A second review
 
-Another model read every line that was removed or altered since 9b13d523 in a test, a script, the simulator or the checker. It had written none of those that it judges here, and judged by reading alone. No seed was dropped.
+Another model read every line that was removed or altered from 9b13d523 to cc59583b in a test, a script, the simulator or the checker. It had written none of those that it judges here, and judged by reading alone. No seed was dropped.
+
+### Not as strict
+
+- **`link.TestFullFlap/narrow/forward/lit=60,dark=30` (df6b3d36)** passed at 1.288 times its floor, against a limit of 1.3. Since the fix of [K45](K45.md) it takes 1.309, and is marked as a known miss that may reach 1.326. The old test was not wrong, so this is a small regression in time that is still open.
 
 ### Looser, with a reason
 
@@ -68,8 +72,9 @@ Another model read every line that was removed or altered since 9b13d523 in a te
 - **`cli.TestAFullFollowerLeavesNoChangeOfSizeHalfDone`** wants a refusal where its marked test wanted success. That one was wrong: a change waits for every replica that stays.
 - **`raftgroup.TestAMoveAside…`** now requires both copies. **`sheet.TestOtherColumnsAreIgnored`** moved `28-Feb-27` from paid to refused, which is the fix's cost.
 - **`cli.TestRestoreRevivesNoRevokedToken`** can no longer issue a token with the admin folder's label, and checks that refusal. Only the replay of format 2 spared that label.
-- **The link's and the simulator's limits** of [K63](K63.md), [K64](K64.md) and [K66](K66.md) were put back or tightened. The ring keeps its limit.
-- **The marked tests that were removed** each have an ordinary successor that asks for as much.
+- **The link's and the simulator's limits** of [K63](K63.md), [K64](K64.md) and [K66](K66.md) were put back or tightened. The ring keeps its limit. `TestFullTrouble/drawn` has more marked cases, but against lower limits, and none may take longer than before.
+- **The simulator's model of reads** now wants waiting dated payments among the incoming ones, and still compares exactly.
+- **The marked tests that were removed** each have an ordinary successor that asks for as much. `query.TestFeedsAwayFromHomeShareOutTheReleasesAroundAStart` keeps its old case, and also wants a later feed to give an overdue credit that no earlier feed gave as final.
 
 The rest follow a new type, signature or wording, or move set-up into a helper.
 
