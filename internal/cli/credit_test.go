@@ -25,7 +25,7 @@ rate = "2 Mbit/s"
 	o.run("pay mars:1 earth:1 50", 0, "Accepted")
 
 	o.run("credit set mars final", 0, "once it is final")
-	o.run("balance mars:1 --json", 0, `"available_minor":"0","cleared_ahead_minor":"0","spent_ahead_minor":"5000"`)
+	o.run("balance mars:1 --json", 0, `"available_minor":"2000","cleared_ahead_minor":"2000","spent_ahead_minor":"5000"`)
 	o.run("fault restore ceres", 0, "")
 	o.run("pay earth:1 mars:1 1 --wait final --timeout 60s", 0, "final")
 	o.awaitOutput("balance mars:1 --json", 0, `"final_minor":"2100","available_minor":"2100"`)

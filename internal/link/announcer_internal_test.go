@@ -15,8 +15,9 @@ func TestOnlyNewsThatKeepsComingEndsASilence(t *testing.T) {
 		a.hearReport(&report{seq: uint64(made), made: made, status: fmt.Append(nil, made), held: make([]spans.Set, 1)}, made+delay)
 		return made + delay - a.renewed[0]
 	}
-	hear(time.Hour-time.Second, direct)
-	hear(time.Hour, direct)
+	for made := time.Duration(0); made <= time.Hour; made += 5 * time.Second {
+		hear(made, direct)
+	}
 	if quiet := hear(time.Hour+5*time.Second, detour); quiet < detour-direct {
 		t.Errorf("the last report before a blackout came by a detour, and cut the silence to %v", quiet)
 	}
