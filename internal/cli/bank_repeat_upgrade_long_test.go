@@ -2,18 +2,51 @@
 
 package cli_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
 
-func TestARepeatFromBeforeAnUpgradeResetsNoLimitAfterARestore(t *testing.T) {
+	"meridian.example/meridian/internal/base/knowntest"
+)
+
+// depositAfterARepeat issues a bank's token on the fifth release. After an upgrade and a restore, it cuts the bank's limit to 0
+// and repeats the first command. It gives the answer to a deposit.
+func depositAfterARepeat(t *testing.T, upgradeFirst bool) string {
 	u := onTheFifthRelease(t, oneReplicaEach+linkFromEarth("mars"))
 	const issue = "token issue --role bank --at mars --accounts 100-199 --timeout 2m --deposit-limit "
 	u.run(issue+"1000.00 --key charter", 0, "")
-	u.upgradeAll("earth", "mars")
+	if upgradeFirst {
+		u.upgradeAll("earth", "mars")
+	}
 	u.run("fault stop mars", 0, "")
-	u.run("backup restore --from-peers --replica mars/1 --yes", 0, "")
+	restore := u.command("backup restore --from-peers --replica mars/1 --yes")
+	if !upgradeFirst {
+		restore.Path = u.old
+	}
+	if out, err := restore.CombinedOutput(); err != nil {
+		t.Fatalf("the restore ended with %v: %s", err, out)
+	}
 	u.run("fault restart mars", 0, "")
 	u.awaitText("balance mars:1 --timeout 2s", "900.00")
+	if !upgradeFirst {
+		u.upgradeAll("earth", "mars")
+	}
 	u.run(issue+"0 --key cut", 0, "")
 	u.run(issue+"1000.00 --key charter --out bank.token", 0, "")
-	u.run("account open mars:100 --name Ada --balance 5.00 --token-file bank.token", 1, "deposit_limit")
+	answer, err := u.command("account open mars:100 --name Ada --balance 5.00 --token-file bank.token --timeout 2m").CombinedOutput()
+	if (err != nil) != strings.Contains(string(answer), "deposit_limit") {
+		t.Fatalf("the opening ended with %v: %s", err, answer)
+	}
+	return string(answer)
+}
+
+func TestARepeatFromBeforeAnUpgradeResetsNoLimitAfterARestore(t *testing.T) {
+	if answer := depositAfterARepeat(t, true); !strings.Contains(answer, "deposit_limit") {
+		t.Errorf("the deposit got: %s", answer)
+	}
+}
+
+func TestKnownIssueARepeatResetsABanksLimitAfterTheFifthReleasesRestore(t *testing.T) {
+	answer := depositAfterARepeat(t, false)
+	knowntest.ExpectFailure(t, strings.Contains(answer, "deposit_limit"), "the deposit got: %s", answer)
 }

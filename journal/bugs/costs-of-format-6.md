@@ -24,3 +24,18 @@ The host grew quieter as these ran, which favours the second of each pair. So ac
 Credits cleared about 1.3% later, in every run. That was not traced.
 
 Captures and refunds of old entries, cold starts that wait for a vault, and sheets were not timed, although fixes changed them. Each bug's own file has its costs in availability, formats and disk.
+
+## After the fixes to links, reads and replicas
+
+These are new runs of both, by the same method. Every run verified.
+
+| `bench conjunction --payments 100000000` | e175e0c4 | Fixed (9f30f102) |
+|---|---|---|
+| `catchup_over_floor` | 1.219, 1.210, 1.251 | 1.237, 1.227, 1.216 |
+| `credits_s` | 1,353, 1,358, 1,345 | 1,343, 1,350, 1,366 |
+| `credits_excess_p99_s` | 92, 91, 102 | 97, 94, 89 |
+| `ack_p99_ms` | 55, 48, 75 | 52, 58, 50 |
+| `restart_s` | 0.33, 0.32, 0.59 | 0.45, 0.65, 1.35 |
+| Largest replica, MiB | 449, 450, 450 | 450, 450, 450 |
+
+The catch-up is within the noise. A restart was slower in each of these pairs, which was not traced. The fix of [K56](K56.md), and one small change to the lanes, came after these runs.
