@@ -166,18 +166,38 @@ func connectRun(ctx context.Context, env *Env, run *payrun.Run, onAttempt func(c
 func reportPayersOutages(ctx context.Context, env *Env, run *payrun.Run, rows []*payrun.Row) error {
 	for home := range run.Outposts {
 		if slices.ContainsFunc(rows, func(row *payrun.Row) bool { return row.From.Home() == home }) {
-			config, err := env.ClientConfig(ctx, run.Network.Name(home))
-			if err != nil {
+			if err := reportOutagesAt(ctx, env, run.Network.Name(home)); err != nil {
 				return err
 			}
-			env.reportOutages(ctx, run.Network.Name(home), config)
 		}
 	}
 	return nil
 }
 
+func reportOutagesAt(ctx context.Context, env *Env, outpost string) error {
+	config, err := env.ClientConfig(ctx, outpost)
+	if err == nil {
+		env.reportOutages(ctx, outpost, config)
+	}
+	return err
+}
+
 func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run, options sheet.Options) ([]*payrun.Row, error) {
-	options.Worksheet, options.Now = f.Worksheet, func() time.Time { return missionTime(ctx, run) }
+	options.Worksheet = f.Worksheet
+	var usingEnv sync.Mutex
+	defer usingEnv.Lock() // for good, since a reading that is given up goes on
+	options.Now = func(payer entry.Account) (time.Time, error) {
+		err := run.MayPay(payer)
+		if err == nil {
+			usingEnv.Lock()
+			err = reportOutagesAt(ctx, env, run.Network.Name(payer.Home()))
+			usingEnv.Unlock()
+		}
+		if err != nil {
+			return time.Time{}, err
+		}
+		return run.TimeAt(ctx, payer)
+	}
 	payments, err := readSheet(ctx, env, f.File, func(source io.Reader) ([]sheet.Payment, []string, error) {
 		return sheet.Payments(source, run.Network, options)
 	})
@@ -188,19 +208,6 @@ func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run, option
 		return nil, err
 	}
 	return run.Prepare(payments)
-}
-
-// missionTime is the time that a sheet's dates are compared with. An outpost is asked for it, since this
-// machine's clock may be fast. If no outpost answers, the run will fail and say so.
-func missionTime(ctx context.Context, run *payrun.Run) time.Time {
-	for _, outpost := range run.Outposts {
-		asking, stop := context.WithTimeout(ctx, 2*time.Second)
-		status, err := outpost.GetStatus(asking, &api.GetStatusRequest{})
-		if stop(); err == nil {
-			return status.GetClock().AsTime().Local()
-		}
-	}
-	return time.Now()
 }
 
 // whileWanted reads a file, and gives up when the context ends. Neither a pipe nor the calculation

@@ -7,11 +7,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
+
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // A column that the layout has no use for may still say that a row is not meant as it stands, in any language.
@@ -71,7 +72,7 @@ type extraColumn struct {
 
 	// first and other are its first cell, and the first that differs. Empty cells count only in a column of statuses.
 	first, other *cellAt
-	harmless     map[string]bool // some cells that have been examined, since most columns repeat a few
+	harmless     map[homeCell]bool // some cells that have been examined, since most columns repeat a few
 	objection    error
 }
 
@@ -85,20 +86,23 @@ const maxHarmless = 1000
 // extraColumns watches all columns that are neither read nor ignored by the clerk.
 type extraColumns struct {
 	columns []*extraColumn
-	now     func() time.Time
+	clocks  *clocks
+	payer   entry.Account // of the row that is seen next, in a sheet of payments
+}
+
+// homeCell is a cell's text with the home of its row's payer, by whose clock it is judged.
+type homeCell struct {
+	home entry.Outpost
+	text string
 }
 
 func watchExtraColumns(h *header, o Options) (*extraColumns, error) {
-	x := &extraColumns{now: time.Now}
-	if o.Now != nil {
-		x.now = o.Now
-	}
-	x.now = sync.OnceValue(x.now)
+	x := &extraColumns{clocks: o.clocks()}
 	for place, name := range h.names {
 		if !slices.Contains(h.places, place) {
 			name = cmp.Or(name, fmt.Sprint("column_", place+1))
 			kind := 1 + slices.IndexFunc(kindHeadings, func(heading *regexp.Regexp) bool { return heading.MatchString(name) })
-			x.columns = append(x.columns, &extraColumn{name: name, place: place, holds: holds(kind), harmless: map[string]bool{}})
+			x.columns = append(x.columns, &extraColumn{name: name, place: place, holds: holds(kind), harmless: map[homeCell]bool{}})
 		}
 	}
 	for _, heading := range o.Ignore {
@@ -122,19 +126,19 @@ func (x *extraColumns) see(r record) {
 		case c.objection != nil:
 		case why != nil && c.holds != holdsLabels && c.holds != holdsFigures:
 			c.objection = fmt.Errorf("in row %d, the column %q %w", r.row, c.name, why)
-		case !c.harmless[cell.text]:
-			c.see(cell, x.now)
+		case !c.harmless[homeCell{x.payer.Home(), cell.text}]:
+			c.see(cell, x.payer.Home(), func() time.Time { return x.clocks.at(x.payer) })
 		}
 	}
 }
 
-func (c *extraColumn) see(cell cellAt, now func() time.Time) {
+func (c *extraColumn) see(cell cellAt, home entry.Outpost, now func() time.Time) {
 	plain := plainCell(cell.text)
 	if what := c.objectTo(plain, now); what != "" {
 		c.objection = cell.objection(c.name, what)
 	}
 	if len(c.harmless) < maxHarmless {
-		c.harmless[cell.text] = true
+		c.harmless[homeCell{home, cell.text}] = true
 	}
 	switch {
 	case c.holds != holdsStatuses && isBlank(plain):

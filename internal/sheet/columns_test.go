@@ -10,7 +10,9 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
-func march10() time.Time { return time.Date(2027, time.March, 10, 12, 0, 0, 0, time.UTC) }
+func march10(entry.Account) (time.Time, error) {
+	return time.Date(2027, time.March, 10, 12, 0, 0, 0, time.UTC), nil
+}
 
 // withColumn gives a sheet with one more column. Its heading and cells have " / " between them.
 func withColumn(column string) (text, heading string) {

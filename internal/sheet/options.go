@@ -23,6 +23,6 @@ type Options struct {
 	Currency string
 	// DebitNow lets a pain.001 file have execution dates that are still ahead. They become release times.
 	DebitNow bool
-	// Now is called at most once, if the sheet has dates to pay. The default is time.Now.
-	Now func() time.Time
+	// Now gives the time at a payer's home. It is called once for each home that has dates to pay. The default is this machine's time.
+	Now func(payer entry.Account) (time.Time, error)
 }

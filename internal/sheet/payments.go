@@ -74,7 +74,7 @@ func readPayments(t *table, n *network.Network, release ledger.ReleaseTime) ([]P
 			return 0, errors.New("its release_at is not the time that --release-at gives every row")
 		}
 		p.Row, p.Release = row, cmp.Or(p.Release, release)
-		payments = append(payments, p)
+		payments, t.extras.payer = append(payments, p), p.From
 		return p.Amount, nil
 	})
 	checkRepeats(payments, problems)

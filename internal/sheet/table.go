@@ -102,7 +102,7 @@ func (t *table) worksheetNote() string {
 
 // confirm comes once the rows have no problems. It fails unless the sheet as a whole is plainly meant as it was read.
 func (t *table) confirm() error {
-	if err := t.extras.err(); err != nil {
+	if err := cmp.Or(t.extras.clocks.err, t.extras.err()); err != nil {
 		return err
 	}
 	t.totals.doubtEnds(&t.doubts)

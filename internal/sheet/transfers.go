@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
@@ -17,10 +16,7 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 	if o.Worksheet != "" || o.Ignore != nil || o.Release != 0 {
 		return nil, nil, errors.New("a pain.001 file has its own dates and no columns, so leave out --release-at, --worksheet and --ignore-column")
 	}
-	now, currency, dated := time.Now(), o.Currency, 0
-	if o.Now != nil {
-		now = o.Now()
-	}
+	now, currency, dated := o.clocks(), o.Currency, 0
 	var sums totals
 	problems := &Problems{unit: "line"}
 	pain.Read(source, func(t pain.Transfer) error {
@@ -38,6 +34,9 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 		payments, sums.tally = append(payments, p), sums.plus(p.Amount)
 		return err
 	}, problems.Add)
+	if now.err != nil {
+		return nil, nil, now.err
+	}
 	checkRepeats(payments, problems)
 	if err := cmp.Or(problems.Err(), sums.control(o, new(Problems), false)); err != nil {
 		return nil, nil, err
@@ -54,15 +53,15 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 	return payments, notes, nil
 }
 
-func transferRow(n *network.Network, t pain.Transfer, now time.Time) (Payment, error) {
+func transferRow(n *network.Network, t pain.Transfer, now *clocks) (Payment, error) {
 	p := Payment{Row: t.Line, Reference: t.Reference, Identity: Identity(t.Reference), Amount: t.Amount, Memo: t.Memo, PayeeName: t.PayeeName}
-	if t.Execution.After(now) {
+	var badFrom, badTo error
+	p.From, badFrom = account(n, "DbtrAcct", t.From)
+	p.To, badTo = account(n, "CdtrAcct", t.To)
+	if badFrom == nil && t.Execution.After(now.at(p.From)) {
 		p.Release = releaseAt(t.Execution)
 	} else {
 		p.PastRelease = releaseAt(t.Execution)
 	}
-	var badFrom, badTo error
-	p.From, badFrom = account(n, "DbtrAcct", t.From)
-	p.To, badTo = account(n, "CdtrAcct", t.To)
 	return p, cmp.Or(badFrom, badTo, checkLength("RmtInf", p.Memo), checkLength("Cdtr/Nm", p.PayeeName))
 }

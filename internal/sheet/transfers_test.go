@@ -126,7 +126,7 @@ func TestABadPain001GetsItsLineAndCause(t *testing.T) {
 func TestAnExecutionDateHoldsMoneyBackOnlyWhileItIsAhead(t *testing.T) {
 	due := time.Date(2031, 3, 30, 22, 0, 0, 0, time.UTC)
 	for now, want := range map[time.Time]Payment{due.Add(-time.Second): {Release: releaseAt(due)}, due: {PastRelease: releaseAt(due)}} {
-		got, _, err := Payments(strings.NewReader(painFile(t, "1999-01-01", "2031-03-31+02:00")), network.Reference(), Options{DebitNow: true, Now: func() time.Time { return now }})
+		got, _, err := Payments(strings.NewReader(painFile(t, "1999-01-01", "2031-03-31+02:00")), network.Reference(), Options{DebitNow: true, Now: func(entry.Account) (time.Time, error) { return now, nil }})
 		if err != nil || got[0].Release != want.Release || got[0].PastRelease != want.PastRelease {
 			t.Errorf("at %v: got %+v, %v", now, got, err)
 		}

@@ -3,8 +3,10 @@ package payrun
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -21,6 +23,18 @@ func (s *sender) payRows(ctx context.Context, rows []*Row) (*api.PayBatchRespons
 	return WithTimeFor(len(rows), home.PayDatedBatch)(ctx, request.WithDates(func(i int, p *api.DatedPayment) {
 		p.ReleaseAt, p.ReleaseAfter = rows[i].Release.Fields()
 	}))
+}
+
+// TimeAt gives the time at a payer's home, which alone says whether a date of that payer's has come. MayPay must allow the payer.
+func (r *Run) TimeAt(ctx context.Context, payer entry.Account) (time.Time, error) {
+	status, err := r.currentStatus(ctx, payer, "clock")
+	if err == nil && status.GetClock() == nil {
+		err = errors.New("its clock is not set")
+	}
+	if err != nil {
+		return time.Time{}, fmt.Errorf("its dates can't be checked without the time at %s: %w", r.Network.Name(payer.Home()), err)
+	}
+	return status.Clock.AsTime().Local(), nil
 }
 
 // date is the row's release time or execution date. Its passing is no edit, so it must not have a refusal tried again.

@@ -45,6 +45,16 @@ func leapUncommitted(s *api.Status) bool {
 	return s.GetClockCommitted() != nil && s.GetClock().AsTime().Sub(s.GetClockCommitted().AsTime()) > reservationPeriod/2
 }
 
+// currentStatus gives that of a payer's home. A replica that is starting gives an old status, but answers a look-up only once it has caught up.
+func (r *Run) currentStatus(ctx context.Context, payer entry.Account, anyKey string) (*api.Status, error) {
+	home := r.Outposts[payer.Home()]
+	first := &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{{Payer: r.Network.FormatAccount(payer), Key: anyKey}}}
+	if _, err := RetryRateLimited(ctx, home.LookUpKeys, first); err != nil {
+		return nil, err
+	}
+	return RetryRateLimited(ctx, home.GetStatus, &api.GetStatusRequest{})
+}
+
 // beginTerm comes before the run relies on any answer from a row's home, and does nothing after that.
 // It goes by the time that the outpost has run, so that a leap of its clock ends no reservation.
 // Only a committed reading goes with the sum of the leaps. If it is an old one, the term just ends sooner.
@@ -53,12 +63,7 @@ func (r *Run) beginTerm(ctx context.Context, row *Row) error {
 	if r.terms[home].ends != nil {
 		return nil
 	}
-	// A replica that is starting gives an old status, but answers a look-up only once it has caught up.
-	first := &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{{Payer: r.Network.FormatAccount(row.From), Key: row.Key()}}}
-	if _, err := RetryRateLimited(ctx, r.Outposts[home].LookUpKeys, first); err != nil {
-		return err
-	}
-	status, err := RetryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
+	status, err := r.currentStatus(ctx, row.From, row.Key())
 	for tries := 0; err == nil && tries < leapTries && leapUncommitted(status); tries++ {
 		rpc.Pause(ctx, leapPause)
 		status, err = RetryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
