@@ -118,7 +118,7 @@ func (w *worksheet) records(yield func(record) bool) {
 					cell.Unclear = nil
 				}
 			case w.columns[i] == "release_at" && cell.Date: // the library's text has an offset's digits wrong
-				cell.Unclear = errors.New("has no date, or a format that adds a time zone; enter it as text, like 2027-03-31T18:00+02:00")
+				cell.Unclear = errors.New("has no date, or a format that adds what may be a time zone; enter it as text, like 2027-03-31T18:00+02:00")
 			case cell.Unclear == nil && cell.Date && w.columns[i] == "reference" && w.places[i] < len(row.Text):
 				r.unclear = errDateReference(strings.TrimSpace(row.Text[w.places[i]]))
 			case cell.Unclear == nil && i != w.amount:

@@ -134,7 +134,7 @@ func (e *examiner) checkFormat(c *storedCell, cell *Cell, shown string) {
 	first := own.sectionsFor(cell)[0]
 	cell.Date = first.kind == dateSection || c.Type == "d"
 	switch {
-	case first.mayShowZone(): // so its number may not be in UTC
+	case first.mayShowZone: // so its number may not be in UTC
 	case c.Type == "d":
 		cell.Time, _ = words.ParseTime(cell.Number) // a time of day alone stands for none
 	case (cell.Date || first.kind == unknownSection) && cell.value() > 0 && cell.value() <= lastDay:

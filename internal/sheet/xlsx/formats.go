@@ -36,6 +36,7 @@ type section struct {
 	skeleton string // the same without its literals
 	// before and after are the literals around the skeleton, and within those inside it.
 	before, within, after string
+	mayShowZone           bool
 }
 
 // builtInFormats are the same in every language, apart from their currency and the names of months.
@@ -83,6 +84,7 @@ func (n numberFormat) parse() format {
 
 func (f *format) add(tokens []string) {
 	var s section
+	var added string // all but the parts of a date, in quotes or not
 	for _, token := range tokens {
 		lower, literal := strings.ToLower(token), ""
 		switch currency := currencyToken.FindStringSubmatch(token); {
@@ -105,8 +107,10 @@ func (f *format) add(tokens []string) {
 			literal = token
 		default:
 			s.skeleton, s.within, s.after = s.skeleton+lower, s.within+s.after, ""
+			added += datePlaceholder.ReplaceAllString(token, " ")
 			token = lower
 		}
+		added += literal
 		if s.code += token; s.skeleton == "" {
 			s.before += literal
 		} else {
@@ -126,6 +130,7 @@ func (f *format) add(tokens []string) {
 		s.kind = dateSection
 	}
 	f.unapplied = f.unapplied || strings.HasPrefix(s.skeleton, "##") && strings.Contains(s.skeleton, "e+") // engineers' notation
+	s.mayShowZone = mayBeZone(added)
 	f.sections = append(f.sections, s)
 }
 
@@ -150,11 +155,16 @@ func (f *format) forNumber(number float64) []section {
 
 func (s *section) bare() bool { return strings.TrimSpace(s.before+s.within+s.after) == "" }
 
-var zoneLiteral = regexp.MustCompile(`\d|\p{Lu}\pL`)
+var (
+	datePlaceholder = regexp.MustCompile(`^(?i:[ymdhs]|am/pm|general|\[.*\])$`)
+	addedWord       = regexp.MustCompile(`[\pL\pM]+|[\pN\p{So}]`)
+	// zonelessWord matches what leaves a time in UTC. Zeros are those of +00:00 and .000, and aaa and ggge stand for a weekday and an era's year.
+	zonelessWord = regexp.MustCompile(`^(0|T|Z|h|at|de|à|г|года|a{3,4}|g{1,3}e|[年月日時时分秒년월일시분초]|(?i:utc|gmt|uhr|due|release|on|of))$`)
+)
 
-// mayShowZone reports whether a date's section adds an offset, or a name such as CET or Berlin.
-func (s *section) mayShowZone() bool {
-	return zoneLiteral.MatchString(strings.NewReplacer("UTC", "", "GMT", "", "Uhr", "").Replace(s.before + " " + s.after))
+// mayBeZone reports whether the text that a format adds to a date has any word or digit that is not known to leave it in UTC.
+func mayBeZone(added string) bool {
+	return slices.ContainsFunc(addedWord.FindAllString(added, -1), func(word string) bool { return !zonelessWord.MatchString(word) })
 }
 
 // misgrouped reports whether the library puts a section's spaces in the wrong places, as it does in # ##0.00.
