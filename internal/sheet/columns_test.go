@@ -28,7 +28,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 	for want, columns := range map[string][]string{
 		"a date that may still be ahead": {
 			"pay_date / 2027-03-10 / 2027-03-11", "Payment Date / 15/05/2027", "Value date / 5/15/27", "due / 01/04/2027", "date / 04/01/2027", "Pay on / 15 May 2027",
-			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "pay_at / 2027-03-10T18:00Z", "pay month / April 2027",
+			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "pay date / 41527", "pay date / 040627", "pay_at / 2027-03-10T18:00Z", "pay month / April 2027",
 			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027",
 			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Fälligkeit / 15. Mai 2027",
 			"Vencimiento / 15 de mayo de 2027", "Scadenza / 05-15-27",
@@ -49,6 +49,8 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 		},
 		"a date that can't be read": {
 			"due / 15 May 09:00", "due / 15/05 09:00", "due / 15 May 9am", "due / 15 May 09.00", "due / 15-19 May 2027", "due / 15-19 May", "due / May 15-19",
+			"due / End of March 2027", "due / mid-March 2027", "due / last Friday of March 2027", "due / 4th Friday of March 2027", "due / Ende 03/2027",
+			"due / two weeks after 2027-03-05", "due / 2 weeks after March 2027",
 			"due / 令和9年5月25日", "due / R9.5.25", "due / 1-2 mai 2027",
 			"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May", "Scadenza / subito / 15/05/2027",
 		},
@@ -78,6 +80,7 @@ func TestOtherColumnsAreIgnored(t *testing.T) {
 		"role / payee / payer", "Payment Status / ready", "ApprovalStatus / approved", "Zahlungsstatus / ok",
 		"due / Mon Feb 15 09:00:00 UTC 2027 / 2/15/2027 9:00 AM / 2027-02-15 09:00:00.000 +0100 / 15 Feb 2027 9h30 / 26-Feb-27 / Feb 15, 2027 / Mar 1st, 2027 / Mon 01/02/27",
 		"due / lundi 01/02/2027 / 01.02.2027 г. / 2027年2月 / 2027年3月1日 月曜日 / 2027년 3월 1일 / Montag, 1. Juni 2026 / 15-Dez-26 / Mon Mar 1 09:00 CET 2027",
+		"due / 46440 / 1st of March 2027 / March 2027 / viernes, 1 de mayo de 2026 / 15 мая 2026 г. / 1 March 2027 at 09:00",
 		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "invoice / 1041 / 32.02.13 / A7",
 	} {
 		text, _ := withColumn(column)

@@ -37,35 +37,40 @@ func objectToDate(cell string, now func() time.Time) string {
 var shortDate = regexp.MustCompile(`^\d\d?[- ][a-z]{3}[- ]\d\d([t ]\d\d?:\d\d.*)?$`)
 
 // timeOfDay matches a time in lower case, with any offset, whose numbers are no part of a date.
-var timeOfDay = regexp.MustCompile(`\d\d?:\d\d(:\d\d(\.\d+)?)?( ?(utc|gmt)?[+-][01]\d(:?\d\d|$))?|\b\d\d? ?([ap]\.?m|uhr|h(\d\d)?)\b`)
+var timeOfDay = regexp.MustCompile(`\d\d?:\d\d(:\d\d(\.\d+)?)?( ?([ap]\.?m|uhr|h)\b)?( ?(utc|gmt)?[+-][01]\d(:?\d\d|$))?|\b\d\d? ?([ap]\.?m|uhr|h(\d\d)?)\b`)
 
 // A spreadsheet shows a date that has lost its format as a count of days. These are from 2009 to 2173.
 const firstSerialDate, lastSerialDate = 40_000, 99_999
 
-// plainWord matches the words of a date that are neither a month nor an era.
-var plainWord = regexp.MustCompile(`^((mon|tues?|wed(nes)?|thu(rs?)?|fri|sat(ur)?|sun)(day)?|st|nd|rd|th|t|z|utc|gmt|[年月日년월일])$`)
+// plainWord matches the words that can't move a date: weekdays, common zones, and those that only join its parts.
+var plainWord = regexp.MustCompile(`^((mon|tues?|wed(nes)?|thu(rs?)?|fri|sat(ur)?|sun)(day)?|(mon|diens|donners|frei|sams|sonn)tag|mittwoch|` +
+	`(lun|mar|mercre|jeu|vendre|same)di|dimanche|lunes|martes|miércoles|jueves|viernes|sábado|domingo|日?[月火水木金土日]曜日|` +
+	`t|z|utc|gmt|[ecmp][sd]t|[cew]es?t|bst|st|nd|rd|th|at|de|г|[年月日년월일])$`)
+
+// ordinalOf matches the start of "1st of March". In "4th Friday of March" the number is no day.
+var ordinalOf = regexp.MustCompile(`(\d)(st|nd|rd|th) of `)
 
 // writtenDate is what a text in lower case has of a date.
 type writtenDate struct {
 	numbers []int
 	// month is the one that it names in English, or 0. beforeMonth counts the numbers before that.
 	month, beforeMonth int
-	// unknown has the count of numbers before each word that is not understood, which may be a month or an era.
-	unknown []int
+	// unknown counts the words that are not understood, and beforeUnknown the numbers before the last.
+	unknown, beforeUnknown int
 }
 
 func splitDate(text string) (d writtenDate) {
-	parts := datePart.FindAllString(timeOfDay.ReplaceAllString(text, " "), -1)
+	parts := datePart.FindAllString(timeOfDay.ReplaceAllString(ordinalOf.ReplaceAllString(text, "$1 "), " "), -1)
 	for _, part := range parts {
 		if n, err := strconv.Atoi(part); err == nil {
 			d.numbers = append(d.numbers, n)
 		} else if t, err := time.Parse("Jan", part[:min(len(part), len("Jan"))]); err == nil && (len(part) == len("Jan") || strings.HasPrefix(strings.ToLower(t.Month().String()), part)) {
 			d.month, d.beforeMonth = int(t.Month()), len(d.numbers)
 		} else if !plainWord.MatchString(part) {
-			d.unknown = append(d.unknown, len(d.numbers))
+			d.unknown, d.beforeUnknown = d.unknown+1, len(d.numbers)
 		}
 	}
-	if d.unknown != nil && parts[0] == "mar" { // it may be a French or a Spanish Tuesday
+	if d.unknown > 0 && parts[0] == "mar" { // it may be a French or a Spanish Tuesday
 		d.month = 0
 	}
 	return d
@@ -74,7 +79,7 @@ func splitDate(text string) (d writtenDate) {
 // dateReadings gives the days that a text in lower case could mean. A month alone stands for its first day.
 func dateReadings(text string) (readings []time.Time) {
 	d := splitDate(text)
-	month, named := d.month, d.month == 0 && d.unknown != nil
+	month, named := d.month, d.month == 0 && d.unknown == 1 && d.beforeUnknown == 1
 	add := func(year, month, day int) {
 		if year < 100 {
 			year += 2000
@@ -84,6 +89,12 @@ func dateReadings(text string) (readings []time.Time) {
 		}
 	}
 	switch n := d.numbers; {
+	case named && len(n) == 2 && (max(n[0], n[1]) > 99 || shortDate.MatchString(text)): // a month's name in another language could be any month's
+		for month := range 12 {
+			add(n[1], month+1, n[0])
+			add(n[0], month+1, n[1])
+		}
+	case d.unknown > 0: // it may be an era, or move the date as "end of" does
 	case len(n) > 3, month != 0 && len(n) > 2: // a number is left over, so any could be the year
 	case month != 0 && len(n) == 2 && n[0] > 31:
 		add(n[0], month, n[1])
@@ -92,12 +103,6 @@ func dateReadings(text string) (readings []time.Time) {
 		add(n[0], month, n[1])
 	case month != 0 && len(n) == 1 && n[0] > 31:
 		add(n[0], month, 1)
-	case named && len(n) == 2 && (max(n[0], n[1]) > 99 || shortDate.MatchString(text)): // a month's name in another language could be any month's
-		for month := range 12 {
-			add(n[1], month+1, n[0])
-			add(n[0], month+1, n[1])
-		}
-	case named && len(n) == 3 && (slices.Max(n) < 100 || slices.Contains(d.unknown, 1) || slices.Contains(d.unknown, 2)): // as in R9.3.25, or 1-2 mai 2027
 	case len(n) == 3 && n[0] > 31:
 		add(n[0], n[1], n[2])
 	case len(n) == 3:
@@ -106,8 +111,10 @@ func dateReadings(text string) (readings []time.Time) {
 		add(n[0], n[1], n[2])
 	case len(n) == 2 && max(n[0], n[1]) > 99:
 		add(max(n[0], n[1]), min(n[0], n[1]), 1)
-	case len(n) == 1 && n[0] >= firstSerialDate && n[0] <= lastSerialDate:
+	case len(n) == 1 && text == strconv.Itoa(n[0]) && n[0] >= firstSerialDate && n[0] <= lastSerialDate:
 		readings = append(readings, time.Date(1899, time.December, 30+n[0], 0, 0, 0, 0, time.UTC))
+		add(n[0]%100, n[0]/1_00_00, n[0]/1_00%100) // a spreadsheet also drops the zero of 041527
+		add(n[0]%100, n[0]/1_00%100, n[0]/1_00_00)
 	case len(n) == 1 && n[0] > 1900_00_00:
 		add(n[0]/1_00_00, n[0]/1_00%100, n[0]%100)
 	}
