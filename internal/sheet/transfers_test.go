@@ -37,6 +37,10 @@ func TestEveryFormOfPain001GivesTheSamePayments(t *testing.T) {
 		{Reference: "inv-1042", Identity: "inv-1042", From: payer, To: entry.NewAccount(3, 3), Amount: 8_00, PastRelease: past},
 	}
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(painFile(t, "UTF-8", "UTF-16"))
+	resaved := func(order unicode.Endianness) string {
+		text, _ := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(painFile(t, "UTF-8", "ISO-8859-1"))
+		return text
+	}
 	for name, text := range map[string]string{
 		"version 09":  painFile(t),
 		"version 03":  painFile(t, ".09", ".03", date, "1999-01-01"),
@@ -49,6 +53,8 @@ func TestEveryFormOfPain001GivesTheSamePayments(t *testing.T) {
 		"Latin-1":     painFile(t, "UTF-8", "ISO-8859-1", "é", "\xe9"),
 		"UTF-16":      utf16,
 		"saved anew":  "\ufeff" + painFile(t, "UTF-8", "ISO-8859-1"),
+		"as UTF-16LE": resaved(unicode.LittleEndian),
+		"as UTF-16BE": resaved(unicode.BigEndian),
 		"a day's end": painFile(t, date, "<DtTm>1998-12-31T24:00:00</DtTm>"),
 		"decimals":    painFile(t, "12.50", " +012.50000 ", "8.00", "8", "20.50", "20.5"),
 		"a time":      painFile(t, date, "<DtTm>1999-01-01T02:00:00.000+02:00</DtTm>"),

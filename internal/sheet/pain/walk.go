@@ -103,7 +103,7 @@ func walk(source io.Reader, end func([]*part)) (line int, err error) {
 	const mark = "\ufeff"
 	file := bufio.NewReader(source)
 	start, _ := file.Peek(len(mark)) // the decoder meets any error again
-	marked := string(start) == mark
+	marked := string(start) == mark || bytes.HasPrefix(start, []byte{0xff, 0xfe}) || bytes.HasPrefix(start, []byte{0xfe, 0xff})
 	d, w := xml.NewDecoder(words.NewTextReader(file)), walker{end: end}
 	d.CharsetReader = func(label string, text io.Reader) (io.Reader, error) {
 		if marked || strings.HasPrefix(strings.ToLower(label), "utf-16") { // its byte-order mark has been heeded already
