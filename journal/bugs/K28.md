@@ -16,6 +16,8 @@ We did not try to take a replica past 512 MiB this way. The part `uncounted` wou
 **Tests.** `flood.TestACraftedConnectionTakesNoMoreThanItCountsAs` and `front.TestAConnectionKeepsNothingOfABurstOfCalls` fail without the fixes.
 
 **A wrong guess.** The burst was first measured on the real replica, where it failed with the fix too. The runtime keeps the records of ended goroutines, which hid the map.
+The unit test had the same mistake, and failed in CI with 37 KiB against its limit of 28. Each processor keeps such records of its own, so the figure was 8 KiB with two, 49 to 73 with 32, and 144 with 128.
+It now runs on one, with the same bursts and limit. There it measures 5 KiB, and 150 without the fix.
 
 **Cost.** One copy of the headers of an HTTP/1 request that has over 1 KiB of them. An HTTP/2 connection that splits its headers counts as 40 KiB more, until it empties its table.
 

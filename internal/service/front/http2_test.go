@@ -254,6 +254,8 @@ func FuzzFrames(f *testing.F) {
 
 func TestAConnectionKeepsNothingOfABurstOfCalls(t *testing.T) {
 	const connections, burst = 10, 4000
+	// Each processor keeps records of ended goroutines and their waits, and with many that outweighs the connections.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		listener := piped(t, func(c *Call, _ *http.Request) {
 			c.Cover()
