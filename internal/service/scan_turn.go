@@ -16,7 +16,7 @@ type scanTurn struct {
 	waited       time.Duration
 }
 
-// await takes those. It waits behind other scans for maxLineWait in all. The wait for the token's own debt comes on top, or a long scan's successor would never run.
+// await takes those. Unless it is a stream's, it waits behind other scans for maxLineWait in all. The wait for the token's own debt comes on top, or a long scan's successor would never run.
 func (t *scanTurn) await(ctx context.Context) error {
 	if t.placed = t.queueFor(ctx, t.share.scans); !t.placed {
 		return cmp.Or[error](ctx.Err(), t.share.limits.overShare())
@@ -47,6 +47,9 @@ func (t *scanTurn) queueFor(ctx context.Context, places chan<- struct{}) bool {
 }
 
 func (t *scanTurn) inTime(ctx context.Context, wait func(context.Context) bool) bool {
+	if t.class == classStream { // its caller would open it again, which is more work for a replica that is already behind
+		return wait(ctx)
+	}
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, maxLineWait-t.waited)
 	defer cancel()

@@ -26,3 +26,19 @@ func TestAScanWaitsOnlySoLongBehindOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamOutwaitsOtherScans(t *testing.T) {
+	for _, tokens := range []token.ID{1, 100} {
+		inFakeTime(t, func(t *testing.T) {
+			const scanTime = 10 * maxLineWait
+			ss, start := newShares(), time.Now()
+			for id := token.ID(0); time.Since(start) < scanTime; id++ {
+				turn := scanTurn{caller: enterOn(ss, ss.uncounted(), 1+id%tokens, token.Holder, classStream)}
+				if err := turn.await(t.Context()); err != nil {
+					t.Fatalf("with %d tokens, a stream ended after %v: %v", tokens, time.Since(start), err)
+				}
+				time.AfterFunc(scanTime, turn.release)
+			}
+		})
+	}
+}

@@ -18,4 +18,4 @@ The wait for the token's own earlier scans to be paid off is not cut short.
 
 **Test.** `service.TestAScanWaitsOnlySoLongBehindOthers` waits for its whole hour without the bound.
 
-**Cost.** A starved replica refuses reads that it would have answered late, and that can end a stream.
+**Cost.** A starved replica refuses reads that it would have answered late. At first [that ended streams too](scan-bound-ends-streams.md).
