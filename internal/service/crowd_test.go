@@ -45,11 +45,19 @@ func followWithGoClients(t *testing.T, n *rig.Network, holders int) (heard *atom
 // sumOf adds up a metric over the replicas.
 func sumOf(t *testing.T, n *rig.Network, pattern string) (sum int) {
 	for slot := range network.Slot(3) {
-		response := rig.Must(http.Get("http://" + n.Address(0, slot) + "/metrics"))(t) //nolint:bodyclose // it is closed below
-		if match := regexp.MustCompile(`(?m)^` + pattern + `.* (\d+)$`).FindSubmatch(rig.Must(io.ReadAll(response.Body))(t)); match != nil {
+		var page []byte
+		eventually(t, "a whole scrape", func() bool { // a full replica cuts a connection that has shown no token for a second
+			response, err := http.Get("http://" + n.Address(0, slot) + "/metrics")
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			page, err = io.ReadAll(response.Body)
+			return err == nil
+		})
+		if match := regexp.MustCompile(`(?m)^` + pattern + `.* (\d+)$`).FindSubmatch(page); match != nil {
 			sum += rig.Must(strconv.Atoi(string(match[1])))(t)
 		}
-		response.Body.Close()
 	}
 	return sum
 }

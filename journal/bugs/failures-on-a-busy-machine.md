@@ -42,3 +42,12 @@ It passed with the 350 ms, and still failed when a planted bug held each object 
 
 The storms are therefore as they were, and **can still fail on a disk that slow**.
 They also have a blind spot. A planted pause of 1.7 s between marks passed, we think since the storm's freezes hurry the vault every 300 ms.
+
+## Under a load of 450
+
+| Test | Cause | Change |
+|---|---|---|
+| `service.TestGoClientsWaitAtAnotherReplicaWhenOneIsFull` | Its scrape of the metrics was cut. By reading, a full replica ends a connection that has shown no token for a second | The test scrapes again. What it compares is unchanged |
+| `cli.TestABackupHasAllThatWasCommittedOrSaysHowOldItIs` | The full disk was written to after it had paused. By reading, it takes entries again while its peers seem down | None. It can still fail if replicas starve for seconds |
+
+The floods' tests took a refused profile for an empty heap, so one run passed that check without measuring. They now ask until they get a profile.

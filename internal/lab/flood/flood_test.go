@@ -140,7 +140,10 @@ func TestEveryLaneFullAtOnceStaysWithinMemory(t *testing.T) {
 // live is the replica's heap and stacks after two collections, the second of which empties its pools of buffers.
 func (r *target) live() (bytes float64) {
 	for range 2 {
-		bytes = r.numbers("/debug/pprof/heap?gc=1&debug=1", regexp.MustCompile(`(?m)^# (?:HeapAlloc|Stack) = (\d+)`))
+		labtest.Await(r.t, "a profile of the heap", func() bool { // a flooded replica may refuse it
+			bytes = r.numbers("/debug/pprof/heap?gc=1&debug=1", regexp.MustCompile(`(?m)^# (?:HeapAlloc|Stack) = (\d+)`))
+			return bytes > 0
+		})
 	}
 	return bytes
 }
