@@ -85,7 +85,8 @@ func (as *Accounts) AuthorizeDeposit(amount entry.Amount) Refusal {
 // Numbering says how accounts are numbered when a request leaves that to the ledger.
 type Numbering struct {
 	// After, unless it is 0, makes the next number the first above it that no entry has named. UpTo, unless it is 0,
-	// is then the last that may be given, and the other fields don't apply.
+	// is then the last that may be given, and the other fields don't apply. With UpTo, numbering also ends at any
+	// bank's range: a lost life may have had that bank, and given out the numbers after it.
 	After, UpTo uint32
 	// SkippedTo is the highest number that an opening lost in a restore may have had.
 	SkippedTo uint32
@@ -97,10 +98,15 @@ type Numbering struct {
 // else the lowest that no entry has ever named. It passes over the banks' numbers, and gives none if no number is left.
 func (as *Accounts) NextAccount(n Numbering) entry.Account {
 	if n.After != 0 {
-		for number := as.Unreserved(n.After + 1); number <= cmp.Or(n.UpTo, entry.MaxAccountNumber); number = as.Unreserved(number + 1) {
+		for next := n.After + 1; next <= cmp.Or(n.UpTo, entry.MaxAccountNumber); {
+			number := as.Unreserved(next)
+			if number > entry.MaxAccountNumber || n.UpTo != 0 && number != next {
+				break
+			}
 			if id := entry.NewAccount(as.home, number); as.table.Find(id) == nil {
 				return id
 			}
+			next = number + 1
 		}
 		return entry.NewAccount(as.home, 0)
 	}

@@ -115,11 +115,13 @@ func (s *Schedule) ForgetUnpromised() {
 	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), func(p Plan) bool { return !p.Promised })
 }
 
-// ForgetOverdue drops the plans whose promises are due and have not been made, and counts them.
-func (s *State) ForgetOverdue() int {
+// ForgetOverdue drops the plans whose promises are due, by the clock or by now, and have not been made. It counts them.
+func (s *State) ForgetOverdue(now entry.Time) int {
 	had := len(s.Plans)
-	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), s.due)
+	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), func(p Plan) bool { return p.dueBy(max(s.Reading, now)) })
 	return had - len(s.Plans)
 }
 
-func (s *State) due(p Plan) bool { return !p.Promised && p.PromiseAt <= s.Reading }
+func (s *State) due(p Plan) bool { return p.dueBy(s.Reading) }
+
+func (p Plan) dueBy(t entry.Time) bool { return !p.Promised && p.PromiseAt <= t }

@@ -85,6 +85,24 @@ func TestNumberingKeepsClearOfBanksAndOfWhatFollowsThem(t *testing.T) {
 	}
 }
 
+// The lost life may have had the same bank, and gone on at the end of its range.
+func TestNumberingJumpsOverNoBankAfterARestore(t *testing.T) {
+	const bank, after = "100-49999999", 50_000_000
+	covered := 0
+	for life := entry.Incarnation(1); life <= 10; life++ {
+		o := restored(t, nil, life)
+		stood := firstNumber(o)
+		if o.Charter(bank); stood >= after {
+			Want(t, "the next number beyond the bank", firstNumber(o), stood+1)
+			continue
+		}
+		covered++
+		Want(t, "an opening that names no account", openAccount(o, 0).Reason, ledger.NoAccountNumbers)
+		Want(t, "one that does", openAccount(o, 60_000_000).Outcome, ledger.Accepted)
+	}
+	Want(t, "whether any life stood in the range", covered > 0, true)
+}
+
 func TestNumbersLastForTwentyRestores(t *testing.T) {
 	for first := entry.Incarnation(1); first < 200; first += 20 {
 		var lives []entry.Incarnation

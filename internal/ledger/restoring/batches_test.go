@@ -22,14 +22,19 @@ func wages(key string, amount entry.Amount, payees ...entry.Account) *ledger.Bat
 
 // closeAll has a restored Mars learn a closing that keeps only the opening balances.
 func closeAll(o *Outpost, life entry.Incarnation, remade entry.Number) {
+	decided := closingOfAll(o, life)
+	decided.Cuts[Mars].Remade = remade
+	Must(o.T, o.Control(ledger.Control{Move: &closing.Move{Learn: decided}}))
+	o.Tick(time.Second)
+}
+
+func closingOfAll(o *Outpost, life entry.Incarnation) *closing.Closing {
 	floor := entry.Stamp(o.Clock)
 	decided := &closing.Closing{ID: 2, Needs: make([]closing.Prefix, 3), Shown: floor}
 	for s := range entry.Outpost(3) {
 		decided.Cuts = append(decided.Cuts, closing.Cut{Stream: s, Count: AccountsEach, Opens: life, Floor: floor})
 	}
-	decided.Cuts[Mars].Remade = remade
-	Must(o.T, o.Control(ledger.Control{Move: &closing.Move{Learn: decided}}))
-	o.Tick(time.Second)
+	return decided
 }
 
 // marks spells Mars's stream after its openings: p for a payment and c for a cover, in capitals if its batch goes on.

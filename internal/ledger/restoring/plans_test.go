@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
@@ -37,4 +39,26 @@ func TestARestoreMakesNoPromiseThatMayBeUnwanted(t *testing.T) {
 			Want(t, "whether it has promised the blackout", int64(o.Summary().Watermark.Time) >= int64(plan.End), false)
 		})
 	}
+}
+
+// promisesOnceItsClockIsSet restores every outpost with clocks that stand at the backup's time, a day before a promise is due.
+// The closing is proposed so long after the backup, and the restore truly ends an hour after the promise was due.
+func promisesOnceItsClockIsSet(t *testing.T, proposed time.Duration) bool {
+	o := NewFoundedOutposts(t)[Mars]
+	plan := ledger.NewPlan(o.Clock.Add(2*Day), 14*Day, Day, 0)
+	Must(t, o.Control(ledger.Control{Plan: &plan}))
+	Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: 8}}))
+	decided := closingOfAll(o, 8)
+	decided.Proposed = o.Clock.Add(proposed)
+	Must(t, o.Control(ledger.Control{Move: &closing.Move{Learn: decided}}))
+	o.Tick(Day + time.Hour)
+	return int64(o.Summary().Watermark.Time) >= int64(plan.End)
+}
+
+func TestAPlanIsOverdueThoughEveryClockStandsAtItsBackup(t *testing.T) {
+	Want(t, "whether it has promised the blackout", promisesOnceItsClockIsSet(t, Day+time.Minute), false)
+}
+
+func TestKnownIssueAPlanThatFallsDueAsEveryOutpostReopensIsPromised(t *testing.T) {
+	knowntest.ExpectFailure(t, !promisesOnceItsClockIsSet(t, Day-time.Minute), "the promise went out as the clock was set")
 }
