@@ -232,6 +232,17 @@ func TestWhereTheCloserCuts(t *testing.T) {
 	}
 }
 
+// allLost gives the closer of a restore of every outpost, whose clocks are at 33.
+func allLost() *Leader {
+	l := promised(mars)
+	l.Streams = counts{earth: 3, mars: 5, ceres: 3}
+	for _, p := range l.Peers {
+		p.Recovering, p.Stamping = true, 33
+		p.Heard[earth], p.Heard[ceres] = entry.Watermark{Count: 3, Time: 32}, entry.Watermark{Count: 3, Time: 32}
+	}
+	return l
+}
+
 func TestWithNoSurvivorAPromiseBindsOnlyItsMaker(t *testing.T) {
 	for name, test := range map[string]struct {
 		given func(l *Leader)
@@ -243,12 +254,7 @@ func TestWithNoSurvivorAPromiseBindsOnlyItsMaker(t *testing.T) {
 		"nobody waited for the others":                   {func(l *Leader) { l.Peers[earth].Roster.Aside, l.Peers[ceres].Roster.Aside = true, true }, 50},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := promised(mars)
-			l.Streams = counts{earth: 3, mars: 5, ceres: 3}
-			for _, p := range l.Peers {
-				p.Recovering, p.Stamping = true, 33
-				p.Heard[earth], p.Heard[ceres] = entry.Watermark{Count: 3, Time: 32}, entry.Watermark{Count: 3, Time: 32}
-			}
+			l := allLost()
 			test.given(l)
 			c, wait, err := l.choose()
 			if c == nil || c.Shown != test.floor || c.Cuts[earth].Floor != test.floor || c.Cuts[mars].Floor != 50 {
