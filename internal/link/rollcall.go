@@ -98,7 +98,9 @@ func (s *channel) callPeriod() time.Duration {
 // call sends this replica's call if one is due, and notes whether the far end hears them.
 func (s *channel) call(now time.Duration) {
 	period := s.callPeriod()
-	if s.state != resting && now >= s.nextCall && s.outpost(s.Home).Listed().Count() > 1 {
+	if s.outpost(s.Home).Listed().Count() <= 1 {
+		s.callingSince, s.missedInReport = 0, false // it makes no calls, so none can be missed
+	} else if s.state != resting && now >= s.nextCall {
 		if now > s.nextCall+period || s.callingSince == 0 {
 			s.callingSince = now
 		}
@@ -152,9 +154,17 @@ func (r *roll) hear(slot byte) error {
 	return nil
 }
 
+// behind is the most calls that one of the replicas has made since a slot's last.
+func (r *roll) behind(slot network.Slot, replicas network.SlotSet) (calls int) {
+	for peer := range replicas.All() {
+		calls = max(calls, r[slot][peer])
+	}
+	return calls
+}
+
 func (r *roll) missed(replicas network.SlotSet, loss float64) (missed slots) {
 	for slot := range replicas.All() {
-		if slices.Max(r[slot][:]) >= missedCallsAt(loss) {
+		if r.behind(slot, replicas) >= missedCallsAt(loss) {
 			missed |= 1 << slot
 		}
 	}
@@ -166,7 +176,8 @@ func (r *roll) missed(replicas network.SlotSet, loss float64) (missed slots) {
 func (r *receiver) misses(leader network.Slot) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.callers().Has(leader) && slices.Max(r.roll[leader][:]) >= max(missedCallsAt(r.opener.Loss().Rate)-1, minMissedCalls)
+	callers := r.callers()
+	return callers.Has(leader) && r.roll.behind(leader, callers) >= max(missedCallsAt(r.opener.Loss().Rate)-1, minMissedCalls)
 }
 
 // appendMissed adds the record that follows a report that misses any slot.

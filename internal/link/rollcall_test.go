@@ -221,3 +221,33 @@ func TestEveryReplicaIsWrittenToOnceTheirLeadersCallsAreMissed(t *testing.T) {
 		t.Fatalf("%d replicas are written to", destinations())
 	}
 }
+
+// The replica that is left stops calling, so nothing would ever correct the far end's last verdict on it.
+func TestTheOnlyReplicaThatIsLeftIsNotUnanswered(t *testing.T) {
+	t.Parallel()
+	for _, told := range []entry.Outpost{earth1, earth2} { // either end may be the only one with the new network file
+		w := production(t, 2, time.Second, false, nil)
+		w.rate = 4
+		w.run(2 * time.Minute)
+		near := w.outposts[earth1]
+		near.mute = 1
+		w.until(time.Minute, func() bool { return len(w.unanswered(0)) > 0 })
+
+		shrunk := w.net.Clone()
+		for _, r := range near.replicas[1:] {
+			shrunk.Outposts[earth1].Replicas[r.slot].Removed = true
+			r.process.Pause()
+		}
+		for _, r := range w.outposts[told].replicas {
+			r.Addresses = func() *network.Network { return shrunk }
+		}
+		if told == earth1 {
+			near.mute = 0
+		} else if w.outposts[earth2].leader.in[earth1].misses(0) {
+			t.Error("the far end misses it for the calls of replicas that are gone")
+		}
+		if w.run(time.Minute); len(w.unanswered(0)) > 0 {
+			t.Errorf("with outpost %d told, it is still unanswered", told)
+		}
+	}
+}
