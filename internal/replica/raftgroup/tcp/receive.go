@@ -42,18 +42,22 @@ func (t *Transport) Serve(r Receiver) {
 				}
 				continue
 			}
+			if len(handshakes) == maxHandshakes {
+				t.filled.Add(1)
+			}
 			handshakes <- struct{}{}
-			t.running.Go(func() { t.serve(conn, r, handshakes) })
+			filled := t.filled.Load()
+			t.running.Go(func() { t.serve(conn, r, handshakes, filled) })
 		}
 	})
 }
 
-func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}) {
+func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}, filled uint64) {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	conn := tls.Server(raw, t.config.Credentials.PeerServer())
-	from, err := t.identify(ctx, conn)
+	from, err := t.identify(ctx, conn, filled)
 	<-handshakes
 	if err != nil {
 		t.config.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
@@ -93,9 +97,17 @@ func (t *Transport) ended(conn *tls.Conn) bool {
 	return err != nil
 }
 
-func (t *Transport) identify(ctx context.Context, conn *tls.Conn) (network.Slot, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+// identify lets a handshake outlast connectTimeout only until another connection has had to wait.
+func (t *Transport) identify(ctx context.Context, conn *tls.Conn, filled uint64) (network.Slot, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowestHandshake)
 	defer cancel()
+	t.running.Go(func() {
+		for wait := connectTimeout; sleep(ctx, wait); wait = keepAliveEvery {
+			if t.filled.Load() != filled {
+				cancel()
+			}
+		}
+	})
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return 0, err
 	}

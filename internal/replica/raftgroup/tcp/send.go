@@ -28,6 +28,8 @@ type sender struct {
 	socket    atomic.Pointer[net.TCPConn]
 	// share has the queue and the batch that is being written.
 	share *memory.Share
+	// ranOut is how long the last handshake was given, if that was too short. Only the lane's goroutine uses it.
+	ranOut time.Duration
 
 	mu      sync.Mutex
 	address string
@@ -129,16 +131,14 @@ func (s *sender) connect(ctx context.Context, address string) error {
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	conn, err := new(net.Dialer).DialContext(connecting, "tcp", address)
+	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	socket := &socket{TCPConn: conn.(*net.TCPConn)}
 	secure := tls.Client(socket, s.transport.config.Credentials.PeerClient(s.slot))
-	if err := secure.HandshakeContext(connecting); err != nil {
+	if err := s.handshake(ctx, secure); err != nil {
 		return err
 	}
 	if err := socket.stopWaiting(); err != nil {
@@ -147,6 +147,17 @@ func (s *sender) connect(ctx context.Context, address string) error {
 	s.socket.Store(socket.TCPConn)
 	s.transport.running.Go(func() { fail(s.transport.awaitKeepAlives(secure)) })
 	return s.write(ctx, &writer{bufio.NewWriterSize(secure, bufferSize), socket})
+}
+
+func (s *sender) handshake(ctx context.Context, conn *tls.Conn) error {
+	patience := min(max(2*s.ranOut, connectTimeout), slowestHandshake)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := conn.HandshakeContext(ctx)
+	if s.ranOut = 0; errors.Is(err, context.DeadlineExceeded) {
+		s.ranOut = patience
+	}
+	return err
 }
 
 // write sends what is queued, and lends w to enqueue whenever it has sent all of that.

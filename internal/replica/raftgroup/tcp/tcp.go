@@ -20,9 +20,11 @@ import (
 const (
 	version    = 1
 	bufferSize = 32 << 10
-	// connectTimeout bounds a dial or a handshake.
-	connectTimeout = 2 * time.Second
-	redialAfter    = 40 * time.Millisecond
+	// connectTimeout bounds a dial, and at first a handshake. One that runs out gives the next twice as long, up to
+	// slowestHandshake, or machines that are short of CPU would spend it on handshakes that never finish.
+	connectTimeout   = 2 * time.Second
+	slowestHandshake = 16 * time.Second
+	redialAfter      = 40 * time.Millisecond
 	// The receiver writes a keep-alive byte at this interval. A sender that hears none for
 	// deadAfter dials again, because after a partition TCP's own retries take minutes.
 	keepAliveEvery = 500 * time.Millisecond
@@ -66,6 +68,8 @@ type Transport struct {
 	// arriving is indexed by slot.
 	arriving   []arrivals
 	deaf, mute atomic.Bool
+	// filled counts the connections that found maxHandshakes under way.
+	filled atomic.Uint64
 }
 
 // New makes a transport that can send at once. It receives once Serve is called.
