@@ -121,3 +121,24 @@ func TestAPlanCrossesInSeveralPassesUnderAnyLeaders(t *testing.T) {
 		}
 	}
 }
+
+// A plan that comes as a blackout ends makes a gap of the blackout. What left in its last light time is lost all the same.
+func TestABlackoutThatANewPlanExplainsLastsUntilThePass(t *testing.T) {
+	const delay, rate = 5 * time.Minute, 2_000_000
+	w := newWorld(t, pair(delay, rate), 1, 1, Options{})
+	w.rate = 0
+	w.run(3 * delay)
+	w.setDark(true, earth1, earth2)
+	w.run(4 * delay)
+	w.setDark(false, earth1, earth2)
+	plan := twoWay(earth1, earth2, 0, 60)
+	for i := range plan {
+		plan[i].Rate, plan[i].Delay = rate, delay
+	}
+	w.announce(shifted(plan, w.now()))
+	w.run(3 * delay)
+	silences := w.outposts[earth1].leader.out[0].silences
+	if got := silences[len(silences)-1].Length(); (got - 4*delay).Abs() > time.Minute {
+		t.Errorf("the sender takes the blackout to have lasted %v, want %v", got, 4*delay)
+	}
+}

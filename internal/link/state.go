@@ -60,6 +60,9 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 		if own, _ := s.lastObserved(s.link.ID(), now); own.lit {
 			end = max(end, own.since)
 		}
+		if s.schedule.gap(s.link.ID(), was.asOf) { // a new plan explains the silence, which then lasted until this pass
+			end = max(end, s.schedule.began(s.link.ID(), now))
+		}
 		if end > was.since {
 			s.doubt(policy.Span{Start: was.since, End: end})
 		}
