@@ -50,8 +50,15 @@ Where the dark sender's lap stands differs between runs, and so does the floor.
 
 A catch-up with such outages takes 2 to 9% longer. The steady full conjunction takes 151.3 minutes in the link simulation, where it took 150.8. No format changed.
 
-Two cases that CI skips got worse. The narrow link that is lit for 60 minutes and dark for 30 one way takes 1.309 times its floor, where it took 1.288. It keeps its limit of 1.3, and is now marked.
-`TestFullTrouble/relay/left=10h30m0s/planned=true` takes 1.150, and 1.106 without the repeats. **It now fails** its bound of 1.122, which was left as it is. Whole groups are repeated there with no outage, and there was no time to find why.
+Two cases that CI skips got worse, and one of them is fixed.
+
+`TestFullTrouble/relay/left=10h30m0s/planned=true` went from 1.106 to 1.150 times its floor. Its plan comes as the blackout ends, and makes a gap of it. The sender then dropped the darkness as evidence, and left the blackout's end where it had last seen it, a light time too early.
+So the groups that were lost in those 22 minutes seemed to have fallen short in the light, and were repeated whole. Now such a silence lasts until the pass begins (`sender.observe`).
+The direct link repeats 2,900 shards where it repeated 82,000, and the case takes 1.106 again, which is still a marked miss of 1.10. `link.TestABlackoutThatANewPlanExplainsLastsUntilThePass` failed without that fix.
+
+The narrow link that is lit for 60 minutes and dark for 30 one way takes 1.309 times its floor, where it took 1.288. It keeps its limit of 1.3, and is marked.
+Repeats take nearly 9 minutes of that link, and many leave just before the report of their top-up is due. Holding a repeat back when that report is due within a quarter of a light time gave 1.298, and the policy's tests passed.
+That was not kept, since there was no time to run the links' tests with it.
 
 A one-way outage shows only after 44 minutes, the weave that it cut took 7, and the top-up may meet another outage. Only shards that are sent before any outage is known could shorten that, and every healthy catch-up would pay for them.
 Repeats also wait until a first outage is known to have ended, since it may be a blackout. So `TestKnownIssueUnforeseenOutagesHoldUpFinality` keeps its limit of 54 minutes, takes 72 as before, and stays marked.
