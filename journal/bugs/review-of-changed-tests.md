@@ -96,3 +96,15 @@ A tester changed these in its own checker, which is not in the repository.
 | A remade capture to be dated after its hold's expiry | Right, since the other choice is to lose an acknowledged capture. It needs a request before the expiry, and a last disk |
 | An unfreeze of a closed account that is not frozen | It names a bug, and still fails a strict run. That bug is fixed, so the excuse should go |
 | A feed to sleep through a pending release | Narrower than before. [That bug](wait-sleeps-through-pending-release.md) is fixed too, so the excuse should go |
+
+## Five later changes
+
+A model that had not written the change read each of these.
+
+| Test | Verdict |
+|---|---|
+| `cli.TestOnlyThePayersHomeMakesADateCome` | Stricter than the test of a clerk's fast clock, whose case it keeps |
+| `front.TestAConnectionKeepsNothingOfABurstOfCalls` | As strict. It runs on one processor, with the same bursts and limit |
+| `cli.TestACreditIsSpentOnArrivalWhileAThirdOutpostIsDark` | As strict. It had pinned [K17](K17.md), and its values are still exact |
+| The floods' reading of the heap | Stricter |
+| The crowds' scrape of the metrics | It compares the same figures, but now tolerates a scrape that is cut |
