@@ -39,3 +39,13 @@ These are new runs of both, by the same method. Every run verified.
 | Largest replica, MiB | 449, 450, 450 | 450, 450, 450 |
 
 The catch-up is within the noise. A restart was slower in each of these pairs, which was not traced. The fix of [K56](K56.md), and one small change to the lanes, came after these runs.
+
+| Run | Figure | e175e0c4 | Fixed (964cf16f) |
+|---|---|---|---|
+| `bench steady --duration 8s` | Median acknowledgement, ms | 2.8, 2.6, 2.7 | 2.6, 4.3, 2.9 |
+| | Its p99, ms | 7.5, 5.1, 5.6 | 5.4, 10.7, 5.9 |
+| `bench capacity --outposts 1 --payments 12000000` | Million a second | 1.58, 1.53, 1.56 | 1.50, 1.32, 1.49 |
+| `bench conjunction --wages 1000000 --payments 24000000 --replicas 1` | `catchup_over_floor` | 1.141, 1.130, 1.130 | 1.116, 1.143, 1.108 |
+| | Largest replica, MiB | 543, 527, 527 | 495, 504, 518 |
+
+**Batches are about 5% slower than in the release,** and were 14% slower in the worst run. That run also had the slowest acknowledgements. Which fixes cost this was not traced.
