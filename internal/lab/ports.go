@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -127,9 +129,18 @@ func holdForks() (release func()) {
 	if runtime.GOOS != "linux" {
 		return func() {}
 	}
+	probeForks()
 	syscall.ForkLock.RLock()
 	return syscall.ForkLock.RUnlock
 }
+
+// probeForks gets the one fork that ForkLock doesn't stop out of the way.
+// Package os makes it to see whether the kernel has pidfds, when it first starts or finds a process.
+var probeForks = sync.OnceFunc(func() {
+	if self, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = self.Release() // it can't fail on Linux
+	}
+})
 
 // reservePort takes a TCP port and leaves it in TIME_WAIT. For about a minute
 // the kernel then gives it to nobody else, while a listener can still ask for it.
