@@ -116,8 +116,8 @@ func (s *State) NumberAccount(accounts *money.Accounts) entry.Account {
 // Numbering says where automatic numbering goes on.
 func (s *State) Numbering() money.Numbering {
 	n := money.Numbering{After: s.NumberedTo, SkippedTo: s.SkippedTo, FillGaps: s.format.Get() >= formats.V2}
-	if s.Tail == nil { // refusing a tail's opening would lose the payments after it
-		n.UpTo = s.LastNumber
+	if s.Tail == nil && s.NumberedTo != 0 && s.format.Get() >= formats.V6 { // refusing a tail's opening would lose the payments after it
+		n.UpTo = cmp.Or(s.LastNumber, entry.MaxAccountNumber)
 	}
 	return n
 }

@@ -87,11 +87,18 @@ func TestNumberingKeepsClearOfBanksAndOfWhatFollowsThem(t *testing.T) {
 
 // The lost life may have had the same bank, and gone on at the end of its range.
 func TestNumberingJumpsOverNoBankAfterARestore(t *testing.T) {
+	t.Run("in format 5", func(t *testing.T) { jumpsOverNoBank(t, ledger.Format5) })
+	t.Run("in the newest format", func(t *testing.T) { jumpsOverNoBank(t, ledger.NewestFormat) })
+}
+
+func jumpsOverNoBank(t *testing.T, restoredIn ledger.Format) {
 	const bank, after = "100-49999999", 50_000_000
 	covered := 0
 	for life := entry.Incarnation(1); life <= 10; life++ {
-		o := restored(t, nil, life)
-		stood := firstNumber(o)
+		o := NewOutpost(t, Mars)
+		o.Writes = restoredIn
+		stood := firstNumber(restore(t, o, life))
+		o.Writes = ledger.NewestFormat
 		if o.Charter(bank); stood >= after {
 			Want(t, "the next number beyond the bank", firstNumber(o), stood+1)
 			continue
