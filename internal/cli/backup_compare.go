@@ -52,7 +52,7 @@ type comparison struct {
 	Missing entry.Number `json:"missing"`
 	// MayBePaid counts the missing payments that have the fields of a later entry which came back without its key.
 	MayBePaid entry.Number `json:"may_be_paid,omitempty"`
-	// NotCompared names the copy's parts from before earlier restores, and Gaps describes what it has lost to damage.
+	// NotCompared names the copy's earlier parts, and Gaps describes what it has lost to damage.
 	NotCompared []string `json:"not_compared,omitempty"`
 	Gaps        []string `json:"gaps,omitempty"`
 	// Revocations are those that only the old copy has.
@@ -104,7 +104,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	out := env.newListing(export.Encoder{Network: r.Network, ByID: true}, c.Format, false)
 	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: name, NotCompared: opened.Others}
 	for _, other := range opened.Others {
-		fmt.Fprintf(env.Stderr, "%s also has the data from before an earlier restore. To compare that, name %s.\n", c.Old, shellQuote(other))
+		fmt.Fprintf(env.Stderr, "%s also has earlier data, which is left out here. To compare that, name %s.\n", c.Old, shellQuote(other))
 	}
 	for _, gap := range opened.Gaps {
 		result.Gaps = append(result.Gaps, gap.Error())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -118,6 +119,14 @@ func newRestoreReport(r *folder.Replica, set *folder.Copies, choice copies.Choic
 	return report
 }
 
+// followSetAside names the data that a replica had set aside within a folder that has now moved, since no alarm does so any more.
+func (report *restoreReport) followSetAside(from, to string) {
+	for _, moved := range folder.SetAsideIn(to) {
+		was := filepath.Join(from, filepath.Base(moved))
+		report.ToCompare = append(slices.DeleteFunc(report.ToCompare, func(name string) bool { return name == was }), moved)
+	}
+}
+
 func (report *restoreReport) others() (text string) {
 	for _, c := range report.Others {
 		text += fmt.Sprintf("It has also read %s.\n", c)
@@ -177,6 +186,7 @@ func (c *restoreBackupCommand) restore(ctx context.Context, env *Env, r *folder.
 	if report.OldData, err = set.Restore(ctx, choice, command); err != nil {
 		return nil, c.advise(ctx, err)
 	}
+	report.followSetAside(r.DataDir, report.OldData)
 	if report.restoredTokens, err = replaceOperatorToken(env, r, operator); err != nil {
 		return nil, err
 	}

@@ -125,7 +125,9 @@ func (d *movedData) restore(ctx context.Context, env *Env) (*restoreReport, erro
 	}
 	report, err := d.ofFirstReplica().restore(ctx, env, first)
 	for i := 1; i < len(replicas) && err == nil; i++ {
-		_, err = folder.SetDataAside(replicas[i].Dir)
+		var aside string
+		aside, err = folder.SetDataAside(replicas[i].Dir)
+		report.followSetAside(filepath.Join(replicas[i].Dir, folder.DataFolder), aside)
 	}
 	return report, err
 }

@@ -241,6 +241,26 @@ func TestARestoreThatIsRunAgainForTheOtherSideOfAForkDoesNotKeepTheFirst(t *test
 	o.run(restore+first.OldData+" --discard data", 0, `"backup":"vault"`)
 }
 
+func TestDataThatWasSetAsideIsStillNamedAfterARestoreHasMovedIt(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("pay mars:1 earth:1 1 --timeout 2m", 0, "")
+	o.run("fault kill mars", 0, "")
+	data := o.path(".meridian/mars-1/data")
+	o.check(errors.Join(os.CopyFS(o.path("copy"), os.DirFS(data)), os.Rename(o.path("copy"), filepath.Join(data, "set-aside"))))
+	var restored struct {
+		OldData   string   `json:"old_data"`
+		ToCompare []string `json:"to_compare"`
+	}
+	o.check(json.Unmarshal(o.run("backup restore --from-peers --replica mars/1 --yes --json", 0, ""), &restored))
+	moved := filepath.Join(restored.OldData, "set-aside")
+	if !slices.Equal(restored.ToCompare, []string{moved}) {
+		t.Errorf("the restore says to compare %q, and not %s", restored.ToCompare, moved)
+	}
+	o.bringMarsBack()
+	o.awaitOutput("backup compare --replica mars/1 "+restored.OldData, 0, "To compare that, name "+moved)
+}
+
 func TestARestoreReadsTheDataThatItsReplicaHasSetAside(t *testing.T) {
 	longtest.Slow(t)
 	o := newFundedMars(t)

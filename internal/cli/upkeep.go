@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -67,5 +68,8 @@ func votes(s *api.Status) bool {
 func printOldData(w io.Writer, aside string) {
 	if aside != "" {
 		fmt.Fprintf(w, "Its old data is in %s. Delete that once the outpost is well.\n", aside)
+	}
+	for _, earlier := range folder.SetAsideIn(aside) {
+		fmt.Fprintf(w, "First run `meridian backup compare %s`, since that may have payments that the outpost lacks.\n", shellQuote(earlier))
 	}
 }

@@ -75,10 +75,13 @@ func (s *Copies) Unmatched() (names []string) {
 // DataFolders lists each place in the replica's folder that may have data: its own, and all that has been set aside.
 func (r *Replica) DataFolders() (all []string) {
 	for _, data := range append([]string{r.DataDir}, r.OldData()...) {
-		all = append(append(all, data), raftgroup.AllSetAside(vfs.Default, data)...)
+		all = append(append(all, data), SetAsideIn(data)...)
 	}
 	return all
 }
+
+// SetAsideIn lists the earlier data that a replica has moved aside within a data folder.
+func SetAsideIn(data string) []string { return raftgroup.AllSetAside(vfs.Default, data) }
 
 // Gather adds every copy that a restore can see: those that are named, the vault, and the replica's own data, set aside or not.
 // The caller must hold the folder's lock. If a copy can't be read, the error is a *copies.Unreadable.
@@ -151,7 +154,8 @@ func (s *Copies) add(ctx context.Context, name string) error {
 type OpenedCopy struct {
 	// Data is a data folder with its content.
 	Data string
-	// Others names the copy's other lineages, but for the running one. Gaps has what the copy shows and can't give.
+	// Others names the copy's other lineages, but for the running one, or the data that was set aside within it.
+	// Gaps has what the copy shows and can't give.
 	Others []string
 	Gaps   []error
 }
@@ -165,7 +169,7 @@ func (r *Replica) OpenCopy(ctx context.Context, name, scratch string) (opened Op
 	}
 	b, err := r.findCopy(ctx, whole)
 	if err != nil || b.vault == nil {
-		return OpenedCopy{Data: b.data}, err
+		return OpenedCopy{Data: b.data, Others: SetAsideIn(name)}, err
 	}
 	s := copies.Set{FS: vfs.Default, Home: r.Home, Scratch: scratch, Discarded: func(name string) bool { return strings.HasSuffix(name, copies.GapSuffix) }}
 	if err := s.AddVault(ctx, whole, b.vault); err != nil {
