@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -42,6 +43,24 @@ func TestAMoveToANewVaultKeepsWhatTheOldOneHas(t *testing.T) {
 	o.run("balance mars:1", 0, "995.50")
 	o.run("vault create mars", 0, "new-vault is the vault of mars already")
 	o.awaitOutput("conjunction list mars --json", 0, "[]") // the plan was the old site's
+}
+
+func TestAMoveThatKeepsTokensEndsThoseThatItNames(t *testing.T) {
+	o := newFundedMars(t)
+	var leaked struct{ ID string }
+	o.check(json.Unmarshal(o.run("token issue --account mars:1 --out leaked.token --timeout 2m --json", 0, ""), &leaked))
+	o.run("token issue --account mars:1 --out kept.token --timeout 2m", 0, "")
+	o.payIntoVault()
+	o.destroyMars()
+	const move = "outpost move mars --beside earth --yes --keep-tokens --revoke "
+	before := o.contentsOf(".meridian/admin/network.toml")
+	o.run(move+"mistyped", 2, "--revoke")
+	o.requireUnchanged(".meridian/admin/network.toml", before)
+
+	o.run(move+leaked.ID, 0, "Restored mars from vault")
+	o.run("fault restore mars", 0, "")
+	o.run("balance mars:1 --token-file kept.token --timeout 2m", 0, "995.50")
+	o.run("balance mars:1 --token-file leaked.token --timeout 2m", 1, "revoked")
 }
 
 // The new vault never gets anything, so only the old one has the payment.

@@ -15,6 +15,9 @@ func TestAnOpenPageFollowsAJoinAndALeave(t *testing.T) {
 	p.fault("blackout", "luna")
 	outpost(add)
 	p.await("#map", "joining, waits for luna")
+	if caption := p.eval(`document.querySelector('#map [data-name="vesta"] .state').textContent`); caption != "joining" {
+		t.Errorf("the newcomer's caption is %q, and the map's edge cuts off a long one", caption)
+	}
 	p.await("#attention", "vesta is joining. Every outpost must report its join. It waits for luna.")
 	p.fault("restore", "luna")
 	outpost(add + " --wait")

@@ -6,6 +6,6 @@
 
 **Fix.** The ancestors' snapshots are tried after the lineage's own. The same mistake was in pruning, which deleted the log before a restored lineage's only snapshot. That log now stays until there is a second.
 
-**Test.** The case "its only snapshot is damaged" of `vault.TestALineageWithNoSnapshotIsReadOnTopOfItsAncestors`. The change to pruning has no test of its own.
+**Test.** The case "its only snapshot is damaged" of `vault.TestALineageWithNoSnapshotIsReadOnTopOfItsAncestors`. The change to pruning has no test of its own. One was tried in the simulator, with the vault full as the restore began. It passed without the change too, so it was not kept.
 
 **Cost.** One snapshot's worth of log is kept for longer after a restore.

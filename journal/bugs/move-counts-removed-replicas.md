@@ -7,6 +7,6 @@ With `--keep-tokens`, the move's output named `--revoke`, which only `backup res
 
 **Fix.** As many flags as there are replicas now go to those replicas, which keep their numbers. `--revoke` is passed on to the restore, and is checked before anything changes.
 
-**Test.** `cli.TestAMoveNeedsNoAddressesForARemovedReplica` fails without the fix. On real processes such a move ended with a final payment, a token named by `--revoke` was refused, and another was kept. No test in the repository covers that flag.
+**Test.** `cli.TestAMoveNeedsNoAddressesForARemovedReplica` fails without the fix. On real processes such a move ended with a final payment, a token named by `--revoke` was refused, and another was kept. `cli.TestAMoveThatKeepsTokensEndsThoseThatItNames` fails if the flag is not passed on.
 
 **Cost.** None.

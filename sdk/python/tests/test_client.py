@@ -144,6 +144,15 @@ class ClientTest(unittest.TestCase):
         child.join()
         self.assertEqual((child.exitcode, client.pay(payment(8)).outcome), (0, "accepted"))
 
+    def test_a_fork_copies_no_lock_that_is_held(self):
+        client = self.connect()
+        child = multiprocessing.get_context("fork").Process(target=client.locate, args=[m.LocateRequest()])
+        with client._router._lock:  # as another thread holds it for a moment in each call
+            child.start()
+        self.addCleanup(child.kill)
+        child.join(60)
+        self.assertEqual(child.exitcode, 0)
+
     def reach_leader(self, client, other_than=None):
         while (leader := client.locate(m.LocateRequest()).leader) != client.address or leader == other_than:
             client.pay(payment(7, OPENING + 1))
