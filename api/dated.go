@@ -15,7 +15,7 @@ func (p *DatedPayment) Dated() bool { return p.GetReleaseAt() != nil || p.GetRel
 
 // WithDates gives the same batch, in which date has set each row's release time.
 func (r *PayBatchRequest) WithDates(date func(row int, p *DatedPayment)) *PayDatedBatchRequest {
-	dated := &PayDatedBatchRequest{Atomic: r.Atomic, Key: r.Key, NotAfter: r.NotAfter, Incarnation: r.Incarnation, RunKeys: r.RunKeys}
+	dated := &PayDatedBatchRequest{Atomic: r.Atomic, Key: r.Key, NotAfter: r.NotAfter, Incarnation: r.Incarnation, RunKeys: r.RunKeys, FingerprintMasks: r.FingerprintMasks}
 	for i, payment := range r.Payments {
 		dated.Payments = append(dated.Payments, &DatedPayment{Payment: payment})
 		date(i, dated.Payments[i])

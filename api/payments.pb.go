@@ -187,15 +187,16 @@ func (x *DatedPayment) GetReleaseAfter() *durationpb.Duration {
 
 // PayDatedBatchRequest has the fields of a PayBatchRequest, with dated rows.
 type PayDatedBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Payments      []*DatedPayment        `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
-	Atomic        bool                   `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
-	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	NotAfter      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
-	Incarnation   string                 `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	RunKeys       bool                   `protobuf:"varint,6,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Payments         []*DatedPayment        `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	Atomic           bool                   `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
+	Key              string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	NotAfter         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	Incarnation      string                 `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RunKeys          bool                   `protobuf:"varint,6,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
+	FingerprintMasks []byte                 `protobuf:"bytes,7,opt,name=fingerprint_masks,json=fingerprintMasks,proto3" json:"fingerprint_masks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PayDatedBatchRequest) Reset() {
@@ -268,6 +269,13 @@ func (x *PayDatedBatchRequest) GetRunKeys() bool {
 		return x.RunKeys
 	}
 	return false
+}
+
+func (x *PayDatedBatchRequest) GetFingerprintMasks() []byte {
+	if x != nil {
+		return x.FingerprintMasks
+	}
+	return nil
 }
 
 // Answer is what became of one request.
@@ -564,9 +572,12 @@ type PayBatchRequest struct {
 	Incarnation string `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Says that the keys are those of a sheet's run: UUIDs whose first 12 bytes stand for the run and the row's reference. A row with a new key is
 	// then invalid, as "payer_changed", if this outpost has paid its reference to the same payee from any account. Holders' tokens are left out of this.
-	RunKeys       bool `protobuf:"varint,6,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunKeys bool `protobuf:"varint,6,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
+	// For an atomic batch that pays again what a restore has lost: 8 bytes for each payment, big-endian. They are XORed into the fingerprint that its key
+	// records, so that the key replays the lost request, with its payee_name and its wait. Holders' and banks' tokens are left out of this.
+	FingerprintMasks []byte `protobuf:"bytes,7,opt,name=fingerprint_masks,json=fingerprintMasks,proto3" json:"fingerprint_masks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PayBatchRequest) Reset() {
@@ -639,6 +650,13 @@ func (x *PayBatchRequest) GetRunKeys() bool {
 		return x.RunKeys
 	}
 	return false
+}
+
+func (x *PayBatchRequest) GetFingerprintMasks() []byte {
+	if x != nil {
+		return x.FingerprintMasks
+	}
+	return nil
 }
 
 type PayBatchResponse struct {
@@ -885,14 +903,15 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\apayment\x18\x01 \x01(\v2\x14.meridian.v1.PaymentR\apayment\x129\n" +
 	"\n" +
 	"release_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\treleaseAt\x12>\n" +
-	"\rrelease_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\freleaseAfter\"\xed\x01\n" +
+	"\rrelease_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\freleaseAfter\"\x9a\x02\n" +
 	"\x14PayDatedBatchRequest\x125\n" +
 	"\bpayments\x18\x01 \x03(\v2\x19.meridian.v1.DatedPaymentR\bpayments\x12\x16\n" +
 	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x127\n" +
 	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\tR\vincarnation\x12\x19\n" +
-	"\brun_keys\x18\x06 \x01(\bR\arunKeys\"\xcb\x03\n" +
+	"\brun_keys\x18\x06 \x01(\bR\arunKeys\x12+\n" +
+	"\x11fingerprint_masks\x18\a \x01(\fR\x10fingerprintMasks\"\xcb\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -919,14 +938,15 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\vFirstAnswer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xe3\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x90\x02\n" +
 	"\x0fPayBatchRequest\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.meridian.v1.PaymentR\bpayments\x12\x16\n" +
 	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x127\n" +
 	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\tR\vincarnation\x12\x19\n" +
-	"\brun_keys\x18\x06 \x01(\bR\arunKeys\"\xb6\x01\n" +
+	"\brun_keys\x18\x06 \x01(\bR\arunKeys\x12+\n" +
+	"\x11fingerprint_masks\x18\a \x01(\fR\x10fingerprintMasks\"\xb6\x01\n" +
 	"\x10PayBatchResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.meridian.v1.AnswerR\aanswers\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x18\n" +

@@ -199,6 +199,13 @@ func (m *PayDatedBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FingerprintMasks) > 0 {
+		i -= len(m.FingerprintMasks)
+		copy(dAtA[i:], m.FingerprintMasks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FingerprintMasks)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.RunKeys {
 		i--
 		if m.RunKeys {
@@ -580,6 +587,13 @@ func (m *PayBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FingerprintMasks) > 0 {
+		i -= len(m.FingerprintMasks)
+		copy(dAtA[i:], m.FingerprintMasks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FingerprintMasks)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.RunKeys {
 		i--
 		if m.RunKeys {
@@ -888,6 +902,10 @@ func (m *PayDatedBatchRequest) SizeVT() (n int) {
 	if m.RunKeys {
 		n += 2
 	}
+	l = len(m.FingerprintMasks)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1040,6 +1058,10 @@ func (m *PayBatchRequest) SizeVT() (n int) {
 	}
 	if m.RunKeys {
 		n += 2
+	}
+	l = len(m.FingerprintMasks)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1748,6 +1770,37 @@ func (m *PayDatedBatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RunKeys = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintMasks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FingerprintMasks = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2853,6 +2906,37 @@ func (m *PayBatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RunKeys = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintMasks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FingerprintMasks = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -789,7 +789,9 @@ type LookUpKeysRequest struct {
 	state protoimpl.MessageState   `protogen:"open.v1"`
 	Keys  []*LookUpKeysRequest_Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// They count towards the limit on keys.
-	References    []*LookUpKeysRequest_Reference `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
+	References []*LookUpKeysRequest_Reference `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
+	// Says that the keys are those of a sheet's run, as in PayBatch, and asks for each one's deciding_key.
+	RunKeys       bool `protobuf:"varint,3,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +838,13 @@ func (x *LookUpKeysRequest) GetReferences() []*LookUpKeysRequest_Reference {
 		return x.References
 	}
 	return nil
+}
+
+func (x *LookUpKeysRequest) GetRunKeys() bool {
+	if x != nil {
+		return x.RunKeys
+	}
+	return false
 }
 
 type LookUpKeysResponse struct {
@@ -2223,7 +2232,9 @@ type LookUpKeysResponse_Result struct {
 	DuplicateOf string   `protobuf:"bytes,5,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
 	Matches     *Matches `protobuf:"bytes,6,opt,name=matches,proto3" json:"matches,omitempty"`
 	// Set if the key has no answer, but is taken by a refusal that a restore has left in doubt.
-	InDoubt       bool `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// With run_keys, the payer's key for the same row that was accepted, or else one that was cancelled, if there is any.
+	DecidingKey   string `protobuf:"bytes,8,opt,name=deciding_key,json=decidingKey,proto3" json:"deciding_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,6 +2316,13 @@ func (x *LookUpKeysResponse_Result) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *LookUpKeysResponse_Result) GetDecidingKey() string {
+	if x != nil {
+		return x.DecidingKey
+	}
+	return ""
 }
 
 type LookUpKeysResponse_Paid struct {
@@ -2512,12 +2530,13 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"hold_state\x18( \x01(\tR\tholdState\x12\x19\n" +
 	"\bended_by\x18) \x01(\tR\aendedBy\x12*\n" +
 	"\x0erefunded_minor\x18* \x01(\x03H\x00R\rrefundedMinor\x88\x01\x01B\x11\n" +
-	"\x0f_refunded_minor\"\xba\x02\n" +
+	"\x0f_refunded_minor\"\xd5\x02\n" +
 	"\x11LookUpKeysRequest\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x12H\n" +
 	"\n" +
 	"references\x18\x02 \x03(\v2(.meridian.v1.LookUpKeysRequest.ReferenceR\n" +
-	"references\x1at\n" +
+	"references\x12\x19\n" +
+	"\brun_keys\x18\x03 \x01(\bR\arunKeys\x1at\n" +
 	"\x03Key\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
@@ -2526,12 +2545,12 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x1a-\n" +
 	"\tReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\"\xcf\x04\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\xf2\x04\n" +
 	"\x12LookUpKeysResponse\x12@\n" +
 	"\aresults\x18\x01 \x03(\v2&.meridian.v1.LookUpKeysResponse.ResultR\aresults\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12B\n" +
 	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x12M\n" +
-	"\x0fpaid_references\x18\x04 \x03(\v2$.meridian.v1.LookUpKeysResponse.PaidR\x0epaidReferences\x1a\xf4\x01\n" +
+	"\x0fpaid_references\x18\x04 \x03(\v2$.meridian.v1.LookUpKeysResponse.PaidR\x0epaidReferences\x1a\x97\x02\n" +
 	"\x06Result\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12(\n" +
@@ -2539,7 +2558,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12!\n" +
 	"\fduplicate_of\x18\x05 \x01(\tR\vduplicateOf\x12.\n" +
 	"\amatches\x18\x06 \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12\x19\n" +
-	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x1aF\n" +
+	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12!\n" +
+	"\fdeciding_key\x18\b \x01(\tR\vdecidingKey\x1aF\n" +
 	"\x04Paid\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12(\n" +
 	"\x05entry\x18\x02 \x01(\v2\x12.meridian.v1.EntryR\x05entry\"V\n" +

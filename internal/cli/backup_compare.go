@@ -37,7 +37,7 @@ type compareBackupCommand struct {
 func (*compareBackupCommand) Help() string {
 	return `Lists the entries that an outpost made in an old copy of its data, and that the running outpost doesn't have. It also lists the tokens that only the old copy has as revoked. The entries moved no money, even if they were acknowledged, but a retry may have. A payment with the fields of one that came back without its key is marked, since that may be its retry. Run it on a replica's machine once the restore has ended. It leaves the old copy as it is, and needs room for two more in $TMPDIR.
 
-Paying the sheet pays no row twice: a row whose key has been paid since is passed over, and a client that sends its request again afterwards gets the sheet's payment as its answer, which for a dated payment, or one with a payee's name, may come with key_reused. Remove the rows that were made good in some other way first.
+Paying the sheet pays no row twice: a row whose key has been paid since is passed over, and a client that sends its request again afterwards gets the sheet's payment as its answer. Remove the rows that were made good in some other way first.
 
 Examples:
 

@@ -48,8 +48,7 @@ func TestASheetOfLostPaymentsLeavesAnAtomicBatchToItsSender(t *testing.T) {
 	o.run("backup compare late --replica mars/1 --sheet missing.csv --json", 0, `"rows":1,"left_out":2`)
 	o.run("pay --file missing.csv --run missing --json", 0, `"new":1,`)
 	o.run("pay --file both.csv --run both --atomic --json", 0, `"new":2,`)
-	// The sheet has no payee's name, so the key stops the first request without replaying it.
-	o.run(single, 1, "key_reused")
+	o.run(single, 0, `"replayed":true`)
 	o.run("balance mars:1 --json", 0, `"available_minor":"99400"`)
 }
 

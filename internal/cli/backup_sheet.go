@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet"
 	"meridian.example/meridian/internal/sheet/payrun"
@@ -44,7 +45,11 @@ func (s *writtenSheet) describe(w io.Writer) {
 // could tell whether that has been paid since, the rows of atomic batches, which a sheet could pay in part,
 // and any that would move another holder's money.
 func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, accounts *holders, shared entry.Number) (s *writtenSheet, err error) {
-	cells, err := keyCells(ctx, old, r.Home, shared)
+	keys, err := old.KeysAfter(ctx, shared)
+	if err != nil {
+		return nil, err
+	}
+	cells, err := keyCells(ctx, old, r.Home, shared, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +68,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			err = errors.Join(err, os.Remove(path))
 		}
 	}()
+	reader, takesMasks := old.KeyReader(), status.Outposts[r.Home].ReadsFormat >= uint32(ledger.Format6)
 	s = &writtenSheet{File: path, Why: map[string]string{}}
 	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key", "release_at"}) // out keeps the error
 	for first, continued := shared+1, false; ; {
@@ -90,9 +96,16 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 				continue
 			}
 			s.Rows++
-			release := "" // a time that has passed would be refused
+			again, release := request.For(&row.Entry), "" // a time that has passed would be refused
 			if at := row.ReleaseAt().UTC(); at.After(status.Clock.AsTime()) {
-				release = at.Format(time.RFC3339Nano)
+				again.Release, release = ledger.ReleaseAt(row.ReleaseAt()), at.Format(time.RFC3339Nano)
+			}
+			if takesMasks {
+				first, err := reader.Find(row.From, keys[row.Number])
+				if err != nil {
+					return s, err
+				}
+				cell = sheet.WithMask(cell, first.Fingerprint^again.Fingerprint())
 			}
 			_ = out.Write([]string{sheet.LostPrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), cell, release})
 		}
@@ -118,11 +131,7 @@ func whyNotPlain(e *entry.Entry, continued bool) string {
 
 // keyCells gives the original_key of each payment after the shared entries that has a key. If the old copy shows that a run
 // made the key, the cell says so, since that run may pay the same row under its other keys.
-func keyCells(ctx context.Context, old *ledger.Ledger, home entry.Outpost, shared entry.Number) (map[entry.Number]string, error) {
-	keys, err := old.KeysAfter(ctx, shared)
-	if err != nil {
-		return nil, err
-	}
+func keyCells(ctx context.Context, old *ledger.Ledger, home entry.Outpost, shared entry.Number, keys map[entry.Number]string) (cells map[entry.Number]string, err error) {
 	attempts, reserved, reader := map[entry.Number]uint32{}, map[uint64]entry.Number{}, old.KeyReader()
 	var block []ledger.Row
 	for _, n := range slices.Sorted(maps.Keys(keys)) {
@@ -151,15 +160,16 @@ func keyCells(ctx context.Context, old *ledger.Ledger, home entry.Outpost, share
 		}
 	}
 	runs, err := old.TracesOfRuns(ctx, shared, reserved)
+	cells = make(map[entry.Number]string, len(keys))
 	for n, key := range keys {
 		switch ofStaff, ofRun := runs[n]; {
 		case !ofRun || !sheet.IsRunKey(key):
-			keys[n] = sheet.KeyCell(key)
+			cells[n] = sheet.KeyCell(key)
 		case ofStaff:
-			keys[n] = sheet.RunKeyCell(sheet.StaffRun, key, attempts[n])
+			cells[n] = sheet.RunKeyCell(sheet.StaffRun, key, attempts[n])
 		default:
-			keys[n] = sheet.RunKeyCell(sheet.PrivateRun, key, attempts[n])
+			cells[n] = sheet.RunKeyCell(sheet.PrivateRun, key, attempts[n])
 		}
 	}
-	return keys, err
+	return cells, err
 }

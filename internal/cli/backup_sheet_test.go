@@ -93,6 +93,42 @@ func TestASheetOfLostPaymentsKnowsRenamedAccountsAndRetriedRows(t *testing.T) {
 	o.run("balance mars:1 --json", 0, `"available_minor":"69000"`)
 }
 
+func TestARunKnowsItsRowsThatWerePaidAgainAfterARestore(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("fault blackout mars", 0, "")
+	o.write("dated.csv", "reference,from,to,amount,release_at\nbonus,mars:1,earth:1,7.00,+1s\nlater,mars:1,earth:1,8.00,+30d\n")
+	const dated = "pay --file dated.csv --run dated --json --timeout 2m"
+	o.run(dated, 0, `"new":2,`)
+	o.write("wages.csv", "reference,from,to,amount,memo\nemp-1,mars:1,earth:1,300.00,Wage\n")
+	const payroll = "pay --file wages.csv --run march --retry-refused --timeout 2m"
+	o.run("account freeze mars:1", 0, "")
+	for range 11 {
+		o.run(payroll, 1, "frozen")
+	}
+	o.run("account unfreeze mars:1", 0, "")
+	o.run(payroll, 0, "")
+	o.awaitBackup("late", "mars/1")
+	o.destroyMars()
+	o.run(restoreMars+"--from-peers", 0, "opening balances")
+	o.bringMarsBack()
+	o.run("balance mars:1 --timeout 2m", 0, "")
+
+	o.run("backup compare late --replica mars/1 --sheet missing.csv --json", 0, `"rows":3,`)
+	text, err := os.ReadFile(o.path("missing.csv"))
+	o.check(err)
+	wage := regexp.MustCompile(`.*,run:11:(.*),\n`).FindStringSubmatch(string(text))
+	if wage == nil {
+		t.Fatalf("the sheet is\n%s", text)
+	}
+	o.write("missing.csv", strings.Replace(string(text), wage[0], "", 1))
+	o.run("pay --file missing.csv --run missing --json --timeout 2m", 0, `"new":2,`)
+	o.run("pay mars:1 earth:1 300 --memo Again --key "+wage[1], 0, "")
+	o.run(payroll, 1, "key_reused")
+	o.run(dated, 0, `"replayed":2,`)
+	o.run("balance mars:1 --json", 0, `"available_minor":"68500"`)
+}
+
 func TestEachLineageOfAVaultCanBeComparedAndDiscarded(t *testing.T) {
 	longtest.Slow(t)
 	o := newFork(t, false)

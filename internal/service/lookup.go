@@ -189,6 +189,15 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 				result.Outcome, result.Entry, result.Fingerprint = api.OutcomeAccepted, s.entry(&found.Row), found.Fingerprint
 			}
 		}
+		if in.RunKeys {
+			deciding, err := l.DecidingKeys(ctx, requests)
+			if err != nil {
+				return nil, err
+			}
+			for i, key := range deciding {
+				results[i].DecidingKey = key
+			}
+		}
 		out.PaidReferences, err = s.paidReferences(ctx, l, in.References)
 		return out, err
 	})

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"meridian.example/meridian/api"
@@ -8,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/ledger"
 )
 
 func TestOnlyStaffShareReferences(t *testing.T) {
@@ -41,4 +43,19 @@ func TestOnlyStaffShareReferences(t *testing.T) {
 	equal(t, "the references that a holder is told of", len(rig.Must(holder(7).LookUpKeys(ctx, ask))(t).PaidReferences), 0)
 	_, err := gateway.PayBatch(ctx, batch(3, 9, "no UUID"))
 	equal(t, "another kind of key", client.Reason(err), api.ReasonMalformed)
+}
+
+func TestOnlyStaffMayMaskAFingerprint(t *testing.T) {
+	n, ctx := rig.Start(t, rig.Options{Outposts: 1, Node: rig.Real}), rig.Context(t)
+	from, to := entry.NewAccount(0, 1), entry.NewAccount(0, 2)
+	cent, order := ledger.Request{From: from, To: to, Amount: 1}, ledger.Request{From: from, To: to, Amount: 500}
+	mask := binary.BigEndian.AppendUint64(nil, cent.Fingerprint()^order.Fingerprint())
+	for want, claims := range map[string]token.Claims{"": {Role: token.Operator}, api.ReasonKeyReused: {Role: token.Holder, Account: from}} {
+		c := n.Client(0, 0, client.Config{Token: n.Mint(claims)})
+		payment := &api.Payment{Key: string(claims.Role), From: n.Network.FormatAccount(from), To: n.Network.FormatAccount(to), AmountMinor: 1}
+		rig.Must(c.PayBatch(ctx, &api.PayBatchRequest{Atomic: true, Key: "batch of " + payment.Key, Payments: []*api.Payment{payment}, FingerprintMasks: mask}))(t)
+		payment.AmountMinor = 500
+		_, err := c.Pay(ctx, payment)
+		equal(t, payment.Key, client.Reason(err), want)
+	}
 }

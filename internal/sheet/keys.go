@@ -44,14 +44,31 @@ func RunKeyCell(by Maker, key string, attempt uint32) string {
 	return fmt.Sprintf("%s:%d:%s", by, attempt, key)
 }
 
+// maskMark comes before a cell's mask. An escaped key has no slash.
+const maskMark = "/mask/"
+
+// WithMask adds a row's Mask to its key's cell.
+func WithMask(cell string, mask uint64) string {
+	if mask == 0 {
+		return cell
+	}
+	return fmt.Sprintf("%s%s%016x", cell, maskMark, mask)
+}
+
 func isKeyCell(cell string) bool {
 	return strings.HasPrefix(cell, keyPrefix) || cell != "" && new(Payment).readKey(cell) == nil
 }
 
-// readKey undoes KeyCell and RunKeyCell. An empty cell gives no key.
+// readKey undoes KeyCell, RunKeyCell and WithMask. An empty cell gives no key.
 func (p *Payment) readKey(cell string) error {
 	if cell == "" {
 		return nil
+	}
+	if rest, digits, masked := strings.Cut(cell, maskMark); masked {
+		if p.Mask, _ = strconv.ParseUint(digits, 16, 64); WithMask(rest, p.Mask) != cell {
+			return fmt.Errorf("the original_key %q is not as `backup compare` wrote it", cell)
+		}
+		cell = rest
 	}
 	if by, rest, _ := strings.Cut(cell, ":"); Maker(by) == StaffRun || Maker(by) == PrivateRun {
 		number, key, _ := strings.Cut(rest, ":")

@@ -25,7 +25,9 @@ type Payment struct {
 	// KeyMaker says whether a run made that key, for the attempt OriginalAttempt at one of its rows.
 	KeyMaker        Maker
 	OriginalAttempt uint32
-	Release         ledger.ReleaseTime
+	// Mask turns the row's fingerprint into that of the request which first had OriginalKey.
+	Mask    uint64
+	Release ledger.ReleaseTime
 	// PastRelease is an execution date that has come. The row is paid at once, but an earlier run may have paid it for release then.
 	PastRelease ledger.ReleaseTime
 }

@@ -52,5 +52,5 @@ Each of these in `payrun` failed on the fifth release's code: `TestNoRowIsSentPa
 
 ## What is left
 
-A key of a run that is sent by hand after a restore, or from a sheet that [could not tell it for one](counted-uuids-taken-for-run-keys.md), is missed by its run if more than 8 refusals before it were forgotten. The search for duplicates still applies.
+The look-ahead of 8 keys has since been [replaced by a search](key-beyond-a-wide-hole.md).
 A refused key that the fifth release cancelled has no record of that.

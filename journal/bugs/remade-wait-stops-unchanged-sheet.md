@@ -13,4 +13,4 @@ At a restored outpost, a wait now also matches a payment that was sent with a ti
 
 **Cost.** Nine more bytes for each accepted key in a look-up.
 
-**What is left.** If the wait was over before that sheet was written, its payment has no date, and the row still stops its run until its wait is taken out.
+A wait that was over before that sheet was written had [a later fix](lost-row-forgets-name-and-wait.md).

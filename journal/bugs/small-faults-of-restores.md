@@ -1,10 +1,10 @@
 # Small faults of restores, vaults and the roster that are left
 
-Testers, all models, noted these without a script. Another model went through them by reading, and ran none on real processes. The first two and the ignored edit have marked tests, and there was no time to try a fix. Those that were fixed have files of their own.
+Testers, all models, noted these without a script. Another model went through them by reading, and ran none on real processes. Those that were fixed have files of their own.
 
 | Fault | Outcome |
 |---|---|
-| After the sheet of `backup compare` has paid a row, a retry with a `payee_name` gets `key_reused` | Left, and now in the command's help. A copy has only a hash of that name, so the sheet can't repeat it. Nothing is paid twice |
+| After the sheet of `backup compare` has paid a row, a retry with a `payee_name` gets `key_reused` | [Fixed since](lost-row-forgets-name-and-wait.md) |
 | For up to 10 s after a running outpost's vault is put back to an older copy, a cancellation answers `stored` | Left. The command is in the vault behind a gap, at which a restore stops and says so, and the next survey mends it. Seeing it sooner costs a request for each object |
 | One flipped bit in a file that two snapshots share leaves neither whole | Left. The vault has one copy of those bytes, and the restore refuses rather than guess |
 | A contact plan with no column of rates or delays is refused | The manual was unclear. The refusal keeps a column in other units from being ignored |

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/storage/keys"
@@ -46,7 +48,11 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 			own[row.Number] = c.text
 		default:
 			key := otherKey{c.text, found.Fingerprint}
-			if _, second := others[row.Number]; second { // a batch's and its row's, and nothing tells which is which
+			switch earlier, second := others[row.Number]; { // then they are a batch's and its row's
+			case !second || isBatchOf(&row.Entry, key.text, earlier.fingerprint):
+			case isBatchOf(&row.Entry, earlier.text, key.fingerprint):
+				continue
+			default: // nothing tells which is which
 				uses[key]++
 			}
 			others[row.Number] = key
@@ -81,6 +87,15 @@ func hasOnlyFieldsOf(e *entry.Entry, fingerprint uint64) bool {
 		atTime.Release, afterWait.Release = request.ReleaseAt(release), request.ReleaseAfter(release.Sub(e.AcceptedAt))
 	}
 	return fingerprint == atTime.Fingerprint() || fingerprint == afterWait.Fingerprint()
+}
+
+// isBatchOf reports whether a fingerprint is that of the batch in which a sheet of lost payments sends an entry under a key.
+func isBatchOf(e *entry.Entry, key string, fingerprint uint64) bool {
+	row := request.For(e)
+	if release := e.ReleaseAt(); release != 0 {
+		row.Release = request.ReleaseAt(release)
+	}
+	return fingerprint == xxh3.HashSeed(keys.AppendText(row.AppendFields(nil), key), request.BatchSeed)
 }
 
 // mayBeUnmarkedBatch reports whether two entries could begin one payer's atomic batch from before Format5, when no entry had extra fields.

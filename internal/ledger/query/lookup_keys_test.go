@@ -59,6 +59,12 @@ func TestAKeyIsGivenWhateverFollowsItsPayment(t *testing.T) {
 	// This is how a sheet of lost payments pays a dated one.
 	row := ledger.Request{From: customer, To: shop, Amount: 1, Release: ledger.ReleaseAfter(Day), Key: "row"}
 	want[o.Submit(&ledger.Batch{Atomic: true, Key: "its batch", Requests: []ledger.Request{row}})[0].Number] = row.Key
+	row.Release = ledger.ReleaseAt(o.Clock.Add(Day))
+	for _, c := range [][2]string{{"a", "b"}, {"d", "c"}} { // and these had a payee's name
+		row.Key = c[0]
+		want[o.Submit(&ledger.Batch{Atomic: true, Key: c[1], Requests: []ledger.Request{row}, Masks: []byte("any mask")})[0].Number] = row.Key
+		row.Release = 0
+	}
 	if got, err := o.KeysAfter(t.Context(), AccountsEach); err != nil || !maps.Equal(got, want) {
 		t.Errorf("it gives %v and %v, want %v", got, err, want)
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/keying"
@@ -27,6 +28,25 @@ func (r *KeyReader) FindReference(key string, payee entry.Account, bank entry.Ba
 	}
 	e, err := r.entry(at, number)
 	return at.row(at.home, number, e), err
+}
+
+// DecidingKeys takes each request's key for that of a sheet's row. It gives the payer's key for the same row that was accepted, or else one that was cancelled, or else "".
+func (qs *Queries) DecidingKeys(ctx context.Context, requests []request.Request) ([]string, error) {
+	asked, deciding := make([]keys.Key, len(requests)), make([]string, len(requests))
+	for i := range requests {
+		asked[i] = keys.Make(requests[i].From, requests[i].Key)
+	}
+	return deciding, qs.keys.Siblings(asked, qs.mu.RLocker(), ctx.Err, func(i int, k *keys.Key) (bool, error) {
+		found, _, _, err := qs.lookUp(k.Scope(), k.Text())
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return false, err
+		}
+		accepted := err == nil && found.Refusal == 0
+		if accepted || found.Refusal == request.Cancelled || found.InDoubt && found.Fingerprint == 0 {
+			deciding[i] = k.Text()
+		}
+		return accepted, nil
+	})
 }
 
 // TracesOfRuns finds the own payments after a number that sheets' runs made: those that used up a reference, and those for which reserved has

@@ -1,6 +1,7 @@
 package request
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -144,6 +145,11 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 	}
 	if format >= formats.V2 {
 		b.readVerdicts(r)
+	}
+	for i := 0; flags&masksFlag != 0 && i < count; i++ {
+		if mask := r.Fixed(MaskSize); mask != nil {
+			b.Rows[i].Fields ^= binary.BigEndian.Uint64(mask)
+		}
 	}
 	if flags&allowedFlag != 0 && r.Err() == nil {
 		for range r.Count() {

@@ -1,6 +1,8 @@
 package request
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -29,6 +31,7 @@ type Proposal struct {
 	needsV5 bool
 	// named lists the encoded rows that have a payee name.
 	named []namedPayee
+	masks []byte
 }
 
 // Prepare checks and encodes a batch, which needs no state, so that callers
@@ -83,6 +86,8 @@ const (
 	runKeysFlag
 	// bankFlag, from Format5 on, says that a bank follows the flags.
 	bankFlag
+	// masksFlag, from Format6 on, says that the batch's Masks follow the verdicts.
+	masksFlag
 )
 
 // batchFlags is the flags that a batch may have.
@@ -96,6 +101,9 @@ func batchFlags(f formats.Format) byte {
 	}
 	if f >= formats.V5 {
 		flags |= runKeysFlag | bankFlag
+	}
+	if f >= formats.V6 {
+		flags |= masksFlag
 	}
 	return flags
 }
@@ -144,6 +152,9 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	if b.RunKeys {
 		p.laterFlags |= runKeysFlag
 	}
+	if p.masks = slices.Clone(b.Masks); len(p.masks) > 0 {
+		p.laterFlags |= masksFlag
+	}
 }
 
 // append appends the batch as a command of that format has it.
@@ -151,7 +162,10 @@ func (p *Proposal) append(buf []byte, format formats.Format) []byte {
 	flagsAt := len(buf) + p.flagsAt
 	buf = append(buf, p.encoded...)
 	buf[flagsAt] |= p.laterFlags & batchFlags(format)
-	if buf = p.appendVerdicts(buf); len(p.allowed) == 0 {
+	if buf = p.appendVerdicts(buf); buf[flagsAt]&masksFlag != 0 {
+		buf = append(buf, p.masks...)
+	}
+	if len(p.allowed) == 0 {
 		return buf
 	}
 	buf[flagsAt] |= allowedFlag

@@ -58,6 +58,9 @@ type Batch struct {
 	Bank entry.Bank
 	// RunKeys says that the keys are those of a sheet's run. From Format5 on, an outpost pays each of its references to a payee from only one account.
 	RunKeys bool
+	// Masks is empty, or has MaskSize bytes for each row of an atomic batch that pays again what a restore has lost. From Format6 on they
+	// turn the row's fingerprint into that of the lost request, whose payee's name and wait no copy has.
+	Masks []byte
 	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
 	Prompt bool
 	// Incarnation, if set, asks the leader to turn the batch away unless that is the outpost's. It is not logged.
@@ -65,6 +68,9 @@ type Batch struct {
 	// NotAfter, if set, asks the leader to turn the batch away unless it can be accepted by then. It is not logged.
 	NotAfter entry.Time
 }
+
+// MaskSize is that of a fingerprint.
+const MaskSize = 8
 
 // Outcome is what became of a request.
 type Outcome uint8
@@ -250,6 +256,9 @@ func ValidKey(key string) bool {
 func (b *Batch) check() error {
 	if n := len(b.Requests); n == 0 || n > MaxBatch {
 		return fmt.Errorf("%w: it has %d rows, and needs 1 to %d", ErrBadBatch, n, MaxBatch)
+	}
+	if len(b.Masks) > 0 && (!b.Atomic || len(b.Masks) != MaskSize*len(b.Requests) || b.Requests[0].Key == "") {
+		return fmt.Errorf("%w: fingerprint_masks has %d bytes for each row of an atomic batch whose rows have keys", ErrBadBatch, MaskSize)
 	}
 	if b.RunKeys {
 		if err := b.checkRunKeys(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"meridian.example/meridian/api"
 )
@@ -88,6 +89,8 @@ func (r jsonReader) batch(b *api.PayBatchRequest, objects int) error {
 			return 5, r.text(&b.Incarnation)
 		case "run_keys", "runKeys":
 			return 6, r.flag(&b.RunKeys)
+		case "fingerprint_masks", "fingerprintMasks":
+			return 7, r.bytes(&b.FingerprintMasks)
 		}
 		return 0, nil
 	})
@@ -161,6 +164,19 @@ func (r jsonReader) time(into **timestamppb.Timestamp) error {
 	if *into = new(timestamppb.Timestamp); protojson.Unmarshal(value, *into) != nil {
 		return r.flaw("must be a time in RFC 3339")
 	}
+	return nil
+}
+
+func (r jsonReader) bytes(into *[]byte) error {
+	value, err := r.ReadValue()
+	if err != nil || value.Kind() == 'n' {
+		return err
+	}
+	var read wrapperspb.BytesValue
+	if protojson.Unmarshal(value, &read) != nil {
+		return r.flaw("must be base64")
+	}
+	*into = read.Value
 	return nil
 }
 

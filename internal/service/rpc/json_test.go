@@ -49,7 +49,7 @@ func fill(t *rapid.T, m protoreflect.Message) {
 
 var scalars = map[protoreflect.Kind]*rapid.Generator[any]{
 	protoreflect.StringKind: rapid.String().AsAny(), protoreflect.BoolKind: rapid.Bool().AsAny(), protoreflect.Int64Kind: rapid.Int64().AsAny(),
-	protoreflect.Uint64Kind: rapid.Uint64().AsAny(), protoreflect.Uint32Kind: rapid.Uint32().AsAny(),
+	protoreflect.Uint64Kind: rapid.Uint64().AsAny(), protoreflect.Uint32Kind: rapid.Uint32().AsAny(), protoreflect.BytesKind: rapid.SliceOf(rapid.Byte()).AsAny(),
 }
 
 func drawMessage(t *rapid.T, kinds ...proto.Message) proto.Message {

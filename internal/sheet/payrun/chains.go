@@ -74,11 +74,17 @@ func AttemptOf(key string, outcome func(key string) string) (attempt uint32) {
 	return attempt
 }
 
-// widestHole is how many unused keys in a row a look-up passes at a restored outpost. A hole arises when a key is sent by hand
-// after a restore has forgotten the refusals before it. Each key of the width costs every unpaid row one more look-up.
-const widestHole = 8
+// attemptOf undoes key.
+func (r *Row) attemptOf(key string) (uint32, error) {
+	first := uuid.MustParse(r.key(0))
+	id, err := uuid.Parse(key)
+	return binary.BigEndian.Uint32(first[12:]) ^ binary.BigEndian.Uint32(id[12:]), err
+}
 
 // walk shows visit the used keys of each row's chain, in order, up to one that was accepted. The rows are of one outpost.
+//
+// A chain has a hole if a key was sent by hand after a restore had forgotten the refusals before it.
+// So a restored outpost is asked for the key that decides each row, and the walk ends there.
 func (r *Run) walk(ctx context.Context, rows []*Row, visit func(row *Row, attempt uint32, answer *api.LookUpKeysResponse_Result)) error {
 	if len(rows) == 0 {
 		return nil
@@ -86,43 +92,46 @@ func (r *Run) walk(ctx context.Context, rows []*Row, visit func(row *Row, attemp
 	if err := r.beginTerm(ctx, rows[0]); err != nil {
 		return err
 	}
-	// A span is the attempts of one row that a round looks up, and reach is the last that the row is known to need.
+	// A span is the attempts of one row that a round looks up.
 	type span struct {
-		row                *Row
-		first, last, reach uint32
-	}
-	reachFrom := func(row *Row, unused uint32) uint32 {
-		if r.terms[row.From.Home()].restored() && !row.hasSender() {
-			return unused + widestHole
-		}
-		return max(unused, row.OriginalAttempt)
+		row                    *Row
+		first, count, deciding uint32
 	}
 	spans := make([]span, len(rows))
 	for i, row := range rows {
-		spans[i] = span{row: row, reach: reachFrom(row, 0)}
+		spans[i] = span{row: row, count: 1}
 	}
-	for len(spans) > 0 {
+	for holes := r.terms[rows[0].From.Home()].restored(); len(spans) > 0; holes = false {
 		asked, attempts := make([]*Row, 0, len(spans)), make([]uint32, 0, len(spans))
 		for _, s := range spans {
-			for attempt := s.first; attempt <= s.last; attempt++ {
-				asked, attempts = append(asked, s.row), append(attempts, attempt)
+			for i := range s.count {
+				asked, attempts = append(asked, s.row), append(attempts, s.first+i)
 			}
 		}
-		answers, err := r.ask(ctx, asked, api.MaxLookUps, func(i int, key *api.LookUpKeysRequest_Key) { key.Key = asked[i].key(attempts[i]) })
+		answers, err := r.askAs(ctx, holes, asked, api.MaxLookUps, func(i int, key *api.LookUpKeysRequest_Key) { key.Key = asked[i].key(attempts[i]) })
 		if err != nil {
 			return err
 		}
 		next := spans[:0]
 		for _, s := range spans {
-			paid := false
-			for attempt := s.first; attempt <= s.last; attempt, answers = attempt+1, answers[1:] {
-				if isUsed(answers[0]) && !paid {
-					visit(s.row, attempt, answers[0])
-					paid, s.reach = answers[0].Outcome == api.OutcomeAccepted, reachFrom(s.row, attempt+1)
+			if key := answers[0].DecidingKey; key != "" && s.row.hasReference() {
+				if s.deciding, err = s.row.attemptOf(key); err != nil {
+					return err
 				}
 			}
-			if !paid && s.last < s.reach {
-				next = append(next, span{s.row, s.last + 1, s.reach, s.reach})
+			paid, last, reach := false, s.first+s.count-1, s.row.OriginalAttempt
+			for i, answer := range answers[:s.count] {
+				if attempt := s.first + uint32(i); isUsed(answer) && !paid {
+					visit(s.row, attempt, answer)
+					paid, reach = answer.Outcome == api.OutcomeAccepted, max(reach, attempt+1)
+				}
+			}
+			switch answers = answers[s.count:]; {
+			case paid:
+			case last < reach:
+				next = append(next, span{s.row, last + 1, reach - last, s.deciding})
+			case last < s.deciding:
+				next = append(next, span{s.row, s.deciding, 1, s.deciding})
 			}
 		}
 		spans = next

@@ -9,7 +9,6 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/sheet"
 )
@@ -191,9 +190,14 @@ func TestADatedRowWhoseAnswerWasLostIsTheRunsOwn(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAKeySentByHandLiesBeyondTooWideAHole(t *testing.T) {
+func TestAKeySentByHandIsFoundBeyondAnyHole(t *testing.T) {
 	d := newDesk(t)
-	d.send(d.keyOf("r", widestHole+1), "Wage")
-	d.outposts[0] = reborn{d.outposts[0]}
-	knowntest.ExpectFailure(t, d.pay("one", "r,a:1,a:9,1.00,March wage") != "new", "the row is paid again")
+	restored := d.through(meddler{})
+	restored.outposts[0] = reborn{restored.outposts[0]}
+	for _, attempt := range []uint32{9, 70_000, 1<<32 - 1} {
+		reference := fmt.Sprint("r", attempt)
+		d.send(d.keyOf(reference, attempt), "Wage")
+		restored.expect("key_reused", "one", reference+",a:1,a:9,1.00,March wage")
+		restored.expect("replayed", "one", reference+",a:1,a:9,1.00,Wage")
+	}
 }

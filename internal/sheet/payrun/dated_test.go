@@ -8,7 +8,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/sheet"
@@ -74,11 +73,13 @@ func TestAWaitIsTheSameThoughARestoreMadeItsPaymentLater(t *testing.T) {
 	later.expect("key_reused key_reused", "one", "remade,a:1,a:9,1.00,Wage,+4d", "lost,a:1,a:9,2.00,Wage,")
 }
 
-// It looks like a row that was paid with no date, and has been given a wait since.
-func TestKnownIssueAWaitThatWasOverBeforeItsLostRowWasPaidStopsTheRun(t *testing.T) {
+func TestAWaitIsTheSameThoughItWasOverBeforeItsLostRowWasPaid(t *testing.T) {
 	d := newDesk(t)
-	d.withKeys().expect("new", "lost", "r,a:1,a:9,1.00,Wage,run:0:"+d.keyOf("r", 0))
+	again := Row{Payment: sheet.Payment{From: entry.NewAccount(0, 1), To: entry.NewAccount(0, 9), Amount: 1_00, Memo: "Wage"}}
+	first := again
+	first.Release = ledger.ReleaseAfter(72 * time.Hour)
+	d.withKeys().expect("new", "lost", "r,a:1,a:9,1.00,Wage,"+sheet.WithMask("run:0:"+d.keyOf("r", 0), first.fingerprint()^again.fingerprint()))
 	d.outposts[0], d.moreColumns = reborn{d.outposts[0]}, ",release_at"
-	got := d.pay("one", "r,a:1,a:9,1.00,Wage,+3d")
-	knowntest.ExpectFailure(t, got == "replayed", "the unchanged row is %s", got)
+	d.expect("replayed", "one", "r,a:1,a:9,1.00,Wage,+3d")
+	d.expect("key_reused", "one", "r,a:1,a:9,1.00,Wage,+4d")
 }

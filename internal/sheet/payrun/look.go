@@ -177,6 +177,11 @@ func (r *Run) lookUp(ctx context.Context, rows []*Row, ahead uint32) ([]*api.Loo
 
 // ask calls LookUpKeys for so many rows at a time. Fill adds the key to each row's payer.
 func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(row int, key *api.LookUpKeysRequest_Key)) ([]*api.LookUpKeysResponse_Result, error) {
+	return r.askAs(ctx, false, rows, perCall, fill)
+}
+
+// askAs is ask. With runKeys, each result also has the key that decides its row.
+func (r *Run) askAs(ctx context.Context, runKeys bool, rows []*Row, perCall int, fill func(row int, key *api.LookUpKeysRequest_Key)) ([]*api.LookUpKeysResponse_Result, error) {
 	if len(rows) == 0 {
 		return nil, nil
 	}
@@ -189,7 +194,7 @@ func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(row i
 	for first := 0; first < len(rows); first += perCall {
 		group.Go(func() error {
 			some, home := rows[first:min(first+perCall, len(rows))], rows[0].From.Home()
-			slab, request := make([]api.LookUpKeysRequest_Key, len(some)), &api.LookUpKeysRequest{Keys: make([]*api.LookUpKeysRequest_Key, len(some))}
+			slab, request := make([]api.LookUpKeysRequest_Key, len(some)), &api.LookUpKeysRequest{Keys: make([]*api.LookUpKeysRequest_Key, len(some)), RunKeys: runKeys}
 			for i, row := range some {
 				slab[i].Payer, request.Keys[i] = r.Network.FormatAccount(row.From), &slab[i]
 				fill(first+i, &slab[i])

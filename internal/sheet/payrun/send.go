@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -112,6 +113,11 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 		p.AllowDuplicate = row.allowed
 		request.Payments[i] = p
 	})
+	if s.atomic && slices.ContainsFunc(rows, func(row *Row) bool { return row.Mask != 0 }) {
+		for _, row := range rows {
+			request.FingerprintMasks = binary.BigEndian.AppendUint64(request.FingerprintMasks, row.Mask)
+		}
+	}
 	if s.atomic {
 		digest := sha256.New()
 		for i, p := range request.Payments {

@@ -40,6 +40,15 @@ func newIndex(tables []*table, f family) index {
 // candidates returns a list that has every section whose span includes k. It may also have
 // sections that end below k.
 func (x *index) candidates(k *Key) []*section {
+	n := x.begunBy(k)
+	if n == 0 {
+		return nil
+	}
+	return x.lists[x.bounds[n-1]:x.bounds[n]]
+}
+
+// begunBy counts the sections that begin at or below k.
+func (x *index) begunBy(k *Key) int {
 	// New time-ordered keys mostly fall in the last interval.
 	n := len(x.starts)
 	if n > 0 && k.words[0] <= x.starts[n-1] {
@@ -50,10 +59,7 @@ func (x *index) candidates(k *Key) []*section {
 			return k.less(&x.sections[i].first)
 		})
 	}
-	if n == 0 {
-		return nil
-	}
-	return x.lists[x.bounds[n-1]:x.bounds[n]]
+	return n
 }
 
 // bytes is about the memory that the index and its sections take, without

@@ -915,6 +915,8 @@ class LookUpKeysRequest:
     keys: list[LookUpKeysRequestKey] = field(default_factory=list)
     references: list[LookUpKeysRequestReference] = field(default_factory=list)
     """They count towards the limit on keys."""
+    run_keys: bool = False
+    """Says that the keys are those of a sheet's run, as in PayBatch, and asks for each one's deciding_key."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -970,6 +972,8 @@ class LookUpKeysResponseResult:
     matches: Matches | None = None
     in_doubt: bool = False
     """Set if the key has no answer, but is taken by a refusal that a restore has left in doubt."""
+    deciding_key: str = ""
+    """With run_keys, the payer's key for the same row that was accepted, or else one that was cancelled, if there is any."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1141,6 +1145,9 @@ class PayBatchRequest:
     run_keys: bool = False
     """Says that the keys are those of a sheet's run: UUIDs whose first 12 bytes stand for the run and the row's reference. A row with a new key is
     then invalid, as "payer_changed", if this outpost has paid its reference to the same payee from any account. Holders' tokens are left out of this."""
+    fingerprint_masks: bytes = b""
+    """For an atomic batch that pays again what a restore has lost: 8 bytes for each payment, big-endian. They are XORed into the fingerprint that its key
+    records, so that the key replays the lost request, with its payee_name and its wait. Holders' and banks' tokens are left out of this."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1167,6 +1174,7 @@ class PayDatedBatchRequest:
     not_after: Timestamp | None = None
     incarnation: str = ""
     run_keys: bool = False
+    fingerprint_masks: bytes = b""
 
 
 @dataclass(kw_only=True, slots=True)

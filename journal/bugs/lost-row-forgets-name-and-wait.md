@@ -1,0 +1,21 @@
+# A lost payment that was paid again no longer matched its request
+
+**Found by** models that tested restores and the clients.
+
+**How it showed.** The sheet of `backup compare` paid a lost request under its key. If that request had a `payee_name` or a wait, its sender's retry got `key_reused`.
+A row whose wait was over by then stopped its own run.
+
+**Cause.** A key records a fingerprint of its request. An entry has neither the name nor the wait, so the sheet sent another request, and the key recorded that one.
+
+**Fix.** The old copy still has the first fingerprint. The key's cell now carries its XOR with the row's, and the ledger applies that mask as it reads the command. So the key records just what it had before the restore.
+A mask, unlike the fingerprint itself, fits only the row as it was written: if a clerk changes the amount, the sender is not told that its own request was paid.
+Only operators and gateways may send one. A holder could otherwise pay a cent under a key that a gateway is about to use, and have it pass for the whole order.
+
+**Wrong guesses.** Taking the name from the old copy's account fails when the sender spelled it in another case. Ignoring names and waits at a restored outpost would replay a request that really differs.
+
+**The same mistake elsewhere.** `backup compare` told a row's key from its batch's by the row's plain fingerprint, so a second restore would have left masked rows out. It now knows the batch's fingerprint too.
+
+**Tests.** `keying.TestARetryWithAPayeeNameReplaysItsRowInTheSheet` and `payrun.TestAWaitIsTheSameThoughItWasOverBeforeItsLostRowWasPaid` were the marked tests, and now send the mask.
+On real processes, `cli.TestASheetOfLostPaymentsLeavesAnAtomicBatchToItsSender` used to expect `key_reused`, and `cli.TestARunKnowsItsRowsThatWerePaidAgainAfterARestore` has the waits.
+
+**Cost.** One field of a batch, and one flag in format 6. A sheet that is written or paid before the outpost is in format 6 behaves as before.
