@@ -194,7 +194,7 @@ func (env *Env) finish(err error) int {
 		if code = exit.code; exit.err == nil {
 			return code
 		}
-	case client.Unsettled(err) || errors.Is(err, context.DeadlineExceeded):
+	case unanswered(err):
 		code = exitUnsettled
 	case badValue(client.Reason(err)):
 		code = exitUsage
@@ -213,6 +213,10 @@ func (env *Env) finish(err error) int {
 		_ = env.Print(failure{err.Error(), client.Reason(err), answer != nil && answer.KeyMayBeLost}, nil) // there is nowhere left to report to
 	}
 	return code
+}
+
+func unanswered(err error) bool {
+	return err != nil && (client.Unsettled(err) || errors.Is(err, context.DeadlineExceeded))
 }
 
 // badValue reports whether a refusal's reason means that a value is invalid whatever the state of the ledger.

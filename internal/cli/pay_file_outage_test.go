@@ -1,0 +1,22 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
+)
+
+func TestARepeatInAnOutageDoesNotDenyWhatItsRunHasPaid(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.write("wages.csv", "reference,from,to,amount,pay_date\na,mars:1,earth:1,3.10,2020-01-01\n")
+	const pay = "pay --file wages.csv --run march --timeout "
+	o.run(pay+"2m", 0, "")
+	o.run("fault kill mars", 0, "")
+	repeat := o.command(pay + "1s")
+	out, _ := repeat.CombinedOutput()
+	if text := string(out); repeat.ProcessState.ExitCode() != exitUnsettled || strings.Contains(text, "Nothing was paid") || !strings.Contains(text, "same run name") {
+		t.Errorf("the repeat ended with %v: %s", repeat.ProcessState, text)
+	}
+}
