@@ -13,6 +13,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/sheet/xlsx"
 )
 
 // A column that the layout has no use for may still say that a row is not meant as it stands, in any language.
@@ -118,11 +120,8 @@ func watchExtraColumns(h *header, o Options) (*extraColumns, error) {
 // see is shown each row that would be paid.
 func (x *extraColumns) see(r record) {
 	for _, c := range x.columns {
-		cell := cellAt{row: r.row}
-		if c.place < len(r.cells) {
-			cell.text = r.cells[c.place]
-		}
-		switch why := r.unknown[c.place]; {
+		text, why := c.textIn(r)
+		switch cell := (cellAt{r.row, text}); {
 		case c.objection != nil:
 		case why != nil && c.holds != holdsLabels && c.holds != holdsFigures:
 			c.objection = fmt.Errorf("in row %d, the column %q %w", r.row, c.name, why)
@@ -130,6 +129,27 @@ func (x *extraColumns) see(r record) {
 			c.see(cell, x.payer.Home(), func() time.Time { return x.clocks.at(x.payer) })
 		}
 	}
+}
+
+// textIn gives the column's cell in a row, or says why that may hold more than its text.
+func (c *extraColumn) textIn(r record) (text string, _ error) {
+	stored := r.others[c.place]
+	if text = stored.Merged; text == "" && c.place < len(r.cells) {
+		text = r.cells[c.place]
+	}
+	switch {
+	case r.unknown[c.place] != nil:
+		return "", r.unknown[c.place]
+	case errors.Is(errors.Join(stored.Doubt, stored.Unclear), xlsx.ErrUncalculated):
+		return "", xlsx.ErrUncalculated
+	case c.holds != holdsPayDates:
+		return text, nil
+	case stored.Time.IsZero():
+		return text, stored.Doubt
+	case strings.Contains(text, ":"):
+		return words.Time(stored.Time.Round(time.Second)), nil
+	}
+	return stored.Time.Format(time.DateOnly), nil // a format may show the year in an era, or leave it out
 }
 
 func (c *extraColumn) see(cell cellAt, home entry.Outpost, now func() time.Time) {

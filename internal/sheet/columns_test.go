@@ -50,7 +50,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 		"a date that can't be read": {
 			"due / 15 May 09:00", "due / 15/05 09:00", "due / 15 May 9am", "due / 15 May 09.00", "due / 15-19 May 2027", "due / 15-19 May", "due / May 15-19",
 			"due / End of March 2027", "due / mid-March 2027", "due / last Friday of March 2027", "due / 4th Friday of March 2027", "due / Ende 03/2027",
-			"due / two weeks after 2027-03-05", "due / 2 weeks after March 2027",
+			"due / 4th Friday March 2027", "due / ٢٨ Mar 2027", "due / two weeks after 2027-03-05", "due / 2 weeks after March 2027",
 			"due / 令和9年5月25日", "due / R9.5.25", "due / 1-2 mai 2027",
 			"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May", "Scadenza / subito / 15/05/2027",
 		},

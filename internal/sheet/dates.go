@@ -47,8 +47,11 @@ var plainWord = regexp.MustCompile(`^((mon|tues?|wed(nes)?|thu(rs?)?|fri|sat(ur)
 	`(lun|mar|mercre|jeu|vendre|same)di|dimanche|lunes|martes|miércoles|jueves|viernes|sábado|domingo|日?[月火水木金土日]曜日|` +
 	`t|z|utc|gmt|[ecmp][sd]t|[cew]es?t|bst|st|nd|rd|th|at|de|г|[年月日년월일])$`)
 
-// ordinalOf matches the start of "1st of March". In "4th Friday of March" the number is no day.
+// ordinalOf matches the start of "1st of March".
 var ordinalOf = regexp.MustCompile(`(\d)(st|nd|rd|th) of `)
+
+// nthWeekday matches "4th Friday", whose number is no day.
+var nthWeekday = regexp.MustCompile(`\b[1-5](st|nd|rd|th)\W*(mon|tue|wed|thu|fri|sat|sun)`)
 
 // writtenDate is what a text in lower case has of a date.
 type writtenDate struct {
@@ -94,7 +97,7 @@ func dateReadings(text string) (readings []time.Time) {
 			add(n[1], month+1, n[0])
 			add(n[0], month+1, n[1])
 		}
-	case d.unknown > 0: // it may be an era, or move the date as "end of" does
+	case d.unknown > 0, nthWeekday.MatchString(text): // it may be an era, or move the date as "end of" does
 	case len(n) > 3, month != 0 && len(n) > 2: // a number is left over, so any could be the year
 	case month != 0 && len(n) == 2 && n[0] > 31:
 		add(n[0], month, n[1])

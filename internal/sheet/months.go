@@ -52,7 +52,7 @@ func namesMonth(identity string) bool {
 var (
 	// dateShape matches a date in any language, once its words are written w, its years y and its other numbers d.
 	dateShape = regexp.MustCompile(`^(w+[dy]w*|[dy]w+|w*dw*[dy]w*|yw+dw*|ydd?|ddy)$`)
-	datePart  = regexp.MustCompile(`[\pL\pM]+|\d+`)
+	datePart  = regexp.MustCompile(`[\pL\pM]+|\p{Nd}+`)
 )
 
 // CouldBeDate reports whether a spreadsheet could have made a text from a date. It goes by the shape alone, so emp-27 could be one.

@@ -18,6 +18,7 @@ import (
 	"unicode"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/sheet/xlsx"
 )
 
 // layout names a sheet's columns. Cells are handed on in this order.
@@ -45,6 +46,8 @@ type record struct {
 	doubt error
 	// unknown says, by place, why cells of columns that are not read may hold more than their text.
 	unknown map[int]error
+	// others has what a workbook knows of those cells.
+	others map[int]xlsx.Cell
 }
 
 // table is a sheet whose header has been found.

@@ -138,3 +138,11 @@ func TestAnExecutionDateHoldsMoneyBackOnlyWhileItIsAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestBytesThatAreNotTheDeclaredUTF8StopAPain001(t *testing.T) {
+	for _, label := range []string{"UTF-8", "utf8"} {
+		if got, err := read(painFile(t, "UTF-8", label, "é", "\xe9")); got != nil || err == nil {
+			t.Errorf("declared as %s: got %v, %v", label, got, err)
+		}
+	}
+}

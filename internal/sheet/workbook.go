@@ -100,24 +100,20 @@ func (w *worksheet) records(yield func(record) bool) {
 			places = append(places, place)
 		}
 	}
+	others := map[int]xlsx.Cell{}
 	for row, err := range w.Rows(places) {
-		r, read := record{row: row.Number, err: err}, min(len(row.Cells), len(w.places))
+		r, read := record{row: row.Number, err: err, others: others}, min(len(row.Cells), len(w.places))
 		for i, cell := range row.Cells[read:] {
-			if errors.Is(errors.Join(cell.Doubt, cell.Unclear), xlsx.ErrUncalculated) {
-				if r.unknown == nil {
-					r.unknown = map[int]error{}
-				}
-				r.unknown[places[read+i]] = xlsx.ErrUncalculated
-			}
+			others[places[read+i]] = cell
 		}
 		for i, cell := range row.Cells[:read] {
 			switch {
-			case w.columns[i] == "release_at" && !cell.Time.IsZero() && w.places[i] < len(row.Text):
+			case w.columns[i] == "release_at" && !cell.Time.IsZero() && !cell.Zoned && w.places[i] < len(row.Text):
 				// A date's text may have its day or its month first, and its number leaves no doubt.
 				if row.Text[w.places[i]] = words.Time(cell.Time.Round(time.Second)); errors.Is(cell.Unclear, xlsx.ErrFormat) {
 					cell.Unclear = nil
 				}
-			case w.columns[i] == "release_at" && cell.Date: // the library's text has an offset's digits wrong
+			case w.columns[i] == "release_at" && (cell.Date || !cell.Time.IsZero()): // the library's text has an offset's digits wrong
 				cell.Unclear = errors.New("has no date, or a format that adds what may be a time zone; enter it as text, like 2027-03-31T18:00+02:00")
 			case cell.Unclear == nil && cell.Date && w.columns[i] == "reference" && w.places[i] < len(row.Text):
 				r.unclear = errDateReference(strings.TrimSpace(row.Text[w.places[i]]))

@@ -106,7 +106,7 @@ func walk(source io.Reader, end func([]*part)) (line int, err error) {
 	marked := string(start) == mark || bytes.HasPrefix(start, []byte{0xff, 0xfe}) || bytes.HasPrefix(start, []byte{0xfe, 0xff})
 	d, w := xml.NewDecoder(words.NewTextReader(file)), walker{end: end}
 	d.CharsetReader = func(label string, text io.Reader) (io.Reader, error) {
-		if marked || strings.HasPrefix(strings.ToLower(label), "utf-16") { // its byte-order mark has been heeded already
+		if _, name := charset.Lookup(label); marked || strings.HasPrefix(name, "utf-") { // it has been decoded already
 			return text, nil
 		}
 		return charset.NewReaderLabel(label, text)

@@ -29,6 +29,10 @@ type Cell struct {
 	Date   bool // the number is shown as a date or a time
 	// Time is what the number stands for if it may be shown so, or else the zero time.
 	Time time.Time
+	// Zoned says that a format may add a time zone, so that Time may not be in UTC.
+	Zoned bool
+	// Merged is the text of a cell above that is merged down over this one. Time is then that cell's too.
+	Merged string
 }
 
 // lastDay is the number of the last date that a spreadsheet can show, 31 December 9999.
@@ -113,8 +117,22 @@ func (e *examiner) examine(r *storedRow, text []string) []Cell {
 		case cell.Number != "" && cell.Unclear == nil && !e.fits(&c, cell, shown):
 			cell.Unclear = errors.New("is a number in a column that is too narrow for it, so it shows as #### or is rounded; widen the column")
 		}
+		e.carryDown(r.Number, c.column, cell, shown)
 	}
 	return e.cells
+}
+
+// carryDown passes a merged cell's content on to the cells under it.
+func (e *examiner) carryDown(row, column int, cell *Cell, shown string) {
+	for i := range e.current {
+		switch o := &e.current[i]; {
+		case !o.merged || o.left != column:
+		case row == o.top:
+			o.text, o.time = shown, cell.Time
+		default:
+			cell.Merged, cell.Time = o.text, o.time
+		}
+	}
 }
 
 func notSeen(how error) error {
@@ -134,7 +152,6 @@ func (e *examiner) checkFormat(c *storedCell, cell *Cell, shown string) {
 	first := own.sectionsFor(cell)[0]
 	cell.Date = first.kind == dateSection || c.Type == "d"
 	switch {
-	case first.mayShowZone: // so its number may not be in UTC
 	case c.Type == "d":
 		cell.Time, _ = words.ParseTime(cell.Number) // a time of day alone stands for none
 	case (cell.Date || first.kind == unknownSection) && cell.value() > 0 && cell.value() <= lastDay:

@@ -211,6 +211,7 @@ func (f *format) sectionsFor(c *Cell) []section {
 // compare notes in a cell how a format may show it otherwise than the library, whose text goes by the section own.
 func (f *format) compare(c *Cell, own section) {
 	for _, s := range f.sectionsFor(c) {
+		c.Zoned = c.Zoned || s.mayShowZone
 		asStored := s.kind == generalSection || s.kind == textSection // the library drops the literals around these
 		switch {
 		case c.Number == "":

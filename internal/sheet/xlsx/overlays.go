@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -72,6 +73,9 @@ type overlay struct {
 	// reach is how many points a picture that has no last row extends below bottom.
 	reach  float64
 	merged bool
+	// text and time are a merged cell's, once its first row has been examined.
+	text   string
+	time   time.Time
 	covers error // if it hides all of its cells
 	change look  // otherwise, of a conditional format or a table's style
 	table  bool

@@ -1,0 +1,60 @@
+package sheet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/xuri/excelize/v2"
+
+	"meridian.example/meridian/internal/base/network"
+)
+
+func TestAPayDateIsJudgedByTheDayThatItsCellStores(t *testing.T) {
+	const march2, march25, from1904 = 46448, 46471, 1462 // of 2027
+	builtIn := func(number int) func(testBook, int) {
+		return func(b testBook, _ int) { b.style("F6", excelize.Style{NumFmt: number}) }
+	}
+	custom := func(code string) func(testBook, int) { return func(b testBook, _ int) { b.format("F6", code) } }
+	for name, c := range map[string]struct {
+		show   func(b testBook, day int)
+		hidden bool
+	}{
+		"a short date":    {show: builtIn(14)},
+		"a Japanese era":  {show: custom("[$-411]e.m.d")},
+		"an hour":         {show: custom("d mmm hh")},
+		"a hiding format": {show: custom(";;;"), hidden: true},
+		"a country's own format, from 1904": {show: func(b testBook, day int) {
+			b.must(b.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: new(true)}))
+			b.number("F6", fmt.Sprint(day-from1904))
+			builtIn(31)(b, day)
+		}},
+		"merged down from a spare row": {show: func(b testBook, day int) {
+			b.text("F6", "")
+			b.merge("F5:F6")
+			b.number("F5", fmt.Sprint(day))
+			b.format("F5", "d mmm hh")
+		}},
+	} {
+		for day, hasCome := range map[int]bool{march2: true, march25: false} {
+			b := payroll(t)
+			b.text("F3", "pay_date")
+			b.number("F6", fmt.Sprint(day))
+			c.show(b, day)
+			got, _, err := Payments(b.saved(), network.Reference(), Options{Now: march10})
+			if pays := hasCome && !c.hidden; pays && len(got) != 2 || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), "pay_date")) {
+				t.Errorf("%s, day %d: got %d payments, %v", name, day, len(got), err)
+			}
+		}
+	}
+}
+
+func TestAConditionalFormatCanGiveAReleaseTimeAZone(t *testing.T) {
+	expectRefusal(t, func(b testBook) {
+		b.text("F3", "release_at")
+		b.number("F4", "46477.75")
+		b.must(b.SetColWidth(firstSheet, "F", "F", 40))
+		b.style("F4", excelize.Style{NumFmt: 22})
+		b.condition("F4", excelize.ConditionalFormatOptions{Type: "formula", Criteria: "D4>0"}, excelize.Style{CustomNumFmt: new(`yyyy-mm-dd hh:mm "PST"`)})
+	}, `row 4: "release_at" has no date, or a format that adds what may be a time zone`)
+}
