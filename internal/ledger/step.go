@@ -75,11 +75,15 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	}
 	next.Confirmed = entry.Fit(next.Confirmed, l.Outposts)
 	l.mu.Lock()
+	catchingUp := l.recovery.CatchingUp()
 	if err = l.restorer.ClearStreams(); err == nil {
 		l.recovery.ForkIfSuspected()
 		l.tick(next)
 		l.clearer.EndSumming()
 		err = l.restorer.EndTail(l.batches.AuthorizeAgain)
+	}
+	if err == nil && catchingUp && !l.recovery.CatchingUp() {
+		err = l.clearer.WithdrawEarly()
 	}
 	if err == nil {
 		err = l.keys.BuildGuards()

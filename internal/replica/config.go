@@ -85,10 +85,12 @@ type Options struct {
 	LowDisk int64
 	// StepLimit is the ledger.Step.Limit that this replica proposes.
 	StepLimit int
-	Ledger    ledger.Options
-	Group     raftgroup.Options
-	Link      link.Options
-	Vault     vault.Options
+	// ReadsFormat is the newest format that this replica says it reads. With a lower one, the simulator stands in for the previous release.
+	ReadsFormat ledger.Format
+	Ledger      ledger.Options
+	Group       raftgroup.Options
+	Link        link.Options
+	Vault       vault.Options
 	// Memory is the budget that every part takes its share from.
 	Memory *memory.Budget
 }

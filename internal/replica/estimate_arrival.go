@@ -9,7 +9,7 @@ import (
 )
 
 // onArrival corrects an estimate for a payee whose home lets credits be spent as they arrive (R21). Such a
-// credit needs only its own stream and that outpost's own watermark, so no third outpost's silence matters.
+// credit needs only its own stream and the time of its stamp, so no third outpost's silence matters.
 func (o *outlook) onArrival(e Estimate, row ledger.Row, at entry.Outpost) Estimate {
 	from, there := row.Outpost, &o.statuses[at]
 	if e.Final || e.Cleared || from == at || slices.ContainsFunc(there.Alarms, holdsUpFinality) {
@@ -19,7 +19,7 @@ func (o *outlook) onArrival(e Estimate, row ledger.Row, at entry.Outpost) Estima
 		e.Cleared, e.Spendable = true, 0
 		return e
 	}
-	when := o.passes(at, row)
+	when := entry.Time(row.Stamp)
 	if o.watermark(from, at) >= row.Stamp { // it had arrived by the last status
 		when = max(when, min(there.Clock, o.Now))
 	} else {

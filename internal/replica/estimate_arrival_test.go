@@ -32,6 +32,9 @@ func TestWhenACreditCanBeSpentOnArrival(t *testing.T) {
 		"the same, for a far payee":   {silent(network.Ceres), network.Mars, 0, mars},
 		"the payee's home is silent":  {silent(network.Mars), network.Mars, 0, unknown},
 		"the payer's home has a lead": {func([]OutpostStatus) {}, network.Luna, time.Hour, time.Hour},
+		"the payee's home has a greater one": {func(statuses []OutpostStatus) {
+			statuses[network.Luna].Lead = 2 * time.Hour
+		}, network.Luna, time.Hour, time.Hour},
 		"advices are in force, and wait for a third outpost": {func(statuses []OutpostStatus) {
 			silent(network.Ceres)(statuses)
 			statuses[network.Luna].Cleared = entry.Stamp(noon.Add(-24 * time.Hour))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"log/slog"
 	"sync"
@@ -22,6 +23,7 @@ type gossip struct {
 	place
 	state       *state
 	host        Host
+	reads       ledger.Format
 	now         func() time.Duration
 	log         *slog.Logger
 	groupStatus func() raftgroup.Status
@@ -54,7 +56,7 @@ func newGossip(g *gossip) *gossip {
 
 // survey looks at the machine and the ledger's files, and may block.
 func (g *gossip) survey() *MemberStatus {
-	s := &MemberStatus{Slot: g.slot, ReadsFormat: byte(ledger.NewestFormat), SetAside: g.setAside()}
+	s := &MemberStatus{Slot: g.slot, ReadsFormat: byte(cmp.Or(g.reads, ledger.NewestFormat)), SetAside: g.setAside()}
 	if l := g.state.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
 		g.growth.observe(size{s.HistoryBytes + s.KeyBytes, l.Summary().Reading, g.net.Mission(g.now())})

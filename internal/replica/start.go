@@ -46,7 +46,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.keys = newKeyKeeper(&keyKeeper{place: here, state: state, ring: c.Keys, save: c.SaveKeys, log: c.Log})
 	r.gossip = newGossip(&gossip{
-		place: here, state: state, host: c.Host, now: now, log: c.Log, setAside: func() string { return raftgroup.SetAside(c.FS, c.Dir) },
+		reads: c.Options.ReadsFormat, place: here, state: state, host: c.Host, now: now, log: c.Log, setAside: func() string { return raftgroup.SetAside(c.FS, c.Dir) },
 		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, vault: r.vault.watch.report, keys: r.keys.report, onReplica: r.heardOf, onReplicas: r.space.update,
 	})
 	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}

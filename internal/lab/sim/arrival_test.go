@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -18,8 +19,18 @@ import (
 var farEarner = entry.NewAccount(Far, 1)
 
 // arrivalWorld is a calm world in which far has chosen credit on arrival.
-func arrivalWorld(t *testing.T) *World {
-	w := CalmWorld(t)
+func arrivalWorld(t *testing.T) *World { return CalmWorld(t).onArrival() }
+
+// format5World is a calm world in format 5, where two promises clear a credit that is far from final. A replica that starts again reads the newest format.
+func format5World(t *testing.T) *World {
+	t.Parallel()
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
+	w.Net.Format, w.Options.ReadsFormat = int(ledger.Format5), ledger.Format5
+	w.begin().Options.ReadsFormat = ledger.NewestFormat
+	return w
+}
+
+func (w *World) onArrival() *World {
 	w.opened = nil
 	w.choose(Far, entry.OnArrival)
 	return w
@@ -146,7 +157,7 @@ func TestACreditWaitsUntilTheOwnWatermarkHasPassedIt(t *testing.T) {
 // A step makes more final than it would otherwise read again, so the sums must keep ahead of the history.
 func TestTheChoiceIsMadeAsABacklogBecomesFinal(t *testing.T) {
 	longtest.Slow(t)
-	w := CalmWorld(t)
+	w := format5World(t)
 	w.Blackout(Third, true)
 	for range 6 {
 		w.Wait(w.Submit(w.Bulk(Near, 5000)))
@@ -190,7 +201,7 @@ func TestChoosingToWaitTakesNothingBack(t *testing.T) {
 // An earlier design forked here: a lost outpost's late datagram was spent after the cut had been proposed.
 func TestNothingClearsDuringAClosing(t *testing.T) {
 	longtest.Slow(t)
-	w := arrivalWorld(t)
+	w := format5World(t).onArrival()
 	w.promiseTogether(Near, Far)
 	kept := w.payWage()
 	w.awaitWage()
@@ -264,7 +275,7 @@ func TestALostSpenderCountsItsCreditsAgainBeforeItServes(t *testing.T) {
 	for _, rule := range []string{entry.OnArrival, entry.OnceFinal} {
 		for _, backedUp := range []bool{false, true} {
 			t.Run(fmt.Sprint(rule, backedUp), func(t *testing.T) {
-				w := arrivalWorld(t)
+				w := format5World(t).onArrival()
 				w.promiseTogether(Near, Far)
 				w.payWage()
 				w.spendWage()
@@ -285,6 +296,22 @@ func TestALostSpenderCountsItsCreditsAgainBeforeItServes(t *testing.T) {
 	}
 }
 
+// A restored outpost sums all that it holds, to find what it has spent.
+func TestARestoreClearsNoCreditBeforeItsStamp(t *testing.T) {
+	longtest.Slow(t)
+	w := arrivalWorld(t)
+	w.promiseTogether(Near, Far)
+	w.payWage()
+	w.pass(2 * lightTime)
+	w.destroy(Far)
+	w.restore(Far, nil, ledger.Restore{})
+	w.requireFirstServed(poor)
+	w.recovered(Far)
+	w.requireEarner(poor, 0)
+	w.requireCovered(0)
+	w.requireEarner(poor+wage, 0)
+}
+
 // requireFirstServed waits for the very command with which far serves again, and requires what the earner then has.
 func (w *World) requireFirstServed(available entry.Amount) {
 	w.t.Helper()
@@ -297,7 +324,7 @@ func (w *World) requireFirstServed(available entry.Amount) {
 // Only third survives, and it holds the debit without the wage. The cover is stamped under the promises, and so is far from final.
 func TestASpentCreditThatIsLostWithBothItsHoldersIsCovered(t *testing.T) {
 	longtest.Slow(t)
-	w := arrivalWorld(t)
+	w := format5World(t).onArrival()
 	w.promiseTogether(Near, Far)
 	w.Settle(Near) // so that far can make all final that it had shown, without the cover
 	w.pass(2 * lightTime)
@@ -335,7 +362,7 @@ func TestASpentCreditThatIsLostWithBothItsHoldersIsCovered(t *testing.T) {
 // Far's last disk ends with the debit, which is made again once far has reopened. The wage is not final by then.
 func TestATailThatSpentOnArrivalIsMadeAgainWithNoCover(t *testing.T) {
 	longtest.Slow(t)
-	w := arrivalWorld(t)
+	w := format5World(t).onArrival()
 	w.promiseTogether(Near, Far)
 	w.payWage()
 	w.awaitWage()

@@ -25,7 +25,11 @@ func CalmWorld(t *testing.T) *World { return CalmWorldOf(t, 1) }
 // CalmWorldOf is CalmWorld with a seed of the caller's choice.
 func CalmWorldOf(t *testing.T, seed uint64) *World {
 	t.Parallel()
-	w := NewWorld(t, loop.NewSim(seed), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
+	return NewWorld(t, loop.NewSim(seed), SmallNetwork(3, 3, func() time.Duration { return lightTime })).begin()
+}
+
+// begin starts a new world, and waits until a payment from each outpost is final.
+func (w *World) begin() *World {
 	w.Heal()
 	w.payEverywhere()
 	w.Converge()

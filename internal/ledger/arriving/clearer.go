@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
@@ -14,6 +16,7 @@ import (
 
 // Clearer says when credits clear on arrival, and has the accounts follow. Its methods need the lock.
 type Clearer struct {
+	Format   *formats.Current
 	State    *State
 	Sums     *Sums
 	Order    *order.State
@@ -29,6 +32,33 @@ type Clearer struct {
 func (c *Clearer) clears() bool {
 	r := c.Recovery
 	return (c.State.OnArrival(r.Home) || r.Summing || c.State.Ending) && r.Fork == "" && r.Suspects == 0 && !r.Closing.Frozen()
+}
+
+// due is the highest stamp whose time has come. The own watermark can't say that, since a lead or a promise puts it ahead of the clock.
+// A restored outpost sums beyond it, because covers and what format 5 has spent may lie there.
+func (c *Clearer) due() entry.Stamp {
+	if c.Format.Get() < formats.V6 || c.Recovery.CatchingUp() {
+		return history.Endless
+	}
+	return entry.Stamp(c.Order.Reading)
+}
+
+// WithdrawEarly takes back what a restored outpost has summed before its time, unless it is spent. It is for the step with which the outpost serves again.
+func (c *Clearer) WithdrawEarly() error {
+	for stream, count := range c.State.Counts {
+		if count <= c.Streams.Tip.Counts[stream] {
+			continue
+		}
+		last, _, err := c.Streams.View.Get(entry.Outpost(stream), count)
+		if err != nil {
+			return err
+		}
+		if last.Stamp > c.due() {
+			c.Withdraw()
+			break
+		}
+	}
+	return nil
 }
 
 // Follow starts or stops the clearing, before a step's work begins.
@@ -65,7 +95,7 @@ func (c *Clearer) Begin(limit, further int) Work {
 	} else {
 		p = &plan{
 			counts: s.Counts, through: s.Through, held: c.Streams.Counts(), final: c.Streams.Tip.Counts, ending: s.Ending,
-			own: order.SpendableUpTo(c.Order.Watermark), limit: entry.Number(limit), finalLimit: entry.Number(limit + further),
+			own: order.SpendableUpTo(c.Order.Watermark), due: c.due(), limit: entry.Number(limit), finalLimit: entry.Number(limit + further),
 		}
 		if p.frontier, _ = c.Recovery.Frontier(c.Order); c.tally == nil {
 			c.tally = &tally{home: c.Streams.Home}

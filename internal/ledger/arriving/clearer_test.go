@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/order"
@@ -61,15 +60,40 @@ func TestADatedCreditDoesNotClearOnArrival(t *testing.T) {
 	}
 }
 
-func TestKnownIssueThePayeesLeadClearsACreditBeforeItsStamp(t *testing.T) {
-	earth, mars := chosen(t)
+func TestNoCreditClearsBeforeItsStamp(t *testing.T) {
+	for name, ahead := range map[string]ledger.Control{
+		"the payee's lead":    {Lead: new(2 * time.Hour)},
+		"the payee's promise": {Plan: new(ledger.NewPlan(GenesisTime, Day, 0, 0))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			earth, mars := chosen(t)
+			Must(t, earth.Control(ledger.Control{Lead: new(time.Hour)}))
+			Must(t, mars.Control(ahead))
+			earth.Request(wage(7))
+			earth.Tick(time.Second)
+			mars.Hear(earth)
+			mars.Tick(58 * time.Minute)
+			wantArrived(t, mars, 0)
+			mars.Tick(2 * time.Minute)
+			wantArrived(t, mars, 7)
+		})
+	}
+}
+
+func TestWhatFormat5ClearedEarlyStaysSpendable(t *testing.T) {
+	earth, mars := NewOutpost(t, Earth), NewOutpost(t, Mars)
+	mars.Writes = ledger.Format5
+	mars.Step(ledger.Step{CommonFormat: ledger.Format5})
+	earth.Hear(mars)
+	Must(t, mars.Control(ledger.Control{Credit: entry.OnArrival}))
 	Must(t, earth.Control(ledger.Control{Lead: new(time.Hour)}))
 	Must(t, mars.Control(ledger.Control{Lead: new(2 * time.Hour)}))
-	earth.Request(wage(7))
-	earth.Tick(time.Second)
-	mars.Hear(earth)
-	early := mars.BalanceOf(miner).Ahead.Unspent
-	knowntest.ExpectFailure(t, early == 0, "%d can be spent an hour before its stamp", early)
+	for _, mars.Writes = range []ledger.Format{ledger.Format5, ledger.Format6} {
+		earth.Request(wage(7))
+		earth.Tick(time.Second)
+		mars.Hear(earth)
+		wantArrived(t, mars, 7)
+	}
 }
 
 func TestADebitLeavesRoomForACover(t *testing.T) {

@@ -93,8 +93,8 @@ type plan struct {
 	// counts and through are the State's. held and final are by stream too: the entries that are held, and those that are final.
 	counts, held, final []entry.Number
 	through, bounds     []entry.Stamp
-	// own is the highest stamp that the outpost's next entry may spend.
-	own entry.Stamp
+	// own is the highest stamp that the outpost's next entry may spend, and due the highest that may clear before it is final.
+	own, due entry.Stamp
 	// The step rereads up to limit entries of a stream. It may make up to finalLimit final, as far as frontier.
 	limit, finalLimit entry.Number
 	frontier          entry.Stamp
@@ -105,7 +105,7 @@ type plan struct {
 // goal is the stamp up to which a stream clears. While the clearing ends, a cursor moves only to keep ahead
 // of the final history, and only until that has passed every credit that had cleared.
 func (p *plan) goal(stream entry.Outpost, usable entry.Stamp) entry.Stamp {
-	goal := min(max(usable, p.bounds[stream]), p.own)
+	goal := min(max(usable, p.bounds[stream]), p.own, max(p.due, p.frontier, p.through[stream]))
 	if p.ending {
 		return min(goal, max(p.through[stream], p.frontier), slices.Max(p.through))
 	}
