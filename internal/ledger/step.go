@@ -123,6 +123,7 @@ func (l *Ledger) tick(next *Step) {
 	}
 	l.streams.CommonFormat = max(l.streams.CommonFormat, min(next.CommonFormat, l.format.Get()))
 	if !l.recovery.Recovering() {
+		l.restorer.ForgetOverduePlans()
 		l.followFavor(next)
 		l.order.Advance(l.streams.OwnCount())
 	}

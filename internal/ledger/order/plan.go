@@ -34,16 +34,18 @@ type Plan struct {
 	PromiseAt  entry.Time // when the promise is made: a little before Start
 	Until      entry.Time // what is promised: a little after End
 	Promised   bool
+	// Restored, from format 6 on, says that the plan came from a copy, and that the outpost has not known the time since.
+	Restored bool `json:",omitempty"`
 }
 
 // Repeats reports whether p asks for just what other does. The same blackout
 // with a longer drain is a plan of its own, which is how a promise is extended.
 func (p Plan) Repeats(other Plan) bool {
-	p.ID, p.Promised = other.ID, other.Promised
+	p.ID, p.Promised, p.Restored = other.ID, other.Promised, other.Restored
 	return p == other
 }
 
-// AddPlan schedules a conjunction. Repeating a plan changes nothing.
+// AddPlan schedules a conjunction. Repeating a plan only confirms it after a restore.
 func (s *State) AddPlan(p Plan) error {
 	switch {
 	case p.PromiseAt > p.Start || p.Start >= p.End || p.End > p.Until:
@@ -53,7 +55,9 @@ func (s *State) AddPlan(p Plan) error {
 	case p.Until > max(p.PromiseAt, s.Reading).Add(MaxPromise):
 		return errors.New("a promise can't be taken back, so it may reach at most 30 days ahead, notice and drain included")
 	}
-	if slices.ContainsFunc(s.Plans, p.Repeats) {
+	if i := slices.IndexFunc(s.Plans, p.Repeats); i >= 0 {
+		s.Plans = slices.Clone(s.Plans)
+		s.Plans[i].Restored = false
 		return nil
 	}
 	if len(s.Plans) >= MaxPlans {
@@ -115,13 +119,25 @@ func (s *Schedule) ForgetUnpromised() {
 	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), func(p Plan) bool { return !p.Promised })
 }
 
-// ForgetOverdue drops the plans whose promises are due, by the clock or by now, and have not been made. It counts them.
-func (s *State) ForgetOverdue(now entry.Time) int {
+// MarkRestored marks the plans whose promises have not been made.
+func (s *Schedule) MarkRestored() {
+	s.Plans = slices.Clone(s.Plans)
+	for i, p := range s.Plans {
+		s.Plans[i].Restored = !p.Promised
+	}
+}
+
+// ForgetOverdue drops the restored plans whose promises are due, and counts them. The rest are restored no more, unless the clock may be behind.
+func (s *State) ForgetOverdue(clockInDoubt bool) int {
+	if !slices.ContainsFunc(s.Plans, func(p Plan) bool { return p.Restored }) {
+		return 0
+	}
 	had := len(s.Plans)
-	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), func(p Plan) bool { return p.dueBy(max(s.Reading, now)) })
+	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), func(p Plan) bool { return p.Restored && s.due(p) })
+	for i, p := range s.Plans {
+		s.Plans[i].Restored = p.Restored && clockInDoubt
+	}
 	return had - len(s.Plans)
 }
 
-func (s *State) due(p Plan) bool { return p.dueBy(s.Reading) }
-
-func (p Plan) dueBy(t entry.Time) bool { return !p.Promised && p.PromiseAt <= t }
+func (s *State) due(p Plan) bool { return !p.Promised && p.PromiseAt <= s.Reading }

@@ -143,7 +143,6 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		if err := rc.openWith(m); err != nil {
 			return err
 		}
-		rc.forgetOverduePlans(c)
 		rc.leaveRoom() // or all that it must show again might not become final before its clock has passed the floor
 		rc.ReopenUnclaimed()
 	}
@@ -154,11 +153,11 @@ func (rc *Restorer) learn(m *closing.Move) error {
 	return nil
 }
 
-// forgetOverduePlans keeps a promise from going out as the recovery ends. Its plan may have been cancelled
+// ForgetOverduePlans keeps a promise from going out as the recovery ends. Its plan may have been cancelled
 // since the copy was made, and the operator would have no time to say so. If every outpost was lost the clock
-// may still be the copy's, so the closer's wall clock counts too. It needs the lock.
-func (rc *Restorer) forgetOverduePlans(c *closing.Closing) {
-	if rc.Format.Get() >= formats.V6 && rc.Order.ForgetOverdue(c.Proposed) > 0 {
+// may still be the copy's, so this lasts until the clock is in no doubt. It needs the lock.
+func (rc *Restorer) ForgetOverduePlans() {
+	if rc.Order.ForgetOverdue(rc.Streams.Doubts.Lasts(rc.Home)) > 0 {
 		rc.Log.Warn("a conjunction whose promise fell due before the restore ended has been dropped; plan it again if it is still to come")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -41,9 +40,9 @@ func TestARestoreMakesNoPromiseThatMayBeUnwanted(t *testing.T) {
 	}
 }
 
-// promisesOnceItsClockIsSet restores every outpost with clocks that stand at the backup's time, a day before a promise is due.
-// The closing is proposed so long after the backup, and the restore truly ends an hour after the promise was due.
-func promisesOnceItsClockIsSet(t *testing.T, proposed time.Duration) bool {
+// reopenedInDoubt restores every outpost with clocks that stand at the backup's time, a day before a promise is due.
+// The closing is proposed so long after the backup.
+func reopenedInDoubt(t *testing.T, proposed time.Duration) (*Outpost, ledger.Plan) {
 	o := NewFoundedOutposts(t)[Mars]
 	plan := ledger.NewPlan(o.Clock.Add(2*Day), 14*Day, Day, 0)
 	Must(t, o.Control(ledger.Control{Plan: &plan}))
@@ -51,14 +50,21 @@ func promisesOnceItsClockIsSet(t *testing.T, proposed time.Duration) bool {
 	decided := closingOfAll(o, 8)
 	decided.Proposed = o.Clock.Add(proposed)
 	Must(t, o.Control(ledger.Control{Move: &closing.Move{Learn: decided}}))
-	o.Tick(Day + time.Hour)
-	return int64(o.Summary().Watermark.Time) >= int64(plan.End)
+	o.Commit(ledger.WithDoubt((&ledger.Step{Limit: 1}).Command(o.Writes, o.Clock), true), nil)
+	return o, plan
 }
 
 func TestAPlanIsOverdueThoughEveryClockStandsAtItsBackup(t *testing.T) {
-	Want(t, "whether it has promised the blackout", promisesOnceItsClockIsSet(t, Day+time.Minute), false)
+	for _, proposed := range []time.Duration{Day + time.Minute, Day - time.Minute} {
+		o, plan := reopenedInDoubt(t, proposed)
+		o.Tick(Day + time.Hour)
+		Want(t, "whether it has promised the blackout", int64(o.Summary().Watermark.Time) >= int64(plan.End), false)
+	}
 }
 
-func TestKnownIssueAPlanThatFallsDueAsEveryOutpostReopensIsPromised(t *testing.T) {
-	knowntest.ExpectFailure(t, !promisesOnceItsClockIsSet(t, Day-time.Minute), "the promise went out as the clock was set")
+func TestAPlanThatIsMadeAgainAfterTheRestoreIsPromised(t *testing.T) {
+	o, plan := reopenedInDoubt(t, 0)
+	Must(t, o.Control(ledger.Control{Plan: &plan}))
+	o.Tick(Day + time.Hour)
+	Want(t, "whether it has promised the blackout", int64(o.Summary().Watermark.Time) >= int64(plan.End), true)
 }

@@ -95,6 +95,8 @@ func (rc *Restorer) Restore(r *Restore) error {
 	}
 	if r.Moved || rc.Format.Get() < formats.V6 {
 		rc.Order.ForgetUnpromised()
+	} else {
+		rc.Order.MarkRestored()
 	}
 	rc.Streams.LinkCursor = nil
 	rc.Keeper.NoteFormer()
