@@ -251,7 +251,7 @@ func (t *timekeeper) alarm(leading bool) (detail string) {
 			detail = explainAhead(-off)
 		}
 		if detail != "" && leading && c.InDoubt(t.doubted, uptime) {
-			detail += "; until then, new holds and dated payments with a wait get clock_in_doubt"
+			detail += "; until then, new holds, captures and dated payments with a wait get clock_in_doubt"
 		}
 	})
 	return detail

@@ -108,7 +108,7 @@ var advice = map[ledger.Reason]string{
 	ledger.BatchRefused:      "another payment of the atomic batch was refused, so the batch did not pay this one, or use its own key",
 	ledger.ReleaseInPast:     "the release time has passed, by the outpost's clock; give a later one, or none to pay at once",
 	ledger.ReleaseTooFar:     "the release time is over five years ahead",
-	request.ClockInDoubt:     "the outpost's clock may be behind, so it can't count a wait until it hears another outpost or an operator runs `meridian clock accept`; a dated payment can give a time instead",
+	request.ClockInDoubt:     "the outpost's clock may be behind, so it can't count a wait or tell whether a hold has expired until it hears another outpost or an operator runs `meridian clock accept`; a dated payment can give a time instead",
 	request.Cancelled:        "the key was cancelled, so it pays nothing",
 	request.UnknownHold:      "this outpost has no such hold",
 	request.HoldEnded:        "the hold has been captured or released already",

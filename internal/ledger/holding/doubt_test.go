@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/request"
@@ -56,4 +57,15 @@ func TestAClockInDoubtStopsNoPaymentThatGivesItsTime(t *testing.T) {
 	mars := NewFoundedOutposts(t)[Mars]
 	r := ledger.Request{From: customer, To: shop, Amount: 7, Key: "k", Release: ledger.ReleaseAt(mars.Clock.Add(Day))}
 	Want(t, "the payment", submitInDoubt(mars, &ledger.Batch{Requests: []ledger.Request{r}}).Outcome, ledger.Accepted)
+}
+
+func TestNoHoldIsCapturedByAClockInDoubt(t *testing.T) {
+	for cut, want := range map[time.Duration]request.Reason{3 * time.Hour: 0, 6 * time.Hour: request.HoldExpired} {
+		mars := NewFoundedOutposts(t)[Mars]
+		id := entry.ID{Stream: Mars, Number: mars.Request(hold(customer, shop, 7, 4*time.Hour)).Number}
+		batch := &ledger.Batch{Requests: []ledger.Request{{Kind: request.Capture, From: customer, To: shop, Amount: 7, Of: &id, Key: "k"}}}
+		Want(t, "a capture in doubt", submitInDoubt(mars, batch), ledger.Answer{Outcome: ledger.Invalid, Reason: request.ClockInDoubt})
+		mars.Tick(cut)
+		Want(t, "its refusal, once the clock has caught up", mars.Submit(batch)[0].Reason, want)
+	}
 }

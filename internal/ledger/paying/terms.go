@@ -21,8 +21,9 @@ func (ba *Applier) admit(r *request.Logged, tried entry.Amount) request.Reason {
 }
 
 // waitsInDoubt reports whether a request's wait would be counted from a clock that may be behind. The wait would then end early, when the clock catches up.
+// Such a clock can't tell whether a captured hold has expired either.
 func (ba *Applier) waitsInDoubt(r *request.Logged) bool {
-	return r.Release.IsWait() && ba.Own.InDoubt && ba.Format.Get() >= formats.V6
+	return (r.Release.IsWait() || r.Kind == request.Capture) && ba.Own.InDoubt && ba.Format.Get() >= formats.V6
 }
 
 // checkWait turns such a request away, unless it has an answer already.
