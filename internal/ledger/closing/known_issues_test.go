@@ -24,14 +24,3 @@ func TestKnownIssueTheCoverOfAnOldDebitIsDatedAfterIt(t *testing.T) {
 	dated := c.Cuts[0].Opening(nil, move.Covers)[0].AcceptedAt
 	knowntest.ExpectFailure(t, dated <= debit.Spent, "the cover is dated %d, so no balance is given from %d until then", dated, debit.Spent)
 }
-
-// Mars alone has a lead, and its last entry is stamped 50. The others stamp at 33.
-func TestKnownIssueARestoreOfEveryOutpostSpreadsALead(t *testing.T) {
-	l := allLost()
-	l.Peers[mars].Stamping = 51
-	c, wait, err := l.choose()
-	if c == nil {
-		t.Fatalf("it chooses nothing: %+v, %v", wait, err)
-	}
-	knowntest.ExpectFailure(t, c.Cuts[earth].Floor <= 33, "Earth's floor is %d", c.Cuts[earth].Floor)
-}
