@@ -1,6 +1,9 @@
 package ledger
 
-import "meridian.example/meridian/internal/base/contacts"
+import (
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+)
 
 // loadContacts makes an operator's contact plan the newest. Its version is chosen here, so that it follows
 // even one that arrived from another outpost while the command was on its way.
@@ -19,6 +22,13 @@ func (l *Ledger) adoptContacts(encoded []byte) error {
 		l.contacts = decoded
 	}
 	return err
+}
+
+// forgetContacts drops the contacts that were booked for the site which an outpost has moved from.
+func (l *Ledger) forgetContacts(moved entry.Outpost) {
+	if l.format.Get() >= Format6 {
+		l.contacts = l.contacts.Without(moved)
+	}
 }
 
 // followFavor applies a step's lead and promise, unless the favor was withdrawn while the step was on its way.

@@ -75,6 +75,9 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 				l.parts.Restore(l.partEnv(index))
 				shipping.Part.In(l.parts).Seen = c.Restore.Vault
 			}
+			if c.Restore.Moved { // its copy may have a plan that no other outpost has
+				l.forgetContacts(l.Home)
+			}
 			return nil
 		})
 	case c.Credit != "" && l.recovery.Unfit(): // it makes an entry, so like a payment it gets no answer that would settle its key

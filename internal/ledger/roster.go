@@ -51,8 +51,12 @@ func (l *Ledger) changeRoster(index uint64, c *Control) (answer, err error) {
 	if l.tokenEnded(c) {
 		return ErrRevoked, nil
 	}
+	before := *l.Roster
 	if refusal := l.clerk.Apply(c.Roster); refusal != nil {
 		return fmt.Errorf("%w: %w", ErrControl, refusal), nil
+	}
+	if m := c.Roster.Move; m != nil && l.Roster.Site(m.Slot).Edition != before.Site(m.Slot).Edition {
+		l.forgetContacts(m.Slot)
 	}
 	if len(l.Roster.Members) > l.Outposts {
 		l.widen(l.Roster.Names())

@@ -84,3 +84,18 @@ func CutOffBy(n *network.Network, dark entry.Outpost) (cut []entry.Outpost) {
 	}
 	return cut
 }
+
+// Without is p less the contacts of an outpost's links. Its version is just after p's, and is the same wherever it is
+// worked out, so it replaces p at every outpost and no plan that was loaded later.
+func (p *Plan) Without(o entry.Outpost) *Plan {
+	ends := func(id network.LinkID) bool { return id.From == o || id.To == o }
+	if !slices.ContainsFunc(p.Links(), ends) {
+		return p
+	}
+	next := &Plan{links: map[network.LinkID][]Contact{}}
+	for _, id := range slices.DeleteFunc(p.Links(), ends) {
+		next.links[id], next.from, next.favor = p.links[id], p.from, p.favor
+	}
+	next.findEnd()
+	return next.Replacing(p, p.version.By, 0)
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -43,5 +44,28 @@ func TestAPassThatHasMovedIsNotDropped(t *testing.T) {
 		if got := daily.DroppedBy(c.next, clock(c.now)); !slices.EqualFunc(got, c.dropped, same) {
 			t.Errorf("%s: it drops %v, want the passes at %v", name, got, c.dropped)
 		}
+	}
+}
+
+func TestAPlanWithoutAnOutpostKeepsTheRest(t *testing.T) {
+	const hour = entry.Time(time.Hour)
+	kept := network.LinkID{From: 0, To: 2}
+	var list []Contact
+	for _, id := range []network.LinkID{{From: 0, To: 1}, {From: 1, To: 0}, kept} {
+		list = append(list, Contact{Link: id, Start: 2 * hour, End: 3 * hour, Rate: 1e6, Delay: time.Second})
+	}
+	p, err := New(hour, list)
+	if err == nil {
+		p, err = p.Replacing(nil, 2, hour).Favoring(Favor{Notice: DefaultNotice})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	less, err := Decode(p.Without(1).Encoded())
+	if _, favors := less.Favor(); err != nil || !favors || less.Len() != 1 || !less.Gap(kept, hour) || less.Without(1) != less {
+		t.Errorf("what is left is %+v, %v", less, err)
+	}
+	if later := p.Replacing(p, 0, hour.Add(time.Second)); !less.Version().After(p.Version()) || less.Version().After(later.Version()) {
+		t.Errorf("its version is %+v, after %+v", less.Version(), p.Version())
 	}
 }

@@ -39,7 +39,7 @@ type Restore struct {
 	From *recovery.Standing `json:",omitempty"`
 	// Vault, from Format6 on, is how far the outpost's vault went when the restore read it. It is nil if the restore did without.
 	Vault shipping.Ends `json:",omitzero"`
-	// Moved, from Format6 on, says that the outpost has a new site, which its planned conjunctions don't darken.
+	// Moved, from Format6 on, says that the outpost has a new site, to which its planned conjunctions and contacts don't apply.
 	Moved bool `json:",omitempty"`
 	// Ruling settles the entries of a tail that a restore by format 3 may or may not have had.
 	Ruling recovery.Ruling `json:",omitempty"`

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
 
-func TestKnownIssueAMovedOutpostPromisesItsOldSitesGaps(t *testing.T) {
+func TestAMovedOutpostPromisesNoGapOfItsOldSite(t *testing.T) {
 	longtest.Slow(t)
 	w := distantWorld(t, fastLink)
 	now := w.missionTime()
@@ -30,5 +29,9 @@ func TestKnownIssueAMovedOutpostPromisesItsOldSitesGaps(t *testing.T) {
 	w.Require(w.missionTime() < p.end(0).Add(-2*notice), "the move took too long")
 	w.passUntil(p.end(0))
 	promised := w.ledgerOf(w.Leader(Far)).Summary().Promise.Time
-	knowntest.ExpectFailure(t, promised < entry.Stamp(p.start(1)), "far has promised a gap of links that it no longer has")
+	w.Require(promised < entry.Stamp(p.start(1)), "far has promised a gap of links that it no longer has")
+	for home := range entry.Outpost(len(w.Outposts)) {
+		links := w.ledgerOf(w.Leader(home)).Summary().Contacts.Links()
+		w.Require(len(links) == 0, "outpost %d still has contacts on %v", home, links)
+	}
 }
