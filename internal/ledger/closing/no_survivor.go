@@ -43,7 +43,8 @@ func (l *Leader) shownWithNoSurvivor(cuts []Cut, counts []entry.Number) (_ entry
 	if low >= high {
 		return high, nil
 	}
-	short, err := l.Rehearse(history.Rehearsal{Counts: counts, Spendable: slices.Repeat([]entry.Stamp{low}, len(counts))})
+	beyond := history.Hosts{{After: low - 1}} // it keeps what an account lacks there apart from what it lacks before
+	short, err := l.Rehearse(history.Rehearsal{Counts: counts, Hosts: beyond, Spendable: slices.Repeat([]entry.Stamp{low}, len(counts))})
 	if slices.ContainsFunc(short, func(s history.Shortfall) bool { return s.By >= low }) {
 		return high, err
 	}

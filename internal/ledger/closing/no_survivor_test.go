@@ -24,6 +24,7 @@ func TestWithNoSurvivorALeadBindsOnlyItsOutpost(t *testing.T) {
 			credit, debit := &w[ceres][2], &w[mars][4]
 			credit.Stamp, credit.To, credit.Amount = 44, entry.NewAccount(mars, 1), 7
 			debit.From, debit.Amount = credit.To, 7
+			w[mars][0].From, w[mars][0].Amount = credit.To, 1 // it has spent a lost one too
 		}, 50},
 	} {
 		t.Run(name, func(t *testing.T) {
