@@ -122,6 +122,10 @@ func (l *Ledger) tick(next *Step) {
 		l.streams.LinkCursor = slices.Clone(next.LinkCursor)
 	}
 	l.streams.CommonFormat = max(l.streams.CommonFormat, min(next.CommonFormat, l.format.Get()))
+	// Replicas differ in their empty rows, so Len only spares a small network the count.
+	if l.format.Get() >= Format6 && order.RoomFor(l.Outposts, l.accounts.Len()) > l.order.Room {
+		l.order.WidenRoom(order.RoomFor(l.Outposts, l.accounts.CountOpen()))
+	}
 	if !l.recovery.Recovering() {
 		l.restorer.ForgetOverduePlans()
 		l.followFavor(next)
@@ -209,7 +213,7 @@ func (l *Ledger) finalize(s *Summary, next *Step, tip history.Tip) (history.Step
 
 // finalUpTo is the frontier, unless that would make a credit spendable with no room for a cover between it and the next own entry.
 func (l *Ledger) finalUpTo(s *Summary) (entry.Stamp, error) {
-	frontier, spendable := s.Frontier, order.SpendableUpTo(s.Watermark.Time)
+	frontier, spendable := s.Frontier, s.Room.SpendableUpTo(s.Watermark.Time)
 	for stream := range entry.Outpost(l.Outposts) {
 		if s.Format < Format5 || frontier <= spendable || stream == l.Home {
 			continue

@@ -12,7 +12,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s := &Summary{
 		Index: index, Format: l.format.Get(), Reading: l.order.Reading, View: l.streams.View, Final: l.streams.Tip.Point,
 		Watermark: entry.Watermark{Count: l.streams.OwnCount(), Time: l.order.Watermark},
-		Usable:    l.order.Usable(l.Home), Heard: l.order.Heard,
+		Usable:    l.order.Usable(l.Home), Heard: l.order.Heard, Room: l.order.Room,
 		Lead: l.order.CurrentLead(), Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.ForkEnding(), Halted: st.Halted, LinkCursor: l.streams.LinkCursor,
 		Closings: st.Closings, V1Restores: st.V1Restores, Restorations: st.Restorations, Stuck: l.own.Manager.Stuck(),
 		Answer: l.restorer.Answer(), Recovering: l.recovery.Recovering(), CatchingUp: st.CatchingUp(), Rank: l.recovery.CurrentRank(), Fit: !l.recovery.Unfit(),

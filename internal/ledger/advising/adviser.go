@@ -84,7 +84,7 @@ func (ad *Adviser) clear(c advice.Chunk, credits []advice.Credit) {
 		return
 	}
 	// A debit must leave room for the covers of the credits that it spends, and not be dated before them.
-	ad.Order.Pass(c.Through + order.RoomForCovers - 1)
+	ad.Order.Pass(c.Through + ad.Order.Room.Stamps() - 1)
 	ad.Order.Observe(entry.Time(c.Through).Reading())
 	if ad.Accounts.Clear(c.Header, ad.Accounts.News(credits)) {
 		*coverage = coverage.With(c, ad.final)

@@ -95,7 +95,7 @@ func (c *Clearer) Begin(limit, further int) Work {
 	} else {
 		p = &plan{
 			counts: s.Counts, through: s.Through, held: c.Streams.Counts(), final: c.Streams.Tip.Counts, ending: s.Ending,
-			own: order.SpendableUpTo(c.Order.Watermark), due: c.due(), limit: entry.Number(limit), finalLimit: entry.Number(limit + further),
+			own: c.Order.Room.SpendableUpTo(c.Order.Watermark), due: c.due(), limit: entry.Number(limit), finalLimit: entry.Number(limit + further),
 		}
 		if p.frontier, _ = c.Recovery.Frontier(c.Order); c.tally == nil {
 			c.tally = &tally{home: c.Streams.Home}

@@ -3,7 +3,6 @@ package closing
 import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/ledger/order"
 )
 
 // A credit that has cleared on arrival (R21) is no advice. It says nothing of other streams, whose earlier entries may still
@@ -42,7 +41,7 @@ func (l *Leader) spendOnArrival(c *Closing, spendable, after []entry.Stamp) erro
 	}
 	for o, p := range l.participants() {
 		for s, stamp := range newest {
-			if stamp += order.RoomForCovers; !p.Recovering { // a survivor has cleared nothing above its own watermark
+			if stamp += l.Room.Stamps(); !p.Recovering { // a survivor has cleared nothing above its own watermark
 				stamp = min(stamp, p.AtPromise.Time)
 			}
 			if s != o && c.OnArrival&(1<<o) != 0 {

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/order"
 )
 
 // Streams is what an outpost holds, at one moment.
@@ -53,6 +54,8 @@ type Leader struct {
 	Random  func() uint64
 	// Wall is the wall clock. It dates a closing, and may keep a floor as high as the newest kept entry.
 	Wall entry.Time
+	// Room is this outpost's. It has a stamp for each cover, since the closer holds every kept opening.
+	Room order.Room
 	// Rehearse plays a rehearsal from the end of the final history.
 	Rehearse func(history.Rehearsal) ([]history.Shortfall, error)
 	// TailAfter gives the entries of this outpost's tail that follow its cut in a closing, as far as they are sure to be made again.

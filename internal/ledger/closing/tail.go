@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
-	"meridian.example/meridian/internal/ledger/order"
 )
 
 // A credit that seems lost may lie in a last disk's tail, which only its own outpost can see. Covering it
@@ -21,7 +20,7 @@ import (
 // A host must first see every tail that could have one of its credits. Until then a closing opens a vacant life in its
 // place, which holds finality before its tail, and a later closing opens it.
 //
-// If a host has too few stamps, lost streams with no tail wait as hosts too. If none has enough, covers may lie order.RoomForCovers after
+// If a host has too few stamps, lost streams with no tail wait as hosts too. If none has enough, covers may lie the closer's Room after
 // the advices that they stand for. From format 5 on no spending is that close to its credit, so the stream that lost a credit has room for it.
 
 // tails is the cuts that open in place, by index.
@@ -150,7 +149,7 @@ func (l *Leader) withGrace(spendable []entry.Stamp) []entry.Stamp {
 	spendable = slices.Clone(spendable)
 	for o, p := range l.participants() {
 		if p.spentAhead() {
-			spendable[o] += order.RoomForCovers
+			spendable[o] += l.Room.Stamps()
 		}
 	}
 	return spendable

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
 )
@@ -120,5 +121,26 @@ func TestANewClosingKnowsOfTails(t *testing.T) {
 		if c := propose(t, l); !c.KnowsTails() || c.ID == 0 {
 			t.Errorf("it proposes %+v", c)
 		}
+	}
+}
+
+// Mars and Ceres are lost, and each ends just before the advice on which Earth's accounts spent. Only Mars's clock had not passed that spending.
+func TestOverAMillionCoversAreDatedInTime(t *testing.T) {
+	longtest.Slow(t)
+	const advised, spent, accounts = 51, 40, 1_100_000
+	l := promised(mars)
+	l.Peers[ceres].Recovering, l.Room = true, order.RoomFor(3, accounts)
+	l.Peers[earth].FinalStamp, l.Peers[earth].Spendable = advised, advised
+	l.Rehearse = func(r history.Rehearsal) ([]history.Shortfall, error) {
+		short := make([]history.Shortfall, accounts)
+		for n := range uint32(accounts) {
+			spending := advised + l.Room.Stamps() + entry.Stamp(n)
+			short[n] = history.Shortfall{Account: entry.NewAccount(earth, n+1), By: min(spending-1, r.Spendable[earth]), Spent: spent}
+		}
+		return short, nil
+	}
+	c := &Closing{Cuts: []Cut{{Stream: mars, Count: 5}, {Stream: ceres, Count: 5, Dated: spent + 5}}}
+	if move, wait, err := l.cover(c); move != nil || wait.Reason != 0 || err != nil || c.Cuts[0].Covers != accounts {
+		t.Errorf("the cuts are %+v: %v, %v, %v", c.Cuts, move, wait, err)
 	}
 }

@@ -107,7 +107,7 @@ func (p *play) apply(e *entry.Entry, stream entry.Outpost, inTail int) {
 	if payer.money -= e.Amount + e.Reserves(); payer.money < 0 && !e.From.None() {
 		s := Shortfall{Account: e.From, By: min(e.Stamp-1, p.Spendable[stream]), Spent: e.AcceptedAt, InTail: inTail}
 		if inTail != 0 && p.ByDate != 0 {
-			s.tooLate = max(s.By-order.SpendableUpTo(e.Stamp-1), 0)
+			s.tooLate = max(s.By-(e.Stamp-order.RoomForCovers), 0)
 		}
 		if i := payer.short - 1; i < 0 || p.Hosts.Of(&p.short[i]) != p.Hosts.Of(&s) || p.short[i].InTail == 0 && inTail != 0 {
 			p.short = append(p.short, s)

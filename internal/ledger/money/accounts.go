@@ -73,6 +73,8 @@ type Accounts struct {
 	unsaved table.Bits
 	// namedUpTo saves searching for a free number: an entry has named every number up to it.
 	namedUpTo uint32
+	// open is the number of accounts whose openings are held, or 0 if they must be counted.
+	open int
 }
 
 // New gives the accounts of the outpost home before its first entry.
@@ -88,6 +90,18 @@ func New(home entry.Outpost) *Accounts {
 
 // Len is the number of accounts.
 func (as *Accounts) Len() int { return as.table.Len() }
+
+// CountOpen is the number of accounts whose openings are held. No background work may be running.
+func (as *Accounts) CountOpen() int {
+	if as.open == 0 {
+		for _, a := range as.table.stored.All() {
+			if a.Opened != 0 {
+				as.open++
+			}
+		}
+	}
+	return as.open
+}
 
 // NameBytes is about the length of all names.
 func (as *Accounts) NameBytes() int { return as.names.Checkpoint().Bytes() }
@@ -127,6 +141,9 @@ func (as *Accounts) Err() error { return as.unread }
 // Open records an account's opening.
 func (as *Accounts) Open(e *entry.Entry) {
 	a := as.change(e.To)
+	if as.open != 0 && a.Opened == 0 {
+		as.open++
+	}
 	a.Opened = e.Stamp
 	a.setName(as.names.Add(uint64(e.Stamp), e.Memo))
 }

@@ -49,7 +49,7 @@ func (as *Accounts) Drop(stream entry.Outpost, d *Dropped) {
 		}
 	}
 	for _, id := range d.Opened {
-		as.change(id).Opened = 0
+		as.change(id).Opened, as.open = 0, 0
 	}
 	if stream == as.home {
 		for id, frozen := range d.Frozen {

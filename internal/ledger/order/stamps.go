@@ -41,6 +41,8 @@ type Stamps struct {
 	Lead, FileLead time.Duration
 	// PlannedLead is the lead that the contact plan asks for, from format 2 on.
 	PlannedLead time.Duration `json:",omitzero"`
+	// Room is what the outpost leaves between a credit from elsewhere and a debit that spends it.
+	Room Room `json:",omitzero"`
 }
 
 // Observe takes in the clock reading of a command.

@@ -46,6 +46,7 @@ type Summary struct {
 	// FinalThrough is a stamp up to which all is final. The Frontier is only what may become so.
 	FinalThrough entry.Stamp
 	Lead         time.Duration
+	Room         order.Room
 	Plans        []order.Plan
 	// Contacts is the newest contact plan that the outpost has, or nil.
 	Contacts *contacts.Plan

@@ -64,7 +64,7 @@ func (rc *Restorer) Move(m *closing.Move) error {
 // leaveRoom moves the own watermark on by the room for covers. It needs the lock.
 func (rc *Restorer) leaveRoom() {
 	if rc.Format.Get() >= formats.V5 {
-		rc.Order.Pass(rc.Order.Watermark + order.RoomForCovers)
+		rc.Order.Pass(rc.Order.Watermark + rc.Order.Room.Stamps())
 	}
 }
 
