@@ -153,7 +153,7 @@ func (g *registrar) nextForOthers(p *rosterProgress) *roster.Command {
 		return nil
 	}
 	for o := range (r.Vacant &^ r.Retired()).All() {
-		if heard := &p.statuses[o]; quiet[o] < heardWithin && heard.Heard && !heard.Frozen && heard.LastClosing == p.Closings.ID() && p.keepsTime(o) {
+		if heard := &p.statuses[o]; quiet[o] < heardWithin && heard.Heard && !heard.Frozen && heard.LastClosing == p.Closings.ID() && p.keepsTime(o) && p.eclipses(o) == 0 {
 			return &roster.Command{Join: &entry.Motion{Of: o, Start: entry.Stamp(p.Reading.Add(p.longestRoundTrip(o)))}}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -24,6 +25,22 @@ type rosterProgress struct {
 func (p *rosterProgress) keepsTime(newcomer entry.Outpost) bool {
 	light := p.net.LightTime(newcomer, p.home)
 	return light != network.Unreachable && p.Usable[newcomer] > max(entry.OpeningsEnd(entry.TimeOf(p.net.Genesis)), entry.Stamp(p.Reading.Add(-2*light-2*heardWithin)))
+}
+
+// eclipses has the relays whose planned blackouts would cut a newcomer off, unless it has planned the same.
+// Its join would stop the finality that those plans were made to keep going.
+func (p *rosterProgress) eclipses(newcomer entry.Outpost) (relays entry.Outposts) {
+	for relay := range p.Roster.Current().All() {
+		for _, dark := range p.statuses[relay].Plans {
+			spans := func(own ledger.Plan) bool {
+				return own.Until >= dark.End && (own.Promised || own.PromiseAt <= dark.Start)
+			}
+			if dark.End > p.Reading && !slices.ContainsFunc(p.statuses[newcomer].Plans, spans) && slices.Contains(contacts.CutOffBy(p.net, relay), newcomer) {
+				relays |= 1 << relay
+			}
+		}
+	}
+	return relays
 }
 
 // longestRoundTrip is the least time for a join to reach every member, and for their reports to reach the newcomer.
@@ -106,6 +123,8 @@ func (p *rosterProgress) standingOf(o entry.Outpost) (state, step string, awaite
 		return api.MemberLeaving, "the outposts that stay need another path between them", p.cutOff(o)
 	case r.Leaving.Has(o):
 		return api.MemberLeaving, fmt.Sprintf("it closes its accounts into %s, which must be open at an outpost that stays", p.net.FormatAccount(r.Into(o))), 0
+	case r.Vacant.Has(o) && p.eclipses(o) != 0:
+		return api.MemberJoining, roster.StepWhileEclipsed, p.eclipses(o)
 	case r.Vacant.Has(o):
 		return api.MemberJoining, roster.StepWhileVacant, 1 << sponsor
 	case r.First(entry.Join, o) == nil || heard.Heard && !heard.Roster.Aside || p.View.Count(o) > 0:

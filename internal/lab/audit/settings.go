@@ -75,7 +75,7 @@ func compareRoster(ctx context.Context, checker *check.Checker, c *client.Client
 		if m == nil { // the roster is growing at this moment
 			return nil
 		}
-		if m.Step != roster.StepWhileVacant {
+		if m.Step != roster.StepWhileVacant && m.Step != roster.StepWhileEclipsed {
 			shown.Joined |= 1 << o
 		}
 		if m.State == api.MemberLeaving || m.State == api.MemberRetired {
