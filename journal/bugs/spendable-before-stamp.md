@@ -1,17 +1,18 @@
-# With credit on arrival, a credit is spent before its stamp
+# With credit on arrival, a credit was spent before its stamp
 
-This is open.
+A tester, a model, gave Earth a lead of 5 hours and Luna one of 6. Luna spent a credit from Earth five hours before its stamp. The manual says that a payee can't. No money was wrong, since the debit still sorted after the credit.
 
-A tester, a model, gave Earth a lead of 5 hours and Luna one of 6. Luna spent a credit from Earth five hours before its stamp. The manual says that a payee can't. No money is wrong, since the debit still sorts after the credit.
+**Cause.** `Clearer.Begin` cleared up to the outpost's own watermark, which includes its lead and its promise. `outlook.onArrival` made its estimates the same way.
 
-**Cause.** `Clearer.Begin` clears up to the outpost's own watermark, as R21 says. That watermark includes its lead and its promise.
+**Fix.** From format 6 the clearing also stops at the highest of the committed clock, the frontier and what had cleared already. The estimate is never before the stamp.
+A credit that is final is still spendable before its stamp, which takes a lead or a promise at every outpost.
 
-**An attempt.** From format 6, the clearing also stopped at the highest of the committed clock, the frontier and what had cleared already, except while a restore sums. The ledger's tests passed, with the test below unmarked.
-But four fault tests of the simulator clear a wage under two promises, to get a credit that is spendable and far from final:
-`TestTheChoiceIsMadeAsABacklogBecomesFinal`, `TestNothingClearsDuringAClosing`, `TestASpentCreditThatIsLostWithBothItsHoldersIsCovered` and `TestATailThatSpentOnArrivalIsMadeAgainWithNoCover`.
-They could no longer set their cases up. A restore must still handle those cases for data of format 5, and no replacements as strict were written. So the change was taken out.
+A restored outpost must sum beyond its clock, since covers and the credits that format 5 spent may lie there. That would have brought the bug back at each restore.
+So if it has summed any such credit, it withdraws what is unspent as it begins to serve, and clears afresh.
 
-**What a fix needs.** Those tests must make their wage in format 5. `outlook.onArrival` must not estimate a time before the stamp.
-Even then, a credit is spendable before its stamp if it is final by then, which takes a lead or a promise at every outpost.
+**An earlier attempt** was taken out, because four fault tests of the simulator set their cases up through this bug. They and `TestALostSpenderCountsItsCreditsAgainBeforeItServes` now make their wage in format 5, and restore in format 6.
 
-**Test.** `arriving.TestKnownIssueThePayeesLeadClearsACreditBeforeItsStamp`.
+**Tests.** `arriving.TestNoCreditClearsBeforeItsStamp`, `arriving.TestWhatFormat5ClearedEarlyStaysSpendable`, `sim.TestARestoreClearsNoCreditBeforeItsStamp` and a case of `replica.TestWhenACreditCanBeSpentOnArrival` each fail without their part.
+On real processes the tester's case shows before the fix, and holds after it.
+
+**Cost.** A payee with a lead now waits for the payer's lead. After such a restore, arrived credits that are unspent wait for a step or more again.

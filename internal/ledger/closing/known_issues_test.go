@@ -24,3 +24,14 @@ func TestKnownIssueTheCoverOfAnOldDebitIsDatedAfterIt(t *testing.T) {
 	dated := c.Cuts[0].Opening(nil, move.Covers)[0].AcceptedAt
 	knowntest.ExpectFailure(t, dated <= debit.Spent, "the cover is dated %d, so no balance is given from %d until then", dated, debit.Spent)
 }
+
+// Both survivors have a lead of 5. Mars has none, and every clock is at 50.
+func TestKnownIssueARestoredOutpostTakesOnItsSurvivorsLead(t *testing.T) {
+	l := promised(mars)
+	for _, p := range l.Peers {
+		p.Lead, p.Stamping = 5, 55
+	}
+	l.Peers[mars].Lead, l.Peers[mars].Stamping = 0, 50
+	floor := propose(t, l).Cuts[0].Floor
+	knowntest.ExpectFailure(t, floor <= 50, "Mars's floor is %d", floor)
+}
