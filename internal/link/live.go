@@ -297,15 +297,16 @@ func (s *liveLane) flushLive(now time.Duration) {
 	}
 	payload = s.incarnations.appendLabels(payload, len(s.in))
 	k := s.ShardsFor(len(payload))
-	parity := s.liveParity(k, entries, period/2)
+	spread := max(min(period, s.passLeft(now))/2, 1)
+	parity := s.liveParity(k, entries, spread)
 	if overfull {
 		parity = min(parity, affordableParity(k, s.loss()))
 	}
 	st := &pace.Job{Stripe: s.Cut(frame.Live, payload, parity)}
 	if s.long() && s.busy() {
-		st.Gap = period / 2 / time.Duration(k+parity)
+		st.Gap = spread / time.Duration(k+parity)
 	} else if s.long() && parity > 0 {
-		st.Gap, st.SpreadFrom = period/2/time.Duration(parity), k
+		st.Gap, st.SpreadFrom = spread/time.Duration(parity), k
 	}
 	if overfull {
 		st.Gap = 0

@@ -16,6 +16,9 @@ const (
 	// In a gap, announcements are sent gapFloods times more rarely than on a dark link. They would be
 	// most of its bytes, and only a link that is lit in one direction needs them to be found.
 	gapFloods = 5
+	// A tick comes within the first 1/partsOfPass of a pass. Sending at its very start would lose the announcements
+	// whenever the clock is a little fast. That makes ticks at most mostHaste times as frequent.
+	partsOfPass, mostHaste = 8, 50
 )
 
 // evidence is what was last observed of a link, if that says anything about a pass. Darkness in a
@@ -51,6 +54,41 @@ func (s *channel) missedPass(now time.Duration) (missed policy.Span, ok bool) {
 // passLeft is how long the link can go on sending before a planned gap.
 func (s *channel) passLeft(now time.Duration) time.Duration {
 	return s.schedule.passEnd(s.link, now) - now
+}
+
+// untilNextTick is a whole tick, unless a short pass would be much spent by then.
+func (l *Links) untilNextTick() time.Duration {
+	now, wait := l.now(), l.timing.tick
+	for _, s := range l.out {
+		if l.leading && l.schedule.gap(s.link.ID(), now) {
+			start := l.schedule.gapEnd(s.link, now)
+			wait = min(wait, start-now+(l.schedule.passEnd(s.link, start)-start)/partsOfPass)
+		}
+	}
+	return max(wait, l.timing.tick/mostHaste)
+}
+
+// followPass has the pacer stop where the pass ends, which may be between two ticks. What left after that would
+// count as sent, and then as lost by the link.
+func (s *channel) followPass(now time.Duration) {
+	ends := pace.Ends{Live: pending} // for the probes
+	if s.state != resting {
+		end := s.schedule.passEnd(s.link, now)
+		ends = pace.Ends{Live: end, Runs: end}
+	}
+	if ends != s.laneEnds {
+		s.laneEnds = ends
+		s.paced.SendUntil(ends)
+	}
+}
+
+// noteInboundGaps tells the receivers which silences are planned.
+func (l *Links) noteInboundGaps(now time.Duration) {
+	for _, in := range l.in {
+		if in != nil && l.schedule.gap(in.link.ID(), in.sentAt(now)) {
+			in.gapAt.Store(int64(now))
+		}
+	}
 }
 
 // sendGapProbe is all that the live lane does in a planned gap. It sends a few bytes, so that the far

@@ -18,6 +18,7 @@ type receiver struct {
 	link      network.Link
 	timing    timing
 	lightTime atomic.Int64  // the link's, as well as the control loop knows it
+	gapAt     atomic.Int64  // the last tick at which the plan had nothing arriving
 	longerBy  time.Duration // than the opposite link's delay, in the network file
 	clock     func() entry.Time
 	keeper    *keeper
@@ -153,6 +154,8 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 	if now-r.lastHeard > r.silence {
 		r.litSince, r.ahead = now, nil
 		r.opener.Outage()
+	} else if now-r.lastHeard > r.timing.edge && time.Duration(r.gapAt.Load()) > r.lastHeard {
+		r.opener.Outage() // the probes that went into a short gap are no loss
 	}
 	r.lastHeard, r.everHeard = now, true
 	if shard.Lane == frame.Beacon {

@@ -93,7 +93,7 @@ func (r *repairLane) feed(now time.Duration) {
 	if r.lastReason, r.urgentDue = choice.Reason, choice.Ahead; choice.Reason == policy.Nothing || runs >= weave && !choice.Ahead {
 		return
 	}
-	r.paced.RunGap.Store(int64(r.runGap(link)))
+	r.paced.RunGap.Store(int64(r.runGap(link, now)))
 	switch g := r.backlog.groups[choice.Group]; {
 	case r.cutAt != r.policy.Restarts || !r.sendable(g):
 		r.planDue = true
@@ -116,9 +116,9 @@ func (r *repairLane) policyLink(weave int, now time.Duration) *policy.Link {
 	}
 }
 
-// runGap spreads a small backlog over a round trip, on a short link that has dropped most of it. A link that is
+// runGap spreads a small backlog over a round trip or the rest of a pass, on a short link that has dropped most of it. A link that is
 // far slower than stated takes only a queue's worth from each burst. On a long one, extras fill that time.
-func (r *repairLane) runGap(link *policy.Link) time.Duration {
+func (r *repairLane) runGap(link *policy.Link, now time.Duration) time.Duration {
 	if !r.backlog.swamped || r.long() {
 		return 0
 	}
@@ -126,7 +126,7 @@ func (r *repairLane) runGap(link *policy.Link) time.Duration {
 	for _, g := range r.backlog.groups {
 		shards += link.Whole(&g.Group)
 	}
-	return r.roundTrip() / time.Duration(shards)
+	return min(r.roundTrip(), r.passLeft(now)) / time.Duration(shards)
 }
 
 // read runs work on the build loop, and then its result on the control loop, unless the lane has dropped its groups meanwhile.

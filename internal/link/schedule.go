@@ -77,6 +77,11 @@ func (c schedule) began(id network.LinkID, t time.Duration) time.Duration {
 	return c.local(at + 1)
 }
 
+// gapEnd is the end of the gap that a link is in at t.
+func (c schedule) gapEnd(link network.Link, t time.Duration) time.Duration {
+	return c.local(c.of(link.ID()).Window(link, c.origin.Add(t)).Start)
+}
+
 // passEnd is the end of the pass that a link is in at t.
 func (c schedule) passEnd(link network.Link, t time.Duration) time.Duration {
 	at := c.origin.Add(t)

@@ -21,6 +21,8 @@ type sender struct {
 	*channel
 	live   *liveLane
 	repair *repairLane
+	// briefPass means that the last pass may have been over before a group could be read.
+	briefPass bool
 }
 
 // channel is what is known of one link out, and where its datagrams go. Followers keep it too.
@@ -43,12 +45,13 @@ type channel struct {
 	contactsCopy contactsCopy
 	missedAt     atomic.Int64 // see Unanswered
 	nextBeacon   time.Duration
+	laneEnds     pace.Ends // as the pacer was last told
 	// These are the memory of the live lane's queue, and of the runs that the repair lane has made.
 	liveShare, weaveShare *memory.Share
 }
 
 func (l *Links) newSender(link network.Link, key frame.Key) *sender {
-	s := &sender{channel: &channel{Links: l, Size: stripes.SizeOn(link), link: link}}
+	s := &sender{channel: &channel{Links: l, Size: stripes.SizeOn(link), link: link, laneEnds: pace.Endless}}
 	s.findPlace()
 	s.liveShare, s.weaveShare = l.Options.Memory.Share(memory.Live), l.Options.Memory.Share(memory.Weave)
 	s.belief.lit, s.paced = true, l.pacer.NewLink(key)
@@ -72,16 +75,26 @@ func (s *sender) openLanes() {
 func (s *sender) reset() {
 	s.live.retired = true
 	s.repair.forget()
-	s.paced.Clear()
+	s.paced.Clear(frame.Live)
+	s.paced.Clear(frame.Group)
 	s.openLanes()
 }
 
-// breakOff drops all that is queued, at either end of a planned gap. What waits through the gap is no longer live.
-func (s *sender) breakOff() {
-	s.paced.Clear()
+// breakOff drops what is queued, at either end of a planned gap. What waits through the gap is no longer live.
+// The shards that a brief pass has made are kept for the next, or else every pass might make them and none send them.
+func (s *sender) breakOff(now time.Duration) {
+	if s.state != resting {
+		id := s.link.ID()
+		end := s.schedule.began(id, now)
+		s.briefPass = end-s.schedule.began(id, end-1) < s.timing.edge
+	}
+	if s.paced.Clear(frame.Live); !s.briefPass {
+		s.paced.Clear(frame.Group)
+		s.repair.job = nil
+	}
 	s.live.breakOff()
 	s.repair.policy.Interrupt()
-	s.repair.timeline, s.repair.job, s.repair.restTill = timeline{}, nil, 0
+	s.repair.timeline, s.repair.restTill = timeline{}, 0
 }
 
 func (s *channel) long() bool { return s.delay() >= longDelay }

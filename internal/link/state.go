@@ -74,10 +74,11 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	}
 	if next := s.nextState(now); next != s.state {
 		if next == resting || s.state == resting {
-			s.breakOff()
+			s.breakOff(now)
 		}
 		s.state, s.entered = next, now
 	}
+	s.followPass(now)
 	s.lookAhead(now)
 	s.live.land(now)
 	s.repair.land(now)

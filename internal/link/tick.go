@@ -50,7 +50,7 @@ func (l *Links) tick() {
 	if l.stopped.Load() {
 		return
 	}
-	l.control.After(l.Network.Wall(l.timing.tick), l.tick)
+	l.control.After(l.Network.Wall(l.untilNextTick()), l.tick)
 	h, now := l.Ledger.Holdings(), l.now()
 	if h == nil {
 		return
@@ -75,6 +75,7 @@ func (l *Links) tick() {
 	}
 	l.keeper.nudge()
 	l.learn(now)
+	l.noteInboundGaps(now)
 	changed := false
 	for _, s := range l.out {
 		changed = s.observe(now) || changed

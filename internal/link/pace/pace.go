@@ -92,14 +92,15 @@ type Link struct {
 	shuffle       *rand.Rand
 	stripes       uint16
 	clock         time.Duration // what has been sent keeps the link busy until this time
-	liveAllowance int           // bytes that live may send before the backlog's turn
+	ends          Ends
+	liveAllowance int // bytes that live may send before the backlog's turn
 }
 
 // NewLink adds a link. The caller sets its Pace and To.
 func (p *Pacer) NewLink(key frame.Key) *Link {
 	l := p.config
 	o := &Link{
-		pacer: p, id: key.Link, shuffle: rand.New(new(rand.PCG)), sealer: frame.NewSealer(key, l.Runtime), callSealer: frame.NewSealer(key, l.Runtime),
+		pacer: p, id: key.Link, ends: Endless, shuffle: rand.New(new(rand.PCG)), sealer: frame.NewSealer(key, l.Runtime), callSealer: frame.NewSealer(key, l.Runtime),
 	}
 	p.outbound.Store(new(append(slices.Clip(p.links()), o)))
 	return o
@@ -115,14 +116,14 @@ func Transmission(bytes int, rate float64) time.Duration {
 
 // wakeUp keeps an idle link from making up for the time in which it had nothing to send.
 func (p *Pacer) wakeUp(o *Link) {
-	if len(o.live)+len(o.runs) == 0 {
+	if live, runs := o.open(p.now()); len(live)+len(runs) == 0 {
 		o.clock = max(o.clock, p.now()-p.config.Network.Mission(paceStep))
 	}
 }
 
 // queueOf is the lane's queue.
-func (o *Link) queueOf(st *Job) *[]*Job {
-	if st.Lane == frame.Group {
+func (o *Link) queueOf(lane frame.Lane) *[]*Job {
+	if lane == frame.Group {
 		return &o.runs
 	}
 	return &o.live
@@ -137,7 +138,7 @@ func (o *Link) Enqueue(st *Job) {
 	p.loop.Post(func() {
 		p.wakeUp(o)
 		st.id, o.stripes = o.stripes, o.stripes+1
-		*o.queueOf(st) = append(*o.queueOf(st), st)
+		*o.queueOf(st.Lane) = append(*o.queueOf(st.Lane), st)
 		p.run()
 	})
 }
@@ -163,11 +164,40 @@ func (o *Link) SendUnsealed(datagram []byte, to ...network.Destination) {
 	})
 }
 
-// Clear drops a link's queued stripes.
-func (o *Link) Clear() {
+// Ends is the time from which each lane's queue must wait.
+type Ends struct{ Live, Runs time.Duration }
+
+// Endless is how a link starts.
+var Endless = Ends{policy.Queued, policy.Queued}
+
+// SendUntil replaces the link's Ends.
+func (o *Link) SendUntil(ends Ends) {
 	p := o.pacer
 	p.loop.Post(func() {
-		for _, st := range slices.Concat(o.live, o.runs) {
+		stopped := p.now() >= min(o.ends.Live, o.ends.Runs)
+		p.wakeUp(o)
+		if o.ends = ends; stopped {
+			p.run()
+		}
+	})
+}
+
+// open gives the queues that may be sent from.
+func (o *Link) open(now time.Duration) (live, runs []*Job) {
+	if now < o.ends.Live {
+		live = o.live
+	}
+	if now < o.ends.Runs {
+		runs = o.runs
+	}
+	return live, runs
+}
+
+// Clear drops a lane's queued stripes.
+func (o *Link) Clear(lane frame.Lane) {
+	p := o.pacer
+	p.loop.Post(func() {
+		for _, st := range slices.Clone(*o.queueOf(lane)) {
 			p.finish(o, st, p.now())
 		}
 	})
@@ -178,7 +208,7 @@ func (p *Pacer) finish(o *Link, st *Job, now time.Duration) {
 	if st.Lane == frame.Group {
 		o.Runs.Add(-1)
 	}
-	*o.queueOf(st) = slices.DeleteFunc(*o.queueOf(st), func(other *Job) bool { return other == st })
+	*o.queueOf(st.Lane) = slices.DeleteFunc(*o.queueOf(st.Lane), func(other *Job) bool { return other == st })
 	sent, left, shards := st.Sent, policy.Span{Start: st.start, End: now}, st.next
 	p.config.Control.Post(func() { sent(left, shards) })
 }
@@ -198,10 +228,11 @@ func (p *Pacer) run() {
 			}
 			p.send(o, st, now)
 		}
-		if len(o.live) > 0 {
-			next = min(next, max(o.clock, o.live[0].due))
+		live, runs := o.open(now)
+		if len(live) > 0 {
+			next = min(next, max(o.clock, live[0].due))
 		}
-		if len(o.runs) > 0 {
+		if len(runs) > 0 {
 			next = min(next, max(o.clock, o.runsDue))
 		}
 	}
@@ -222,7 +253,7 @@ func (p *Pacer) run() {
 
 // choose puts the live lane first, up to its share.
 func (o *Link) choose(now time.Duration) *Job {
-	live, runs := o.live, o.runs
+	live, runs := o.open(now)
 	if o.runsDue > now {
 		runs = nil
 	}
