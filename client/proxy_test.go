@@ -93,6 +93,7 @@ func TestAProxysRefusalIsNotInDoubt(t *testing.T) {
 		{http.StatusNotFound, api.OutcomeInvalid, api.ReasonMalformed, 1},
 		{http.StatusPermanentRedirect, api.OutcomeInvalid, api.ReasonMalformed, 1},
 		{http.StatusTooManyRequests, api.OutcomeUnavailable, api.ReasonRateLimited, 2},
+		{http.StatusRequestTimeout, api.OutcomeUnknown, api.ReasonUnknown, 2},
 		{http.StatusBadGateway, api.OutcomeUnknown, api.ReasonUnknown, 2},
 		{http.StatusGatewayTimeout, api.OutcomeUnknown, api.ReasonUnknown, 2},
 	} {

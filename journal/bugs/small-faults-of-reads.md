@@ -11,6 +11,7 @@ Testers, all models, noted these with no script. Each test here failed before it
 | `outpost add` panicked while its sponsor was restored | It took the sponsor's roster to have the newcomer | It says to run it again. The race itself was not repeated | `cli.TestAnAddEndsWithAnErrorIfTheSponsorHasForgottenIt` |
 | A wait ended with a false `no_majority` as its follower's disk filled | Only a new call is passed to the leader | It gets `disk_full`, and its retry is passed on | `service.TestAWaitSaysThatItsReplicasDiskHasFilled` |
 | The TypeScript client ignored `signal` during `Locate` | Calls share that request, so it has no signal | A call stops waiting for it | `a signal ends a call that waits for the list of replicas` |
+| The Go client took a proxy's 408 to mean that the call had no effect | It assumed that a proxy times out only before it passes a request on | The outcome is `unknown`, as in the other clients | `client.TestAProxysRefusalIsNotInDoubt/408` |
 
 **Cost.** A file with dates makes one more call in production.
 
@@ -26,3 +27,15 @@ Testers, all models, noted these with no script. Each test here failed before it
 | `Cdtr/Nm` must match even if it was transliterated | It refuses the row and pays nothing wrongly. A way round it would be a feature |
 | A capture's key is the payer's or the payee's, by the token | The schema says so |
 | A hub's memory and CPU use rose over 33 mission hours of faults | In one run of 66 hours at 900x, its memory levelled off near 120 MiB, and its CPU use had no trend |
+| camt.053 failed as `late_credit` at a replica of the fourth release, and `keys export` made a folder that such replicas refuse | Only the fifth release can run beside this one |
+| An outpost that was wiped in its network's first seconds was moved from the opening balances | Its vault was still empty, which is [the known loss](K7.md) |
+
+## Not reproduced
+
+These were only read, and may be real.
+
+| Lead | By reading |
+|---|---|
+| A lead or a promise may defeat the guards of a capture and of a closed account against a reused number | They compare the stamp of the payee's opening with that of the hold or the closing, which a lead raises. It also takes a restore that loses an opening which the payer's outpost had seen, and then the same number given again within that lead |
+| A tail of 140,000 openings takes 30 s to replay, and bank tokens that are issued many at a time need retries | `NoteNumbered` still copies its list. Both cost only time |
+| At each release, a feed reads every dated payment that its account was ever paid | Still so. It costs only time |

@@ -198,7 +198,7 @@ func (r *response) decode(msg proto.Message) *Problem {
 }
 
 // foreign reads the status of a response that no replica wrote, such as a proxy's.
-// A proxy refuses a request before passing it on, but can fail at any time.
+// A proxy refuses a request before passing it on, but can fail or time out at any time.
 func (r *response) foreign() *Problem {
 	p := Problemf(api.ReasonUnknown, "the response is HTTP status %d %s, and not from a Meridian API", r.status, http.StatusText(r.status))
 	p.Foreign = true
@@ -209,8 +209,6 @@ func (r *response) foreign() *Problem {
 		p.Reason = api.ReasonForbidden
 	case http.StatusTooManyRequests:
 		p.Reason, p.RetryAfter = api.ReasonRateLimited, r.retryAfter
-	case http.StatusRequestTimeout:
-		p.Reason = api.ReasonUnreachable
 	case http.StatusBadRequest, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusUnsupportedMediaType,
 		http.StatusMisdirectedRequest, http.StatusUpgradeRequired, http.StatusNotImplemented,
 		http.StatusMovedPermanently, http.StatusFound, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
