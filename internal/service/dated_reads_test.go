@@ -4,6 +4,7 @@ package service_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -88,4 +89,35 @@ func payDated(t *testing.T, c *client.Client, to string, wait time.Duration) str
 	answer := rig.Must(c.PayDated(ctx, &api.DatedPayment{Payment: payment, ReleaseAfter: durationpb.New(wait)}))(t)
 	equal(t, "the dated payment", fmt.Sprint(answer.Outcome, answer.Reason), api.OutcomeAccepted)
 	return answer.Id
+}
+
+// A leaver releases its dated credits early, to pay them on. Its reads show that by the clock, when no account changes.
+func TestAWaitAtALeaverEndsAtTheRelease(t *testing.T) {
+	t.Parallel()
+	c, ctx := rig.Start(t, rig.Options{Outposts: 2, Replicas: 1, Node: rig.Real}).Client(0, 0, client.Config{}), rig.Context(t)
+	threePayments(t, c) // the links work
+	const wait = 20 * time.Second
+	id, due := payDated(t, c, "earth-1:7", wait), time.Now().Add(wait)
+	rig.Must(c.RetireOutpost(ctx, &api.RetireOutpostRequest{ForwardTo: "earth-2:1"}))(t)
+	time.Sleep(time.Until(due) - time.Second)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, unreleased := range []bool{false, true} {
+		calls.Go(func() {
+			began := time.Now()
+			got, err := c.GetPayment(ctx, &api.GetPaymentRequest{Id: id, WaitFor: api.StateSpendable, Unreleased: unreleased})
+			if took := time.Since(began); err != nil || got.Entry.Unreleased || took >= api.MaxWait {
+				t.Errorf("GetPayment took %v to give %v, with error %v", took, got, err)
+			}
+		})
+	}
+	feed := &api.AccountFeedRequest{Account: "earth-1:7", Since: api.AtPosition(1), Wait: durationpb.New(api.MaxWait)}
+	for given := false; !given; {
+		began := time.Now()
+		page := rig.Must(c.GetAccountFeed(ctx, feed))(t)
+		if took := time.Since(began); took >= api.MaxWait {
+			t.Fatalf("the feed took %v to give %v", took, page)
+		}
+		feed.Cursor, given = page.Cursor, slices.ContainsFunc(page.Entries, func(e *api.Entry) bool { return e.Id == id })
+	}
 }

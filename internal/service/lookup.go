@@ -31,10 +31,12 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 
 	var found ledger.Found
 	var later *ledger.Sequels
+	var leaving bool
 	visible, topic := false, watch.Anything // a refusal changes no account
 	err = s.await(ctx, wait, &topic, func() (done bool, err error) {
 		found, err = scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) {
 			found, err := find(l)
+			leaving = l.Summary().Roster.Leaving.Has(s.home)
 			rows := []ledger.Row{found.Row}
 			s.dateCredits(l, rows)
 			if found.Row = rows[0]; err == nil {
@@ -49,7 +51,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 			topic = watch.Account(found.Row.To)
 		}
 		hidden := s.hides(callerOf(ctx), in, &found.Row)
-		if hidden && found.Row.To.Home() != s.home {
+		if hidden && found.Row.To.Home() != s.home || found.Row.Unreleased && leaving {
 			s.wakeAt(ctx, found.Row.ReleaseAt())
 		}
 		return found.Refusal != 0 || hasReached(&found.Row, wanted) && !hidden, err

@@ -181,7 +181,7 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	}
 	qs.markCleared(at, page.Rows)
 	page.Next = releases.before(at.encodeFeed(place))
-	if err == nil && len(page.Rows) == 0 && home != qs.Home {
+	if err == nil && len(page.Rows) == 0 && (home != qs.Home || qs.Summary().Roster.Leaving.Has(home)) {
 		page.NextRelease, err = at.nextRelease(id, &releases)
 	}
 	return page, err

@@ -137,7 +137,7 @@ type Page struct {
 	Balances []entry.Amount
 	// UnreleasedLeftOut counts the dated payments that a list of incoming ones has passed over.
 	UnreleasedLeftOut int
-	// NextRelease is set in an empty page of a feed away from the account's home, if the clock alone will bring it a dated credit.
+	// NextRelease is set in an empty page of a feed away from the account's home or at a leaver, if the clock alone will bring it a dated credit.
 	NextRelease entry.Time
 	// More says that a feed of many accounts has yet to catch up.
 	More bool
