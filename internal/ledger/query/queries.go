@@ -77,6 +77,7 @@ func (qs *Queries) For(c streamstore.Caller) *Queries {
 type moment struct {
 	home     entry.Outpost
 	founders int
+	format   formats.Format
 	view     *streamstore.View
 	tip      history.Tip
 	archive  *history.Archive
@@ -113,7 +114,7 @@ func (qs *Queries) moment() moment {
 	if m.released.Time > m.reading && qs.streams.Roster.Leaving.Has(qs.Home) { // a leaver releases ahead only to pay the money on with its date
 		m.released.Time, m.released.Last = m.reading, entry.AnyStamp
 	}
-	m.parallel, m.caller = qs.accounts.Parallel, qs.caller
+	m.parallel, m.caller, m.format = qs.accounts.Parallel, qs.caller, qs.Format()
 	m.keyLog, m.drops = *qs.keyLog, qs.keys.Drops
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)

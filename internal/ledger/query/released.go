@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // A reader may take any credit in its feed for paid. So a feed passes over a dated credit that is
@@ -45,6 +46,9 @@ func (m moment) giveReleases(id entry.Account, p *releasePlace, read *feedPlace,
 		p.set = true
 	}
 	now := m.reachOf(id.Home())
+	if m.format < formats.V6 { // the fifth release reads no cursor whose reach has fallen
+		now = now.Join(p.done).Join(p.goal)
+	}
 	if err := m.fallBack(p, now, read); err != nil {
 		return err
 	}
