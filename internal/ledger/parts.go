@@ -30,6 +30,7 @@ var parts = []part.Kind{
 	managing.Part,
 	spendable.Part,
 	spendable.FinalPart,
+	spendable.DuePart,
 	closing.StagedPart,
 }
 

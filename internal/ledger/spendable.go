@@ -1,6 +1,9 @@
 package ledger
 
-import "meridian.example/meridian/internal/ledger/spendable"
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/spendable"
+)
 
 // recordSpendable notes how far a step has made other outposts' credits spendable. It needs the lock.
 func (l *Ledger) recordSpendable() {
@@ -18,5 +21,10 @@ func (l *Ledger) recordSpendable() {
 	if l.format.Get() >= Format6 {
 		p.Through, p.ByStream = max(l.reached, p.Final-1), nil
 		spendable.FinalPart.In(l.parts).Follow(p)
+		var firstRelease entry.Time
+		if l.reached != 0 {
+			firstRelease = l.releaser.FirstElsewhere
+		}
+		spendable.DuePart.In(l.parts).FollowDue(p, firstRelease)
 	}
 }

@@ -9,4 +9,4 @@ Nothing said when an entry had become final, so format 6 keeps a timeline of tha
 
 **Test.** `query.TestFeedsAwayFromHomeShareOutTheReleasesAroundAStart` failed before. The tester's script holds.
 
-**Cost.** A new part in snapshots and digests, of at most 640 KiB. Its times are up to a minute late, so a credit that became final just before `since`, or in format 5, can still come in both feeds.
+**Cost.** A new part in snapshots and digests, of at most 640 KiB. Its times are up to a minute late, which [a later fix](feed-since-repeats-overdue-credit.md) made up for. A credit that became final in format 5 can still come in both feeds.

@@ -31,6 +31,8 @@ type Releaser struct {
 	Home     entry.Outpost
 	Accounts *money.Accounts
 	perStep  int
+	// FirstElsewhere is the earliest release among the last Install's payments to other outposts from outside them, or 0.
+	FirstElsewhere entry.Time
 }
 
 // Open opens the calendar's files, after any snapshot has been loaded. The lock must exclude changes.
@@ -114,7 +116,7 @@ func (r *Releaser) Begin() func(final []history.Dated) (*Filed, error) {
 
 // Install gives effect to that work, once all up to the stamp reached is final, and then calls CatchUp.
 func (r *Releaser) Install(f *Filed, reached entry.Stamp) error {
-	if f != nil {
+	if r.FirstElsewhere = 0; f != nil {
 		r.calendar.Install(f.filed)
 		r.filedSum, r.final = r.filedSum+f.sum, max(r.final, reached)
 		for i := range f.dated {
@@ -123,6 +125,8 @@ func (r *Releaser) Install(f *Filed, reached entry.Stamp) error {
 				if r.reach.Releases(d.Release, d.Stamp, false) { // its Release has come back first, after a restore
 					r.free(d.To, d.Amount)
 				}
+			} else if !d.To.None() && d.To.Home() != d.Stream {
+				r.FirstElsewhere = min(cmp.Or(r.FirstElsewhere, d.Release), d.Release)
 			}
 		}
 	}

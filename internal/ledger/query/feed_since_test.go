@@ -132,3 +132,30 @@ func TestFeedsAwayFromHomeShareOutTheReleasesAroundAStart(t *testing.T) {
 	Want(t, "the credits of the first feed", [...]int{first.final[final], first.final[overdue]}, [...]int{1, 0})
 	Want(t, "the credits of the second feed", [...]int{second.final[final], second.final[overdue]}, [...]int{0, 1})
 }
+
+// The steps are uneven, so the record of all finality is many seconds late for some of them.
+func TestAFeedAwayFromHomeLeavesOutACreditThatBecameFinalJustBeforeItsStart(t *testing.T) {
+	all, shop := NewFoundedOutposts(t), Account(Mars, 1)
+	earth := all[Earth]
+	pass := func(d time.Duration) {
+		for _, o := range all {
+			o.Tick(d)
+		}
+		earth.Hear(all...) // Mars hears nothing, so no release comes from there
+	}
+	pass(time.Hour)
+	first, overdue := newTill(earth, ledger.Bound{}), payDated(earth, shop, time.Second)
+	pass(2 * time.Second)
+	first.read(shop, 10, 100)
+	earth.Tick(0)
+	since := earth.Clock.Add(time.Second)
+	pass(3 * time.Second)
+	earth.Tick(time.Second)
+	for range 2 {
+		second := newTill(earth, ledger.Bound{Accepted: since})
+		second.read(shop, 10, 100)
+		Want(t, "how often each feed has the credit", [...]int{first.final[overdue], second.final[overdue]}, [...]int{1, 0})
+		earth.UntilSnapshot()
+		earth.Crash()
+	}
+}

@@ -58,6 +58,9 @@ func (qs *Queries) dateArrivals(rows []Row, now entry.Time) (_ calendar.View, la
 func (qs *Queries) wasFinalBefore(row *Row, t entry.Time) bool {
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
-	by := spendable.FinalPart.In(qs.parts).By(row.Outpost, row.Stamp)
-	return by != 0 && by.Add(network.LongestTick) < t
+	shows := func(r *spendable.Record) bool {
+		by := r.By(row.Outpost, row.Stamp)
+		return by != 0 && by.Add(network.LongestTick) < t
+	}
+	return shows(spendable.FinalPart.In(qs.parts)) || shows(spendable.DuePart.In(qs.parts))
 }

@@ -11,6 +11,7 @@ package spendable
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,6 +25,9 @@ var Part = part.Define[Record, struct{}]("spendable")
 
 // FinalPart keeps another Record, from format 6 on, of when entries became final here. Only then can a dated credit be released.
 var FinalPart = part.Define[Record, struct{}]("finality")
+
+// DuePart is FinalPart for only the steps that bring another outpost's account a dated credit that is due. It keeps each one's own time.
+var DuePart = part.Define[Record, struct{}]("finality-of-due")
 
 // Record is the replicated state.
 type Record struct {
@@ -46,7 +50,24 @@ type Progress struct {
 }
 
 // Follow records a step. Credits that a restore has taken back are forgotten, and get the time at which they clear again.
-func (r *Record) Follow(p Progress) {
+func (r *Record) Follow(p Progress) { r.follow(p, span.tolerance) }
+
+// FollowDue is Follow for DuePart. firstRelease is the earliest of the credits that the step has made final, or 0.
+func (r *Record) FollowDue(p Progress, firstRelease entry.Time) {
+	due := firstRelease != 0 && firstRelease < p.Now.Add(2*mostTolerance)
+	switch {
+	case due && r.timelines == nil:
+		r.timelines = []timeline{{start: 1}}
+	case due:
+	case r.timelines == nil:
+		return
+	default:
+		p.Through = min(p.Through, max(r.timelines[0].end(), r.timelines[0].undated))
+	}
+	r.follow(p, func(span) time.Duration { return 0 })
+}
+
+func (r *Record) follow(p Progress, tolerance func(span) time.Duration) {
 	if r.timelines == nil {
 		r.timelines = make([]timeline, 1)
 	}
@@ -72,7 +93,7 @@ func (r *Record) Follow(p Progress) {
 			if t.start == 0 {
 				t.start = before
 			}
-			t.advance(through, p.Now)
+			t.advance(through, p.Now, tolerance)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (t *timeline) passed(stamp entry.Stamp) entry.Time {
 }
 
 // advance records that all up to a stamp has been passed by now.
-func (t *timeline) advance(to entry.Stamp, now entry.Time) {
+func (t *timeline) advance(to entry.Stamp, now entry.Time, tolerance func(span) time.Duration) {
 	if t.start == 0 {
 		t.start = to
 	}
@@ -99,7 +99,7 @@ func (t *timeline) advance(to entry.Stamp, now entry.Time) {
 	}
 	n, next := len(t.spans), span{to, now, now, now.Sub(entry.Time(to)), now.Sub(entry.Time(t.end()))}
 	if n > 0 {
-		if joined := t.spans[n-1].join(next); joined.blur() <= joined.tolerance() {
+		if joined := t.spans[n-1].join(next); joined.blur() <= tolerance(joined) {
 			t.replace(n-1, n, joined)
 			return
 		}
