@@ -17,7 +17,8 @@ It verified, and missed in the same way: the median was 34 s, and the p99 258. T
 All the late advices left in those 14 minutes, and none was lost or slow on the link. A step then makes 870,000 entries final, which took up to 0.6 wall seconds, and an advice needs several steps.
 The emulation multiplies that by 60. At real speed the same 160 s would be under 3. This narrow link also sent an advice only every 80 s, where the reference link takes 40.
 
-**So the miss belongs to the emulation, and it is not fixed.** Shorter steps would trade the catch-up's speed for it. It has no marked test, since it depends on the machine. The run on separate machines was not repeated.
+**So the miss belongs to the emulation, and it is not fixed.** Shorter steps would trade the catch-up's speed for it. `sim.TestKnownIssueLongStepsInACatchUpDelayANewCredit` is expected to fail. It gives every outpost's steps the measured 0.6 s in simulated time, so it does not depend on the machine, and would not notice quicker steps either.
+A credit then takes 191 s beyond light time, against 63 with quick steps. With long steps everywhere but at the payee's outpost it takes 158. The run on separate machines was not repeated.
 
 ## A second cause, which is fixed
 

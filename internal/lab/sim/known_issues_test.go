@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +34,37 @@ func TestKnownIssueANewCreditWaitsTwoLightTimesBehindABacklog(t *testing.T) {
 	w.Await(net.Wall(2*time.Hour), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
 	took, limit := w.missionTime().Sub(paid), net.LightTime(network.Earth1, network.Mars)+3*time.Minute
 	knowntest.ExpectFailure(t, took <= limit, "the wage cleared after %v, want at most %v", took, limit)
+}
+
+// On real processes a step that makes a blackout's entries final has taken 0.6 wall seconds, and an advice needs several at each end.
+// The same credits clear in time while steps are quick.
+func TestKnownIssueLongStepsInACatchUpDelayANewCredit(t *testing.T) {
+	const longStep, limit = 600 * ms, 3 * time.Minute
+	w := CalmWorld(t)
+	w.Watch()
+	earner := w.behind()
+	w.spendAhead(earner)
+	longestWait := func() (longest time.Duration) {
+		for i := range time.Duration(12) {
+			w.pass(i * 7 * time.Second) // so that they meet every part of a round
+			want := w.balanceOf(earner).Available + wage
+			w.Wait(w.Pay(w.RichAccount(Near), earner, wage))
+			paid := w.missionTime()
+			w.Await(w.Net.Wall(time.Hour), "the wage to clear", func() bool { return w.balanceOf(earner).Available == want })
+			longest = max(longest, w.missionTime().Sub(paid)-w.Net.LightTime(Near, Far))
+		}
+		return longest
+	}
+	quick, usual := longestWait(), w.Sim.Delay
+	w.Require(quick <= limit, "with quick steps a wage cleared %v beyond light time", quick)
+	w.Sim.Delay = func(name string) time.Duration {
+		if strings.HasPrefix(name, "final ") {
+			return longStep
+		}
+		return usual(name)
+	}
+	slow := longestWait()
+	knowntest.ExpectFailure(t, slow <= limit, "a wage cleared %v beyond light time, and %v with quick steps, want at most %v", slow, quick, limit)
 }
 
 // The newcomer keeps its disks, so it should lose no payment.
