@@ -6,7 +6,7 @@ The test runs four kinds of storm: with backlogs, credit on arrival, covers and 
 Ten times a second it lists the entries that one replica holds, and works every figure out from that list. It compares balances now and in the past, statements, the books, lists of holds, incoming
 credits and arrivals, look-ups, searches, settlements, and feeds whose cursors last the whole run. It logs how many rows it has compared in each state.
 
-The model takes the sum that has cleared ahead from the ledger, since advices are in no history. It doesn't reach the service's conversions or the exports.
+The model takes the sum that has cleared ahead from the ledger, since advices are in no history.
 
 | Bug | Cause | Fix | Test, which failed before |
 |---|---|---|---|
@@ -16,6 +16,15 @@ The model takes the sum that has cleared ahead from the ledger, since advices ar
 **Cost.** A list of incoming credits reads all of the account's pending credits while a dated one waits among those that have cleared, or an advice is ahead of the arrivals.
 
 One run of 48 failed in the checker, which took `clock_in_doubt` for a recorded refusal. It now lets only an unsettled key get that answer, any number of times.
+
+## The API and the exports
+
+`sim.TestRandomExports` has the same storms and the same model. Now and then it stops the simulation, and serves one replica's ledger through the real service on loopback. It also does so when it first meets a cover, a gap, a leaver's dated credit or a date in doubt.
+
+It compares balances, statements, payments, holds, the trial balance and settlements as the Go client gets them. It runs the real commands for a statement, the books and the history, and reads back their CSV, JSON lines and camt.053, which is the only ISO 20022 report.
+Every field of an entry is compared, so a new column fails until the model has it. Keys and holders' names are left out. Value dates, `spendable_by` and estimates are only bounded. Feeds, searches, tables for people and the console are not compared at this level.
+
+It found no wrong answer.
 
 ## Differences that stay
 

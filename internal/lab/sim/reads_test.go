@@ -21,6 +21,10 @@ import (
 func TestRandomReads(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
+	examineStorms(t, (*examination).queries)
+}
+
+func examineStorms(t *testing.T, compare func(*examination)) {
 	storms := map[string]func(*testing.T, Variant, *examiner){
 		"backlogs": func(t *testing.T, v Variant, e *examiner) { runLosses(t, v, (*Storm).backlogFaults, e.begin) },
 		"arrivals": func(t *testing.T, v Variant, e *examiner) { runLosses(t, v, (*Storm).creditFaults, e.begin) },
@@ -43,7 +47,7 @@ func TestRandomReads(t *testing.T) {
 		for name, storm := range storms {
 			t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
 				t.Parallel()
-				e := &examiner{chance: rand.New(rand.NewPCG(v.Seed, 2)), seen: map[string]int{}, feeds: map[feedKey]*followedFeed{}}
+				e := &examiner{compare: compare, chance: rand.New(rand.NewPCG(v.Seed, 2)), seen: map[string]int{}, feeds: map[feedKey]*followedFeed{}}
 				storm(t, v, e)
 				if t.Log(e.seen); e.seen["examinations"] == 0 {
 					t.Error("no replica was examined")
@@ -56,7 +60,8 @@ func TestRandomReads(t *testing.T) {
 // examiner reads from random replicas throughout a run.
 type examiner struct {
 	*World
-	chance *rand.Rand
+	compare func(*examination)
+	chance  *rand.Rand
 	// seen counts the rows that were compared, by the state of their money.
 	seen  map[string]int
 	feeds map[feedKey]*followedFeed
@@ -95,10 +100,14 @@ type examination struct {
 // diskError ends an examination that has met an injected fault.
 type diskError struct{ error }
 
+// isAnswer reports whether an error is the ledger's own, and not its disk's.
+func isAnswer(err error) bool {
+	answers := []error{ledger.ErrNotFound, ledger.ErrNotFinal, ledger.ErrLateCredit, ledger.ErrBadCursor, ledger.ErrRestored}
+	return slices.ContainsFunc(answers, func(answer error) bool { return errors.Is(err, answer) })
+}
+
 func (x *examination) must(err error) {
-	for _, wrong := range []error{ledger.ErrNotFound, ledger.ErrNotFinal, ledger.ErrLateCredit, ledger.ErrBadCursor, ledger.ErrRestored} {
-		x.Require(!errors.Is(err, wrong), "a read at %v gives %v", x.at, err)
-	}
+	x.Require(!isAnswer(err), "a read at %v gives %v", x.at, err)
 	if err != nil {
 		panic(diskError{err})
 	}
@@ -115,22 +124,30 @@ func (x *examination) run() (err error) {
 			panic(failure)
 		}
 	}()
-	if x.buildModel(); len(x.model.rows) == 0 {
-		return nil
+	if x.buildModel(); len(x.model.rows) > 0 {
+		x.compare(x)
 	}
-	// Most entries are plain payments between a few accounts, so the others are drawn apart.
+	return nil
+}
+
+// draw visits a few entries. Most are plain payments between a few accounts, so the others are drawn apart.
+func (x *examination) draw(visit func(*ledger.Row)) {
 	for _, among := range []*readModel{x.model, x.model.where(func(r *ledger.Row) bool { return r.Kind > entry.Open || !r.Extras.None() || unasked(&r.Entry) })} {
 		for range min(len(among.rows), 3) {
-			row := among.rows[len(among.rows)-1-x.chance.IntN(1+x.chance.IntN(len(among.rows)))]
-			x.lookUp(row)
-			x.account(row.From)
-			x.account(row.To)
+			visit(among.rows[len(among.rows)-1-x.chance.IntN(1+x.chance.IntN(len(among.rows)))])
 		}
 	}
+}
+
+func (x *examination) queries() {
+	x.draw(func(row *ledger.Row) {
+		x.lookUp(row)
+		x.account(row.From)
+		x.account(row.To)
+	})
 	x.settlement()
 	x.followFeeds()
 	x.seen["examinations"]++
-	return nil
 }
 
 func (x *examination) buildModel() {
@@ -166,7 +183,14 @@ func (x *examination) buildModel() {
 
 // period draws one whose bounds are at entries, and gives the entries before it and those within it.
 func (x *examination) period(of *readModel) (p ledger.Period, before, within *readModel) {
-	pair := []*ledger.Row{x.model.rows[x.chance.IntN(len(x.model.rows))], x.model.rows[x.chance.IntN(len(x.model.rows))]}
+	return x.periodAmong(x.model.rows, of)
+}
+
+func (x *examination) periodAmong(rows []*ledger.Row, of *readModel) (p ledger.Period, before, within *readModel) {
+	return x.periodBetween([]*ledger.Row{rows[x.chance.IntN(len(rows))], rows[x.chance.IntN(len(rows))]}, of)
+}
+
+func (x *examination) periodBetween(pair []*ledger.Row, of *readModel) (p ledger.Period, before, within *readModel) {
 	order, bound := byStamp, func(r *ledger.Row) ledger.Bound { return ledger.Bound{Stamp: r.Stamp} }
 	if x.chance.IntN(2) == 0 {
 		order, bound = byAcceptance, func(r *ledger.Row) ledger.Bound { return ledger.Bound{Accepted: r.AcceptedAt} }
@@ -206,8 +230,8 @@ func (x *examination) same(read string, got []ledger.Row, want []*ledger.Row) {
 	x.Require(len(got) == len(want), "%s at %v also has %+v", read, x.at, got[len(want):])
 }
 
-// state requires that a row's state fits the model. Whether a credit has cleared ahead, a look-up must say too.
-func (x *examination) state(read string, r *ledger.Row) {
+// wantedState is a row's state in the model. Whether a credit has cleared ahead, a look-up must say too.
+func (x *examination) wantedState(r *ledger.Row) ledger.State {
 	m, want := x.model, ledger.StateIncoming
 	switch paysHere := r.Kind < entry.Hold && !r.To.None() && r.To.Home() == m.home; {
 	case m.isFinal(r):
@@ -223,6 +247,12 @@ func (x *examination) state(read string, r *ledger.Row) {
 			want = ledger.StateSpendable
 		}
 	}
+	return want
+}
+
+// state requires that a row's state fits the model.
+func (x *examination) state(read string, r *ledger.Row) {
+	m, want := x.model, x.wantedState(r)
 	if r.State != want || r.Unreleased != m.unreleased(r) {
 		x.Require(false, "%s at %v has %+v, which should be %v, with unreleased %t", read, x.at, *r, want, m.unreleased(r))
 	}
