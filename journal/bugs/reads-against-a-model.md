@@ -24,7 +24,8 @@ One run of 48 failed in the checker, which took `clock_in_doubt` for a recorded 
 It compares balances, statements, payments, holds, the trial balance and settlements as the Go client gets them. It runs the real commands for a statement, the books and the history, and reads back their CSV, JSON lines and camt.053, which is the only ISO 20022 report.
 Every field of an entry is compared, so a new column fails until the model has it. Keys and holders' names are left out. Value dates, `spendable_by` and estimates are only bounded. Feeds, searches, tables for people and the console are not compared at this level.
 
-It found no wrong answer.
+One of twelve storms found a bug. The books left `from_balance` empty when an account paid itself money that had cleared ahead, since they judged the balance between the debit and the credit.
+They now judge it after both. `books.TestAPaymentToOneselfHasOneBalance` failed before.
 
 ## Differences that stay
 

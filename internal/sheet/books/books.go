@@ -30,12 +30,12 @@ func (r *Running) add(account entry.Account, amount entry.Amount) *entry.Amount 
 		return nil
 	}
 	r.balances[i] += amount
-	return known(&r.balances[i])
+	return &r.balances[i]
 }
 
 // known gives nil for a negative sum, which no account ever held. It lacks a credit whose entry has yet to arrive, or bears a later date.
 func known(sum *entry.Amount) *entry.Amount {
-	if *sum < 0 {
+	if sum == nil || *sum < 0 {
 		return nil
 	}
 	return sum
@@ -44,7 +44,8 @@ func known(sum *entry.Amount) *entry.Amount {
 // Post gives the balances of an entry's accounts after it. Each is good until the next call.
 // It is nil if the account is not in the books, or its balance is not known.
 func (r *Running) Post(e *entry.Entry) (from, to *entry.Amount) {
-	return r.add(e.From, -e.Amount), r.add(e.To, e.Amount)
+	from, to = r.add(e.From, -e.Amount), r.add(e.To, e.Amount)
+	return known(from), known(to)
 }
 
 // Line is one line of an account's statement.
