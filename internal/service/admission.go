@@ -86,6 +86,7 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.s.refuse(w, r, problem)
 		return
 	default:
+		call.Paced()
 		if meterBody(metered, who, g.pattern); g.looks {
 			g.s.auditUse(who, g.pattern)
 		}

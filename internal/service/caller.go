@@ -20,6 +20,7 @@ import (
 type exchange interface {
 	Connection() *gate.Connection
 	Cover()
+	Paced()
 	SendWhole()
 	FinishIfHalfClosed()
 	HalfClosed() bool

@@ -63,6 +63,7 @@ func (c *playedCall) Connection() *gate.Connection { return c.on }
 func (c *playedCall) Then(f func())                { c.then = f }
 func (c *playedCall) Resume()                      { c.resume() }
 func (*playedCall) Cover()                         {}
+func (*playedCall) Paced()                         {}
 func (*playedCall) SendWhole()                     {}
 func (*playedCall) FinishIfHalfClosed()            {}
 func (*playedCall) HalfClosed() bool               { return false }

@@ -47,8 +47,8 @@ type Call struct {
 	// omitted counts the bytes that were written in answer to HEAD.
 	omitted int
 
-	covered, started, parked, whole bool
-	kept                            any
+	covered, paced, started, parked, whole bool
+	kept                                   any
 	// handedOver says that another goroutine took over the reading of its HTTP/1 connection.
 	handedOver bool
 	failure    error
@@ -90,6 +90,12 @@ func (c *Call) Cover() {
 		c.conn.socket.paid.Add(1)
 		c.wire.cover()
 	}
+}
+
+// Paced says that a token's share has let the call in, and bounds its work. Its connection may then be read at full speed.
+func (c *Call) Paced() {
+	c.paced = true
+	c.conn.paced.Store(true)
 }
 
 // Then has f run after the handler, once the answer has gone or the call is parked.
@@ -195,7 +201,9 @@ func (c *Call) begin(on *conn, w wire, r *http.Request) {
 
 // run runs the handler, and reports whether that parked the call.
 func (c *Call) run() (parked bool) {
-	c.handle()
+	if c.handle(); !c.paced {
+		c.conn.paced.Store(false)
+	}
 	if c.parked = c.parked && c.failure == nil; !c.parked {
 		c.flush(nil, true)
 	}

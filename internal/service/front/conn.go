@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,6 +59,8 @@ type conn struct {
 	http2  atomic.Pointer[http2Conn]
 	// inLine is its place among those that wait for a handshake, and is guarded by their lock.
 	inLine *list.Element
+	// paced says that its latest call was one that a token's share let in. Any other connection gives way after each request or frame.
+	paced atomic.Bool
 
 	// in is nil while the connection is quiet. It reads early first, and then the stream.
 	in    *bufio.Reader
@@ -135,6 +138,22 @@ func (c *conn) serve() {
 			go c.rest()
 			return
 		}
+		if !c.paced.Load() {
+			c.giveWay()
+		}
+	}
+}
+
+// giveWay lets other goroutines run first, if there is room to keep the connection's buffer meanwhile. Go would let it
+// run for 10 ms at a time, and behind a few hundred such connections a handshake would wait seconds for each of its steps.
+func (c *conn) giveWay() {
+	bytes := int64(warmBytes + cap(c.early))
+	if c.in != nil {
+		bytes += int64(c.in.Size() - smallBuffer)
+	}
+	if c.server.givingWay.Take(bytes) {
+		runtime.Gosched()
+		c.server.givingWay.Add(-bytes)
 	}
 }
 

@@ -50,8 +50,8 @@ type Server struct {
 	stopping   atomic.Bool
 	laggards   laggards
 	handshakes *handshakes
-	// These are the memory of the warm connections, and what HTTP/2 connections have borrowed for calls and for bodies.
-	warm, lent, unread *memory.Share
+	// These are the memory of the connections that are warm or giving way, and what HTTP/2 connections have borrowed for calls and for bodies.
+	warm, givingWay, lent, unread *memory.Share
 
 	mu    sync.Mutex
 	conns map[*conn]struct{}
@@ -62,7 +62,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, grace time.Du
 	// httputil.ReverseProxy aborts a broken answer only if it sees a server. Otherwise it would pass it on as whole.
 	s.base = context.WithValue(context.WithoutCancel(ctx), http.ServerContextKey, new(http.Server))
 	s.conns, s.handshakes = map[*conn]struct{}{}, newHandshakes()
-	s.warm, s.lent, s.unread = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
+	s.warm, s.givingWay = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
+	s.lent, s.unread = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
 	s.laggards.share = s.Memory.Share(memory.Laggards)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	defer s.stop(grace)
