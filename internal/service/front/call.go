@@ -193,6 +193,7 @@ func (c *Call) ForgetWaits() { c.waited.Store(0) }
 func (c *Call) Stalled() bool { return c.stalled.Load() }
 
 func (c *Call) begin(on *conn, w wire, r *http.Request) {
+	on.called.Store(true)
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(on.server.base)
 	*r = *r.WithContext(ctx)

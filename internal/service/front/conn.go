@@ -61,6 +61,8 @@ type conn struct {
 	inLine *list.Element
 	// paced says that its latest call was one that a token's share let in. Any other connection gives way after each request or frame.
 	paced atomic.Bool
+	// called says that it has begun a call.
+	called atomic.Bool
 
 	// in is nil while the connection is quiet. It reads early first, and then the stream.
 	in    *bufio.Reader

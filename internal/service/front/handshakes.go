@@ -66,7 +66,7 @@ func (hs *handshakes) run(ctx context.Context, laggards *laggards) {
 		laggards.awaitPlace()
 		hs.computing <- struct{}{}
 		if c := hs.next(newest); c != nil {
-			c.socket.lag = laggards.add(c.cut)
+			c.socket.lag = laggards.add(c)
 			go c.shakeHands()
 			continue
 		}

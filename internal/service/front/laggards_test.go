@@ -1,16 +1,20 @@
 package front
 
 import (
+	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // maxLaggards is what their share holds while the budget has plenty to spare.
@@ -41,10 +45,17 @@ func TestOnlySoManyUncoveredCallsWaitForTheirBodies(t *testing.T) {
 
 // withYoungLaggards gives a server whose places are nearly all taken by callers that keep sending slow requests.
 func withYoungLaggards(t *testing.T) pipes {
-	const start, rest = "GET / HTTP/1.1\r\n", "Host: x\r\n\r\n"
 	listener := piped(t, func(*Call, *http.Request) {})
-	for i := range time.Duration(maxLaggards - 20) {
-		conn := listener.dial(t)
+	sendSlowHeaders(maxLaggards-20, func() net.Conn { return listener.dial(t) })
+	time.Sleep(safeLag)
+	return listener
+}
+
+// sendSlowHeaders has so many callers begin one after another, and take two thirds of safeLag for each of six requests.
+func sendSlowHeaders(callers time.Duration, dial func() net.Conn) {
+	const start, rest = "GET / HTTP/1.1\r\n", "Host: x\r\n\r\n"
+	for i := range callers {
+		conn := dial()
 		go func() { _, _ = io.Copy(io.Discard, conn) }()
 		go func() {
 			time.Sleep(i * safeLag * 2 / 3 / maxLaggards)
@@ -55,8 +66,6 @@ func withYoungLaggards(t *testing.T) pipes {
 			}
 		}()
 	}
-	time.Sleep(safeLag)
-	return listener
 }
 
 func TestLaggardsThatStayYoungDoNotShutOutNewCallers(t *testing.T) {
@@ -80,14 +89,81 @@ func TestLaggardsThatStayYoungDoNotShutOutNewCallers(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSlowHeadersSlowNewConnections(t *testing.T) {
+func TestSlowHeadersDoNotSlowNewConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, began := withYoungLaggards(t), time.Now()
 		for range 200 {
 			listener.dial(t).Close()
 		}
-		took := time.Since(began)
-		knowntest.ExpectFailure(t, took < safeLag, "200 new callers waited %v", took)
+		if took := time.Since(began); took >= safeLag {
+			t.Errorf("200 new callers waited %v", took)
+		}
 		time.Sleep(5 * safeLag)
 	})
+}
+
+// withTLS runs a test in fake time. Its function connects with a handshake that takes so long.
+func withTLS(t *testing.T, test func(t *testing.T, connect func(takes time.Duration) net.Conn)) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	trusted := lender.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	synctest.Test(t, func(t *testing.T) {
+		listener := pipes{conns: make(chan net.Conn)}
+		t.Cleanup(func() { time.Sleep(safeLag) }) // for the server to stop
+		start(t, listener, &tls.Config{Certificates: lender.TLS.Certificates, SessionTicketsDisabled: true}, func(*Call, *http.Request) {})
+		var failed atomic.Int64
+		test(t, func(takes time.Duration) net.Conn {
+			conn := tls.Client(listener.dial(t), &tls.Config{RootCAs: trusted, ServerName: "example.com", CurvePreferences: []tls.CurveID{tls.X25519}})
+			if time.Sleep(takes); conn.HandshakeContext(t.Context()) != nil {
+				failed.Add(1)
+			}
+			return conn
+		})
+		if time.Sleep(6 * safeLag); failed.Load() > 0 {
+			t.Errorf("%d handshakes failed", failed.Load())
+		}
+	})
+}
+
+func TestSlowHeadersDoNotSlowHandshakes(t *testing.T) {
+	longtest.Slow(t)
+	withTLS(t, func(t *testing.T, connect func(time.Duration) net.Conn) {
+		sendSlowHeaders(maxLaggards-20, func() net.Conn { return connect(0) })
+		time.Sleep(safeLag)
+		began := time.Now()
+		var callers sync.WaitGroup
+		for range 200 {
+			callers.Go(func() { connect(safeLag / 2) })
+		}
+		if callers.Wait(); time.Since(began) >= safeLag {
+			t.Errorf("200 new callers took %v", time.Since(began))
+		}
+	})
+}
+
+func TestSlowHeadersCutNoHandshakeOnASlowLine(t *testing.T) {
+	longtest.Slow(t)
+	withTLS(t, func(_ *testing.T, connect func(time.Duration) net.Conn) {
+		sendSlowHeaders(maxLaggards+50, func() net.Conn {
+			conn := connect(0)
+			fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+			return conn
+		})
+		connect(safeLag * 9 / 10)
+	})
+}
+
+func TestACrowdsSlowHandshakesDoNotCutEachOther(t *testing.T) {
+	longtest.Slow(t)
+	for _, slowHeaders := range []time.Duration{0, maxLaggards - 20} {
+		withTLS(t, func(_ *testing.T, connect func(time.Duration) net.Conn) {
+			sendSlowHeaders(slowHeaders, func() net.Conn { return connect(0) })
+			time.Sleep(safeLag)
+			var callers sync.WaitGroup
+			defer callers.Wait()
+			for range maxLaggards + 50 {
+				callers.Go(func() { connect(safeLag * 9 / 10) })
+			}
+		})
+	}
 }

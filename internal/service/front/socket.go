@@ -82,7 +82,7 @@ func (s *socket) Read(p []byte) (n int, err error) {
 			return n, err
 		case time.Now().Before(deadline): // an interruption
 		case deadline.Equal(s.lagsAt):
-			s.lag = s.owner.server.laggards.add(s.owner.cut)
+			s.lag = s.owner.server.laggards.add(s.owner)
 		default:
 			return n, err
 		}
@@ -134,7 +134,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	defer s.pause()()
 	if laggards := &s.owner.server.laggards; s.paid.Load() == 0 {
-		defer laggards.remove(laggards.add(s.owner.cut))
+		defer laggards.remove(laggards.add(s.owner))
 	}
 	for {
 		n, err := s.writeWithin(p[written:], DownloadStall)

@@ -153,7 +153,7 @@ func (s *stream) consumed(n int) {
 func (s *stream) read(p []byte, deadline time.Time) (n int, err error) {
 	h := s.h
 	if !s.covered && s.lag == nil { // the socket can't tell, since it is between two frames
-		s.lag = h.conn.server.laggards.add(h.conn.cut)
+		s.lag = h.conn.server.laggards.add(h.conn)
 	}
 	if s.invites {
 		s.invites = false
