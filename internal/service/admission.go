@@ -156,10 +156,11 @@ func headerBytes(r *http.Request) int64 {
 }
 
 // withoutToken gives a handler that needs no token a slot. A short answer is sent even with none, so no caller can take another's room.
-// The connection counts as idle meanwhile, and so is closed if a new one needs its place.
+// The connection counts as idle meanwhile, and a full replica keeps only the few that have asked last.
 func (s *service) withoutToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		call, slot := w.(exchange), new(gate.Slot)
+		call.Connection().Ask()
 		if call.Then(slot.Release); slot.Take(s.shares.room.tokenless, callBytes+headerBytes(r)) {
 			call.Cover()
 		}

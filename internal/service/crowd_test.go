@@ -1,7 +1,11 @@
 package service_test
 
 import (
+	"bufio"
+	"bytes"
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -17,6 +21,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 )
 
@@ -45,16 +50,9 @@ func followWithGoClients(t *testing.T, n *rig.Network, holders int) (heard *atom
 // sumOf adds up a metric over the replicas.
 func sumOf(t *testing.T, n *rig.Network, pattern string) (sum int) {
 	for slot := range network.Slot(3) {
-		var page []byte
-		eventually(t, "a whole scrape", func() bool { // a full replica cuts a connection that has shown no token for a second
-			response, err := http.Get("http://" + n.Address(0, slot) + "/metrics")
-			if err != nil {
-				return false
-			}
-			defer response.Body.Close()
-			page, err = io.ReadAll(response.Body)
-			return err == nil
-		})
+		response := rig.Must(http.Get("http://" + n.Address(0, slot) + "/metrics"))(t)
+		page := rig.Must(io.ReadAll(response.Body))(t)
+		response.Body.Close()
 		if match := regexp.MustCompile(`(?m)^` + pattern + `.* (\d+)$`).FindSubmatch(page); match != nil {
 			sum += rig.Must(strconv.Atoi(string(match[1])))(t)
 		}
@@ -83,6 +81,57 @@ func TestGoClientsWaitAtAnotherReplicaWhenOneIsFull(t *testing.T) {
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	followWithGoClients(t, n, holders)
 	eventually(t, "all to wait", func() bool { return sumOf(t, n, "meridian_held_calls") == holders })
+}
+
+// slowToDescribe is a node that can be made to do something in the middle of the next scrape.
+type slowToDescribe struct {
+	service.Node
+	next *atomic.Pointer[func()]
+}
+
+func (n slowToDescribe) Status() *api.Status {
+	if f := n.next.Swap(nil); f != nil {
+		(*f)()
+	}
+	return n.Node.Status()
+}
+
+func TestAFullReplicaFinishesAScrape(t *testing.T) {
+	longtest.Slow(t)
+	const connections = 100
+	service.LimitOpenFiles(t, 2*connections)
+	next := new(atomic.Pointer[func()])
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: func(t testing.TB, r *folder.Replica) service.Node { return slowToDescribe{rig.Real(t, r), next} }})
+	dial := func() net.Conn {
+		conn := rig.Must(net.Dial("tcp", n.Address(0, 0)))(t)
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	var gathering atomic.Bool
+	crowding, done := context.WithCancel(t.Context())
+	defer done()
+	next.Store(new(func() {
+		gathering.Store(true)
+		<-crowding.Done()
+	}))
+	monitor := dial()
+	rig.Must(io.WriteString(monitor, "GET /metrics HTTP/1.1\r\nHost: x\r\n\r\n"))(t)
+	eventually(t, "the scrape to begin", gathering.Load)
+	var closed atomic.Int64
+	for range connections + 10 {
+		conn := dial()
+		go func() {
+			_, _ = io.Copy(io.Discard, conn) // until it is closed
+			closed.Add(1)
+		}()
+	}
+	eventually(t, "new connections to displace old ones", func() bool { return closed.Load() >= 10 })
+	done()
+	response := rig.Must(http.ReadResponse(bufio.NewReader(monitor), nil))(t)
+	defer response.Body.Close()
+	if page := rig.Must(io.ReadAll(response.Body))(t); !bytes.Contains(page, []byte("meridian_held_calls")) {
+		t.Errorf("the scrape gave %s", page)
+	}
 }
 
 func TestAWaitingStreamEndsWhenItsTokenExpires(t *testing.T) {

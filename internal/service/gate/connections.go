@@ -17,6 +17,8 @@ const (
 	longIdle = 10 * time.Second
 	// fewIdle connections may be idle however short memory is, so that a new caller always finds a place.
 	fewIdle = 400
+	// fewStrangers outlast youngFor, or a hundredth of a small room. Even at their largest they fit in what Locating leaves.
+	fewStrangers = 16
 )
 
 // Use is what a call does with its connection. Its value is how much of the room may be busy with it, in hundredths.
@@ -47,6 +49,8 @@ type Connections struct {
 	share  *memory.Share
 	// Each connection counts as at least least of size, which keeps their number within the limit on open files.
 	size, least int64
+	// spared is how many connections with no token are kept however old they are.
+	spared int
 
 	mu         sync.Mutex
 	used, busy int64
@@ -59,7 +63,7 @@ type Connections struct {
 func NewConnections(budget *memory.Budget, count int) *Connections {
 	share := budget.Share(memory.Connections)
 	least := share.Most() / int64(count)
-	return &Connections{budget: budget, share: share, size: least * int64(count), least: least, keptBy: map[uint64]int{}}
+	return &Connections{budget: budget, share: share, size: least * int64(count), least: least, spared: min(fewStrangers, count/100), keptBy: map[uint64]int{}}
 }
 
 // Used is the memory of all connections.
@@ -101,6 +105,8 @@ type Connection struct {
 	among     *list.List // nil unless it is idle
 	place     *list.Element
 	idleSince time.Time
+	// askedAt is when its latest call that needs no token began.
+	askedAt time.Time
 }
 
 // New gives a connection that cut closes. Open must follow.
@@ -155,12 +161,25 @@ func (c *Connection) grow(bytes int64, use Use) bool {
 
 // victim is the connection to close for another, or nil if none may be closed yet.
 func (cs *Connections) victim() *Connection {
-	switch stranger := oldest(&cs.strangers); {
-	case cs.surplus.Len() > 0:
+	if cs.surplus.Len() > 0 {
 		return oldest(&cs.surplus)
-	case stranger != nil && time.Since(stranger.idleSince) >= youngFor:
-		return stranger
-	case cs.kept.Len() > cs.strangers.Len():
+	}
+	// Of one more old stranger than is spared, the one that has asked for nothing for longest goes. So a scrape is not cut.
+	var quietest *Connection
+	old := 0
+	for place := cs.strangers.Front(); place != nil && old <= cs.spared; place = place.Next() {
+		c := place.Value.(*Connection)
+		if time.Since(c.idleSince) < youngFor {
+			break
+		}
+		if old++; quietest == nil || c.askedAt.Before(quietest.askedAt) {
+			quietest = c
+		}
+	}
+	switch {
+	case old > cs.spared:
+		return quietest
+	case cs.kept.Len() > cs.strangers.Len()-old:
 		return oldest(&cs.kept)
 	}
 	return nil
@@ -187,6 +206,13 @@ func (cs *Connections) Trim() (owners []uint64) {
 	}
 	cs.mu.Unlock()
 	return owners
+}
+
+// Ask notes a call that needs no token. The connection still counts as idle.
+func (c *Connection) Ask() {
+	c.cs.mu.Lock()
+	defer c.cs.mu.Unlock()
+	c.askedAt = time.Now()
 }
 
 // Begin notes a call with a good token, and reports whether its connection may stay busy with it. End must follow either way.

@@ -60,6 +60,29 @@ func TestNoConnectionIsClosedBeforeItCanBeRead(t *testing.T) {
 	})
 }
 
+func TestOnlyTheFewStrangersThatAskedLastAreSpared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHall(200)
+		monitor, page, earlier := h.open("monitor"), h.open("page"), h.open("earlier")
+		h.open("silent")
+		h.idleFor("known", Owner{1, 1})
+		for range 195 {
+			h.open("busy").Begin(Commanding)
+		}
+		for _, c := range []*Connection{earlier, page, monitor} {
+			time.Sleep(youngFor)
+			c.Ask()
+		}
+		start := time.Now()
+		for range 3 {
+			h.open("new").Begin(Commanding)
+		}
+		if h.want(t, "earlier", "silent", "known"); time.Since(start) > 0 {
+			t.Errorf("new connections waited %v", time.Since(start))
+		}
+	})
+}
+
 func TestBusyConnectionsLeaveRoomForEveryOtherUse(t *testing.T) {
 	h, busy := newHall(100), Use(0)
 	for _, use := range []Use{Reading, Writing, Locating, Commanding} {
