@@ -5,12 +5,15 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // withFullFollower starts a network, pauses the log of one of Earth's followers, and gives its name and address.
@@ -84,5 +87,13 @@ func TestAFullFollowerShowsNoStatusToATokenThatWasRevokedSince(t *testing.T) {
 	o.run("token revoke new.token --timeout 2m", 0, "")
 	if _, err := c.GetStatus(rig.Context(t), &api.GetStatusRequest{}); client.Reason(err) != api.ReasonTokenRevoked {
 		t.Errorf("the revoked token gets %v", err)
+	}
+	follower := rpc.NewPeer(rpc.EndpointAt(full), nil)
+	defer follower.Close()
+	if _, problem := follower.Do(rig.Context(t), &rpc.Call{
+		Procedure: apiconnect.LedgerGetStatusProcedure, Request: &api.GetStatusRequest{}, Response: &api.Status{},
+		Token: strings.TrimSpace(string(rig.Must(os.ReadFile(o.path("new.token")))(t))), Forwarded: true, Deadline: time.Now().Add(time.Minute),
+	}); problem == nil || problem.Reason != api.ReasonNoMajority {
+		t.Errorf("a call of it that claims to be forwarded gets %v", problem)
 	}
 }

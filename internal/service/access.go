@@ -173,6 +173,9 @@ func (s *service) authenticate(ctx context.Context, header http.Header, who *cal
 	who.Claims, problem = s.verify(who.secret, s.node)
 	// Such a call is answered here, where a paused log hides revocations. With no leader to ask, it is still answered.
 	if problem == nil && who.watching && !who.Direct && s.node.LogPaused() {
+		if who.forwarded && s.node.Leader() != s.slot { // any caller can claim that, and the leader would not be asked
+			return errNoLeader
+		}
 		if _, ended := s.verifyAtLeader(ctx, who); ended != nil && ended.Reason == api.ReasonTokenRevoked {
 			who.Claims = nil
 			return ended
