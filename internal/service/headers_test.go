@@ -25,3 +25,13 @@ func TestABadHeaderGetsAReason(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEncodingsNameMayBeInAnyCase(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: new(rig.Script).Node})
+	for _, name := range []string{"gzip", "GZIP", "Gzip"} {
+		if status, text := callJSON(t, n, 0, "Locate", string(gzipped(t, "{}")), "Content-Encoding", name); status != http.StatusOK || !strings.Contains(text, "earth-1") {
+			t.Errorf("%s got %d %s", name, status, text)
+		}
+	}
+}
