@@ -14,10 +14,21 @@ But the buffers in which a step sums its entries never shrank. They reach 78 MiB
 
 ## What is left
 
-During such a catch-up, or with more accounts than `memory` allows for, a full house and the largest batch don't both fit. `service.TestKnownIssueAGatewaysLargestBatchEndsWaitsWhileMemoryIsShort` shows it. We weighed these on paper.
+During such a catch-up, or with more accounts than `memory` allows for, a full house and the largest batch don't both fit. `service.TestKnownIssueAGatewaysLargestBatchEndsWaitsWhileMemoryIsShort` shows it.
 
-| Option | Why not |
-|---|---|
-| Waiting reads always leave room for the largest request | The same reads get `overloaded`, and all the time, even where nobody sends such a batch |
-| No request takes memory from waiting reads | Holders who only wait could keep a gateway's payments out for ever |
-| Holders and banks may take it too | One customer could then end thousands of others' waits at will |
+Outside a catch-up nothing is left. Real replicas with 600,000 and two million accounts, each with 10,000 holders on TLS, had 106 and 115 MiB spare. Each took a holder's and a gateway's request of 16 MiB, and ended no wait.
+
+We built two rules, and tried them in fake time with the 28 MiB that a catch-up's sums would leave. Neither was kept.
+
+| Rule | Reads that wait | Ended by the batch | The batch |
+|---|---|---|---|
+| As it is | 10,373 | 2,550 | Paid |
+| [Waiting reads leave room for the largest request](K36.attempt.patch), and came before the catch-up | 10,373 | 2,550 | Paid |
+| The same, but they came during it | 7,983 | 0 | Paid |
+| No request takes memory from waiting reads or their connections | 10,373 | 0 | Refused |
+
+The first rule passes the known issue's test, but doesn't help holders who already wait. It also breaks the promise of 10,000 waiting holders in every such catch-up, even where nobody sends a large batch.
+The second lets holders who only wait keep a gateway's atomic batch out for a whole catch-up, and fails `TestTheLargestBatchGetsItsTurnInAFlood`.
+Letting holders and banks take the memory too would end K43, but one customer could then end thousands of others' waits at will. We didn't build that.
+
+A real fix must find about 40 MiB, in the sums or in the four copies of a request. That was not tried.

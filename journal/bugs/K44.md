@@ -1,6 +1,6 @@
 # One caller can slow others
 
-This gathers four remarks of models in earlier journals. Another model compared each with the manual's promises, by reading, and changed nothing.
+This gathers four remarks of models in earlier journals. Another model compared each with the manual's promises, by reading. A later run found one way in which a caller did [stop the others](tokenless-flood-stops-handshakes.md), which is fixed. The two missed targets were not timed again.
 
 | Remark | Finding |
 |---|---|

@@ -47,7 +47,7 @@ They also have a blind spot. A planted pause of 1.7 s between marks passed, we t
 
 | Test | Cause | Change |
 |---|---|---|
-| `service.TestGoClientsWaitAtAnotherReplicaWhenOneIsFull` | Its scrape of the metrics was cut. By reading, a full replica ends a connection that has shown no token for a second | The test scrapes again. What it compares is unchanged |
+| `service.TestGoClientsWaitAtAnotherReplicaWhenOneIsFull` | Its scrape of the metrics was cut. By reading, a full replica ends a connection that has shown no token for a second | [In the product](full-replica-cuts-scrape.md) |
 | `cli.TestABackupHasAllThatWasCommittedOrSaysHowOldItIs` | The full disk was written to after it had paused. By reading, it takes entries again while its peers seem down | None. It can still fail if replicas starve for seconds |
 
 The floods' tests took a refused profile for an empty heap, so one run passed that check without measuring. They now ask until they get a profile.

@@ -15,5 +15,6 @@
 **Tests.** `cli.TestAFullFollowerLeavesNoChangeOfSizeHalfDone` and `TestAFullFollowerTakesANewerTokenAfterARotation` both fail without the call to the leader. Both scripts hold. The first test replaces a marked one that expected the add to succeed.
 
 A later tester, a model, found that the follower still showed its status to a token that had been revoked since it filled. It now asks the leader about those calls too, if it has one. `TestAFullFollowerShowsNoStatusToATokenThatWasRevokedSince` fails without that.
+Another model then read that a call with the header of a forwarded one skipped the question, and a real follower showed its status to such a call. It now answers `no_majority`, and the same test fails without that.
 
 **Cost.** One field in the status. At a paused replica, each such call makes one more round trip to the leader.
