@@ -64,6 +64,8 @@ type caller struct {
 	inLineFor time.Duration
 	// long is how much of slot and page can be made to give way. The sweep reads it.
 	long atomic.Int64
+	// outwaits says that the call is a stream that waits behind other scans. The sweep reads it.
+	outwaits atomic.Bool
 	// cost is work that has yet to be charged to a holder. Staff (gateways, auditors and
 	// operators) are charged only for waste.
 	cost  float64

@@ -42,6 +42,8 @@ type room struct {
 	lobby       *lobby
 	// general takes any call, scans the reading of any page, and pages its sending.
 	general, scans, pages *gate.Lane
+	// streamsInLine has a place for each stream that may be in the line of scans.
+	streamsInLine chan struct{}
 	// These are kept for the short calls of tokens that have little in progress, and tokenless for calls that need no token or are refused.
 	payments, reads, commands, tokenless *gate.Lane
 	// sockets is how many connections there may be, and forwards how many calls may be on their way to the leader.
@@ -60,7 +62,7 @@ func newRoom(budget *memory.Budget, files uint64, replicas int) *room {
 		budget: budget, connections: connections, lobby: newLobby(budget.Share(memory.Waiting), connections),
 		general: lane(memory.General, 64), scans: lane(memory.Scans, math.MaxInt64), pages: lane(memory.Pages, maxScans/2), // a page that waits keeps its scan's slot
 		payments: lane(memory.Payments, 0), reads: lane(memory.Reads, 0), commands: lane(memory.Commands, 0), tokenless: lane(memory.Tokenless, 0),
-		sockets: sockets, forwards: int(max(min(files/4/uint64(max(replicas-1, 1)), maxForwards), 1)),
+		streamsInLine: make(chan struct{}, maxScans), sockets: sockets, forwards: int(max(min(files/4/uint64(max(replicas-1, 1)), maxForwards), 1)),
 	}
 }
 

@@ -18,12 +18,12 @@ type scanTurn struct {
 
 // await takes those. Unless it is a stream's, it waits behind other scans for maxLineWait in all. The wait for the token's own debt comes on top, or a long scan's successor would never run.
 func (t *scanTurn) await(ctx context.Context) error {
-	if t.placed = t.queueFor(ctx, t.share.scans); !t.placed {
+	if t.placed = t.queueFor(ctx, t.share.scans, t.share.streamInLine); !t.placed {
 		return cmp.Or[error](ctx.Err(), t.share.limits.overShare())
 	}
 	if meter := t.share.scanMeter(); t.shares.owes(meter) {
 		// One at a time, since what each will cost is not known until it has run.
-		if t.late = t.queueFor(ctx, t.share.lateScan); !t.late {
+		if t.late = t.queueFor(ctx, t.share.lateScan, nil); !t.late {
 			return cmp.Or[error](ctx.Err(), t.share.limits.overShare())
 		}
 		if err := t.awaitTurn(ctx, meter, 0); err != nil {
@@ -31,23 +31,33 @@ func (t *scanTurn) await(ctx context.Context) error {
 		}
 	}
 	lane := t.shares.room.scans
-	if !t.room.Take(lane, scanBytes) && !t.inTime(ctx, func(ctx context.Context) bool { return t.room.Await(ctx, lane, scanBytes) }) {
+	if !t.room.Take(lane, scanBytes) && !t.inTime(ctx, t.shares.room.streamsInLine, func(ctx context.Context) bool { return t.room.Await(ctx, lane, scanBytes) }) {
 		return cmp.Or[error](ctx.Err(), errOverloaded)
 	}
 	return nil
 }
 
-func (t *scanTurn) queueFor(ctx context.Context, places chan<- struct{}) bool {
+func (t *scanTurn) queueFor(ctx context.Context, places chan<- struct{}, streams chan struct{}) bool {
 	select {
 	case places <- struct{}{}:
 		return true
 	default:
-		return t.inTime(ctx, func(ctx context.Context) bool { return acquire(ctx, places) })
+		return t.inTime(ctx, streams, func(ctx context.Context) bool { return acquire(ctx, places) })
 	}
 }
 
-func (t *scanTurn) inTime(ctx context.Context, wait func(context.Context) bool) bool {
-	if t.class == classStream { // its caller would open it again, which is more work for a replica that is already behind
+// inTime waits in a line. A stream waits for as long as that takes, since its caller would only open it again, which is more work.
+// So that other reads reach the head in time, it first takes one of the few places in streams, which is nil for a line that is always short.
+func (t *scanTurn) inTime(ctx context.Context, streams chan struct{}, wait func(context.Context) bool) bool {
+	if t.class == classStream {
+		t.outwaits.Store(true)
+		defer t.outwaits.Store(false)
+		if streams != nil {
+			if !acquire(ctx, streams) {
+				return false
+			}
+			defer func() { <-streams }()
+		}
 		return wait(ctx)
 	}
 	start := time.Now()

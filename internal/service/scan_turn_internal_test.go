@@ -3,10 +3,15 @@ package service
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 func TestAScanWaitsOnlySoLongBehindOthers(t *testing.T) {
@@ -41,4 +46,67 @@ func TestAStreamOutwaitsOtherScans(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReadPassesALongLineOfStreams(t *testing.T) {
+	const streams, scanTime = 500, 100 * time.Millisecond
+	for _, tokens := range []token.ID{1, streams} {
+		inFakeTime(t, func(t *testing.T) {
+			ss := newShares()
+			var scans sync.WaitGroup
+			defer scans.Wait()
+			for id := range token.ID(streams) {
+				scans.Go(func() {
+					turn := scanTurn{caller: enterOn(ss, ss.uncounted(), 1+id%tokens, token.Gateway, classStream)}
+					defer turn.release()
+					if err := turn.await(t.Context()); err != nil {
+						t.Errorf("a stream ended with %v", err)
+					}
+					time.Sleep(scanTime)
+				})
+			}
+			time.Sleep(scanTime)
+			read, start := scanTurn{caller: enterOn(ss, ss.uncounted(), 1, token.Gateway, classRead)}, time.Now()
+			defer read.release()
+			if err := read.await(t.Context()); err != nil || time.Since(start) > 5*scanTime {
+				t.Errorf("beside the streams of %d tokens, a read got %v after %v", tokens, err, time.Since(start))
+			}
+		})
+	}
+}
+
+// withMajority is a node that has a majority until lost is set, and has ended no token.
+type withMajority struct {
+	Node
+	lost *atomic.Bool
+}
+
+func (n withMajority) Standing() raftgroup.Status {
+	return raftgroup.Status{HasMajority: !n.lost.Load()}
+}
+func (withMajority) Revoked(ledger.TokenID) bool { return false }
+func (withMajority) TokenTime() time.Time        { return time.Time{}.Add(-time.Hour) }
+
+func TestAStreamInLineEndsASecondAfterItsReplicasMajority(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		lost := new(atomic.Bool)
+		s := &service{shares: newShares(), node: withMajority{lost: lost}}
+		go s.sweep(ctx)
+		stream := func() *caller {
+			turn := &scanTurn{caller: enterOn(s.shares, s.shares.uncounted(), 1, token.Holder, classStream)}
+			go func() { _ = turn.await(ctx) }() // a played call is not cancelled
+			time.Sleep(time.Minute)
+			return turn.caller
+		}
+		scanning, inLine := stream(), stream()
+		lost.Store(true)
+		if time.Sleep(rpc.ElectionWait / 2); inLine.ended.Load() != nil {
+			t.Error("it did not outlast an election")
+		}
+		if time.Sleep(rpc.ElectionWait); inLine.ended.Load() != errNoLeader || scanning.ended.Load() != nil {
+			t.Errorf("it ended with %v, and one that had its turn with %v", inLine.ended.Load(), scanning.ended.Load())
+		}
+	})
 }

@@ -25,6 +25,8 @@ type share struct {
 	impatientUntil atomic.Int64
 	// scans and submissions have a slot for each that may be in progress. lateScan has one, for a scan that waits its turn.
 	scans, submissions, lateScan chan struct{}
+	// streamInLine has a place for the one stream that may be in line for scans.
+	streamInLine chan struct{}
 	// lookUps bounds its requests in progress that name an earlier entry.
 	lookUps *semaphore.Weighted
 	// turns spreads out the token's work while it yields. It is guarded by the one slot of firstInQueue.
@@ -75,7 +77,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 			}
 			sh.answers, sh.expires, sh.scans = claims.Answers(), claims.Expires, make(chan struct{}, sh.limits.scans)
 			sh.promised, sh.firstInQueue = map[int]float64{}, make(chan struct{}, 1)
-			sh.lookUps = semaphore.NewWeighted(int64(lookUpsInProgress))
+			sh.lookUps, sh.streamInLine = semaphore.NewWeighted(int64(lookUpsInProgress)), make(chan struct{}, 1)
 			sh.speed = max(float64(sh.answers.PerSecond)/float64(token.HolderShare.PerSecond), 1)
 			sh.submissions, sh.lateScan = make(chan struct{}, int(pacedSubmissions*sh.speed)), make(chan struct{}, 1)
 			if !sh.limits.public {

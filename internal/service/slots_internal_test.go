@@ -74,6 +74,8 @@ func (*playedCall) Stalled() bool                  { return false }
 func (*playedCall) Kept() any                      { return nil }
 func (*playedCall) Unread() int64                  { return 0 }
 
+func (*playedCall) Interrupt(error, time.Duration) {}
+
 func (c *playedCall) Waited() (_ time.Duration, now bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -47,8 +47,12 @@ func (s *service) sweep(ctx context.Context) {
 	var controlled atomic.Bool
 	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
 	controls.Wake()
+	var aloneFor time.Duration // counted in sweeps, so that a pause of the process adds nothing
 	for over := time.Duration(0); rpc.Pause(ctx, loop.OnBeat(sweepEvery)); {
 		closed, wall := ss.giveBack(&over), s.node.TokenTime()
+		if aloneFor += sweepEvery; s.node.Standing().HasMajority {
+			aloneFor = 0
+		}
 		ss.mu.Lock()
 		for _, id := range closed {
 			if sh := ss.byToken[token.ID(id)]; sh != nil && id != 0 {
@@ -58,7 +62,7 @@ func (s *service) sweep(ctx context.Context) {
 		all := slices.Collect(maps.Values(ss.byToken))
 		ss.mu.Unlock()
 		for _, sh := range all {
-			s.sweepShare(sh, s.endOf(sh.id, sh.expires, wall))
+			s.sweepShare(sh, s.endOf(sh.id, sh.expires, wall), aloneFor > rpc.ElectionWait)
 		}
 		// The waiting reads are too many to go through each time.
 		if reads, _ := lobby.use(); reads > 0 && controlled.Swap(false) {
@@ -97,12 +101,15 @@ func (s *service) endOf(id token.ID, expires, now time.Time) *rpc.Problem {
 	return nil
 }
 
-func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
+// sweepShare ends the calls of a token that has ended. If the replica is alone, it ends the streams that are in line, which would not notice that.
+func (s *service) sweepShare(sh *share, ended *rpc.Problem, alone bool) {
 	ss, now := s.shares, uptime()
 	ss.mu.Lock()
 	for c := range sh.calls {
 		if ended != nil {
 			c.end(ended)
+		} else if alone && c.outwaits.Load() {
+			c.end(errNoLeader)
 		}
 		switch why := c.ended.Load(); why {
 		case nil:

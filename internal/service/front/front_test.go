@@ -54,7 +54,9 @@ func start(t *testing.T, listener net.Listener, secure *tls.Config, handle func(
 	go func() { served <- s.Serve(t.Context(), listener, 0) }()
 	t.Cleanup(func() {
 		err := <-served
-		taken := func() int64 { return s.lent.Held() + s.unread.Held() + s.warm.Held() + s.givingWay.Held() + s.Connections.Used() }
+		taken := func() int64 {
+			return s.lent.Held() + s.unread.Held() + s.warm.Held() + s.givingWay.Held() + s.Connections.Used()
+		}
 		for patience := time.Now().Add(time.Minute); taken() != 0 && time.Now().Before(patience); {
 			time.Sleep(time.Millisecond)
 		}
