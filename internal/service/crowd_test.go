@@ -50,7 +50,10 @@ func followWithGoClients(t *testing.T, n *rig.Network, holders int) (heard *atom
 // sumOf adds up a metric over the replicas.
 func sumOf(t *testing.T, n *rig.Network, pattern string) (sum int) {
 	for slot := range network.Slot(3) {
-		response := rig.Must(http.Get("http://" + n.Address(0, slot) + "/metrics"))(t)
+		response, err := http.Get("http://" + n.Address(0, slot) + "/metrics")
+		if err != nil {
+			t.Fatal(err)
+		}
 		page := rig.Must(io.ReadAll(response.Body))(t)
 		response.Body.Close()
 		if match := regexp.MustCompile(`(?m)^` + pattern + `.* (\d+)$`).FindSubmatch(page); match != nil {
@@ -127,7 +130,10 @@ func TestAFullReplicaFinishesAScrape(t *testing.T) {
 	}
 	eventually(t, "new connections to displace old ones", func() bool { return closed.Load() >= 10 })
 	done()
-	response := rig.Must(http.ReadResponse(bufio.NewReader(monitor), nil))(t)
+	response, err := http.ReadResponse(bufio.NewReader(monitor), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	if page := rig.Must(io.ReadAll(response.Body))(t); !bytes.Contains(page, []byte("meridian_held_calls")) {
 		t.Errorf("the scrape gave %s", page)
