@@ -36,6 +36,5 @@ These were only read, and may be real.
 
 | Lead | By reading |
 |---|---|
-| A lead or a promise may defeat the guards of a capture and of a closed account against a reused number | They compare the stamp of the payee's opening with that of the hold or the closing, which a lead raises. It also takes a restore that loses an opening which the payer's outpost had seen, and then the same number given again within that lead |
 | A tail of 140,000 openings takes 30 s to replay, and bank tokens that are issued many at a time need retries | `NoteNumbered` still copies its list. Both cost only time |
 | At each release, a feed reads every dated payment that its account was ever paid | Still so. It costs only time |

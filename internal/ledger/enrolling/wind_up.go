@@ -26,7 +26,10 @@ func (c *Clerk) windUp() (more bool, err error) {
 	}
 	end := min(sweep.After+numbersPerStep, c.Accounts.HighestAccount)
 	for closed := 0; sweep.After < end && closed < closedPerStep; {
-		if sweep.After++; c.empty(entry.NewAccount(c.Home, sweep.After), into) {
+		sweep.After++
+		if had, err := c.empty(entry.NewAccount(c.Home, sweep.After), into); err != nil {
+			return false, err
+		} else if had {
 			sweep.Again, closed = true, closed+1
 		}
 	}
@@ -50,36 +53,42 @@ func (c *Clerk) windUp() (more bool, err error) {
 
 // empty closes an account and forwards what is available in it. It reports whether the account was open or had any money.
 // One that was closed before keeps its own payee, if that can still be paid.
-func (c *Clerk) empty(id, into entry.Account) bool {
+func (c *Clerk) empty(id, into entry.Account) (bool, error) {
 	a := c.Accounts.Known(id)
 	if a == nil {
-		return false
+		return false, nil
 	}
 	open := c.Own.Manager.ClosedInto(id).None()
 	if !open && a.Available == 0 && c.Own.Releaser.Waiting(id) == 0 && c.Own.Holds.Held(id) == 0 {
-		return false
+		return false, nil
 	}
-	if open || !c.Forwards(id) || c.Own.Manager.ClosedInto(id).Home() == c.Home {
-		c.Own.Append(&request.Request{Kind: entry.Close, From: id, To: c.payeeOf(id, into), Memo: entry.LeavingMemo}, entry.Extras{})
+	forwards, err := c.Forwards(id)
+	if err != nil {
+		return false, err
 	}
-	c.Forward(id)
-	return true
+	if open || !forwards || c.Own.Manager.ClosedInto(id).Home() == c.Home {
+		payee, err := c.payeeOf(id, into)
+		if err != nil {
+			return false, err
+		}
+		c.Own.Append(&request.Request{Kind: entry.Close, From: id, To: payee, Memo: entry.LeavingMemo}, entry.Extras{})
+	}
+	return true, c.Forward(id)
 }
 
 // payeeOf follows an account's closings until they leave this outpost. It gives the heir unless they end at an account that can be paid.
-func (c *Clerk) payeeOf(id, heir entry.Account) entry.Account {
+func (c *Clerk) payeeOf(id, heir entry.Account) (entry.Account, error) {
 	// No account is closed into one that is closed already, so there is no circle within an outpost.
 	for next := c.Own.Manager.ClosedInto(id); !next.None() && c.Format.Get() >= formats.V6; next = c.Own.Manager.ClosedInto(id) {
-		switch {
-		case next.Home() == c.Home:
-			id = next
-		case c.Forwards(id):
-			return next
-		default:
-			return heir
+		if next.Home() != c.Home {
+			if forwards, err := c.Forwards(id); !forwards {
+				return heir, err
+			}
+			return next, nil
 		}
+		id = next
 	}
-	return heir
+	return heir, nil
 }
 
 // forwardDated releases some dated credits ahead of their time, and pays each on with its date. It does so in
@@ -90,8 +99,12 @@ func (c *Clerk) forwardDated(into entry.Account) (more bool, _ error) {
 		return false, err
 	}
 	for _, credit := range credits {
-		if !c.Forwards(credit.Account) {
-			c.empty(credit.Account, into)
+		forwards, err := c.Forwards(credit.Account)
+		if err == nil && !forwards {
+			_, err = c.empty(credit.Account, into)
+		}
+		if err != nil {
+			return false, err
 		}
 		if c.Accounts.Known(credit.Account).Frozen {
 			c.Own.Append(&request.Request{Kind: entry.Unfreeze, From: credit.Account, Memo: entry.LeavingMemo}, entry.Extras{})

@@ -32,8 +32,8 @@ func (m *Manager) Sweep() iter.Seq[entry.Account] {
 	}
 }
 
-// Forward drafts the entries that pay a closed account's money on, if there is any and it may go. mayPay says whether the payee is known for good.
-func (m *Manager) Forward(id entry.Account, outpost string, mayPay func(payee entry.Account) bool) (entries []entry.Entry) {
+// Forward drafts the entries that pay a closed account's money on, if there is any and it may go. mayPay says whether the payee is known for good, and is the one that the Close named.
+func (m *Manager) Forward(id entry.Account, outpost string, mayPay func(payee entry.Account, named entry.Stamp) bool) (entries []entry.Entry) {
 	c, a := m.closed.Get(id), m.Accounts.Known(id)
 	if c.into.None() || a == nil || a.Available <= 0 {
 		m.setStuck(id, false)
@@ -50,10 +50,9 @@ func (m *Manager) Forward(id entry.Account, outpost string, mayPay func(payee en
 }
 
 // Forwards reports whether a closed account's payee can be paid.
-func (m *Manager) Forwards(id entry.Account, mayPay func(payee entry.Account) bool) bool {
-	// An account that was opened after the Close has got the number of one that a restore lost.
+func (m *Manager) Forwards(id entry.Account, mayPay func(payee entry.Account, named entry.Stamp) bool) bool {
 	c := m.closed.Get(id)
-	return mayPay(c.into) && m.Accounts.Known(c.into).Opened <= c.stamp && m.Receives(c.into)
+	return mayPay(c.into, c.stamp) && m.Receives(c.into)
 }
 
 // Forwarding drafts a payment from a closed account to its payee.

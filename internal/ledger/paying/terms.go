@@ -65,9 +65,9 @@ func (ba *Applier) decideTerms(r *request.Logged, byBank bool) (request.Answer, 
 	}
 	answer := request.Answer{Outcome: request.Accepted, Number: ba.Own.appendDraft(&e)}
 	if ba.scratch.operated = ba.scratch.operated || e.Kind >= entry.Close; e.Kind == entry.Close {
-		ba.Forward(e.From)
+		err = ba.Forward(e.From)
 	}
-	return answer, nil
+	return answer, err
 }
 
 // checkDuplicate answers a request with a new key if it may repeat an entry that has lost its key. A hold ends once,
@@ -119,9 +119,10 @@ func (ba *Applier) draft(r *request.Request) (e entry.Entry, refusal request.Rea
 		} else {
 			e, refusal = holding.End(r, &named, earlier, now)
 		}
-		// An account that was opened after the hold has got the number of one that a restore lost.
-		if payee := ba.Accounts.Known(r.To); refusal == 0 && r.Kind == request.Capture && payee != nil && payee.Opened > named.Stamp {
-			refusal = request.UnknownPayee
+		if err == nil && refusal == 0 && r.Kind == request.Capture && ba.Accounts.Known(r.To) != nil {
+			if reused, err := ba.openedAfter(r.To, named.Stamp); reused || err != nil {
+				return e, request.UnknownPayee, err
+			}
 		}
 		return e, refusal, err
 	}
@@ -146,7 +147,7 @@ const lookUpWork = 256
 func (ba *Applier) Attend() (more bool, err error) {
 	more, err = ba.EndHolds(ba.Stamps.Reading, entry.ExpiryMemo)
 	for id := range ba.Own.Manager.Sweep() {
-		ba.Forward(id)
+		err = cmp.Or(err, ba.Forward(id))
 	}
 	if ba.Own.Flush(); more {
 		*ba.Work += lookUpWork * lookUpWork
@@ -165,15 +166,58 @@ func (ba *Applier) EndHolds(by entry.Time, memo string) (more bool, err error) {
 }
 
 // Forward pays on what is available in a closed account, if it may go.
-func (ba *Applier) Forward(closed entry.Account) {
-	for _, e := range ba.Own.Manager.Forward(closed, ba.Streams.Names[ba.Streams.Home], ba.knownForGood) {
+func (ba *Applier) Forward(closed entry.Account) (err error) {
+	for _, e := range ba.Own.Manager.Forward(closed, ba.Streams.Names[ba.Streams.Home], ba.mayStillPay(&err)) {
 		ba.Own.appendDraft(&e)
 	}
+	return err
 }
 
 // Forwards reports whether a closed account's money can go on.
-func (ba *Applier) Forwards(closed entry.Account) bool {
-	return ba.Own.Manager.Forwards(closed, ba.knownForGood)
+func (ba *Applier) Forwards(closed entry.Account) (ok bool, err error) {
+	ok = ba.Own.Manager.Forwards(closed, ba.mayStillPay(&err))
+	return ok, err
+}
+
+// mayStillPay gives the test of a Close's payee, which keeps its error in failure.
+func (ba *Applier) mayStillPay(failure *error) func(entry.Account, entry.Stamp) bool {
+	return func(payee entry.Account, named entry.Stamp) bool {
+		if !ba.knownForGood(payee) {
+			return false
+		}
+		reused, err := ba.openedAfter(payee, named)
+		*failure = err
+		return !reused && err == nil
+	}
+}
+
+// openedAfter reports whether an account was opened after an own entry named it. It has then got the number of one that a restore lost.
+// A lead can hide that from the stamps. But no entry is dated before an opening that its outpost held.
+func (ba *Applier) openedAfter(payee entry.Account, named entry.Stamp) (bool, error) {
+	opened := ba.Accounts.Known(payee).Opened
+	if opened > named || ba.Recovery.Closings.Current(payee.Home()) == 0 || payee.Home() == ba.Streams.Home || ba.Format.Get() < formats.V6 {
+		return opened > named, nil
+	}
+	number, openedAt, err := ba.stamped(payee.Home(), opened)
+	if err != nil || ba.Recovery.Closings.Incarnation(payee.Home(), number) == 0 {
+		return false, err
+	}
+	if named > ba.Streams.View.LastStamp(ba.Streams.Home) { // it is from after the last step, and so from after any opening that has arrived
+		return false, nil
+	}
+	_, namedAt, err := ba.stamped(ba.Streams.Home, named)
+	return openedAt > namedAt, err
+}
+
+// stamped gives the number and the date of a held entry.
+func (ba *Applier) stamped(stream entry.Outpost, stamp entry.Stamp) (entry.Number, entry.Time, error) {
+	*ba.Work += lookUpWork
+	number, err := ba.Streams.View.CountAt(stream, stamp)
+	if err != nil {
+		return 0, 0, err
+	}
+	e, _, err := ba.Streams.View.Get(stream, number)
+	return number, e.AcceptedAt, err
 }
 
 // MayForwardTo reports whether an account could be closed into another now.
