@@ -138,6 +138,11 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	for {
 		n, err := s.writeWithin(p[written:], DownloadStall)
+		if timedOut(err) { // the kernel wakes a writer only once much of its buffer is free, but a new write takes any room
+			var more int
+			more, err = s.writeWithin(p[written+n:], lagAfter)
+			n += more
+		}
 		if written += n; !timedOut(err) || n < downloadChunk {
 			return written, err
 		}
