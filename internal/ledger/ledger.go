@@ -45,6 +45,7 @@ import (
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
+	"meridian.example/meridian/internal/storage/spill"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -59,6 +60,9 @@ const (
 	banksDir    = "banks"
 	datedDir    = "dated"
 )
+
+// spillName is the name that the scratch file of advised and arrived credits has for a moment.
+const spillName = "spill"
 
 // Config is what a ledger is opened with.
 type Config struct {
@@ -152,6 +156,7 @@ type Ledger struct {
 	debts     paying.Debts
 
 	accountFiles *money.Folder
+	spill        *spill.Store
 
 	step    atomic.Pointer[step]
 	summary atomic.Pointer[Summary]
@@ -187,6 +192,8 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.streams.Spare, l.streams.Doubts = l.spare, doubts.Part.In(l.parts)
 	l.streams.Spendable = spendable.Part.In(l.parts)
 	l.accounts.Watches = c.Watches
+	l.spill = spill.New(c.FS, c.FS.PathJoin(c.Dir, spillName), c.Options.Memory.Share(memory.Credits))
+	l.accounts.SpillTo(l.spill)
 	table.Format = format
 	stamps := &l.order.Stamps
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
@@ -201,7 +208,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.clearer = &arriving.Clearer{
 		Format: format, State: arriving.Part.In(l.parts), Sums: arriving.SumsPart.In(l.parts), Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
 	}
-	l.clearer.Sums.Lock = l.mu.RLocker()
+	l.clearer.Sums.SpillTo(l.spill)
 	l.batches = &paying.Applier{
 		Log: l.log, Format: format, Work: &l.work, Debts: &l.debts, Credit: l.clearer.State,
 		Stamps: stamps, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Recovery: l.recovery,
@@ -211,7 +218,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.adviser = &advising.Adviser{
 		Membership: m, Format: format, Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
 		Adder:  advising.Adder{Founders: m.Founders, Home: c.Home, Credit: l.clearer.State, Accounts: l.accounts, Lock: l.mu.RLocker()},
-		Author: advising.Author{Home: c.Home, Grown: m.Outposts > m.Founders, Final: l.accounts},
+		Author: advising.Author{Home: c.Home, Grown: m.Outposts > m.Founders, Final: l.accounts, Store: l.spill},
 	}
 	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
 	l.restorer = &restoring.Restorer{
@@ -304,6 +311,7 @@ func (l *Ledger) Close() error {
 }
 
 func (l *Ledger) closeStores() (err error) {
+	l.spill.Close()
 	if l.streams.Store != nil {
 		err = l.streams.Store.Close()
 	}

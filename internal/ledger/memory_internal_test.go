@@ -18,7 +18,7 @@ func TestDamageInMemoryReachesNoSnapshot(t *testing.T) {
 		digests(t, 4, func(l *Ledger) {
 			saved := savedState{State: l.smallState()}
 			damage(l, &saved)
-			_, err := saved.encode(NewestFormat, nil)
+			_, err := saved.encode(NewestFormat)
 			if errors.Is(err, disk.ErrCorrupt) != (name != "nothing") {
 				t.Errorf("damage to %s was saved with %v", name, err)
 			}

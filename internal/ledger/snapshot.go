@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 
@@ -12,7 +14,6 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
@@ -44,6 +45,8 @@ func memoWork(batches []request.LoggedBatch) (work int) {
 type Snapshot struct {
 	Index uint64
 	State []byte
+	// Rest, if set, writes the end of the state, which may be too long for memory. A snapshot that has been read has all of it in State.
+	Rest  func(io.Writer) error
 	Files []disk.File
 	// Verify reads back the parts of Files that no earlier snapshot has verified.
 	Verify func() error
@@ -91,8 +94,9 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	format, table, archive := l.format.Get(), l.tokens.Checkpoint(), l.streams.Archive
 	drafts := l.adviser.Author.Copy()
 	l.mu.Lock()
-	addAccounts, streams, keys := l.freezeAccounts(), l.streams.Store.Checkpoint(), l.keys.Checkpoint()
-	encodeParts := l.parts.Freeze()
+	encodeAccounts, thawAccounts := l.freezeAccounts()
+	streams, keys := l.streams.Store.Checkpoint(), l.keys.Checkpoint()
+	encodeParts, thawParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
 	keyLog := *l.batches.KeyLog
 	l.mu.Unlock()
@@ -128,15 +132,25 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 				snapshot.Files = append(snapshot.Files, disk.File{Name: path.Join(dir, f.Name), Size: f.Size})
 			}
 		}
-		saved.parts = encodeParts()
 		snapshot.Verify = func() error { return l.verify(snapshot.Files) }
-		if snapshot.State, err = saved.encode(format, drafts); err != nil {
+		if snapshot.State, err = saved.encode(format); err != nil {
 			return err
 		}
-		if err := addAccounts(&snapshot); err != nil {
+		parts, partsErr := encodeParts()
+		totals, totalsErr := wire.Measure(drafts.Write)
+		accounts, err := encodeAccounts(&snapshot)
+		if err := cmp.Or(partsErr, totalsErr, err); err != nil {
 			return err
 		}
+		rest := wire.Concat(wire.StreamOf(saved.tokens).WithLength(), totals.WithLength(), accounts)
+		if format >= Format5 {
+			rest = wire.Concat(parts.WithLength(), rest)
+		}
+		snapshot.Rest = rest.Write
 		l.config.OnSnapshot(snapshot, func(err error) {
+			thawParts()
+			drafts.Close()
+			thawAccounts()
 			if err != nil {
 				l.log.Warn("a snapshot was not saved", "index", index, "err", err)
 				l.saving.Store(false)
@@ -157,7 +171,8 @@ func (l *Ledger) verify(files []disk.File) error {
 	return nil
 }
 
-func (s *savedState) encode(format Format, drafts advising.Copy) ([]byte, error) {
+// encode gives the start of a snapshot's state, up to its parts.
+func (s *savedState) encode(format Format) ([]byte, error) {
 	if s.Contacts != nil && xxh3.Hash(s.Contacts) != s.State.ContactsVersion.Sum {
 		return nil, disk.Corruptf("the contact plan has changed in memory")
 	}
@@ -165,14 +180,11 @@ func (s *savedState) encode(format Format, drafts advising.Copy) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+len(s.parts)+len(s.tokens)+64), byte(format))
+	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+64), byte(format))
 	for _, part := range [][]byte{small, s.Step, s.Streams, s.Keys} {
 		buf = wire.Bytes(buf, part)
 	}
-	if format >= Format5 {
-		buf = wire.Bytes(buf, s.parts)
-	}
-	return drafts.Append(wire.Bytes(buf, s.tokens)), nil
+	return buf, nil
 }
 
 // readSaved reads a snapshot's state up to its tokens.

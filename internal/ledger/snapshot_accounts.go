@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"path"
-	"slices"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
@@ -27,24 +26,24 @@ func (l *Ledger) finalWork(entries int) int {
 	return entries / min(1+l.accounts.Len()>>22, 4)
 }
 
-// freezeAccounts needs the lock. The result adds the accounts to a snapshot, and runs beside later commands.
-func (l *Ledger) freezeAccounts() func(*Snapshot) error {
+// freezeAccounts needs the lock. encode adds the accounts' files to a snapshot, gives the end of its state, and runs
+// beside later commands. thaw must follow, once the snapshot has been written or given up.
+func (l *Ledger) freezeAccounts() (encode func(*Snapshot) (wire.Stream, error), thaw func()) {
 	if l.format.Get() < Format5 {
-		all := l.accounts.Copy(l.mu.RLocker())
-		return func(s *Snapshot) (err error) {
-			s.State, err = all.Append(slices.Grow(s.State, all.EncodedSize()))
-			return err
-		}
+		all := l.accounts.Copy()
+		return func(*Snapshot) (wire.Stream, error) {
+			data, err := all.Append(make([]byte, 0, all.EncodedSize()))
+			return wire.StreamOf(data), err
+		}, func() {}
 	}
-	changed := l.accountFiles.Checkpoint(l.mu.RLocker())
-	return func(s *Snapshot) error {
+	changed := l.accountFiles.Checkpoint()
+	return func(s *Snapshot) (wire.Stream, error) {
 		manifest, files, err := changed.Save()
 		for _, f := range files {
 			s.Files = append(s.Files, disk.File{Name: path.Join(accountsDir, f.Name), Size: f.Size})
 		}
-		s.State = wire.Bytes(s.State, manifest)
-		return err
-	}
+		return manifest.WithLength(), err
+	}, changed.Close
 }
 
 // readAccounts reads the rest of a snapshot's state. It gives the accounts' manifest, if they are in files.

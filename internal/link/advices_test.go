@@ -26,8 +26,10 @@ func (w *world) adviseSince(base entry.Stamp, author, to entry.Outpost, count en
 		}
 	}
 	h.Counts[author], h.Counts[to] = count, 0
-	chunks := advice.CutSince(h, base, accounts, func(i int) advice.Credit {
-		return advice.Credit{Account: entry.NewAccount(to, uint32(i*stride+1)), Total: entry.Total{Lo: 1 << 27}}
+	chunks := advice.CutSince(h, base, func(yield func(advice.Credit) bool) {
+		for i := range accounts {
+			yield(advice.Credit{Account: entry.NewAccount(to, uint32(i*stride+1)), Total: entry.Total{Lo: 1 << 27}})
+		}
 	})
 	w.outposts[author].holdings.Advices = [][]advice.Chunk{chunks}
 	return chunks

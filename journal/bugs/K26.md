@@ -4,7 +4,7 @@ A model [listed what the budget doesn't guarantee](../one-budget.md#what-is-not-
 
 | Gap | Finding |
 |---|---|
-| Advices have no share | This one does pass the bound, with millions of paid accounts. [K27](K27.md) has the attempt, and the marked test |
+| Advices have no share | This one did pass the bound, with millions of paid accounts. They now [have a share, and the rest goes to disk](K27.md). So do the sums of credit on arrival |
 | Memory that is never given back | A step's sums were such, and [are now given back](K36.md) |
 | What a connection keeps | [Counted or dropped](K28.md) |
 | Loans come back late, and a queue may pass its limit by a batch | Unchanged. No run with a million accounts and no flood passed the bound |

@@ -9,7 +9,9 @@ package advice
 
 import (
 	"cmp"
+	"iter"
 	"math"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
@@ -123,26 +125,29 @@ func (c Chunk) Supersedes(old Chunk) bool {
 
 // Cut encodes an advice that has no base. The credits must be of the receiver's accounts, in order.
 func Cut(h *Header, credits []Credit) []Chunk {
-	return CutSince(h, 0, len(credits), func(i int) Credit { return credits[i] })
+	return CutSince(h, 0, slices.Values(credits))
 }
 
-// CutSince is Cut for count credits and a base. An advice with a base has a chunk even if nobody was paid, since that is news too.
-func CutSince(h *Header, base entry.Stamp, count int, credit func(int) Credit) (chunks []Chunk) {
-	part := make([]Credit, 0, ChunkAccounts)
-	for next, after := 0, uint32(0); next < count || base != 0 && chunks == nil; {
-		for part = part[:0]; next < count && len(part) < ChunkAccounts; next++ {
-			part = append(part, credit(next))
-		}
-		c := Chunk{Header: h, Index: len(chunks), After: after, UpTo: entry.MaxAccountNumber, Base: base}
-		if next < count {
-			c.UpTo = part[len(part)-1].Account.Number()
-		}
-		buf := make([]byte, 0, 50+5*len(h.Counts)+5*len(part))
-		if base != 0 {
+// CutSince is Cut with a base. An advice with a base has a chunk even if nobody was paid, since that is news too.
+func CutSince(h *Header, base entry.Stamp, credits iter.Seq[Credit]) (chunks []Chunk) {
+	var buf []byte
+	part, after := make([]Credit, 0, ChunkAccounts), uint32(0)
+	end := func(upTo uint32) {
+		if buf = buf[:0]; base != 0 {
 			buf = wire.Int(append(buf, baseMark), base)
 		}
-		c.Encoded = appendCredits(wire.Uint(wire.Uint(wire.Uint(h.Append(buf), c.Index), after), c.UpTo-after), after, part)
-		chunks, after = append(chunks, c), c.UpTo
+		buf = appendCredits(wire.Uint(wire.Uint(wire.Uint(h.Append(buf), len(chunks)), after), upTo-after), after, part)
+		chunks = append(chunks, Chunk{Header: h, Index: len(chunks), After: after, UpTo: upTo, Base: base, Encoded: slices.Clone(buf)})
+		part, after = part[:0], upTo
+	}
+	for credit := range credits {
+		if len(part) == ChunkAccounts {
+			end(part[len(part)-1].Account.Number())
+		}
+		part = append(part, credit)
+	}
+	if len(part) > 0 || base != 0 {
+		end(entry.MaxAccountNumber)
 	}
 	return chunks
 }

@@ -44,7 +44,7 @@ func TestCoverageIsThatOfTheLeastAdvisedAccount(t *testing.T) {
 }
 
 func TestAChunkCoversOnlyTheAccountsThatHaveItsBase(t *testing.T) {
-	encoded := CutSince(&Header{Receiver: 2, Through: 30, Counts: header.Counts}, 20, 0, nil)[0].Encoded
+	encoded := CutSince(&Header{Receiver: 2, Through: 30, Counts: header.Counts}, 20, slices.Values([]Credit{}))[0].Encoded
 	c, _, err := Read(encoded, len(header.Counts))
 	if err != nil {
 		t.Fatal(err)

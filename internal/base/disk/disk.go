@@ -82,12 +82,17 @@ func ReadSealed(f io.ReaderAt, what string, buf []byte, offset int64) ([]byte, e
 
 // WriteFile durably replaces a file with a version, the parts of its data and a checksum.
 func WriteFile(fs vfs.FS, path string, version byte, parts ...[]byte) error {
+	return WriteLongFile(fs, path, version, parts, nil)
+}
+
+// WriteLongFile is WriteFile for data that goes on with what rest writes, unless that is nil.
+func WriteLongFile(fs vfs.FS, path string, version byte, parts [][]byte, rest func(io.Writer) error) error {
 	temporary := path + ".tmp"
 	f, err := fs.Create(temporary, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err = writeSealed(f, append([][]byte{{version}}, parts...)); err == nil {
+	if err = writeSealed(f, append([][]byte{{version}}, parts...), rest); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
@@ -100,18 +105,35 @@ func WriteFile(fs vfs.FS, path string, version byte, parts ...[]byte) error {
 }
 
 // writeSealed writes a large file out as it goes. Left to one fsync, it would hold up the Raft log's.
-func writeSealed(f vfs.File, parts [][]byte) error {
+func writeSealed(f vfs.File, parts [][]byte, rest func(io.Writer) error) error {
 	const buffer, writeOutEvery = 64 << 10, 1 << 20
-	out := bufio.NewWriterSize(vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: writeOutEvery}), buffer)
-	var sum uint32
+	out := &summingWriter{to: bufio.NewWriterSize(vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: writeOutEvery}), buffer)}
 	for _, part := range parts {
-		for piece := range slices.Chunk(part, buffer) { // a larger one would go straight to the file, which may change it
-			sum = crc32.Update(sum, castagnoli, piece)
-			_, _ = out.Write(piece) // Flush reports any error
+		_, _ = out.Write(part) // Flush reports any error
+	}
+	if rest != nil {
+		if err := rest(out); err != nil {
+			return err
 		}
 	}
-	_, _ = out.Write(binary.LittleEndian.AppendUint32(nil, sum))
-	return out.Flush()
+	_, _ = out.Write(binary.LittleEndian.AppendUint32(nil, out.sum))
+	return out.to.Flush()
+}
+
+// summingWriter keeps the checksum of what it is given.
+type summingWriter struct {
+	to  *bufio.Writer
+	sum uint32
+}
+
+func (w *summingWriter) Write(data []byte) (int, error) {
+	for piece := range slices.Chunk(data, w.to.Size()) { // a larger one would go straight to the file, which may change it
+		w.sum = crc32.Update(w.sum, castagnoli, piece)
+		if _, err := w.to.Write(piece); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }
 
 // ReadFile reads what WriteFile wrote. A missing file gives os.ErrNotExist.

@@ -7,7 +7,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 )
 
 // ErrMalformed is the error of input that ends early or holds an impossible value.
@@ -31,11 +30,6 @@ func Bool(dst []byte, v bool) []byte {
 
 // Bytes appends a length and the bytes.
 func Bytes[T ~[]byte | ~string](dst []byte, v T) []byte { return append(Uint(dst, len(v)), v...) }
-
-// BytesFrom makes all of dst from start on into what Bytes would have appended, with no second buffer.
-func BytesFrom(dst []byte, start int) []byte {
-	return slices.Insert(dst, start, Uint(nil, len(dst)-start)...)
-}
 
 // Reader consumes a byte slice. After a failure every read gives zero, so a
 // decoder checks Err or Close once, at its end.

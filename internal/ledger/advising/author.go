@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/spill"
 )
 
 // Streams is the entries that the outpost holds, at one moment.
@@ -67,6 +68,8 @@ type Author struct {
 	Grown bool
 	// Final is read by the background work, which holds no lock.
 	Final Accounts
+	// Store keeps the totals.
+	Store *spill.Store
 	// Drafts is replaced and never changed in place.
 	Drafts []Draft
 	// These are by receiver. Advices are not stored, since the next round writes them again.
@@ -105,7 +108,7 @@ func (a *Author) Schedule(o *Outlook) error {
 		if o.Behind&(1<<to) == 0 || to == a.Home {
 			// It may fall behind again, and a draft can stand for weeks of entries.
 			if a.advices[to], d.Goal, d.Due = nil, nil, 0; d.Summed == nil || d.Through <= o.Final.Stamp {
-				a.totals[to] = nil
+				a.dropTotals(to)
 				continue
 			}
 		} else if d.Goal == nil && o.Now >= d.Due {
@@ -167,15 +170,28 @@ func (a *Author) costOfSkipping(d *Draft, o *Outlook) int {
 func (a *Author) startFromFinal(d *Draft, o *Outlook) {
 	switch {
 	case d.Base == 0:
-		a.totals[d.Receiver] = new(totals)
-		a.totals[d.Receiver].listAll(o.Accounts.FinalCredits(d.Receiver), 1)
+		a.beginTotals(d.Receiver)
+		a.totals[d.Receiver].listAll(o.Accounts, d.Receiver, 1)
 	case d.Summed == nil:
-		a.totals[d.Receiver], d.Since = new(totals), o.Final.Stamp
+		a.beginTotals(d.Receiver)
+		d.Since = o.Final.Stamp
 	default:
 		d.SkipsToFinal = true
 	}
 	d.Summed, d.Floor = slices.Clone(o.Final.Counts), o.Final.Stamp
 	d.Summed[d.Receiver] = 0
+}
+
+func (a *Author) beginTotals(to entry.Outpost) {
+	a.dropTotals(to)
+	a.totals[to] = &totals{spill.Table[row]{Store: a.Store}}
+}
+
+func (a *Author) dropTotals(to entry.Outpost) {
+	if t := a.totals[to]; t != nil {
+		t.rows.Clear()
+		a.totals[to] = nil
+	}
 }
 
 // reachBack finds who was paid between the base and the draft's start. It lists every account if that costs less than reading those entries.
@@ -241,7 +257,12 @@ func (a *Author) Advices() (all [][]advice.Chunk) {
 }
 
 // Forget drops every draft.
-func (a *Author) Forget() { *a = Author{Home: a.Home, Grown: a.Grown, Final: a.Final} }
+func (a *Author) Forget() {
+	for to := range entry.Outpost(len(a.totals)) {
+		a.dropTotals(to)
+	}
+	*a = Author{Home: a.Home, Grown: a.Grown, Final: a.Final, Store: a.Store}
+}
 
 // Widen follows a roster that has grown.
 func (a *Author) Widen(outposts int) {

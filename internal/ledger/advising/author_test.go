@@ -62,7 +62,7 @@ func BenchmarkARound(b *testing.B) {
 	a := new(Author)
 	a.totals[1] = new(totals)
 	for i, n := range rand.New(rand.NewPCG(1, 0)).Perm(accounts) {
-		a.totals[1].pay(a.totals[1].rows.Index(entry.NewAccount(1, uint32(n+1))), entry.Stamp(i+2)).total.Add(3000_00)
+		a.totals[1].rows.Set(entry.NewAccount(1, uint32(n+1)), row{entry.Total{Lo: 3000_00}, entry.Stamp(i + 2)})
 	}
 	for _, changed := range []entry.Stamp{accounts, 1000} {
 		b.Run(fmt.Sprint(int(changed)), func(b *testing.B) {

@@ -1,54 +1,62 @@
 package advising
 
 import (
-	"iter"
-	"slices"
+	"io"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/spill"
 )
 
 // Copy is the drafts' totals at one moment.
 type Copy []copiedTotals
 
 type copiedTotals struct {
-	rows  iter.Seq2[entry.Account, *row]
-	count int
+	rows  *spill.View[row]
 	based bool
 }
 
 // Copy freezes the totals, for a snapshot. No Work may be running.
 func (a *Author) Copy() (c Copy) {
 	for _, d := range a.Drafts {
-		t := a.totals[d.Receiver]
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		c = append(c, copiedTotals{t.rows.Freeze(&t.mu), t.rows.Len(), d.Base != 0})
+		c = append(c, copiedTotals{a.totals[d.Receiver].rows.Freeze(), d.Base != 0})
 	}
 	return c
 }
 
-// Append encodes the totals as one string of bytes.
-func (c Copy) Append(buf []byte) []byte {
-	const usualRow = 20 // an account, a total of up to five bytes, and a stamp
-	start := len(buf)
+// Write encodes the totals.
+func (c Copy) Write(w io.Writer) error {
+	var buf []byte
 	for _, totals := range c {
-		buf = slices.Grow(buf, usualRow*totals.count)
-		for id, r := range totals.rows {
-			if buf = wire.Uint(wire.Uint(wire.Uint(buf, id), r.total.Hi), r.total.Lo); totals.based {
+		for id, r := range totals.rows.All {
+			if buf = wire.Uint(wire.Uint(wire.Uint(buf[:0], id), r.total.Hi), r.total.Lo); totals.based {
 				buf = wire.Int(buf, r.paid)
 			}
+			if _, err := w.Write(buf); err != nil {
+				return err
+			}
+		}
+		if err := totals.rows.Err(); err != nil {
+			return err
 		}
 	}
-	return wire.BytesFrom(buf, start)
+	return nil
 }
 
-// Read reads what Append wrote, given the drafts that were saved with it.
+// Close must follow the last Write.
+func (c Copy) Close() {
+	for _, totals := range c {
+		totals.rows.Close()
+	}
+}
+
+// Read reads the string of bytes that Write wrote, given the drafts that were saved with it.
 func (a *Author) Read(drafts []Draft, from *wire.Reader) {
 	var based [entry.MaxOutposts]bool
 	a.Drafts = drafts
 	for _, d := range drafts {
-		a.totals[d.Receiver], based[d.Receiver] = new(totals), d.Base != 0
+		a.beginTotals(d.Receiver)
+		based[d.Receiver] = d.Base != 0
 	}
 	r := wire.Reader{Rest: from.Bytes()}
 	for len(r.Rest) > 0 {
@@ -57,7 +65,7 @@ func (a *Author) Read(drafts []Draft, from *wire.Reader) {
 			paid = entry.Stamp(r.Int())
 		}
 		if t := a.totals[id.Home()]; t != nil {
-			t.pay(t.rows.Index(id), paid).total = total
+			t.rows.Set(id, row{total, paid})
 		} else {
 			r.Fail()
 		}

@@ -1,51 +1,117 @@
 package advising
 
 import (
+	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/storage/spill"
 )
 
-const wages = 100_000
+const wages = 200_000
 
-func authorOfWages() *Author {
-	a := &Author{Drafts: []Draft{{Receiver: 1, Base: 1}}}
-	t := new(totals)
+// shortOfMemory gives the store of a replica whose budget has nothing to lend.
+func shortOfMemory(t *testing.T) *spill.Store {
+	budget := memory.New(0)
+	budget.Resize(0)
+	store := spill.New(vfs.Default, filepath.Join(t.TempDir(), "spill"), budget.Share(memory.Credits))
+	t.Cleanup(store.Close)
+	return store
+}
+
+func authorOfWages(t *testing.T) *Author {
+	a := &Author{Drafts: []Draft{{Receiver: 1, Base: 1}}, Store: shortOfMemory(t)}
+	a.beginTotals(1)
+	paid := payments{to: a.totals[1]}
 	for n := range uint32(wages) {
-		t.pay(t.rows.Index(entry.NewAccount(1, n+1)), 1<<60).total.Add(250_000)
+		paid.add(payment{entry.NewAccount(1, n*7919%wages+1), 1 << 60, 250_000})
 	}
-	a.totals[1] = t
+	paid.flush()
+	h := &advice.Header{Receiver: 1, Through: 1 << 60, Counts: []entry.Number{wages, 0}}
+	a.advices[1] = advice.CutSince(h, 1, a.totals[1].paidAfter(1, new(int)))
 	return a
 }
 
-// bytesEach gives what f allocates for each wage, and how much of that stays.
-func bytesEach(f func() any) (allocated, kept int64) {
-	var before, after runtime.MemStats
-	runtime.GC()
-	runtime.GC() // which empties the pools of earlier tests
-	runtime.ReadMemStats(&before)
-	result := f()
-	runtime.GC()
-	runtime.ReadMemStats(&after)
-	runtime.KeepAlive(result)
-	return int64(after.TotalAlloc-before.TotalAlloc) / wages, int64(after.HeapAlloc-before.HeapAlloc) / wages
-}
-
-func TestASnapshotMakesOneCopyOfTheTotals(t *testing.T) {
-	frozen, size := authorOfWages().Copy(), int64(0)
-	allocated, _ := bytesEach(func() any { size = int64(len(frozen.Append(nil))) / wages; return nil })
-	if allocated > 3*size { // the race detector doubles it
-		t.Errorf("it allocates %d bytes to encode %d", allocated, size)
+// encoded gives the totals as a snapshot has them.
+func encoded(t *testing.T, a *Author) []byte {
+	frozen := a.Copy()
+	defer frozen.Close()
+	data, err := wire.Append(nil, frozen.Write)
+	if err != nil {
+		t.Fatal(err)
 	}
+	return wire.Bytes(nil, data)
 }
 
-func TestKnownIssueAnAdvisedAccountTakesMoreThanThePromisedMemory(t *testing.T) {
-	_, kept := bytesEach(func() any { return authorOfWages() })
-	kept += int64(unsafe.Sizeof(money.Account{}))
-	knowntest.ExpectFailure(t, kept <= memory.Accounts.Least, "its row and its total take %d bytes", kept)
+// heapEach is the live heap, divided among the wages.
+func heapEach() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc) / wages
+}
+
+func TestAnAdvisedAccountTakesThePromisedMemoryAtTheAuthor(t *testing.T) {
+	before, a := heapEach(), authorOfWages(t)
+	if kept := heapEach() - before + int64(unsafe.Sizeof(money.Account{})); kept > memory.Accounts.Least {
+		t.Errorf("its row, its total and its advice take %d bytes", kept)
+	}
+	runtime.KeepAlive(a)
+}
+
+func TestAnAdvisedAccountTakesThePromisedMemoryAtTheReceiver(t *testing.T) {
+	a := authorOfWages(t)
+	for name, newsPerChunk := range map[string]int{"whole chunks": advice.ChunkAccounts, "a chunk for each account": 1} {
+		before, accounts := heapEach(), money.New(1)
+		accounts.SpillTo(shortOfMemory(t))
+		for _, chunk := range a.advices[1] {
+			_, credits, _ := advice.Read(chunk.Encoded, 2)
+			for news := range slices.Chunk(credits, newsPerChunk) {
+				h, _ := advice.HeaderOf(chunk.Encoded, 2)
+				accounts.Clear(h, news)
+			}
+			accounts.MergeHeaders()
+		}
+		if kept := heapEach() - before; kept > memory.Accounts.Least {
+			t.Errorf("with %s, its row and its total take %d bytes", name, kept)
+		}
+		for n := range uint32(wages) {
+			if got := accounts.Ahead(entry.NewAccount(1, n+1)); got != (money.Ahead{Unspent: 250_000, Through: 1 << 60}) {
+				t.Fatalf("with %s, account %d has %+v", name, n+1, got)
+			}
+		}
+	}
+	runtime.KeepAlive(a)
+}
+
+// sampler measures the heap after each megabyte that it is given.
+type sampler struct{ written, most int64 }
+
+func (s *sampler) Write(data []byte) (int, error) {
+	if s.written += int64(len(data)); s.written >= memory.MiB {
+		s.written, s.most = 0, max(s.most, heapEach())
+	}
+	runtime.KeepAlive(data)
+	return len(data), nil
+}
+
+func TestASnapshotMakesNoCopyOfTheTotals(t *testing.T) {
+	a := authorOfWages(t)
+	before, frozen := heapEach(), a.Copy()
+	defer frozen.Close()
+	var heap sampler
+	if err := frozen.Write(&heap); err != nil || heap.most == 0 || heap.most > before+2 {
+		t.Errorf("the heap went from %d bytes an account to %d: %v", before, heap.most, err)
+	}
+	runtime.KeepAlive(a)
 }

@@ -112,7 +112,7 @@ func TestEveryAdviceIsExactAndWithinItsLimits(t *testing.T) {
 				t.Fatal(err)
 			}
 			if rng.IntN(20) == 0 {
-				saved, drafts := wire.Reader{Rest: a.Copy().Append(nil)}, a.Drafts
+				saved, drafts := wire.Reader{Rest: encoded(t, a)}, a.Drafts
 				a.Forget()
 				a.Read(drafts, &saved)
 			}

@@ -3,139 +3,134 @@ package advising
 import (
 	"iter"
 	"slices"
-	"sync"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/radix"
-	"meridian.example/meridian/internal/base/table"
-	"meridian.example/meridian/internal/base/warm"
+	"meridian.example/meridian/internal/storage/spill"
 )
 
 // totals is the credits of one outpost's accounts, as far as a draft has summed. If the draft has a base, they have rows
 // only for the accounts that were paid since it began. Any other account's total is its final credits.
-type totals struct {
-	// mu is held while rows change, and while a snapshot reads them.
-	mu   sync.Mutex
-	rows table.Table[row]
-	// listed and fresh have the index of each row that was paid after the stamp above, and may have more. listed
-	// is in order of account, since the table's own order differs between replicas. They only save searching.
-	listed, fresh []int32
-	above         entry.Stamp
-}
+type totals struct{ rows spill.Table[row] }
 
 type row struct {
 	total entry.Total
 	// paid is at or after the stamp of the last credit in the total. It may be 0 if that credit is from before the draft's Since.
-	paid   entry.Stamp
-	listed bool
+	paid entry.Stamp
 }
 
-// pay records that a row was paid by a stamp.
-func (t *totals) pay(i int, by entry.Stamp) *row {
-	r := t.rows.Values().Edit(i)
-	if r.paid = max(r.paid, by); !r.listed {
-		r.listed, t.fresh = true, append(t.fresh, int32(i))
+// Rank implements spill.Row. It puts the last paid first.
+func (r row) Rank() int64 { return -int64(r.paid) }
+
+// atOnce is how many accounts are worked on together. They take 5 MiB, and may cost a pass over all the totals that are on disk.
+const atOnce = 1 << 16
+
+// payments changes totals in order of account, so that each page is fetched once for many rows. It must be flushed.
+type payments struct {
+	to *totals
+	// final, unless it is nil, has the credits that a new row starts from.
+	final   Accounts
+	waiting []payment
+}
+
+type payment struct {
+	payee  entry.Account
+	by     entry.Stamp
+	amount entry.Amount
+}
+
+// add gives an account a row, and records that it was paid an amount by a stamp.
+func (ps *payments) add(p payment) {
+	if ps.waiting = append(ps.waiting, p); len(ps.waiting) == atOnce {
+		ps.flush()
 	}
-	return r
 }
 
-// reader records who is paid at an outpost, and with add, how much. It must be given only other outposts' entries.
-func (t *totals) reader(home entry.Outpost, add bool) func(entry.Outpost, []entry.Entry) {
+func (ps *payments) flush() {
+	rows, keys := &ps.to.rows, make([]uint64, len(ps.waiting))
+	for i, p := range ps.waiting {
+		keys[i] = uint64(p.payee)<<32 | uint64(i)
+	}
+	keys = radix.Sorted(keys)
+	payees := make([]entry.Account, len(keys))
+	for i, key := range keys {
+		payees[i] = entry.Account(key >> 32)
+	}
+	payees = slices.Compact(payees)
+	var finals []entry.Total
+	for i, id := range payees {
+		old, found := rows.Get(id)
+		r := old
+		if !found && ps.final != nil {
+			if finals == nil {
+				finals = ps.final.FinalCreditsOf(payees)
+			}
+			r.total = finals[i]
+		}
+		for ; len(keys) > 0 && entry.Account(keys[0]>>32) == id; keys = keys[1:] {
+			p := &ps.waiting[uint32(keys[0])]
+			r.paid = max(r.paid, p.by)
+			r.total.Add(p.amount)
+		}
+		if !found || r != old {
+			rows.Set(id, r)
+		}
+	}
+	ps.waiting = ps.waiting[:0]
+}
+
+// reader records who is paid at an outpost, and with amounts, how much. It must be given only other outposts' entries.
+func (ps *payments) reader(home entry.Outpost, amounts bool) func(entry.Outpost, []entry.Entry) {
 	return func(_ entry.Outpost, entries []entry.Entry) {
 		for i := range entries {
-			if e := &entries[i]; credits(e, home) {
-				if r := t.pay(t.rows.Index(e.To), e.Stamp); add {
-					r.total.Add(e.Amount)
-				}
+			switch e := &entries[i]; {
+			case !credits(e, home):
+			case amounts:
+				ps.add(payment{e.To, e.Stamp, e.Amount})
+			default:
+				ps.add(payment{payee: e.To, by: e.Stamp})
 			}
 		}
 	}
 }
 
-// addFinal adds the final credits to the rows from an index on, which must be new.
-func (t *totals) addFinal(accounts Accounts, from int) {
-	for i, final := range t.finalCredits(accounts, from) {
-		r := t.rows.Values().Edit(i)
-		r.total = r.total.Plus(final)
+// listAll takes every account of an outpost that has final credits to have been paid by a stamp.
+func (t *totals) listAll(accounts Accounts, home entry.Outpost, by entry.Stamp) {
+	paid := payments{to: t, final: accounts}
+	for id := range accounts.FinalCredits(home) {
+		paid.add(payment{payee: id, by: by})
 	}
-}
-
-// finalCredits gives those of the rows from an index on. It holds a megabyte of them at a time.
-func (t *totals) finalCredits(accounts Accounts, from int) iter.Seq2[int, entry.Total] {
-	return func(yield func(int, entry.Total) bool) {
-		for ids := range slices.Chunk(t.rows.Accounts()[from:], 1<<16) {
-			for _, final := range accounts.FinalCreditsOf(ids) {
-				if !yield(from, final) {
-					return
-				}
-				from++
-			}
-		}
-	}
-}
-
-// listAll takes every account that has final credits to have been paid by a stamp.
-func (t *totals) listAll(final iter.Seq2[entry.Account, entry.Total], by entry.Stamp) {
-	known := t.rows.Len()
-	for id, total := range final {
-		i := t.rows.Index(id)
-		if r := t.pay(i, by); i >= known {
-			r.total = total
-		}
-	}
+	paid.flush()
 }
 
 // skipToFinal moves the totals to the end of the final history, which has that stamp.
 func (t *totals) skipToFinal(accounts Accounts, stamp entry.Stamp) {
-	for i, final := range t.finalCredits(accounts, 0) {
-		if final != t.rows.Values().At(i).total {
-			t.pay(i, stamp).total = final
+	var ids []entry.Account
+	var rows []row
+	flush := func() {
+		for i, final := range accounts.FinalCreditsOf(ids) {
+			if final != rows[i].total {
+				t.rows.Set(ids[i], row{final, max(rows[i].paid, stamp)})
+			}
+		}
+		ids, rows = ids[:0], rows[:0]
+	}
+	for id, r := range t.rows.All() {
+		if ids, rows = append(ids, id), append(rows, r); len(ids) == atOnce {
+			flush()
 		}
 	}
+	flush()
 }
 
-func (t *totals) sortFresh() {
-	keys := make([]uint64, len(t.fresh))
-	for n, i := range t.fresh {
-		keys[n] = uint64(t.rows.Accounts()[i])<<32 | uint64(i)
-	}
-	for n, key := range radix.Sorted(keys) {
-		t.fresh[n] = int32(key)
-	}
-}
-
-// paidAfter lists the accounts that were paid after a stamp, in order.
-func (t *totals) paidAfter(base entry.Stamp) (count int, credit func(int) advice.Credit) {
-	ids, rows := t.rows.Accounts(), t.rows.Values()
-	if base < t.above {
-		for i := range ids {
-			t.pay(i, 0)
+// paidAfter lists the accounts that were paid after a stamp, in order, and counts them.
+func (t *totals) paidAfter(base entry.Stamp, count *int) iter.Seq[advice.Credit] {
+	return func(yield func(advice.Credit) bool) {
+		for id, r := range t.rows.UpTo(row{paid: base + 1}.Rank()) {
+			if *count++; !yield(advice.Credit{Account: id, Total: r.total}) {
+				return
+			}
 		}
-	}
-	earlier := func(i int32) bool {
-		r := rows.At(int(i)) // no snapshot has this field
-		r.listed = r.paid > base
-		return !r.listed
-	}
-	if t.fresh = slices.DeleteFunc(t.fresh, earlier); base > t.above {
-		t.listed = slices.DeleteFunc(t.listed, earlier)
-	}
-	t.sortFresh()
-	old := len(t.listed)
-	t.listed, t.above = append(t.listed, t.fresh...), base
-	for n := len(t.fresh); n > 0; { // a merge, from the back
-		if old > 0 && ids[t.listed[old-1]] > ids[t.fresh[n-1]] {
-			t.listed[old+n-1], old = t.listed[old-1], old-1
-		} else {
-			t.listed[old+n-1], n = t.fresh[n-1], n-1
-		}
-	}
-	t.fresh = nil
-	return len(t.listed), func(n int) advice.Credit {
-		i, soon := t.listed[n], t.listed[min(n+16, len(t.listed)-1)]
-		warm.At(&ids[soon])
-		warm.At(rows.At(int(soon)))
-		return advice.Credit{Account: ids[i], Total: rows.At(int(i)).total}
 	}
 }

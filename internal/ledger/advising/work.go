@@ -34,9 +34,6 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 		r.drafts, r.advices = slices.Clone(drafts), map[entry.Outpost][]advice.Chunk{}
 		for i := range r.drafts {
 			d := &r.drafts[i]
-			t := a.totals[d.Receiver]
-			t.mu.Lock()
-			defer t.mu.Unlock()
 			if a.readFinal(d); d.Goal == nil {
 				continue
 			}
@@ -53,7 +50,7 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 				r.Listed += d.Listed
 			}
 		}
-		return r, nil
+		return r, a.Store.Err()
 	}
 }
 
@@ -63,25 +60,26 @@ func (a *Author) readFinal(d *Draft) {
 		a.totals[d.Receiver].skipToFinal(a.Final, d.Floor)
 	}
 	if d.ListsAll {
-		a.totals[d.Receiver].listAll(a.Final.FinalCredits(d.Receiver), d.Floor)
+		a.totals[d.Receiver].listAll(a.Final, d.Receiver, d.Floor)
 	}
 	d.SkipsToFinal, d.ListsAll = false, false
 }
 
 // sum reads up to limit of the entries that a round needs.
 func (a *Author) sum(d *Draft, streams Streams, limit int) (read int, err error) {
-	t, before := a.totals[d.Receiver], d.Summed
+	paid, before := payments{to: a.totals[d.Receiver]}, d.Summed
 	if d.Base != 0 {
-		defer t.addFinal(a.Final, t.rows.Len())
+		paid.final = a.Final
 	}
-	if d.Summed, err = scan(streams, before, d.Goal, limit, t.reader(d.Receiver, true)); err != nil {
+	defer paid.flush()
+	if d.Summed, err = scan(streams, before, d.Goal, limit, paid.reader(d.Receiver, true)); err != nil {
 		return 0, err
 	}
 	if read = between(before, d.Summed); d.Earlier == nil {
 		return read, nil
 	}
 	before = d.Earlier.Done
-	done, err := scan(streams, before, d.Earlier.End, limit-read, t.reader(d.Receiver, false))
+	done, err := scan(streams, before, d.Earlier.End, limit-read, paid.reader(d.Receiver, false))
 	d.Earlier = d.Earlier.after(done)
 	return read + between(before, done), err
 }
@@ -95,8 +93,8 @@ func (a *Author) write(d *Draft, streams Streams, lastClosing uint64) ([]advice.
 			return nil, err
 		}
 	}
-	count, credit := a.totals[d.Receiver].paidAfter(d.Base)
-	chunks := advice.CutSince(h, d.Base, count, credit)
+	var count int
+	chunks := advice.CutSince(h, d.Base, a.totals[d.Receiver].paidAfter(d.Base, &count))
 	if d.Goal, d.Hash = nil, 0; d.Base != 0 {
 		d.Listed = count
 	}
@@ -118,16 +116,13 @@ func (a *Author) Preserve(flows []history.Flow) {
 		if d.Base == 0 {
 			continue
 		}
-		t := a.totals[d.Receiver]
-		t.mu.Lock()
-		known := t.rows.Len()
+		paid := payments{to: a.totals[d.Receiver], final: a.Final}
 		for i := range flows {
-			if f := &flows[i]; f.Account.Home() == d.Receiver && f.RemoteIn != (entry.Total{}) && !t.rows.Has(f.Account) {
-				t.rows.Index(f.Account)
+			if f := &flows[i]; f.Account.Home() == d.Receiver && f.RemoteIn != (entry.Total{}) {
+				paid.add(payment{payee: f.Account})
 			}
 		}
-		t.addFinal(a.Final, known)
-		t.mu.Unlock()
+		paid.flush()
 	}
 }
 

@@ -1,16 +1,17 @@
 package arriving
 
 import (
+	"cmp"
 	"encoding/binary"
-	"sync"
+	"io"
 
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/storage/spill"
 )
 
 // SumsPart has the arrived credits of the outpost's own accounts.
@@ -18,10 +19,7 @@ var SumsPart = part.Define[Sums, struct{}]("arrived")
 
 // Sums says by how much each account's arrived credits exceed its final ones. Its size follows the accounts that have such credits.
 type Sums struct {
-	// Lock must exclude changes. A snapshot takes it now and then.
-	Lock sync.Locker
-
-	rows *table.Table[row] // nil if there are none
+	rows spill.Table[row]
 	// live counts the rows that aren't zero, and hash adds up their hashes.
 	live int
 	hash uint64
@@ -33,9 +31,12 @@ type row struct {
 	cleared, spent entry.Total
 }
 
-func (r *row) ahead() entry.Total { return r.cleared.Max(r.spent) }
+// Rank implements spill.Row. Nothing searches by it.
+func (row) Rank() int64 { return 0 }
 
-func (r *row) hash(id entry.Account) uint64 {
+func (r row) ahead() entry.Total { return r.cleared.Max(r.spent) }
+
+func (r row) hash(id entry.Account) uint64 {
 	var b [32]byte
 	for i, word := range [...]uint64{r.cleared.Hi, r.cleared.Lo, r.spent.Hi, r.spent.Lo} {
 		binary.LittleEndian.PutUint64(b[8*i:], word)
@@ -43,19 +44,20 @@ func (r *row) hash(id entry.Account) uint64 {
 	return xxh3.HashSeed(b[:], uint64(id))
 }
 
+// SpillTo has the rows of new Sums kept in a store. That must be the accounts' store, whose errors the ledger checks.
+func (s *Sums) SpillTo(store *spill.Store) { s.rows.Store = store }
+
 // change is the only way to change a row. It gives the account's excess before and after.
 func (s *Sums) change(id entry.Account, to func(row) row) (before, after entry.Total) {
-	if s.rows == nil {
-		s.rows = new(table.Table[row])
+	old, _ := s.rows.Get(id)
+	if old != (row{}) {
+		s.live, s.hash = s.live-1, s.hash-old.hash(id)
 	}
-	r := s.rows.At(id)
-	if before = r.ahead(); *r != (row{}) {
-		s.live, s.hash = s.live-1, s.hash-r.hash(id)
-	}
-	if *r = to(*r); *r != (row{}) {
+	r := to(old)
+	if s.rows.Set(id, r); r != (row{}) {
 		s.live, s.hash = s.live+1, s.hash+r.hash(id)
 	}
-	return before, r.ahead()
+	return old.ahead(), r.ahead()
 }
 
 func (s *Sums) set(id entry.Account, to row) (before, after entry.Total) {
@@ -64,12 +66,8 @@ func (s *Sums) set(id entry.Account, to row) (before, after entry.Total) {
 
 // Ahead implements money.Arrivals.
 func (s *Sums) Ahead(id entry.Account) entry.Total {
-	if s.rows != nil {
-		if r := s.rows.Find(id); r != nil {
-			return r.ahead()
-		}
-	}
-	return entry.Total{}
+	r, _ := s.rows.Get(id)
+	return r.ahead()
 }
 
 // Settle implements money.Arrivals.
@@ -84,11 +82,8 @@ func (s *Sums) Settle(id entry.Account, credits entry.Total) (before, after entr
 
 // accounts lists those that have a row which isn't zero. Their rows may be changed meanwhile.
 func (s *Sums) accounts(yield func(entry.Account) bool) {
-	if s.rows == nil {
-		return
-	}
 	for id, r := range s.rows.All() {
-		if *r != (row{}) && !yield(id) {
+		if r != (row{}) && !yield(id) {
 			return
 		}
 	}
@@ -96,12 +91,9 @@ func (s *Sums) accounts(yield func(entry.Account) bool) {
 
 // shrink drops the rows that are zero, once they are three in four. A few thousand are cheaper to keep.
 func (s *Sums) shrink() {
-	if old := s.rows; old != nil && old.Len() > 4*s.live+1<<14 {
-		s.rows, s.live, s.hash = nil, 0, 0
-		for id, r := range old.All() {
-			if *r != (row{}) {
-				s.set(id, *r)
-			}
+	if s.rows.Len() > 4*s.live+1<<14 {
+		for _, page := range s.rows.PagesUpTo(0) {
+			s.rows.Filter(page, func(_ entry.Account, r row) bool { return r != row{} })
 		}
 	}
 }
@@ -112,7 +104,7 @@ func (*Sums) Apply(part.Env, *struct{}) error { return errNoCommands }
 // Restore implements part.State. Clearer.Forget has emptied the sums by then.
 func (*Sums) Restore(part.Env) {}
 
-// Hash implements part.Large.
+// Hash implements part.Spilling.
 func (s *Sums) Hash() uint64 {
 	if s.live == 0 {
 		return 0
@@ -120,21 +112,23 @@ func (s *Sums) Hash() uint64 {
 	return max(s.hash, 1)
 }
 
-// Freeze implements part.Large. The encoding begins with the hash, so that Load finds a row that has changed in memory.
-func (s *Sums) Freeze() (encode func() []byte) {
-	rows, hash := s.rows.Freeze(s.Lock), s.hash
-	return func() []byte {
-		data := wire.Uint(nil, hash)
-		for id, r := range rows {
-			if *r != (row{}) {
-				data = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(data, id), r.cleared.Hi), r.cleared.Lo), r.spent.Hi), r.spent.Lo)
+// Freeze implements part.Spilling. The encoding begins with the hash, so that Load finds a row that has changed in memory.
+func (s *Sums) Freeze() (write func(io.Writer) error, thaw func()) {
+	rows, hash := s.rows.Freeze(), s.hash
+	return func(w io.Writer) error {
+		buf := wire.Uint(nil, hash)
+		_, err := w.Write(buf)
+		for id, r := range rows.All {
+			if r != (row{}) && err == nil {
+				buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(buf[:0], id), r.cleared.Hi), r.cleared.Lo), r.spent.Hi), r.spent.Lo)
+				_, err = w.Write(buf)
 			}
 		}
-		return data
-	}
+		return cmp.Or(err, rows.Err())
+	}, rows.Close
 }
 
-// Load implements part.Large.
+// Load implements part.Spilling.
 func (s *Sums) Load(data []byte) error {
 	r := wire.Reader{Rest: data}
 	hash := r.Uint()

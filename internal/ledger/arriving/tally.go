@@ -2,6 +2,7 @@ package arriving
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/radix"
 	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
@@ -65,6 +66,7 @@ func (t *tally) walk(entries entry.Packed, goal entry.Stamp, visit func(entry.Ac
 // addWhole ends a step's sums. The intake has summed all the entries that it saw, and in a catch-up those are nearly
 // the ones that clear. Walking only the difference saves two thirds of the cost (journal/credit-on-arrival.md).
 func (t *tally) addWhole(in *intake.Result) {
+	defer func() { t.paid = radix.Sorted(t.paid) }() // so that each page of the Sums is fetched once
 	type name struct {
 		stream entry.Outpost
 		first  entry.Number

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/history"
@@ -97,10 +98,21 @@ func (o *Outpost) Start() {
 		},
 		OnReady:    func() {},
 		OnError:    func(err error) { o.T.Errorf("background work failed: %v", err) },
-		OnSnapshot: func(s ledger.Snapshot, done func(error)) { o.LastSnapshot = &s; done(nil) },
+		OnSnapshot: func(s ledger.Snapshot, done func(error)) { o.LastSnapshot = asRead(o.T, s); done(nil) },
 	}, o.LastSnapshot)
 	Must(o.T, err)
 	o.Ledger = l
+}
+
+// asRead gives a snapshot as it would be read back from the disk.
+func asRead(t testing.TB, s ledger.Snapshot) *ledger.Snapshot {
+	if s.Rest != nil {
+		state, err := wire.Append(s.State, s.Rest)
+		if s.State, s.Rest = state, nil; err != nil {
+			t.Errorf("a snapshot could not be written: %v", err)
+		}
+	}
+	return &s
 }
 
 // Crash cuts the power, and replays the log from the last snapshot.

@@ -64,7 +64,7 @@ func (o *Threaded) Start() {
 		},
 		OnReady:    func() {},
 		OnError:    func(err error) { o.T.Errorf("background work failed: %v", err) },
-		OnSnapshot: func(s ledger.Snapshot, done func(error)) { o.saved.Store(&s); done(nil) },
+		OnSnapshot: func(s ledger.Snapshot, done func(error)) { o.saved.Store(asRead(o.T, s)); done(nil) },
 	}, snapshot)
 	Must(o.T, err)
 	o.Ledger = l

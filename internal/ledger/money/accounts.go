@@ -135,8 +135,8 @@ func (as *Accounts) Name(a *Account) string {
 	return name
 }
 
-// Err is the first error of Name.
-func (as *Accounts) Err() error { return as.unread }
+// Err is the first error of Name, or else AdvisedErr.
+func (as *Accounts) Err() error { return cmp.Or(as.unread, as.AdvisedErr()) }
 
 // Open records an account's opening.
 func (as *Accounts) Open(e *entry.Entry) {
@@ -172,32 +172,32 @@ func (as *Accounts) ReadFinal(ids []entry.Account, into []entry.Amount) {
 
 // Copy is the accounts at one moment, for one Append. Later changes leave it alone.
 type Copy struct {
-	ids        []entry.Account
-	rows       iter.Seq2[int, *Account]
-	high       *highWords
-	names      names.Checkpoint
-	advised    iter.Seq2[entry.Account, *advised]
-	advisedSum uint64
+	ids     []entry.Account
+	rows    iter.Seq2[int, *Account]
+	high    *highWords
+	names   names.Checkpoint
+	advised advisedCopy
 }
 
 // Copy takes next to no time, however many accounts there are. The caller must exclude all others
-// meanwhile, and must use the result. That needs no lock: it takes the given one, which must exclude changes.
-func (as *Accounts) Copy(lock sync.Locker) Copy {
+// meanwhile, and must use the result. That needs no lock.
+func (as *Accounts) Copy() Copy {
 	all := table.NewBits(as.Len())
 	all.SetRange(0, as.Len())
-	return as.copy(lock, all)
+	return as.copy(all)
 }
 
-func (as *Accounts) copy(lock sync.Locker, rows table.Bits) Copy {
+func (as *Accounts) copy(rows table.Bits) Copy {
 	as.Finish()
 	as.Hash() // now no row changes without an Edit, so the rows can be read without the lock
 	return Copy{
 		ids: as.table.Accounts(), rows: as.table.stored.Values().FreezeSome(nil, rows), high: as.high.clone(), names: as.names.Checkpoint(),
-		advised: as.cleared.table.Freeze(lock), advisedSum: as.cleared.sum,
+		advised: as.cleared.freeze(),
 	}
 }
 
 // OpenBalances lists the final balance that every known account has now, on the terms of Copy.
+// The result takes the given lock now and then, which must exclude changes.
 func (as *Accounts) OpenBalances(lock sync.Locker) iter.Seq2[entry.Account, entry.Amount] {
 	as.Finish()
 	all := as.table.stored.Freeze(lock)

@@ -1,26 +1,13 @@
 package money
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/radix"
-	"meridian.example/meridian/internal/base/table"
-	"meridian.example/meridian/internal/base/warm"
 )
-
-// cleared is what advices have said of the outpost's own accounts, until the final history has passed them (R15).
-type cleared struct {
-	table table.Table[advised]
-	sum   uint64 // of their hashes
-	// coverage speaks for the accounts that advices have left out too.
-	coverage advice.Coverage
-	// These two only save searching. No advice is left to withdraw unless standing is set.
-	endings
-	standing bool
-}
 
 // advised is one account's advised credits. It is void if advice is nil.
 type advised struct {
@@ -32,7 +19,7 @@ type advised struct {
 	withdrawn bool
 }
 
-func (c *advised) hash(id entry.Account) uint64 {
+func (c advised) hash(id entry.Account) uint64 {
 	if c.advice == nil {
 		return 0
 	}
@@ -43,54 +30,23 @@ func (c *advised) hash(id entry.Account) uint64 {
 	return mix(hashTotal(id, c.total)^3*hashTotal(id, c.later)^0x3c6ef372fe94f82b, (through^uint64(id)<<32)^0xa54ff53a5f1d36f1)
 }
 
-// totalWithLater is an account's advised credits with the arrived ones beyond them, or zero if it has no advice.
-func (cl *cleared) totalWithLater(id entry.Account) entry.Total {
-	if c := cl.table.Find(id); c != nil && c.advice != nil {
-		return c.total.Plus(c.later)
-	}
-	return entry.Total{}
-}
-
-// warm is to the advices what Accounts.Warm is to the rows.
-func (cl *cleared) warm(soon, later entry.Account) {
-	cl.table.WarmIndex(later)
-	warm.At(cl.table.Find(soon))
-}
-
-func (cl *cleared) set(id entry.Account, to advised) {
-	c := cl.table.At(id)
-	cl.sum += to.hash(id) - c.hash(id)
-	if *c = to; to.advice == nil {
-		return
-	}
-	cl.standing = cl.standing || !to.withdrawn
-	if cl.file(id, to.advice.Through); cl.filed > 4*cl.table.Len() { // most of those have been advised again since
-		cl.endings = endings{}
-		for id, c := range cl.table.All() {
-			if c.advice != nil {
-				cl.file(id, c.advice.Through)
-			}
-		}
-	}
-}
-
 // ahead is by how much c exceeds the account's final credits.
-func (as *Accounts) ahead(id entry.Account, c *advised) entry.Total {
+func (as *Accounts) ahead(id entry.Account, c advised) entry.Total {
 	final := as.sumsOf(id).credits
 	return c.total.Max(final).Minus(final)
 }
 
 // aheadWithLater is by how much c and the arrived credits beyond it exceed the account's final credits.
-func (as *Accounts) aheadWithLater(id entry.Account, c *advised) entry.Total {
-	return as.ahead(id, &advised{total: c.total.Plus(c.later)})
+func (as *Accounts) aheadWithLater(id entry.Account, c advised) entry.Total {
+	return as.ahead(id, advised{total: c.total.Plus(c.later)})
 }
 
 // advise replaces an account's advised credits, and changes what it can spend to match.
-func (as *Accounts) advise(id entry.Account, to advised) {
-	a, old := as.change(id), as.cleared.table.At(id)
+func (as *Accounts) advise(id entry.Account, old, to advised) {
+	a := as.change(id)
 	unadvised := as.high.sums(id, a).credits.Plus(as.arrived(id))
 	a.Available += newlySpendable(old.total.Plus(old.later), to.total.Plus(to.later), unadvised)
-	as.cleared.set(id, to)
+	as.cleared.replace(id, old, to)
 }
 
 // Coverage says how far all the credits of each own account can be spent. The caller keeps it up to date.
@@ -106,14 +62,13 @@ func (as *Accounts) News(credits []advice.Credit) []advice.Credit {
 	as.table.expectOwn(len(credits))
 	for _, credit := range credits {
 		as.warmRow(credit.Account)
-		as.cleared.warm(credit.Account, credit.Account)
 	}
 	return slices.DeleteFunc(credits, as.HasCleared)
 }
 
 // HasCleared reports whether an advice's credit is no news to its account.
 func (as *Accounts) HasCleared(credit advice.Credit) bool {
-	if c := as.cleared.table.Find(credit.Account); c != nil && c.advice != nil {
+	if c := as.cleared.get(credit.Account); c.advice != nil {
 		return !c.withdrawn && c.total == credit.Total
 	}
 	return as.FinalCredit(credit.Account) == credit.Total
@@ -126,12 +81,12 @@ func (as *Accounts) Clear(h *advice.Header, credits []advice.Credit) (all bool) 
 	for i, credit := range credits {
 		soon, later := Upcoming(credits, i)
 		as.Warm(soon.Account, later.Account)
-		if old := as.cleared.table.At(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
+		if old := as.cleared.get(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
 			// What was spent of the old advice and its later credits together may be more than either the old advice or the arrivals have alone.
 			if old.later != (entry.Total{}) && as.needs(credit.Account, old, 0) && (as.Relied == nil || as.Relied.Through < h.Through) {
 				as.Relied = h
 			}
-			as.advise(credit.Account, advised{total: credit.Total, advice: h})
+			as.advise(credit.Account, old, advised{total: credit.Total, advice: h})
 		} else if old.total.Less(credit.Total) {
 			all = false
 		}
@@ -149,8 +104,8 @@ func unspent(available entry.Amount, ahead entry.Total) entry.Amount {
 
 // noteReliance follows a debit that is about to be made.
 func (as *Accounts) noteReliance(id entry.Account, amount entry.Amount) {
-	c := as.cleared.table.Find(id)
-	if c == nil || c.advice == nil || amount == 0 || as.Relied != nil && as.Relied.Through >= c.advice.Through {
+	c := as.cleared.get(id)
+	if c.advice == nil || amount == 0 || as.Relied != nil && as.Relied.Through >= c.advice.Through {
 		return
 	}
 	if as.needs(id, c, amount) {
@@ -159,7 +114,7 @@ func (as *Accounts) noteReliance(id entry.Account, amount entry.Amount) {
 }
 
 // needs reports whether a debit would leave the account with less than nothing, but for c.
-func (as *Accounts) needs(id entry.Account, c *advised, debit entry.Amount) bool {
+func (as *Accounts) needs(id entry.Account, c advised, debit entry.Amount) bool {
 	left := as.table.Find(id).Available - debit
 	return left < 0 || entry.Total{Lo: uint64(left)}.Less(as.added(id, c))
 }
@@ -169,15 +124,15 @@ func (as *Accounts) Withdraw() {
 	if !as.cleared.standing {
 		return
 	}
-	for id, c := range as.cleared.table.All() {
-		if c.advice != nil && !c.withdrawn {
+	for id, c := range as.cleared.all {
+		if as.Warm(id, id); !c.withdrawn {
 			as.withdraw(id, c)
 		}
 	}
 	as.cleared.standing = false
 }
 
-func (as *Accounts) withdraw(id entry.Account, c *advised) {
+func (as *Accounts) withdraw(id entry.Account, c advised) {
 	added, left := as.added(id, c), advised{}
 	if back := (entry.Total{Lo: uint64(unspent(as.table.Find(id).Available, added))}); back != added {
 		left = advised{total: c.total.Minus(back), advice: c.advice, later: c.later, withdrawn: true}
@@ -185,16 +140,14 @@ func (as *Accounts) withdraw(id entry.Account, c *advised) {
 			left.advice = as.Relied
 		}
 	}
-	as.advise(id, left)
+	as.advise(id, c, left)
 }
 
 // RelyOn puts h in the place of every advice. It follows a Withdraw, when a closing has made sure that
 // the credits up to h's stamp reach what has been spent.
 func (as *Accounts) RelyOn(h *advice.Header) {
-	for id, c := range as.cleared.table.All() {
-		if c.advice != nil {
-			as.cleared.set(id, advised{total: c.total, advice: h, later: c.later, withdrawn: c.withdrawn})
-		}
+	for id, c := range as.cleared.all {
+		as.cleared.replace(id, c, advised{total: c.total, advice: h, later: c.later, withdrawn: c.withdrawn})
 	}
 	as.Relied = h
 }
@@ -202,29 +155,22 @@ func (as *Accounts) RelyOn(h *advice.Header) {
 // ForgetAdvices takes back all advised money, spent or not. It is for an outpost that will not
 // serve until the credits that it has spent are final.
 func (as *Accounts) ForgetAdvices() {
-	for id, c := range as.cleared.table.All() {
-		if c.advice != nil {
-			as.advise(id, advised{})
-		}
+	for id, c := range as.cleared.all {
+		as.Warm(id, id)
+		as.advise(id, c, advised{})
 	}
-	as.cleared, as.Relied = cleared{coverage: as.cleared.coverage}, nil
+	as.cleared.reset()
+	as.Relied = nil
 }
 
 // Confirm ends the advices that the final history has passed, now that all up to reached is settled.
 // It gives the lowest account, if any, whose final credits fall short of such an advice.
 func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advice.Header) {
-	cl := &as.cleared
-	if cl.oldest != 0 && cl.oldest <= reached {
-		ids := cl.takeEnded(reached)
-		for _, id := range as.endConfirmed(slices.Compact(radix.Sorted(ids)), reached) {
-			c := cl.table.Find(id)
-			if cl.file(id, c.advice.Through); by == nil {
-				short, by = id, c.advice
-			}
+	if cl := &as.cleared; cl.oldest != 0 && cl.oldest <= reached {
+		if short = as.endConfirmed(reached); short != 0 {
+			by = cl.get(short).advice
 		}
-		if cl.oldest == 0 {
-			*cl = cleared{coverage: cl.coverage}
-		}
+		cl.trim()
 	}
 	if by == nil && as.Relied != nil && as.Relied.Through <= reached {
 		as.Relied = nil
@@ -232,31 +178,38 @@ func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advic
 	return short, by
 }
 
-// endConfirmed ends those advices of some distinct accounts that the final history has passed and borne out. It gives the
-// accounts whose advices it has passed and not borne out, in the order given. One step can pass a million, so threads share them.
-func (as *Accounts) endConfirmed(ids []entry.Account, reached entry.Stamp) []entry.Account {
-	as.table.expectOwn(len(ids))
+// sharePages is how many pages of advised credits repay waking a thread.
+const sharePages = 32
+
+// endConfirmed ends the advices that the final history has passed and borne out. It gives the lowest account whose
+// advice it has passed and not borne out, or 0. One step can pass a million, so threads share them.
+func (as *Accounts) endConfirmed(reached entry.Stamp) entry.Account {
+	cl := &as.cleared
+	as.table.expectOwn(cl.rows.Len())
 	var ended atomic.Uint64
-	short := make([][]entry.Account, len(ids)/shareFlows+1)
-	as.Parallel(len(short), func(share int) {
+	shares := slices.Collect(slices.Chunk(cl.rows.PagesUpTo(int64(reached)), sharePages))
+	short := make([]entry.Account, len(shares))
+	as.Parallel(len(shares), func(share int) {
 		var sum uint64
-		some := ids[share*shareFlows : min((share+1)*shareFlows, len(ids))]
-		for i, id := range some {
-			soon, _ := Upcoming(some, i)
-			as.warmRow(*soon)
-			switch c := as.cleared.table.Find(id); {
-			case c.advice == nil || c.advice.Through > reached:
-			case as.ahead(id, c).Max(as.added(id, c)) == entry.Total{}:
-				sum += c.hash(id)
-				*as.cleared.table.At(id) = advised{}
-			default:
-				short[share] = append(short[share], id)
+		keep := func(id entry.Account, r advisedRow) bool {
+			if r.through > reached {
+				return true
 			}
+			c := cl.headers.unpack(r)
+			if as.ahead(id, c).Max(as.added(id, c)) != (entry.Total{}) {
+				short[share] = cmp.Or(short[share], id)
+				return true
+			}
+			sum += c.hash(id)
+			return false
+		}
+		for _, page := range shares[share] {
+			cl.rows.Filter(page, keep)
 		}
 		ended.Add(sum)
 	})
-	as.cleared.sum -= ended.Load()
-	return slices.Concat(short...)
+	cl.sum -= ended.Load()
+	return cmp.Or(short...)
 }
 
 // Ahead is what an advice, or credit on arrival, has added to an account's final credits.
@@ -282,9 +235,9 @@ func (a Ahead) UpTo(total entry.Total) Ahead {
 
 // Ahead describes the credits that an account can spend, or has spent, before they are final.
 func (as *Accounts) Ahead(id entry.Account) (a Ahead) {
-	switch c := as.cleared.table.Find(id); {
+	switch c := as.cleared.get(id); {
 	case id.Home() != as.home:
-	case c == nil || c.advice == nil:
+	case c.advice == nil:
 		a.Through = as.cleared.coverage.Of(id)
 	case !c.withdrawn:
 		a.Through = max(c.advice.Through, as.cleared.coverage.Of(id))

@@ -27,7 +27,7 @@ func (as *Accounts) arrived(id entry.Account) entry.Total {
 
 // AdvisedAhead is by how much an account's advised credits exceed its final ones.
 func (as *Accounts) AdvisedAhead(id entry.Account) entry.Total {
-	if c := as.cleared.table.Find(id); c != nil && c.advice != nil {
+	if c := as.cleared.get(id); c.advice != nil {
 		return as.ahead(id, c)
 	}
 	return entry.Total{}
@@ -35,14 +35,14 @@ func (as *Accounts) AdvisedAhead(id entry.Account) entry.Total {
 
 // advisedWithLater is AdvisedAhead with the arrived credits beyond the advice.
 func (as *Accounts) advisedWithLater(id entry.Account) entry.Total {
-	if c := as.cleared.table.Find(id); c != nil && c.advice != nil {
+	if c := as.cleared.get(id); c.advice != nil {
 		return as.aheadWithLater(id, c)
 	}
 	return entry.Total{}
 }
 
 // added is what an account can spend only because of c: its excess over the final and the arrived credits.
-func (as *Accounts) added(id entry.Account, c *advised) entry.Total {
+func (as *Accounts) added(id entry.Account, c advised) entry.Total {
 	arrived := as.arrived(id)
 	return as.aheadWithLater(id, c).Max(arrived).Minus(arrived)
 }
@@ -52,7 +52,7 @@ func (as *Accounts) OldestAdvice() entry.Stamp { return as.cleared.oldest }
 
 // StandingAdvice gives an account's advice, or nil if it has none or that was withdrawn.
 func (as *Accounts) StandingAdvice(id entry.Account) *advice.Header {
-	if c := as.cleared.table.Find(id); c != nil && !c.withdrawn {
+	if c := as.cleared.get(id); !c.withdrawn {
 		return c.advice
 	}
 	return nil
@@ -60,16 +60,15 @@ func (as *Accounts) StandingAdvice(id entry.Account) *advice.Header {
 
 // RestsOnWithdrawn reports whether an account has spent more of a withdrawn advice than its final and arrived credits have made up for.
 func (as *Accounts) RestsOnWithdrawn(id entry.Account) bool {
-	c := as.cleared.table.Find(id)
-	return c != nil && c.withdrawn && as.added(id, c) != entry.Total{}
+	c := as.cleared.get(id)
+	return c.withdrawn && as.added(id, c) != entry.Total{}
 }
 
 // AddLater adds arrived credits that lie beyond the advice h, if that is still the account's.
 func (as *Accounts) AddLater(id entry.Account, h *advice.Header, credits entry.Total) {
 	if as.StandingAdvice(id) == h {
-		c := *as.cleared.table.Find(id)
-		c.later = c.later.Plus(credits)
-		as.advise(id, c)
+		c := as.cleared.get(id)
+		as.advise(id, c, advised{total: c.total, advice: h, later: c.later.Plus(credits)})
 	}
 }
 
@@ -82,12 +81,12 @@ func (as *Accounts) Arrive(id entry.Account, before, after entry.Total) {
 // WithdrawArrived takes back an account's arrived credits as far as they are unspent, and gives the excess that is left.
 // The caller must record that before it makes another call.
 func (as *Accounts) WithdrawArrived(id entry.Account) entry.Total {
-	if c := as.cleared.table.Find(id); c != nil && c.withdrawn { // or that would leave more than is spent now
+	if c := as.cleared.get(id); c.withdrawn { // or that would leave more than is spent now
 		as.withdraw(id, c)
 	}
 	before, left := as.arrived(id), as.Ahead(id).Spent
-	if c := as.cleared.table.Find(id); c != nil && c.later != (entry.Total{}) {
-		as.advise(id, advised{total: c.total, advice: c.advice, withdrawn: c.withdrawn})
+	if c := as.cleared.get(id); c.later != (entry.Total{}) {
+		as.advise(id, c, advised{total: c.total, advice: c.advice, withdrawn: c.withdrawn})
 	}
 	if before.Less(left) && !as.AdvisedAhead(id).Less(left) { // the advice alone has all that was spent
 		return before

@@ -103,34 +103,39 @@ type Checkpoint struct {
 }
 
 // Checkpoint has the terms of Accounts.Copy. Each must have been saved before the next is made.
-func (f *Folder) Checkpoint(lock sync.Locker) Checkpoint {
+func (f *Folder) Checkpoint() Checkpoint {
 	as := f.accounts
 	as.collect()
 	due := as.unsaved
 	swept := f.rows.Sweep(as.Len(), due.Count())
 	due.SetRange(swept.From, swept.To)
 	as.unsaved = table.NewBits(as.Len())
-	return Checkpoint{f, as.copy(lock, due), swept, as.unshown}
+	return Checkpoint{f, as.copy(due), swept, as.unshown}
 }
 
 // Save makes the checkpoint durable. It gives the manifest to pass to OpenFolder, and the files that it refers to.
-func (c Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
+// The manifest can be written until Close.
+func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) {
 	f := c.folder
-	advised, err := c.copy.appendAdvised(nil)
+	advised, err := wire.Measure(c.copy.advised.write)
 	if err != nil {
-		return nil, nil, err
+		return manifest, nil, err
 	}
 	if err := f.rows.Append(f.newName("rows"), len(c.copy.ids), c.swept, c.copy.encodeRows); err != nil {
-		return nil, nil, err
+		return manifest, nil, err
 	}
 	names, files, err := c.copy.names.Save()
 	if err != nil {
-		return nil, nil, err
+		return manifest, nil, err
 	}
 	rows, rowFiles := f.rows.Manifest()
-	manifest = wire.Bytes(wire.Bytes(wire.Bytes(nil, names), rows), advised)
-	return wire.Uint(wire.Uint(manifest, c.unshown.accounts), c.unshown.credits), append(files, rowFiles...), disk.SyncDir(f.fs, f.dir)
+	before, after := wire.Bytes(wire.Bytes(nil, names), rows), wire.Uint(wire.Uint(nil, c.unshown.accounts), c.unshown.credits)
+	manifest = wire.Concat(wire.StreamOf(before), advised.WithLength(), wire.StreamOf(after))
+	return manifest, append(files, rowFiles...), disk.SyncDir(f.fs, f.dir)
 }
+
+// Close lets go of the advised credits as they were.
+func (c Checkpoint) Close() { c.copy.advised.rows.Close() }
 
 // Release deletes the files that only older checkpoints needed. Call it once the last manifest is durable.
 func (f *Folder) Release() error {

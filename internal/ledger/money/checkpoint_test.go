@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
@@ -105,11 +105,22 @@ func (b *bank) check() {
 	}
 }
 
+// saveWhole is Save with the manifest's bytes.
+func saveWhole(c Checkpoint) ([]byte, []disk.File, error) {
+	defer c.Close()
+	stream, files, err := c.Save()
+	if err != nil {
+		return nil, nil, err
+	}
+	manifest, err := wire.Append(nil, stream.Write)
+	return manifest, files, err
+}
+
 // save makes a checkpoint, calls meanwhile before it is written, and checks what a power cut would leave of it.
 func (b *bank) save(meanwhile func()) (manifest []byte, files []disk.File) {
-	hashes, checkpoint := [2]uint64{b.Hash(), b.CreditsHash()}, b.folder.Checkpoint(new(sync.Mutex))
+	hashes, checkpoint := [2]uint64{b.Hash(), b.CreditsHash()}, b.folder.Checkpoint()
 	meanwhile()
-	manifest, files, err := checkpoint.Save()
+	manifest, files, err := saveWhole(checkpoint)
 	b.must(err)
 	if read, _ := b.load(b.fs.CrashClone(vfs.CrashCloneCfg{}), manifest); hashes != [2]uint64{read.Hash(), read.CreditsHash()} {
 		b.Fatal("the accounts that were loaded have other hashes")

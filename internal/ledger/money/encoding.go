@@ -1,12 +1,15 @@
 package money
 
 import (
+	"io"
+	"maps"
 	"slices"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/spill"
 )
 
 // Up to format 4, a snapshot's state has all the accounts and their names. It is still written in that
@@ -17,6 +20,7 @@ func (c Copy) EncodedSize() int { return c.names.Bytes() + 20*len(c.ids) }
 
 // Append encodes the credits and then the accounts, without their Totals. It fails if one is damaged.
 func (c Copy) Append(buf []byte) ([]byte, error) {
+	defer c.advised.rows.Close()
 	var previous previousRow
 	start, credits := len(buf), wire.Uint(make([]byte, 0, 4*len(c.ids)), len(c.ids))
 	for row, a := range c.rows {
@@ -37,7 +41,7 @@ func (c Copy) Append(buf []byte) ([]byte, error) {
 		}
 		previous.id, previous.opened = id, a.Opened
 	}
-	credits, err := c.appendAdvised(credits)
+	credits, err := wire.Append(credits, c.advised.write)
 	return slices.Insert(buf, start, wire.Bytes(nil, credits)...), err
 }
 
@@ -76,26 +80,39 @@ func (as *Accounts) Read(r *wire.Reader, credits []byte, founders int) {
 // laterMark comes before an advised account that has later credits. No account has that number.
 const laterMark = 0
 
-// appendAdvised encodes the advised credits. It fails if one is damaged.
-func (c Copy) appendAdvised(part []byte) ([]byte, error) {
+// advisedCopy is the advised credits at one moment.
+type advisedCopy struct {
+	rows    *spill.View[advisedRow]
+	headers headers
+	sum     uint64
+}
+
+func (cl *cleared) freeze() advisedCopy {
+	return advisedCopy{cl.rows.Freeze(), headers{byStamp: maps.Clone(cl.headers.byStamp)}, cl.sum}
+}
+
+// write encodes the advised credits. It fails if one is damaged.
+func (c advisedCopy) write(w io.Writer) error {
 	var sum uint64
 	var last *advice.Header
-	for id, a := range c.advised {
-		if sum += a.hash(id); a.advice == nil {
-			continue
+	var buf []byte
+	for id, r := range c.rows.All {
+		a := c.headers.unpack(r)
+		if buf, sum = buf[:0], sum+a.hash(id); a.later != (entry.Total{}) {
+			buf = appendTotal(append(buf, laterMark), a.later)
 		}
-		if a.later != (entry.Total{}) {
-			part = appendTotal(append(part, laterMark), a.later)
+		buf = wire.Bool(appendTotal(wire.Uint(buf, id), a.total), a.withdrawn)
+		if buf = wire.Bool(buf, a.advice != last); a.advice != last {
+			buf, last = a.advice.Append(buf), a.advice
 		}
-		part = wire.Bool(wire.Uint(wire.Uint(wire.Uint(part, id), a.total.Hi), a.total.Lo), a.withdrawn)
-		if part = wire.Bool(part, a.advice != last); a.advice != last {
-			part, last = a.advice.Append(part), a.advice
+		if _, err := w.Write(buf); err != nil {
+			return err
 		}
 	}
-	if sum != c.advisedSum {
-		return nil, disk.Corruptf("an account's credits have changed in memory")
+	if err := c.rows.Err(); err != nil || sum == c.sum {
+		return err
 	}
-	return part, nil
+	return disk.Corruptf("an account's credits have changed in memory")
 }
 
 func (as *Accounts) readAdvised(data []byte, founders int) error {
@@ -110,11 +127,13 @@ func (as *Accounts) readAdvised(data []byte, founders int) error {
 		id, a := entry.Account(r.Uint()), advised{total: readTotal(&r), later: later, withdrawn: r.Bool()}
 		if r.Bool() {
 			last = advice.ReadHeader(&r, founders)
+			as.MergeHeaders()
 		}
 		if a.advice = last; last == nil || as.table.Find(id) == nil {
 			r.Fail()
 		}
-		as.cleared.set(id, a)
+		as.cleared.replace(id, as.cleared.get(id), a)
 	}
+	as.MergeHeaders()
 	return r.Err()
 }

@@ -3,7 +3,6 @@ package money
 import (
 	"slices"
 
-	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/warm"
 	"meridian.example/meridian/internal/base/watch"
@@ -17,9 +16,9 @@ import (
 // Prepared is some flows that are ready to be installed. No account may have two of them.
 type Prepared struct {
 	runs []run
-	// absent has the accounts that had no row, and ownCredits what the flows pay own accounts from elsewhere, in the flows' order.
+	// absent has the accounts that had no row, and ownCredits the flows that pay own accounts from elsewhere, in order.
 	absent     []entry.Account
-	ownCredits []advice.Credit
+	ownCredits []*history.Flow
 	count      int
 	hash       uint64
 }
@@ -64,7 +63,7 @@ func (as *Accounts) prepareShare(flows []history.Flow, final bool) Prepared {
 			p.absent = append(p.absent, f.Account)
 		}
 		if final && as.isOwnCredit(f) {
-			p.ownCredits = append(p.ownCredits, advice.Credit{Account: f.Account, Total: f.RemoteIn})
+			p.ownCredits = append(p.ownCredits, f)
 		}
 		if i+1 == len(flows) || history.ShardOf(flows[i+1].Account) != history.ShardOf(f.Account) {
 			p.runs = append(p.runs, run{flows: flows[start : i+1], final: final, firstCredit: firstCredit})
@@ -104,19 +103,17 @@ func (as *Accounts) Install(pending, final Prepared) {
 
 // beginCredits does the part of credit that only the caller's goroutine may do. It gives the advised total of each
 // account, for post to do the rest. Beside Arrivals it must do all, and gives nil.
-func (as *Accounts) beginCredits(credits []advice.Credit) (advised []entry.Total) {
+func (as *Accounts) beginCredits(credits []*history.Flow) (advised []entry.Total) {
 	if as.Arrivals != nil {
 		for i, c := range credits {
 			soon, later := Upcoming(credits, i)
-			as.Warm(soon.Account, later.Account)
-			as.credit(c.Account, as.change(c.Account), c.Total, entry.Total{})
+			as.Warm((*soon).Account, (*later).Account)
+			as.credit(c.Account, as.change(c.Account), c.RemoteIn, entry.Total{})
 		}
 		return nil
 	}
 	advised = make([]entry.Total, len(credits))
 	for i := 0; i < len(credits) && as.cleared.oldest != 0; i++ {
-		soon, later := Upcoming(credits, i)
-		as.cleared.warm(soon.Account, later.Account)
 		advised[i] = as.cleared.totalWithLater(credits[i].Account)
 	}
 	return advised

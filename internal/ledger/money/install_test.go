@@ -94,9 +94,9 @@ func TestNobodyCanTellWhenAStepReachesTheRows(t *testing.T) {
 		"in the background":            func(b *bank, _ int) { background.Go(b.Finish) },
 		"beside a checkpoint's writer": func(b *bank, step int) {
 			if background.Go(b.Finish); step == 1 {
-				want, checkpoint := b.Hash(), b.folder.Checkpoint(&lock)
+				want, checkpoint := b.Hash(), b.folder.Checkpoint()
 				background.Go(func() {
-					manifest, _, err := checkpoint.Save()
+					manifest, _, err := saveWhole(checkpoint)
 					if loaded, _ := b.load(b.fs, manifest); err != nil || loaded.Hash() != want {
 						t.Errorf("later steps have changed a checkpoint: %v", err)
 					}
@@ -104,7 +104,7 @@ func TestNobodyCanTellWhenAStepReachesTheRows(t *testing.T) {
 			}
 		},
 		"at a replica that restarts after each": func(b *bank, _ int) {
-			manifest, _, err := b.folder.Checkpoint(new(sync.Mutex)).Save()
+			manifest, _, err := saveWhole(b.folder.Checkpoint())
 			b.must(err)
 			b.Accounts, b.folder = b.load(b.fs, manifest)
 		},

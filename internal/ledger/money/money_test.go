@@ -2,7 +2,6 @@ package money_test
 
 import (
 	"strings"
-	"sync"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -96,7 +95,7 @@ func TestDroppingEntriesRestoresTheAccounts(t *testing.T) {
 func TestAccountsSurviveEncoding(t *testing.T) {
 	as, read := newAccounts(), money.New(0)
 	book(as, payment(payer, remote, 60))
-	data, err := as.Copy(new(sync.Mutex)).Append(nil)
+	data, err := as.Copy().Append(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -115,7 +114,7 @@ func TestACopyIsLeftAloneByLaterChanges(t *testing.T) {
 	for n := range uint32(count) {
 		open(n + 1)
 	}
-	want, copied := as.Hash(), as.Copy(new(sync.Mutex))
+	want, copied := as.Hash(), as.Copy()
 	open(count + 1)
 	book(as, payment(entry.NewAccount(0, 1), entry.NewAccount(0, count), 3))
 	as.Hash()

@@ -26,6 +26,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"strings"
 
 	"meridian.example/meridian/internal/base/disk"
@@ -66,11 +67,22 @@ type State[C any] interface {
 
 // Large is a State that keeps its hash up to date and has an encoding of its own.
 type Large interface {
-	// Hash must be quick. It is 0 if the state is empty.
-	Hash() uint64
+	selfEncoding
 	// Freeze captures the state. The result encodes it, and runs beside later commands.
 	Freeze() (encode func() []byte)
-	// Load reads such an encoding into an empty state.
+}
+
+// Spilling is like Large, for a state whose encoding may not fit in memory.
+type Spilling interface {
+	selfEncoding
+	// Freeze captures the state. write encodes it, beside later commands, as often as it is called before thaw.
+	Freeze() (write func(io.Writer) error, thaw func())
+}
+
+type selfEncoding interface {
+	// Hash must be quick. It is 0 if the state is empty.
+	Hash() uint64
+	// Load reads the encoding of a frozen state into an empty state.
 	Load(data []byte) error
 }
 

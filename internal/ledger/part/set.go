@@ -34,7 +34,7 @@ func NewSet(kinds []Kind) *Set {
 			panic(fmt.Sprintf("part: two parts are named %q", k.Name()))
 		}
 		m := member{Kind: k, state: k.newState()}
-		if _, large := m.state.(Large); !large {
+		if _, large := m.state.(selfEncoding); !large {
 			m.empty = mustMarshal(m.state)
 		}
 		s.members = append(s.members, m)
@@ -84,7 +84,7 @@ func (s *Set) AppendHashes(dst []byte) []byte {
 }
 
 func (m *member) hash() uint64 {
-	if large, ok := m.state.(Large); ok {
+	if large, ok := m.state.(selfEncoding); ok {
 		return large.Hash()
 	}
 	text, hash := m.json()
@@ -102,31 +102,52 @@ func (m *member) json() (text []byte, hash uint64) {
 	return text, xxh3.Hash(text)
 }
 
-// Freeze captures the parts for a snapshot. The result may run beside later commands,
-// and gives the name and the state of each part that isn't empty.
-func (s *Set) Freeze() (encode func() []byte) {
+// Freeze captures the parts for a snapshot. encode may run beside later commands, and gives the name and
+// the state of each part that isn't empty. That can be written until thaw, which must follow.
+func (s *Set) Freeze() (encode func() (wire.Stream, error), thaw func()) {
 	type section struct {
 		name   string
-		encode func() []byte
+		encode func() (wire.Stream, error)
+		thaw   func()
 	}
 	var sections []section
 	for _, m := range s.members {
-		if m.hash() == 0 {
-			continue
-		}
-		if large, ok := m.state.(Large); ok {
-			sections = append(sections, section{m.Name(), large.Freeze()})
-		} else {
-			text := mustMarshal(m.state)
-			sections = append(sections, section{m.Name(), func() []byte { return text }})
+		if m.hash() != 0 {
+			encode, thaw := m.freeze()
+			sections = append(sections, section{m.Name(), encode, thaw})
 		}
 	}
-	return func() (data []byte) {
+	encode = func() (wire.Stream, error) {
+		var all []wire.Stream
 		for _, section := range sections {
-			data = wire.Bytes(wire.Bytes(data, section.name), section.encode())
+			state, err := section.encode()
+			if err != nil {
+				return state, err
+			}
+			all = append(all, wire.StreamOf(wire.Bytes(nil, section.name)), state.WithLength())
 		}
-		return data
+		return wire.Concat(all...), nil
 	}
+	return encode, func() {
+		for _, section := range sections {
+			section.thaw()
+		}
+	}
+}
+
+func (m *member) freeze() (encode func() (wire.Stream, error), thaw func()) {
+	var whole func() []byte
+	switch state := m.state.(type) {
+	case Spilling:
+		write, thaw := state.Freeze()
+		return func() (wire.Stream, error) { return wire.Measure(write) }, thaw
+	case Large:
+		whole = state.Freeze()
+	default:
+		text := mustMarshal(state)
+		whole = func() []byte { return text }
+	}
+	return func() (wire.Stream, error) { return wire.StreamOf(whole()), nil }, func() {}
 }
 
 // Load reads what Freeze wrote into a new set. The snapshot's checksum has been
@@ -141,7 +162,7 @@ func (s *Set) Load(data []byte) error {
 		if m == nil {
 			return upgradeNeeded("a snapshot with the part %q", name)
 		}
-		if large, ok := m.state.(Large); ok {
+		if large, ok := m.state.(selfEncoding); ok {
 			if err := large.Load(section); err != nil {
 				return fmt.Errorf("the part %q of the ledger's snapshot: %w", name, err)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/part"
 )
 
@@ -55,9 +56,25 @@ func apply(t *testing.T, s *part.Set, commands ...*part.Command) *part.Set {
 	return s
 }
 
+// freeze is Freeze with the encoding's bytes.
+func freeze(t *testing.T, s *part.Set) func() []byte {
+	encode, thaw := s.Freeze()
+	return func() (data []byte) {
+		defer thaw()
+		stream, err := encode()
+		if err == nil {
+			data, err = wire.Append(nil, stream.Write)
+		}
+		if err != nil || len(data) != stream.Len {
+			t.Fatalf("it wrote %d bytes of %d: %v", len(data), stream.Len, err)
+		}
+		return data
+	}
+}
+
 func TestASnapshotHasThePartsAsTheyWereFrozen(t *testing.T) {
 	s := apply(t, part.NewSet([]part.Kind{notes, tapes}), notes.Command(note{"a"}), tapes.Command(note{"b"}))
-	hashes, encode := s.AppendHashes(nil), s.Freeze()
+	hashes, encode := s.AppendHashes(nil), freeze(t, s)
 	apply(t, s, notes.Command(note{"later"}), tapes.Command(note{"later"}))
 
 	opened := part.NewSet([]part.Kind{tapes, notes})
@@ -76,7 +93,7 @@ func TestListingAnEmptyPartChangesNothing(t *testing.T) {
 	for _, first := range []part.Kind{notes, tapes} {
 		command := &part.Command{Name: first.Name(), Body: []byte(`{"Text":"a"}`)}
 		few, all := apply(t, part.NewSet([]part.Kind{first}), command), apply(t, part.NewSet([]part.Kind{notes, tapes}), command)
-		if !bytes.Equal(few.AppendHashes(nil), all.AppendHashes(nil)) || !bytes.Equal(few.Freeze()(), all.Freeze()()) {
+		if !bytes.Equal(few.AppendHashes(nil), all.AppendHashes(nil)) || !bytes.Equal(freeze(t, few)(), freeze(t, all)()) {
 			t.Errorf("an empty part beside %s shows", first.Name())
 		}
 	}
@@ -90,7 +107,7 @@ func (n *laterNote) Restore(part.Env)                     {}
 func TestALaterReleasesSnapshotNeedsAnUpgrade(t *testing.T) {
 	for _, name := range []string{"note", "another"} {
 		later := part.Define[laterNote, laterNote](name)
-		snapshot := apply(t, part.NewSet([]part.Kind{later}), later.Command(laterNote{"a", "red"})).Freeze()()
+		snapshot := freeze(t, apply(t, part.NewSet([]part.Kind{later}), later.Command(laterNote{"a", "red"})))()
 		if err := part.NewSet([]part.Kind{notes}).Load(snapshot); !errors.Is(err, disk.ErrVersion) {
 			t.Errorf("with the part %q: %v", name, err)
 		}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -117,8 +118,7 @@ func (qs *Queries) Books(accounts entry.AccountRanges, cursor []byte, byAcceptan
 	if p.next != 0 {
 		err = qs.bookAccounts(w.moment, used, p, &page, limit)
 	} else if _, err = w.fill(&page.Page, limit, p.done, p.upTo, func(entry.Outpost, *sweptEntry) bool { return true }); err == nil {
-		qs.markCleared(w.moment, page.Rows)
-		err = w.addKeys(page.Rows)
+		err = cmp.Or(qs.markCleared(w.moment, page.Rows), w.addKeys(page.Rows))
 	}
 	all, left := float64(used.Count())+float64(distance(p.after, p.upTo)), float64(distance(p.done, p.upTo))
 	if p.next != 0 {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"sync"
 
@@ -179,7 +180,7 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 		}
 		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) { return unbounded, at.view.Count(s) })
 	}
-	qs.markCleared(at, page.Rows)
+	err = cmp.Or(err, qs.markCleared(at, page.Rows))
 	page.Next = releases.before(at.encodeFeed(place))
 	if err == nil && len(page.Rows) == 0 && (home != qs.Home || qs.Summary().Roster.Leaving.Has(home)) {
 		page.NextRelease, err = at.nextRelease(id, &releases)

@@ -39,7 +39,9 @@ func (qs *Queries) FeedOfAll(accounts entry.AccountRanges, cursor []byte, limit 
 	if err != nil {
 		return page, err
 	}
-	qs.markCleared(w.moment, page.Rows)
+	if err := qs.markCleared(w.moment, page.Rows); err != nil {
+		return page, err
+	}
 	page.Next, page.More = append(appendEarlyRuns(nil, given), w.encodeFeed(place)...), !finished
 	return page, w.addKeys(page.Rows)
 }

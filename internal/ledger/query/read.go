@@ -22,7 +22,7 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 	total := a.Final + entry.Amount(in.Lo-out.Lo)
 	at.cleared, at.standing = qs.clearedFor(id), standing{a.Final, total, total - a.Available - qs.holds.Held(id) - qs.dated.Waiting(id)}
 	name, err = qs.accounts.ReadName(a)
-	return name, at, err
+	return name, at, cmp.Or(err, qs.accounts.AdvisedErr())
 }
 
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
@@ -64,7 +64,7 @@ func (qs *Queries) Balance(id entry.Account) (Balance, error) {
 		AtHome: id.Home() == qs.Home, Available: a.Available, DatedIn: qs.dated.Waiting(id), Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
 		Held: qs.holds.Held(id), ClosedInto: qs.managed.ClosedInto(id), Allowance: qs.managed.AllowanceOf(id, qs.order.Reading),
 		FinalPosition: qs.streams.Tip.Position,
-	}, nil
+	}, qs.accounts.AdvisedErr()
 }
 
 // Payment finds the entry that has a number now.
@@ -85,30 +85,31 @@ func (qs *Queries) PaymentByKey(payer entry.Account, key string) (Found, error) 
 func (qs *Queries) paymentAt(at moment, s entry.Outpost, n entry.Number) (Found, error) {
 	found, err := at.payment(s, n)
 	rows := []Row{found.Row}
-	qs.markCleared(at, rows)
+	err = cmp.Or(err, qs.markCleared(at, rows))
 	found.Row = rows[0]
 	return found, err
 }
 
 // markCleared makes the incoming rows of a moment spendable if their payees can spend them (R15). Only the rows
 // tell whose advices matter, so these are read later than the moment, when finality may have taken an advice's place.
-func (qs *Queries) markCleared(at moment, rows []Row) {
+func (qs *Queries) markCleared(at moment, rows []Row) error {
 	awaited := func(row Row) bool { // the moment has judged the credits of the account that it is about
 		return row.State == StateIncoming && !row.Unreleased && row.Kind < entry.Hold && !row.To.None() && row.To.Home() == qs.Home && row.To != at.cleared.account
 	}
 	if !slices.ContainsFunc(rows, awaited) {
-		return
+		return nil
 	}
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
 	if qs.recovery.Closings.ID() != at.closings.ID() {
-		return
+		return nil
 	}
 	for i, row := range rows {
 		if awaited(row) && (row.Number <= qs.streams.Tip.Counts[row.Outpost] || qs.clearedFor(row.To).covers(&row)) {
 			rows[i].State = StateSpendable
 		}
 	}
+	return qs.accounts.AdvisedErr()
 }
 
 func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {

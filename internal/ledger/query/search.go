@@ -120,7 +120,9 @@ func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error
 	if err != nil {
 		return page, err
 	}
-	qs.markCleared(at, page.Rows)
+	if err := qs.markCleared(at, page.Rows); err != nil {
+		return page, err
+	}
 	if done < end {
 		page.Next = at.encodeCursor(searchCursor, []entry.Number{done, end})
 	}

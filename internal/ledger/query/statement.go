@@ -139,7 +139,7 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 		page.Rows, upTo[row.Outpost] = append(page.Rows, row), row.Number-1
 		copy(shown, place)
 	}
-	if qs.markCleared(at, page.Rows); period != (Period{}) {
+	if err = cmp.Or(err, qs.markCleared(at, page.Rows)); err == nil && period != (Period{}) {
 		err = p.addBalances(id, period, ranges, &page, len(cursor) == 0)
 	}
 	return page, err

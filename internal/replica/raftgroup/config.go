@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"cmp"
 	"errors"
+	"io"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,8 @@ const MaxMessage = MaxProposal + 1<<20
 type Snapshot struct {
 	Index uint64
 	State []byte
+	// Rest, if set, writes the end of the state, which may be too long for memory. A snapshot that has been read has all of it in State.
+	Rest func(io.Writer) error
 	// Files are relative to the machine's folder, and may be in sub-folders.
 	Files []disk.File
 	// Verify, if set, fails if Files are no longer as the machine wrote them. SaveSnapshot calls

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strconv"
@@ -129,6 +130,8 @@ func (f folder) readIdentity(slot network.Slot) (identity, error) {
 type stored struct {
 	point raftlog.Point
 	state []byte
+	// rest is Snapshot.Rest.
+	rest  func(io.Writer) error
 	files []transfer.File
 	// generation names the machine's folder, so that replacing this one file
 	// switches to a fetched snapshot and all its files at once.
@@ -167,7 +170,7 @@ func (f folder) writeSnapshot(s *stored) error {
 	if s.terms != nil {
 		version, data = termsVersion, s.terms.append(data)
 	}
-	return disk.WriteFile(f.fs, f.path(snapshotName), version, data, s.state)
+	return disk.WriteLongFile(f.fs, f.path(snapshotName), version, [][]byte{data, s.state}, s.rest)
 }
 
 func (f folder) readSnapshot(path string) (*stored, error) {
