@@ -12,3 +12,5 @@ A call doesn't make its connection young again, or callers with no token could k
 **Cost.** A full replica keeps up to 16 fewer idle connections for tokens.
 
 **What is left.** At a full replica, 16 other callers with no token that all ask during a scrape can still cut it, once its connection is a second old. Nothing tells them from the monitor.
+
+Under the race detector on two starved cores, the first test can still give up waiting for all 400 holders, with no scrape cut. That was not traced. At a load of up to 260, none of three runs ended within 140 s, with or without this fix.
