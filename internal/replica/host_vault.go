@@ -68,6 +68,8 @@ func (v faultyVault) Put(name string, data []byte) error {
 
 func (v faultyVault) Get(name string) ([]byte, error) { return v.reach().Get(name) }
 
+func (v faultyVault) Probe(name string) error { return v.reach().Probe(name) }
+
 func (v faultyVault) List(prefix, after string) ([]string, error) {
 	return v.reach().List(prefix, after)
 }

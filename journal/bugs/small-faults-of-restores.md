@@ -5,7 +5,7 @@ Testers, all models, noted these without a script. Another model went through th
 | Fault | Outcome |
 |---|---|
 | After the sheet of `backup compare` has paid a row, a retry with a `payee_name` gets `key_reused` | [Fixed since](lost-row-forgets-name-and-wait.md) |
-| For up to 10 s after a running outpost's vault is put back to an older copy, a cancellation answers `stored` | Left. The command is in the vault behind a gap, at which a restore stops and says so, and the next survey mends it. Seeing it sooner costs a request for each object |
+| For up to 10 s after a running outpost's vault is put back to an older copy, a cancellation answers `stored` | [Fixed since](put-back-vault-called-whole.md) |
 | One flipped bit in a file that two snapshots share leaves neither whole | Left. The vault has one copy of those bytes, and the restore refuses rather than guess |
 | A contact plan with no column of rates or delays is refused | The manual was unclear. The refusal keeps a column in other units from being ignored |
 | `backup compare vault` compares the running lineage with itself once the earlier ones are pruned | Left. Only lineages of which nothing was dropped are pruned, so the answer is true |

@@ -150,6 +150,11 @@ func (t *mount) Get(name string) ([]byte, error) {
 	return store.Get(name)
 }
 
+func (t *mount) Probe(name string) error {
+	_, store := t.reach()
+	return store.Probe(name)
+}
+
 func (t *mount) List(prefix, after string) ([]string, error) {
 	v, store := t.reach()
 	names, err := store.List(prefix, after)

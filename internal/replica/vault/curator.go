@@ -38,7 +38,7 @@ type curator struct {
 }
 
 func newCurator(s *site, g *guard, sh *shipper) *curator {
-	c := &curator{guard: g, readBack: readBack{rewind: sh.rewind, log: s.Log}}
+	c := &curator{guard: g, readBack: readBack{rewind: sh.rewind, log: s.Log, lost: &s.lost}}
 	c.job = s.newJob("upkeep", c.step)
 	return c
 }
@@ -48,7 +48,7 @@ func (c *curator) step() {
 	if verified := c.verified.Load(); verified == nil || *verified != v.Lineage || !v.Leading || !v.shipping() {
 		c.upload, c.pruned, c.garbage, c.unpruned = 0, 0, nil, nil
 		c.settled, c.noted = 0, 0
-		c.readBack.lost.Store(0)
+		c.lost.Store(0)
 		c.mended()
 		c.rest(c.pause(&v))
 		return
@@ -90,7 +90,7 @@ func (c *curator) tend(v *View) error {
 		if damage, err = c.readBack.step(vault); damage != nil {
 			command = damageReport(&v.State, damage)
 		}
-		if c.readBack.lost.Load() != 0 { // the next listing shows what has been sent again
+		if c.lost.Load() != 0 { // the next listing shows what has been sent again
 			c.surveyAt = min(c.surveyAt, c.Runtime.Now()+c.Options.Round)
 		}
 	}

@@ -174,6 +174,14 @@ func (f *folder) Get(name string) ([]byte, error) {
 	return data, nil
 }
 
+func (f *folder) Probe(name string) error {
+	file, err := f.fs.Open(f.path(name)) // NFS may answer a stat from its cache, but asks its server as it opens
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 func (f *folder) List(prefix, after string) (names []string, err error) {
 	dir, _ := path.Split(prefix)
 	all, err := f.fs.List(f.path(dir))

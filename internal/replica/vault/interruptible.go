@@ -40,6 +40,11 @@ func (s interruptible) Get(name string) ([]byte, error) {
 	return unlessStopped(s.stop, func() ([]byte, error) { return s.Store.Get(name) })
 }
 
+func (s interruptible) Probe(name string) error {
+	_, err := unlessStopped(s.stop, func() (any, error) { return nil, s.Store.Probe(name) })
+	return err
+}
+
 func (s interruptible) List(prefix, after string) ([]string, error) {
 	return unlessStopped(s.stop, func() ([]string, error) { return s.Store.List(prefix, after) })
 }

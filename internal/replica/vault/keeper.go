@@ -123,6 +123,8 @@ type site struct {
 	replaced atomic.Pointer[[]uint64]
 	// reached says that the vault was there when it was last looked for.
 	reached atomic.Bool
+	// lost is an entry that the vault was found to have lost, until it has been read there again. Otherwise it is 0.
+	lost atomic.Uint64
 	// calls watches the store.
 	calls *watchedStore
 }

@@ -77,7 +77,7 @@ func parseTailName(text string) (n tailName, ok bool) {
 	return n, ok && n.after.Index < n.last.Index
 }
 
-func (v *Vault) putEntries(name string, entries []*pb.Entry) (size int, err error) {
+func (v *Vault) putEntries(name string, entries []*pb.Entry, earlier ...string) (size int, err error) {
 	for _, e := range entries {
 		size += len(e.Data) + 16
 	}
@@ -86,7 +86,7 @@ func (v *Vault) putEntries(name string, entries []*pb.Entry) (size int, err erro
 		buf = wire.Bytes(append(wire.Uint(buf, e.GetTerm()), byte(e.GetType())), e.Data)
 	}
 	buf = disk.Seal(buf, 0)
-	return len(buf), v.put(name, buf)
+	return len(buf), v.put(name, buf, earlier...)
 }
 
 func (v *Vault) getEntries(name string, first, last uint64) ([]*pb.Entry, error) {

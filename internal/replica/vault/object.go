@@ -75,7 +75,8 @@ func (v *Vault) begin(buf []byte, name string) []byte {
 	return wire.Bytes(append(buf, version), v.root+name)
 }
 
-func (v *Vault) put(name string, data []byte) error {
+// put stores an object, and fails unless the vault then still has the earlier ones.
+func (v *Vault) put(name string, data []byte, earlier ...string) error {
 	if len(data) > maxObject {
 		return fmt.Errorf("%s would have %d bytes, which is more than an object may", name, len(data))
 	}
@@ -90,7 +91,7 @@ func (v *Vault) put(name string, data []byte) error {
 	if err := v.store.Put(v.root+name, data); err != nil {
 		return err
 	}
-	return v.checkInPlace()
+	return v.checkInPlace(earlier...)
 }
 
 // get takes an object that is missing for damage, since a listing or another object has named it.

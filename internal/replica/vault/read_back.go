@@ -33,8 +33,8 @@ type readBack struct {
 	start, end, nextEntry uint64
 	// bad has the log objects that are damaged. They stay in the vault until it no longer needs that part of the log.
 	bad []logName
-	// lost is an entry that the vault was found to have lost, until it has been read there again. Otherwise it is 0.
-	lost atomic.Uint64
+	// lost is the site's.
+	lost *atomic.Uint64
 	// owed is how much more was read than the pace allows.
 	owed int64
 }

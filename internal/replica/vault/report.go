@@ -45,7 +45,7 @@ func (k *Keeper) Report() (r Report) {
 	if v.Leading {
 		r.Difference = cmp.Or(v.State.Halt, k.guard.reason())
 	}
-	r.Uploading, r.Lost = k.uploader.uploading(now, r.Reaches), k.curator.readBack.lost.Load()
+	r.Uploading, r.Lost = k.uploader.uploading(now, r.Reaches), k.lost.Load()
 	if err := k.hung(); err != nil {
 		r.Trouble = err.Error()
 	}

@@ -76,9 +76,9 @@ func s3Client(parameters string, getenv func(string) string) (*minio.Client, err
 	if err != nil || server.Scheme != "http" && server.Scheme != "https" || server.Host == "" || server.User != nil || strings.Trim(server.Path, "/") != "" {
 		return nil, errors.New("name its server as https://host:port, in the parameter endpoint or in AWS_ENDPOINT_URL")
 	}
-	id, secret := getenv("AWS_ACCESS_KEY_ID"), getenv("AWS_SECRET_ACCESS_KEY")
-	if id == "" || secret == "" {
-		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to its keys")
+	keys, err := s3Keys(getenv)
+	if err != nil {
+		return nil, err
 	}
 	transport, err := minio.DefaultTransport(server.Scheme == "https")
 	if err != nil {
@@ -86,11 +86,23 @@ func s3Client(parameters string, getenv func(string) string) (*minio.Client, err
 	}
 	return minio.New(server.Host, &minio.Options{
 		Transport:  ownAnswers{transport},
-		Creds:      credentials.NewStaticV4(id, secret, getenv("AWS_SESSION_TOKEN")),
+		Creds:      keys,
 		Secure:     server.Scheme == "https",
 		Region:     cmp.Or(query.Get("region"), getenv("AWS_REGION")), // with none, the client asks the server
 		MaxRetries: s3Attempts,
 	})
+}
+
+// s3Keys gives the keys in the environment, or else those in the file that it names. The library reads that file
+// for each request, so keys that expire can be renewed. It is given no chain, which would go on to ask a metadata service.
+func s3Keys(getenv func(string) string) (*credentials.Credentials, error) {
+	switch id, secret, file := getenv("AWS_ACCESS_KEY_ID"), getenv("AWS_SECRET_ACCESS_KEY"), getenv("AWS_SHARED_CREDENTIALS_FILE"); {
+	case id != "" && secret != "":
+		return credentials.NewStaticV4(id, secret, getenv("AWS_SESSION_TOKEN")), nil
+	case id == "" && secret == "" && file != "":
+		return credentials.NewFileAWSCredentials(file, cmp.Or(getenv("AWS_PROFILE"), "default")), nil
+	}
+	return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to its keys, or else AWS_SHARED_CREDENTIALS_FILE to a file that has them")
 }
 
 // ownAnswers fails a request whose 404 has no S3 error in it, as a proxy's hasn't. The client would take that for a missing key or bucket.
@@ -196,6 +208,22 @@ func (b *bucket) get(name string) ([]byte, error) {
 		return nil, err
 	}
 	return data.Bytes(), nil
+}
+
+// Probe reads a byte, since the answer to a HEAD has no body to tell a missing object from a proxy's 404.
+func (b *bucket) Probe(name string) error {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(0, 0); err != nil {
+		return err
+	}
+	return b.request("read "+name, func(ctx context.Context, _ func(int64)) error {
+		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
+		if err != nil {
+			return err
+		}
+		_, _ = io.CopyN(io.Discard, body, 2) // to its end, so that the connection is kept
+		return body.Close()
+	})
 }
 
 func (b *bucket) List(prefix, after string) (names []string, err error) {

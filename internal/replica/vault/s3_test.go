@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -171,4 +172,30 @@ func TestAServerWithNoConditionalWritesIsAStore(t *testing.T) {
 		}
 		sound.ServeHTTP(w, r)
 	}))))
+}
+
+func TestABucketTakesUpARenewedSessionToken(t *testing.T) {
+	t.Parallel()
+	var good atomic.Value
+	s3, file := vaulttest.FakeS3(t), filepath.Join(t.TempDir(), "keys")
+	server := vaulttest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Amz-Security-Token") != good.Load() {
+			http.Error(w, "<Error><Code>ExpiredToken</Code></Error>", http.StatusBadRequest)
+			return
+		}
+		s3.ServeHTTP(w, r)
+	}))
+	s, err := vault.Bucket("s3://vaults"+server, func(name string) string { return map[string]string{"AWS_SHARED_CREDENTIALS_FILE": file}[name] })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, token := range []string{"first", "second"} {
+		if good.Store(token); s.Put(token, []byte{1}) == nil {
+			t.Errorf("it wrote without the %s token", token)
+		}
+		text := "[default]\naws_access_key_id = id\naws_secret_access_key = secret\naws_session_token = " + token
+		if err := errors.Join(os.WriteFile(file, []byte(text), 0o600), s.Put(token, []byte{1})); err != nil {
+			t.Errorf("with the %s token: %v", token, err)
+		}
+	}
 }

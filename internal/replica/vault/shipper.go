@@ -2,6 +2,7 @@ package vault
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,10 @@ type shipment struct {
 	// marked is the last mark that this shipment committed, at the time markedAt.
 	marked   uint64
 	markedAt time.Duration
+	// newest names the last log object that was put or found, if any, and snapshot the last manifest that was seen beside the log.
+	// Any copy of the vault that has the one has all that was seen before it was put.
+	newest   string
+	snapshot SnapshotName
 }
 
 func newShipper(s *site, g *guard) *shipper {
@@ -148,6 +153,19 @@ func (s *shipper) begin(v *View) {
 		}
 		s.run = &shipment{vault: e.vault, lineage: v.Lineage, term: v.Term}
 		s.run.progress = progress{v.State.From, reach(e.log, max(from, v.State.From))}
+		var relied []string // a listing that lags may still show what the vault has lost
+		for _, n := range e.log {
+			if min(s.run.has, v.State.Confirmed) <= n.last && n.last <= s.run.has {
+				relied = append(relied, n.String())
+			}
+			if n.last == s.run.has {
+				s.run.newest = n.String()
+			}
+		}
+		if err := e.vault.checkInPlace(relied...); err != nil {
+			s.abort(err)
+			return
+		}
 		if s.run.has < v.State.Confirmed {
 			s.run.spent = v.State.Confirmed
 		}
@@ -238,16 +256,36 @@ func (s *shipper) put(under shipping.Mark, read func() ([]*pb.Entry, error)) {
 		return
 	}
 	name := logName{lineage: r.lineage, mark: mark{under.Index, under.Digest}, first: r.has + 1, last: r.has + uint64(len(entries))}
-	size, err := r.vault.putEntries(name.String(), entries)
-	if err != nil {
+	size, err := r.vault.putEntries(name.String(), entries, r.restsOn(new(s.Replica.View().State))...)
+	if errors.Is(err, errLost) { // begin finds how much is lost
+		s.Log.Warn("the log is sent again", "err", err)
+		s.lost.CompareAndSwap(0, r.has)
+		s.run = nil
+		s.progress.Store(nil)
+		s.rest(shipEvery)
+		return
+	} else if err != nil {
 		s.abort(err)
 		return
 	}
 	s.mended()
+	r.newest = name.String()
 	// A small object counts double, since it takes a whole block of a disk. A quiet outpost then gathers fewer between
 	// snapshots, and its manifests still cost no more than half of its log.
 	r.has, r.bytes = name.last, r.bytes+int64(max(size, min(2*size, 4<<10)))
 	s.rest(0)
+}
+
+// restsOn names the objects that the vault must still have once the next is put, or else that one lies behind a gap.
+func (r *shipment) restsOn(s *shipping.State) (names []string) {
+	if r.newest != "" {
+		names = append(names, r.newest)
+	}
+	if s.Whole() && r.snapshot != snapshotName(r.lineage, s.Snapshots[0]) {
+		r.snapshot = snapshotName(r.lineage, s.Snapshots[0])
+		names = append(names, r.snapshot.String())
+	}
+	return names
 }
 
 // rewind has the log after an index sent again, under a new mark.

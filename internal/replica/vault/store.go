@@ -21,6 +21,8 @@ type Store interface {
 	Put(name string, data []byte) error
 	// Get gives an object, or an error that wraps os.ErrNotExist.
 	Get(name string) ([]byte, error)
+	// Probe fails as Get would for an object that is missing, and otherwise reads next to none of it.
+	Probe(name string) error
 	// List gives, in order, the whole names that begin with prefix and sort after the given name.
 	// It leaves out those with another slash after the prefix. A listing may be out of date.
 	// It may stop after exactly listPage names, so that a long listing is not taken for a call that hangs.
@@ -63,6 +65,7 @@ type broken struct {
 
 func (b broken) Put(string, []byte) error              { return b.err }
 func (b broken) Get(string) ([]byte, error)            { return nil, b.err }
+func (b broken) Probe(string) error                    { return b.err }
 func (b broken) List(string, string) ([]string, error) { return nil, b.err }
 func (b broken) Delete(string) error                   { return b.err }
 func (b broken) String() string                        { return b.location }

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -139,15 +140,32 @@ func (m marker) foreignTo(owner Owner, s Store) error {
 	return err
 }
 
-// checkInPlace fails unless the store is still the vault that was opened.
-func (v *Vault) checkInPlace() error {
+// checkInPlace fails unless the store is still the vault that was opened. Given earlier objects, it looks for those in place of the marker.
+// No other store has them, and nor has an older copy of this one.
+func (v *Vault) checkInPlace(earlier ...string) error {
 	began := v.now()
 	v.seenUntil.Store(0)
+	var err error
+	if len(earlier) == 0 {
+		err = v.checkMarker()
+	}
+	for i := 0; i < len(earlier) && err == nil; i++ {
+		if err = v.store.Probe(v.root + earlier[i]); errors.Is(err, os.ErrNotExist) {
+			return cmp.Or(v.checkMarker(), fmt.Errorf("%w: %s is missing from %s", errLost, earlier[i], v))
+		}
+	}
+	if ended := v.now(); err == nil {
+		v.seenUntil.Store(int64(ended + ended - began))
+	}
+	return err
+}
+
+var errLost = errors.New("the vault has lost what it was sent, or was put back to an older copy")
+
+func (v *Vault) checkMarker() error {
 	now, err := openAs(v.store, v.Owner, v.Kind)
 	if err == nil && now.making != v.making {
 		return fmt.Errorf("the %s at %s has been made again", v.Kind, v)
-	} else if ended := v.now(); err == nil {
-		v.seenUntil.Store(int64(ended + ended - began))
 	}
 	return err
 }

@@ -58,6 +58,11 @@ func (s *watchedStore) Get(name string) ([]byte, error) {
 	return s.Store.Get(name)
 }
 
+func (s *watchedStore) Probe(name string) error {
+	defer s.watch(false)()
+	return s.Store.Probe(name)
+}
+
 func (s *watchedStore) List(prefix, after string) ([]string, error) {
 	defer s.watch(false)()
 	return s.Store.List(prefix, after)

@@ -48,5 +48,8 @@ func Contract(t *testing.T, s vault.Store) {
 	if _, err := s.Get("o/log/b1"); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("Get of a deleted object gave %v", err)
 	}
+	if gone, kept := s.Probe("o/log/b1"), s.Probe("o/log/b2"); !errors.Is(gone, os.ErrNotExist) || kept != nil {
+		t.Errorf("Probe gave %v for a deleted object, and %v for another", gone, kept)
+	}
 	wantList("o/log/b", "", "o/log/b2")
 }
