@@ -19,4 +19,6 @@ A batch in part was not tried on real processes.
 **Cost.** About 130 bytes for each entry at each replica, and at most a tenth of its free disk. The sheet is written beside the ledger's work, and a replica that is asked to stop finishes it first. No format changes.
 
 **What is left.** A coded block whose model was to be trained on the gap can't be decoded by anyone, and is only counted: `streamstore.TestKnownIssueABlockFarBehindAGapCannotBeListed`.
+No receiver can mend that, since the block names accounts by ranks that only the missing entries give. The sender could write every block plain, at [5.52 bytes an entry against 4.78](../codec.md#which-codec).
+We did not build that. A gap this wide arises when the link is the limit, so 13% fewer payments would have crossed by the time of the loss, and those are not listed either.
 A replica that is killed as it writes has no sheet, unless it replays the closing. Its outpost's other replicas have theirs.

@@ -13,3 +13,7 @@
 **Cost.** A batch from before format 5 that another branch paid, and that a restore kept in part, answers with its refusal. Its paid rows are still guarded.
 
 **What is left.** If every row has a match, or the refusal was in a last disk's tail, the batch may really have been paid, and still answers `invalid_batch`. The first record is gone, so it is not known which cause it had.
+
+**Why that can't be fixed.** Take a batch of one row, and a backup that has its refusal. In one history the row is then paid alone. In the other, the outpost goes on from [disks that are older than the refusal](known-n18-old-disks.md), and pays the batch.
+An entry says nothing of its key, so the peers hold the same bytes in both, and the restored outposts are alike. The marked test checks that. To replay the refusal would tell the second sender that a paid batch moved nothing.
+A longer batch is no different if its rows have keys: it is accepted without an entry of its own once each row has been paid alone.

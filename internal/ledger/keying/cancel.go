@@ -27,7 +27,13 @@ func (ix *Index) Cancel(key *keys.Key) (request.Answer, error) {
 		record = keys.Record{Code: uint8(request.Cancelled)}
 		ix.Put(key, record)
 	}
-	if stands, err := ix.RefusalStands(key.Scope(), key, record); !stands {
+	stands, err := ix.RefusalStands(key.Scope(), key, record)
+	if stands && err == nil && !ix.cancelled(record) && ix.Format.Get() >= formats.V6 { // a refusal speaks only for its own request, and the key may have paid another
+		var lost bool
+		lost, err = ix.mayHaveLostKey(key.Scope())
+		stands = !lost
+	}
+	if !stands || err != nil {
 		return request.Answer{Outcome: request.Invalid, Reason: request.KeyInDoubt}, err
 	}
 	return request.Answer{Outcome: request.Refused, Reason: request.Cancelled, Replayed: settled}, nil

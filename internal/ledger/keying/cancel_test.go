@@ -85,6 +85,24 @@ func TestTheKeyOfADepositThatWasKeptIsNotCalledCancelled(t *testing.T) {
 	Want(t, "cancelling its key", earth.Request(ledger.Request{Kind: request.Cancel, From: Account(Earth, 1), Key: "till"}).Reason, request.KeyInDoubt)
 }
 
+func TestALostKeyIsNotCalledCancelledForALaterRefusal(t *testing.T) {
+	o := NewFoundedOutposts(t)[Earth]
+	order := ledger.Request{Key: "order", From: Account(Earth, 1), To: Account(Earth, 2), Amount: OpeningBalance}
+	o.Request(order)
+	o.Tick(0)
+	own := o.Entries(AccountsEach + 1)
+	Must(t, o.Hooks().Rewind(uint64(len(o.Log)), []entry.Number{AccountsEach, closing.Uncut, closing.Uncut}))
+	Must(t, o.Hooks().ComeBack(own))
+	o.Tick(0)
+	order.Memo = "Again"
+	Want(t, "its second try", o.Request(order).Reason, ledger.InsufficientFunds)
+	Want(t, "cancelling its key", o.Request(ledger.Request{Kind: request.Cancel, From: order.From, Key: order.Key}).Reason, request.KeyInDoubt)
+
+	order.From, order.To, order.Amount = order.To, order.From, 9*OpeningBalance
+	Want(t, "a payer that lost no key", o.Request(order).Reason, ledger.InsufficientFunds)
+	Want(t, "cancelling its key", o.Request(ledger.Request{Kind: request.Cancel, From: order.From, Key: order.Key}).Reason, request.Cancelled)
+}
+
 func TestCancellingReadsOnlySoManyCreditsThatLostTheirKeys(t *testing.T) {
 	for credits, want := range map[int]request.Reason{64: request.Cancelled, 65: request.KeyInDoubt} {
 		earth := NewFoundedOutposts(t)[Earth]

@@ -3,6 +3,7 @@ package keying_test
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -283,6 +284,10 @@ func TestKnownIssueARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey(t *testing
 	Want(t, "the batch", o.Receipt(batch).Batch.Outcome, ledger.Refused)
 	lost.Pay(row.To, row.From, 1)
 	Want(t, "its row alone", lost.Request(row).Outcome, ledger.Accepted)
+	branch := NewOutpost(t, Mars)
+	branch.Pay(row.To, row.From, 1)
+	Want(t, "the batch on another branch", branch.Receipt(batch).Batch.Outcome, ledger.Accepted)
+	Want(t, "the two have the same entries", reflect.DeepEqual(branch.Entries(1), lost.Entries(1)), true)
 	takeBack(o, lost)
 	retry := o.Receipt(batch).Batch
 	knowntest.ExpectFailure(t, retry.Outcome == ledger.Refused, "its retry gets %v", retry.Reason)
