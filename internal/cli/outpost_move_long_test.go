@@ -143,6 +143,16 @@ func TestTheOldSiteOfAMovedOutpostStopsOnceItCanBeReached(t *testing.T) {
 	o.serve("ceres-1")
 	o.run("pay mars:1 earth:1 1.00 --wait final --timeout 3m", 0, "")
 
+	// The other folders' files still have the old site.
+	stale := n.Clone()
+	stale.Outposts[ceres].Replicas[0].Link = "127.0.0.1:1"
+	o.check(folder.WriteNetwork(o.path("machines/"+beside+"-1"), stale))
+	labtest.Await(t, "the edit to be refused", func() bool {
+		out, _ := o.command("status --json").Output()
+		return strings.Contains(string(out), "is from before ceres moved")
+	})
+	o.check(folder.WriteNetwork(o.path("machines/"+beside+"-1"), n))
+
 	// The former neighbour gets a file without the old site, and keys that the old site can't check.
 	former := n.Name(n.Neighbours(ceres)[0])
 	o.awaitDismissals(n.Outposts[ceres].Replicas[0].Link)

@@ -95,7 +95,11 @@ func Open(f *folder.Replica, version string, log *slog.Logger, onGivenUp func(re
 	if err != nil {
 		return nil, err
 	}
+	var noted *network.Network
 	loop.Every(n.runtime.NewLoop("folder"), watchFolderEvery, func() {
+		if used := n.Addresses(); used != noted && f.NoteOverridden(used) == nil { // a bad file or a full disk has its own alarm
+			noted = used
+		}
 		n.host.scrubFolder(log)
 		n.dialMembers()
 	})

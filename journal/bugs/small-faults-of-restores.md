@@ -11,5 +11,5 @@ Testers, all models, noted these without a script. Another model went through th
 | `backup compare vault` compares the running lineage with itself once the earlier ones are pruned | Left. Only lineages of which nothing was dropped are pruned, so the answer is true |
 | In a rolling upgrade with the vault away, `slow_replica` says that the restarted replica isn't heard | Not looked into |
 | A site has no vault, so another admin folder keeps the old one after `outpost move --vault` | Not changed. A vault is a setting of the network file, and the steps of a move now say to copy it |
-| Edits by hand to a moved outpost's addresses are overridden while the file has an older `edition` | Real, by reading, and not fixed. The admin folder's file has the new edition |
+| Edits by hand to a moved outpost's addresses are overridden while the file has an older `edition` | [Refused since](edit-from-before-a-move-ignored.md) |
 | An account that is opened under a lead is `unknown_payee` elsewhere for that long | Left. A payment must sort after its payee's opening |

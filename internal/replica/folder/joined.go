@@ -16,8 +16,10 @@ import (
 const newcomersFile = "known-outposts"
 
 // Newcomers gives what SaveNewcomers was last given.
-func (r *Replica) Newcomers() (sites []roster.Site, _ error) {
-	content, err := disk.ReadFile(vfs.Default, filepath.Join(r.Dir, newcomersFile), version)
+func (r *Replica) Newcomers() ([]roster.Site, error) { return r.readSites(newcomersFile) }
+
+func (r *Replica) readSites(name string) (sites []roster.Site, _ error) {
+	content, err := disk.ReadFile(vfs.Default, filepath.Join(r.Dir, name), version)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

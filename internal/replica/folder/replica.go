@@ -74,7 +74,7 @@ func loadSettings(dir string) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{Dir: dir, DataDir: filepath.Join(dir, DataFolder), madeFor: secrets.MadeFor, installing: new(sync.Mutex)}
-	if r.Network, err = loadNetwork(dir, secrets.MadeFor); err != nil {
+	if r.Network, err = r.loadNetwork(); err != nil {
 		return nil, err
 	}
 	if err := r.adopt(secrets); err != nil {
@@ -117,7 +117,7 @@ func (r *Replica) adopt(secrets replicaSecrets) (err error) {
 
 // RereadNetwork gives the network as the folder's file has it now, if the replica could start with that.
 func (r *Replica) RereadNetwork() (*network.Network, error) {
-	n, err := loadNetwork(r.Dir, r.madeFor)
+	n, err := r.loadNetwork()
 	if err != nil || reflect.DeepEqual(n.Links, r.Network.Links) {
 		return n, err
 	}
