@@ -19,6 +19,7 @@ const (
 	MaxBatchBytes    = 16 << 20                        // the body of a batch
 	MaxRequestBytes  = 64 << 10                        // the body of any other call
 	MaxTokenBatch    = 1000                            // accounts in one IssueTokens
+	MaxFormerSenders = 128                             // in one IssueToken
 	MaxLookUps       = 500                             // keys in one LookUpKeys
 	MaxDescribedKeys = MaxRequestBytes / (4*140 + 200) // keys that are sure to fit there if each comes with its payment
 	MaxDigests       = 1 << 20                         // digests in one FindPayments

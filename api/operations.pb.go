@@ -614,8 +614,11 @@ type IssueTokenRequest struct {
 	// Those of the bank's numbers that it has never given out, for openings that name none. Once the outpost has been
 	// restored, such openings are refused until this is given, since the restore may have lost accounts that payers know.
 	UnusedAccounts string `protobuf:"bytes,11,opt,name=unused_accounts,json=unusedAccounts,proto3" json:"unused_accounts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Up to 128 operators' tokens with which this keyed request for a bank may have been sent before format 6, each as its id, a dot and its
+	// life in hex. A restore by the fifth release forgot those, and without them a repeat would set the bank's limit again.
+	FormerSenders []string `protobuf:"bytes,12,rep,name=former_senders,json=formerSenders,proto3" json:"former_senders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
@@ -723,6 +726,13 @@ func (x *IssueTokenRequest) GetUnusedAccounts() string {
 		return x.UnusedAccounts
 	}
 	return ""
+}
+
+func (x *IssueTokenRequest) GetFormerSenders() []string {
+	if x != nil {
+		return x.FormerSenders
+	}
+	return nil
 }
 
 type IssueTokenResponse struct {
@@ -1757,7 +1767,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x05Share\x12\x14\n" +
 	"\x05burst\x18\x01 \x01(\x04R\x05burst\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x04R\tperSecond\"\x8d\x03\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xb4\x03\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1b\n" +
@@ -1770,7 +1780,8 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\baccounts\x18\t \x01(\tR\baccounts\x123\n" +
 	"\x13deposit_limit_minor\x18\n" +
 	" \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01\x12'\n" +
-	"\x0funused_accounts\x18\v \x01(\tR\x0eunusedAccountsB\x16\n" +
+	"\x0funused_accounts\x18\v \x01(\tR\x0eunusedAccounts\x12%\n" +
+	"\x0eformer_senders\x18\f \x03(\tR\rformerSendersB\x16\n" +
 	"\x14_deposit_limit_minor\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +

@@ -561,6 +561,15 @@ func (m *IssueTokenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerSenders) > 0 {
+		for iNdEx := len(m.FormerSenders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerSenders[iNdEx])
+			copy(dAtA[i:], m.FormerSenders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerSenders[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if len(m.UnusedAccounts) > 0 {
 		i -= len(m.UnusedAccounts)
 		copy(dAtA[i:], m.UnusedAccounts)
@@ -1818,6 +1827,12 @@ func (m *IssueTokenRequest) SizeVT() (n int) {
 	l = len(m.UnusedAccounts)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FormerSenders) > 0 {
+		for _, s := range m.FormerSenders {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3898,6 +3913,42 @@ func (m *IssueTokenRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.UnusedAccounts = stringValue
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerSenders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FormerSenders = append(m.FormerSenders, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -5,8 +5,6 @@ package cli_test
 import (
 	"strings"
 	"testing"
-
-	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // depositAfterARepeat issues a bank's token on the fifth release. After an upgrade and a restore, it cuts the bank's limit to 0
@@ -46,7 +44,8 @@ func TestARepeatFromBeforeAnUpgradeResetsNoLimitAfterARestore(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARepeatResetsABanksLimitAfterTheFifthReleasesRestore(t *testing.T) {
-	answer := depositAfterARepeat(t, false)
-	knowntest.ExpectFailure(t, strings.Contains(answer, "deposit_limit"), "the deposit got: %s", answer)
+func TestARepeatResetsNoLimitAfterTheFifthReleasesRestore(t *testing.T) {
+	if answer := depositAfterARepeat(t, false); !strings.Contains(answer, "deposit_limit") {
+		t.Errorf("the deposit got: %s", answer)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -112,6 +113,22 @@ Examples:
 	meridian token issue --file branch.csv --out tokens.csv`
 }
 
+// formerSenders lists the admin folder's earlier tokens, if the command sets a bank's limit and has such a folder.
+func (c *issueCommand) formerSenders(admin *folder.Admin, outpost string) (senders []string, _ error) {
+	if admin == nil || c.DepositLimit == nil {
+		return nil, nil
+	}
+	home := slices.Index(admin.Network.Names(), outpost)
+	if home < 0 {
+		return nil, nil
+	}
+	held, err := admin.Tokens(entry.Outpost(home))
+	for _, t := range held[:min(len(held), api.MaxFormerSenders)] { // the oldest, since only those from before format 6 matter
+		senders = append(senders, fmt.Sprintf("%v.%x", t.ID, uint64(t.Life)))
+	}
+	return senders, err
+}
+
 func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	key, err := c.givenKey()
 	if err = cmp.Or(err, checkText("--label", c.Label)); err != nil {
@@ -148,11 +165,15 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	if err != nil {
 		return err
 	}
+	senders, err := c.formerSenders(env.adminOf(n), at)
+	if err != nil {
+		return err
+	}
 	var r tokenReport
 	issue := func() error {
 		issued, err := outpost.IssueToken(ctx, &api.IssueTokenRequest{
 			Role: c.Role, Account: c.Account, ReadOnly: c.ReadOnly, Label: c.Label, Lifetime: durationpb.New(time.Duration(c.Expires)),
-			Share: c.share(), Link: c.Link, Key: key, Accounts: c.Accounts, DepositLimitMinor: limit, UnusedAccounts: c.UnusedAccounts,
+			Share: c.share(), Link: c.Link, Key: key, Accounts: c.Accounts, DepositLimitMinor: limit, UnusedAccounts: c.UnusedAccounts, FormerSenders: senders,
 		})
 		if err != nil {
 			return err

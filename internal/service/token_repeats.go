@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/formats"
@@ -106,10 +109,25 @@ func (s *service) charterOnce(ctx context.Context, in *api.IssueTokenRequest, cl
 
 // limitedBeforeRestore reports whether format 5 set a bank's limit for this request, under a token that a restore has since ended.
 func (s *service) limitedBeforeRestore(l *ledger.Ledger, in *api.IssueTokenRequest, claims token.Claims) (done bool, err error) {
-	var senders []ledger.TokenID
-	senders, claims.Life = l.FormerOperators()
+	if len(in.FormerSenders) > api.MaxFormerSenders {
+		return false, malformed("a request names at most %d former senders", api.MaxFormerSenders)
+	}
+	senders := make([]token.Claims, len(in.FormerSenders))
+	for i, text := range in.FormerSenders {
+		id, life, _ := strings.Cut(text, ".")
+		number, badLife := strconv.ParseUint(life, 16, 64)
+		if senders[i].ID, err = token.ParseID(id); err != nil || badLife != nil {
+			return false, malformed("the former sender %.40q is not a token's id, a dot and a life in hex", text)
+		}
+		senders[i].Life = entry.Incarnation(number)
+	}
+	remembered, life := l.FormerOperators()
+	for _, id := range remembered {
+		senders = append(senders, token.Claims{ID: token.ID(id), Life: life})
+	}
 	for i := 0; i < len(senders) && !done && err == nil; i++ {
-		done, err = l.CarriedOut(limitCall(s.tokens.IDFor(token.ID(senders[i]), keyedText(in, &claims))))
+		claims.Life = senders[i].Life
+		done, err = l.CarriedOut(limitCall(s.tokens.IDFor(senders[i].ID, keyedText(in, &claims))))
 	}
 	return done, err
 }

@@ -680,6 +680,9 @@ class IssueTokenRequest:
     unused_accounts: str = ""
     """Those of the bank's numbers that it has never given out, for openings that name none. Once the outpost has been
     restored, such openings are refused until this is given, since the restore may have lost accounts that payers know."""
+    former_senders: list[str] = field(default_factory=list)
+    """Up to 128 operators' tokens with which this keyed request for a bank may have been sent before format 6, each as its id, a dot and its
+    life in hex. A restore by the fifth release forgot those, and without them a repeat would set the bank's limit again."""
 
 
 @dataclass(kw_only=True, slots=True)
