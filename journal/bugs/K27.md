@@ -32,8 +32,10 @@ These runs are of `bench conjunction --wages 3000000 --replicas 1 --outposts 4`,
 | Before | `--payments 20000000` | Lightly loaded | **735** | **812** | Verified |
 | After | `--payments 8000000 --dark-rate 100000 --rate 50` | Load of 50 to 120 | 518 | 587 | Verified |
 | After | `--payments 20000000` | Load of 130 | 572 | | It gave up before the link's return |
+| After | The same | Load of 130 to 180 | 661 | 573 | Stopped in the catch-up, and not verified |
 
-In that last run the author dropped its near neighbours' entries for lack of CPU, and had not caught up with them five minutes later.
+In the last two runs the author was short of CPU, dropped its near neighbours' entries and fell about 9 million behind them. In the first of those it had not caught up five minutes later, and we did not find why.
+The old program, under a similar load, dropped few and kept up. So the cost below probably adds to that.
 
 **Tests.** `advising.TestAnAdvisedAccountTakesThePromisedMemoryAtTheAuthor` was the marked test, and has a twin for the receiver. See also `TestASnapshotMakesNoCopyOfTheTotals`,
 `TestAnAdviceThatIsOnDiskCanBeSpentAndSurvivesARestart` and `arriving.TestSumsKeepToTheirShareOfMemory`.
