@@ -51,7 +51,7 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 	}
 	defer unlock()
 	l = l.Reread() // another command may have had the lock
-	if err := followRotations(ctx, l); err != nil {
+	if err := followRotations(ctx, l, l.Admin.Held()...); err != nil {
 		return err
 	}
 	result := struct {
@@ -106,10 +106,11 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 const askLimit = 3 * time.Second
 
 // followRotations tells the admin folder of the rotations that another has made, as far as any replica answers. It would otherwise issue keys that have ended.
-func followRotations(ctx context.Context, l *lab.Lab) (err error) {
+// The caller must hold the folder's lock.
+func followRotations(ctx context.Context, l *lab.Lab, homes ...entry.Outpost) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	replicas := slices.DeleteFunc(l.Replicas(), func(r lab.Replica) bool { return !l.Admin.Holds(r.Home) })
+	replicas := slices.DeleteFunc(l.Replicas(), func(r lab.Replica) bool { return !slices.Contains(homes, r.Home) })
 	keys := make([]*api.Keys, len(replicas))
 	var asking sync.WaitGroup
 	for i, r := range replicas {

@@ -68,9 +68,18 @@ Example:
 	meridian keys export mars --out mars-admin --dir folders/admin`
 }
 
-func (c *exportKeysCommand) Run(_ context.Context, env *Env) error {
+func (c *exportKeysCommand) Run(ctx context.Context, env *Env) error {
 	l, home, err := env.adminFor(c.Outpost)
 	if err != nil {
+		return err
+	}
+	unlock, err := lockAdmin(ctx, l)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	l = l.Reread() // another command may have had the lock
+	if err := followRotations(ctx, l, home); err != nil {
 		return err
 	}
 	dir, err := filepath.Abs(c.Out)

@@ -86,6 +86,9 @@ func (c *replaceCommand) Run(ctx context.Context, env *Env) error {
 	if err := n.CheckAddresses(); err != nil {
 		return usagef("%w", err)
 	}
+	if err := followRotations(ctx, l, old.Home); err != nil {
+		return err
+	}
 	if err := c.retire(ctx, env, l, old); err != nil {
 		return err
 	}

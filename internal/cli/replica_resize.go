@@ -39,6 +39,10 @@ func beginResize(ctx context.Context, env *Env, outpost string) (_ *resize, unlo
 		unlock()
 		return nil, nil, err
 	}
+	if err := followRotations(ctx, z.Lab, z.home); err != nil {
+		unlock()
+		return nil, nil, err
+	}
 	asking, cancel := context.WithTimeout(ctx, electionPatience)
 	defer cancel()
 	if err := z.await(asking, "nothing has changed, since "+outpost+" has no leader", func() bool { return true }); err != nil {

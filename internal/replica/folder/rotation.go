@@ -129,9 +129,10 @@ func (a *Admin) useKeys(home entry.Outpost, r Rotated) error {
 }
 
 // FollowRotation has the folder use the keys that an outpost uses, if another admin folder has rotated them since this one last did.
+// It also finishes a change that was cut off between the folder's note and its CAFile.
 func (a *Admin) FollowRotation(home entry.Outpost, inUse, oldest keyring.Generation) error {
 	last, err := a.LastRotation(home)
-	if err != nil || inUse <= last.Generation {
+	if err != nil || inUse == 0 || inUse < last.Generation {
 		return err
 	}
 	return a.useKeys(home, Rotated{Generation: inUse, Oldest: max(oldest, last.Oldest), Offered: last.Offered, Key: last.Key})

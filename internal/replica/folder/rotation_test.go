@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/base/keyring"
@@ -185,4 +186,14 @@ func TestKnownIssueAPlainTLSClientTrustsAnEndedCertificate(t *testing.T) {
 	admin.rotate(t, Rotated{Generation: 1, Oldest: 1})
 	_, err := handshake(&tls.Config{RootCAs: must(admin.CA()), ServerName: "mars-1.example"}, thief.TLS.Server())
 	knowntest.ExpectFailure(t, err != nil, "a client that reads only the PEM of ca.crt accepts the stolen disk")
+}
+
+func TestAFolderThatWasCutOffAsItFollowedARotationEndsTheOldCertificates(t *testing.T) {
+	admin := create(t)
+	if err := errors.Join(admin.noteRotation(network.Mars, Rotated{Generation: 1, Oldest: 1}), admin.FollowRotation(network.Mars, 1, 1)); err != nil {
+		t.Fatal(err)
+	}
+	if ca := string(must(os.ReadFile(admin.CAPath()))); !strings.Contains(ca, "Ended: mars before generation 1") {
+		t.Errorf("the folder still trusts the ended certificates:\n%s", ca)
+	}
 }
