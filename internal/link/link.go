@@ -41,6 +41,8 @@ type Config struct {
 	// UDP headers. Flush, if set, is called after each run of datagrams, on the same loop.
 	Send  func(link network.LinkID, to network.Destination, datagram []byte) (wireBytes int)
 	Flush func()
+	// Muffled, if set, reports whether Send is dropping every datagram on purpose.
+	Muffled func() bool
 	// Entrance, if set, reads from another outpost's Holdings.Status where it can be reached.
 	Entrance func(status []byte) Entrance
 	// Wake, if set, tells the leader that Take has something.

@@ -41,6 +41,8 @@ type caller struct {
 	nextCall time.Duration
 	// callingSince is when this process last began to call without a break.
 	callingSince time.Duration
+	// muffled is Config.Muffled, as of the last tick.
+	muffled bool
 	// checked is the far end's newest report, and missedInReport is its verdict on this process's calls up to checkedUpTo.
 	checked        *report
 	checkedUpTo    time.Duration
@@ -97,7 +99,11 @@ func (s *channel) callPeriod() time.Duration {
 
 // call sends this replica's call if one is due, and notes whether the far end hears them.
 func (s *channel) call(now time.Duration) {
-	period := s.callPeriod()
+	period, wasMuffled := s.callPeriod(), s.muffled
+	// A muffled replica is missed, so that it hands over if it leads. That verdict must not outlast its cause by a round trip.
+	if s.muffled = s.Muffled != nil && s.Muffled(); wasMuffled && !s.muffled {
+		s.callingSince, s.missedInReport = 0, false
+	}
 	if s.outpost(s.Home).Listed().Count() <= 1 {
 		s.callingSince, s.missedInReport = 0, false // it makes no calls, so none can be missed
 	} else if s.state != resting && now >= s.nextCall {

@@ -251,3 +251,21 @@ func TestTheOnlyReplicaThatIsLeftIsNotUnanswered(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaIsNotUnansweredForCallsThatItMuffled(t *testing.T) {
+	t.Parallel()
+	const delay = 3 * time.Minute
+	w := production(t, 2, delay, true, nil)
+	w.rate = 4
+	near := w.outposts[earth1]
+	near.replicas[2].Muffled = func() bool { return near.mute != 0 }
+	near.mute = 1 << 2
+	w.until(5*delay, func() bool { return len(w.unanswered(0)) > 0 })
+	near.mute = 0
+	w.run(5 * time.Second)
+	for range 3 * delay / time.Second {
+		if w.run(time.Second); len(w.unanswered(0)) > 0 {
+			t.Fatalf("at %v, slots %v are unanswered", w.now(), w.unanswered(0))
+		}
+	}
+}

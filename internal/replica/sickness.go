@@ -82,11 +82,12 @@ func (r *Replica) describeSickness(m *MemberStatus, v *health.Verdict, apart uin
 	if v.Has(health.Undelivered) {
 		reasons = append(reasons, "when it led, its heartbeats reached the other replicas and its entries did not")
 	}
+	muffled := m.Vault.Ticket != 0 || m.Vault.Difference != "" // it sends nothing, and its status says why
 	for _, l := range p.Network().Links {
 		if l.To == p.home && slices.Contains(v.Deaf, l.From) {
 			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.Network().Name(l.From))
 		}
-		if l.From == p.home && v.Figures != nil && slices.Contains(v.Figures.Links.Unanswered, l.To) {
+		if l.From == p.home && !muffled && v.Figures != nil && slices.Contains(v.Figures.Links.Unanswered, l.To) {
 			reasons = append(reasons, "unlike other replicas, it isn't heard by "+p.Network().Name(l.To))
 		}
 	}

@@ -90,7 +90,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.links = link.Start(link.Config{
 		Runtime: r.monitor.Watching(health.Background), Network: here.Network(), Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.now,
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
-		Addresses: c.Addresses, Send: r.vault.muffle(c.SendDatagram), Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
+		Addresses: c.Addresses, Send: r.vault.muffle(c.SendDatagram), Muffled: r.vault.muffled, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
 		Entrance: here.entrance, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
 		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) },
 		Log:           c.Log, Options: c.Options.Link,

@@ -140,11 +140,15 @@ func (e oldDisksError) Error() string {
 // muffle drops the datagrams that a replica would send while check fails. Even one that doesn't lead sends some.
 func (v *vaulting) muffle(send func(network.LinkID, network.Destination, []byte) int) func(network.LinkID, network.Destination, []byte) int {
 	return func(id network.LinkID, to network.Destination, datagram []byte) int {
-		if v.group.Load() == nil || v.check() != nil { // the links start before the rest is connected
+		if v.muffled() {
 			return len(datagram) + network.HeaderBytes
 		}
 		return send(id, to, datagram)
 	}
+}
+
+func (v *vaulting) muffled() bool {
+	return v.group.Load() == nil || v.check() != nil // the links start before the rest is connected
 }
 
 // wanted is raftgroup.Config's Shipped.

@@ -9,7 +9,6 @@ Testers, all models, noted these without a script. Another model went through th
 | One flipped bit in a file that two snapshots share leaves neither whole | Left. The vault has one copy of those bytes, and the restore refuses rather than guess |
 | A contact plan with no column of rates or delays is refused | The manual was unclear. The refusal keeps a column in other units from being ignored |
 | `backup compare vault` compares the running lineage with itself once the earlier ones are pruned | Left. Only lineages of which nothing was dropped are pruned, so the answer is true |
-| In a rolling upgrade with the vault away, `slow_replica` says that the restarted replica isn't heard | Not looked into |
 | A site has no vault, so another admin folder keeps the old one after `outpost move --vault` | Not changed. A vault is a setting of the network file, and the steps of a move now say to copy it |
 | Edits by hand to a moved outpost's addresses are overridden while the file has an older `edition` | [Refused since](edit-from-before-a-move-ignored.md) |
 | An account that is opened under a lead is `unknown_payee` elsewhere for that long | Left. A payment must sort after its payee's opening |
