@@ -113,17 +113,44 @@ func TestABackupHasAllThatWasCommittedOrSaysHowOldItIs(t *testing.T) {
 	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
 	o.awaitBackup("first", "earth/3")
 	o.run("fault fill-disk earth/3 1000", 0, "")
-	labtest.Await(t, "the log to pause", func() bool {
-		out, _ := o.command("status").CombinedOutput()
-		return strings.Contains(string(out), "takes no more entries")
-	})
-	paused := time.Now()
-	o.run("pay earth:1 mars:1 2 --timeout 2m", 0, "")
-	o.run("backup create fresh --replica earth/2", 0, "")
-	o.run("backup compare fresh --replica earth/2", 0, "earth has all 3 entries")
-	o.run("backup create stale --replica earth/3", 1, "earth/3: it is not keeping up")
-	if _, err := os.Stat(o.path("stale")); err == nil {
-		t.Error("a backup that was refused left its folder behind")
+	// A full replica rightly takes entries while it doesn't hear its peers, as on a starved machine. It logs that, and the disk must then be paused anew.
+	resumptions := func() int {
+		log, err := os.ReadFile(o.path(".meridian/earth-3/log"))
+		o.check(err)
+		return strings.Count(string(log), "the others seem to have no majority without it")
+	}
+	var paused time.Time
+	for round := 1; ; round++ {
+		resumed := resumptions()
+		labtest.Await(t, "the log to pause", func() bool {
+			out, _ := o.command("status").CombinedOutput()
+			return strings.Contains(string(out), "takes no more entries")
+		})
+		paused = time.Now()
+		fresh, stale, all := fmt.Sprint("fresh", round), fmt.Sprint("stale", round), fmt.Sprintf("earth has all %d entries", 2+round)
+		o.run("pay earth:1 mars:1 2 --timeout 2m", 0, "")
+		o.run("backup create "+fresh+" --replica earth/2", 0, "")
+		o.run("backup compare "+fresh+" --replica earth/2", 0, all)
+		backUp := o.command("backup create " + stale + " --replica earth/3")
+		out, err := backUp.CombinedOutput()
+		if err == nil {
+			o.run("backup compare "+stale+" --replica earth/2", 0, all)
+		} else if backUp.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), "earth/3: it is not keeping up") {
+			t.Fatalf("%v: %s", err, out)
+		} else if _, err := os.Stat(o.path(stale)); err == nil {
+			t.Error("a backup that was refused left its folder behind")
+		}
+		o.run("fault kill earth/3", 0, "") // before its peers, whose death would end the pause
+		if resumptions() == resumed {
+			if err == nil {
+				t.Fatalf("a paused replica gave a backup: %s", out)
+			}
+			break
+		}
+		if round == 5 {
+			t.Fatal("the log never stayed paused")
+		}
+		o.run("fault restart earth/3", 0, "")
 	}
 
 	o.run("fault kill earth", 0, "")

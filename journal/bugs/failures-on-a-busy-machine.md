@@ -48,6 +48,6 @@ They also have a blind spot. A planted pause of 1.7 s between marks passed, we t
 | Test | Cause | Change |
 |---|---|---|
 | `service.TestGoClientsWaitAtAnotherReplicaWhenOneIsFull` | Its scrape of the metrics was cut. By reading, a full replica ends a connection that has shown no token for a second | [In the product](full-replica-cuts-scrape.md) |
-| `cli.TestABackupHasAllThatWasCommittedOrSaysHowOldItIs` | The full disk was written to after it had paused. By reading, it takes entries again while its peers seem down | None. It can still fail if replicas starve for seconds |
+| `cli.TestABackupHasAllThatWasCommittedOrSaysHowOldItIs` | The full disk was written to after it had paused. It rightly takes entries while a peer seems down. Pausing one peer for 3 s failed the old test's check of the date | The replica now logs that it does so. Only then does the test pause the log anew, in up to five rounds, and a backup made meanwhile must have every entry. It also kills that replica before its peers. It passes with peers paused |
 
 The floods' tests took a refused profile for an empty heap, so one run passed that check without measuring. They now ask until they get a profile.

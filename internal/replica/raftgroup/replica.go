@@ -47,6 +47,9 @@ type replica struct {
 	// machineIsLeader belongs to the apply loop.
 	machineIsLeader bool
 
+	// usesReserve says that it has taken entries onto a critically full disk, since its log last paused or had room.
+	usesReserve bool
+
 	// node is nil until the replica may take part in Raft.
 	node *raft.RawNode
 	// What Raft last reported, which may be ahead of the disk.

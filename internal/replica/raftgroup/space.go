@@ -68,7 +68,14 @@ func (r *replica) logPaused(slot network.Slot) bool {
 // unanswered, since each answer would have the leader send entries again.
 func (r *replica) dropsWhilePaused(m *pb.Message) bool {
 	switch m.GetType() {
-	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeatResp:
+	case pb.MsgApp, pb.MsgSnap:
+		full, paused := r.g.space(r.g.config.Slot) == SpaceCritical, r.logPaused(r.g.config.Slot)
+		if full && !paused && !r.usesReserve && !r.standsAside(r.g.config.Slot) {
+			r.usesReserve = true
+			r.g.log.Warn("the disk is nearly full, but takes entries, since the others seem to have no majority without it")
+		}
+		return paused
+	case pb.MsgHeartbeatResp:
 		return r.logPaused(r.g.config.Slot)
 	}
 	return false

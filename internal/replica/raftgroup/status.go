@@ -104,6 +104,7 @@ func (g *Group) publish() {
 		}
 		s.Role, s.Leader, s.ID, s.Term, s.Commit = r.role(), slotOf(r.soft.Lead), r.identity.id, r.state.Term, r.state.Commit
 		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)
+		r.usesReserve = r.usesReserve && !s.LogPaused && g.space(g.config.Slot) == SpaceCritical
 	} else if g.rejoin != nil {
 		s.Role = RoleRejoining
 	}
