@@ -57,7 +57,7 @@ var Actions = []Action{
 	{Name: "kill", Help: "end the process at once", onReplica: kill, begins: "killed"},
 	{Name: "stop", Help: "ask it to hand over leadership and exit", onReplica: stop, begins: "killed"},
 	{Name: "restart", Help: "start it again, if it is not running", onReplica: restart, ends: "killed"},
-	{Name: "reboot", Help: "kill it, lose its witness and start it again", onReplica: restart},
+	{Name: "reboot", Help: "kill it, lose its witness and clock, and start it again", onReplica: restart},
 	{Name: "pause", Help: "freeze the process", onReplica: pause, begins: "paused"},
 	{Name: "resume", Help: "wake it", onReplica: wake, ends: "paused"},
 	{Name: "isolate", Help: "cut it off from its outpost's other replicas", onReplica: isolate(true, true), begins: "isolated"},

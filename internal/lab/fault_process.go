@@ -27,6 +27,9 @@ func powerOff(r Replica) error {
 	if err := r.end(true); err != nil {
 		return err
 	}
+	if _, err := editFaults(r, func(f *folder.Faults) { f.Reboots++ }); err != nil {
+		return err
+	}
 	return folder.ForgetWitness(r.Dir)
 }
 

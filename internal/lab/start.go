@@ -158,7 +158,9 @@ func (l *Lab) clearFaults() error {
 		if f, err := folder.ReadFaults(r.Dir); err != nil || f.Serial == 0 {
 			return err
 		}
-		_, err := editFaults(r, func(f *folder.Faults) { *f = folder.Faults{ClockOffset: f.ClockOffset, Serial: f.Serial} })
+		_, err := editFaults(r, func(f *folder.Faults) {
+			*f = folder.Faults{ClockOffset: f.ClockOffset, Reboots: f.Reboots, Serial: f.Serial}
+		})
 		return err
 	})
 	if err != nil {

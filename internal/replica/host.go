@@ -53,6 +53,9 @@ func newHost(f *folder.Replica, version string) (*host, error) {
 	}
 	// An emulated network's time stands still while it is stopped, which moves its anchor. That counts as a new boot.
 	h := &host{folder: f, version: version, boot: fmt.Sprint(boot, f.Anchor.Wall.UnixNano()), started: time.Now(), uptime: time.Duration(uptime.Nano())}
+	if faults.Reboots > 0 {
+		h.boot += fmt.Sprint(" reboot ", faults.Reboots)
+	}
 	h.faults.Store(&faults)
 	return h, nil
 }

@@ -15,6 +15,4 @@
 
 ## Left as they are
 
-- With no receiver, other outposts send only to the replicas in their own files. `replica add` and `remove` now say to copy the file before the next change. An outpost whose known replicas are all gone is still deaf until it is copied. This was not run.
-- While the clock is in doubt, a hold that has truly expired can be captured until the clock is set. The outpost knows no better time, and to refuse every capture would harm more. This was not run.
-- `fault reboot` keeps the saved clock, which a real reboot ends. The simulator covers that case.
+- With no receiver, other outposts send only to the replicas in their own files. `replica add` and `remove` now say to copy the file before the next change. An outpost whose known replicas are all gone is still deaf until it is copied. On real processes, with the far file never copied, payments became final after two of three replicas were swapped, and stopped after the third. `status` showed the link as dark, and copying the file mended it with nothing lost.
