@@ -51,3 +51,12 @@ They also have a blind spot. A planted pause of 1.7 s between marks passed, we t
 | `cli.TestABackupHasAllThatWasCommittedOrSaysHowOldItIs` | The full disk was written to after it had paused. It rightly takes entries while a peer seems down. Pausing one peer for 3 s failed the old test's check of the date | The replica now logs that it does so. Only then does the test pause the log anew, in up to five rounds, and a backup made meanwhile must have every entry. It also kills that replica before its peers. It passes with peers paused |
 
 The floods' tests took a refused profile for an empty heap, so one run passed that check without measuring. They now ask until they get a profile.
+
+## On four crowded cores
+
+Neither of these is fixed.
+
+| Test | Cause |
+|---|---|
+| `cli.TestProductionStolenDisk` | The old disk never heard of the rotation from Earth. It also failed when that disk was started late on purpose. By reading, Earth's notices go only to Mars's leader once the link is up again, and the leader copies only a notice that is new to it |
+| `cli.TestProductionAddAndRemoveReplicas` | `replica add` got `no_majority` as it told a replica, and exited with 3. It makes only one attempt at each |
