@@ -1,19 +1,14 @@
-# A restore of every outpost spread one outpost's lead
+# A restore of every outpost spreads one outpost's lead (open)
 
 **Found by** a tester, a model, on real processes. Only Mars had a lead, of 20 hours. After every outpost was restored, Earth stamped 20 hours ahead, and its payment to Luna waited. The fifth release has this too.
 
-**Cause.** The closer bounded what had been final by the highest of the outposts' clocks plus leads, so Mars's newest entry raised every floor.
+**Cause.** `lowestWatermark` takes the highest of the outposts' clocks plus leads, so Mars's newest entry raises every floor.
 
-**Fix.** No frontier has passed the lowest member's watermark, so the bound is the latest clock plus the lowest member's lead.
+**A fix was made, and undone.** No frontier passes the lowest member's watermark, so d1863139 bounded what had been final by the latest clock plus the lowest lead.
+Another tester [broke that](restore-of-all-reorders-kept-final.md): Earth raised its lead after the backups were made, and Mars's payment became final. The restore then gave its position to a new payment.
 
-That alone would be unsafe, since a copy may be older than its outpost's lead, and a bound that is too low covers a credit that is kept. So a member's last entry also tells its lead.
-The closer rehearses under the lower bound, and keeps the old one if any kept entry has spent a credit beyond it. It can't rehearse a tail, so the bound includes every kept credit that a tail could have spent.
+The copies are the same in both cases, so no restore can tell them apart. It must either wait or risk changing the final order, and it waits.
 
-**Test.** `closing.TestWithNoSurvivorALeadBindsOnlyItsOutpost`, whose first case was the marked test. On real processes the tester's case shows before, and holds after.
+If every survivor has a lead, a restored outpost takes on the lowest for the same reason. It may have raised its own lead unheard, and shown all that as final.
 
-**Cost.** One more rehearsal, where leads differ. Suppose that every member had a lead or a promise, and that no copy or kept entry shows one of them. New entries can then sort before some that [were final on the lost disks](K16.md).
-
-## What is left
-
-If every survivor has a lead, the restored outpost takes on the lowest, once. It may have raised its own lead unheard, and shown all that as final. With no survivor, a tail or a spent credit can spread a lead if two outposts have one.
-Both cost only time, and no fix was tried. `closing.TestKnownIssueARestoredOutpostTakesOnItsSurvivorsLead` shows the first.
+**Tests.** `closing.TestKnownIssueARestoreOfEveryOutpostSpreadsALead` and `TestKnownIssueARestoredOutpostTakesOnItsSurvivorsLead`.

@@ -29,9 +29,20 @@ func TestKnownIssueTheCoverOfAnOldDebitIsDatedAfterIt(t *testing.T) {
 func TestKnownIssueARestoredOutpostTakesOnItsSurvivorsLead(t *testing.T) {
 	l := promised(mars)
 	for _, p := range l.Peers {
-		p.Lead, p.Stamping = 5, 55
+		p.Stamping = 55
 	}
-	l.Peers[mars].Lead, l.Peers[mars].Stamping = 0, 50
+	l.Peers[mars].Stamping = 50
 	floor := propose(t, l).Cuts[0].Floor
 	knowntest.ExpectFailure(t, floor <= 50, "Mars's floor is %d", floor)
+}
+
+// Mars alone has a lead, and its last entry is stamped 50. The others stamp at 33.
+func TestKnownIssueARestoreOfEveryOutpostSpreadsALead(t *testing.T) {
+	l := allLost()
+	l.Peers[mars].Stamping = 51
+	c, wait, err := l.choose()
+	if c == nil {
+		t.Fatalf("it chooses nothing: %+v, %v", wait, err)
+	}
+	knowntest.ExpectFailure(t, c.Cuts[earth].Floor <= 33, "Earth's floor is %d", c.Cuts[earth].Floor)
 }

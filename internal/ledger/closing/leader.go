@@ -3,7 +3,6 @@ package closing
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
@@ -28,7 +27,6 @@ type Peer struct {
 	Reads5 bool
 	// Stamping is its clock plus its lead, which is where it stamps unless it has made a promise.
 	Stamping entry.Stamp
-	Lead     time.Duration
 	// Prefixes and Holds are by stream: what it holds without a gap, and all that it holds.
 	Prefixes []Evidence
 	Holds    [][]entry.Range

@@ -123,6 +123,7 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 			lost = append(lost, s)
 		}
 	}
+	var newest entry.Stamp
 	for _, s := range lost {
 		if wait := l.await(Disputed, func(_ entry.Outpost, p *Peer) bool {
 			return !p.Recovering && int(s) < len(p.Settled) && p.Settled[s] > counts[s]
@@ -133,12 +134,13 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		if err != nil {
 			return nil, Wait{}, err
 		}
-		c.Cuts = append(c.Cuts, l.cut(s, counts[s], &last))
+		c.Cuts, newest = append(c.Cuts, l.cut(s, counts[s], &last)), max(newest, last.Stamp, l.Peers[s].Tail.Advised)
 	}
-	if c.Shown == math.MaxInt64 {
-		if c.Shown, err = l.shownWithNoSurvivor(c.Cuts, counts); err != nil {
+	if c.Shown == math.MaxInt64 { // nobody remembers, so any kept entry may have been final, and any advice spent
+		if c.Shown, err = l.newestOf(counts, newest); err != nil {
 			return nil, Wait{}, err
 		}
+		c.Shown = min(c.Shown, l.lowestWatermark(c.Cuts))
 	}
 	c.Shown = min(c.Shown, l.lostWatermark(c.Cuts))
 	for i := range c.Cuts { // no new entry may sort among those that a lost outpost showed as final
@@ -152,6 +154,18 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		c.Needs = append(c.Needs, Prefix{count, chain})
 	}
 	return c, Wait{}, nil
+}
+
+// newestOf raises a stamp to the highest among so many entries of each stream.
+func (l *Leader) newestOf(counts []entry.Number, newest entry.Stamp) (entry.Stamp, error) {
+	for s, count := range counts {
+		last, _, err := l.Streams.Get(entry.Outpost(s), count)
+		if err != nil {
+			return 0, err
+		}
+		newest = max(newest, last.Stamp)
+	}
+	return newest, nil
 }
 
 // newID draws the ID of a closing, by the rule of KnowsTails.
@@ -169,6 +183,21 @@ func (l *Leader) lostWatermark(cuts []Cut) (bound entry.Stamp) {
 		bound = max(bound, cut.Floor)
 	}
 	return bound
+}
+
+// lowestWatermark bounds every frontier and advice when all outposts are lost, unless one had made a promise that no copy has.
+// Without it they would all take on the promise under which one of them has paid. The copies' clocks may be old, so the wall clock counts too.
+func (l *Leader) lowestWatermark(cuts []Cut) entry.Stamp {
+	bound := entry.Stamp(math.MaxInt64)
+	for _, cut := range cuts {
+		if !l.Peers[cut.Stream].Roster.Aside && !l.self().Roster.Vacant.Has(cut.Stream) { // finality waits only for members
+			bound = min(bound, cut.Floor)
+		}
+	}
+	for _, p := range l.participants() {
+		bound = max(bound, p.Stamping, p.Tail.Advised)
+	}
+	return max(bound, entry.Stamp(l.Wall))
 }
 
 // consistentCount is how much of a lost stream fits every survivor's final history and
