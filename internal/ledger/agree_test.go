@@ -73,7 +73,7 @@ func TestAnUnknownCommandChangesNothing(t *testing.T) {
 		"field beside":       control(ledger.Format2, `{"RevokeToken":5,"Unless":1}`),
 		"field within":       control(ledger.Format2, `{"Fork":{"Why":"x","Unless":1}}`),
 		"field in version 1": control(ledger.Format1, `{"RevokeToken":5,"Unless":1}`),
-		"flag":               secondBatch(1, 0x42),
+		"flag":               secondBatch(1, 0x82),
 		"request":            secondBatch(3, 28),
 	} {
 		digest, before := o.Digest(), o.BalanceOf(Account(Earth, 1))
