@@ -132,7 +132,15 @@ func (ix *Index) stillGuards(guard keys.Record, now entry.Time) bool {
 
 // CheckDuplicate answers a request whose key is new if it matches a guard. Otherwise it gives the zero Answer.
 func (ix *Index) CheckDuplicate(r *request.Request) (request.Answer, error) {
-	if r.AllowDuplicate || r.Kind == entry.Freeze && ix.frozen(r.From) { // such a freeze changes nothing
+	if r.Kind == entry.Freeze && ix.frozen(r.From) { // such a freeze changes nothing
+		return request.Answer{}, nil
+	}
+	return ix.checkGuard(r)
+}
+
+// checkGuard answers a request that matches a guard and doesn't allow that.
+func (ix *Index) checkGuard(r *request.Request) (request.Answer, error) {
+	if r.AllowDuplicate {
 		return request.Answer{}, nil
 	}
 	guard, found, err := ix.Get(new(ix.Keyless.seriesOf(r).key(0)))

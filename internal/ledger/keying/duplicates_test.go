@@ -306,3 +306,22 @@ func TestARefusalAfterTheRestoreStands(t *testing.T) {
 	Must(t, err)
 	Want(t, "its look-up", found.Refusal, ledger.InsufficientFunds)
 }
+
+func TestAFreezeThatWasKeptIsNotRefusedOnceItsKeyIsCancelled(t *testing.T) {
+	for format, want := range map[ledger.Format]request.Reason{ledger.Format5: request.Cancelled, ledger.NewestFormat: ledger.PossibleDuplicate} {
+		earth := NewOutpost(t, Earth)
+		earth.Founded, earth.Writes = format, format
+		earth.Crash()
+		freeze := ledger.Request{Kind: entry.Freeze, From: Account(Earth, 1), Key: "stolen"}
+		Want(t, "the freeze", earth.Request(freeze).Outcome, ledger.Accepted)
+		earth.Tick(0)
+		own := earth.Entries(AccountsEach + 1)
+		Must(t, earth.Hooks().Rewind(uint64(len(earth.Log)), []entry.Number{AccountsEach, closing.Uncut, closing.Uncut}))
+		Must(t, earth.Hooks().ComeBack(own))
+		earth.Tick(0)
+		Want(t, "cancelling its key", earth.Request(ledger.Request{Kind: request.Cancel, From: freeze.From, Key: freeze.Key}).Reason, request.KeyInDoubt)
+		Want(t, "its retry", earth.Request(freeze).Reason, want)
+		freeze.Key = "again"
+		Want(t, "another freeze", earth.Request(freeze).Outcome, ledger.Accepted)
+	}
+}

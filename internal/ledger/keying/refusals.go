@@ -91,7 +91,7 @@ func (k *keyless) changedSince(r refusal) bool {
 func (ix *Index) replayRefusal(bank entry.Bank, record keys.Record, rows []request.Logged) (request.Answer, error) {
 	r := unpackRefusal(record.Number)
 	for i := 0; i < len(rows) && (ix.Keyless.changedSince(r) || ix.InDoubt(record)); i++ {
-		if paid, err := ix.CheckDuplicateFor(bank, &rows[i].Request); err != nil || paid.Outcome != 0 {
+		if paid, err := ix.checkRefused(bank, &rows[i].Request); err != nil || paid.Outcome != 0 {
 			return paid, err
 		}
 	}
@@ -102,6 +102,14 @@ func (ix *Index) replayRefusal(bank entry.Bank, record keys.Record, rows []reque
 		return request.Answer{}, nil
 	}
 	return request.Answer{Outcome: request.Invalid, Reason: request.PossibleDuplicate}, nil
+}
+
+// checkRefused is CheckDuplicateFor for a request that is otherwise refused. A refusal would deny a freeze that holds, so that matches too.
+func (ix *Index) checkRefused(bank entry.Bank, r *request.Request) (request.Answer, error) {
+	if r.Kind == entry.Freeze && ix.Format.Get() >= formats.V6 {
+		return ix.checkGuard(r)
+	}
+	return ix.CheckDuplicateFor(bank, r)
 }
 
 func replayed(refusal keys.Record) request.Answer {
