@@ -28,6 +28,8 @@ const (
 	maxDraws = 64
 )
 
+var allNumbers = entry.RangesOf(entry.AccountRange{First: 1, Last: entry.MaxAccountNumber})
+
 // drawNumber gives an incarnation's nth choice of a place.
 func drawNumber(life entry.Incarnation, n uint64) uint32 {
 	return lowestDrawn + uint32(xxh3.Hash(wire.Words(nil, uint64(life), n))%(entry.MaxAccountNumber-numbersSkipped-lowestDrawn))
@@ -47,8 +49,22 @@ func (s *State) SkipLostNumbers(accounts *money.Accounts, banks entry.AccountRan
 		}
 	}
 	tried, found := choosePlace(s.Closing.Life, accounts.OpenedNumbers(math.MaxInt64, numbersSkipped), banks, tried)
-	place := tried[len(tried)-1]
-	s.NumberedTo, s.LastNumber = place.First-1, cmp.Or(found.Last, place.First-1)
+	if s.NumberedTo = tried[len(tried)-1].First - 1; banks.Has(s.NumberedTo + 1) {
+		s.NumberedTo = placeBetween(banks, s.Closing.Life)
+	}
+	s.LastNumber = cmp.Or(found.Last, s.NumberedTo)
+}
+
+// placeBetween is where a tail's openings are numbered if banks have every place that was drawn. It is drawn
+// from the second quarter of the longest run that they leave. Lost numbers are likeliest at that run's start, and the tail needs room.
+func placeBetween(banks entry.AccountRanges, life entry.Incarnation) uint32 {
+	first, length := uint32(entry.MaxAccountNumber), uint32(0)
+	for r := range allNumbers.Without(banks).All {
+		if n := r.Last - r.First + 1; n > length {
+			first, length = r.First, n
+		}
+	}
+	return first + length/4 + drawNumber(life, 0)%(length/4+1)
 }
 
 // numbersAfter has those that lost openings may have taken, if numbering stood at a number.
@@ -64,7 +80,7 @@ func choosePlace(life entry.Incarnation, opened, banks entry.AccountRanges, trie
 	for _, r := range slices.AppendSeq(slices.Collect(opened.All), banks.All) {
 		used = append(used, r, numbersAfter(r.Last))
 	}
-	unused := entry.RangesOf(entry.AccountRange{First: 1, Last: entry.MaxAccountNumber}).Without(entry.RangesOf(used...))
+	unused := allNumbers.Without(entry.RangesOf(used...))
 	for n, left := uint64(0), maxDraws; left > 0; n++ {
 		place := numbersAfter(drawNumber(life, n))
 		if banks.Has(place.First) && n < maxDraws*maxDraws {

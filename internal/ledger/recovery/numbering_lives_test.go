@@ -125,3 +125,25 @@ func TestKnownIssueANumberThatNoCopyHintsAtCanBeGivenAgain(t *testing.T) {
 	lost := openAccount(NewOutpost(t, Mars), given)
 	knowntest.ExpectFailure(t, lost.Outcome != ledger.Accepted, "the life before could open %d by name", given)
 }
+
+func TestATailsOpeningIsKeptWhereBanksHaveEveryPlace(t *testing.T) {
+	for _, bank := range []string{"10000000-67108863", "100-66200000"} {
+		numbers := map[entry.Account]bool{}
+		for life := entry.Incarnation(1); life <= 10; life++ {
+			o := NewOutpost(t, Mars)
+			o.Charter(bank)
+			o.Commit(ledger.TailMark(), nil)
+			opening := ledger.Request{Kind: entry.Open, To: Account(Mars, 0), Memo: "Bob", Key: "bob"}
+			payment := ledger.Request{From: Account(Mars, 1), To: o.Request(opening).Account, Amount: 5, Key: "gift"}
+			Want(t, "the payment", o.Request(payment).Outcome, ledger.Accepted)
+			restore(t, o, life)
+			again := o.Request(opening)
+			if !again.Replayed || !o.Request(payment).Replayed || numbers[again.Account] {
+				t.Errorf("beside the bank %s, life %d lost the tail or gave another life's number: %+v", bank, life, again)
+				break
+			}
+			numbers[again.Account] = true
+			Want(t, "a new opening that names no account", openAccount(o, 0).Reason, ledger.NoAccountNumbers)
+		}
+	}
+}
