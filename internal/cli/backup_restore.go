@@ -184,7 +184,7 @@ func (c *restoreBackupCommand) restore(ctx context.Context, env *Env, r *folder.
 		return nil, err
 	}
 	if report.OldData, err = set.Restore(ctx, choice, command); err != nil {
-		return nil, c.advise(ctx, err)
+		return nil, c.advise(ctx, set, err)
 	}
 	report.followSetAside(r.DataDir, report.OldData)
 	if report.restoredTokens, err = replaceOperatorToken(env, r, operator); err != nil {
@@ -219,7 +219,7 @@ func (c *restoreBackupCommand) read(ctx context.Context, r *folder.Replica) (_ *
 	set.LeavesVault = c.leavesVault
 	if choice, err = c.choose(ctx, r, set); err != nil {
 		clean()
-		return nil, choice, nil, c.advise(ctx, err)
+		return nil, choice, nil, c.advise(ctx, set, err)
 	}
 	return set, choice, func() { clean(); unlock() }, nil
 }
@@ -275,7 +275,7 @@ func discardFlags(names ...string) string {
 }
 
 // advise says how the operator can go on.
-func (c *restoreBackupCommand) advise(ctx context.Context, err error) error {
+func (c *restoreBackupCommand) advise(ctx context.Context, set *folder.Copies, err error) error {
 	tokens := ""
 	if c.KeepTokens {
 		tokens = "\nLeave out --keep-tokens then, or a token that was revoked only in what you give up works again"
@@ -288,7 +288,12 @@ func (c *restoreBackupCommand) advise(ctx context.Context, err error) error {
 			err, discardFlags(conflict.Sides[0]...), discardFlags(conflict.Sides[1]...), tokens)
 	}
 	if u, ok := errors.AsType[*copies.Unreadable](err); ok {
-		return fmt.Errorf("%w. Nothing was changed. If that may pass, try again. To go on without what only that has, add %s%s", err, discardFlags(u.Name), tokens)
+		flags := discardFlags(u.Name)
+		if !c.FromPeers && set.LeavesNone(u.Name) {
+			flags += " --from-peers"
+			err = fmt.Errorf("%w. There is no other copy, so name a backup if you have one", err)
+		}
+		return fmt.Errorf("%w. Nothing was changed. If that may pass, try again. To go on without what only that has, add %s%s", err, flags, tokens)
 	}
 	if errors.Is(err, copies.ErrNoCopy) {
 		return fmt.Errorf("%w; name a backup, or give --from-peers", err)

@@ -270,3 +270,24 @@ func TestARestoreReadsTheDataThatItsReplicaHasSetAside(t *testing.T) {
 	o.check(errors.Join(os.Rename(data, o.path("kept")), os.Mkdir(data, 0o700), os.Rename(o.path("kept"), filepath.Join(data, "set-aside"))))
 	o.run("backup restore --from-peers --discard vault --replica mars/1 --yes", 0, "set-aside, as of")
 }
+
+func TestTheFlagsThatARestoreAdvisesAreEnoughToGoOn(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("account freeze mars:1 --timeout 2m", 0, "") // which waits for the vault
+	o.awaitBackup("monday", "mars/1")
+	o.run("account freeze mars:1 --timeout 2m", 0, "")
+	o.destroyMars()
+	const restore = "backup restore --from-vault --replica mars/1 --yes "
+	o.run(restore+"tuesday", 1, "add --discard tuesday\n")
+	o.run(restore+"tuesday --discard vault", 1, "add --discard tuesday --from-peers\n")
+	snapshots, err := filepath.Glob(o.path(".meridian/mars-vault/*/snapshots/*"))
+	o.check(err)
+	for _, name := range snapshots {
+		o.check(os.WriteFile(name, []byte("damaged"), 0o600))
+	}
+	o.run(restore+"monday", 1, "add --discard vault-gap\n")
+	o.run(restore+"--from-peers", 1, "add --discard vault-gap\n")
+	o.run(restore, 1, "add --discard vault-gap --from-peers\n")
+	o.run(restore+"--discard vault-gap --from-peers", 0, "from the network's opening balances")
+}

@@ -32,6 +32,9 @@ type Set struct {
 	// LeavesVault says that the restored outpost will have another vault than the one that is read.
 	LeavesVault bool
 
+	// Unread says that a copy which can't be read has kept others from being added.
+	Unread bool
+
 	All     []*Copy
 	sources map[*Copy]*source
 	gaps    []gap
@@ -131,7 +134,7 @@ func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 	if err != nil {
 		return err
 	}
-	for _, l := range lineages {
+	for i, l := range lineages {
 		part := name
 		if len(lineages) > 1 {
 			part = PartName(name, l.ID)
@@ -141,6 +144,7 @@ func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 		}
 		c, err := s.lay(ctx, part, &source{vault: v, lineage: &l.ID})
 		if err != nil { // one bad sector in an old lineage must not cost the whole vault
+			s.Unread = i < len(lineages)-1
 			return &Unreadable{part, err}
 		}
 		if c != nil {
@@ -178,6 +182,11 @@ func (s *Set) lay(ctx context.Context, name string, from *source) (*Copy, error)
 
 // ErrNoCopy is the error of a choice among nothing.
 var ErrNoCopy = errors.New("there is no copy to restore")
+
+// LeavesNone reports whether there is known to be no copy but the genesis once a name is discarded.
+func (s *Set) LeavesNone(name string) bool {
+	return !s.Unread && !slices.ContainsFunc(s.All, func(c *Copy) bool { return c.Name != name && c.Last().Index > 0 })
+}
 
 // Choose is the function Choose, once it has all that it asks for. The chosen copy is then whole in its Folder.
 func (s *Set) Choose(ctx context.Context) (Choice, error) {

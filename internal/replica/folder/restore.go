@@ -95,13 +95,15 @@ func (s *Copies) Gather(ctx context.Context, named []string) error {
 			names = append(names, data)
 		}
 	}
+	names = slices.DeleteFunc(names, s.discarded)
 	for i, name := range names {
-		if slices.ContainsFunc(names[:i], func(earlier string) bool { return earlier == name || sameFile(earlier, name) }) || s.discarded(name) {
+		if slices.ContainsFunc(names[:i], func(earlier string) bool { return earlier == name || sameFile(earlier, name) }) {
 			continue
 		}
-		if err := s.add(ctx, name); errors.As(err, new(*copies.Unreadable)) {
-			return err
-		} else if err != nil {
+		if err := s.add(ctx, name); err != nil {
+			if s.Unread = s.Unread || i < len(names)-1; errors.As(err, new(*copies.Unreadable)) {
+				return err
+			}
 			return &copies.Unreadable{Name: name, Err: err}
 		}
 	}
