@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -28,6 +29,16 @@ func format5World(t *testing.T) *World {
 	w.Net.Format, w.Options.ReadsFormat = int(ledger.Format5), ledger.Format5
 	w.begin().Options.ReadsFormat = ledger.NewestFormat
 	return w
+}
+
+// leaveFormat5 starts every replica of a format5World again.
+func (w *World) leaveFormat5() {
+	for home := range entry.Outpost(3) {
+		w.Leader(home).everywhere((*Machine).CutPower)()
+		w.Revive(home)
+	}
+	w.pass(10 * time.Minute)
+	w.Require(w.ledgerOf(w.Leader(Far)).Summary().Format > ledger.Format5, "far is still in format 5")
 }
 
 func (w *World) onArrival() *World {
@@ -310,6 +321,46 @@ func TestARestoreClearsNoCreditBeforeItsStamp(t *testing.T) {
 	w.requireEarner(poor, 0)
 	w.requireCovered(0)
 	w.requireEarner(poor+wage, 0)
+}
+
+// A closing withdraws what has cleared. Unless the spent wage clears again, it swallows the earner's next credit.
+func TestACreditSpentBeforeItsStampClearsAgainAfterARestore(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	for name, lost := range map[string]entry.Outpost{"a bystander": Third, "the payer": Near, "the payee": Far} {
+		t.Run(name, func(t *testing.T) {
+			w := format5World(t).onArrival()
+			w.promiseTogether(Near, Far)
+			w.payWage()
+			w.spendWage()
+			w.leaveFormat5()
+			w.destroy(lost)
+			w.restore(lost, nil, ledger.Restore{})
+			w.recovered(lost)
+			w.Wait(w.Pay(w.RichAccount(Third), farEarner, 20))
+			w.pass(10 * time.Minute)
+			w.requireEarner(20, wage)
+			w.requireCovered(0)
+		})
+	}
+}
+
+func TestKnownIssueARestoreClearsEveryEarlyCreditIfOneWasSpent(t *testing.T) {
+	longtest.Slow(t)
+	w := format5World(t).onArrival()
+	w.promiseTogether(Near, Far)
+	w.payWage()
+	w.spendWage()
+	w.leaveFormat5()
+	w.payWage()
+	w.pass(2 * lightTime)
+	w.requireEarner(0, wage)
+	w.destroy(Far)
+	w.restore(Far, nil, ledger.Restore{})
+	w.recovered(Far)
+	w.pass(time.Minute)
+	early := w.balanceOf(farEarner).Available
+	knowntest.ExpectFailure(t, early == 0, "%d can be spent before its stamp", early)
 }
 
 // requireFirstServed waits for the very command with which far serves again, and requires what the earner then has.

@@ -44,8 +44,9 @@ func (c *Clearer) due() entry.Stamp {
 }
 
 // WithdrawEarly takes back what a restored outpost has summed before its time, unless it is spent. It is for the step with which the outpost serves again.
+// If the credits whose time has come then fall short of what an account has spent, all of it clears again.
 func (c *Clearer) WithdrawEarly() error {
-	for stream, count := range c.State.Counts {
+	for stream, count := range c.State.Reached {
 		if count <= c.Streams.Tip.Counts[stream] {
 			continue
 		}
@@ -55,6 +56,7 @@ func (c *Clearer) WithdrawEarly() error {
 		}
 		if last.Stamp > c.due() {
 			c.Withdraw()
+			c.State.Overreached = true
 			break
 		}
 	}
@@ -96,6 +98,9 @@ func (c *Clearer) Begin(limit, further int) Work {
 		p = &plan{
 			counts: s.Counts, through: s.Through, held: c.Streams.Counts(), final: c.Streams.Tip.Counts, ending: s.Ending,
 			own: c.Order.Room.SpendableUpTo(c.Order.Watermark), due: c.due(), limit: entry.Number(limit), finalLimit: entry.Number(limit + further),
+		}
+		if !s.Overreached {
+			p.reached = s.Reached
 		}
 		if p.frontier, _ = c.Recovery.Frontier(c.Order); c.tally == nil {
 			c.tally = &tally{home: c.Streams.Home}
@@ -147,6 +152,7 @@ func (c *Clearer) Install(summed *Summed, final []entry.Number) {
 			reached[stream] = max(reached[stream], count)
 		}
 		s.Counts, s.Through, s.Lagging, s.Reached = summed.counts, summed.through, summed.More, reached
+		s.Overreached = s.Overreached && (s.Lagging || c.Sums.short == 0)
 	}
 	c.Attach()
 }

@@ -39,7 +39,10 @@ type State struct {
 	// Ending means that the outpost has chosen to wait again. What had cleared stays so, until the final history has passed it.
 	Ending bool `json:",omitempty"`
 	// Reached is the highest that Counts has been, and so has all that a debit can have relied on.
+	// After a withdrawal those entries clear again, whatever the clock says.
 	Reached []entry.Number `json:",omitempty"`
+	// Overreached means that a restore has put Reached beyond the clock, and no account has been found to need that part.
+	Overreached bool `json:",omitempty"`
 }
 
 // Apply implements part.State.

@@ -23,6 +23,8 @@ type Sums struct {
 	// live counts the rows that aren't zero, and hash adds up their hashes.
 	live int
 	hash uint64
+	// short counts the rows that have spent more than has cleared.
+	short int
 }
 
 // row is one account's credits beyond the final ones. It can spend the greater of the two.
@@ -35,6 +37,8 @@ type row struct {
 func (row) Rank() int64 { return 0 }
 
 func (r row) ahead() entry.Total { return r.cleared.Max(r.spent) }
+
+func (r row) short() bool { return r.cleared.Less(r.spent) }
 
 func (r row) hash(id entry.Account) uint64 {
 	var b [32]byte
@@ -53,7 +57,13 @@ func (s *Sums) change(id entry.Account, to func(row) row) (before, after entry.T
 	if old != (row{}) {
 		s.live, s.hash = s.live-1, s.hash-old.hash(id)
 	}
+	if old.short() {
+		s.short--
+	}
 	r := to(old)
+	if r.short() {
+		s.short++
+	}
 	if s.rows.Set(id, r); r != (row{}) {
 		s.live, s.hash = s.live+1, s.hash+r.hash(id)
 	}

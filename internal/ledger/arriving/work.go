@@ -93,6 +93,8 @@ type plan struct {
 	// counts and through are the State's. held and final are by stream too: the entries that are held, and those that are final.
 	counts, held, final []entry.Number
 	through, bounds     []entry.Stamp
+	// reached is by stream: the entries that may have been spent, and so don't wait for due. It may be nil.
+	reached []entry.Number
 	// own is the highest stamp that the outpost's next entry may spend, and due the highest that may clear before it is final.
 	own, due entry.Stamp
 	// The step rereads up to limit entries of a stream. It may make up to finalLimit final, as far as frontier.
@@ -102,10 +104,19 @@ type plan struct {
 	ending bool
 }
 
+// dueIn is due for one stream. A spent credit must clear again after a withdrawal, or later credits would only take its place.
+func (p *plan) dueIn(view *streamstore.View, stream entry.Outpost) (entry.Stamp, error) {
+	if p.due >= p.own || int(stream) >= len(p.reached) || p.reached[stream] <= p.counts[stream] {
+		return p.due, nil
+	}
+	last, _, err := view.Get(stream, p.reached[stream])
+	return max(p.due, last.Stamp), err
+}
+
 // goal is the stamp up to which a stream clears. While the clearing ends, a cursor moves only to keep ahead
 // of the final history, and only until that has passed every credit that had cleared.
-func (p *plan) goal(stream entry.Outpost, usable entry.Stamp) entry.Stamp {
-	goal := min(max(usable, p.bounds[stream]), p.own, max(p.due, p.frontier, p.through[stream]))
+func (p *plan) goal(stream entry.Outpost, usable, due entry.Stamp) entry.Stamp {
+	goal := min(max(usable, p.bounds[stream]), p.own, max(due, p.frontier, p.through[stream]))
 	if p.ending {
 		return min(goal, max(p.through[stream], p.frontier), slices.Max(p.through))
 	}
@@ -122,7 +133,11 @@ func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
 		if stream == s.credits.home {
 			continue
 		}
-		c := cursor{s.credits, stream, p.counts[stream], p.through[stream], p.goal(stream, in.Heard[stream].Usable)}
+		due, err := p.dueIn(view, stream)
+		if err != nil {
+			return err
+		}
+		c := cursor{s.credits, stream, p.counts[stream], p.through[stream], p.goal(stream, in.Heard[stream].Usable, due)}
 		last, err := p.rereadTo(view, stream)
 		if err != nil {
 			return err
