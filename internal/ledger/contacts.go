@@ -26,7 +26,7 @@ func (l *Ledger) adoptContacts(encoded []byte) error {
 
 // forgetContacts drops the contacts that were booked for the site which an outpost has moved from.
 func (l *Ledger) forgetContacts(moved entry.Outpost) {
-	if l.format.Get() >= Format6 {
+	if l.streams.CommonFormat >= Format6 { // earlier formats can't read a plan that outlasts its contacts
 		l.contacts = l.contacts.Without(moved)
 	}
 }

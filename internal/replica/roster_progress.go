@@ -33,14 +33,21 @@ func (p *rosterProgress) eclipses(newcomer entry.Outpost) (relays entry.Outposts
 	for relay := range p.Roster.Current().All() {
 		for _, dark := range p.statuses[relay].Plans {
 			spans := func(own ledger.Plan) bool {
-				return own.Until >= dark.End && (own.Promised || own.PromiseAt <= dark.Start)
+				return own.Until >= dark.End && (own.Promised || dark.Start.Sub(own.PromiseAt) >= p.net.LightTime(newcomer, relay))
 			}
-			if dark.End > p.Reading && !slices.ContainsFunc(p.statuses[newcomer].Plans, spans) && slices.Contains(contacts.CutOffBy(p.net, relay), newcomer) {
+			if dark.End > p.Reading && !slices.ContainsFunc(p.statuses[newcomer].Plans, spans) && slices.Contains(contacts.CutOffBy(p.netWith(newcomer), relay), newcomer) {
 				relays |= 1 << relay
 			}
 		}
 	}
 	return relays
+}
+
+// netWith leaves out the links of the other outposts that have not joined, since they may never run.
+func (p *rosterProgress) netWith(newcomer entry.Outpost) *network.Network {
+	n, absent := *p.net, p.Roster.Vacant&^(1<<newcomer)
+	n.Links = slices.DeleteFunc(slices.Clone(n.Links), func(l network.Link) bool { return absent.Has(l.From) || absent.Has(l.To) })
+	return &n
 }
 
 // longestRoundTrip is the least time for a join to reach every member, and for their reports to reach the newcomer.

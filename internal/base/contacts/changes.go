@@ -94,8 +94,10 @@ func (p *Plan) Without(o entry.Outpost) *Plan {
 	}
 	next := &Plan{links: map[network.LinkID][]Contact{}}
 	for _, id := range slices.DeleteFunc(p.Links(), ends) {
-		next.links[id], next.from, next.favor = p.links[id], p.from, p.favor
+		next.links[id], next.from, next.until, next.favor = p.links[id], p.from, p.until, p.favor
 	}
-	next.findEnd()
+	if next.favor == (Favor{}) { // under a favor, the others must still promise their last gaps
+		next.until = next.lastChange()
+	}
 	return next.Replacing(p, p.version.By, 0)
 }

@@ -69,3 +69,22 @@ func TestAPlanWithoutAnOutpostKeepsTheRest(t *testing.T) {
 		t.Errorf("its version is %+v, after %+v", less.Version(), p.Version())
 	}
 }
+
+func TestAPlanWithoutItsLastContactKeepsTheOthersGaps(t *testing.T) {
+	const hour = entry.Time(time.Hour)
+	kept := network.LinkID{From: 0, To: 2}
+	for _, longest := range []time.Duration{0, 72 * time.Hour} {
+		p, err := New(hour, []Contact{
+			{Link: kept, Start: hour, End: 2 * hour, Rate: 1e6, Delay: time.Second},
+			{Link: network.LinkID{From: 0, To: 1}, Start: hour, End: 23 * hour, Rate: 1e6, Delay: time.Second},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.favor = Favor{Notice: DefaultNotice, Longest: longest}
+		less, err := Decode(p.Without(1).Encoded())
+		if err != nil || less.favor != p.favor || !less.Gap(kept, 22*hour) || less.Gap(kept, 23*hour) {
+			t.Errorf("what is left is %+v, %v", less, err)
+		}
+	}
+}

@@ -77,7 +77,7 @@ func (p *Plan) encode() {
 			last = c
 		}
 	}
-	b = p.favor.append(b)
+	b = p.favor.append(b, p.until-p.lastChange())
 	p.encoded, p.version.Sum = b, xxh3.Hash(b)
 }
 
@@ -99,11 +99,17 @@ func Decode(data []byte) (*Plan, error) {
 		}
 		p.links[id], room = list, room-len(list)
 	}
-	p.favor = readFavor(r)
+	var outlasts entry.Time
+	if p.favor = readFavor(r); len(r.Rest) > 0 {
+		if outlasts = readTime(r); outlasts == 0 || outlasts > latest {
+			r.Fail()
+		}
+	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("contact plan: %w", err)
 	}
-	p.findEnd()
+	p.until = p.lastChange()
+	p.until += min(outlasts, latest-p.until)
 	return p, nil
 }
 

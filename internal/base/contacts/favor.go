@@ -68,13 +68,17 @@ func (f Favor) check() error {
 }
 
 // append adds nothing for a plan with no favor.
-func (f Favor) append(dst []byte) []byte {
+// append adds how long the plan outlasts its last contact, which only a favor needs.
+func (f Favor) append(dst []byte, outlasts entry.Time) []byte {
 	if f == (Favor{}) {
 		return dst
 	}
 	dst = wire.Uint(wire.Uint(wire.Uint(dst, f.Outpost), millis(entry.Time(f.Notice))), millis(entry.Time(f.Drain)))
-	if f.Longest > 0 {
+	if f.Longest > 0 || outlasts > 0 {
 		dst = wire.Uint(dst, millis(entry.Time(f.Longest)))
+	}
+	if outlasts > 0 {
+		dst = wire.Uint(dst, millis(outlasts))
 	}
 	return dst
 }

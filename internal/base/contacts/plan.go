@@ -71,22 +71,23 @@ func New(from entry.Time, list []Contact) (*Plan, error) {
 	if p.Len() == 0 || p.from < 0 {
 		p.from = 0
 	}
-	p.findEnd()
+	p.until = p.lastChange()
 	p.encode()
 	return p, nil
 }
 
-// findEnd ends the period at the last moment at which any contact starts or ends.
-func (p *Plan) findEnd() {
-	p.until = p.from
+// lastChange is the last moment at which any contact starts or ends.
+func (p *Plan) lastChange() entry.Time {
+	at := p.from
 	for _, list := range p.links {
 		last := list[len(list)-1]
 		if last.End == Forever {
-			p.until = max(p.until, last.Start)
+			at = max(at, last.Start)
 		} else {
-			p.until = max(p.until, last.End)
+			at = max(at, last.End)
 		}
 	}
+	return at
 }
 
 // Period is the time for which the plan speaks. A contact with no end outlasts it.

@@ -14,10 +14,18 @@ import (
 func TestANewcomerBehindARelayStopsNoFinalityInItsPlannedConjunction(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	for name, plans := range map[string]bool{"it plans the same blackout, and joins": true, "it joins afterwards": false} {
+	const far = 4 * time.Minute
+	for name, c := range map[string]struct {
+		light, notice time.Duration // it plans nothing if it has no notice
+		joins         bool
+	}{
+		"it plans the same blackout, and joins":  {time.Second, ledger.DefaultNotice, true},
+		"it joins afterwards":                    {time.Second, 0, false},
+		"its promise would reach the relay late": {far, far / 2, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			n := WithNewcomers(SmallNetwork(3, 1, func() time.Duration { return lightTime }), 1, func(entry.Outpost) network.Link {
-				return network.Link{To: Far, Delay: time.Second, Rate: 2_000_000}
+				return network.Link{To: Far, Delay: c.light, Rate: 2_000_000}
 			})
 			w := NewWorld(t, loop.NewSim(1), n)
 			w.stopped = 1 << newcomer
@@ -27,17 +35,17 @@ func TestANewcomerBehindARelayStopsNoFinalityInItsPlannedConjunction(t *testing.
 			w.Must(w.command(Far, ledger.Control{Plan: &plan}))
 			w.Restart(newcomer)
 			w.Add(newcomer)
-			if w.pass(10 * time.Minute); plans {
-				w.Must(w.command(newcomer, ledger.Control{Plan: &plan}))
+			if w.pass(10 * time.Minute); c.notice != 0 {
+				w.Must(w.command(newcomer, ledger.Control{Plan: new(ledger.NewPlan(plan.Start, time.Hour, c.notice, 0))}))
 			}
 			w.passUntil(plan.Start)
 			w.Blackout(Far, true)
 			w.passUntil(plan.End.Add(-time.Minute))
 			s := w.summaryAt(Near)
 			w.Require(s.Frontier > entry.Stamp(plan.Start.Add(30*time.Minute)), "finality has stopped for outpost %d", s.HeldBackBy)
-			w.Require(s.Roster.Vacant.Has(newcomer) != plans, "the outposts with no join are %b", s.Roster.Vacant)
+			w.Require(s.Roster.Vacant.Has(newcomer) != c.joins, "the outposts with no join are %b", s.Roster.Vacant)
 			w.Blackout(Far, false)
-			w.Await(10*time.Minute, "the newcomer to serve", func() bool { return w.furnished != 0 })
+			w.Await(10*time.Minute+4*(c.light-time.Second), "the newcomer to serve", func() bool { return w.furnished != 0 })
 		})
 	}
 }
