@@ -1,6 +1,9 @@
 package cli_test
 
 import (
+	"bufio"
+	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -14,9 +17,19 @@ func TestARepeatInAnOutageDoesNotDenyWhatItsRunHasPaid(t *testing.T) {
 	const pay = "pay --file wages.csv --run march --timeout "
 	o.run(pay+"2m", 0, "")
 	o.run("fault kill mars", 0, "")
-	repeat := o.command(pay + "1s")
-	out, _ := repeat.CombinedOutput()
-	if text := string(out); repeat.ProcessState.ExitCode() != exitUnsettled || strings.Contains(text, "Nothing was paid") || !strings.Contains(text, "same run name") {
-		t.Errorf("the repeat ended with %v: %s", repeat.ProcessState, text)
+	for timeout, interrupted := range map[string]bool{"1s": false, "2m": true} {
+		repeat := o.command(pay + timeout)
+		pipe, err := repeat.StderrPipe()
+		o.check(err)
+		o.check(repeat.Start())
+		messages := bufio.NewReader(pipe)
+		if _, err := messages.Peek(1); err == nil && interrupted { // it has said that it waits
+			o.check(repeat.Process.Signal(os.Interrupt))
+		}
+		out, _ := io.ReadAll(messages)
+		_ = repeat.Wait()
+		if text := string(out); repeat.ProcessState.ExitCode() != exitUnsettled || strings.Contains(text, "Nothing was paid") || !strings.Contains(text, "same run name") {
+			t.Errorf("the repeat ended with %v: %s", repeat.ProcessState, text)
+		}
 	}
 }

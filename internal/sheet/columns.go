@@ -120,36 +120,55 @@ func watchExtraColumns(h *header, o Options) (*extraColumns, error) {
 // see is shown each row that would be paid.
 func (x *extraColumns) see(r record) {
 	for _, c := range x.columns {
+		if c.objection != nil {
+			continue
+		}
 		text, why := c.textIn(r)
-		switch cell := (cellAt{r.row, text}); {
-		case c.objection != nil:
-		case why != nil && c.holds != holdsLabels && c.holds != holdsFigures:
+		if why != nil && c.holds != holdsLabels && c.holds != holdsFigures {
 			c.objection = fmt.Errorf("in row %d, the column %q %w", r.row, c.name, why)
-		case !c.harmless[homeCell{x.payer.Home(), cell.text}]:
-			c.see(cell, x.payer.Home(), func() time.Time { return x.clocks.at(x.payer) })
+		}
+		x.judge(c, cellAt{r.row, text})
+		if stored := r.others[c.place]; c.holds == holdsPayDates && !stored.Time.IsZero() {
+			x.judge(c, cellAt{r.row, storedDate(stored, text)})
 		}
 	}
 }
 
-// textIn gives the column's cell in a row, or says why that may hold more than its text.
+func (x *extraColumns) judge(c *extraColumn, cell cellAt) {
+	if c.objection == nil && !c.harmless[homeCell{x.payer.Home(), cell.text}] {
+		c.see(cell, x.payer.Home(), func() time.Time { return x.clocks.at(x.payer) })
+	}
+}
+
+// textIn gives the column's cell in a row, and any reason why that may hold more than its text.
 func (c *extraColumn) textIn(r record) (text string, _ error) {
-	stored := r.others[c.place]
-	if text = stored.Merged; text == "" && c.place < len(r.cells) {
+	if c.place < len(r.cells) {
 		text = r.cells[c.place]
 	}
-	switch {
-	case r.unknown[c.place] != nil:
-		return "", r.unknown[c.place]
-	case errors.Is(errors.Join(stored.Doubt, stored.Unclear), xlsx.ErrUncalculated):
-		return "", xlsx.ErrUncalculated
-	case c.holds != holdsPayDates:
-		return text, nil
-	case stored.Time.IsZero():
-		return text, stored.Doubt
-	case strings.Contains(text, ":"):
-		return words.Time(stored.Time.Round(time.Second)), nil
+	stored := r.others[c.place]
+	if c.holds == holdsPayDates || c.holds == holdsStatuses || c.holds == holdsStops {
+		text = cmp.Or(stored.Merged, text)
 	}
-	return stored.Time.Format(time.DateOnly), nil // a format may show the year in an era, or leave it out
+	switch {
+	case errors.Is(errors.Join(stored.Doubt, stored.Unclear), xlsx.ErrUncalculated):
+		return text, xlsx.ErrUncalculated
+	case c.holds == holdsPayDates && stored.Doubt != nil:
+		return text, stored.Doubt
+	}
+	return text, r.unknown[c.place]
+}
+
+// storedDate is another reading of a workbook's date, whose format may show the year in an era, or leave it out.
+func storedDate(cell xlsx.Cell, shown string) string {
+	const westernmost = 12 * time.Hour
+	switch at := cell.Time.Round(time.Second); {
+	case !strings.Contains(shown, ":"):
+		return cell.Time.Format(time.DateOnly)
+	case cell.Zoned:
+		return words.Time(at.Add(westernmost))
+	default:
+		return words.Time(at)
+	}
 }
 
 func (c *extraColumn) see(cell cellAt, home entry.Outpost, now func() time.Time) {

@@ -58,3 +58,26 @@ func TestAConditionalFormatCanGiveAReleaseTimeAZone(t *testing.T) {
 		b.condition("F4", excelize.ConditionalFormatOptions{Type: "formula", Criteria: "D4>0"}, excelize.Style{CustomNumFmt: new(`yyyy-mm-dd hh:mm "PST"`)})
 	}, `row 4: "release_at" has no date, or a format that adds what may be a time zone`)
 }
+
+func TestAPayDateMustHaveComeAsItIsShownToo(t *testing.T) {
+	number := func(digits, code string) func(testBook) {
+		return func(b testBook) { b.number("G6", digits); b.format("G6", code) }
+	}
+	for name, fill := range map[string]func(testBook){
+		"digits with slashes drawn in": number("10328", "00/00/00"),
+		"a day of the month":           number("28", "dd"),
+		"a time of day":                number("0.9995", "h:mm"),
+		"the end of this month":        number("46447", `"End of "mmmm yyyy`),
+		"an hour ago, but in the west": number("46456.4583", `yyyy-mm-dd"T"hh:mm"-08:00"`),
+		"merged from the left":         func(b testBook) { b.text("F6", "2064-04-08"); b.merge("F6:G6") },
+		"hidden, and merged down":      func(b testBook) { b.number("G5", "60000"); b.format("G5", ";;;"); b.merge("G5:G6") },
+	} {
+		b := payroll(t)
+		b.text("F3", "period_end")
+		b.text("G3", "pay_date")
+		fill(b)
+		if got, _, err := Payments(b.saved(), network.Reference(), Options{Now: march10}); got != nil || !strings.Contains(fmt.Sprint(err), "pay_date") {
+			t.Errorf("%s: got %d payments, %v", name, len(got), err)
+		}
+	}
+}

@@ -4,8 +4,8 @@
 
 | Cell | Cause | Fix |
 |---|---|---|
-| A workbook's date in a format with an era, with no year, or of one country, and one that its format hides | A pay date was judged by the library's text | It is judged by the day that the cell stores. A hidden one stops the sheet |
-| A date that is merged down from a spare row | The cells under it counted as empty | In every column that is not read, they have the merged cell's content |
+| A workbook's date in a format with an era, with no year, or of one country, and one that its format hides | A pay date was judged by the library's text | It is judged by the day that the cell stores too. A hidden one stops the sheet |
+| A date that is merged down from a spare row | The cells under it counted as empty | In a column of pay dates or statuses, they have the merged cell's content |
 | `٢٨ Jan 2027` | Digits outside ASCII were dropped, which left a month | They are a word that is not understood |
 | `4th Friday January 2027` | Only the form with "of" was refused | Both are |
 

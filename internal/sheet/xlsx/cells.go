@@ -31,7 +31,7 @@ type Cell struct {
 	Time time.Time
 	// Zoned says that a format may add a time zone, so that Time may not be in UTC.
 	Zoned bool
-	// Merged is the text of a cell above that is merged down over this one. Time is then that cell's too.
+	// Merged is the text of a merged cell that covers this one. Time, Zoned and any Doubt are then that cell's too.
 	Merged string
 }
 
@@ -117,20 +117,27 @@ func (e *examiner) examine(r *storedRow, text []string) []Cell {
 		case cell.Number != "" && cell.Unclear == nil && !e.fits(&c, cell, shown):
 			cell.Unclear = errors.New("is a number in a column that is too narrow for it, so it shows as #### or is rounded; widen the column")
 		}
-		e.carryDown(r.Number, c.column, cell, shown)
 	}
+	e.spread(r.Number, text)
 	return e.cells
 }
 
-// carryDown passes a merged cell's content on to the cells under it.
-func (e *examiner) carryDown(row, column int, cell *Cell, shown string) {
+// spread passes a merged cell's content on to the cells that it covers.
+func (e *examiner) spread(row int, text []string) {
 	for i := range e.current {
-		switch o := &e.current[i]; {
-		case !o.merged || o.left != column:
-		case row == o.top:
-			o.text, o.time = shown, cell.Time
-		default:
-			cell.Merged, cell.Time = o.text, o.time
+		o := &e.current[i]
+		if !o.merged {
+			continue
+		}
+		if row == o.top {
+			o.content = at(e.cells, slices.Index(e.places, o.left-1))
+			o.content.Merged = strings.TrimSpace(at(text, o.left-1))
+		}
+		for j, place := range e.places {
+			if cell, column := &e.cells[j], place+1; o.left <= column && column <= o.right && (row > o.top || column > o.left) {
+				cell.Merged, cell.Time, cell.Zoned = o.content.Merged, o.content.Time, o.content.Zoned
+				cell.Doubt = cmp.Or(cell.Doubt, o.content.Doubt)
+			}
 		}
 	}
 }

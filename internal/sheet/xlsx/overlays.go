@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -73,12 +72,11 @@ type overlay struct {
 	// reach is how many points a picture that has no last row extends below bottom.
 	reach  float64
 	merged bool
-	// text and time are a merged cell's, once its first row has been examined.
-	text   string
-	time   time.Time
-	covers error // if it hides all of its cells
-	change look  // otherwise, of a conditional format or a table's style
-	table  bool
+	// content is a merged cell's, once its first row has been examined.
+	content Cell
+	covers  error // if it hides all of its cells
+	change  look  // otherwise, of a conditional format or a table's style
+	table   bool
 	// priority orders conditional formats. Where two set the same thing, the lower number wins.
 	priority int
 }
