@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
@@ -158,4 +159,34 @@ func TestAFeedAwayFromHomeLeavesOutACreditThatBecameFinalJustBeforeItsStart(t *t
 		earth.UntilSnapshot()
 		earth.Crash()
 	}
+}
+
+// changeFeedsDuringAStep ends one feed and starts another, 100 ms after the clock was read for the step that makes an overdue credit final.
+// The log is the same whether or not that step is committed by then. It gives how often the two feeds have the credit.
+func changeFeedsDuringAStep(t *testing.T, committed bool) int {
+	all, shop := NewFoundedOutposts(t), Account(Mars, 1)
+	earth := all[Earth]
+	first, overdue := newTill(earth, ledger.Bound{}), payDated(earth, shop, time.Second)
+	for _, o := range all {
+		o.Tick(time.Hour)
+	}
+	since := earth.Clock.Add(100 * time.Millisecond)
+	first.read(shop, 10, 100)
+	if earth.Hear(all...); committed {
+		first.read(shop, 10, 100)
+	}
+	Want(t, "whether the first feed has the credit", first.final[overdue] == 1, committed)
+	earth.Tick(time.Second)
+	second := newTill(earth, ledger.Bound{Accepted: since})
+	second.read(shop, 10, 100)
+	return first.final[overdue] + second.final[overdue]
+}
+
+func TestAFeedGivesACreditWhoseStepWasCommittedJustAfterItsStart(t *testing.T) {
+	Want(t, "how often the credit comes", changeFeedsDuringAStep(t, false), 1)
+}
+
+func TestKnownIssueAFeedRepeatsACreditFromTheStepBeforeItsStart(t *testing.T) {
+	got := changeFeedsDuringAStep(t, true)
+	knowntest.ExpectFailure(t, got == 1, "the credit came %d times", got)
 }
