@@ -12,4 +12,4 @@
 
 **Cost.** Once the payee's outpost has been restored, such a payment reads one or two more entries.
 
-**What is left.** The dates can't tell if the payer's clock was ahead of the payee's by more than the whole time from the hold to the new opening, restore included.
+**What was left.** The dates could not tell if the payer's clock was far ahead. [A later fix](fast-clock-hides-reused-number.md) does without them.

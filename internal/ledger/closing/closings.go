@@ -59,7 +59,7 @@ type Closing struct {
 	Proposed entry.Time
 	Cuts     []Cut
 	// Needs is by stream. For a stream that is cut, it is the part that is kept. For any other, it
-	// covers all that a lost outpost can have seen.
+	// covers all that a lost outpost can have seen, and all that was made before its home promised the ballot.
 	Needs []Prefix
 	// Shown is at or above every frontier that a lost outpost can have had.
 	Shown entry.Stamp
@@ -141,12 +141,18 @@ func (l Closings) Incarnation(stream entry.Outpost, n entry.Number) entry.Incarn
 
 // opening gives the cut that opened the incarnation of a stream's number n. It is zero for the first.
 func (l Closings) opening(stream entry.Outpost, n entry.Number) Cut {
+	_, cut := l.Opener(stream, n)
+	return cut
+}
+
+// Opener gives that cut with the index of its closing, which is -1 for the first incarnation.
+func (l Closings) Opener(stream entry.Outpost, n entry.Number) (int, Cut) {
 	for i := len(l) - 1; i >= 0; i-- {
 		if cut, ok := l[i].Cut(stream); ok && cut.Count < n {
-			return cut
+			return i, cut
 		}
 	}
-	return Cut{}
+	return -1, Cut{}
 }
 
 // Current gives the incarnation that a stream's next entries belong to.

@@ -6,16 +6,17 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/request"
 )
 
 func TestNeitherACaptureNorAClosedAccountPaysTheNewHolderOfALostNumber(t *testing.T) {
-	for _, lead := range []time.Duration{0, 20 * time.Hour} {
-		t.Run(lead.String(), func(t *testing.T) {
+	for name, c := range map[string]struct{ lead, fast time.Duration }{"plain": {}, "a lead": {lead: 20 * time.Hour}, "a fast clock": {fast: 3 * time.Hour}} {
+		t.Run(name, func(t *testing.T) {
 			all, restored, payee := NewFoundedOutposts(t), NewFoundedOutposts(t)[Mars], Account(Mars, 99)
 			earth := all[Earth]
-			Must(t, earth.Control(ledger.Control{Lead: &lead}))
+			Must(t, earth.Control(ledger.Control{Lead: &c.lead}))
 			open := func(at *Outpost, name string) entry.Number {
 				number := at.Request(ledger.Request{Kind: entry.Open, To: payee, Memo: name}).Number
 				at.Tick(time.Second)
@@ -38,14 +39,15 @@ func TestNeitherACaptureNorAClosedAccountPaysTheNewHolderOfALostNumber(t *testin
 					return [2]bool{captured.Outcome == ledger.Accepted, earth.BalanceOf(closed).Available == 0}
 				}
 			}
-			earth.Tick(time.Minute)
+			earth.Tick(time.Minute + c.fast)
 			lost := open(all[Mars], "The shop")
 			payTheShop := bind(Account(Earth, 2))
+			earth.Tick(0)
 			earth.CutMars(lost-1, 1)
 			restored.CutMars(lost-1, 1)
 			restored.Tick(time.Hour)
 			open(restored, "A stranger")
-			if lead == 0 { // with one, the next entries have the very date of that opening
+			if c.lead == 0 { // with one, the next entries have the very date of that opening
 				earth.Tick(2 * time.Hour)
 			}
 			payTheStranger := bind(Account(Earth, 3))
@@ -55,4 +57,30 @@ func TestNeitherACaptureNorAClosedAccountPaysTheNewHolderOfALostNumber(t *testin
 			Want(t, "whether a closing into the stranger's account paid it", payTheStranger()[1], true)
 		})
 	}
+}
+
+// Earth is lost with Mars. Its new life makes two entries of a last disk again, of which the second is a hold for the lost account.
+func TestAHoldThatIsMadeAgainPaysNoNewHolderOfALostNumber(t *testing.T) {
+	all, payee := NewFoundedOutposts(t), Account(Mars, 99)
+	earth, mars := all[Earth], all[Mars]
+	c := closing.Closing{ID: 2, Needs: make([]closing.Prefix, len(all))}
+	for _, o := range []*Outpost{earth, mars} {
+		c.Needs[o.Self].Count = o.Summary().View.Count(o.Self)
+		c.Cuts = append(c.Cuts, closing.Cut{Stream: o.Self, Count: c.Needs[o.Self].Count, Opens: 1, Floor: o.Summary().Watermark.Time})
+	}
+	c.Cuts[0].Remade = 2
+	for _, o := range []*Outpost{earth, mars} {
+		o.Hooks().Restored(ledger.Restoration{}, closing.Closings{c})
+		o.Tick(time.Second)
+	}
+	mars.Request(ledger.Request{Kind: entry.Open, To: payee, Memo: "A stranger"})
+	mars.Tick(time.Second)
+	earth.Tick(time.Hour)
+	earth.Hear(mars)
+	earth.Pay(visitor, Account(Earth, 2), 1)
+	remade, later := earth.Request(hold(visitor, payee, 5, Day)).ID(Earth), earth.Request(hold(visitor, payee, 5, Day)).ID(Earth)
+	capture := func(id entry.ID) request.Reason {
+		return earth.Request(ledger.Request{Kind: request.Capture, From: visitor, To: payee, Amount: 5, Of: &id}).Reason
+	}
+	Want(t, "why each capture was refused", [...]request.Reason{capture(remade), capture(later)}, [...]request.Reason{request.UnknownPayee, 0})
 }

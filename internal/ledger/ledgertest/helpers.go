@@ -25,7 +25,10 @@ func ReusedAfter(first entry.Number) ledger.Answer {
 
 // CutMars ends Mars's incarnation after count entries, as a closing would.
 func (o *Outpost) CutMars(count entry.Number, opens entry.Incarnation) {
-	closings := append(slices.Clone(o.Summary().Closings), closing.Closing{ID: uint64(opens) << 20, Cuts: []closing.Cut{{Stream: Mars, Count: count, Opens: opens}}})
+	needs := make([]closing.Prefix, o.Summary().View.Streams())
+	needs[o.Self].Count = o.Summary().View.Count(o.Self)
+	needs[Mars].Count = count
+	closings := append(slices.Clone(o.Summary().Closings), closing.Closing{ID: uint64(opens) << 20, Needs: needs, Cuts: []closing.Cut{{Stream: Mars, Count: count, Opens: opens}}})
 	o.Hooks().Restored(ledger.Restoration{}, closings)
 	Must(o.T, o.Hooks().Rewind(uint64(len(o.Log)), []entry.Number{closing.Uncut, count, closing.Uncut}))
 	o.Tick(time.Second)

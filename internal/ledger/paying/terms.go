@@ -191,35 +191,6 @@ func (ba *Applier) mayStillPay(failure *error) func(entry.Account, entry.Stamp) 
 	}
 }
 
-// openedAfter reports whether an account was opened after an own entry named it. It has then got the number of one that a restore lost.
-// A lead can hide that from the stamps. But no entry is dated before an opening that its outpost held.
-func (ba *Applier) openedAfter(payee entry.Account, named entry.Stamp) (bool, error) {
-	opened := ba.Accounts.Known(payee).Opened
-	if opened > named || ba.Recovery.Closings.Current(payee.Home()) == 0 || payee.Home() == ba.Streams.Home || ba.Format.Get() < formats.V6 {
-		return opened > named, nil
-	}
-	number, openedAt, err := ba.stamped(payee.Home(), opened)
-	if err != nil || ba.Recovery.Closings.Incarnation(payee.Home(), number) == 0 {
-		return false, err
-	}
-	if named > ba.Streams.View.LastStamp(ba.Streams.Home) { // it is from after the last step, and so from after any opening that has arrived
-		return false, nil
-	}
-	_, namedAt, err := ba.stamped(ba.Streams.Home, named)
-	return openedAt > namedAt, err
-}
-
-// stamped gives the number and the date of a held entry.
-func (ba *Applier) stamped(stream entry.Outpost, stamp entry.Stamp) (entry.Number, entry.Time, error) {
-	*ba.Work += lookUpWork
-	number, err := ba.Streams.View.CountAt(stream, stamp)
-	if err != nil {
-		return 0, 0, err
-	}
-	e, _, err := ba.Streams.View.Get(stream, number)
-	return number, e.AcceptedAt, err
-}
-
 // MayForwardTo reports whether an account could be closed into another now.
 func (ba *Applier) MayForwardTo(payee entry.Account) bool {
 	return ba.knownForGood(payee) && ba.Own.Manager.Receives(payee)
