@@ -2,14 +2,11 @@
 
 package cli_test
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
 // depositAfterARepeat issues a bank's token on the fifth release. After an upgrade and a restore, it cuts the bank's limit to 0
-// and repeats the first command. It gives the answer to a deposit.
-func depositAfterARepeat(t *testing.T, upgradeFirst bool) string {
+// and repeats the first command. A deposit must then be refused.
+func depositAfterARepeat(t *testing.T, upgradeFirst bool) {
 	u := onTheFifthRelease(t, oneReplicaEach+linkFromEarth("mars"))
 	const issue = "token issue --role bank --at mars --accounts 100-199 --timeout 2m --deposit-limit "
 	u.run(issue+"1000.00 --key charter", 0, "")
@@ -31,21 +28,13 @@ func depositAfterARepeat(t *testing.T, upgradeFirst bool) string {
 	}
 	u.run(issue+"0 --key cut", 0, "")
 	u.run(issue+"1000.00 --key charter --out bank.token", 0, "")
-	answer, err := u.command("account open mars:100 --name Ada --balance 5.00 --token-file bank.token --timeout 2m").CombinedOutput()
-	if (err != nil) != strings.Contains(string(answer), "deposit_limit") {
-		t.Fatalf("the opening ended with %v: %s", err, answer)
-	}
-	return string(answer)
+	u.run("account open mars:100 --name Ada --balance 5.00 --token-file bank.token --timeout 2m", 1, "deposit_limit")
 }
 
 func TestARepeatFromBeforeAnUpgradeResetsNoLimitAfterARestore(t *testing.T) {
-	if answer := depositAfterARepeat(t, true); !strings.Contains(answer, "deposit_limit") {
-		t.Errorf("the deposit got: %s", answer)
-	}
+	depositAfterARepeat(t, true)
 }
 
 func TestARepeatResetsNoLimitAfterTheFifthReleasesRestore(t *testing.T) {
-	if answer := depositAfterARepeat(t, false); !strings.Contains(answer, "deposit_limit") {
-		t.Errorf("the deposit got: %s", answer)
-	}
+	depositAfterARepeat(t, false)
 }
