@@ -1,6 +1,7 @@
 package advising
 
 import (
+	"io"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -114,4 +115,17 @@ func TestASnapshotMakesNoCopyOfTheTotals(t *testing.T) {
 		t.Errorf("the heap went from %d bytes an account to %d: %v", before, heap.most, err)
 	}
 	runtime.KeepAlive(a)
+}
+
+func TestASnapshotOfTheTotalsLeavesLittleGarbage(t *testing.T) {
+	a := authorOfWages(t)
+	size, frozen := uint64(len(encoded(t, a))), a.Copy()
+	defer frozen.Close()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := frozen.Write(io.Discard)
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; err != nil || allocated > 3*size {
+		t.Errorf("it allocates %d bytes to encode %d: %v", allocated, size, err)
+	}
 }
