@@ -108,3 +108,41 @@ A model that had not written the change read each of these.
 | `cli.TestACreditIsSpentOnArrivalWhileAThirdOutpostIsDark` | As strict. It had pinned [K17](K17.md), and its values are still exact |
 | The floods' reading of the heap | Stricter |
 | The crowds' scrape of the metrics | It compares the same figures, but now tolerates a scrape that is cut |
+
+## A third review
+
+A model that wrote none of them read every change from 15d19ad6 to 81afa184 in an existing test, script, helper or checker. No seed or CI step was changed.
+
+### Not as strict
+
+- **Five simulator tests of credit on arrival (ab0dac3e)** now start in format 5, since their set-up relied on [a bug](spendable-before-stamp.md). Two no longer ran the clearer in format 6, and none lost a credit that format 6 had spent.
+  Mended: `arrival_silence_test.go` has each case in format 6, behind a silent outpost. Ran, with three planted bugs:
+  - Clearing during a closing fails both versions of its test.
+  - Serving before the credits are summed fails only two tests that start in format 5, whose restored outpost does run format 6. The new ones pass, since their closing ends the silence. So both sets must stay.
+  - Dropping `rereadTo`'s lead over the final history fails neither test of a choice during a backlog. Whether the old test caught that was not tried.
+- **`advising.TestASnapshotMakesNoCopyOfTheTotals` (1be5c8b3)** is stricter about live memory, but dropped the limit on what a snapshot allocates. Mended: `TestASnapshotOfTheTotalsLeavesLittleGarbage` has the old limit. Ran: a planted buffer fails both.
+
+### Looser, with a reason
+
+- **`cli.TestABackupHasAllThatWasCommittedOrSaysHowOldItIs` (33a10b62)** may take five rounds. The old test was wrong, since a full replica must take entries while its peers seem down. The new one would excuse a needless resumption now and then, but `sim.TestMinorityOfFullDisksCostsNothing` allows none. Every round checks its backups.
+
+### As strict, or stricter
+
+- **The advised account's memory test (1be5c8b3)** keeps its 76 bytes, and counts the advice too. Twice the accounts halve the weight of the fixed share, and the budget lends nothing, so it shows the least that an account needs. It makes its own store, so it doesn't check that the ledger hands one over.
+- **The marked test of an edit from before a move (bc523b2e)** wanted the edit used, and its successor wants it refused. Either ends the silent override.
+- **The marked tests of a lost row's name and wait (7185f93a)** now send the mask that `backup compare` writes. Tests of the command line check that it does.
+- **The other marked tests that were fixed** have successors that ask for as much. That of a lead in a restore of every outpost is marked again, since its fix was undone.
+- **The audit of the roster (1220cca3)** knows a second step that means no join. A status gives it only for a vacant slot.
+
+The rest add cases or checks, or follow a new signature, flag or mask.
+
+### Tests that had not been seen to fail
+
+| Test | It fails without |
+|---|---|
+| `payrun.TestAKeySentByHandIsFoundBeyondAnyHole` | The walk's jump to the deciding key |
+| `keying.TestARetryWithAPayeeNameReplaysItsRowInTheSheet` | The mask on the fingerprint |
+| `vault.TestABucketTakesUpARenewedSessionToken` | Reading the file of keys again |
+| `folder.TestAnEditThatAMoveWouldOverrideIsRefused` | The check as the network file is loaded |
+| `cli.TestARepeatResetsNoLimitAfterTheFifthReleasesRestore` | The former senders. It now also requires exit code 1 |
+| The advised account's two tests of memory | Eviction: 87 bytes at the author, and 114 or 115 at the receiver |
