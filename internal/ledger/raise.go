@@ -27,12 +27,15 @@ func (l *Ledger) raiseFormat(to Format) error {
 			return err
 		}
 	}
-	if l.format.Get() < Format6 && to >= Format6 {
+	begins6 := l.format.Get() < Format6 && to >= Format6
+	if begins6 {
 		if err := l.mendLostMemos(); err != nil {
 			return err
 		}
 	}
-	l.format.Set(to)
+	if l.format.Set(to); begins6 {
+		l.recovery.LeaveLostNumbers(l.accounts, l.own.Banks.Reserved())
+	}
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil
 }

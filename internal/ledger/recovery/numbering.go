@@ -55,6 +55,17 @@ func (s *State) SkipLostNumbers(accounts *money.Accounts, banks entry.AccountRan
 	s.LastNumber = cmp.Or(found.Last, s.NumberedTo)
 }
 
+// LeaveLostNumbers is called as Format6 begins. An earlier format may have taken a restored
+// outpost's numbering over a bank's range, to the very numbers with which a lost life had gone on.
+func (s *State) LeaveLostNumbers(accounts *money.Accounts, banks entry.AccountRanges) {
+	for r := range banks.All {
+		if lost := numbersAfter(r.Last); lost.First <= s.NumberedTo && s.NumberedTo <= lost.Last {
+			s.SkipLostNumbers(accounts, banks)
+			return
+		}
+	}
+}
+
 // placeBetween is where a tail's openings are numbered if banks have every place that was drawn. It is drawn
 // from the second quarter of the longest run that they leave. Lost numbers are likeliest at that run's start, and the tail needs room.
 func placeBetween(banks entry.AccountRanges, life entry.Incarnation) uint32 {

@@ -147,3 +147,21 @@ func TestATailsOpeningIsKeptWhereBanksHaveEveryPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestNumberingThatFormat5TookPastABankMovesOnInFormat6(t *testing.T) {
+	const bank, after = "100-49999999", 50_000_000
+	jumped := 0
+	for life := entry.Incarnation(1); life <= 10; life++ {
+		o := NewOutpost(t, Mars)
+		o.Writes = ledger.Format5
+		o.Charter(bank)
+		stood := firstNumber(restore(t, o, life))
+		o.Writes = ledger.NewestFormat
+		if next := firstNumber(o); stood != after {
+			Want(t, "whether numbering goes on where it stood, or else clear of the bank", next == stood+1 || stood < after+1_000_000, true)
+		} else if jumped++; next < after+1_000_000 {
+			t.Errorf("life %d gives %d, where the lost life had gone on too", life, next)
+		}
+	}
+	Want(t, "whether any life jumped the bank", jumped > 0, true)
+}
