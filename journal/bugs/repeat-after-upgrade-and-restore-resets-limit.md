@@ -10,6 +10,6 @@
 
 **Cost.** Up to 3 kB of state.
 
-**If the fifth release made the restore,** it has dropped the sender's record. We first thought that nothing could then tell the repeat from a new request. But the admin folder lists the id and life of every token that it has held.
+**If the fifth release made the restore,** it has dropped the sender's record. We first thought that nothing could then tell the repeat from a new request. But the admin folder lists the id and life of each token that a command has replaced there. It [misses one that was overwritten by hand](moved-token-repeat-resets-limit.md).
 The command now sends those as `former_senders`, and the outpost looks for the request under each. `cli.TestARepeatResetsNoLimitAfterTheFifthReleasesRestore` was the marked test.
 A request that is sent again without the folder that first sent it comes from another caller, and format 5 kept each caller's keys apart.
