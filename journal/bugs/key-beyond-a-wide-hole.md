@@ -15,4 +15,4 @@ The search reads a page at a time and holds no lock between pages, since a clien
 `keys.TestSiblingsAreFoundWhileTheyAreFlushedAndMerged` compares the search with a map.
 
 **Cost.** Two fields of `LookUpKeys`, and no format. At a restored outpost each row reads a directory and a page from every table that spans its key, in place of 8 look-ups that filters mostly answered.
-Each call also passes once over the keys in memory, under the ledger's read lock. A replica of the fifth release ignores the field, and looks past no hole.
+Each call also passes once over the keys in memory, under the ledger's read lock. A replica of the fifth release ignores the field, so [the look-ahead came back for it](old-replica-hides-deciding-key.md).
