@@ -81,10 +81,16 @@ func (p *page) intercept(script string) {
 	})(window.realFetch ??= fetch.bind(window))`, script)
 }
 
-// until waits for a script to give true.
+// until waits for a script to give true. Like await, it outlasts a navigation, during which a script gets no answer.
 func (p *page) until(script string) {
 	p.t.Helper()
-	labtest.Await(p.t, script, func() bool { return p.eval("Boolean(%s)", script) == "true" })
+	labtest.Await(p.t, script, func() bool {
+		holds, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+script+")"))
+		if err != nil && !strings.Contains(err.Error(), "target navigated") {
+			p.t.Fatal(err)
+		}
+		return err == nil && holds
+	})
 }
 
 // lacks fails the test if the page or its storage holds some text.
