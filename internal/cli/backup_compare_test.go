@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/longtest"
 )
 
@@ -101,4 +103,27 @@ func TestCompareListsTheRevocationsThatARestoreLost(t *testing.T) {
 	if got := mayWork(); got != "map[late:false thief:true]" {
 		t.Errorf("after the advice, the lost revocations are %s", got)
 	}
+}
+
+func TestCompareTellsASendersBatchOfOneRowFromASheetsOwn(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("fault blackout mars", 0, "")
+	o.write("earlier.csv", "reference,from,to,amount,memo,original_key,release_at\n"+
+		"a,mars:1,earth:1,1.00,Rent,key:plain,\nb,mars:1,earth:1,2.00,,key:named/mask/0123456789abcdef,\n"+
+		"c,mars:1,earth:1,3.00,,key:dated,"+time.Now().AddDate(0, 0, 30).UTC().Format(time.RFC3339)+"\n")
+	o.run("pay --file earlier.csv --run earlier --json --timeout 2m", 0, `"new":3,`)
+	c, err := o.lab().Client(1)
+	o.check(err)
+	defer c.Close()
+	_, err = c.PayBatch(t.Context(), &api.PayBatchRequest{Atomic: true, Key: "order-7", Payments: []*api.Payment{{Key: "line-1", From: "mars:1", To: "earth:1", AmountMinor: 5000}}})
+	o.check(err)
+	o.awaitBackup("late", "mars/1")
+	o.destroyMars()
+	o.run(restoreMars+"--from-peers", 0, "opening balances")
+	o.bringMarsBack()
+	o.run("balance mars:1 --timeout 2m", 0, "")
+	o.run("backup compare late --replica mars/1 --sheet missing.csv --json", 0, `"rows":3,"left_out":1`)
+	o.run("pay --file missing.csv --run missing --json --timeout 2m", 0, `"new":3,`)
+	o.run("balance mars:1 --json", 0, `"available_minor":"99400"`)
 }

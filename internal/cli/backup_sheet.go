@@ -21,6 +21,8 @@ import (
 	"meridian.example/meridian/internal/sheet/payrun"
 )
 
+const inAtomicBatch = "it is in an atomic batch"
+
 // writtenSheet describes a sheet of the payments that only an old copy has.
 type writtenSheet struct {
 	File string `json:"file"`
@@ -45,7 +47,7 @@ func (s *writtenSheet) describe(w io.Writer) {
 // could tell whether that has been paid since, the rows of atomic batches, which a sheet could pay in part,
 // and any that would move another holder's money.
 func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, accounts *holders, shared entry.Number) (s *writtenSheet, err error) {
-	keys, err := old.KeysAfter(ctx, shared)
+	keys, batches, err := old.KeysAfter(ctx, shared)
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +87,8 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			case why != "":
 			case !keyed:
 				why = "it has no key of its own"
+			case slices.ContainsFunc(batches[row.Number], func(batch string) bool { return !payrun.IsOwnBatch(n, batch, keys[row.Number], &row.Entry) }):
+				why = inAtomicBatch // whose sender may cancel the batch's key alone
 			default:
 				if why, err = accounts.change(ctx, row.From, row.To); err != nil {
 					return s, err
@@ -124,7 +128,7 @@ func whyNotPlain(e *entry.Entry, continued bool) string {
 	case e.Extras.Fields().Other != entry.ID{}: // as a plain payment it would leave its hold open, or its sale to be refunded again
 		return "it is a capture or a refund"
 	case continued || e.Extras.More():
-		return "it is in an atomic batch"
+		return inAtomicBatch
 	}
 	return ""
 }

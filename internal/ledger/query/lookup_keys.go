@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,15 +13,16 @@ import (
 )
 
 // KeysAfter gives the keys of the outpost's own payments after a number. A payment has none if a restore has lost it, or
-// if its only key is that of an atomic batch. This reads every key, and holds up Apply meanwhile, so it is for a stopped copy.
-func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry.Number]string, error) {
+// if its only key is that of an atomic batch. Batches has the other keys of those payments, which are atomic batches'.
+// This reads every key, and holds up Apply meanwhile, so it is for a stopped copy.
+func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (own map[entry.Number]string, batches map[entry.Number][]string, err error) {
 	type scoped struct {
 		payer entry.Account
 		text  string
 	}
 	var candidates []scoped
 	qs.mu.RLock()
-	err := qs.keys.Scan(func(k *keys.Key, r keys.Record) error {
+	err = qs.keys.Scan(func(k *keys.Key, r keys.Record) error {
 		// A key whose first entry was dropped may have paid a later one since.
 		if n, held := qs.keys.Drops.Number(r.Number); r.Code == 0 && (n > after || !held) && request.ValidKey(k.Text()) {
 			candidates = append(candidates, scoped{k.Scope(), k.Text()})
@@ -29,7 +31,7 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 	})
 	qs.mu.RUnlock()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// A key whose fingerprint is not its entry's is that of a request with a payee name, or else a batch's.
 	type otherKey struct {
@@ -37,16 +39,18 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 		fingerprint uint64
 	}
 	own, others, uses, reader := map[entry.Number]string{}, map[entry.Number]otherKey{}, map[otherKey]int{}, qs.KeyReader()
+	texts := map[entry.Number][]string{}
 	for _, c := range candidates {
 		found, err := reader.Find(c.payer, c.text)
 		if err = errors.Join(err, ctx.Err()); err != nil && !errors.Is(err, ErrNotFound) {
-			return nil, err
+			return nil, nil, err
 		}
 		switch row := found.Row; {
 		case err != nil || found.Refusal != 0 || row.Number <= after || row.Kind != entry.Payment || row.From != c.payer:
 		case hasOnlyFieldsOf(&row.Entry, found.Fingerprint):
 			own[row.Number] = c.text
 		default:
+			texts[row.Number] = append(texts[row.Number], c.text)
 			key := otherKey{c.text, found.Fingerprint}
 			switch earlier, second := others[row.Number]; { // then they are a batch's and its row's
 			case !second || isBatchOf(&row.Entry, key.text, earlier.fingerprint):
@@ -66,7 +70,7 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 		e, _, err := view.Get(qs.Home, n)
 		next, _, nextErr := view.Get(qs.Home, n+1)
 		if err := errors.Join(err, nextErr); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		_, hasOwn := own[n+1]
 		_, hasOther := others[n+1]
@@ -77,7 +81,13 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (map[entry
 	for n, text := range named {
 		own[n] = text
 	}
-	return own, nil
+	batches = map[entry.Number][]string{}
+	for n, key := range own {
+		if rest := slices.DeleteFunc(texts[n], func(text string) bool { return text == key }); len(rest) > 0 {
+			batches[n] = rest
+		}
+	}
+	return own, batches, nil
 }
 
 // hasOnlyFieldsOf reports whether a fingerprint is that of a single payment that gave nothing but its entry's fields.

@@ -2,9 +2,11 @@ package query_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -41,7 +43,7 @@ func TestAnOldCopyGivesTheKeysOfItsPayments(t *testing.T) {
 	row.Key, row.PayeeName = "a named row", o.Row(Mars, 1).Memo
 	o.Submit(&ledger.Batch{Atomic: true, Key: "its batch", Requests: []ledger.Request{row}})
 	pay("last", plain)
-	if got, err := o.KeysAfter(t.Context(), shared); err != nil || len(want) != 4 || !maps.Equal(got, want) {
+	if got, _, err := o.KeysAfter(t.Context(), shared); err != nil || len(want) != 4 || !maps.Equal(got, want) {
 		t.Errorf("it gives %v and %v, want %v", got, err, want)
 	}
 }
@@ -65,7 +67,27 @@ func TestAKeyIsGivenWhateverFollowsItsPayment(t *testing.T) {
 		want[o.Submit(&ledger.Batch{Atomic: true, Key: c[1], Requests: []ledger.Request{row}, Masks: []byte("any mask")})[0].Number] = row.Key
 		row.Release = 0
 	}
-	if got, err := o.KeysAfter(t.Context(), AccountsEach); err != nil || !maps.Equal(got, want) {
+	if got, _, err := o.KeysAfter(t.Context(), AccountsEach); err != nil || !maps.Equal(got, want) {
 		t.Errorf("it gives %v and %v, want %v", got, err, want)
 	}
+}
+
+func TestABatchOfOneRowIsGivenBesideItsRowsKey(t *testing.T) {
+	o, row := NewOutpost(t, Earth), RowFrom(1, 5)
+	row.Key = "line-1"
+	n := o.Submit(&ledger.Batch{Atomic: true, Key: "order-7", Requests: []ledger.Request{row}})[0].Number
+	if own, batches, err := o.KeysAfter(t.Context(), n-1); err != nil || own[n] != row.Key || !slices.Equal(batches[n], []string{"order-7"}) {
+		t.Errorf("it gives %v, %v and %v", own, batches, err)
+	}
+}
+
+func TestKnownIssueTheOnlyNewRowOfABatchLooksLikeASinglePayment(t *testing.T) {
+	o, paid, added := NewOutpost(t, Earth), RowFrom(1, 5), RowFrom(1, 6)
+	paid.Key, added.Key = "line-1", "line-2"
+	shared := o.Request(paid).Number
+	answer := o.Submit(&ledger.Batch{Atomic: true, Key: "order-7", Requests: []ledger.Request{paid, added}})[1]
+	Want(t, "the new row", answer.Outcome, ledger.Accepted)
+	own, batches, err := o.KeysAfter(t.Context(), shared)
+	Must(t, err)
+	knowntest.ExpectFailure(t, own[answer.Number] == "" || len(batches[answer.Number]) > 0, "it gives %v and %v", own, batches)
 }

@@ -3,11 +3,9 @@ package payrun
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
-	"fmt"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -119,14 +117,7 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 		}
 	}
 	if s.atomic {
-		digest := sha256.New()
-		for i, p := range request.Payments {
-			fmt.Fprintf(digest, "%s %s %s %d %q %q\n", p.Key, p.From, p.To, p.AmountMinor, p.Memo, p.PayeeName)
-			if release := rows[i].date(); release != 0 {
-				fmt.Fprintln(digest, int64(release))
-			}
-		}
-		request.Key = fmt.Sprintf("%s.%d", hex.EncodeToString(digest.Sum(nil)[:16]), s.batchAttempt)
+		request.Key = batchKeyStem(request.Payments, func(i int) ledger.ReleaseTime { return rows[i].date() }) + strconv.Itoa(s.batchAttempt)
 	}
 	return request
 }
