@@ -48,9 +48,10 @@ func (s *service) sweep(ctx context.Context) {
 	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
 	controls.Wake()
 	var aloneFor time.Duration // counted in sweeps, so that a pause of the process adds nothing
+	inLine := false            // whether the last sweep saw a stream in line
 	for over := time.Duration(0); rpc.Pause(ctx, loop.OnBeat(sweepEvery)); {
 		closed, wall := ss.giveBack(&over), s.node.TokenTime()
-		if aloneFor += sweepEvery; s.node.Standing().HasMajority {
+		if aloneFor += sweepEvery; !inLine || s.node.Standing().HasMajority {
 			aloneFor = 0
 		}
 		ss.mu.Lock()
@@ -61,8 +62,9 @@ func (s *service) sweep(ctx context.Context) {
 		}
 		all := slices.Collect(maps.Values(ss.byToken))
 		ss.mu.Unlock()
+		inLine = false
 		for _, sh := range all {
-			s.sweepShare(sh, s.endOf(sh.id, sh.expires, wall), aloneFor > rpc.ElectionWait)
+			inLine = s.sweepShare(sh, s.endOf(sh.id, sh.expires, wall), aloneFor > rpc.ElectionWait) || inLine
 		}
 		// The waiting reads are too many to go through each time.
 		if reads, _ := lobby.use(); reads > 0 && controlled.Swap(false) {
@@ -102,11 +104,11 @@ func (s *service) endOf(id token.ID, expires, now time.Time) *rpc.Problem {
 }
 
 // sweepShare ends the calls of a token that has ended. If the replica is alone, it ends the streams that are in line, which would not notice that.
-func (s *service) sweepShare(sh *share, ended *rpc.Problem, alone bool) {
+func (s *service) sweepShare(sh *share, ended *rpc.Problem, alone bool) (inLine bool) {
 	ss, now := s.shares, uptime()
 	ss.mu.Lock()
 	for c := range sh.calls {
-		if ended != nil {
+		if inLine = inLine || c.outwaits.Load(); ended != nil {
 			c.end(ended)
 		} else if alone && c.outwaits.Load() {
 			c.end(errNoLeader)
@@ -127,6 +129,7 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem, alone bool) {
 	if due {
 		s.logTrouble(sh.id, report)
 	}
+	return inLine
 }
 
 func (s *service) logTrouble(id token.ID, t trouble) {

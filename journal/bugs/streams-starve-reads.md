@@ -11,3 +11,5 @@ The tester's script now has 0 of 52 calls fail, and the last stream ends 3.7 s a
 **Tests.** `service.TestAReadPassesALongLineOfStreams` and `TestAStreamInLineEndsASecondAfterItsReplicasMajority` fail without the fix.
 
 **Cost.** While other reads fill the line, streams get only eight of its places, and so catch up more slowly.
+
+**A test then failed now and then.** Every sweep asked whether the replica had a majority, and `TestAReplicaThatHasLongHadNoMajorityHoldsNoWrite` counts such questions. A sweep now asks only while a stream is in line.
