@@ -20,7 +20,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.UnclaimedCount, s.Unclaimed = l.unclaimed.Advance(l.restorer)
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.Refuted, l.streams.CommonFormat
 	s.Accounts, s.NameBytes, s.Summary = l.accounts.Len(), l.accounts.NameBytes(), l.adviser.Summary()
-	s.Owed, s.HeldAtPromise = l.clerk.Owed(), st.HeldAtPromise
+	s.HeldAtPromise = st.HeldAtPromise
 	s.Revoked, s.Tallies, s.AwaitsRuling = st.Revoked, st.RevokedAt, st.AwaitsRuling()
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts
 	s.Credit, s.TermsBytes = *l.clearer.State, l.own.Holds.Bytes()+l.own.Manager.Bytes()
@@ -34,6 +34,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	}
 	if !s.Recovering {
 		s.FinalThrough = max(l.reached, s.Final.Stamp-1, 0)
+		s.Owed = l.clerk.Owed() // a copy may be older than a settlement, or than a leaver's last entry
 	}
 	s.Frontier, s.HeldBackBy = st.Frontier(l.order)
 	l.own.Unpublished.Store(false)
