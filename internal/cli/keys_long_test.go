@@ -251,3 +251,18 @@ func TestKeysEndAtOnceBesideThePreviousRelease(t *testing.T) {
 		u.awaitHealth(u.entries)
 	}
 }
+
+func TestAReplicaThatIsShutOutHearsOfTheRotationHoweverLateItStarts(t *testing.T) {
+	o, stops := newProduction(t)
+	stops["mars-2"]()
+	o.run("keys rotate mars --now", 0, "mars/2 did not answer, and is shut out")
+	// After these, Earth is in touch again, and aims at Mars's leader alone.
+	o.run("pay earth:1 mars:1 1.00 --wait final --timeout 2m", 0, "")
+	o.run("pay earth:1 mars:1 2.00 --wait final --timeout 2m", 0, "")
+	o.serve("mars-2")
+	l := o.lab()
+	labtest.Await(t, "the old disk to hear of the rotation from Earth", func() bool {
+		s, _ := l.Status(t.Context(), l.Replica(mars, 1))
+		return s.GetKeys().GetGeneration() == 1
+	})
+}

@@ -1,0 +1,11 @@
+# A replica that was shut out never heard of the rotation
+
+**Found by** a model, when `cli.TestProductionStolenDisk` failed on four crowded cores. A replica that was down during `keys rotate --now`, and started late, went on with the ended keys.
+
+**Cause.** Its peers refuse it, so only a neighbour's notice can tell it. Once the link was up again, notices went to one address, and a replica passes on only a notice that is new to it.
+
+**Fix.** The notices that follow a rotation go to each of the far end's addresses. Those that are relayed, since no link leads back, still go to one.
+
+**Test.** `cli.TestAReplicaThatIsShutOutHearsOfTheRotationHoweverLateItStarts`, on real processes.
+
+**Cost.** After a rotation, notices take up to 0.02% of a link for each address, where they took that in all.
