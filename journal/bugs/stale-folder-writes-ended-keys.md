@@ -13,3 +13,5 @@ Also, a folder that was cut off between noting a rotation and amending `ca.crt` 
 **Cost.** Each of those commands, and `replica remove`, takes up to 3 s longer if a replica is out of reach. `keys export` needs an admin folder that it can lock.
 
 **What is left.** With no replica to ask, as in `outpost move` or after the loss of every machine, a folder still writes the newest keys that it knows of.
+`folder.TestKnownIssueAMovedOutpostGetsKeysThatAnotherAdminFolderEnded` shows that. It differs from [K32](K32.md), which is about a neighbour's keys.
+A survivor that had a link to the moved outpost holds its newest card, but a status gives only the survivor's own generations. A new field could fix that case, and has not been tried.

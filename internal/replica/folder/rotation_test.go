@@ -180,6 +180,17 @@ func TestKnownIssueARebuiltOutpostAcceptsKeysThatAnotherAdminFolderEnded(t *test
 	knowntest.ExpectFailure(t, !admin.rebuiltEarthAccepts(thief), "Earth accepts the stolen disk's keys until it hears from Mars")
 }
 
+func TestKnownIssueAMovedOutpostGetsKeysThatAnotherAdminFolderEnded(t *testing.T) {
+	admin := create(t)
+	mars := admin.load(network.Mars, 0)
+	thief := steal(t, admin.load(network.Mars, 2))
+	admin.export(t).rotate(t, Rotated{Generation: 1, Oldest: 1}, mars)
+	must(0, os.RemoveAll(mars.Dir))
+	must(0, admin.WriteReplica(mars.Dir, network.Mars, 0))
+	_, err := handshake(thief.TLS.PeerClient(0), admin.load(network.Mars, 0).TLS.PeerServer())
+	knowntest.ExpectFailure(t, err != nil, "Mars's new folder takes the stolen disk for a peer")
+}
+
 func TestKnownIssueAPlainTLSClientTrustsAnEndedCertificate(t *testing.T) {
 	admin := create(t)
 	thief := steal(t, admin.load(network.Mars, 0))
