@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
@@ -149,7 +150,10 @@ func (z *resize) tell(ctx context.Context, n *network.Network, except network.Sl
 	for _, r := range z.others(except) {
 		c, err := z.Pinned(r)
 		if err == nil {
-			_, err = c.SetReplicas(ctx, request)
+			err = outlastElection(ctx, func() error {
+				_, err := c.SetReplicas(ctx, request)
+				return err
+			})
 			c.Close()
 		}
 		if err != nil {
@@ -157,6 +161,15 @@ func (z *resize) tell(ctx context.Context, n *network.Network, except network.Sl
 		}
 	}
 	return nil
+}
+
+// outlastElection repeats a call to one replica while that has no majority, for as long as an election may take.
+func outlastElection(ctx context.Context, call func() error) error {
+	for start := time.Now(); ; {
+		if err := call(); client.Reason(err) != api.ReasonNoMajority || time.Since(start) >= electionPatience || !rpc.Pause(ctx, upkeepPoll) {
+			return err
+		}
+	}
 }
 
 type resizeResult struct {

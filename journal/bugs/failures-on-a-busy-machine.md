@@ -54,7 +54,7 @@ The floods' tests took a refused profile for an empty heap, so one run passed th
 
 ## On four crowded cores
 
-Neither of these is fixed.
+Both are fixed in the product: [the first](shut-out-replica-hears-no-notice.md) and [the second](resize-gives-up-in-an-election.md).
 
 | Test | Cause |
 |---|---|
