@@ -49,3 +49,18 @@ The catch-up is within the noise. A restart was slower in each of these pairs, w
 | | Largest replica, MiB | 543, 527, 527 | 495, 504, 518 |
 
 **Batches are about 5% slower than in the release,** and were 14% slower in the worst run. That run also had the slowest acknowledgements. Which fixes cost this was not traced.
+
+## After advices were kept on disk
+
+These runs took turns on an idle machine with 32 cores, and all verified.
+
+| `bench conjunction --wages 3000000 --payments 20000000 --replicas 1 --outposts 4` | e175e0c4 | Fixed (5f91dc7c) |
+|---|---|---|
+| `catchup_over_floor` | 1.87, 1.99, 1.81 | 2.72, 2.36, 2.45 |
+| `ack_p99_ms` | 302, 461, 287 | 6,185, 6,283, 7,078 |
+| `credits_s` | 1,579, 1,566, 1,625 | 1,571, 1,582, 1,589 |
+| `credits_excess_p99_s` | 839, 833, 979 | 1,861, 1,432, 1,696 |
+| Largest replica, MiB, against a bound of 690 | 990, 883, 855 | 594, 623, 572 |
+
+**The bound on memory now holds, but this catch-up takes 31% longer, and its slowest acknowledgements take 20 times as long.** These runs time all the fixes together.
+We infer that [K27's](K27.md) is the cause, since above about 700,000 paid accounts a step can read and write all their totals. A fix is kept whatever it costs.
