@@ -7,6 +7,7 @@ import (
 
 	"github.com/xuri/excelize/v2"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -80,4 +81,13 @@ func TestAPayDateMustHaveComeAsItIsShownToo(t *testing.T) {
 			t.Errorf("%s: got %d payments, %v", name, len(got), err)
 		}
 	}
+}
+
+func TestKnownIssueADebitMarkThatIsMergedFromASpareRowIsMissed(t *testing.T) {
+	b := payroll(t)
+	b.text("F3", "dr/cr")
+	b.text("F5", "DR")
+	b.merge("F5:F6")
+	got, _, err := Payments(b.saved(), network.Reference(), Options{})
+	knowntest.ExpectFailure(t, err != nil, "%d rows would be paid", len(got))
 }

@@ -64,3 +64,11 @@ These runs took turns on an idle machine with 32 cores, and all verified.
 
 **The bound on memory now holds, but this catch-up takes 31% longer, and its slowest acknowledgements take 20 times as long.** These runs time all the fixes together.
 We infer that [K27's](K27.md) is the cause, since above about 700,000 paid accounts a step can read and write all their totals. A fix is kept whatever it costs.
+
+| Run | Figure | e175e0c4 | Fixed (5f91dc7c) |
+|---|---|---|---|
+| `bench steady --duration 8s` | Median acknowledgement, ms | 3.0, 2.6, 2.7 | 3.3, 2.5, 2.8 |
+| | Its p99, ms | 7.5, 5.1, 5.6 | 7.4, 5.2, 5.7 |
+| `bench capacity --outposts 1 --payments 12000000` | Million a second | 1.54, 1.58, 1.59 | 1.48, 1.54, 1.47 |
+| `bench conjunction --payments 20000000` | `catchup_over_floor` | 1.50, 1.43, 1.11 | 1.08, 1.32, 1.45 |
+| | `ack_p99_ms` | 17, 19, 18 | 14, 25, 20 |

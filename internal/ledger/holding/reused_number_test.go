@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -83,4 +84,24 @@ func TestAHoldThatIsMadeAgainPaysNoNewHolderOfALostNumber(t *testing.T) {
 		return earth.Request(ledger.Request{Kind: request.Capture, From: visitor, To: payee, Amount: 5, Of: &id}).Reason
 	}
 	Want(t, "why each capture was refused", [...]request.Reason{capture(remade), capture(later)}, [...]request.Reason{request.UnknownPayee, 0})
+}
+
+func TestKnownIssueAClosedAccountNamesTheNewHolderOfALostNumber(t *testing.T) {
+	all, restored, heir, closed := NewFoundedOutposts(t), NewFoundedOutposts(t)[Mars], Account(Mars, 99), Account(Earth, 2)
+	earth := all[Earth]
+	lost := all[Mars].Request(ledger.Request{Kind: entry.Open, To: heir, Memo: "Its holder"}).Number
+	all[Mars].Tick(time.Second)
+	earth.Tick(time.Minute)
+	earth.Hear(all[Mars])
+	Want(t, "the closing", earth.Request(ledger.Request{Kind: entry.Close, From: closed, To: heir}).Outcome, ledger.Accepted)
+	earth.Tick(0)
+	earth.CutMars(lost-1, 1)
+	restored.CutMars(lost-1, 1)
+	restored.Tick(time.Hour)
+	restored.Request(ledger.Request{Kind: entry.Open, To: heir, Memo: "A stranger"})
+	restored.Tick(time.Second)
+	earth.Hear(restored)
+	refusal := earth.Pay(visitor, closed, 1)
+	Want(t, "why a payment is refused", refusal.Reason, request.PayeeClosed)
+	knowntest.ExpectFailure(t, refusal.Account != heir, "the payer is sent to the stranger")
 }
