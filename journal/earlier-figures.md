@@ -15,7 +15,7 @@ unless it names another commit.** Those marked † are of the first release (858
 | The slower host | The same on paper, but about half as fast |
 | Separate machines | A 6-core virtual machine for each replica, 8 cores for the load, and four machines for the emulator's links. Their virtual network has a round trip of 1 to 3 ms. Such machines vary in speed by up to two times |
 
-## This release
+## The fifth release
 
 These are medians of three runs for each commit, in turns, on a virtual machine of 32 AMD EPYC cores that ran nothing else, on a shared host. All replicas shared one disk.
 This release also had its vaults on that disk. The journal has the commands, every run and the causes of misses, for [acknowledgements](wake-ups.md#a-commands-stages-at-peak),
