@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -58,9 +59,17 @@ func (r *Replica) loadNetwork() (*network.Network, error) {
 		if int(was.Slot) >= len(n.Outposts) {
 			continue
 		}
-		if is := roster.SiteIn(n, was.Slot); is.Member == was.Member && is.Edition == was.Edition && !reflect.DeepEqual(is, was) {
+		if is := roster.SiteIn(n, was.Slot); is.Member == was.Member && is.Edition == was.Edition && !reflect.DeepEqual(withSortedLinks(is), withSortedLinks(was)) {
 			return nil, fmt.Errorf("%s is from before %s moved, so it can't change that outpost's addresses or links; %w", filepath.Join(r.Dir, NetworkFile), was.Name, ErrOverridden)
 		}
 	}
 	return n, nil
+}
+
+// withSortedLinks is for comparing sites, since the order of a file's links means nothing.
+func withSortedLinks(s roster.Site) roster.Site {
+	s.Links = slices.SortedFunc(slices.Values(s.Links), func(a, b network.Link) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
+	return s
 }

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/base/network"
@@ -23,6 +24,7 @@ func TestAnEditThatAMoveWouldOverrideIsRefused(t *testing.T) {
 		"another's address": {func(n *network.Network) { n.Outposts[0].Replicas[0].Link = "127.0.0.1:1" }, nil},
 		"its address":       {address, ErrOverridden},
 		"its link":          {func(n *network.Network) { n.Links[len(n.Links)-1].Rate *= 2 }, ErrOverridden},
+		"the links' order":  {func(n *network.Network) { slices.Reverse(n.Links) }, nil},
 		"in a later file":   {func(n *network.Network) { address(n); n.Outposts[network.Ceres].Edition = 5 }, nil},
 	} {
 		file := r.Network.Clone()
