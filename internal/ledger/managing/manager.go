@@ -27,6 +27,19 @@ func (m *Manager) Receives(id entry.Account) bool {
 	return m.ClosedInto(id).None() && (id.None() || id.Home() == m.Home || !m.Standing.Leaving.Has(id.Home()))
 }
 
+// Heir is the account to which the payers of a closed one are sent. There is none if that account
+// was opened after the closing, since it has then got the number of one that a restore lost.
+func (m *Manager) Heir(closed entry.Account) (heir entry.Account) {
+	c := m.closed.Get(closed)
+	if c.into.None() {
+		return heir
+	}
+	if a := m.Accounts.Known(c.into); a == nil || a.Opened <= c.stamp {
+		heir = c.into
+	}
+	return heir
+}
+
 // Refuse gives the reason, if any, why a closed account or a limit forbids a new entry. tried is what its payer pays earlier in the same atomic batch.
 func (m *Manager) Refuse(e *entry.Entry, tried entry.Amount, now entry.Time) request.Reason {
 	// A hold is a promise to its payee, so it can still end once its payer is closed. A freeze stops its capture, so that can still be set and lifted.

@@ -126,7 +126,7 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 			}
 		}
 		if answer.Reason == request.PayeeClosed {
-			answer.Account = ba.Own.Manager.ClosedInto(t.batch.Rows[row].To)
+			answer.Account = ba.Own.Manager.Heir(t.batch.Rows[row].To)
 		}
 		if answer.Reason == request.PossibleDuplicate {
 			most := request.MaxListedMatches
