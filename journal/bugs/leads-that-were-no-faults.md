@@ -18,3 +18,10 @@ It reads neither option, but always does what they ask.
 
 - It ends no issued tokens, and an outpost with such a replica stays in format 5, which ends none either. The bank's token ended and its holder's worked, with three old replicas and with mixed ones, whichever release was called.
 - It accepts a vouch when the vault is missing. Two old replicas served after a power cut and a vouch, with their vault gone.
+
+## A restore from a last disk kept one of eleven unanswered requests
+
+A testing model paused two replicas of three, sent the leader ten openings and a payment, and killed it. The restore made one opening again. The lead was that [the tail had stopped](tail-opening-lost-beside-banks.md) there.
+
+The other ten had never reached the disk. In three more runs on real processes, the leader's data folder was searched for all eleven keys before the restore. Each time it had just one, in the log, and that opening was the one made again.
+A leader keeps further requests in memory while its earlier commands wait for a majority. None of the eleven had been acknowledged.

@@ -15,4 +15,5 @@
 
 ## Left as they are
 
-- With no receiver, other outposts send only to the replicas in their own files. `replica add` and `remove` now say to copy the file before the next change. An outpost whose known replicas are all gone is still deaf until it is copied. On real processes, with the far file never copied, payments became final after two of three replicas were swapped, and stopped after the third. `status` showed the link as dark, and copying the file mended it with nothing lost.
+- With no receiver, other outposts send only to the replicas in their own files. `replica add` and `remove` now say to copy the file before the next change. An outpost whose known replicas are all gone is still deaf until it is copied. On real processes, with the far file never copied, payments became final after two of three replicas were swapped, and stopped after the third. `status` showed the link as dark, and copying the file mended it with nothing lost. That breaks no promise: it is no fault but a step of the manual that was left out, and it only delays.
+- An only replica that restarts during `replica add` waits until the new one runs. By the code (`Group.awaited`), it can't tell its disk from an old copy from before the others joined, so serving alone could lose their payments. That breaks no promise, since the outpost only turns payments away while one of its two replicas is down. The manual gives the order of the steps.

@@ -11,4 +11,4 @@ Testers, all models, noted these without a script. Another model went through th
 | `backup compare vault` compares the running lineage with itself once the earlier ones are pruned | Left. Only lineages of which nothing was dropped are pruned, so the answer is true |
 | A site has no vault, so another admin folder keeps the old one after `outpost move --vault` | Not changed. A vault is a setting of the network file, and the steps of a move now say to copy it |
 | Edits by hand to a moved outpost's addresses are overridden while the file has an older `edition` | [Refused since](edit-from-before-a-move-ignored.md) |
-| An account that is opened under a lead is `unknown_payee` elsewhere for that long | Left. A payment must sort after its payee's opening |
+| An account that is opened under a lead is `unknown_payee` elsewhere for that long | Left, as is the same during a conjunction's promise. A payment must sort after its payee's opening, which is stamped ahead. No promise is broken: the refusal moves no money, its key keeps that answer, and [the manual](../../docs/waiting.md) says when to pay again |

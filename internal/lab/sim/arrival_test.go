@@ -363,6 +363,25 @@ func TestKnownIssueARestoreClearsEveryEarlyCreditIfOneWasSpent(t *testing.T) {
 	knowntest.ExpectFailure(t, early == 0, "%d can be spent before its stamp", early)
 }
 
+func TestKnownIssueARestoreWithdrawsAnEarlyCreditThatNewerOnesMadeUpFor(t *testing.T) {
+	longtest.Slow(t)
+	w := format5World(t).onArrival()
+	w.promiseTogether(Near, Far)
+	w.payWage()
+	w.spendWage()
+	w.leaveFormat5()
+	w.Wait(w.Pay(w.RichAccount(Third), farEarner, wage+20))
+	w.pass(10 * time.Minute)
+	w.requireEarner(wage+20, wage)
+	w.destroy(Far)
+	w.restore(Far, nil, ledger.Restore{})
+	w.recovered(Far)
+	w.pass(time.Minute)
+	left := w.balanceOf(farEarner).Available
+	w.Require(left >= 20, "the earner can spend only %d", left)
+	knowntest.ExpectFailure(t, left == wage+20, "%d of %d can still be spent", left, wage+20)
+}
+
 // requireFirstServed waits for the very command with which far serves again, and requires what the earner then has.
 func (w *World) requireFirstServed(available entry.Amount) {
 	w.t.Helper()
