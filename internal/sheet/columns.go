@@ -146,7 +146,8 @@ func (c *extraColumn) textIn(r record) (text string, _ error) {
 		text = r.cells[c.place]
 	}
 	stored := r.others[c.place]
-	if c.holds == holdsPayDates || c.holds == holdsStatuses || c.holds == holdsStops {
+	// A wide memo or label is judged in its own column. It means more only under a heading that decides how a row is paid.
+	if decides := c.holds != holdsAnything && c.holds != holdsLabels && c.holds != holdsFigures; decides || !stored.FromLeft {
 		text = cmp.Or(stored.Merged, text)
 	}
 	switch {

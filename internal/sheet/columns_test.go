@@ -71,6 +71,28 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 	}
 }
 
+func TestNoPartOfAPayDateIsDropped(t *testing.T) {
+	for want, cells := range map[string][]string{
+		"may still be ahead": {
+			"2027-03-10 21h50", "10 March 2027 12h01", "10 Mar 2027 21h", "2027/03/10 21:50", "2027/03/10 12:00:01", "10 Mar 2027 9:50 PM", "10 Mar 2027 1 p.m.", "10 Mar 2027 12:30 pm",
+			"10 Mar 2027 21 Uhr", "21:50 10 March 2027", "2027-03-10 09:00 EST", "2027-03-10 13:30 CET", "10 Mar 2027 09:00 -0330", "10 Mar 2027 09:00 GMT-05", "9 Mar 2027 37:00",
+		},
+		"can't be read": {"10 Mar 2027 9h-21h", "2027-03-10 09:00−05:00", "> 2027-03-10", "March 2027 +5", "2027-03-01?", "❌ 2027-03-01"},
+		"": {
+			"2027-03-10 9h50", "2027-03-09 21h50", "2027/03/10 0:00", "2027/03/10 12:00", "10 Mar 2027 12:30 AM", "10 Mar 2027 12 pm", "2027-03-10 07:00 EST", "2027-03-10 13:00 CET",
+			"10 Mar 2027 17:30 +05:30", "2027年3月10日（水曜日）", "10–Mar–2027", "1 Mar '26",
+		},
+	} {
+		for _, cell := range cells {
+			text, _ := withColumn("pay_date / " + cell)
+			got, err := readWith(text, Options{Now: march10})
+			if pays := want == ""; pays && len(got) != 1 || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), want)) {
+				t.Errorf("%s: got %d payments, %v, want %q", cell, len(got), err, want)
+			}
+		}
+	}
+}
+
 func TestOtherColumnsAreIgnored(t *testing.T) {
 	for _, column := range []string{
 		"pay_date / 2027-03-10 / 15/02/2027 / 9 March 2027 / 03/03/27 /  / -", "pay_at / 2027-03-10T09:00Z", "contract end / 2090-01-01", "pay period end / 2027-03-31",

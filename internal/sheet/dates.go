@@ -24,11 +24,15 @@ func objectToDate(cell string, now func() time.Time) string {
 		return "a date that can't be read" + advice
 	}
 	year, month, day := now().Date()
+	latest := slices.MaxFunc(readings, time.Time.Compare)
+	sinceMidnight, timed := writtenTime(cell)
 	switch today := time.Date(year, month, day, 0, 0, 0, 0, time.UTC); {
 	case slices.MinFunc(readings, time.Time.Compare).After(today):
 		return ahead
-	case slices.MaxFunc(readings, time.Time.Compare).After(today):
+	case latest.After(today):
 		return ahead + ", since it can be read in several ways" + advice
+	case timed && latest.Add(sinceMidnight).After(now()):
+		return ahead + " by its time of day, which is in UTC unless it has a zone"
 	}
 	return ""
 }
@@ -39,13 +43,53 @@ var shortDate = regexp.MustCompile(`^\d\d?[- ][a-z]{3}[- ]\d\d([t ]\d\d?:\d\d.*)
 // timeOfDay matches a time in lower case, with any offset, whose numbers are no part of a date.
 var timeOfDay = regexp.MustCompile(`\d\d?:\d\d(:\d\d(\.\d+)?)?( ?([ap]\.?m|uhr|h)\b)?( ?(utc|gmt)?[+-][01]\d(:?\d\d|$))?|\b\d\d? ?([ap]\.?m|uhr|h(\d\d)?)\b`)
 
+// timeParts splits a match of timeOfDay into hours, minutes, seconds, a or p, and its offset's sign, hours and minutes.
+var timeParts = regexp.MustCompile(`^(\d+) ?[:h]?(\d*):?([\d.]*) ?([ap]?)[^+-]*([+-]?)(\d?\d?):?(\d*)`)
+
+// zoneHours has the offsets of the zones that a date may name.
+var zoneHours = map[string]int{
+	"z": 0, "utc": 0, "gmt": 0, "wet": 0, "west": 1, "bst": 1, "cet": 1, "cest": 2,
+	"edt": -4, "est": -5, "cdt": -5, "cst": -6, "mdt": -6, "mst": -7, "pdt": -7, "pst": -8,
+}
+
+// writtenTime gives the time of day in a text in lower case, counted from the start of its date in UTC.
+func writtenTime(text string) (sinceMidnight time.Duration, found bool) {
+	parts := timeParts.FindStringSubmatch(timeOfDay.FindString(text))
+	if parts == nil {
+		return 0, false
+	}
+	count := func(digits string, unit time.Duration) time.Duration {
+		n, _ := strconv.ParseFloat(digits, 64) // a part that is left out counts as 0
+		return time.Duration(n * float64(unit))
+	}
+	const noon = 12 * time.Hour
+	clock := count(parts[1], time.Hour) + count(parts[2], time.Minute) + count(parts[3], time.Second)
+	if half := parts[4]; half == "p" && clock < noon {
+		clock += noon
+	} else if half == "a" && parts[1] == "12" {
+		clock -= noon
+	}
+	if sign := parts[5]; sign != "" {
+		return clock - count(sign+parts[6], time.Hour) - count(sign+parts[7], time.Minute), true
+	}
+	for _, word := range datePart.FindAllString(text, -1) {
+		if hours, isZone := zoneHours[word]; isZone {
+			return clock - time.Duration(hours)*time.Hour, true
+		}
+	}
+	return clock, true
+}
+
 // A spreadsheet shows a date that has lost its format as a count of days. These are from 2009 to 2173.
 const firstSerialDate, lastSerialDate = 40_000, 99_999
 
-// plainWord matches the words that can't move a date: weekdays, common zones, and those that only join its parts.
+// plainWord matches the words that can't move a date: weekdays, and those that only join its parts.
 var plainWord = regexp.MustCompile(`^((mon|tues?|wed(nes)?|thu(rs?)?|fri|sat(ur)?|sun)(day)?|(mon|diens|donners|frei|sams|sonn)tag|mittwoch|` +
 	`(lun|mar|mercre|jeu|vendre|same)di|dimanche|lunes|martes|miércoles|jueves|viernes|sábado|domingo|日?[月火水木金土日]曜日|` +
-	`t|z|utc|gmt|[ecmp][sd]t|[cew]es?t|bst|st|nd|rd|th|at|de|г|[年月日년월일])$`)
+	`t|st|nd|rd|th|at|de|г|[年月日년월일])$`)
+
+// unknownSign matches a character that does more than part a date's words and numbers, such as > or +.
+var unknownSign = regexp.MustCompile(`[^\pL\pM\p{Nd}\p{Pd}\p{Cf}\s_./\\,،、:()'’]`)
 
 // ordinalOf matches the start of "1st of March".
 var ordinalOf = regexp.MustCompile(`(\d)(st|nd|rd|th) of `)
@@ -69,7 +113,7 @@ func splitDate(text string) (d writtenDate) {
 			d.numbers = append(d.numbers, n)
 		} else if t, err := time.Parse("Jan", part[:min(len(part), len("Jan"))]); err == nil && (len(part) == len("Jan") || strings.HasPrefix(strings.ToLower(t.Month().String()), part)) {
 			d.month, d.beforeMonth = int(t.Month()), len(d.numbers)
-		} else if !plainWord.MatchString(part) {
+		} else if _, isZone := zoneHours[part]; !isZone && !plainWord.MatchString(part) {
 			d.unknown, d.beforeUnknown = d.unknown+1, len(d.numbers)
 		}
 	}
@@ -81,6 +125,9 @@ func splitDate(text string) (d writtenDate) {
 
 // dateReadings gives the days that a text in lower case could mean. A month alone stands for its first day.
 func dateReadings(text string) (readings []time.Time) {
+	if len(timeOfDay.FindAllString(text, 2)) > 1 || unknownSign.MatchString(timeOfDay.ReplaceAllString(text, " ")) {
+		return nil
+	}
 	d := splitDate(text)
 	month, named := d.month, d.month == 0 && d.unknown == 1 && d.beforeUnknown == 1
 	add := func(year, month, day int) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/xuri/excelize/v2"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -83,11 +82,35 @@ func TestAPayDateMustHaveComeAsItIsShownToo(t *testing.T) {
 	}
 }
 
-func TestKnownIssueADebitMarkThatIsMergedFromASpareRowIsMissed(t *testing.T) {
-	b := payroll(t)
-	b.text("F3", "dr/cr")
-	b.text("F5", "DR")
-	b.merge("F5:F6")
-	got, _, err := Payments(b.saved(), network.Reference(), Options{})
-	knowntest.ExpectFailure(t, err != nil, "%d rows would be paid", len(got))
+func TestAMergedCellCountsInEveryRowThatItCovers(t *testing.T) {
+	for _, c := range []struct{ heading, text, cells, want string }{
+		{"dr/cr", "DR", "G5:G6", "a debit"},
+		{"dr/cr", "DR", "F6:G6", "a debit"},
+		{"debit", "8.00", "G5:G6", "a debit"},
+		{"currency", "JPY", "G5:G6", "a mix of currencies"},
+		{"currency", "JPY", "F5:G6", "a mix of currencies"},
+		{"remark", "ask Ann first", "G5:G6", "not understood"},
+		{"tax", "wait", "G5:G6", "not understood"},
+		{"project", "cancelled", "G5:G6", "holds its row back"},
+		{"remark", "cancelled", "F5:G6", "holds its row back"},
+		{"dr/cr", "CR", "G5:G6", ""},
+		{"currency", "EUR", "G5:G6", ""},
+		{"project", "Dome", "G5:G6", ""},
+		{"remark", "A wide memo", "E6:G6", ""},
+		{"tax", "Sales", "F5:G6", ""},
+	} {
+		b := payroll(t)
+		b.text("F3", "department")
+		b.text("G3", c.heading)
+		if c.heading == "currency" {
+			b.text("G4", "EUR")
+		}
+		first, _, _ := strings.Cut(c.cells, ":")
+		b.text(first, c.text)
+		b.merge(c.cells)
+		got, _, err := Payments(b.saved(), network.Reference(), Options{})
+		if pays := c.want == ""; pays && len(got) != 2 || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), c.want)) {
+			t.Errorf("%+v: got %d payments, %v", c, len(got), err)
+		}
+	}
 }

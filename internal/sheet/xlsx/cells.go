@@ -33,6 +33,8 @@ type Cell struct {
 	Zoned bool
 	// Merged is the text of a merged cell that covers this one. Time, Zoned and any Doubt are then that cell's too.
 	Merged string
+	// FromLeft says that the merged cell begins in another column.
+	FromLeft bool
 }
 
 // lastDay is the number of the last date that a spreadsheet can show, 31 December 9999.
@@ -136,7 +138,7 @@ func (e *examiner) spread(row int, text []string) {
 		for j, place := range e.places {
 			if cell, column := &e.cells[j], place+1; o.left <= column && column <= o.right && (row > o.top || column > o.left) {
 				cell.Merged, cell.Time, cell.Zoned = o.content.Merged, o.content.Time, o.content.Zoned
-				cell.Doubt = cmp.Or(cell.Doubt, o.content.Doubt)
+				cell.Doubt, cell.FromLeft = cmp.Or(cell.Doubt, o.content.Doubt), column > o.left
 			}
 		}
 	}
