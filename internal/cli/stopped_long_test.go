@@ -42,6 +42,7 @@ var stoppedNetworks = []stoppedNetwork{
 	{name: "v3", commit: "3c9c54b", format: 3},
 	{name: "v4", commit: "6cd1a65", format: 4},
 	{name: "v5", commit: "e175e0c4", format: 5},
+	{name: "v6", commit: "97f4dd51", format: 6},
 }
 
 func (n stoppedNetwork) archive() string {
@@ -182,7 +183,7 @@ func (u *upgrade) requireStored(n stoppedNetwork, facts stoppedFacts) {
 
 func TestEveryHarmToAnEarlierReleasesBackupIsFound(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"v1", "v2", "v3", "v4", "v5"} {
+	for _, name := range []string{"v1", "v2", "v3", "v4", "v5", "v6"} {
 		t.Run(name, func(t *testing.T) {
 			u, _ := unpack(t, name)
 			u.check(os.RemoveAll(u.path(".meridian/mars-1/data")))

@@ -58,6 +58,8 @@ type facts struct {
 
 	// Format5Replays is stored from format 5 on.
 	Format5Replays []ledger.Answer
+	// Format6 is stored from format 6 on.
+	Format6 *format6Facts
 }
 
 const fixtureToken ledger.TokenID = 7
@@ -130,6 +132,9 @@ func (w *World) facts(format ledger.Format) facts {
 	if format >= ledger.Format5 {
 		f.Format5Replays = append(w.sendFormat5(inSnapshot), w.sendFormat5(inLog)...)
 	}
+	if format >= ledger.Format6 {
+		f.Format6 = w.format6Facts(l)
+	}
 	for _, o := range w.openings {
 		f.Balances[o.Account], err = l.Balance(o.Account)
 		w.Must(err)
@@ -155,6 +160,7 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.recovered(Near)
 	w.storeFormat4(inSnapshot)
 	w.sendFormat5(inSnapshot)
+	w.storeFormat6(inSnapshot)
 	w.Must(w.command(Near, ledger.Control{Credit: entry.OnArrival}))
 	w.Wait(w.Submit(w.Bulk(Far, 4200)))
 	w.Converge()
@@ -179,6 +185,7 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.answersTo(fixtureAtomic("late wages"))
 	w.storeFormat4(inLog)
 	w.sendFormat5(inLog)
+	w.storeFormat6(inLog)
 	shown := w.facts(format)
 	m.CutPower()
 	shown.Digest = w.replayedDigest(m)
