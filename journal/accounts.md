@@ -74,7 +74,7 @@ Builds and another benchmark shared the cores during the last column, so go by i
 
 | Bytes a payment | Today | Floor | How the floor was found |
 |---|---|---|---|
-| Stamp, amount and memo | 2.04 | 2.04 | Taken as it is. At the brief's size the whole codec is within 3% of the entropy |
+| Stamp, amount and memo | 2.04 | 2.04 | Taken as it is. At the reference size the whole codec is within 3% of the entropy |
 | The two accounts | 3.67 | 3.56 | A counting model outside the repository, which names each account among those about as busy and remembers every payer's payees: 15.1 and 13.4 bits |
 | On a link | 5.72 | 5.60 | The target is 5.4 |
 | The index of statements, with models | 2.60 | 1.15 | The bits that say which blocks name each account, given how many do |
@@ -89,7 +89,7 @@ The index has real room. Most of it is the gaps between accounts that are named 
 A row's check first outlived a change to the row, so that damage stayed visible. Two damaged replicas then gave up their data where the outpost should have halted, which `sim.TestWithNoAgreeingMajorityTheOutpostHalts` showed.
 A change now moves any damage into the digest.
 
-## What it costs at the brief's size
+## What it costs at the reference size
 
 Two alternating runs beside the fourth release, busy. The newer code also has dated payments, credit on arrival and feeds' watches.
 

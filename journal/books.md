@@ -14,7 +14,7 @@ Figures are from `BenchmarkBooks` at 86b41089, three runs on 32 cores. Other ten
 | Group by account in the replica | Rejected: in bounded memory it takes a pass over the period for every few thousand accounts |
 | **Sweep the streams once, in order of time** | Chosen. The command line sorts by account in a temporary file, and checks that each account's entries lead to its closing balance |
 
-A sweep reads every outpost's entries, so a small bank in a large network pays for all of them. A real month at the brief's peak has a billion, and was not timed.
+A sweep reads every outpost's entries, so a small bank in a large network pays for all of them. A real month at the reference peak has a billion, and was not timed.
 An order of time needs 12 bytes for each account in the command line.
 
 The first feed left out entries beyond a gap, so live payments waited hours for a backlog. Jumping past the gap, as one account's feed does, would hide the entries inside it until they are final.

@@ -1,6 +1,6 @@
 # Accounts, tokens and payments in bulk
 
-A model wrote this entry, the code and the tests. Timings are from a sandbox of 32 cores that ran nothing else, in three rounds, unless they say otherwise. Its host took CPU from it in the second round.
+A model wrote this entry, the code and the tests. Timings are from a machine of 32 cores that ran nothing else, in three rounds, unless they say otherwise. Its host took CPU from it in the second round.
 
 ## Opening accounts
 

@@ -2,7 +2,7 @@
 
 A model ran these and wrote them up. **No cost stands clear of the noise.** Batches were 3% slower at the median in one series and 4% in another, and a sheet 4% and 9%, so a small cost is likely.
 Old and new ran in turns, old first, on a virtual machine with 32 AMD EPYC cores that ran nothing else, on a shared host. Every `bench` run was verified.
-The sheet and its commands are those of [the last round](bugs/costs.md#method), without the `verify`.
+The sheet and its commands are those of [the fourth release's timings](bugs/costs.md#method), without the `verify`.
 
 ## Beside 6cd1a65
 

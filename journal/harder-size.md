@@ -6,7 +6,7 @@ Written by a model.
 
 Does the harder size hold with three replicas an outpost, each on a machine of its own? That is 8 outposts, 20 million accounts,
 1.64 billion payments while Mars is dark, and 2,000 live payments a second in the catch-up. Both ends' leaders are killed, and a wiped replica is rebuilt.
-The targets are 1.08 times the floor, flat memory, and a run that verifies. On the same machines, does the brief's conjunction take 155 minutes or less?
+The targets are 1.08 times the floor, flat memory, and a run that verifies. On the same machines, does the reference conjunction take 155 minutes or less?
 
 One machine can't say. The 24 replicas need about 500 GB of disk, where it has 60, and each must make 3 million entries final a second, which takes about three cores.
 The smallest test bed is a machine for each replica, one for the emulator and one for the load and the checker.
@@ -17,7 +17,7 @@ Each machine had 8 virtual cores and 23 GiB of free disk, on shared hosts that w
 All ran at 60x with TLS, and without vaults, for lack of disk. The large networks had shares of 14% each, but 5% at Mars and 11% at Ceres. Half of their accounts were dormant,
 and their live payments shared requests (`--join`). Each column is one run.
 
-| | A rehearsal | The brief's size | The harder size, unpaced | The harder size |
+| | A rehearsal | The reference size | The harder size, unpaced | The harder size |
 |---|---|---|---|---|
 | Commit | 1cc7c3c | e6b2dca | e054caf | 89884c9 |
 | Dark payments, millions | 200 | 484 | 1,640 | 1,640 |
@@ -44,7 +44,7 @@ The wiped replica, at luna, fetched 18 GB in 228 s, and voted again after 346 s.
 
 - **The floor leaves out what else the link carries.** By calculation, 2,000 live payments a second take about 4% of it. In the link simulation, framing and repair take 5%. That is 1.09 before any fault.
 - **A short burst of loss costs a round trip.** At 60x, a host that pauses for 0.3 s loses 18 mission seconds. We infer such pauses from the loss that the sender reported. The groups in the burst wait 44 minutes for their top-up, and Mars takes in little of what lies behind them.
-  Finality at Mars stood still for about 45 minutes three times at the harder size, and twice at the brief's. The first time is after the return, while the sender can't know what has arrived.
+  Finality at Mars stood still for about 45 minutes three times at the harder size, and twice at the reference size. The first time is after the return, while the sender can't know what has arrived.
 - **Mars makes up such a wait slowly.** With 60,000 accounts it worked off 8 million entries a wall second, where the link brings 3.4. With 20 million accounts it did about 4, where the link brings 2.5.
   At real speed the link brings a sixtieth of that, so this cause belongs to the emulation.
 
@@ -86,7 +86,7 @@ channel with earth-1 returns, under peak load. Each column is one run, and both 
 ## The question that is left
 
 Does the harder size verify, with the real leaders of both ends killed? Do new payments show at Mars within a light time once their repairs can be read at once?
-And what does the brief's conjunction take with the release's code? One machine still can't hold the first, so the test bed is the same.
+And what does the reference conjunction take with the release's code? One machine still can't hold the first, so the test bed is the same.
 
 ## The verified run
 
@@ -109,4 +109,4 @@ The faults did not fall as planned.
 - The link returned five minutes later than we expected, probably because the benchmark waited for that replica. So our timed faults came at full backlog, before the return: a wipe at luna, and the kills of both ends' leaders. The wiped replica was rebuilt as the catch-up began.
 - Late in the catch-up we killed Mars's leader again, and wiped the full replica, which was rebuilt too. **Earth-1's leader was never killed in the catch-up itself.**
 
-The slow acknowledgements were not traced. The brief's conjunction was not repeated, for lack of time.
+The slow acknowledgements were not traced. The reference conjunction was not repeated, for lack of time.

@@ -42,7 +42,7 @@ We read `meridian_memory_held_bytes` every second. Caches begin to shrink once l
 | A conjunction of 20 million | 145 | 447 | Blocks 48, decoding 48, trainer 45, calls 42 |
 | A conjunction of 8 million, with 600,000 accounts and all habits | 27 | 446 | Sums 78, accounts 43, models 40, and those above |
 
-So at the brief's size no sample found a part being cut. In the last run the cache of blocks fell to its least.
+So at the reference size no sample found a part being cut. In the last run the cache of blocks fell to its least.
 A heap profile beside `capacity` agreed with the counts: blocks 47 MiB against 47, memtables 20 against 24, filters 17 against 14, and sums 9 against 9.
 
 We also built a program whose budget never lends, so that every part had only its least. Its `capacity` and its conjunction of 10 million passed the checker, with a catch-up of 1.06 times the floor.

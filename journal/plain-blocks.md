@@ -43,7 +43,7 @@ A trace showed the far end's measure of loss taking three minutes to rise to 94%
 
 ## A new credit's wait
 
-In the brief's conjunction on separate machines, `credits_excess_p99_s` was 225, against a limit of 180. We suspected bursts of loss, since each lost advice costs 40 s.
+In the reference conjunction on separate machines, `credits_excess_p99_s` was 225, against a limit of 180. We suspected bursts of loss, since each lost advice costs 40 s.
 But that sender logged no lost stripe to Mars, and `live_excess_p99_s` was 54 in the same stripes. Five advices in a row would have had to be lost.
 
 So the link is probably not the cause. Replicas at Earth and at Mars were slow to apply their logs while they took in each other's backlogs, and [an earlier trace](advices.md#where-a-new-credit-waits) found the tail there.

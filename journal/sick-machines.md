@@ -2,7 +2,7 @@
 
 A dead leader cost 70 ms, but a sick one was kept for as long as it sent heartbeats. On separate machines, a hung read or an unread
 stderr stopped all payments with `/readyz` at 200, and 300 ms of delay took the median from 16 ms to 1,200.
-[docs/performance.md](earlier-figures.md#one-sick-machine) has today's figures for each fault.
+[Earlier figures](earlier-figures.md#one-sick-machine) has the timings for each fault.
 
 ## What came before
 

@@ -112,7 +112,7 @@ The simulator keeps only 8 KiB of log for the vault, so a busy run's vault often
 
 ## At peak load
 
-A model added `cli.TestRestoreStormAtPeakLoad`, which is the restore storm at about 31,000 requests a wall second, against the brief's 24,000. It passed eight rounds that destroyed one, two and all three outposts,
+A model added `cli.TestRestoreStormAtPeakLoad`, which is the restore storm at about 31,000 requests a wall second, against the reference peak of 24,000. It passed eight rounds that destroyed one, two and all three outposts,
 half of them in blackouts: every answer from more than a second before a loss was replayed.
 
 ## Earlier lineages, and a quiet outpost's bytes

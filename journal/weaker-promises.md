@@ -33,7 +33,7 @@ A **choice** is a change that users gain from. A **bug** was written down in pla
 | 17 | A replica that missed the fourth release's vouch is overwritten | Bug, fixed | [K4](bugs/K4.md) |
 | 18 | A sheet that is cut inside its last amount is paid | Bug, fixed | [K3](bugs/K3.md) |
 | 19 | A rotation can succeed and leave the old keys in use | Bug, fixed | [K23](bugs/K23.md) |
-| 20 | A flood, or a million accounts, takes a replica past its memory | Bug, fixed in part | [The flood](bugs/K24.md) is fixed. A million wages now peak at 507 MiB against 545, in shorter runs than the first. Three million take 825 against 690, which is a known issue |
+| 20 | A flood, or a million accounts, takes a replica past its memory | Bug, fixed | [The flood](bugs/K24.md) is fixed. Runs with a million and with three million wages [now stay within their bounds](bugs/costs-of-format-6.md), though with smaller backlogs than the first |
 | 21 | While memory is short, one large request ends others' waiting reads | Bug, fixed in part | Memory stayed short after any large catch-up, and is now given back. During one, at a full replica, payments still outrank waits. That is a known issue |
 | 22 | Brief outages hold finality still, and a lesser link is slow by itself | Bug, fixed in part | [Brief outages](bugs/K51.md) are fixed. [The lesser link](bugs/K64.md) is a known issue |
 | 23 | A wrong plan holds up a one-way ring for three laps | Bug, fixed | [K55](bugs/K55.md) |

@@ -228,7 +228,7 @@ func newRestoreStorm(t *testing.T, network string, env ...string) *restoreStorm 
 
 func TestRestoreStorm(t *testing.T) { newRestoreStorm(t, threeOutposts).rounds() }
 
-// The brief's peak is 24,000 payments a wall second, at 60 times the speed.
+// The reference peak is 24,000 payments a wall second, at 60 times the speed.
 func TestRestoreStormAtPeakLoad(t *testing.T) {
 	s := newRestoreStorm(t, threeOutposts)
 	s.rows = 250

@@ -3,7 +3,7 @@
 **Found by** a model that checked the rewritten sender's tests ([two links](../two-links.md#the-changed-tests)). A model fixed it.
 
 **How it showed.** Beside a backlog, no new entry arrived once new entries would have taken over 55% of the link. From 35%, whole blocks arrived in a form that the far end could not read until the backlog had come.
-The brief asks that neither lane starves.
+The design requires that neither lane starves.
 
 **Cause.** The sender chose this, to make the backlog as quick as possible. An overloaded live lane dropped every piece, and blocks were made plain only by the repair lane, which had room for 35%.
 

@@ -11,11 +11,11 @@ With the vaults there was no cover.
 |---|---|
 | Drop the spending | An outpost that keeps its disks loses no acknowledged payment |
 | Keep it, with no cover | No balance goes negative |
-| Cover it | Nothing in the brief. The alarm `covered` lasts until the money is withdrawn again |
+| Cover it | None of the core promises. The alarm `covered` lasts until the money is withdrawn again |
 
 Refusing the restore would stop finality everywhere until an operator chose among the same three. It does refuse to give a vault up, unless it is told to.
 
 The other way is to spend no credit before its entry has arrived, which ends advices and costs Mars hours after each blackout. Even so, the payee's outpost can be lost with the payer's, after its spending has reached a third outpost that lacks the credit.
-Only waiting until every outpost holds a credit ends that. That is the round trip that the brief rules out.
+Only waiting until every outpost holds a credit ends that. That is the round trip that the design rules out.
 
 **Test.** `sim.TestKnownIssueRestoresCreateMoneyForASpentCredit`, which is expected to fail.

@@ -1,4 +1,4 @@
-# What the round of bug fixes costs
+# What the fourth release's bug fixes cost
 
 **Under steady load an acknowledgement takes about 55% longer:** 5.6 ms against 3.6 at p50, and 10.3 against 7.2 at p99.
 **A 100,000-row sheet takes nearly twice as long:** 1.46 s against 0.79. Capacity is 5% lower, which may be noise.

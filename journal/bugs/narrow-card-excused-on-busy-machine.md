@@ -8,7 +8,7 @@
 
 **Tests.** `health.TestANarrowCardIsNamedOnABusyMachine` and the busy case of `raftgroup.TestFollowerWithANarrowCardIsNamed` fail without it. The first replaces the marked test, which gave only a slow round trip, and that is still excused.
 
-`leads/saturated-leader-stays`, on two cores beside eight busy loops, showed its bug before and holds now, in one run of each.
+The tester's script for [a saturated leader](saturated-leader-stays.md), on two cores beside eight busy loops, showed its bug before and holds now, in one run of each.
 
 **Cost.** A few bytes in each heartbeat of format 4.
 

@@ -36,7 +36,7 @@ An old machine would have to start and vote within that time of the new one's la
 
 **Tests.** `TestOldMachineDoesNotVoteAtAnyStageOfAnUpgrade` has 54 cases, by stage, by how the peer returns and by what the old machine runs. `TestOldMachineElectsNoLogThatIsBehindWhatWasShown` and
 `TestALateHelloDoesNotClearAnOldMachine` hold the check's parts, and each of the three fails with its rule taken out. `TestMixedReleasesServeWithAnyOneDown` and `TestFiveReplicasAreUpgradedWithOneDown` hold the other side.
-In these a replica only acts as the third release. `upgrade/old-majority-on-the-third-release` runs the real one: with `CONTROL=1` or `2` it showed the loss before, and holds now.
+In these a replica only acts as the third release. A script outside this repository runs the real one. Its two control cases showed the loss before, and hold now.
 
 **Cost.** Until format 4, an outpost of three with one machine down stops when another restarts, until the first returns or an operator vouches. That brings back [a wait that we had removed](upgrade-after-step-back-waits.md).
 Two earlier scripts upgraded a replica while a peer was down, and now need a vouch there: see `upgrade-placement-not-kept.patch` and `move-with-step-back-unguarded.patch`.

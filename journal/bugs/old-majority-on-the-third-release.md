@@ -13,4 +13,4 @@ It could refuse to acknowledge what that peer lacks. Then one machine that is do
 
 In an outpost of three, the loss ends as soon as either of the two has this release. [With five it lasts longer](old-machine-in-five.md). A reboot of the old machine ends it too, and so does deleting the data that it kept.
 
-**Test.** `upgrade/old-majority-on-the-third-release` is expected to fail.
+**Test.** A script outside this repository, which was expected to fail.

@@ -1,6 +1,6 @@
 # A payment dated at the genesis stopped next week's sheet
 
-The script `clerk/weekly-sheet-wrongly-stopped`, which a tester, a model, wrote for [another bug](weekly-sheet-wrongly-stopped.md), showed this when it was run again. A week-old payment counted as one of the last five days.
+A script that a tester, a model, wrote for [another bug](weekly-sheet-wrongly-stopped.md), showed this when it was run again. A week-old payment counted as one of the last five days.
 
 ## Cause
 

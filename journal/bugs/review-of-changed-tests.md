@@ -60,7 +60,7 @@ Another model read every line that was removed or altered from 9b13d523 to cc595
 
 ### Looser, with a reason
 
-- **`link.TestNeitherLaneStarves…` and `TestTrafficThatOutrunsALink…`** ask for 0.6 of the link in order, where they asked for 0.9 and 0.8. The old figures were possible only by [starving new entries](K63.md), which the brief forbids. Both lanes together must still carry as much as before.
+- **`link.TestNeitherLaneStarves…` and `TestTrafficThatOutrunsALink…`** ask for 0.6 of the link in order, where they asked for 0.9 and 0.8. The old figures were possible only by [starving new entries](K63.md), which the design forbids. Both lanes together must still carry as much as before.
 - **The checker's `clock_in_doubt` (b1c3036d)** no longer counts as a key's answer. The old rule was wrong, since that outcome is `unavailable`. A new rule fails it for a key that was settled.
 - **The checker lets a closed account be frozen,** as format 6 does. Such an entry still needs a request behind it.
 - **`link.TestTheFirstReportsOfASlowLinkWriteOffNoShards`** excuses a group whose entries the far end has reported. Its shards are needless, so the old test was wrong.

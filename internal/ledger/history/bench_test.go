@@ -65,7 +65,7 @@ func perEntry(b *testing.B, name string, stage func(b *testing.B) int) {
 	})
 }
 
-// BenchmarkStages times the stages of a catch-up, each by itself. docs/performance.md has the figures.
+// BenchmarkStages times the stages of a catch-up, each by itself. journal/earlier-figures.md has the figures.
 func BenchmarkStages(b *testing.B) {
 	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: 60000, Outposts: 5})
 	view, counts := backlog(b, people), make([]entry.Number, people.Outposts())
