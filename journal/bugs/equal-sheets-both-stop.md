@@ -23,6 +23,8 @@ were run on separate processes, half of them with holders' tokens. In each, one 
 Reserving the first key alone would let two short sheets that differ both stop. Batches of 256 throughout don't help long sheets that differ, whose batches don't line up.
 Those may both stop, as may two runs on either side of the moment when a period ends. Both then give their keys up. [So does one that was interrupted](interrupted-long-sheets-block-each-other.md), when it is run again.
 
+That is a safe refusal, and breaks no promise: neither run pays, and either pays in full when it is run again. `payrun.TestRunsThatBothStopPayNothingAndEitherCanBeRunAgain` pins both cases.
+
 ## Cost
 
 Two more calls for a sheet's reservations, and up to 768 more keys looked up. A stopped run counts only the rows of its first batch as another's.

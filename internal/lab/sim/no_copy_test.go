@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
@@ -38,4 +39,24 @@ func TestKnownIssueARestoreOfAnOutpostThatIsOnlyDarkLosesItsPayments(t *testing.
 	w.Blackout(Far, false)
 	w.awaitServing(Far)
 	knowntest.ExpectFailure(t, w.payUnchecked(Far, b).Replayed, "the payment is lost, though the old site's vault has it")
+}
+
+// The deposed leader holds a payment whose retry the other two refuse. journal/bugs/remade-despite-refused-retry.md shows that nothing tells it from one that was acknowledged.
+func TestKnownIssueALastDiskPaysARequestWhoseRetryWasRefused(t *testing.T) {
+	longtest.Slow(t)
+	w := CalmWorld(t)
+	w.opened = nil
+	w.Blackout(Far, true)
+	payAll := func() *ledger.Batch {
+		return &ledger.Batch{Requests: []ledger.Request{w.Payment(entry.NewAccount(Far, 1), w.RichAccount(Near), poor)}}
+	}
+	rent := payAll()
+	deposed := w.depose(rent)
+	w.Require(w.payUnchecked(Far, payAll()).Outcome == ledger.Accepted, "the account was not emptied")
+	retry := w.payUnchecked(Far, rent)
+	w.Require(retry.Outcome == ledger.Refused, "the retry got %+v", retry)
+	w.rebuildFar(w.salvageLastDisk(deposed))
+	left := w.balanceOf(rent.Requests[0].From)
+	again := w.payUnchecked(Far, rent)
+	knowntest.ExpectFailure(t, again.Outcome != ledger.Accepted || !again.Replayed, "the restore made the refused payment, and left %+v", left)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -321,22 +322,79 @@ func TestARunThatFindsAnotherTakesNothingFromIt(t *testing.T) {
 	d.through(meddler{clockAhead: reservationPeriod}).expect("new", "one", row)
 }
 
-// Bob's sheet is Ann's without one row of her first batch, so his first batch ends with the row that begins her second.
-// Each takes one of the rows that they share, and is cut off before it can give anything up.
-func TestOfInterruptedLongSheetsThatDifferOneGivesWay(t *testing.T) {
-	d := newDesk(t)
-	var anns []string
+// longSheets gives two that differ. Bob's is Ann's without one row of her first batch, so his first batch ends with the row that begins her second.
+func (d *desk) longSheets() (anns, bobs []string, onlyAnns string) {
 	for i := range api.BatchPart + 1 {
 		anns = append(anns, fmt.Sprintf("r%d,a:1,a:9,0.01,Part %[1]d", i))
 	}
 	text := strings.ReplaceAll("reference,from,to,amount,memo\n"+strings.Join(anns, "\n"), "a:", d.net.Name(0)+":")
 	payments, _, err := sheet.Payments(strings.NewReader(text), d.net, sheet.Options{})
 	var rows []*Row
-	for _, p := range rig.Must(payments, err)(t) {
+	for _, p := range rig.Must(payments, err)(d.t) {
 		rows = append(rows, &Row{Payment: p, Status: New, memo: bareMemo(p.Memo)})
 	}
 	first := slices.Index(rows, reservations(groupAlike(rows))[0][0].owner)
-	bobs := slices.Delete(slices.Clone(anns), first, first+1)
+	return anns, slices.Delete(slices.Clone(anns), first, first+1), anns[first]
+}
+
+// Ann signs her first batch and then Bob his. Neither gives anything up until each has found the other.
+func TestRunsThatBothStopPayNothingAndEitherCanBeRunAgain(t *testing.T) {
+	longtest.Slow(t)
+	for name, bobAhead := range map[string]time.Duration{"long sheets that differ": 0, "one sheet as a period ends": reservationPeriod} {
+		for again, other := range map[string]string{"ann": "bob", "bob": "ann"} {
+			t.Run(name+", "+again, func(t *testing.T) {
+				d := newDesk(t)
+				const row = "r,a:1,a:9,1.00,Salary"
+				sheets := map[string][]string{"ann": {row}, "bob": {row}}
+				if bobAhead == 0 {
+					sheets["ann"], sheets["bob"], _ = d.longSheets()
+				}
+				// start lets a run go on to its first batch of reservations. It pauses before and after each such batch.
+				got := map[string]string{}
+				start := func(run string, ahead time.Duration) (step func() (struct{}, bool), finish func()) {
+					step, finish = iter.Pull(func(pause func(struct{}) bool) {
+						clerk := d.through(meddler{clockAhead: ahead})
+						home := clerk.outposts[0]
+						clerk.outposts[0] = markersVia{home, func(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+							pause(struct{}{})
+							defer pause(struct{}{})
+							return home.PayBatch(ctx, r)
+						}}
+						got[run] = clerk.pay(run, sheets[run]...)
+					})
+					step()
+					return step, finish
+				}
+				ann, finishAnn := start("ann", 0)
+				bob, finishBob := start("bob", bobAhead)
+				for range 2 {
+					ann()
+					bob()
+				}
+				finishAnn()
+				finishBob()
+				paid := func(outcomes string) int { return strings.Count(outcomes, "new") + strings.Count(outcomes, "replayed") }
+				for run := range sheets {
+					if paid(got[run]) > 0 || !strings.Contains(got[run], api.ReasonPossibleDuplicate) {
+						t.Fatalf("%s was not stopped: %.60s", run, got[run])
+					}
+				}
+				later := d.through(meddler{clockAhead: bobAhead})
+				if n := paid(later.pay(again, sheets[again]...)); n != len(sheets[again]) {
+					t.Errorf("run again, it paid %d of %d rows", n, len(sheets[again]))
+				}
+				if n := paid(later.pay(other, sheets[other]...)); n > 0 {
+					t.Errorf("the other then paid %d rows", n)
+				}
+			})
+		}
+	}
+}
+
+// Each takes one of the rows that they share, and is cut off before it can give anything up.
+func TestOfInterruptedLongSheetsThatDifferOneGivesWay(t *testing.T) {
+	d := newDesk(t)
+	anns, bobs, onlyAnns := d.longSheets()
 
 	// interrupted is a desk that calls before, sends one batch of reservations, and is cut off.
 	interrupted := func(before func()) *desk {
@@ -359,7 +417,7 @@ func TestOfInterruptedLongSheetsThatDifferOneGivesWay(t *testing.T) {
 	if paid := strings.Count(d.pay("bob", bobs...), "new"); paid != len(bobs) {
 		t.Errorf("Bob paid %d of %d rows", paid, len(bobs))
 	}
-	d.expect("new", "ann", anns[first])
+	d.expect("new", "ann", onlyAnns)
 }
 
 func TestARunThatGivesWayCancelsItsPaymentOnTheWay(t *testing.T) {
