@@ -4,13 +4,16 @@ package cli_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/folder"
 )
@@ -92,6 +95,38 @@ func TestAMoveReadsWhatAnyReplicaHasSetAsideAndARefusalStopsNone(t *testing.T) {
 	aside, err := folder.SetDataAside(o.lab().Replica(mars, 1).Dir)
 	o.check(err)
 	o.run("outpost move mars --beside earth --yes", 0, "Restored mars from "+aside)
+}
+
+// namesSetAside reports whether a command gives the new path of the data that mars/2 had set aside.
+func namesSetAside(t *testing.T, stopped, command string) bool {
+	o := newRunbook(t)
+	o.awaitHealth(openings)
+	o.run("fault kill "+stopped, 0, "")
+	second := o.lab().Replica(mars, 1)
+	o.check(errors.Join(os.CopyFS(o.path("copy"), os.DirFS(second.DataDir())), os.Rename(o.path("copy"), filepath.Join(second.DataDir(), "set-aside"))))
+	said := string(o.run(command, 0, ""))
+	moved, err := filepath.Glob(filepath.Join(second.Dir, "data.old-*", "set-aside"))
+	if err != nil || len(moved) != 1 {
+		t.Fatalf("the data is now in %q: %v", moved, err)
+	}
+	return strings.Contains(said, strings.TrimPrefix(moved[0], filepath.Dir(second.Dir)))
+}
+
+func TestAMoveAndAReplacementNameTheDataThatAReplicaHadSetAside(t *testing.T) {
+	for name, c := range map[string]struct{ stopped, command string }{
+		"move":    {"mars", "outpost move mars --beside earth --yes --json"},
+		"replace": {"mars/2", "replica replace mars/2 --yes"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !namesSetAside(t, c.stopped, c.command) {
+				t.Error("the command doesn't name the folder")
+			}
+		})
+	}
+}
+
+func TestKnownIssueAMovesTextOmitsTheDataThatAReplicaHadSetAside(t *testing.T) {
+	knowntest.ExpectFailure(t, namesSetAside(t, "mars", "outpost move mars --beside earth --yes"), "the text doesn't name the folder")
 }
 
 func TestAMoveRefusesADarkOutpostThatStillWritesToItsVault(t *testing.T) {

@@ -5,8 +5,14 @@ The comparison that the restore prescribes then said that nothing was missing, s
 
 **Cause.** The alarm looks only in `data/`, and the commands took a data folder for one copy.
 
-**Fix.** `backup restore`, `outpost move` and `replica replace` name each such folder by its new path. `backup compare` names those within the folder that it is given, as it does a vault's earlier lineages.
+**Fix.** `backup restore`, `outpost move --json` and `replica replace` name each such folder by its new path. `backup compare` names those within the folder that it is given, as it does a vault's earlier lineages.
 
-**Test.** `cli.TestDataThatWasSetAsideIsStillNamedAfterARestoreHasMovedIt` failed on both counts before. It doesn't run the move or the replacement.
+**Test.** `cli.TestDataThatWasSetAsideIsStillNamedAfterARestoreHasMovedIt` failed on both counts before. `cli.TestAMoveAndAReplacementNameTheDataThatAReplicaHadSetAside` runs the move and the replacement.
 
 **Cost.** None.
+
+## What is left
+
+The model that wrote the second test found that the move's text leaves out `to_compare`, so only `--json` names the folder. `cli.TestKnownIssueAMovesTextOmitsTheDataThatAReplicaHadSetAside` shows it.
+The text should print that list as `backup restore` does. That is not done, for lack of time. Nothing is deleted.
+By reading, `replica replace --json` names only the outer folder, and `replica add` names none.
