@@ -14,7 +14,7 @@ import (
 
 const (
 	// Live entries are copied while their stripes take under copiedShare of a link, or beside a backlog, while their load is under
-	// cheapLoad. The brief's load is 1%, and its copies then add a minute to a catch-up (journal/one-carrier.md).
+	// cheapLoad. The reference load is 1%, and its copies then add a minute to a catch-up (journal/one-carrier.md).
 	copiedShare, cheapLoad = 0.45, 0.03
 	// Each stream's part of a batch adds about marginShards to that load.
 	marginShards = 4

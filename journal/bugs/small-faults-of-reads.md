@@ -32,9 +32,9 @@ Testers, all models, noted these with no script. Each test here failed before it
 
 ## Not reproduced
 
-These were only read, and may be real.
+These may be real. A third, [a slow tail of openings](tail-of-openings-is-slow.md), was reproduced.
 
-| Lead | By reading |
+| Lead | What is known |
 |---|---|
-| A tail of 140,000 openings takes 30 s to replay, and bank tokens that are issued many at a time need retries | `NoteNumbered` still copies its list. Both cost only time |
+| Bank tokens that are issued many at a time need retries | One call's draft can replace another's. At one real replica, 160 tokens issued 16 at a time took 4.7 s, and none needed a retry. Calls at several replicas were not tried |
 | At each release, a feed reads every dated payment that its account was ever paid | Still so. It costs only time |
