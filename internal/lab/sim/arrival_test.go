@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -216,21 +217,17 @@ func TestNothingClearsDuringAClosing(t *testing.T) {
 	w.promiseTogether(Near, Far)
 	kept := w.payWage()
 	w.awaitWage()
-	w.Blackout(Near, true)
-	var late [][]byte
-	w.tap = func(id network.LinkID, datagram []byte) {
-		if id == (network.LinkID{From: Near, To: Far}) {
-			late = append(late, append([]byte(nil), datagram...))
-		}
-	}
-	lost := w.payWage()
-	w.Sim.Run(100 * ms)
-	w.destroy(Near)
-	w.tap = nil
-	w.Blackout(Near, false)
+	lost, late := w.loseNearWithAWageInFlight()
 	w.restore(Near, nil, ledger.Restore{})
 	w.awaitPromise(Far)
 	w.requireEarner(poor, 0)
+	w.requireLateWageDoesNotClear(lost, late)
+	w.Require(w.recovered(Near).Recovered == kept, "the late wage was kept")
+	w.spendWage()
+	w.requireCovered(0)
+}
+
+func (w *World) requireLateWageDoesNotClear(lost entry.Number, late [][]byte) {
 	l := w.inspect(w.Leader(Far))
 	w.Await(time.Minute, "far to accept the cut", func() bool { return l.Summary().Answer.Accepted != nil })
 	w.Blackout(Third, true)
@@ -241,9 +238,21 @@ func TestNothingClearsDuringAClosing(t *testing.T) {
 	w.pass(3 * time.Second)
 	w.requireEarner(poor, 0)
 	w.Blackout(Third, false)
-	w.Require(w.recovered(Near).Recovered == kept, "the late wage was kept")
-	w.spendWage()
-	w.requireCovered(0)
+}
+
+func (w *World) loseNearWithAWageInFlight() (lost entry.Number, late [][]byte) {
+	w.Blackout(Near, true)
+	w.tap = func(id network.LinkID, datagram []byte) {
+		if id == (network.LinkID{From: Near, To: Far}) {
+			late = append(late, bytes.Clone(datagram))
+		}
+	}
+	lost = w.payWage()
+	w.Sim.Run(100 * ms)
+	w.destroy(Near)
+	w.tap = nil
+	w.Blackout(Near, false)
+	return lost, late
 }
 
 // Third's entries are older than the wage, and far lacks them. An advice up to the wage would deny that they exist.
@@ -288,15 +297,7 @@ func TestALostSpenderCountsItsCreditsAgainBeforeItServes(t *testing.T) {
 			t.Run(fmt.Sprint(rule, backedUp), func(t *testing.T) {
 				w := format5World(t).onArrival()
 				w.promiseTogether(Near, Far)
-				w.payWage()
-				w.spendWage()
-				w.choose(Far, rule)
-				w.pass(2 * lightTime)
-				var backup *vfs.MemFS
-				if backedUp {
-					backup = w.backUp(Far)
-				}
-				w.destroy(Far)
+				backup := w.loseFarAfterSpending(rule, backedUp)
 				w.restore(Far, backup, ledger.Restore{})
 				w.requireFirstServed(0)
 				w.recovered(Far)
@@ -305,6 +306,19 @@ func TestALostSpenderCountsItsCreditsAgainBeforeItServes(t *testing.T) {
 			})
 		}
 	}
+}
+
+func (w *World) loseFarAfterSpending(rule string, backedUp bool) *vfs.MemFS {
+	w.payWage()
+	w.spendWage()
+	w.choose(Far, rule)
+	w.pass(2 * lightTime)
+	var backup *vfs.MemFS
+	if backedUp {
+		backup = w.backUp(Far)
+	}
+	w.destroy(Far)
+	return backup
 }
 
 // A restored outpost sums all that it holds, to find what it has spent.
@@ -400,6 +414,10 @@ func TestASpentCreditThatIsLostWithBothItsHoldersIsCovered(t *testing.T) {
 	w.pass(2 * lightTime)
 	w.darkenLink(Near, Third, true)
 	w.darkenLink(Far, Third, true)
+	w.requireLostWageIsCovered()
+}
+
+func (w *World) requireLostWageIsCovered() {
 	w.payWage()
 	w.awaitWage()
 	sent := w.tapFar(Third)
@@ -434,6 +452,14 @@ func TestATailThatSpentOnArrivalIsMadeAgainWithNoCover(t *testing.T) {
 	longtest.Slow(t)
 	w := format5World(t).onArrival()
 	w.promiseTogether(Near, Far)
+	disk := w.loseFarWithATailThatSpends()
+	w.restore(Far, disk, ledger.Restore{})
+	w.Require(w.recovered(Far).Remade == 1, "the debit was not made again")
+	w.requireEarner(0, wage)
+	w.requireCovered(0)
+}
+
+func (w *World) loseFarWithATailThatSpends() *vfs.MemFS {
 	w.payWage()
 	w.awaitWage()
 	w.Blackout(Far, true)
@@ -441,10 +467,7 @@ func TestATailThatSpentOnArrivalIsMadeAgainWithNoCover(t *testing.T) {
 	disk := w.salvageLastDisk(last)
 	w.destroy(Far)
 	w.Blackout(Far, false)
-	w.restore(Far, disk, ledger.Restore{})
-	w.Require(w.recovered(Far).Remade == 1, "the debit was not made again")
-	w.requireEarner(0, wage)
-	w.requireCovered(0)
+	return disk
 }
 
 // Far spends on an advice, and both payers are lost. With credit on arrival, their covers may be stamped after that advice.
