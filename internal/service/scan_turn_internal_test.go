@@ -110,3 +110,31 @@ func TestAStreamInLineEndsASecondAfterItsReplicasMajority(t *testing.T) {
 		}
 	})
 }
+
+// askedForMajority counts how often it is asked for its standing.
+type askedForMajority struct {
+	withMajority
+	looks *atomic.Int64
+}
+
+func (n askedForMajority) Standing() raftgroup.Status {
+	n.looks.Add(1)
+	return raftgroup.Status{HasMajority: true}
+}
+
+func TestASweepLooksForAMajorityOnlyWhileAStreamIsInLine(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		looks := new(atomic.Int64)
+		s := &service{shares: newShares(), node: askedForMajority{looks: looks}}
+		go s.sweep(ctx)
+		for _, inLine := range []bool{false, true} { // the first stream has its turn at once
+			turn := &scanTurn{caller: enterOn(s.shares, s.shares.uncounted(), 1, token.Holder, classStream)}
+			go func() { _ = turn.await(ctx) }() // a played call is not cancelled
+			if time.Sleep(time.Minute); (looks.Load() > 0) != inLine {
+				t.Errorf("a stream is in line: %v, and the sweeps looked %d times", inLine, looks.Load())
+			}
+		}
+	})
+}
