@@ -22,5 +22,5 @@ We also blamed this bug for a failure of a flood's test, which had [another caus
 
 **Cost.** While all places are taken, a crowd of new connections can displace open ones that have lagged for under a second.
 
-**What is left.** A flood that reconnects for each slow request looks like an honest crowd on slow lines, and shares the new connections' places with it.
+**What is left.** [A flood that reconnects](tokenless-flood-reconnects.md) for each slow request looks like an honest crowd on slow lines, and shares the new connections' places with it.
 With the least memory there are 128 places, which let in about 100 slow connections a second.

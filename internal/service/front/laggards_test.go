@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 )
 
@@ -166,4 +167,29 @@ func TestACrowdsSlowHandshakesDoNotCutEachOther(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueSlowHeadersOnNewConnectionsSlowOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := piped(t, func(*Call, *http.Request) {})
+		var flood sync.WaitGroup
+		for i := range time.Duration(2 * maxLaggards) {
+			flood.Go(func() {
+				time.Sleep(i * safeLag / 3 / maxLaggards)
+				for range 2 {
+					conn := listener.dial(t)
+					fmt.Fprint(conn, "GET / HTTP/1.1\r\n")
+					time.Sleep(safeLag * 2 / 3)
+					conn.Close()
+				}
+			})
+		}
+		time.Sleep(safeLag)
+		began := time.Now()
+		listener.dial(t).Close()
+		took := time.Since(began)
+		flood.Wait()
+		time.Sleep(5 * safeLag)
+		knowntest.ExpectFailure(t, took <= safeLag/5, "a new caller waited %v", took)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/memory"
 )
 
@@ -139,4 +140,24 @@ func TestIdleConnectionsGiveTheirMemoryBack(t *testing.T) {
 	if !h.open("new").Begin(Writing) || h.Used() != fewIdle {
 		t.Errorf("a new caller has no room, or makes it %d", h.Used())
 	}
+}
+
+func TestKnownIssueAFloodWithNoTokenCutsAPayerOnASlowLine(t *testing.T) {
+	const room = 200
+	outlasts := func(flood int) (open bool) {
+		synctest.Test(t, func(*testing.T) {
+			h := newHall(room)
+			h.open("payer")
+			time.Sleep(1500 * time.Millisecond) // its handshake and its token are still on their way
+			for range flood {
+				h.open("flood").Ask()
+			}
+			open = !slices.Contains(h.closed, "payer")
+		})
+		return open
+	}
+	if !outlasts(room - 1) {
+		t.Fatal("the payer was cut while there was room")
+	}
+	knowntest.ExpectFailure(t, outlasts(room), "the payer is cut before it can show its token")
 }
