@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -51,6 +52,9 @@ var zoneHours = map[string]int{
 	"z": 0, "utc": 0, "gmt": 0, "wet": 0, "west": 1, "bst": 1, "cet": 1, "cest": 2,
 	"edt": -4, "est": -5, "cdt": -5, "cst": -6, "mdt": -6, "mst": -7, "pdt": -7, "pst": -8,
 }
+
+// bareHour matches a number that is placed as an hour is, after "at" or alone before a zone. It must not pass for a year.
+var bareHour = regexp.MustCompile(`\bat\s*\d|\s\d+\s*(` + strings.Join(slices.Sorted(maps.Keys(zoneHours)), "|") + `)\b`)
 
 // writtenTime gives the time of day in a text in lower case, counted from the start of its date in UTC.
 func writtenTime(text string) (sinceMidnight time.Duration, found bool) {
@@ -125,7 +129,8 @@ func splitDate(text string) (d writtenDate) {
 
 // dateReadings gives the days that a text in lower case could mean. A month alone stands for its first day.
 func dateReadings(text string) (readings []time.Time) {
-	if len(timeOfDay.FindAllString(text, 2)) > 1 || unknownSign.MatchString(timeOfDay.ReplaceAllString(text, " ")) {
+	rest := timeOfDay.ReplaceAllString(text, ":")
+	if len(timeOfDay.FindAllString(text, 2)) > 1 || unknownSign.MatchString(rest) || bareHour.MatchString(rest) {
 		return nil
 	}
 	d := splitDate(text)
