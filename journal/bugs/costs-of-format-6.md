@@ -72,3 +72,13 @@ We infer that [K27's](K27.md) is the cause, since above about 700,000 paid accou
 | `bench capacity --outposts 1 --payments 12000000` | Million a second | 1.54, 1.58, 1.59 | 1.48, 1.54, 1.47 |
 | `bench conjunction --payments 20000000` | `catchup_over_floor` | 1.50, 1.43, 1.11 | 1.08, 1.32, 1.45 |
 | | `ack_p99_ms` | 17, 19, 18 | 14, 25, 20 |
+
+## A conjunction of 100 million payments, at 37188574
+
+Three runs of each commit, in turns. Every run verified, and both took about 450 MiB.
+
+| | e175e0c4 | 37188574 |
+|---|---|---|
+| Catch-up, over its floor | 1.423, 1.247, 1.203 | 1.232, 1.202, 1.213 |
+| Acknowledgements' p99, ms | 143, 68, 53 | 64, 43, 51 |
+| Restart, s | 1.29, 1.69, 0.73 | 1.65, 1.35, 1.19 |
