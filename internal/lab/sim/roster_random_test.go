@@ -87,7 +87,7 @@ func TestRandomJoinsAndLeaves(t *testing.T) {
 func TestRandomJoinsAndLeavesWithRestores(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	eachTenthSeed(t, joinAndLeaveWithRestores)
+	eachTenthSeed(t, func(t *testing.T, v Variant) { joinAndLeaveWithRestores(t, v) })
 }
 
 // journal/bugs/seeds-7283-and-7297.md says what these once showed.
@@ -102,10 +102,10 @@ func TestJoinsAndLeavesWithRestoresThatOnceFailed(t *testing.T) {
 	}
 }
 
-func joinAndLeaveWithRestores(t *testing.T, v Variant) {
+func joinAndLeaveWithRestores(t *testing.T, v Variant, prepare ...func(*World)) {
 	sim := loop.NewSim(v.Seed)
 	v.Dated, v.Shops = v.Seed%4 == 1, v.Seed%4 == 2
-	s, stop := beginLossesOn(t, v, sim, growingNetwork(sim, v, pick(sim, 1, 1, 3)))
+	s, stop := beginLossesOn(t, v, sim, growingNetwork(sim, v, pick(sim, 1, 1, 3)), prepare...)
 	s.furnish = s.users.begin
 	s.changeRoster(20 * time.Second)
 	var extra func(*Storm, *Machine) []Fault
