@@ -132,6 +132,18 @@ func TestAPageShowsItsOwnAccountsCreditsAsOfItsMoment(t *testing.T) {
 	Want(t, "in a later read", x.m.Row(Earth, AccountsEach+1).State, ledger.StateSpendable)
 }
 
+func TestACreditThatBecomesFinalDuringItsLookUpIsFinal(t *testing.T) {
+	x := newConjunction(t)
+	x.wages(300)
+	x.m.Step(x.e.Entries(AccountsEach + 1))
+	end := x.m.BeginRead(Account(Earth, 1), Earth, AccountsEach+1)
+	x.end(OpeningBalance + 300)
+	row, err := end()
+	Must(t, err)
+	Want(t, "the credit, which never cleared ahead", row.State, ledger.StateFinal)
+	Want(t, "its position", row.Position, x.m.Row(Earth, AccountsEach+1).Position)
+}
+
 func TestACreditIsIncomingUntilItCanBeSpentAndThenAnArrival(t *testing.T) {
 	x := newConjunction(t)
 	lists := func(list func(entry.Account, int) (ledger.Page, error)) func(int, ...entry.Amount) {

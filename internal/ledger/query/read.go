@@ -85,7 +85,12 @@ func (qs *Queries) PaymentByKey(payer entry.Account, key string) (Found, error) 
 func (qs *Queries) paymentAt(at moment, s entry.Outpost, n entry.Number) (Found, error) {
 	found, err := at.payment(s, n)
 	rows := []Row{found.Row}
-	err = cmp.Or(err, qs.markCleared(at, rows))
+	if err = cmp.Or(err, qs.markCleared(at, rows)); err == nil && rows[0].State != found.Row.State {
+		// It may be spendable only because it has become final since the moment.
+		if now := qs.current(); n <= now.tip.Counts[s] && now.closings.ID() == at.closings.ID() {
+			return now.payment(s, n)
+		}
+	}
 	found.Row = rows[0]
 	return found, err
 }
