@@ -58,7 +58,7 @@ type Entry struct {
 	ReleaseAt *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=release_at,json=releaseAt,proto3" json:"release_at,omitempty"`
 	// Set by the payee's home while a dated payment can't be spent, even if it is final.
 	Unreleased bool `protobuf:"varint,16,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
-	// A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
+	// A time by which the payee could spend it. It is never before the true moment, and usually under two minutes late. Only the
 	// payee's home sets it, in statements, GetBooks and GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
 	// An undated payment within one outpost can be spent as it is accepted, and has its accepted_at.
 	SpendableBy *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=spendable_by,json=spendableBy,proto3" json:"spendable_by,omitempty"`

@@ -397,7 +397,7 @@ class Entry:
     unreleased: bool = False
     """Set by the payee's home while a dated payment can't be spent, even if it is final."""
     spendable_by: Timestamp | None = None
-    """A time by which the payee could spend it. It is never before the true moment, and usually within a minute of it. Only the
+    """A time by which the payee could spend it. It is never before the true moment, and usually under two minutes late. Only the
     payee's home sets it, in statements, GetBooks and GetPayment. It is unset for a credit that could be spent before that outpost kept such times.
     An undated payment within one outpost can be spent as it is accepted, and has its accepted_at."""
     refund_of: str = ""
@@ -1114,7 +1114,7 @@ class OutpostStatusAdvice:
 @dataclass(kw_only=True, slots=True)
 class OutpostStatusAlarm:
     kind: str = ""
-    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "set_aside", "covered", "receiver", "slow_replica", "contact_plan", "overload" or "stalled"."""
+    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "set_aside", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
     detail: str = ""
     """Known only at the outpost itself, and given only to operators and auditors."""
 
