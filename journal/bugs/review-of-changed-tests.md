@@ -119,7 +119,7 @@ A model that wrote none of them read every change from 15d19ad6 to 81afa184 in a
   Mended: `arrival_silence_test.go` has each case in format 6, behind a silent outpost. Ran, with three planted bugs:
   - Clearing during a closing fails both versions of its test.
   - Serving before the credits are summed fails only two tests that start in format 5, whose restored outpost does run format 6. The new ones pass, since their closing ends the silence. So both sets must stay.
-  - Dropping `rereadTo`'s lead over the final history fails neither test of a choice during a backlog. Whether the old test caught that was not tried.
+  - Dropping `rereadTo`'s lead over the final history fails neither test of a choice during a backlog. Whether the old test caught that was not tried. `arriving.TestClearingKeepsAheadOfAStepThatMakesFurtherEntriesFinal`, added later, does.
 - **`advising.TestASnapshotMakesNoCopyOfTheTotals` (1be5c8b3)** is stricter about live memory, but dropped the limit on what a snapshot allocates. Mended: `TestASnapshotOfTheTotalsLeavesLittleGarbage` has the old limit. Ran: a planted buffer fails both.
 
 ### Looser, with a reason

@@ -177,3 +177,34 @@ func TestABacklogThatIsAboutToBeFinalIsLeftToTheFinalHistory(t *testing.T) {
 	b := mars.BalanceOf(miner)
 	Want(t, "what is available and final", [2]entry.Amount{b.Available, b.Final}, [2]entry.Amount{OpeningBalance + 107, OpeningBalance + 100})
 }
+
+// A step may make more entries final than it would otherwise reread, and must sum those first.
+func TestClearingKeepsAheadOfAStepThatMakesFurtherEntriesFinal(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	earth, mars, ceres := all[Earth], all[Mars], all[Ceres]
+	Must(t, mars.Control(ledger.Control{Credit: entry.OnArrival}))
+	Must(t, earth.Control(ledger.Control{Lead: new(time.Hour)}))
+	for range 100 {
+		earth.Request(wage(1))
+	}
+	earth.Tick(time.Minute)
+	mars.Hear(earth)
+	mars.Clock = mars.Clock.Add(2 * time.Hour)
+	ceres.Tick(2 * time.Hour)
+	short := func(step ledger.Step) {
+		step.Limit = 8
+		mars.Commit(step.Command(mars.Writes, mars.Clock), nil)
+	}
+	for range 2 {
+		short(ledger.Step{})
+	}
+	b := mars.BalanceOf(miner)
+	Want(t, "whether some wages have cleared, and none is final", b.Available > OpeningBalance && b.Available < OpeningBalance+100 && b.Final == OpeningBalance, true)
+	short(ceres.Watermark())
+	for range 20 {
+		b = mars.BalanceOf(miner)
+		Want(t, "what is available", b.Available, b.Final+b.Ahead.Unspent)
+		short(ledger.Step{})
+	}
+	Want(t, "what is available and final", [2]entry.Amount{b.Available, b.Final}, [2]entry.Amount{OpeningBalance + 100, OpeningBalance + 100})
+}
