@@ -9,4 +9,4 @@ A tester, a model, showed this on real processes. After a restore had covered a 
 **Test.** `requireSettled` in the simulator compares each outpost's accounts with the settlement, after every test of covers and every random restore. `sim.TestTwoRestoresCoverAPaymentWhoseCreditIsLost` failed with it before.
 
 **Covers and the deposit limit.** The tester suspected that covers ignore it, and they do. A cover can't be refused, since its money has been spent. It counts towards the limit, so later deposits are refused.
-`verify` had called a cover above the limit malformed, and no longer does. No test has a cover that large.
+`verify` had called a cover above the limit malformed, and no longer does. `check.TestACoverMayExceedWhatOneOutpostDeposits` fails without that change.

@@ -219,3 +219,16 @@ func TestACoverInItsPayeesOwnStreamCountsFromTheRestore(t *testing.T) {
 		}
 	}
 }
+
+// A cover can't be refused, so the limit on deposits doesn't bind it.
+func TestACoverMayExceedWhatOneOutpostDeposits(t *testing.T) {
+	c := New(network.Scaled(3, 3))
+	c.Closings = closing.Closings{{ID: 7, Cuts: []closing.Cut{{Count: 1, Opens: reborn, Covers: 1}}}}
+	rows := []row{
+		{0, entry.Entry{Stamp: 1, Kind: entry.Open, To: ann}}, {1, entry.Entry{Stamp: 1, Kind: entry.Open, To: cy}},
+		{0, entry.Entry{Stamp: 20, AcceptedAt: 20, Kind: entry.Cover, To: cy, Amount: entry.MaxAmount + 1}},
+	}
+	if _, err := c.Histories(t.Context(), []History{historyOf(0, len(rows), pack(rows))}); err != nil || len(c.Findings()) > 0 {
+		t.Errorf("got %v, %v", c.Findings(), err)
+	}
+}
