@@ -97,10 +97,12 @@ type restoreReport struct {
 	restoredTokens
 
 	source seenCopy
+	// dir is the restored replica's folder.
+	dir string
 }
 
 func newRestoreReport(r *folder.Replica, set *folder.Copies, choice copies.Choice) *restoreReport {
-	report := &restoreReport{Outpost: r.Network.Name(r.Home), Replica: r.Name(), Earlier: r.OldData()}
+	report := &restoreReport{Outpost: r.Network.Name(r.Home), Replica: r.Name(), Earlier: r.OldData(), dir: r.Dir}
 	// The vault keeps its earlier lineages for good, and the restores that left them behind have named them already.
 	late := slices.DeleteFunc(slices.Clone(choice.Earlier), func(name string) bool { return strings.HasPrefix(name, folder.VaultName+":") })
 	report.ToCompare = slices.DeleteFunc(slices.Concat(set.GivenUp, late), func(name string) bool { return name == r.DataDir || slices.Contains(report.Earlier, name) })
@@ -309,16 +311,21 @@ func (c *restoreBackupCommand) write(w io.Writer, r *folder.Replica, report *res
 	fmt.Fprintf(w, "Start %s, and the other replicas of %s with empty data folders.\n", r.Name(), report.Outpost)
 	report.write(w, report.Outpost)
 	fmt.Fprintln(w, "New accounts skip the numbers that lost ones may have had. Open one of those only for its old holder.")
+	report.writeOldData(w)
+}
+
+// writeOldData names each copy that may have payments which the restore did not keep.
+func (report *restoreReport) writeOldData(w io.Writer) {
 	if report.OldData != "" {
 		fmt.Fprintf(w, "Its old data is in %s. Once the restore has ended, list what only that has before you delete it:\n", report.OldData)
-		fmt.Fprintf(w, "  meridian backup compare %s --dir %s\n", shellQuote(report.OldData), shellQuote(r.Dir))
+		fmt.Fprintf(w, "  meridian backup compare %s --dir %s\n", shellQuote(report.OldData), shellQuote(report.dir))
 	}
 	for _, old := range report.Earlier {
 		fmt.Fprintf(w, "An earlier restore set %s aside. Compare that too.\n", old)
 	}
 	for _, name := range report.ToCompare {
 		fmt.Fprintf(w, "What only %s has was not kept. Once the restore has ended, write its payments as a sheet to pay again:\n", name)
-		fmt.Fprintf(w, "  meridian backup compare %s --dir %s --sheet FILE\n", shellQuote(name), shellQuote(r.Dir))
+		fmt.Fprintf(w, "  meridian backup compare %s --dir %s --sheet FILE\n", shellQuote(name), shellQuote(report.dir))
 	}
 }
 

@@ -86,6 +86,7 @@ func (r *rosterResult) write(w io.Writer) {
 	if r.Restore != nil {
 		fmt.Fprintf(w, "Restored %s from %s. It serves once every outpost has agreed where its old stream ends.\n", r.Outpost, r.Restore.source)
 		r.Restore.write(w, r.Outpost)
+		r.Restore.writeOldData(w)
 	} else {
 		fmt.Fprintln(w, r.describe(r.Outpost))
 	}

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/folder"
 )
@@ -114,8 +113,9 @@ func namesSetAside(t *testing.T, stopped, command string) bool {
 
 func TestAMoveAndAReplacementNameTheDataThatAReplicaHadSetAside(t *testing.T) {
 	for name, c := range map[string]struct{ stopped, command string }{
-		"move":    {"mars", "outpost move mars --beside earth --yes --json"},
-		"replace": {"mars/2", "replica replace mars/2 --yes"},
+		"move":         {"mars", "outpost move mars --beside earth --yes"},
+		"move as JSON": {"mars", "outpost move mars --beside earth --yes --json"},
+		"replace":      {"mars/2", "replica replace mars/2 --yes"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if !namesSetAside(t, c.stopped, c.command) {
@@ -123,10 +123,6 @@ func TestAMoveAndAReplacementNameTheDataThatAReplicaHadSetAside(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownIssueAMovesTextOmitsTheDataThatAReplicaHadSetAside(t *testing.T) {
-	knowntest.ExpectFailure(t, namesSetAside(t, "mars", "outpost move mars --beside earth --yes"), "the text doesn't name the folder")
 }
 
 func TestAMoveRefusesADarkOutpostThatStillWritesToItsVault(t *testing.T) {

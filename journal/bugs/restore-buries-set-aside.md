@@ -5,14 +5,20 @@ The comparison that the restore prescribes then said that nothing was missing, s
 
 **Cause.** The alarm looks only in `data/`, and the commands took a data folder for one copy.
 
-**Fix.** `backup restore`, `outpost move --json` and `replica replace` name each such folder by its new path. `backup compare` names those within the folder that it is given, as it does a vault's earlier lineages.
+**Fix.** `backup restore`, `outpost move` and `replica replace` name each such folder by its new path. `backup compare` names those within the folder that it is given, as it does a vault's earlier lineages.
 
 **Test.** `cli.TestDataThatWasSetAsideIsStillNamedAfterARestoreHasMovedIt` failed on both counts before. `cli.TestAMoveAndAReplacementNameTheDataThatAReplicaHadSetAside` runs the move and the replacement.
 
 **Cost.** None.
 
+## The move's text
+
+**Found by** the model that wrote the second test. The move had a text of its own, which left out `to_compare`, so only `--json` named the folder.
+
+**Fix.** The move and `backup restore` print their old data with one function. The move's text now also names the first replica's old data, and each copy that was discarded.
+
+**Test.** The case `move` of the second test. It was marked as a known issue, and failed, before.
+
 ## What is left
 
-The model that wrote the second test found that the move's text leaves out `to_compare`, so only `--json` names the folder. `cli.TestKnownIssueAMovesTextOmitsTheDataThatAReplicaHadSetAside` shows it.
-The text should print that list as `backup restore` does. That is not done, for lack of time. Nothing is deleted.
-By reading, `replica replace --json` names only the outer folder, and `replica add` names none.
+By reading, `replica replace --json` names only the outer folder, and `replica add` names none. Nothing is deleted.
