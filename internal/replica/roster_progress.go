@@ -30,17 +30,54 @@ func (p *rosterProgress) keepsTime(newcomer entry.Outpost) bool {
 // eclipses has the relays whose planned blackouts would cut a newcomer off, unless it has planned the same.
 // Its join would stop the finality that those plans were made to keep going.
 func (p *rosterProgress) eclipses(newcomer entry.Outpost) (relays entry.Outposts) {
-	for relay := range p.Roster.Current().All() {
-		for _, dark := range p.statuses[relay].Plans {
-			spans := func(own ledger.Plan) bool {
-				return own.Until >= dark.End && (own.Promised || dark.Start.Sub(own.PromiseAt) >= p.net.LightTime(newcomer, relay))
+	n := p.netWith(newcomer)
+	cuts := func(dark entry.Outposts) bool {
+		return dark != 0 && slices.Contains(contacts.CutOffBy(n, slices.Collect(dark.All())...), newcomer)
+	}
+	for _, dark := range p.darkTogether(newcomer) {
+		if !cuts(dark) {
+			continue
+		}
+		for o := range dark.All() { // one that only happens to be dark too is no relay
+			if rest := dark &^ (1 << o); cuts(rest) {
+				dark = rest
 			}
-			if dark.End > p.Reading && !slices.ContainsFunc(p.statuses[newcomer].Plans, spans) && slices.Contains(contacts.CutOffBy(p.netWith(newcomer), relay), newcomer) {
-				relays |= 1 << relay
+		}
+		relays |= dark
+	}
+	return relays
+}
+
+// darkTogether lists each set of members that plan to be dark at one moment, from now on.
+// It leaves out the blackouts that a newcomer has planned too.
+func (p *rosterProgress) darkTogether(newcomer entry.Outpost) (sets []entry.Outposts) {
+	type blackout struct {
+		of entry.Outpost
+		ledger.Plan
+	}
+	var blackouts []blackout
+	var moments []entry.Time
+	for o := range p.Roster.Current().All() {
+		for _, dark := range p.statuses[o].Plans {
+			spans := func(own ledger.Plan) bool {
+				return own.Until >= dark.End && (own.Promised || dark.Start.Sub(own.PromiseAt) >= p.net.LightTime(newcomer, o))
+			}
+			if dark.End > p.Reading && !slices.ContainsFunc(p.statuses[newcomer].Plans, spans) {
+				blackouts, moments = append(blackouts, blackout{o, dark}), append(moments, dark.Start, dark.End)
 			}
 		}
 	}
-	return relays
+	for _, moment := range moments {
+		var dark entry.Outposts
+		for _, b := range blackouts {
+			if b.Start <= moment && moment < b.End {
+				dark |= 1 << b.of
+			}
+		}
+		sets = append(sets, dark)
+	}
+	slices.Sort(sets)
+	return slices.Compact(sets)
 }
 
 // netWith leaves out the links of the other outposts that have not joined, since they may never run.

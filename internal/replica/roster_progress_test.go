@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/roster"
@@ -33,8 +32,35 @@ func TestAnOutpostThatHasNotJoinedIsNoSecondRelay(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTwoDarkRelaysEachCountAsAWayRoundTheOther(t *testing.T) {
-	p, mars, juno, vesta := behindTwoRelays()
-	p.statuses[juno].Plans, p.Roster.Vacant = p.statuses[mars].Plans, 1<<vesta
-	knowntest.ExpectFailure(t, p.eclipses(vesta) != 0, "the relays %b hold the join back", p.eclipses(vesta))
+func TestAJoinWaitsOnlyIfEveryRelayIsDarkAtOnce(t *testing.T) {
+	const luna, mars, juno, vesta = 1, 3, 4, 5
+	hours := func(from, to time.Duration) []ledger.Plan {
+		return []ledger.Plan{ledger.NewPlan(entry.Time(from*time.Hour), (to-from)*time.Hour, ledger.DefaultNotice, 0)}
+	}
+	type plans = map[entry.Outpost][]ledger.Plan
+	const both = 1<<mars | 1<<juno
+	for name, c := range map[string]struct {
+		plans
+		now  time.Duration
+		want entry.Outposts
+	}{
+		"the same blackout":             {plans{mars: hours(1, 5), juno: hours(1, 5)}, 0, both},
+		"overlapping blackouts":         {plans{mars: hours(1, 5), juno: hours(3, 8)}, 0, both},
+		"during the overlap":            {plans{mars: hours(1, 5), juno: hours(3, 8)}, 4, both},
+		"after the overlap":             {plans{mars: hours(1, 5), juno: hours(3, 8)}, 5, 0},
+		"one after the other":           {plans{mars: hours(1, 5), juno: hours(6, 8)}, 0, 0},
+		"a bystander and one relay":     {plans{mars: hours(1, 5), luna: hours(1, 5)}, 0, 0},
+		"a bystander and both relays":   {plans{mars: hours(1, 5), juno: hours(1, 5), luna: hours(1, 5)}, 0, both},
+		"the newcomer plans either one": {plans{mars: hours(1, 5), juno: hours(3, 8), vesta: hours(1, 5)}, 0, 0},
+		"the newcomer plans too little": {plans{mars: hours(1, 5), juno: hours(3, 8), vesta: hours(1, 4)}, 0, both},
+	} {
+		p, _, _, _ := behindTwoRelays()
+		p.Roster.Vacant, p.Reading = 1<<vesta, entry.Time(c.now*time.Hour)
+		for o, planned := range c.plans {
+			p.statuses[o].Plans = planned
+		}
+		if got := p.eclipses(vesta); got != c.want {
+			t.Errorf("%s: the relays %b hold the join back, want %b", name, got, c.want)
+		}
+	}
 }

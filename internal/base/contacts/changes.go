@@ -58,11 +58,11 @@ func (p *Plan) RunsOut() entry.Time {
 	return Forever
 }
 
-// CutOffBy lists the outposts that one outpost's blackout parts from the largest group of the others.
-func CutOffBy(n *network.Network, dark entry.Outpost) (cut []entry.Outpost) {
+// CutOffBy lists the outposts that a blackout of some outposts parts from the largest group of the others.
+func CutOffBy(n *network.Network, dark ...entry.Outpost) (cut []entry.Outpost) {
 	var f Forecast
 	for _, l := range n.Links {
-		if l.From != dark && l.To != dark {
+		if !slices.Contains(dark, l.From) && !slices.Contains(dark, l.To) {
 			f.Links = append(f.Links, l)
 		}
 	}
@@ -74,11 +74,11 @@ func CutOffBy(n *network.Network, dark entry.Outpost) (cut []entry.Outpost) {
 	for o := range n.Active().All() {
 		var apart []entry.Outpost
 		for other := range n.Active().All() {
-			if other != dark && max(from[o][other].Arrival, from[other][o].Arrival) == Forever {
+			if !slices.Contains(dark, other) && max(from[o][other].Arrival, from[other][o].Arrival) == Forever {
 				apart = append(apart, other)
 			}
 		}
-		if o != dark && (first || len(apart) < len(cut)) {
+		if !slices.Contains(dark, o) && (first || len(apart) < len(cut)) {
 			cut, first = apart, false
 		}
 	}
