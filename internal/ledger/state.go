@@ -17,7 +17,7 @@ import (
 //
 // State that is new in format 5 belongs in a part instead.
 //
-// Its slices are replaced and never changed in place, so it is safe to share.
+// Its slices are replaced or appended to, and never changed in place, so it is safe to share.
 type smallState struct {
 	order.Stamps
 	money.Totals

@@ -1,8 +1,6 @@
 package recovery
 
 import (
-	"slices"
-
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 )
@@ -68,10 +66,10 @@ func (s *TailState) Mark(body []byte) {
 	}
 }
 
-// NoteNumbered follows the choice of an account's number.
+// NoteNumbered follows the choice of an account's number. The list only grows, so a copy of the state can be stored while later commands run.
 func (s *TailState) NoteNumbered(id entry.Account) {
 	if s.Noting {
-		s.Numbered = append(slices.Clip(s.Numbered), id)
+		s.Numbered = append(s.Numbered, id)
 	}
 }
 

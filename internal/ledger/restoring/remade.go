@@ -27,7 +27,7 @@ func NewRemade(home entry.Outpost, closings closing.Closings, shared entry.Numbe
 // Has reports whether the stream goes on with the copy's next entry, perhaps after covers. Once it doesn't, it has no later one either.
 func (r *Remade) Has(was entry.Entry, read func(entry.ID) (entry.Entry, error)) (bool, error) {
 	p := &r.place
-	p.Entries, p.Numbered = append(p.Entries, was), []entry.Account{was.To} // a copy doesn't say which openings left their numbers to the outpost
+	p.Entries, p.numbered = append(p.Entries, was), map[entry.Account]bool{was.To: true} // a copy doesn't say which openings left their numbers to the outpost
 	for p.held < len(p.Entries) {
 		e, err := read(p.closings.Name(p.home, p.last+1))
 		if err != nil || e != p.nextAs(&e) && (e.Kind != entry.Cover || was.Kind == entry.Cover) {

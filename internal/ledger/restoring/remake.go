@@ -20,6 +20,8 @@ type tailPlace struct {
 	// moves leads their keys past the covers that lie before or among them. split is the first that lies among them, or 0.
 	moves recovery.Drops
 	split entry.Number
+	// numbered has the accounts of Tail.Numbered.
+	numbered map[entry.Account]bool
 	// renumbered gives the new numbers of the accounts whose openings have been made again.
 	renumbered map[entry.Account]entry.Account
 	// ids names the held entries of home's stream, as closings does.
@@ -31,7 +33,7 @@ type tailPlace struct {
 // next is the tail's next entry as it is made again. If that is an opening which needs a new number, it names no account.
 func (p *tailPlace) next() entry.Entry {
 	e := p.Entries[p.held]
-	if e.Kind == entry.Open && slices.Contains(p.Numbered, e.To) {
+	if e.Kind == entry.Open && p.numbered[e.To] {
 		e.To = entry.NewAccount(e.To.Home(), 0)
 	}
 	if fields := e.Extras.Fields(); e.Kind == entry.Release { // the payments that it reached may get later stamps
@@ -72,6 +74,10 @@ func (p *tailPlace) goesOn(count entry.Number) bool {
 // place finds the tail's entries among the own stream's first count, be it under their own ids or as an earlier life made them again.
 func (rc *Restorer) place(t *recovery.Tail, count entry.Number) (*tailPlace, error) {
 	p := &tailPlace{Tail: t, last: t.After, renumbered: map[entry.Account]entry.Account{}, home: rc.Home, closings: rc.State.Closings}
+	p.numbered = make(map[entry.Account]bool, len(t.Numbered))
+	for _, id := range t.Numbered {
+		p.numbered[id] = true
+	}
 	for p.held < len(t.Entries) && p.last < count {
 		entries, err := rc.Streams.View.Read(rc.Home, p.last+1)
 		if err != nil || len(entries) == 0 {
