@@ -18,12 +18,13 @@ func TestAPayDateIsJudgedByTheDayThatItsCellStores(t *testing.T) {
 	custom := func(code string) func(testBook, int) { return func(b testBook, _ int) { b.format("F6", code) } }
 	for name, c := range map[string]struct {
 		show   func(b testBook, day int)
-		hidden bool
+		unread bool // as it is shown, so it stops the sheet on any day
 	}{
 		"a short date":    {show: builtIn(14)},
-		"a Japanese era":  {show: custom("[$-411]e.m.d")},
-		"an hour":         {show: custom("d mmm hh")},
-		"a hiding format": {show: custom(";;;"), hidden: true},
+		"a Japanese era":  {show: custom("[$-411]e.m.d"), unread: true},
+		"an hour":         {show: custom("d mmm hh"), unread: true},
+		"a month":         {show: custom("mmmm yyyy")},
+		"a hiding format": {show: custom(";;;"), unread: true},
 		"a country's own format, from 1904": {show: func(b testBook, day int) {
 			b.must(b.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: new(true)}))
 			b.number("F6", fmt.Sprint(day-from1904))
@@ -33,7 +34,7 @@ func TestAPayDateIsJudgedByTheDayThatItsCellStores(t *testing.T) {
 			b.text("F6", "")
 			b.merge("F5:F6")
 			b.number("F5", fmt.Sprint(day))
-			b.format("F5", "d mmm hh")
+			b.format("F5", "mmmm yyyy")
 		}},
 	} {
 		for day, hasCome := range map[int]bool{march2: true, march25: false} {
@@ -42,7 +43,7 @@ func TestAPayDateIsJudgedByTheDayThatItsCellStores(t *testing.T) {
 			b.number("F6", fmt.Sprint(day))
 			c.show(b, day)
 			got, _, err := Payments(b.saved(), network.Reference(), Options{Now: march10})
-			if pays := hasCome && !c.hidden; pays && len(got) != 2 || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), "pay_date")) {
+			if pays := hasCome && !c.unread; pays && len(got) != 2 || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), "pay_date")) {
 				t.Errorf("%s, day %d: got %d payments, %v", name, day, len(got), err)
 			}
 		}

@@ -11,3 +11,5 @@
 **Test.** `sheet.TestNoPartOfAPayDateIsDropped` has the four cells, and failed on each before the fix.
 
 **Cost.** `9 March 2027 UTC` stops a sheet too, since 2027 could be a time. `2027-03-09 UTC` is still read.
+
+This fix left holes, and has been [replaced by a list of layouts](pay-date-dotted-hour-taken-for-year.md).
