@@ -42,6 +42,8 @@ type record struct {
 	err   error
 	// unclear is a problem unless the row is a spare one.
 	unclear error
+	// covered is a problem unless the row is a spare one or a total, whose label may be merged across several columns.
+	covered error
 	// doubt is a second reading of the row, which a control total can rule out.
 	doubt error
 	// unknown says, by place, why cells of columns that are not read may hold more than their text.
@@ -147,6 +149,8 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 		case err != nil:
 		case t.isTotal(r.cells, cells):
 			err = t.totals.claim(r.row, cells[t.amount])
+		case r.covered != nil:
+			err = r.covered
 		case saysOnlyTotal(cells[0]) && accountShape.MatchString(cells[t.account]):
 			err = errFilledTotal
 		case strings.HasPrefix(r.cells[0], "#") && !numberSign.MatchString(r.cells[0]):

@@ -106,6 +106,9 @@ func (w *worksheet) records(yield func(record) bool) {
 		for i, cell := range row.Cells[read:] {
 			others[places[read+i]] = cell
 		}
+		if row.Aside != "" {
+			r.covered = fmt.Errorf("%.80q is under no heading, and is merged across this row; give its column one, or unmerge the cells", row.Aside)
+		}
 		for i, cell := range row.Cells[:read] {
 			switch {
 			case w.columns[i] == "release_at" && !cell.Time.IsZero() && !cell.Zoned && w.places[i] < len(row.Text):
@@ -125,6 +128,9 @@ func (w *worksheet) records(yield func(record) bool) {
 			}
 			if cell.Doubt != nil && r.err == nil {
 				r.err = fmt.Errorf("%q %w", w.columns[i], cell.Doubt)
+			}
+			if cell.Merged != "" && r.covered == nil {
+				r.covered = fmt.Errorf("%q is covered by a merged cell, so it is not clear whether %.80q is meant for it; unmerge the cells", w.columns[i], cell.Merged)
 			}
 			// White headings may have their background from a table's style, whose header is not looked at.
 			if cell.Unclear != nil && r.unclear == nil && (r.row > w.row || !errors.Is(cell.Unclear, xlsx.ErrFaint)) {

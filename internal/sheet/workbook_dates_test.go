@@ -115,3 +115,28 @@ func TestAMergedCellCountsInEveryRowThatItCovers(t *testing.T) {
 		}
 	}
 }
+
+func TestACellThatIsReadIsNotEmptyForBeingMergedFromTheLeft(t *testing.T) {
+	for _, heading := range []string{"release_at", "payee_name", "original_key"} {
+		expectRefusal(t, func(b testBook) {
+			b.text("F3", "period_end")
+			b.text("G3", heading)
+			b.text("F6", "2064-04-08")
+			b.merge("F6:G6")
+		}, fmt.Sprintf("row 6: %q is covered by a merged cell", heading))
+	}
+	expectPayroll(t, "an empty merged cell", func(b testBook) { b.text("F3", "release_at"); b.merge("E6:F6") })
+
+	b := newBook(t)
+	b.fill(firstSheet, []any{"Account", "Department", "Name", "Balance"}, []any{"luna:4", "Depot", nil, 5})
+	b.merge("B2:C2")
+	if got, _, err := Accounts(b.saved(), network.Reference(), Options{}); !strings.Contains(fmt.Sprint(err), `row 2: "name" is covered by a merged cell`) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+func TestANoteThatIsMergedDownPastTheHeaderIsUnderNoHeading(t *testing.T) {
+	expectRefusal(t, func(b testBook) { b.text("G1", "Do not pay"); b.merge("G1:G4") }, `row 4: "Do not pay" is under no heading`)
+	expectPayroll(t, "a note beside the header", func(b testBook) { b.text("G1", "March"); b.merge("G1:G3") })
+	expectPayroll(t, "a wide last memo", func(b testBook) { b.merge("E4:G4") })
+}

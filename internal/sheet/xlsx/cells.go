@@ -144,6 +144,16 @@ func (e *examiner) spread(row int, text []string) {
 	}
 }
 
+// aside gives Row.Aside for the row that was examined last.
+func (e *examiner) aside() string {
+	for i := range e.current {
+		if o := &e.current[i]; o.content.Merged != "" && !slices.ContainsFunc(e.places, func(place int) bool { return place+1 >= o.left }) {
+			return o.content.Merged
+		}
+	}
+	return ""
+}
+
 func notSeen(how error) error {
 	return fmt.Errorf("%w, so it is not clear whether it counts; make it plainly visible, or delete it", how)
 }

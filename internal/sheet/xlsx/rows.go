@@ -20,6 +20,8 @@ type Row struct {
 	Number int
 	Text   []string // of each cell up to the last that has any, as it is shown
 	Cells  []Cell   // of the columns that were asked for
+	// Aside is the text of a merged cell that begins to the right of those columns, and covers the row.
+	Aside string
 }
 
 // Texts gives every row from the first, with only its text.
@@ -69,6 +71,7 @@ func (w Worksheet) Rows(columns []int) iter.Seq2[Row, error] {
 			if last = r; bad == nil {
 				bad = e.noteSpills(&stored)
 				r.Cells = e.examine(&stored, r.Text)
+				r.Aside = e.aside()
 			}
 			if !yield(r, bad) || bad != nil {
 				return
