@@ -63,10 +63,8 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 		return fmt.Errorf("%w\nNothing was sent; run the same command again when that is put right", err)
 	}
 	rows, err := f.read(ctx, env, run, options)
-	if unanswered(err) || errors.Is(err, context.Canceled) {
-		return &exitError{exitUnsettled, rejectSheet(env, f.File, "Nothing was sent this time. Run the same command again, with the same run name", err)}
-	} else if err != nil {
-		return rejectSheet(env, f.File, "Nothing was paid", err)
+	if err != nil {
+		return rejectUnsentSheet(env, f.File, "Nothing was paid", "Run the same command again, with the same run name", err)
 	}
 	if err := reportPayersOutages(ctx, env, run, rows); err != nil {
 		return err

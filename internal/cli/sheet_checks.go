@@ -79,6 +79,14 @@ func readSheet[Row any](ctx context.Context, env *Env, path string, read func(io
 	return rows, nil
 }
 
+// rejectUnsentSheet is rejectSheet for a command that may be a repeat. If it was only kept from reading the sheet, it can't speak for earlier runs.
+func rejectUnsentSheet(env *Env, path, effect, repeat string, cause error) error {
+	if unanswered(cause) || errors.Is(cause, context.Canceled) {
+		return &exitError{exitUnsettled, rejectSheet(env, path, "Nothing was sent this time. "+repeat, cause)}
+	}
+	return rejectSheet(env, path, effect, cause)
+}
+
 // rejectSheet reports a sheet that can't be used, and what that means.
 func rejectSheet(env *Env, path, effect string, cause error) error {
 	err := fmt.Errorf("%s: %w\n%s", path, cause, effect)

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/api"
+)
+
+// The command may be a repeat of one that had sent the whole sheet.
+func TestAnInterruptedSheetDoesNotDenyWhatAnEarlierRunDid(t *testing.T) {
+	open, issue := &openCommand{}, &issueCommand{}
+	open.File, open.Balance = "-", "0"
+	issue.File, issue.Role, issue.Out = "-", api.RoleHolder, "tokens.csv"
+	stalled, feed := io.Pipe()
+	defer feed.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	for name, run := range map[string]func(context.Context, *Env) error{"account open": open.openFile, "token issue": issue.issueFile} {
+		env := &Env{Stdin: stalled, location: &api.Location{}}
+		env.API = []string{"never called"}
+		err := run(ctx, env)
+		if exit, ok := errors.AsType[*exitError](err); !ok || exit.code != exitUnsettled || !strings.Contains(err.Error(), "Nothing was sent this time. Run the same command again") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
