@@ -19,3 +19,8 @@ Only operators and gateways may send one. A holder could otherwise pay a cent un
 On real processes, `cli.TestASheetOfLostPaymentsLeavesAnAtomicBatchToItsSender` used to expect `key_reused`, and `cli.TestARunKnowsItsRowsThatWerePaidAgainAfterARestore` has the waits.
 
 **Cost.** One field of a batch, and one flag in format 6. A sheet that is written or paid before the outpost is in format 6 behaves as before.
+
+## What is left
+
+The mask of a holder's or a bank's token is ignored, for the reason above. If such a token pays the sheet, the sender's retry still gets `key_reused`, whose message names the payment. Nothing is paid twice.
+Taking those masks would let a cent pass for a whole order, which is worse, so it was not tried. `payrun.TestKnownIssueALostRowThatAHolderPaysNoLongerMatchesItsRequest` shows it with a holder's token, beside a gateway's that works.

@@ -6,4 +6,6 @@
 
 **Cause.** That release stored nothing when it cancelled a key which had a refusal. Its data is the same whether or not the key was cancelled, so no fix can tell.
 
-**What was done.** The changelog has the step: delete such rows, or cancel their keys again once the outpost is upgraded. The tester showed that the second works. No test in the repository runs the old program for this.
+**What was done.** The changelog has the step: delete such rows, or cancel their keys again once the outpost is upgraded. The tester showed that the second works.
+
+**Test.** `payrun.TestKnownIssueTheFifthReleaseKeptNoCancellationOfARefusedRow` logs the cancellation as that release did, with its one key. It does not run the old program.
