@@ -6,7 +6,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"meridian.example/meridian/internal/base/words"
 )
 
 // A pay date is read only if the whole cell fits a known layout, so no part of it is passed over. Texts are as plainCell gives them.
@@ -14,6 +17,10 @@ import (
 // objectToDate says what is wrong with a pay date, unless it has come in every reading. 01/02/2027 has two.
 func objectToDate(cell string, now func() time.Time) string {
 	const ahead, advice = "a date that may still be ahead", " (write it like 2027-03-31)"
+	// A program's sheet may have another timestamp in every row, and trying the layouts takes 30 times as long.
+	if t, err := words.ParseTime(cell); err == nil && t.Year() >= firstYear && !t.After(now()) {
+		return ""
+	}
 	date, sinceMidnight, timed := cutTimeOfDay(anyDash.ReplaceAllString(cell, "-"))
 	days := dateReadings(date, timed)
 	hasCome := func(day time.Time) bool { return !day.Add(sinceMidnight).After(now()) }
@@ -41,7 +48,7 @@ var layoutParts = strings.NewReplacer(
 )
 
 // dateLayouts are the ways of writing a day, or a month alone. Each that fits a text gives a reading.
-var dateLayouts = func() (compiled []*regexp.Regexp) {
+var dateLayouts = sync.OnceValue(func() (compiled []*regexp.Regexp) {
 	layouts := []string{
 		`{d}{th}(?: of| de)?{gap}{word}(?: de)?{gap}{yyyy}`, `{english}{gap}{d}{th}(?:[-/ ]|[.,] ?){yyyy}`, `{yyyy}{gap}{word}{gap}{d}`,
 		`{d}{th}\.? {word} ['’]?{yy}`, `{d}{english}{yy}`, `{yy}{english}{dd}`,
@@ -59,7 +66,7 @@ var dateLayouts = func() (compiled []*regexp.Regexp) {
 		compiled = append(compiled, regexp.MustCompile(`^`+layoutParts.Replace(layout)+`(?: ?г)?\.?$`))
 	}
 	return compiled
-}()
+})
 
 const weekday = `(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs?)?|fri|sat(?:ur)?|sun)(?:day)?|(?:mon|diens|donners|frei|sams|sonn)tag|mittwoch|` +
 	`(?:lun|mar|mercre|jeu|vendre|same)di|dimanche|lunes|martes|miércoles|jueves|viernes|sábado|domingo|[月火水木金土日]曜日)`
@@ -76,7 +83,7 @@ func dateReadings(text string, timed bool) (days []time.Time) {
 		return serial
 	}
 	date := withWeekday.ReplaceAllString(text, "$1$2")
-	for _, layout := range dateLayouts {
+	for _, layout := range dateLayouts() {
 		part := partsOf(layout, date)
 		if part == nil || part["day"] == "" && (timed || date != text) {
 			continue
@@ -88,7 +95,7 @@ func dateReadings(text string, timed bool) (days []time.Time) {
 		if len(part["year"]) == 2 {
 			year += 2000
 		}
-		for _, month := range monthsIn(part, date) {
+		for _, month := range monthsIn(part) {
 			days = appendDay(days, year, month, wholeNumber(cmp.Or(part["day"], "1")))
 		}
 	}
@@ -96,7 +103,7 @@ func dateReadings(text string, timed bool) (days []time.Time) {
 }
 
 // monthsIn gives the months that the parts of a date could mean. A word in another language could be any month's name.
-func monthsIn(part map[string]string, date string) []int {
+func monthsIn(part map[string]string) []int {
 	if part["month"] != "" {
 		return []int{wholeNumber(part["month"])}
 	}
@@ -109,7 +116,7 @@ func monthsIn(part map[string]string, date string) []int {
 		all = append(all, int(month))
 	}
 	// Without a whole year, the word may be that of "15 to 26".
-	if word != "" && (len(part["year"]) > 2 || shortMonths[word] || strings.Contains(date, "-"+word+"-")) {
+	if word != "" && (len(part["year"]) > 2 || shortMonths[word]) {
 		return all
 	}
 	return nil
@@ -127,9 +134,12 @@ func serialReadings(text string) []time.Time {
 	return appendDay(appendDay(days, year, a, b), year, b, a)
 }
 
+// Any other year is a slip.
+const firstYear, lastYear = 1900, 2199
+
 // appendDay adds a day if the calendar has it.
 func appendDay(days []time.Time, year, month, day int) []time.Time {
-	if t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC); year >= 1900 && year < 2200 && int(t.Month()) == month && t.Day() == day {
+	if t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC); year >= firstYear && year <= lastYear && int(t.Month()) == month && t.Day() == day {
 		return append(days, t)
 	}
 	return days

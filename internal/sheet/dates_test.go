@@ -17,7 +17,7 @@ func readPayDate(cell string) error {
 func TestAPayDateWithAPartThatFitsNoLayoutStopsItsSheet(t *testing.T) {
 	for _, cell := range []string{
 		"15 March 9.30 am", "15 March 9.15am", "15.03. 14.30 Uhr", "15 Mar 9-11am", "15 March 10-12h", "15 Mar 12 (UTC)", "15 Mar (12 UTC)", "03-15T12Z",
-		"15 March, 9", "15/03 12", "15.03. 14", "15 Mar 12", "15 Mar 1930", "15 Mar 9 h 25", "15 May-19", "15 bis 26",
+		"15 March, 9", "15/03 12", "15.03. 14", "15 Mar 12", "15 Mar 1930", "15 Mar 9 h 25", "15 May-19", "15 bis 26", "15-bis-26",
 		"1 Apr (Mar 2027)", "April/March 2027", "15 Dec-Jan 2027", "Friday March 2027", "March 2027 09:00",
 		"10 Mar 2027 09:00 UTC PST", "10 Mar 2027 01:00-05:00 PST", "2027-03-10 PST", "2027-03-09 09:00 later",
 	} {

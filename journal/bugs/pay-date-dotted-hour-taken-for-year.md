@@ -11,8 +11,8 @@
 **Fix.** The whole cell must fit one of a list of layouts, with at most a weekday and a time around it. So a gap in the list stops a sheet, with the cell and its row. The lists of bad shapes and of words to drop are gone.
 One layout is ambiguous in itself: `15 Mar 12` is both a spreadsheet's `d mmm yy` and a day with an hour. It is refused if the last number could be an hour.
 
-**Tests.** `sheet.TestAPayDateWithAPartThatFitsNoLayoutStopsItsSheet` has 25 cells, of which the old reader paid 24. `sheet.TestPayDatesAreReadAsProgramsWriteThem` has about 350 ordinary forms, each past and ahead. The tester's scripts hold.
+**Tests.** `sheet.TestAPayDateWithAPartThatFitsNoLayoutStopsItsSheet` has 26 cells, of which the old reader paid all but one. `sheet.TestPayDatesAreReadAsProgramsWriteThem` has about 350 ordinary forms, each past and ahead. The tester's scripts hold.
 
-**Cost.** Some past dates that were paid now stop a sheet: a short year up to 24 after a space, a year of one digit, mixed marks as in `15/03-27`, the weekday `mar.`, and a zone other than UTC with no time.
+**Cost.** Some past dates that were paid now stop a sheet: a short year up to 24 after a space, a year of one digit, a short year after a word that is no known month, mixed marks as in `15/03-27`, the weekday `mar.`, and a zone other than UTC with no time.
 
 **What no reader can tell.** `15 Mar 2000` is a date in the year 2000, although its writer may have meant 20:00.
