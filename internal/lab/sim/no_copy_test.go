@@ -2,11 +2,13 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
 )
 
 // journal/bugs/K7.md shows that no restore can keep it.
@@ -59,4 +61,39 @@ func TestKnownIssueALastDiskPaysARequestWhoseRetryWasRefused(t *testing.T) {
 	left := w.balanceOf(rent.Requests[0].From)
 	again := w.payUnchecked(Far, rent)
 	knowntest.ExpectFailure(t, again.Outcome != ledger.Accepted || !again.Replayed, "the restore made the refused payment, and left %+v", left)
+}
+
+// Far does each thing in the dark, after its last backup. journal/bugs/restore-forgets-orders.md shows that no restore can know of it.
+func TestKnownIssueARestoreForgetsTheOrdersAndRefusalsThatNoCopyHas(t *testing.T) {
+	longtest.Slow(t)
+	w := CalmWorld(t)
+	w.opened = nil
+	const leaked = 11
+	works := w.issueAtFar(leaked, 0)
+	w.plan(Far, 24*time.Hour)
+	backup := w.backUp(Far)
+	w.Blackout(Far, true)
+
+	send := func(r ledger.Request) ledger.Answer {
+		return w.payUnchecked(Far, &ledger.Batch{Requests: []ledger.Request{r}})
+	}
+	rich, other := w.RichAccount(Far), entry.NewAccount(Far, 1)
+	cancelled, refused, frozen := w.Payment(rich, other, 1), w.Payment(other, rich, 2), w.Payment(other, rich, 3)
+	send(ledger.Request{Kind: request.Cancel, From: rich, Key: cancelled.Key})
+	send(ledger.Request{Kind: entry.Freeze, From: other, Key: "freeze"})
+	w.Require(send(cancelled).Reason == request.Cancelled && send(refused).Reason == ledger.Frozen, "the cancellation or the freeze had no effect")
+	w.Must(w.command(Far, ledger.Control{RevokeToken: leaked}))
+	w.Must(w.command(Far, ledger.Control{CancelPlan: 1}))
+	planned := func() bool { return len(w.ledgerOf(w.Leader(Far)).Plans()) > 0 }
+	w.Require(!works() && !planned(), "the revocation or the plan's cancellation had no effect")
+
+	w.destroy(Far)
+	w.Blackout(Far, false)
+	w.restore(Far, backup, ledger.Restore{KeepTokens: true})
+	w.awaitServing(Far)
+	knowntest.ExpectFailure(t, send(cancelled).Outcome != ledger.Accepted, "a cancelled key pays")
+	knowntest.ExpectFailure(t, send(refused).Outcome != ledger.Accepted, "a refused key pays")
+	knowntest.ExpectFailure(t, send(frozen).Outcome != ledger.Accepted, "a frozen account pays")
+	knowntest.ExpectFailure(t, !works(), "a revoked token works")
+	knowntest.ExpectFailure(t, !planned(), "a cancelled conjunction is planned")
 }

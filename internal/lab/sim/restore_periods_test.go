@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -58,4 +59,11 @@ func TestVaultsKeepNewPaymentsOutOfPeriodsThatOnlyLostOutpostsKnewAsFinal(t *tes
 	if after := vaultedWorld(t).dateAfterLosing(Near, Far, Third); after <= 0 {
 		t.Errorf("the payment is dated %v before the period's end", -after)
 	}
+}
+
+// journal/bugs/restore-enters-complete-period.md shows that no restore can know of that period.
+func TestKnownIssueAPaymentEntersAPeriodThatOnlyLostOutpostsKnewAsFinal(t *testing.T) {
+	longtest.Slow(t)
+	after := CalmWorld(t).dateAfterLosing(Near, Far, Third)
+	knowntest.ExpectFailure(t, after > 0, "the payment is dated %v before the period's end", -after)
 }

@@ -22,3 +22,28 @@ func TestKnownIssueARestoreWaitsForADarkOutpost(t *testing.T) {
 	w.Blackout(Third, false)
 	w.awaitServing(Far)
 }
+
+// Every outpost holds the opening, so the restore keeps it. journal/bugs/real-payee-refused-in-restore.md says why Near can't count on that.
+func TestKnownIssueAKeptAccountIsAnUnknownPayeeDuringARestore(t *testing.T) {
+	longtest.Slow(t)
+	w := CalmWorld(t)
+	w.Must(w.command(Far, ledger.Control{Lead: new(30 * time.Minute)})) // so that the opening is not final in time
+	w.Must(w.command(Near, ledger.Control{Lead: new(time.Hour)}))       // so that payments sort after it
+	payee := w.openUnchecked(Far)
+	w.Await(time.Minute, "the opening to arrive", func() bool { return min(w.heldAt(Near, Far), w.heldAt(Third, Far)) == w.count[Far] })
+	w.pass(lightTime)
+	pay := func() *ledger.Batch {
+		return &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Near), payee, 5)}}
+	}
+	w.Require(w.payUnchecked(Near, pay()).Outcome == ledger.Accepted, "the account can't be paid before the restore")
+	w.destroy(Far)
+	w.restore(Far, nil, ledger.Restore{})
+	w.Await(time.Minute, "Near's promise", func() bool { return w.inspect(w.Leader(Near)).Summary().Answer.HasPromised() })
+	during := pay()
+	w.payUnchecked(Near, during)
+	w.awaitServing(Far)
+	w.pass(3 * lightTime)
+	w.Require(w.payUnchecked(Near, pay()).Outcome == ledger.Accepted, "the account can't be paid after the restore")
+	retry := w.payUnchecked(Near, during)
+	knowntest.ExpectFailure(t, retry.Reason != ledger.UnknownPayee, "the payment that was sent during the restore has %+v", retry)
+}

@@ -63,28 +63,42 @@ func TestNeitherACaptureNorAClosedAccountPaysTheNewHolderOfALostNumber(t *testin
 
 // Earth is lost with Mars. Its new life makes two entries of a last disk again, of which the second is a hold for the lost account.
 func TestAHoldThatIsMadeAgainPaysNoNewHolderOfALostNumber(t *testing.T) {
-	all, payee := NewFoundedOutposts(t), Account(Mars, 99)
+	earth, capture := restoredWithMars(t, 2)
+	earth.Pay(visitor, Account(Earth, 2), 1)
+	remade, later := earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth), earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth)
+	Want(t, "why each capture was refused", [...]request.Reason{capture(remade), capture(later)}, [...]request.Reason{request.UnknownPayee, 0})
+}
+
+// Earth's last disk had one entry, which is not made again. See journal/bugs/real-payee-refused-in-restore.md.
+func TestKnownIssueANewHoldIsTakenForOneOfALastDisk(t *testing.T) {
+	earth, capture := restoredWithMars(t, 1)
+	refusal := capture(earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth))
+	knowntest.ExpectFailure(t, refusal != request.UnknownPayee, "the capture got %q", refusal)
+}
+
+var newPayee = Account(Mars, 99)
+
+// restoredWithMars restores Earth, from a last disk with so many entries in its tail, and Mars, which then opens newPayee.
+func restoredWithMars(t *testing.T, tail entry.Number) (_ *Outpost, capture func(hold entry.ID) request.Reason) {
+	all := NewFoundedOutposts(t)
 	earth, mars := all[Earth], all[Mars]
 	c := closing.Closing{ID: 2, Needs: make([]closing.Prefix, len(all))}
 	for _, o := range []*Outpost{earth, mars} {
 		c.Needs[o.Self].Count = o.Summary().View.Count(o.Self)
 		c.Cuts = append(c.Cuts, closing.Cut{Stream: o.Self, Count: c.Needs[o.Self].Count, Opens: 1, Floor: o.Summary().Watermark.Time})
 	}
-	c.Cuts[0].Remade = 2
+	c.Cuts[0].Remade = tail
 	for _, o := range []*Outpost{earth, mars} {
 		o.Hooks().Restored(ledger.Restoration{}, closing.Closings{c})
 		o.Tick(time.Second)
 	}
-	mars.Request(ledger.Request{Kind: entry.Open, To: payee, Memo: "A stranger"})
+	mars.Request(ledger.Request{Kind: entry.Open, To: newPayee, Memo: "A stranger"})
 	mars.Tick(time.Second)
 	earth.Tick(time.Hour)
 	earth.Hear(mars)
-	earth.Pay(visitor, Account(Earth, 2), 1)
-	remade, later := earth.Request(hold(visitor, payee, 5, Day)).ID(Earth), earth.Request(hold(visitor, payee, 5, Day)).ID(Earth)
-	capture := func(id entry.ID) request.Reason {
-		return earth.Request(ledger.Request{Kind: request.Capture, From: visitor, To: payee, Amount: 5, Of: &id}).Reason
+	return earth, func(id entry.ID) request.Reason {
+		return earth.Request(ledger.Request{Kind: request.Capture, From: visitor, To: newPayee, Amount: 5, Of: &id}).Reason
 	}
-	Want(t, "why each capture was refused", [...]request.Reason{capture(remade), capture(later)}, [...]request.Reason{request.UnknownPayee, 0})
 }
 
 var closedAccount, lostHeir = Account(Earth, 2), Account(Mars, 99)
