@@ -27,11 +27,13 @@ func (r *Run) NoteAttempt(a client.Attempt) {
 
 // paidByAnother reports whether an accepted answer replays a payment that this run can't have made.
 func (r *Run) paidByAnother(row *Row, a *api.Answer) bool {
-	if !a.Replayed {
-		return false
-	}
+	return a.Replayed && !r.mayHaveUsed(row)
+}
+
+// mayHaveUsed reports whether this run has sent the row's key in an attempt that got no answer.
+func (r *Run) mayHaveUsed(row *Row) bool {
 	_, own := r.unanswered.Load(row.Key())
-	return !own
+	return own
 }
 
 // isRefused reports whether a key has a refusal. One that a restore has left in doubt counts, since it too keeps the key from being used.

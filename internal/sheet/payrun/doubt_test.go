@@ -106,3 +106,64 @@ func TestAnEditedRowThatMayHaveBeenPaidMustBeNamed(t *testing.T) {
 	d.allow = []string{"s"}
 	d.expect("new", "one", "s,a:1,a:9,2.00,Salary")
 }
+
+// loseAnswer is a client's first attempt at a batch, which acts and gets no answer.
+func (d *desk) loseAnswer(r *api.PayBatchRequest) error {
+	_, err := d.outposts[0].PayBatch(rig.Context(d.t), r)
+	tellItsRun(client.Attempt{Request: r, Err: &client.Error{Outcome: api.OutcomeUnknown}})
+	return err
+}
+
+// The client's second attempt gets a replay of the refusal that its first one caused.
+func TestARetriedRowWhoseAnswerWasLostIsRefusedAgain(t *testing.T) {
+	d := newDesk(t)
+	const row = "r,a:1,a:999,1.00,Wage"
+	d.expect("unknown_payee", "one", row)
+	losing := d.through(meddler{beforePay: d.loseAnswer})
+	losing.retry = true
+	losing.expect("unknown_payee", "one", row)
+	d.expect("unknown_payee", "two", row) // so the reservation was given up
+}
+
+func TestARunsOwnReservationVouchesForNoNewPayer(t *testing.T) {
+	d := newDesk(t)
+	const kept = "r,a:1,a:9,1.00,Salary"
+	d.expect("new new", "march", kept, "s,a:1,a:8,2.00,Salary")
+	losing, sent := d.through(meddler{}), 0 // it loses the answer to its first reservation, if it makes one
+	losing.outposts[0] = markersVia{d.outposts[0], func(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+		if sent++; sent == 1 {
+			if err := d.loseAnswer(r); err != nil {
+				return nil, err
+			}
+		}
+		return d.outposts[0].PayBatch(ctx, r)
+	}}
+	for _, clerk := range []*desk{losing, d} {
+		clerk.expect("replayed record_missing", "march", kept, "s,a:2,a:7,2.00,Salary")
+	}
+}
+
+// A command that gets a replay of its own cancellation cancels the next key too.
+func TestARefusedBatchStandsThoughACancellationsAnswerWasLost(t *testing.T) {
+	d := newDesk(t)
+	const row = "r,a:1,a:9,1.00,Salary"
+	cutOff, _ := d.interrupted()
+	cutOff.expect("unsettled", "ann", row)
+	losing, lost := d.through(meddler{}), false
+	losing.outposts[0] = markersVia{d.outposts[0], func(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+		if r.Payments[0].Memo == cancelledMemo && !lost {
+			lost = true
+			if err := d.loseAnswer(r); err != nil {
+				return nil, err
+			}
+		}
+		return d.outposts[0].PayBatch(ctx, r)
+	}}
+	d.atomic, losing.atomic = true, true
+	d.freeze(true)
+	if losing.expect(api.ReasonFrozen, "ann", row); !lost {
+		t.Fatal("no key was cancelled")
+	}
+	d.freeze(false)
+	d.expect(reasonBatchRefused, "ann", row)
+}

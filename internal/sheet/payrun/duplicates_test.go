@@ -42,9 +42,10 @@ type desk struct {
 }
 
 // newDesk also lets its test run beside others, since most of the time is spent waiting.
+// Its outposts have no elections, so the only answers that are lost are those that the test loses.
 func newDesk(t *testing.T) *desk {
 	t.Parallel()
-	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
+	n := rig.Start(t, rig.Options{Outposts: 2, Replicas: 1, Node: rig.Real})
 	d := &desk{t: t, net: n.Network}
 	config := client.Config{OnAttempt: tellItsRun}
 	d.outposts = map[entry.Outpost]Outpost{0: n.Client(0, 0, config), 1: n.Client(1, 0, config)}

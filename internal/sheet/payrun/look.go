@@ -129,19 +129,12 @@ func (r *Row) backToRefusal() { r.attempt, r.cancelled = r.attempt-r.cancelled-1
 // recallBatch refuses an atomic run's unpaid rows if the very batch that they make was refused before.
 // That left the rows' own keys unused, but giving up their reservations may then have cancelled those.
 func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
-	if len(rows) == 0 {
-		return nil
-	}
-	asSent := [][]*Row{rows}
-	if slices.ContainsFunc(rows, func(row *Row) bool { return row.cancelled > 0 }) {
-		before := make([]*Row, len(rows))
+	for back := uint32(0); slices.ContainsFunc(rows, func(row *Row) bool { return row.cancelled >= back }); back++ {
+		sent := make([]*Row, len(rows))
 		for i, row := range rows {
-			before[i] = new(*row)
-			before[i].attempt -= min(row.cancelled, 1)
+			sent[i] = new(*row)
+			sent[i].attempt -= min(row.cancelled, back)
 		}
-		asSent = append(asSent, before)
-	}
-	for _, sent := range asSent {
 		batch := (&sender{Run: r, atomic: true}).request(sent)
 		earlier, err := r.ask(ctx, rows[:1], 1, func(_ int, key *api.LookUpKeysRequest_Key) { key.Key = batch.Key })
 		if err != nil {

@@ -63,11 +63,16 @@ func (r *Run) paidFromAnother(row, probe *Row) {
 
 // refuseNewPayers deals with a run that began with other Payers, as a paid row that these lack shows. The ledger doesn't know every
 // row that has changed its payer since, so this refuses the New rows of accounts that have had no part in the run.
-func (r *Run) refuseNewPayers(rows []*Row, reserved *[entry.MaxOutposts][]*reservation) {
+//
+// It reads the books before this command signs any: a signature whose answer was lost looks like an earlier command's.
+func (r *Run) refuseNewPayers(ctx context.Context, rows []*Row, reserved *[entry.MaxOutposts][]*reservation) error {
 	if !slices.ContainsFunc(rows, func(row *Row) bool {
 		return row.Status == Replayed && !row.hasSender() && r.Payers.get(row.chain).None()
 	}) {
-		return
+		return nil
+	}
+	if err := r.reserve(ctx, reserved, false); err != nil {
+		return err
 	}
 	known := map[entry.Account]bool{}
 	for _, row := range rows {
@@ -85,4 +90,5 @@ func (r *Run) refuseNewPayers(rows []*Row, reserved *[entry.MaxOutposts][]*reser
 			row.settle(Refused, "", ReasonRecordMissing, "its payer is new to the run, and another account may have paid it")
 		}
 	}
+	return nil
 }

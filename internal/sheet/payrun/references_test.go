@@ -121,7 +121,7 @@ func TestKnownIssueARenamedRunLooksLikeTheNextOne(t *testing.T) {
 // Each second command is just what an unrelated business would send, which must be paid. journal/bugs/n15-changed-payer.md has the argument.
 func TestKnownIssueAChangedPayerLooksLikeAnotherBusiness(t *testing.T) {
 	t.Parallel()
-	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
+	n := rig.Start(t, rig.Options{Outposts: 2, Replicas: 1, Node: rig.Real})
 	at := func(home entry.Outpost, claims token.Claims) *desk {
 		claims.Home = home
 		return &desk{t: t, net: n.Network, outposts: map[entry.Outpost]Outpost{home: n.Client(home, 0, client.Config{Token: n.Mint(claims)})}}

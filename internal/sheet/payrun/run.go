@@ -228,10 +228,10 @@ func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved [e
 		stuck = cmp.Or(stuck, r.recallBatch(ctx, having(New, rows)))
 	}
 	if stuck == nil {
-		stuck = r.reserve(ctx, &reserved, reserve)
+		stuck = r.refuseNewPayers(ctx, rows, &reserved)
 	}
-	if stuck == nil {
-		r.refuseNewPayers(rows, &reserved)
+	if r.holdBack(rows, stuck); stuck == nil {
+		stuck = r.reserve(ctx, &reserved, reserve)
 	}
 	r.holdBack(rows, stuck)
 	return reserved, stuck

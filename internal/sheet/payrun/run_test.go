@@ -79,8 +79,8 @@ func (k *clerk) pay(atomic, retry, dry bool) []*Row {
 	anything := func(entry.Account) bool { return true }
 	run := &Run{
 		Name: k.run, Network: k.net, Payers: payers, Atomic: atomic, RetryRefused: retry, MayPay: func(entry.Account) error { return nil }, MayRead: anything,
-		Outposts: map[entry.Outpost]Outpost{0: connection{k.clients[0], k}, 1: connection{k.clients[1], k}},
 	}
+	run.Outposts = map[entry.Outpost]Outpost{0: ownCalls{connection{k.clients[0], k}, run}, 1: ownCalls{connection{k.clients[1], k}, run}}
 	payments := slices.Clone(k.rows)
 	if home := payments[0].From.Home(); atomic {
 		payments = slices.DeleteFunc(payments, func(p sheet.Payment) bool { return p.From.Home() != home })
@@ -200,7 +200,8 @@ func (k *clerk) finish() {
 // office starts two outposts, and gives a way to seat clerks. Each desk has accounts of its own.
 func office(t *testing.T) func(t *testing.T, desk uint32, seed uint64) *clerk {
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
-	clients := []*client.Client{n.Client(0, 0, client.Config{}), n.Client(1, 0, client.Config{})}
+	config := client.Config{OnAttempt: tellItsRun}
+	clients := []*client.Client{n.Client(0, 0, config), n.Client(1, 0, config)}
 	return func(t *testing.T, desk uint32, seed uint64) *clerk {
 		k := &clerk{
 			t: t, random: rand.New(rand.NewPCG(uint64(desk), seed)), net: n.Network, clients: clients, dir: t.TempDir(), run: fmt.Sprint("run-", desk, "-", seed),

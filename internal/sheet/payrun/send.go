@@ -165,6 +165,8 @@ func (s *sender) examine(ctx context.Context, rows []*Row) error {
 			s.paidBefore(row, earlier[i])
 		case !isRefused(earlier[i]):
 			row.Status = Refused
+		case !edited && s.paying && !s.atomic && s.mayHaveUsed(row): // the refusal may answer this very retry
+			standing = append(standing, row)
 		case edited || s.retry:
 			passed = append(passed, row)
 		default:
