@@ -110,28 +110,29 @@ func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 		return usagef("--start: %w", err)
 	}
 	request.Start = timestamppb.New(start)
-	asked := false
-	if c.DryRun || !c.Yes {
-		preview, err := outpost.PreviewContacts(ctx, request)
-		if err != nil {
-			return fmt.Errorf("%s: %w", c.File, err)
-		}
-		r := newLoadReport(name, preview)
-		if c.DryRun {
-			return env.Print(r, func(w io.Writer) { r.writeLoad(w); fmt.Fprintln(w, "This was a dry run, so nothing was changed.") })
-		}
-		if asked = request.Favor != nil || len(r.Drops) > 0; asked {
-			r.writeLoad(env.Stderr)
-			if err := c.confirm(ctx, env, "Load it?"); err != nil {
-				return err
-			}
+	preview, err := outpost.PreviewContacts(ctx, request)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	r := newLoadReport(name, preview)
+	if c.DryRun {
+		return env.Print(r, func(w io.Writer) { r.writeLoad(w); fmt.Fprintln(w, "This was a dry run, so nothing was changed.") })
+	}
+	asked := !c.Yes && (request.Favor != nil || len(r.Drops) > 0)
+	if asked {
+		r.writeLoad(env.Stderr)
+		if err := c.confirm(ctx, env, "Load it?"); err != nil {
+			return err
 		}
 	}
 	loaded, err := outpost.LoadContacts(ctx, request)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	r := newLoadReport(name, loaded)
+	if env.inDoubt.Load() { // a retry is compared with the plan that the unanswered attempt may have loaded
+		loaded.Drops = preview.Drops
+	}
+	r = newLoadReport(name, loaded)
 	return env.Print(r, func(w io.Writer) {
 		if !asked { // otherwise it was shown with the question
 			r.writeLoad(w)

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/labtest"
 )
 
 // A proxy loses the answer to a write that took effect, so the command's own retry is answered with a replay.
@@ -32,7 +33,8 @@ func TestACommandDoesNotCallItsOwnPaymentAnEarlierOne(t *testing.T) {
 			strings.HasSuffix(r.Request.URL.Path, "/OpenAccounts")
 		body, err := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		if writes && bytes.Contains(body, []byte(api.OutcomeAccepted)) && lose.Swap(false) {
+		loaded := strings.HasSuffix(r.Request.URL.Path, "/LoadContacts") && r.StatusCode == http.StatusOK
+		if (loaded || writes && bytes.Contains(body, []byte(api.OutcomeAccepted))) && lose.Swap(false) {
 			return io.ErrUnexpectedEOF
 		}
 		return err
@@ -71,4 +73,10 @@ func TestACommandDoesNotCallItsOwnPaymentAnEarlierOne(t *testing.T) {
 	runLosing("account open --file branch.csv", "0 were opened now and 1 either now or earlier.")
 	runLosing("account open --file branch.csv --json", `"resent":true`)
 	o.run("account open --file branch.csv", 0, "0 were opened now and 1 earlier.")
+
+	const contacts = "source,destination,contact_start(s),contact_end(s),data_rate(bps),delay(s)\nearth,mars,0,72000,1000000,20\n"
+	o.write("two.csv", contacts+"earth,mars,864000,900000,1000000,20\n")
+	o.write("one.csv", contacts)
+	labtest.Await(t, "a format that has plans", func() bool { return o.command("contacts load two.csv --yes --at mars").Run() == nil })
+	runLosing("contacts load one.csv --yes --at mars", "It drops 1 of the present plan's contacts")
 }
