@@ -110,6 +110,7 @@ func TestOutcomeCoversEveryAttempt(t *testing.T) {
 		}}
 		var attempts atomic.Int64
 		config := client.Config{MaxAttempts: 2, OnAttempt: func(client.Attempt) { attempts.Add(1) }}
+		config.Pinned = true // or else it would give up a slow attempt for another replica, with an error that is not the script's
 		_, err := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, config).Pay(rig.Context(t), payment("k"))
 		if attempts.Load() > 2 {
 			t.Errorf("%v: the client made %d attempts", c.errs, attempts.Load())

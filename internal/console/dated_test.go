@@ -11,7 +11,7 @@ import (
 )
 
 func TestADatedPaymentShowsAsDueUntilItIsReleased(t *testing.T) {
-	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1, Speed: 1}) // so that only the leap below brings the date
 	payer, payee := signIn(t, l, "earth-1:1"), signIn(t, l, "earth-1:99")
 	payer.submit("#pay", "to", "earth-1:99", "amount", "10", "release_at", "2020-01-01T00:00")
 	payer.await("#paid", "Refused. The time from which the payee can spend it has passed.")

@@ -23,9 +23,10 @@ func TestTheBooksDateACreditAsItsStatementDoes(t *testing.T) {
 	c, ctx := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}).Client(0, 0, client.Config{}), rig.Context(t)
 	id := payDated(t, c, "earth-1:2", time.Second)
 	var stated *api.Entry
-	eventually(t, "the release", func() bool {
+	eventually(t, "the time of the release", func() bool { // until the ledger has it, each read gives its own time
+		before := rig.Must(c.GetStatus(ctx, &api.GetStatusRequest{}))(t).Clock.AsTime()
 		stated = rig.Must(c.GetStatement(ctx, &api.GetStatementRequest{Account: "earth-1:2"}))(t).Entries[0]
-		return stated.Id == id && stated.SpendableBy != nil
+		return stated.Id == id && stated.SpendableBy != nil && stated.SpendableBy.AsTime().Before(before)
 	})
 	booked := map[string]time.Time{}
 	for page := (&api.Books{}); page.Progress < 1; {

@@ -60,3 +60,22 @@ Both are fixed in the product: [the first](shut-out-replica-hears-no-notice.md) 
 |---|---|
 | `cli.TestProductionStolenDisk` | The old disk never heard of the rotation from Earth. It also failed when that disk was started late on purpose. By reading, Earth's notices go only to Mars's leader once the link is up again, and the leader copies only a notice that is new to it |
 | `cli.TestProductionAddAndRemoveReplicas` | `replica add` got `no_majority` as it told a replica, and exited with 3. It makes only one attempt at each |
+
+## On a starved host
+
+The host took over half of the CPU, and commits took 300 to 600 ms. Most failures were plain deadlines: a command's 10 s ran out, usually while it waited for the vault.
+The rest came from elections, in which a client loses an answer and its retry gets a replay. To find more of those, a model patched the client to lose the first answer of many writes, and the loops to stall at random.
+
+| Test | Cause | Change |
+|---|---|---|
+| `payrun.TestARetryReservesOnlyWhatItPays` | A retried row's own refusal was taken for another command's | [In the product](lost-answer-unsettles-a-retried-row.md) |
+| `payrun.TestADryRunMakesEveryCheckThatStopsARun` | A run took its own reservation for an earlier command's | [In the product](lost-answer-admits-a-new-payer.md) |
+| `payrun.TestARefusedBatchStandsThoughItsKeysWereCancelled` | Two keys were cancelled in place of one | [In the product](lost-answer-retries-a-refused-batch.md) |
+| `payrun.TestARetryKeepsTheReservationThatARefusedCommandGivesUp`, and two like it | They script the order of several commands' calls. A lost answer adds calls, and rightly gives another safe outcome | Their outposts have one replica, and so no elections. The two random tests keep three |
+| `payrun.TestEveryReferenceIsPaidExactlyOnce`, and the other tests of its clerks | They didn't tell a run of its attempts in doubt, as the command does, so its own payments read as replayed | They do |
+| The scripts `open_sheet` and `shops` | After a lost answer, the command rightly says that it can't tell whether it or an earlier one acted | They also take that wording, and in JSON only with `resent` |
+| The script `shops` | The mission's day ended between two payments under a daily limit | It waits until at least two hours of the day are left |
+| The script `favor` | A retry's answer had no dropped contacts | [In the product](lost-answer-hides-dropped-contacts.md) |
+| `client.TestOutcomeCoversEveryAttempt` | The client gave up a slow attempt at a follower, so the last error was not the script's | The client is pinned to the leader |
+| `console.TestADatedPaymentShowsAsDueUntilItIsReleased` | At speed 60 the payment's date came after 55 s, before two browsers had started | It runs at speed 1, so only its leap of the clock brings the date |
+| `service.TestTheBooksDateACreditAsItsStatementDoes` | Until the step after a release, each read gives its own time as `spendable_by` | It waits for a time that is in the past, which only the ledger's can be |
