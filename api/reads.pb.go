@@ -1005,6 +1005,9 @@ type Balance struct {
 	HeldMinor int64 `protobuf:"varint,40,opt,name=held_minor,json=heldMinor,proto3" json:"held_minor,omitempty"`
 	// Set if the account is closed: the account that its money goes on to.
 	ForwardTo string `protobuf:"bytes,41,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	// Set in place of forward_to if a restore has lost that account, and its number has been opened anew.
+	// The account is closed, and keeps its money until it is closed again.
+	ForwardLost bool `protobuf:"varint,44,opt,name=forward_lost,json=forwardLost,proto3" json:"forward_lost,omitempty"`
 	// Its daily limit, if it has one, and what counts against that so far today. Known only at the account's home.
 	PerDayMinor    *int64 `protobuf:"varint,42,opt,name=per_day_minor,json=perDayMinor,proto3,oneof" json:"per_day_minor,omitempty"`
 	PaidTodayMinor int64  `protobuf:"varint,43,opt,name=paid_today_minor,json=paidTodayMinor,proto3" json:"paid_today_minor,omitempty"`
@@ -1152,6 +1155,13 @@ func (x *Balance) GetForwardTo() string {
 		return x.ForwardTo
 	}
 	return ""
+}
+
+func (x *Balance) GetForwardLost() bool {
+	if x != nil {
+		return x.ForwardLost
+	}
+	return false
 }
 
 func (x *Balance) GetPerDayMinor() int64 {
@@ -2565,7 +2575,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\v2\x12.meridian.v1.EntryR\x05entry\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
-	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\x8a\x06\n" +
+	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xad\x06\n" +
 	"\aBalance\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2586,7 +2596,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
 	"held_minor\x18( \x01(\x03R\theldMinor\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18) \x01(\tR\tforwardTo\x12'\n" +
+	"forward_to\x18) \x01(\tR\tforwardTo\x12!\n" +
+	"\fforward_lost\x18, \x01(\bR\vforwardLost\x12'\n" +
 	"\rper_day_minor\x18* \x01(\x03H\x02R\vperDayMinor\x88\x01\x01\x12(\n" +
 	"\x10paid_today_minor\x18+ \x01(\x03R\x0epaidTodayMinorB\x12\n" +
 	"\x10_available_minorB\x11\n" +

@@ -1217,6 +1217,18 @@ func (m *Balance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForwardLost {
+		i--
+		if m.ForwardLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.PaidTodayMinor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PaidTodayMinor))
 		i--
@@ -2795,6 +2807,9 @@ func (m *Balance) SizeVT() (n int) {
 	}
 	if m.PaidTodayMinor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PaidTodayMinor))
+	}
+	if m.ForwardLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6914,6 +6929,26 @@ func (m *Balance) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForwardLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

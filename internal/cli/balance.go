@@ -46,6 +46,7 @@ type balanceReport struct {
 	PerDay         *int64    `json:"per_day_minor,string,omitempty"`
 	PaidToday      *int64    `json:"paid_today_minor,string,omitempty"`
 	ForwardTo      string    `json:"forward_to,omitempty"`
+	ForwardLost    bool      `json:"forward_lost,omitempty"`
 	Frozen         *bool     `json:"frozen,omitempty"`
 	FinalPosition  uint64    `json:"final_position"`
 	AsOfPosition   *uint64   `json:"as_of_position,omitempty"`
@@ -75,7 +76,7 @@ func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
 	if b.AvailableMinor != nil { // only its home knows, and only of now
 		r.Frozen, r.DatedIn, r.Held = &b.Frozen, &b.DatedInMinor, &b.HeldMinor
 	}
-	if r.ForwardTo, r.PerDay = b.ForwardTo, b.PerDayMinor; r.PerDay != nil {
+	if r.ForwardTo, r.ForwardLost, r.PerDay = b.ForwardTo, b.ForwardLost, b.PerDayMinor; r.PerDay != nil {
 		r.PaidToday = &b.PaidTodayMinor
 	}
 	if c.AsOf.bound != nil {
@@ -125,9 +126,12 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	if r.PerDay != nil {
 		fmt.Fprintf(w, "It can pay %s a day, and has used %s of that today.\n", words.Amount(*r.PerDay), words.Amount(*r.PaidToday))
 	}
-	if r.ForwardTo != "" {
+	switch {
+	case r.ForwardTo != "":
 		fmt.Fprintf(w, "The account is closed, and its money goes to %s.\n", r.ForwardTo)
-	} else if r.Frozen != nil && *r.Frozen {
+	case r.ForwardLost:
+		fmt.Fprintln(w, "The account is closed, and a restore has lost the one that was to get its money. Close it again, into an open one.")
+	case r.Frozen != nil && *r.Frozen:
 		fmt.Fprintln(w, "The account is frozen: it can be paid, but can't pay.")
 	}
 }

@@ -109,7 +109,7 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 			if errors.Is(err, ledger.ErrLost) || errors.Is(err, ledger.ErrRemade) {
 				return found, s.endedID(id, err)
 			}
-			if err == nil && !who.Reads(found.Row.From) && !who.Reads(found.Row.To) {
+			if err == nil && !who.Reads(found.Row.From) && (!who.Reads(found.Row.To) || l.NamesLostPayee(&found.Row)) {
 				return ledger.Found{}, ledger.ErrNotFound
 			}
 			return found, err

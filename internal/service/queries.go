@@ -36,7 +36,7 @@ func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*a
 		return nil, s.aboutAccount(in.Account, err)
 	}
 	out := &api.Balance{
-		Account: in.Account, Name: b.Name, FinalMinor: int64(b.Final), Frozen: b.Frozen,
+		Account: in.Account, Name: b.Name, FinalMinor: int64(b.Final), Frozen: b.Frozen, ForwardLost: b.HeirLost,
 		PendingInMinor: b.PendingIn.String(), PendingOutMinor: b.PendingOut.String(), FinalPosition: uint64(b.FinalPosition),
 	}
 	if b.Allowance.Limited {

@@ -1,22 +1,26 @@
-# `payee_closed` sent payers to the new holder of a lost number (partly open)
+# Reads took the new holder of a lost number for the old one
 
 **Found by** a tester, a model, on real processes. e175e0c4 has it too. An account was closed into another whose opening a restore then lost, and a stranger was given that number by hand.
-No money was forwarded. But payers were told that it had gone to the stranger's account, whose statement also showed an old hold with its payer and memo.
+No money was forwarded. But `payee_closed` and the closed account's balance said that it went to the stranger, whose statement also showed an old hold with its payer and memo.
 
-**Cause.** `openedAfter` guards captures and forwarding, but not `forward_to` or statements.
+**Cause.** `openedAfter` guards captures and forwarding, but nothing guarded `forward_to` or reads.
 
-**Fix.** A refusal names no account that was opened after the closing. Only the answer to the caller changes, and no replicated state.
+**Fix.** `Closings.Reopened` says whether a restore lies between an entry and the opening of the account that it names. It goes by the entry's number as well as its stamp, so a lead doesn't hide that.
 
-**Test.** `holding.TestAClosedAccountSendsNoPayerToTheNewHolderOfALostNumber` failed without the fix.
+- A refusal names no such account. A balance has the new field `forward_lost` in place of `forward_to`, which alone had said that an account is closed.
+- The new account's statement, feeds and books leave out such holds, their releases and such closings. None of those moves money. `GetPayment` hides them from a token that reaches only the new account.
 
-**Wrong guess.** That the refusal could call `openedAfter`. That reads the streams and counts towards a command's work, which must be the same at every replica, and only one replica answers the caller. The fix compares the stamps alone.
+Only answers change, and no replicated state.
 
-**Cost.** One look-up in memory for each such refusal.
+**Test.** `holding.TestNoReadTakesTheNewHolderOfALostNumberForTheOld` fails if the rule is taken out, and if it goes by stamps alone. The tester's script failed before and holds now.
+On real processes, the stranger's token also got `not_found` for the hold, and `meridian balance` said that the account is closed and names no other.
 
-## What is left
+**Wrong guesses.**
 
-`holding.TestKnownIssueAClosedAccountNamesTheNewHolderOfALostNumber` shows all three. No fix for them was coded, since none is small. None moves money by itself, and each takes an opening that the manual advises against.
+- That stamps were enough. The first fix compared only those, and only for refusals.
+- That reads could call `openedAfter`. That flushes the own stream and counts towards a command's work, which must be the same at every replica.
+- That the old holder must still see the hold if the number is reopened for them. It can't be captured for them either.
 
-- A lead or a fast clock can stamp the closing after the new opening. The refusal then still names the number.
-- The closed account's balance still has the number in `forward_to`, and a payment run's warning repeats it. That field alone says that an account is closed, so emptying it would show the account as open. A fix needs a new field.
-- The new holder's statement shows the old hold. The name was lost with the opening, so the ledger can't tell a stranger from the old holder, whose hold it is. Hiding it from both would take the same rule in every read of an account.
+**Cost.** Once the heir's outpost has been restored, a closed account's balance and each `payee_closed` take one search of a stream by stamp. A program that tells a closed account only by `forward_to` takes such an account for open. Payments to it are refused as before.
+A feed that gave such a hold before the restore doesn't give its release. The payer's feed does.
+After a joint restore from a last disk, a [new hold or closing that is taken for one of the tail](real-payee-refused-in-restore.md) is left out too, just as it pays nothing.

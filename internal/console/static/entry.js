@@ -81,7 +81,8 @@ export function outlook(found, status) {
 }
 
 // whyUnspendable gives the reason, if an account's holder can't spend what it is paid.
-export function whyUnspendable({ forward_to, frozen }) {
+export function whyUnspendable({ forward_to, forward_lost, frozen }) {
+  if (forward_lost) return "The account is closed, so its money can't be spent.";
   if (forward_to) return `The account is closed, so its money goes on to ${forward_to}.`;
   return frozen && "It can't be spent while the account is frozen.";
 }

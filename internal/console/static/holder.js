@@ -82,7 +82,8 @@ function balanceCard(balance, incoming) {
     BigInt(balance.held_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.held_minor), " more is on hold. The statement says for whom."),
     balance.per_day_minor && html("p", { class: "soft" }, "You can pay ", money(balance.per_day_minor), " a day, and have used ", money(balance.paid_today_minor), " since midnight UTC."),
     balance.forward_to && note("warn", "This account is closed.", `Its money goes to ${balance.forward_to}.`),
-    balance.frozen && !balance.forward_to && note("bad", "This account is frozen.", "It can receive money, but can't pay until an operator unfreezes it."),
+    balance.forward_lost && note("warn", "This account is closed.", "Its money stays here until your bank or an operator names an account for it."),
+    balance.frozen && !balance.forward_to && !balance.forward_lost && note("bad", "This account is frozen.", "It can receive money, but can't pay until an operator unfreezes it."),
   ];
 }
 

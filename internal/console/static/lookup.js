@@ -60,7 +60,7 @@ export class Lookup {
           ["Paid for a later date", Number(balance.dated_in_minor) > 0 && money(balance.dated_in_minor)],
           ["On hold", Number(balance.held_minor) > 0 && money(balance.held_minor)],
           ["Daily limit", balance.per_day_minor && [money(balance.per_day_minor), ", with ", money(balance.paid_today_minor), " used"]],
-          ["Closed into", link(balance.forward_to)],
+          ["Closed into", balance.forward_lost ? "an account that a restore lost" : link(balance.forward_to)],
           ["Of it not final yet", BigInt(balance.cleared_ahead_minor ?? 0) > 0n && money(balance.cleared_ahead_minor)],
           ["Spent ahead", balance.spent_ahead_minor && money(balance.spent_ahead_minor)],
           ["Final", money(balance.final_minor)],

@@ -155,6 +155,23 @@ func (l Closings) Opener(stream entry.Outpost, n entry.Number) (int, Cut) {
 	return -1, Cut{}
 }
 
+// Reopened reports whether an account with that opening stamp has the number of a lost one, which a stream's entry n had named.
+// A lead or a fast clock can hide that from the stamps, so this also asks whether a closing lies between the entry and the opening.
+func (l Closings) Reopened(id entry.Account, opened entry.Stamp, stream entry.Outpost, n entry.Number, named entry.Stamp) bool {
+	began, own := l.Opener(stream, n)
+	for i := range l {
+		if cut, ok := l[i].Cut(id.Home()); !ok || opened <= cut.Floor || stream == id.Home() {
+			continue
+		}
+		kept := began < i && int(stream) < len(l[i].Needs) && n <= l[i].Needs[stream].Count
+		remade := began == i && n <= own.Count+own.Covers+own.Remade
+		if opened > named || kept || remade {
+			return true
+		}
+	}
+	return false
+}
+
 // Current gives the incarnation that a stream's next entries belong to.
 func (l Closings) Current(stream entry.Outpost) entry.Incarnation {
 	return l.Incarnation(stream, math.MaxUint64)

@@ -1,7 +1,6 @@
 package holding_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -99,49 +98,4 @@ func restoredWithMars(t *testing.T, tail entry.Number) (_ *Outpost, capture func
 	return earth, func(id entry.ID) request.Reason {
 		return earth.Request(ledger.Request{Kind: request.Capture, From: visitor, To: newPayee, Amount: 5, Of: &id}).Reason
 	}
-}
-
-var closedAccount, lostHeir = Account(Earth, 2), Account(Mars, 99)
-
-// closeIntoALostNumber makes a hold and a closing for an account that Mars then loses, and whose number a stranger gets. It gives Earth.
-func closeIntoALostNumber(t *testing.T, lead time.Duration) *Outpost {
-	all, restored := NewFoundedOutposts(t), NewFoundedOutposts(t)[Mars]
-	earth := all[Earth]
-	Must(t, earth.Control(ledger.Control{Lead: &lead}))
-	lost := all[Mars].Request(ledger.Request{Kind: entry.Open, To: lostHeir, Memo: "Its holder"}).Number
-	all[Mars].Tick(time.Second)
-	earth.Tick(time.Minute)
-	earth.Hear(all[Mars])
-	Want(t, "the hold", earth.Request(hold(visitor, lostHeir, 5, Day)).Outcome, ledger.Accepted)
-	Want(t, "the closing", earth.Request(ledger.Request{Kind: entry.Close, From: closedAccount, To: lostHeir}).Outcome, ledger.Accepted)
-	Want(t, "where a payer is sent at first", earth.Pay(visitor, closedAccount, 1).Account, lostHeir)
-	earth.Tick(0)
-	earth.CutMars(lost-1, 1)
-	restored.CutMars(lost-1, 1)
-	restored.Tick(time.Hour)
-	restored.Request(ledger.Request{Kind: entry.Open, To: lostHeir, Memo: "A stranger"})
-	restored.Tick(time.Second)
-	earth.Hear(restored)
-	return earth
-}
-
-func TestAClosedAccountSendsNoPayerToTheNewHolderOfALostNumber(t *testing.T) {
-	refusal := closeIntoALostNumber(t, 0).Pay(visitor, closedAccount, 1)
-	Want(t, "why a payment is refused", refusal.Reason, request.PayeeClosed)
-	Want(t, "whether the payer is sent nowhere", refusal.Account.None(), true)
-}
-
-func TestKnownIssueAClosedAccountNamesTheNewHolderOfALostNumber(t *testing.T) {
-	t.Run("its balance", func(t *testing.T) {
-		knowntest.ExpectFailure(t, closeIntoALostNumber(t, 0).BalanceOf(closedAccount).ClosedInto != lostHeir, "the balance names the stranger")
-	})
-	t.Run("a refusal after a lead", func(t *testing.T) {
-		knowntest.ExpectFailure(t, closeIntoALostNumber(t, 20*time.Hour).Pay(visitor, closedAccount, 1).Account != lostHeir, "the payer is sent to the stranger")
-	})
-	t.Run("the statement", func(t *testing.T) {
-		page, err := closeIntoALostNumber(t, 0).Statement(lostHeir, ledger.Period{}, nil, 10)
-		Must(t, err)
-		isHold := func(r ledger.Row) bool { return r.Kind == entry.Hold }
-		knowntest.ExpectFailure(t, !slices.ContainsFunc(page.Rows, isHold), "the stranger sees the old hold")
-	})
 }

@@ -28,7 +28,9 @@ func (o *Outpost) CutMars(count entry.Number, opens entry.Incarnation) {
 	needs := make([]closing.Prefix, o.Summary().View.Streams())
 	needs[o.Self].Count = o.Summary().View.Count(o.Self)
 	needs[Mars].Count = count
-	closings := append(slices.Clone(o.Summary().Closings), closing.Closing{ID: uint64(opens) << 20, Needs: needs, Cuts: []closing.Cut{{Stream: Mars, Count: count, Opens: opens}}})
+	last, _, err := o.Summary().View.Get(Mars, count)
+	Must(o.T, err)
+	closings := append(slices.Clone(o.Summary().Closings), closing.Closing{ID: uint64(opens) << 20, Needs: needs, Cuts: []closing.Cut{{Stream: Mars, Count: count, Opens: opens, Floor: last.Stamp}}})
 	o.Hooks().Restored(ledger.Restoration{}, closings)
 	Must(o.T, o.Hooks().Rewind(uint64(len(o.Log)), []entry.Number{closing.Uncut, count, closing.Uncut}))
 	o.Tick(time.Second)

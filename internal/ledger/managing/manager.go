@@ -2,10 +2,12 @@ package managing
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/roster"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // Manager gives those settings their effect.
@@ -27,17 +29,18 @@ func (m *Manager) Receives(id entry.Account) bool {
 	return m.ClosedInto(id).None() && (id.None() || id.Home() == m.Home || !m.Standing.Leaving.Has(id.Home()))
 }
 
-// Heir is the account to which the payers of a closed one are sent. There is none if that account
-// was opened after the closing, since it has then got the number of one that a restore lost.
-func (m *Manager) Heir(closed entry.Account) (heir entry.Account) {
-	c := m.closed.Get(closed)
-	if c.into.None() {
-		return heir
+// Heir is the account to which the payers of a closed one are sent. There is none if a restore has lost
+// that account, and its number has been opened anew. No replicated state depends on the answer.
+func (s *State) Heir(closed entry.Account, accounts *money.Accounts, held *streamstore.View, closings closing.Closings) (none entry.Account, _ error) {
+	c := s.closed.Get(closed)
+	if c.into.None() || closings.Current(c.into.Home()) == 0 || accounts.Known(c.into) == nil {
+		return c.into, nil
 	}
-	if a := m.Accounts.Known(c.into); a == nil || a.Opened <= c.stamp {
-		heir = c.into
+	before, err := held.CountAt(closed.Home(), c.stamp-1)
+	if err != nil || closings.Reopened(c.into, accounts.Known(c.into).Opened, closed.Home(), before+1, c.stamp) {
+		return none, err
 	}
-	return heir
+	return c.into, nil
 }
 
 // Refuse gives the reason, if any, why a closed account or a limit forbids a new entry. tried is what its payer pays earlier in the same atomic batch.

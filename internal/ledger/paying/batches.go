@@ -126,7 +126,10 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 			}
 		}
 		if answer.Reason == request.PayeeClosed {
-			answer.Account = ba.Own.Manager.Heir(t.batch.Rows[row].To)
+			var err error
+			if answer.Account, err = ba.Own.Manager.Heir(t.batch.Rows[row].To, ba.Accounts, ba.Streams.View, ba.Recovery.Closings); err != nil {
+				return err
+			}
 		}
 		if answer.Reason == request.PossibleDuplicate {
 			most := request.MaxListedMatches

@@ -117,7 +117,7 @@ func (qs *Queries) Books(accounts entry.AccountRanges, cursor []byte, byAcceptan
 	used := accounts.Without(entry.RangesOf(entry.AccountRange{First: highest + 1, Last: entry.MaxAccountNumber + 1}))
 	if p.next != 0 {
 		err = qs.bookAccounts(w.moment, used, p, &page, limit)
-	} else if _, err = w.fill(&page.Page, limit, p.done, p.upTo, func(entry.Outpost, *sweptEntry) bool { return true }); err == nil {
+	} else if _, err = w.fill(&page.Page, limit, p.done, p.upTo, func(s entry.Outpost, e *sweptEntry) bool { return !qs.sweptByLostNumber(&w, s, e) }); err == nil {
 		err = cmp.Or(qs.markCleared(w.moment, page.Rows), w.addKeys(page.Rows))
 	}
 	all, left := float64(used.Count())+float64(distance(p.after, p.upTo)), float64(distance(p.done, p.upTo))

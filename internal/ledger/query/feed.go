@@ -154,6 +154,9 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 				return err
 			}
 			done[row.Outpost], row.Unreleased = row.Number, row.Unreleased && row.To != id || releases.waits(id, &row)
+			if row.To == id && qs.namesLostPayee(&at, row.Outpost, row.Number, &row.Entry) {
+				continue
+			}
 			inPeriod, err := belongs(&row)
 			if err != nil {
 				return err

@@ -20,7 +20,9 @@ func (qs *Queries) FeedOfAll(accounts entry.AccountRanges, cursor []byte, limit 
 	for _, void := range page.TakenBack {
 		given[void.Stream].keep(entry.Range{Last: void.Number - 1})
 	}
-	inPeriod := func(_ entry.Outpost, e *sweptEntry) bool { return place.includes(&e.Entry, qs.Genesis) }
+	inPeriod := func(s entry.Outpost, e *sweptEntry) bool {
+		return place.includes(&e.Entry, qs.Genesis) && !qs.sweptByLostNumber(&w, s, e)
+	}
 	finished := true
 	// Entries from beyond a gap go first, since a reader that is busy with the backlog would never come to them.
 	for s := 0; s < len(given) && finished; s++ {

@@ -55,14 +55,15 @@ func (qs *Queries) Balance(id entry.Account) (Balance, error) {
 		return Balance{FinalPosition: qs.streams.Tip.Position}, ErrNotFound
 	}
 	name, err := qs.accounts.ReadName(a)
-	if err := cmp.Or(qs.accounts.Verify(id, a), err); err != nil {
+	heir, heirErr := qs.managed.Heir(id, qs.accounts, qs.streams.View, qs.recovery.Closings)
+	if err := cmp.Or(qs.accounts.Verify(id, a), err, heirErr); err != nil {
 		return Balance{}, err
 	}
 	in, out := qs.accounts.Pending(id)
 	return Balance{
 		Name: name, Final: a.Final, PendingIn: in, PendingOut: out,
 		AtHome: id.Home() == qs.Home, Available: a.Available, DatedIn: qs.dated.Waiting(id), Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
-		Held: qs.holds.Held(id), ClosedInto: qs.managed.ClosedInto(id), Allowance: qs.managed.AllowanceOf(id, qs.order.Reading),
+		Held: qs.holds.Held(id), ClosedInto: heir, HeirLost: heir != qs.managed.ClosedInto(id), Allowance: qs.managed.AllowanceOf(id, qs.order.Reading),
 		FinalPosition: qs.streams.Tip.Position,
 	}, qs.accounts.AdvisedErr()
 }

@@ -128,6 +128,9 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 		if period.Since.follows(&row.Entry) || last.precedes(&row.Entry) {
 			continue
 		}
+		if row.To == id && qs.namesLostPayee(&at, row.Outpost, row.Number, &row.Entry) {
+			continue
+		}
 		place := []entry.Number{entry.Number(timeOf(&row)), entry.Number(row.Outpost)}
 		if slices.Compare(place, shown) > 0 {
 			continue

@@ -90,8 +90,9 @@ type Balance struct {
 	Name                  string
 	Final                 entry.Amount
 	PendingIn, PendingOut entry.Total
-	// ClosedInto is the account that a closed one forwards to.
+	// ClosedInto is the account that a closed one forwards to. HeirLost is set in its place if a restore has lost that account, and its number has been opened anew.
 	ClosedInto entry.Account
+	HeirLost   bool
 	// The fields from Available to Frozen are known only if AtHome.
 	AtHome        bool
 	Available     entry.Amount

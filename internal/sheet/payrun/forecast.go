@@ -60,6 +60,8 @@ func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
 			unchecked++
 		case payee == nil:
 			warnings = append(warnings, fmt.Sprintf("row %d: %s knows of no payee %s", row.Row, r.Network.Name(row.From.Home()), r.Network.FormatAccount(row.To)))
+		case payee.ForwardLost:
+			warnings = append(warnings, fmt.Sprintf("row %d: %s is closed", row.Row, payee.Account))
 		case payee.ForwardTo != "":
 			warnings = append(warnings, fmt.Sprintf("row %d: %s is closed, and its money went to %s", row.Row, payee.Account, payee.ForwardTo))
 		case row.PayeeName != "" && !words.SameName(row.PayeeName, payee.Name):
@@ -93,7 +95,7 @@ func (r *Run) payerWarnings(seen map[sighting]*api.Balance, owed map[entry.Accou
 		switch b := seen[sighting{payer.Home(), payer}]; {
 		case b == nil:
 			warnings = append(warnings, "there is no payer "+r.Network.FormatAccount(payer))
-		case b.ForwardTo != "":
+		case b.ForwardTo != "" || b.ForwardLost:
 			warnings = append(warnings, b.Account+" is closed")
 		case b.Frozen:
 			warnings = append(warnings, b.Account+" is frozen")

@@ -150,6 +150,9 @@ class Balance:
     """What its open holds reserve. That is no part of available_minor. Known only at the account's home."""
     forward_to: str = ""
     """Set if the account is closed: the account that its money goes on to."""
+    forward_lost: bool = False
+    """Set in place of forward_to if a restore has lost that account, and its number has been opened anew.
+    The account is closed, and keeps its money until it is closed again."""
     per_day_minor: int | None = None
     """Its daily limit, if it has one, and what counts against that so far today. Known only at the account's home."""
     paid_today_minor: int = 0
