@@ -52,7 +52,7 @@ type sentNotice struct {
 // an opposite one, so a notice for an outpost that no link from here leads to is flooded.
 func (l *Links) sendNotices(now time.Duration) {
 	for _, datagram := range l.relayed.take() {
-		sendNotice(l.out, datagram, false)
+		sendNotice(l.out, datagram, true) // a relay can't tell which are urgent
 	}
 	if l.Keys.View().Sum == 0 {
 		return
@@ -65,7 +65,7 @@ func (l *Links) sendNotices(now time.Duration) {
 		}
 		if last := &l.noticed[far]; body != nil && (!bytes.Equal(body, last.body) || now >= last.at+l.noticePeriod(ways, urgent)) {
 			*last = sentNotice{body, now}
-			sendNotice(ways, append([]byte{noticeVersion, byte(l.Home), byte(far), byte(hops)}, body...), !urgent && hops == 0)
+			sendNotice(ways, append([]byte{noticeVersion, byte(l.Home), byte(far), byte(hops)}, body...), !urgent)
 		}
 	}
 }
@@ -83,12 +83,12 @@ func (l *Links) noticePeriod(ways []*sender, urgent bool) time.Duration {
 
 // sendNotice sends in a planned gap too. If the plan is wrong, no other datagram can show that until the ends have a key.
 //
-// With toAll, each of the far end's addresses gets a copy. A replica passes on only a notice that is new to it,
+// With toAll, each address of the outpost that it is for gets a copy. A replica passes on only a notice that is new to it,
 // so one that was down during `keys rotate --now`, and that its peers shut out, would otherwise never hear that its keys have ended.
 func sendNotice(ways []*sender, datagram []byte, toAll bool) {
 	for _, s := range ways {
 		var to []network.Destination
-		if toAll && s.link.Via == "" { // the emulator finds the replicas itself
+		if toAll && s.link.To == entry.Outpost(datagram[noticeToAt]) && s.link.Via == "" { // the emulator finds the replicas itself
 			to = s.everyAddress()
 		}
 		s.paced.SendUnsealed(datagram, to...)

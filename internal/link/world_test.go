@@ -57,6 +57,7 @@ type world struct {
 	wordy    int              // how many times more bytes than usual its entries take, for their memos
 	moved    *network.Network // the network file, once it has changed
 	tap      func(network.LinkID, []byte)
+	tapTo    func(network.LinkID, network.Destination, []byte)
 	shortest int // shorter datagrams are lost
 }
 
@@ -173,6 +174,9 @@ func (o *outpost) startOn(fs vfs.FS, slot network.Slot) *replica {
 func (w *world) send(id network.LinkID, to network.Destination, datagram []byte) int {
 	if w.tap != nil {
 		w.tap(id, datagram)
+	}
+	if w.tapTo != nil {
+		w.tapTo(id, to, datagram)
 	}
 	if len(datagram) < w.shortest {
 		return len(datagram) + network.HeaderBytes
