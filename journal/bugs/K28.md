@@ -21,4 +21,9 @@ It now runs on one, with the same bursts and limit. There it measures 5 KiB, and
 
 **Cost.** One copy of the headers of an HTTP/1 request that has over 1 KiB of them. An HTTP/2 connection that splits its headers counts as 40 KiB more, until it empties its table.
 
-**What is left.** By reading, an HTTP/2 connection whose reader waits for a held call keeps up to 36 KiB of buffers that only `uncounted` covers. Such a hold lasts a few seconds at most.
+## A reader that waits
+
+By reading, an HTTP/2 connection whose reader waited for a held call kept up to 36 KiB of buffers that only `uncounted` covered, once the heap was next measured.
+They are now counted for as long as it waits. The reader has them already, so it doesn't ask, and later calls are lent that much less. Such a wait lasts a few seconds at most.
+
+`front.TestAReaderThatWaitsForACallCountsItsBuffers` fails without the fix. The 36 KiB are the buffers' largest sizes, and were not measured on a real replica. Each such wait costs two more uses of a lock.

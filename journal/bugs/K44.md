@@ -9,4 +9,4 @@ This gathers four remarks of models in earlier journals. Another model compared 
 | 10,000 holders who reconnect over TLS give a p99 of 113 ms, against 100 | A [missed target](../../docs/performance.md#waiting-holders) of speed |
 | Only the Go client backs off from a starved outpost | The Python and TypeScript clients obey `Retry-After`, and double their pause up to 200 ms. Their tokens' shares bound the rest |
 
-Callers with no token can stop others, which does break a promise. [One way](tokenless-flood-stops-handshakes.md) is fixed. [Three are open](tokenless-flood-reconnects.md): two have a marked test, and no fix was tried.
+Callers with no token can stop others, which does break a promise. [One way](tokenless-flood-stops-handshakes.md) is fixed. [Three are open](tokenless-flood-reconnects.md): each has a marked test, and two attempts failed.

@@ -55,7 +55,7 @@ func start(t *testing.T, listener net.Listener, secure *tls.Config, handle func(
 	t.Cleanup(func() {
 		err := <-served
 		taken := func() int64 {
-			return s.lent.Held() + s.unread.Held() + s.warm.Held() + s.givingWay.Held() + s.Connections.Used()
+			return s.lent.Held() + s.unread.Held() + s.warm.Held() + s.givingWay.Held() + s.blocked.Held() + s.Connections.Used()
 		}
 		for patience := time.Now().Add(time.Minute); taken() != 0 && time.Now().Before(patience); {
 			time.Sleep(time.Millisecond)

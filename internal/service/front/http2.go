@@ -380,7 +380,7 @@ func (h *http2Conn) open(f *http2.MetaHeadersFrame) error {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
 	}
 	for !h.closed && !h.retired && h.uncovered > 0 && (h.uncovered == mostUncovered || !h.conn.server.lent.Take(uncoveredBytes)) {
-		h.eased.Wait()
+		h.awaitEase()
 	}
 	if h.closed || h.retired {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
@@ -390,6 +390,15 @@ func (h *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	h.mostStreams = max(h.mostStreams, len(h.streams))
 	go s.run()
 	return nil
+}
+
+// awaitEase has the reader wait for a call, in the middle of a frame. The caller holds the lock.
+// The reader has its buffers already, so they are counted without asking, and other calls are lent that much less.
+func (h *http2Conn) awaitEase() {
+	const bytes = largeBuffer + maxFrame // its own, and the Framer's
+	h.conn.server.blocked.Add(bytes)
+	defer h.conn.server.blocked.Add(-bytes)
+	h.eased.Wait()
 }
 
 // forget removes a stream. A map never shrinks, so one that is mostly empty is replaced. The caller holds the lock.

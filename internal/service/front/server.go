@@ -52,6 +52,8 @@ type Server struct {
 	handshakes *handshakes
 	// These are the memory of the connections that are warm or giving way, and what HTTP/2 connections have borrowed for calls and for bodies.
 	warm, givingWay, lent, unread *memory.Share
+	// blocked is the buffers of the HTTP/2 readers that wait for a call.
+	blocked *memory.Share
 
 	mu    sync.Mutex
 	conns map[*conn]struct{}
@@ -64,7 +66,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, grace time.Du
 	s.conns, s.handshakes = map[*conn]struct{}{}, newHandshakes()
 	s.warm, s.givingWay = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
 	s.lent, s.unread = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
-	s.laggards.share = s.Memory.Share(memory.Laggards)
+	s.blocked, s.laggards.share = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Laggards)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	defer s.stop(grace)
 	go s.handshakes.run(ctx, &s.laggards)

@@ -123,7 +123,7 @@ func (s *stream) receive(data []byte, padded int, last bool) error {
 		}
 		if s.waiting, data = s.waiting+n, data[n:]; len(data) > 0 {
 			s.changed.Broadcast()
-			h.eased.Wait()
+			h.awaitEase()
 		}
 	}
 	s.complete = last && len(data) == 0
