@@ -63,7 +63,7 @@ func (s *Store) planFilterMemory() {
 		return bytes
 	}
 	planned := assign(sort.Search(steps, func(step int) bool { return assign(step) > budget }) - 1)
-	s.filterShare.Fit(int64(limit - budget + planned))
+	s.filterShare.Hold(int64(limit - budget + planned)) // the index alone may pass the limit, and others must then give way
 	plan = slices.DeleteFunc(plan, func(r filterResize) bool { return r.growth() == 0 })
 	// Filters shrink before others grow, so memory stays within the budget.
 	slices.SortStableFunc(plan, func(a, b filterResize) int { return cmp.Compare(a.growth(), b.growth()) })
