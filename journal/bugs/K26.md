@@ -9,4 +9,15 @@ A model [listed what the budget doesn't guarantee](../one-budget.md#what-is-not-
 | What a connection keeps | [Counted or dropped](K28.md) |
 | Loans come back late, and a queue may pass its limit by a batch | Unchanged. No run with a million accounts and no flood passed the bound |
 | Rows for holds, closings and limits | Unchanged, and not run. Beyond 8 MiB they are added to the budget, on top of the 76 bytes of their accounts |
-| A restore's work | Unchanged, and not run |
+| A restore's work | Open, as follows |
+
+## A restore's work
+
+A third model measured it in a unit test. A rehearsal keeps 28 bytes for each account, which is 16 MiB for 600,000. Each cover adds a shortfall of 48 bytes and an entry of 72, and copies of both.
+Only the part `uncounted` covers these, once the heap is measured. No real replica was watched through a restore.
+
+We moved the rehearsal's accounts into a `spill` table with 4 MiB, as was done for [advices](K27.md). The rehearsal's test passed, and it kept 7 bytes for each account.
+But payments touch accounts at random, so most of them read and wrote a page. With 600,000 accounts, 300,000 payments took 8.6 to 9.7 s, against 0.12 to 0.14 (three runs each, on a very busy machine).
+Finality stands still everywhere during a rehearsal, which may have a whole backlog to play. So that was not kept. A share of 16 MiB would only move the slowdown to larger networks, and would not bound the covers.
+
+**Test.** `history.TestKnownIssueARehearsalTakesMemoryForEveryAccount`.

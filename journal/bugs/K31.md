@@ -14,6 +14,9 @@ A revocation list would need every serial number, which no folder keeps. An outp
 
 Still open: browsers and other TLS libraries don't read the line. A plain rotation still lets an old disk copy the tokens on record, since keeping tokens is its purpose. Link keys have no forward secrecy, and an admin folder's own keys can't change; both would be new features.
 
+Only the first has a line in the known issues, since the other three break no promise. The manual says that a plain rotation [leaves tokens copyable](../../docs/formats/rotation.md#tokens-and-certificates), and sends you to `--now` after a theft.
+It says that an admin folder's keys [can't be changed](../../docs/operations.md#change-keys). It doesn't claim that recorded datagrams stay secret from whoever later takes a disk, which has the history anyway. No fix was tried for these three.
+
 ## Test
 
 `cli.TestAStolenDiskGetsNoCallOnceItsKeysHaveEnded` fails without the fix. The Python and TypeScript packages each have such a test. `folder.TestKnownIssueAPlainTLSClientTrustsAnEndedCertificate` shows what is left.

@@ -29,6 +29,6 @@ We built two rules, and tried them in fake time with the 28 MiB that a catch-up'
 
 The first rule passes the known issue's test, but doesn't help holders who already wait. It also breaks the promise of 10,000 waiting holders in every such catch-up, even where nobody sends a large batch.
 The second lets holders who only wait keep a gateway's atomic batch out for a whole catch-up, and fails `TestTheLargestBatchGetsItsTurnInAFlood`.
-Letting holders and banks take the memory too would end K43, but one customer could then end thousands of others' waits at will. We didn't build that.
+Letting holders and banks take the memory too would end K43, but one customer could then end thousands of others' waits at will, as [a trial](K43.md) showed.
 
 A real fix must find about 40 MiB, in the sums or in the four copies of a request. That was not tried.

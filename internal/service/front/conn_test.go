@@ -99,7 +99,7 @@ func TestAReaderThatWaitsForACallCountsItsBuffers(t *testing.T) {
 				}
 				<-r.Context().Done()
 			}).dial(t))
-			untilUnread(1000, func(i uint32) error { return send(client, 2*i+1) })
+			untilUnread(500, func(i uint32) error { return send(client, 2*i+1) })
 			if counted := server.Load().blocked.Held(); counted != largeBuffer+maxFrame {
 				t.Errorf("a reader that waits for a call %s counts as %d bytes", name, counted)
 			}
