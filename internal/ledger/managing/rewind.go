@@ -14,13 +14,17 @@ func (m *Manager) Rewind(held *streamstore.View, stream entry.Outpost, kept entr
 		account entry.Account
 		kind    entry.Kind
 	}
+	// Each search can read all of an account's entries, so a setting that was changed many times is listed once.
 	var changed []setting
+	listed := map[setting]bool{}
 	n := kept
 	err := held.Scan(stream, entry.Range{First: kept + 1, Last: held.Count(stream)}, func(entries []entry.Entry) {
 		for i := range entries {
 			e := &entries[i]
 			if n++; e.Kind >= entry.Close && e.Kind != entry.Roster || e.Kind == entry.Freeze && stream == m.Home {
-				changed = append(changed, setting{e.From, e.Kind})
+				if s := (setting{e.From, e.Kind}); !listed[s] {
+					changed, listed[s] = append(changed, s), true
+				}
 			} else if l := m.limits.Get(e.From); l.first != 0 {
 				l.paid = m.add(l.paid, -l.counts(n, e))
 				m.limits.Set(e.From, l)
