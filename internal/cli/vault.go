@@ -47,7 +47,7 @@ func (c *createVaultCommand) find(env *Env) (root string, n *network.Network, ho
 		return "", nil, 0, err
 	}
 	if c.Outpost == "" {
-		return "", nil, 0, usagef("%s holds a whole network; name an outpost, such as %s", env.Dir, l.Network.Name(0))
+		return "", nil, 0, usagef("%s holds a whole network; name an outpost, such as %s", env.Dir, l.Network.Name(l.Network.First()))
 	}
 	home, err = l.Network.Outpost(c.Outpost)
 	return l.Admin.Root(), l.Network, home, err
