@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -132,6 +133,27 @@ func TestAnOverloadedLinkBoundsWhatWaitsBehindAGap(t *testing.T) {
 			t.Errorf("mute %t: %.0f bytes wait behind the gap, where the bound is %d", mute, ahead, bound)
 		}
 	}
+}
+
+// The bound is 4 MiB here, where a replica's is 2 GiB.
+func TestKnownIssueLiveEntriesPauseOnceTooManyWaitBehindAGap(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	w := newWorld(t, pair(time.Minute, 250_000), 1, 1, Options{AheadBytes: 4 << 20})
+	w.rate = 30_000
+	w.grow(earth1, 2e7)
+	backlog := w.outposts[earth1].streams().Count(earth1)
+	arrivedIn := func(d time.Duration) int {
+		ahead := func() int { return int(w.outposts[earth2].streams()[earth1].After(backlog).Size()) }
+		before := ahead()
+		w.run(d)
+		return ahead() - before
+	}
+	if arrivedIn(15*time.Minute) == 0 {
+		t.Fatal("no live entry went ahead of the backlog")
+	}
+	later := arrivedIn(5 * time.Minute)
+	knowntest.ExpectFailure(t, later > 0, "%d live entries arrived in five minutes", later)
 }
 
 // The link is overloaded only while the burst lasts. What was passed over then must not wait an hour for the backlog.

@@ -40,3 +40,8 @@ Finality moves by whole groups of 32,768 entries there, two at a time, so that c
 - While a link is overloaded, what comes in order takes 0.68 of it in the link simulation, where it took over 0.8.
 - Plain entries take a fifth more bytes, and stripes more parity. By calculation a link with a backlog now keeps up with 7% less traffic at most.
 - No format changed.
+
+## What is left
+
+New entries pause at the bound on what waits behind a gap. Without the bound, an overloaded link could fill the far end's disk with entries that can't be made final. No other fix was tried.
+`link.TestKnownIssueLiveEntriesPauseOnceTooManyWaitBehindAGap` shows the pause with a bound of 4 MiB. It was not run at 2 GiB on real processes.

@@ -12,4 +12,4 @@ Entries are covered by their chains. The totals of an advice that is being draft
 
 **Tests.** `TestDamageInMemoryReachesNoSnapshot` failed before. `TestDamageInMemoryIsNotEncoded` and `TestDamageInMemoryOutlastsLaterChanges` cover the parts.
 
-**Cost.** Two bytes an account, and a hash of each name in every snapshot. Until that snapshot, a read can still show a damaged name.
+**Cost.** Two bytes an account, and a hash of each name in every snapshot. [Some reads](damage-in-memory-is-read.md) can still show damage.

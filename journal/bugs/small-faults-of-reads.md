@@ -32,9 +32,8 @@ Testers, all models, noted these with no script. Each test here failed before it
 
 ## Not reproduced
 
-These may be real. A third, [a slow tail of openings](tail-of-openings-is-slow.md), was reproduced.
+This may be real. Three others were reproduced: [a slow tail of openings](tail-of-openings-is-slow.md), [a slow undoing of lost settings](lost-settings-slow-restore.md) and [feeds' rescans](feed-rescans-dated-payments.md).
 
 | Lead | What is known |
 |---|---|
 | Bank tokens that are issued many at a time need retries | One call's draft can replace another's. At one real replica, 160 tokens issued 16 at a time took 4.7 s, and none needed a retry. Calls at several replicas were not tried |
-| At each release, a feed reads every dated payment that its account was ever paid | Still so. It costs only time |

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 func TestDamageInMemoryReachesNoCheckpoint(t *testing.T) {
@@ -50,4 +51,15 @@ func TestAMergeTakesNoSectionThatChangedInMemory(t *testing.T) {
 		}
 		t.Error("the merge ended")
 	})
+}
+
+// See journal/bugs/damage-in-memory-is-read.md.
+func TestKnownIssueALookUpGivesARecordThatChangedInMemory(t *testing.T) {
+	s, key, put := open(t, vfs.NewMem(), Options{}, nil), Make(1, "rent"), Record{Fields: 7, Number: 2}
+	expectAbsent(t, s.Get, key)
+	s.Put(&key, put)
+	expectPresent(t, s.Lookup, item{key: key, record: put})
+	s.active.rows[0].number ^= 1
+	got, _, err := s.Lookup(&key)
+	knowntest.ExpectFailure(t, err != nil || got == put, "the key of entry %d gave entry %d", put.Number, got.Number)
 }

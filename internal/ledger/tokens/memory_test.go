@@ -1,0 +1,18 @@
+package tokens
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/knowntest"
+)
+
+// See journal/bugs/damage-in-memory-is-read.md.
+func TestKnownIssueATokenThatChangedInMemoryIsBelieved(t *testing.T) {
+	s := new(Table)
+	if s.Revoke(1); !s.Revoked(1) {
+		t.Fatal("the token was not revoked")
+	}
+	digest := s.Digest()
+	s.find(1)[8] ^= tokenRevoked
+	knowntest.ExpectFailure(t, s.Revoked(1) || s.Err() != nil || s.Digest() != digest, "a flipped bit has undone a revocation")
+}
