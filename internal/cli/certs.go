@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 )
@@ -51,7 +52,8 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 	}
 	defer unlock()
 	l = l.Reread() // another command may have had the lock
-	if err := followRotations(ctx, l, l.Admin.Held()...); err != nil {
+	answers := askHomes(ctx, l, l.Admin.Held())
+	if err := answers.followRotations(l); err != nil {
 		return err
 	}
 	result := struct {
@@ -82,7 +84,7 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	result.Unchecked = followRestores(ctx, l)
-	return env.Print(result, func(w io.Writer) {
+	err = env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Renewed the certificates and the operators' tokens, until %s.\n", result.Expires.Format(time.DateOnly))
 		fmt.Fprintln(w, "The old tokens stay good until they expire. `meridian token list` shows them, and `meridian token revoke` ends them.")
 		if result.Unchecked != nil {
@@ -100,6 +102,7 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintf(rows, "  %s\t%s\t%s\n", c.Name, c.File, next)
 		}
 	})
+	return errors.Join(err, answers.checkListed(l.Network))
 }
 
 // askLimit is how long an outpost gets to say whether it was restored, or which keys it uses. Most are out of reach from any one place.
@@ -107,21 +110,53 @@ const askLimit = 3 * time.Second
 
 // followRotations tells the admin folder of the rotations that another has made, as far as any replica answers. It would otherwise issue keys that have ended.
 // The caller must hold the folder's lock.
-func followRotations(ctx context.Context, l *lab.Lab, homes ...entry.Outpost) (err error) {
+func followRotations(ctx context.Context, l *lab.Lab, homes ...entry.Outpost) error {
+	return askHomes(ctx, l, homes).followRotations(l)
+}
+
+// homeStatus is a replica's status, which is nil if it gave none.
+type homeStatus struct {
+	home   entry.Outpost
+	status *api.Status
+}
+
+type homeStatuses []homeStatus
+
+func askHomes(ctx context.Context, l *lab.Lab, homes []entry.Outpost) homeStatuses {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
 	replicas := slices.DeleteFunc(l.Replicas(), func(r lab.Replica) bool { return !slices.Contains(homes, r.Home) })
-	keys := make([]*api.Keys, len(replicas))
+	answers := make(homeStatuses, len(replicas))
 	var asking sync.WaitGroup
 	for i, r := range replicas {
 		own := l.Reread() // asking may change how the folder signs, which only that outpost accepts
-		asking.Go(func() { keys[i] = askForKeys(ctx, own, r).GetKeys() })
+		asking.Go(func() { answers[i] = homeStatus{r.Home, askForKeys(ctx, own, r)} })
 	}
 	asking.Wait()
-	for i, r := range replicas {
-		err = errors.Join(err, l.Admin.FollowRotation(r.Home, keyring.Generation(keys[i].GetGeneration()), keyring.Generation(keys[i].GetOldestTokens())))
+	return answers
+}
+
+func (answers homeStatuses) followRotations(l *lab.Lab) (err error) {
+	for _, a := range answers {
+		keys := a.status.GetKeys()
+		err = errors.Join(err, l.Admin.FollowRotation(a.home, keyring.Generation(keys.GetGeneration()), keyring.Generation(keys.GetOldestTokens())))
 	}
 	return err
+}
+
+// checkListed fails if an outpost has a replica that the network file lacks, which a renewal has passed over. A replica with no majority may be behind the file.
+func (answers homeStatuses) checkListed(n *network.Network) error {
+	for _, a := range answers {
+		if !a.status.GetHasMajority() {
+			continue
+		}
+		_, settled := membersIn(a.status)
+		if unlisted := settled &^ n.Outposts[a.home].Listed(); unlisted != 0 {
+			return fmt.Errorf("%s got no certificate, since this admin folder's %s doesn't list it; copy the file from the admin folder that added it, and run this again",
+				n.ReplicaName(a.home, unlisted.Last()), folder.NetworkFile)
+		}
+	}
+	return nil
 }
 
 // followRestores renews each token again that a restore has ended, and names the outposts that it could not ask.
