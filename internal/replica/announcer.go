@@ -25,6 +25,8 @@ type announcer struct {
 	// describe and answer give the two parts of the outpost's status.
 	describe func(*ledger.Summary) OutpostStatus
 	answer   func(*ledger.Summary) closing.Answer
+	// heardOfRestore reports whether some peer has had a part in a restore.
+	heardOfRestore func() bool
 	// sites gives those of the roster that a neighbour lacks. onNetwork is called when the holdings bring another network.
 	sites     func(*roster.Roster) []roster.Site
 	onNetwork func()
@@ -73,7 +75,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 	}
 	holdings := &link.Holdings{
 		Streams: s.View, Watermarks: a.watermarks(s), Seq: s.Index, Status: a.status, Cursor: s.LinkCursor,
-		Incarnations: incarnations(s), Withheld: withheld(s), Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
+		Incarnations: a.incarnations(s), Withheld: withheld(s), Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
 		Format5: s.EveryOutpostReads(ledger.Format5), Network: a.shown,
 	}
 	if a.shown != nil && len(s.Usable) != len(a.shown.Outposts) { // the replica is replaying its log, and has yet to come to the last join
@@ -146,9 +148,11 @@ func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 }
 
 // incarnations tells the links which incarnations to carry.
-func incarnations(s *ledger.Summary) link.Incarnations {
+func (a *announcer) incarnations(s *ledger.Summary) link.Incarnations {
 	// After a restore in format 1, the previous release takes no payload that has no label.
 	restored := s.Answer.HasPromised() || len(s.V1Restores) > 0
+	// A newcomer or a leaver may be left out of every ballot, and yet be the restored outpost's only source of entries.
+	restored = restored || s.Answer.Roster.Aside && a.heardOfRestore()
 	return link.Incarnations{Closings: s.Closings, Restored: restored, Recovering: s.Answer.Recovering}
 }
 

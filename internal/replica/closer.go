@@ -81,6 +81,12 @@ func (c *closer) hearRank(heard link.PeerStatus) {
 	c.ranks[heard.From], c.restored = max(c.ranks[heard.From], heard.Rank), c.restored || heard.Recovering
 }
 
+func (c *closer) heardOfRestore() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.restored
+}
+
 // hearEchoes takes in the ranks that a peer has heard, even from a report that is itself outranked.
 // Two restored outposts could otherwise each ignore the reports that tell it to raise its rank.
 func (c *closer) hearEchoes(a *closing.Answer) {

@@ -72,7 +72,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.announcer = &announcer{
 		shown: here.Network(), sites: registrar.lacked, onNetwork: func() { r.links.FollowNetwork() },
 		place: here, leading: state.leading.Load, now: now,
-		describe: r.ownStatus, answer: r.closer.answer, onFrozen: r.closer.wake, check: r.Check,
+		describe: r.ownStatus, answer: r.closer.answer, heardOfRestore: r.closer.heardOfRestore, onFrozen: r.closer.wake, check: r.Check,
 	}
 	auditor := newAuditor(&auditor{
 		place: here, state: state, loop: chores, now: now,

@@ -49,3 +49,28 @@ func TestANewcomerBehindARelayStopsNoFinalityInItsPlannedConjunction(t *testing.
 		})
 	}
 }
+
+// Far's plan keeps the relay from joining, so the ballot leaves the relay out. See journal/bugs/seed-1038.md.
+func TestARestoreEndsBehindARelayThatHasNotJoined(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	const relay, restored = newcomer, newcomer + 1
+	n := WithNewcomers(SmallNetwork(3, 1, func() time.Duration { return lightTime }), 2, func(o entry.Outpost) network.Link {
+		return network.Link{To: map[entry.Outpost]entry.Outpost{relay: Far, restored: relay}[o], Delay: 2 * time.Second, Rate: 2_000_000}
+	})
+	w := NewWorld(t, loop.NewSim(1), n)
+	w.stopped = 1<<relay | 1<<restored
+	w.Heal()
+	w.Settle(Far)
+	w.plan(Far, 24*time.Hour)
+	for _, o := range []entry.Outpost{relay, restored} {
+		w.Restart(o)
+		w.Add(o)
+	}
+	w.pass(10 * time.Minute)
+	w.destroy(restored)
+	w.beginRestore(restored, nil, ledger.Restore{})
+	w.Await(30*time.Second, "the closing", func() bool { return len(w.summaryAt(Near).Closings) > 0 })
+	w.Require(w.summaryAt(Near).Closings[0].Absent.Has(relay), "the relay took part in the closing")
+	w.requireFinality(Near)
+}
