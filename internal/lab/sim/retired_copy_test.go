@@ -1,35 +1,35 @@
 package sim
 
 import (
-	"fmt"
-	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
-	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/roster"
 )
 
-// verdict is why a world would have failed its test.
-type verdict string
-
-// verdictCatcher ends a run with its verdict as a panic.
-type verdictCatcher struct{ testing.TB }
-
-func (verdictCatcher) Fatalf(format string, args ...any) {
-	panic(verdict(fmt.Sprintf(format, args...)))
-}
-
-// journal/bugs/seed-27010910.md says what happens in this run.
+// The leaver is dark throughout the restore, so only a restore that waits for it can keep the payment. See journal/bugs/seed-27010910.md.
 func TestKnownIssueARestoreDropsWhatOnlyARetiredOutpostHolds(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	defer func() {
-		ended := recover()
-		if got, _ := ended.(verdict); ended != nil && !strings.Contains(string(got), "entries were safe") {
-			t.Fatalf("the run failed for another reason: %v", ended)
-		}
-		knowntest.ExpectFailure(t, ended == nil, "%v", ended)
-	}()
-	joinAndLeaveWithRestores(t, Variant{Seed: 27010910, Speed: network.DefaultSpeed}, func(w *World) { w.t = verdictCatcher{t} })
+	longtest.Slow(t)
+	w := ringWorld(t, 3, 0)
+	w.Retire(Third, w.RichAccount(Near))
+	w.awaitRosterAt(Near, "the last entry", func(r *roster.Roster) bool { return r.Left.Has(Third) })
+	w.darkenLink(Near, Third, true) // the leaver keeps its links until it hears that its last entry is final at Near
+	w.darkenLink(Near, Far, true)
+	w.Await(time.Minute, "the last entry to be final", func() bool { return w.summaryAt(Near).Answer.Roster.Gone.Has(Third) })
+
+	w.Blackout(Near, true)
+	paid := w.payUnchecked(Far, w.fromFar(31)).Number
+	w.Await(time.Minute, "the payment to reach the leaver", func() bool { return w.heldAt(Third, Far) >= paid })
+	w.destroy(Far)
+	w.pass(3 * lightTime)
+	w.Require(w.heldAt(Near, Far) < paid, "the payment has reached Near")
+
+	w.Blackout(Near, false)
+	w.Blackout(Third, true)
+	w.restore(Far, nil, ledger.Restore{})
+	kept := w.recovered(Far).Recovered
+	knowntest.ExpectFailure(t, kept >= paid, "the restore kept %d entries, and the leaver holds %d", kept, paid)
 }
