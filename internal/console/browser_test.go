@@ -252,6 +252,9 @@ func TestTokens(t *testing.T) {
 	if p.eval(`document.getElementById("faults").checkVisibility()`) != "false" {
 		t.Error("an auditor is offered the fault buttons")
 	}
+	if p.eval(`document.getElementById("pay").checkVisibility()`) != "false" {
+		t.Error("an auditor is offered the payment form")
+	}
 }
 
 func TestFaultsThatAreRefused(t *testing.T) {

@@ -137,3 +137,16 @@ func TestAnotherPaymentUnderItsKeyIsNotWhatWasSetAside(t *testing.T) {
 		h.paid(1)
 	}
 }
+
+func TestTwoPaymentsThatShareAKeyAreBothFollowed(t *testing.T) {
+	t.Parallel()
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
+	h.setAside(loseAnswer)
+	h.payTen("next month's rent")
+	h.await("#paid", inDoubt)
+	h.click("#drop")
+	h.intercept("")
+	h.await("#paid", "What you set aside was paid. 10.00 from earth-1:1 to earth-1:99 (rent)")
+	h.await("#paid", "What you set aside was not paid as you wrote it. The payment of 10.00 from earth-1:1 to earth-1:99 (next month's rent)")
+	h.paid(1)
+}

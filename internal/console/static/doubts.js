@@ -2,11 +2,12 @@
 // owner's other tabs. Each is followed for as long as it is shown, since a restore can take an answer back.
 
 import { answersTo, review, sameMoney, sameTerms } from "./attempt.js";
-import { html, note } from "./dom.js";
+import { foreign, html, note } from "./dom.js";
 import { link, paymentWords } from "./entry.js";
 import { explain } from "./problems.js";
 
-const sameKey = (a, b) => a.key === b.key && a.payment.from === b.payment.from;
+// Payments of the same money share a key, so only their terms tell them apart.
+export const sameAttempt = (a, b) => a.key === b.key && a.payment.from === b.payment.from && sameTerms(a.payment, b.payment);
 
 export class Doubts {
   #session;
@@ -24,14 +25,14 @@ export class Doubts {
   }
 
   add({ payment, key, others = [] }, otherTab = false) {
-    if (!this.list.some((d) => sameKey(d, { payment, key }))) this.list.push({ payment, key, others, otherTab });
+    if (!this.list.some((d) => sameAttempt(d, { payment, key }))) this.list.push({ payment, key, others, otherTab });
   }
 
   // take hands over the doubt that a payment would repeat, if there is one, so that it is sent with that key.
   // One with another memo or date stays listed, since the payer may mean both.
   take(payment) {
     const doubt = this.open.find((d) => sameMoney(d.payment, payment));
-    this.list = this.open.filter((d) => d !== doubt || !sameTerms(d.payment, payment));
+    this.list = this.open.filter((d) => !doubt || !sameAttempt(d, { payment, key: doubt.key }));
     return doubt;
   }
 
@@ -50,15 +51,16 @@ export class Doubts {
   // describe offers to send an open one again, unless resend is undefined.
   describe(resend) {
     return this.list.map(({ payment, key, answer, like, otherTab }) => {
-      const what = paymentWords(payment), which = otherTab ? "What you sent from another tab" : "What you set aside";
+      const terms = [payment.memo, payment.release_at && `dated ${payment.release_at}`].filter(Boolean).join(", ");
+      const what = [paymentWords(payment), terms && [" (", foreign(terms), ")"]], which = otherTab ? "What you sent from another tab" : "What you set aside";
       if (answer?.entry && !sameTerms(answer.entry, payment)) {
-        return note("warn", `${which} was not paid as you wrote it.`, `A payment of ${what} with another memo or date took its place: `, link(answer.entry.id), ". If you meant both, pay it again.");
+        return note("warn", `${which} was not paid as you wrote it.`, "The payment of ", what, " gave way to one with another memo or date: ", link(answer.entry.id), ". If you meant both, pay it again.");
       }
-      if (answer?.entry) return note("good", `${which} was paid.`, `${what} is saved as `, link(answer.entry.id), ".");
-      if (answer) return note("", `${which} was refused.`, `${what}: ${explain(answer)} No money moved.`);
-      if (like) return note("warn", `${which} seems to have been paid.`, `The outpost lost some records in a restore, but it has a payment of ${what}: `, link(like), ".");
-      return note("warn", `${otherTab ? "Sent from another tab" : "Set aside"}, and still not known.`, `The payment of ${what} may or may not go through. This page keeps checking. `,
-        resend && html("button", { class: "link resend", "data-key": `${payment.from} ${key}`, click: () => resend(payment) }, "Send it again"));
+      if (answer?.entry) return note("good", `${which} was paid.`, what, " is saved as ", link(answer.entry.id), ".");
+      if (answer) return note("", `${which} was refused.`, what, `: ${explain(answer)} No money moved.`);
+      if (like) return note("warn", `${which} seems to have been paid.`, "The outpost lost some records in a restore, but it has a payment of ", what, ": ", link(like), ".");
+      return note("warn", `${otherTab ? "Sent from another tab" : "Set aside"}, and still not known.`, "The payment of ", what, " may or may not go through. This page keeps checking. ",
+        resend && html("button", { class: "link resend", "data-key": `${payment.from} ${key} ${terms}`, click: () => resend(payment) }, "Send it again"));
     });
   }
 }

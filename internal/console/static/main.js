@@ -4,6 +4,7 @@ import { byId, note, refresh, show } from "./dom.js";
 import { Faults } from "./faults.js";
 import { HOLDER_POLL_MS, holderPage } from "./holder.js";
 import { forgetPlots, record } from "./overview.js";
+import { onlyReads } from "./pay.js";
 import { pictureOf } from "./picture.js";
 import { POLL_MS, poll, warnIfOld } from "./poll.js";
 import { explain } from "./problems.js";
@@ -81,7 +82,7 @@ function run(token) {
     showHeader(status, holder);
     record(picture);
     showPicture(picture);
-    byId("pay").hidden = picture.home.retired;
+    byId("pay").hidden = picture.home.retired || onlyReads(session.claims);
     if (Date.now() - usedAt > IDLE_MS && await session.outgrown()) location.reload();
   };
   poll(session, read, warnIfOld(byId("contact"), document.body, "stale", "Out of contact."), { every: holder ? HOLDER_POLL_MS : POLL_MS });

@@ -3,7 +3,7 @@
 
 import { answerTo, anyway, check, review, send } from "./attempt.js";
 import { byId, html, note, refresh, template } from "./dom.js";
-import { Doubts } from "./doubts.js";
+import { Doubts, sameAttempt } from "./doubts.js";
 import { link, outlook, paymentWords } from "./entry.js";
 import { poll } from "./poll.js";
 import { explain } from "./problems.js";
@@ -21,6 +21,8 @@ const RELOADED = {
   checking: { stage: "unchecked", why: "The page was reloaded first." },
   sending: { stage: "doubt", why: "The page was reloaded before an answer came." },
 };
+
+export const onlyReads = ({ role, ro }) => role === "auditor" || Boolean(ro);
 
 export class PayForm {
   #session;
@@ -42,8 +44,8 @@ export class PayForm {
     byId("pay-place").append(template("pay-card"));
     this.#form = byId("pay");
     this.#result = byId("paid");
-    const { role, ro, sub } = session.claims, { from } = this.#form.elements;
-    if (role === "auditor" || ro) {
+    const { sub } = session.claims, { from } = this.#form.elements;
+    if (onlyReads(session.claims)) {
       this.#form.hidden = true;
       refresh(this.#result, note("", "This token only reads.", "It can't make payments."));
       return;
@@ -79,8 +81,7 @@ export class PayForm {
 
   // #hearOf takes in the doubts of the owner's other tabs.
   #hearOf(attempts) {
-    const { payment, key } = this.#state;
-    for (const attempt of attempts) if (attempt.key !== key || attempt.payment.from !== payment.from) this.#doubts.add(attempt, true);
+    for (const attempt of attempts) if (!sameAttempt(attempt, this.#state)) this.#doubts.add(attempt, true);
     this.#save();
   }
 
