@@ -3,6 +3,7 @@
 import json
 import multiprocessing
 import os
+import ssl
 import subprocess
 import threading
 import time
@@ -13,6 +14,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from meridian_ledger import Client, MeridianError, new_key
 from meridian_ledger import messages as m
+from meridian_ledger._router import Router
 
 REPLICAS, TOKEN, PROXY = os.environ["REPLICAS"].split(","), os.environ["TOKEN"], os.environ["TEST_PROXY_URL"]
 OPENING = 100_000
@@ -102,6 +104,14 @@ class ClientTest(unittest.TestCase):
         stolen, sound, ca_file = (os.environ["TEST_" + name] for name in ("STOLEN", "SOUND", "ROTATED_CA"))
         self.fails("invalid", "untrusted", self.connect("https://" + stolen, ca_file=ca_file).locate, m.LocateRequest())
         self.fails("invalid", "bad_token", self.connect("https://" + sound, ca_file=ca_file).locate, m.LocateRequest())
+
+    def test_a_failed_leader_gives_way_to_the_replica_that_named_it(self):
+        listed = [f"127.0.0.1:{n}" for n in range(1, 6)]
+        router = Router(listed[4:], ssl.create_default_context(), pinned=False)
+        router.learn(m.Location(outpost="earth-1", leader=listed[0], outposts=[m.LocationSite(name="earth-1", replicas=listed)]))
+        for address in [listed[0], listed[4], *listed]:
+            self.assertEqual(router.current.address, address)
+            router.leave(router.current)
 
     def test_added_replicas_are_learned_before_they_are_needed(self):
         first = self.enterContext(HTTPServer(("127.0.0.1", 0), FirstReplica))

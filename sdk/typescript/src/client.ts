@@ -2,6 +2,7 @@ import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import { durationFromMs } from "@bufbuild/protobuf/wkt";
 import { type Client as Calls, createClient as createCalls } from "@connectrpc/connect";
 import { MeridianError } from "./error.js";
+import { requireExact } from "./exact.js";
 import * as api from "./gen/index.js";
 import { type Config, Failover, maxBackoffMs, pause } from "./transport.js";
 
@@ -47,6 +48,7 @@ export function createClient(config: Config): Client {
 const feedWait = durationFromMs(10_000);
 
 async function* followAccount(calls: Unary, init: AccountFeedInit, signal?: AbortSignal) {
+  requireExact(api.AccountFeedRequestSchema, init, "request");
   const request = clone(api.AccountFeedRequestSchema, create(api.AccountFeedRequestSchema, init));
   request.wait = undefined; // so that "now" is fixed by a cursor before any waiting
   for (let page, first = true; (page = await nextPage(calls.getAccountFeed, request, signal)); first = false) {
@@ -59,6 +61,7 @@ async function* followAccount(calls: Unary, init: AccountFeedInit, signal?: Abor
 }
 
 async function* followHistory(calls: Unary, init: HistoryInit, signal?: AbortSignal) {
+  requireExact(api.HistoryRequestSchema, init, "request");
   const request = clone(api.HistoryRequestSchema, create(api.HistoryRequestSchema, init));
   request.wait = feedWait;
   for (let page, position = 0n, mark = 0n; (page = await nextPage(calls.getHistory, request, signal)); ) {

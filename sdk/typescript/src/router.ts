@@ -34,6 +34,8 @@ export class Replica {
 export class Router {
   replicas: Replica[];
   current: Replica;
+  /** The replica that named the current one as its leader, and so is known to answer. */
+  #namedBy?: Replica;
   #located = false;
   #askedAt = 0;
   readonly #given: Replica[];
@@ -69,7 +71,8 @@ export class Router {
 
   follow(leader: string | null): void {
     const replica = this.replicas.find((r) => r.address === leader);
-    if (replica && !this.#pinned && performance.now() - replica.failedAt > shunMs) {
+    if (replica && replica !== this.current && !this.#pinned && performance.now() - replica.failedAt > shunMs) {
+      this.#namedBy = this.current;
       this.current = replica;
     }
   }
@@ -78,7 +81,8 @@ export class Router {
   leave(failed: Replica): void {
     failed.failedAt = performance.now();
     if (this.current === failed) {
-      this.current = this.replicas[(this.replicas.indexOf(failed) + 1) % this.replicas.length];
+      this.current = this.#namedBy ?? this.replicas[(this.replicas.indexOf(failed) + 1) % this.replicas.length];
+      this.#namedBy = undefined;
       this.#located = false;
     }
   }

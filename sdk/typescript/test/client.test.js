@@ -51,6 +51,8 @@ test("a field that would be dropped or changed is refused", async () => {
   await assert.rejects(client.payBatch({ payments: [{ ...payment(8), payee_name: "Another" }] }), /payments\[0\]\.payee_name/);
   await assert.rejects(client.payDated({ payment: payment(8), releaseAt: new Date() }), TypeError);
   await assert.rejects(client.limitAccount({ key: newKey(), account: "earth-1:8", limit: { case: "per_day_minor", value: 0n } }), TypeError);
+  await assert.rejects(client.followAccount({ account: "earth-1:8", since: { position: 1n } }).next(), TypeError);
+  await assert.rejects(client.followHistory({ since: { position: 2n } }).next(), TypeError);
   assert.equal(await available(8), opening - 50n);
   await client.refund({ key: newKey(), id, amountMinor: 20n, memo: undefined });
   await client.limitAccount({ key: newKey(), account: "earth-1:8", limit: { case: "perDayMinor", value: 0n } });
@@ -74,6 +76,18 @@ test("a token that revokes itself hears what the vault lacks", async () => {
   const error = await connect(replicas[0], { token: secret }).revokeToken({ id: token.id }).catch((thrown) => thrown);
   for (const address of replicas) await fault("mend-vault", address);
   assert.deepEqual([error.outcome, error.reason], ["unknown", "vault_pending"]);
+});
+
+test("a failed leader gives way to the replica that named it", async () => {
+  const { Router } = await import("./node_modules/meridian-ledger/dist/router.js");
+  const listed = [1, 2, 3, 4, 5].map((n) => `127.0.0.1:${n}`);
+  const router = new Router([listed[4]], false);
+  router.learn({ outpost: "earth-1", leader: listed[0], outposts: [{ name: "earth-1", replicas: listed }] });
+  assert.equal(router.current.address, listed[0]);
+  router.leave(router.current);
+  assert.equal(router.current.address, listed[4]);
+  const tried = listed.map(() => (router.leave(router.current), router.current.address));
+  assert.deepEqual(tried, listed);
 });
 
 test("added replicas are learned before they are needed", async (t) => {

@@ -24,6 +24,8 @@ class Router:
         self._locks: dict[int, threading.Lock] = {}
         self.replicas, self.current = self._given, self._given[0]
         self._located, self._asked_at = False, 0.0
+        self._named_by: Replica | None = None
+        """The replica that named the current one as its leader, and so is known to answer."""
 
     @property
     def _lock(self) -> threading.Lock:
@@ -53,9 +55,10 @@ class Router:
     def follow(self, leader: str) -> None:
         if not leader or self._pinned:
             return
-        for replica in self.replicas:
-            if replica.address == leader and time.monotonic() - replica.failed_at > _SHUN:
-                self.current = replica
+        with self._lock:
+            for replica in self.replicas:
+                if replica.address == leader and replica is not self.current and time.monotonic() - replica.failed_at > _SHUN:
+                    self.current, self._named_by = replica, self.current
 
     def leave(self, failed: Replica) -> None:
         """Moves on from a replica, unless another call already has."""
@@ -63,4 +66,5 @@ class Router:
             failed.failed_at = time.monotonic()
             if self.current is failed:
                 after = self.replicas.index(failed) + 1 if failed in self.replicas else 0
-                self.current, self._located = self.replicas[after % len(self.replicas)], False
+                self.current = self._named_by or self.replicas[after % len(self.replicas)]
+                self._named_by, self._located = None, False
