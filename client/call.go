@@ -98,6 +98,9 @@ func (c *call) Receive(into any) error {
 			router.noteReached()
 			c.report(to, start, response, nil)
 			return nil
+		} else if problem == rpc.NotSent { // it is made again without the callers that have left
+			n--
+			continue
 		}
 		own, last := errorOf(problem), false
 		if own.Reason == api.ReasonVaultPending {
@@ -194,6 +197,9 @@ func (c *call) attempt(to *replica, response proto.Message, start, deadline time
 	}
 	if hold > 0 {
 		one.Patience = heldCheck
+	}
+	if c.gathered != nil {
+		one.Stale = c.gathered.stale
 	}
 	if router.size() > 1 {
 		one.Silence = silence + hold

@@ -98,6 +98,11 @@ func (g *gathered) deserted() bool {
 	return g != nil && !slices.ContainsFunc(*g.aboard.Load(), func(p *pendingPayment) bool { return p.ctx.Err() == nil })
 }
 
+// stale reports whether any caller of the last attempt has left.
+func (g *gathered) stale() bool {
+	return slices.ContainsFunc(g.waiting, func(p *pendingPayment) bool { return p.ctx.Err() != nil })
+}
+
 // endAttempt records what a caller is told if it leaves before the next attempt.
 func (g *gathered) endAttempt(failure *Error) {
 	if g == nil {

@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -96,5 +99,45 @@ func TestACallerThatLeavesBetweenAttemptsIsToldWhy(t *testing.T) {
 		if wantError(t, err, outcome, api.ReasonDiskFull); !errors.Is(err, context.Canceled) {
 			t.Errorf("%v does not say that it was cancelled", err)
 		}
+	}
+}
+
+// The payments share requests, and every other one is cancelled while no handshake can end.
+func TestAPaymentThatIsCancelledWhileItsRequestWaitsForAConnectionIsNotSent(t *testing.T) {
+	t.Parallel()
+	const callers, senders = 40, 4
+	script, opened := new(rig.Script), make(chan struct{})
+	n := rig.Start(t, rig.Options{Node: script.Node})
+	server := httptest.NewUnstartedServer(proxyTo(n))
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		<-opened
+		return nil, nil
+	}}
+	server.StartTLS()
+	c := connect(t, n, server, server.URL, client.Config{})
+	start := func(name string, count int) (cancel, wait func()) {
+		var calls sync.WaitGroup
+		ctx, cancel := context.WithCancel(rig.Context(t))
+		for i := range count {
+			calls.Go(func() {
+				if _, err := c.Pay(ctx, payment(fmt.Sprint(name, i))); (err == nil) != (name == "stays") {
+					t.Errorf("a payment that %s got %v", name, err)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond) // for them to queue
+		return cancel, calls.Wait
+	}
+	cancelFirst, awaitFirst := start("keeps a sender busy", senders)
+	cancelLeavers, awaitLeavers := start("leaves", callers/2)
+	_, awaitStayers := start("stays", callers/2)
+	cancelFirst()
+	awaitFirst()
+	time.Sleep(500 * time.Millisecond) // for a sender to take the others
+	cancelLeavers()
+	awaitLeavers()
+	close(opened)
+	if awaitStayers(); script.Accepted() != callers/2 {
+		t.Errorf("%d payments were made, want %d", script.Accepted(), callers/2)
 	}
 }

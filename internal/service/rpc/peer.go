@@ -87,6 +87,8 @@ type Call struct {
 	DialFor time.Duration
 	// FirstLeaves, if set, is when the first of those for whom the call is made stops waiting.
 	FirstLeaves time.Time
+	// Stale, if set, is asked once there is a connection. If it reports true, nothing is sent and the call ends with NotSent.
+	Stale func() bool
 	// Abandon, if set, is asked every Patience while the call lasts, and ends it by giving a reason.
 	Abandon  func() error
 	Patience time.Duration
@@ -97,6 +99,11 @@ type Call struct {
 
 // ErrOtherLeader is a reason to abandon a call.
 var ErrOtherLeader = errors.New("another replica has the lead")
+
+// NotSent ends a call whose request went stale while it waited for a connection.
+var NotSent = Problemf(api.ReasonUnreachable, "the request was out of date before it had a connection")
+
+func (call *Call) stale() bool { return call.Stale != nil && call.Stale() }
 
 // ended reports why the call should not go on, if it shouldn't.
 func (call *Call) ended(ctx context.Context) error {
@@ -146,6 +153,10 @@ func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Prob
 	if err != nil {
 		return "", p.notReached(err)
 	}
+	if call.stale() {
+		p.release(c, true)
+		return "", NotSent
+	}
 	r, err := c.exchange(ctx, call, *buf)
 	p.release(c, err == nil && !r.last)
 	return p.outcome(call, &r, err)
@@ -171,6 +182,9 @@ func (p *Peer) doShared(ctx context.Context, call *Call, headers, body []byte) (
 		if err := p.awaitShared(ctx, call, c); err != nil {
 			return "", p.notReached(err), !errors.Is(err, errNoSharing)
 		}
+	}
+	if call.stale() {
+		return "", NotSent, true
 	}
 	r, err := c.exchange(ctx, call, headers, body)
 	leader, problem = p.outcome(call, &r, err)
