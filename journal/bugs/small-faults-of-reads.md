@@ -30,10 +30,14 @@ Testers, all models, noted these with no script. Each test here failed before it
 | camt.053 failed as `late_credit` at a replica of the fourth release, and `keys export` made a folder that such replicas refuse | Only the fifth release can run beside this one |
 | An outpost that was wiped in its network's first seconds was moved from the opening balances | Its vault was still empty, which is [the known loss](K7.md) |
 
+`replica add` writes the admin folder's network file before the outpost can refuse the change. By the code, that record lets a second run go on with the addition, as the error advises. It was not run.
+
 ## Not reproduced
 
-This may be real. Three others were reproduced: [a slow tail of openings](tail-of-openings-is-slow.md), [a slow undoing of lost settings](lost-settings-slow-restore.md) and [feeds' rescans](feed-rescans-dated-payments.md).
+These may be real. Three others were reproduced: [a slow tail of openings](tail-of-openings-is-slow.md), [a slow undoing of lost settings](lost-settings-slow-restore.md) and [feeds' rescans](feed-rescans-dated-payments.md).
 
 | Lead | What is known |
 |---|---|
 | Bank tokens that are issued many at a time need retries | One call's draft can replace another's. At one real replica, 160 tokens issued 16 at a time took 4.7 s, and none needed a retry. Calls at several replicas were not tried |
+| In one recorded storm, a renamed account had no name at another outpost | [A blanked memo](rename-loses-name-elsewhere.md) has the same effect, and is fixed. That storm was not run again, so it is only inferred that it had this cause |
+| A feed with `unreleased` that started in a blackout called a released payment both spendable and unreleased | It didn't in one run on real processes, since [such a feed gives releases](feed-since-misses-releases.md) |
