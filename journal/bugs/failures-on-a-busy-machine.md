@@ -79,3 +79,8 @@ The rest came from elections, in which a client loses an answer and its retry ge
 | `client.TestOutcomeCoversEveryAttempt` | The client gave up a slow attempt at a follower, so the last error was not the script's | The client is pinned to the leader |
 | `console.TestADatedPaymentShowsAsDueUntilItIsReleased` | At speed 60 the payment's date came after 55 s, before two browsers had started | It runs at speed 1, so only its leap of the clock brings the date |
 | `service.TestTheBooksDateACreditAsItsStatementDoes` | Until the step after a release, each read gives its own time as `spendable_by` | It waits for a time that is in the past, which only the ledger's can be |
+
+Two failures were left as they are.
+
+- The script `vault` gives `conjunction cancel` 4 s, of which the hung vault takes 2. That ran out in one of three runs under the race detector, on six cores at a load of 180. It is a fault test's limit, so it stays.
+- `cli.TestSeparateMachines` once found five of its ports in use, beside other work on the same machine. That was not traced. Its replicas listen on every address, while a port is picked and reserved only on 127.0.0.1.
