@@ -72,6 +72,7 @@ func (m *Manager) Book(stream entry.Outpost, n entry.Number, e *entry.Entry) {
 		m.Accounts.Rename(e.From, e.Memo)
 	case e.Kind == entry.Close:
 		m.closed.Set(e.From, closure{e.To, e.Stamp})
+	case e.Kind == entry.Freeze: // it begins no new day for a limit, and the digests depend on that
 	case stream == m.Home && (l.first != 0 || e.Kind == entry.Limit):
 		if day := dayOf(e.AcceptedAt); l.first == 0 || day > l.day {
 			l.paid, l.day, l.first = 0, day, n
