@@ -64,7 +64,7 @@ func (c *openCommand) openFile(ctx context.Context, env *Env) error {
 		err = errors.New("it has no accounts")
 	}
 	if err != nil {
-		return rejectUnsentSheet(env, c.File, "Nothing was opened", "Run the same command again", err)
+		return rejectSheet(env, c.File, "Run the same command again", err)
 	}
 	report, bar := &openedSheet{Rows: len(rows), Unsettled: len(rows), Refusals: []refusedOpening{}}, env.progress()
 	run.Answered = func(batch []*network.Opening, answers []*api.Answer) {

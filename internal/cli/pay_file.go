@@ -64,7 +64,7 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 	}
 	rows, err := f.read(ctx, env, run, options)
 	if err != nil {
-		return rejectUnsentSheet(env, f.File, "Nothing was paid", "Run the same command again, with the same run name", err)
+		return rejectSheet(env, f.File, "Run the same command again, with the same run name", err)
 	}
 	if err := reportPayersOutages(ctx, env, run, rows); err != nil {
 		return err

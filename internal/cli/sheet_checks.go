@@ -79,17 +79,13 @@ func readSheet[Row any](ctx context.Context, env *Env, path string, read func(io
 	return rows, nil
 }
 
-// rejectUnsentSheet is rejectSheet for a command that may be a repeat. If it was only kept from reading the sheet, it can't speak for earlier runs.
-func rejectUnsentSheet(env *Env, path, effect, repeat string, cause error) error {
+// rejectSheet reports a sheet that can't be used. It never speaks for earlier runs: the command may be a repeat,
+// and an interrupted pipe looks like a bad sheet. repeat is the advice if the command was only kept from reading it.
+func rejectSheet(env *Env, path, repeat string, cause error) error {
+	err := fmt.Errorf("%s: %w\nNothing was sent this time", path, cause)
 	if unanswered(cause) || errors.Is(cause, context.Canceled) {
-		return &exitError{exitUnsettled, rejectSheet(env, path, "Nothing was sent this time. "+repeat, cause)}
+		return &exitError{exitUnsettled, fmt.Errorf("%w. %s", err, repeat)}
 	}
-	return rejectSheet(env, path, effect, cause)
-}
-
-// rejectSheet reports a sheet that can't be used, and what that means.
-func rejectSheet(env *Env, path, effect string, cause error) error {
-	err := fmt.Errorf("%s: %w\n%s", path, cause, effect)
 	if problems, ok := errors.AsType[*sheet.Problems](cause); ok {
 		result := struct {
 			Error    string          `json:"error"`

@@ -28,3 +28,17 @@ func TestAnInterruptedSheetDoesNotDenyWhatAnEarlierRunDid(t *testing.T) {
 		}
 	}
 }
+
+// Ctrl-C also ends the program that feeds a pipe, and the end of the input may arrive before the signal does.
+func TestASheetThatEndsEarlyDoesNotDenyWhatAnEarlierRunDid(t *testing.T) {
+	open, issue := &openCommand{}, &issueCommand{}
+	open.File, open.Balance = "-", "0"
+	issue.File, issue.Role, issue.Out = "-", api.RoleHolder, "tokens.csv"
+	for name, run := range map[string]func(context.Context, *Env) error{"account open": open.openFile, "token issue": issue.issueFile} {
+		env := &Env{Stdin: strings.NewReader(""), location: &api.Location{}}
+		env.API = []string{"never called"}
+		if err := run(t.Context(), env); err == nil || !strings.HasSuffix(err.Error(), "\nNothing was sent this time") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

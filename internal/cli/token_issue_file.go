@@ -46,7 +46,7 @@ func (c *issueCommand) issueFile(ctx context.Context, env *Env) error {
 		batches, err = tokenBatches(ctx, env, n, accounts)
 	}
 	if err != nil {
-		return rejectUnsentSheet(env, c.File, "No token was issued", "Run the same command again", err)
+		return rejectSheet(env, c.File, "Run the same command again", err)
 	}
 	var keyed receipt
 	if err := c.setKey(env, &keyed); err != nil {
