@@ -128,8 +128,14 @@ func (x *extraColumns) see(r record) {
 			c.objection = fmt.Errorf("in row %d, the column %q %w", r.row, c.name, why)
 		}
 		x.judge(c, cellAt{r.row, text})
-		if stored := r.others[c.place]; c.holds == holdsPayDates && !stored.Time.IsZero() {
+		switch stored := r.others[c.place]; {
+		case c.holds != holdsPayDates:
+		case !stored.Time.IsZero():
 			x.judge(c, cellAt{r.row, storedDate(stored, text)})
+		case stored.From1904:
+			if n, ok := countOfDays(plainCell(text)); ok {
+				x.judge(c, cellAt{r.row, time.Date(1904, time.January, 1+n, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)})
+			}
 		}
 	}
 }
@@ -146,10 +152,7 @@ func (c *extraColumn) textIn(r record) (text string, _ error) {
 		text = r.cells[c.place]
 	}
 	stored := r.others[c.place]
-	// A wide memo or label is judged in its own column. It means more only under a heading that decides how a row is paid.
-	if decides := c.holds != holdsAnything && c.holds != holdsLabels && c.holds != holdsFigures; decides || !stored.FromLeft {
-		text = cmp.Or(stored.Merged, text)
-	}
+	text = cmp.Or(stored.Merged, text)
 	switch {
 	case errors.Is(errors.Join(stored.Doubt, stored.Unclear), xlsx.ErrUncalculated):
 		return text, xlsx.ErrUncalculated

@@ -122,11 +122,17 @@ func monthsIn(part map[string]string) []int {
 	return nil
 }
 
-// serialReadings reads the count of days that a spreadsheet shows for a date which has lost its format.
-func serialReadings(text string) []time.Time {
+// countOfDays reads the number that a spreadsheet shows for a date which has lost its format.
+func countOfDays(text string) (n int, ok bool) {
 	const first, last = 40_000, 99_999 // from 2009 to 2173
-	n := wholeNumber(text)
-	if n < first || n > last || text != strconv.Itoa(n) {
+	n = wholeNumber(text)
+	return n, n >= first && n <= last && text == strconv.Itoa(n)
+}
+
+// serialReadings gives the days that a count of days could mean in any sheet. A workbook that counts from 1904 adds one.
+func serialReadings(text string) []time.Time {
+	n, ok := countOfDays(text)
+	if !ok {
 		return nil
 	}
 	days := []time.Time{time.Date(1899, time.December, 30+n, 0, 0, 0, 0, time.UTC)}

@@ -54,3 +54,24 @@ func TestPayDatesAreReadAsProgramsWriteThem(t *testing.T) {
 		expect(layout)
 	}
 }
+
+func TestAnOffsetAfterGMTOrUTCMayHaveOneDigit(t *testing.T) {
+	const date = "2027-03-10 "
+	for clock, want := range map[string]time.Duration{
+		"10:00 GMT+1": 9 * time.Hour, "10:00 UTC-8": 18 * time.Hour, "10:00 GMT+5:30": 270 * time.Minute, "10:00 UTC +1": 9 * time.Hour,
+		"10:00 GMT +01:00": 9 * time.Hour, "10:00 GMT-10": 20 * time.Hour, "10:00 GMT+1 (CET)": 9 * time.Hour,
+	} {
+		if _, got, found := cutTimeOfDay(plainCell(date + clock)); !found || got != want {
+			t.Errorf("%s: got %v, want %v", clock, got, want)
+		}
+		if err := readPayDate("2027-03-09 " + clock); err != nil {
+			t.Errorf("%s: %v", clock, err)
+		}
+	}
+	// The first is a span of hours, and the second may mean the next day.
+	for _, clock := range []string{"9:00-5", "10:00 +1", "10:00 GMT+530", "10:00 GMT+1 PST"} {
+		if err := readPayDate("2027-03-09 " + clock); !strings.Contains(fmt.Sprint(err), "can't be read") {
+			t.Errorf("%s: got %v", clock, err)
+		}
+	}
+}

@@ -17,11 +17,15 @@ var zoneHours = map[string]int{
 
 const halfOfDay = ` ?(?P<half>[ap])\.? ?m\.?`
 
+// zoneOffset has one digit for its hours only after UTC or GMT, since 9:00-5 is a span of hours and 10:00 +1 may be the next day.
+const zoneOffset = `(?:(?:utc|gmt) ?)?(?P<sign>[+-])(?P<offsetHours>[01]\d)(?::?(?P<offsetMinutes>\d\d))?|` +
+	`(?:utc|gmt) ?(?P<sign>[+-])(?P<offsetHours>\d)(?::(?P<offsetMinutes>\d\d))?`
+
 var (
 	zoneName = `(?P<zone>` + strings.Join(slices.Sorted(maps.Keys(zoneHours)), "|") + `)`
 	// An hour alone, or with a point, could be part of the date. So it needs a colon or a word.
 	timeOfDay = `(?P<hours>\d\d?)(?::(?P<minutes>\d\d)(?::(?P<seconds>\d\d(?:\.\d+)?))?(?:` + halfOfDay + `| ?uhr| ?h)?|` + halfOfDay + `| ?uhr| ?h(?P<minutes>\d\d)?)` +
-		`(?: ?(?:utc|gmt)?(?P<sign>[+-])(?P<offsetHours>[01]\d)(?::?(?P<offsetMinutes>\d\d))?)?(?: ?` + zoneName + `| ?\(` + zoneName + `\))?`
+		`(?: ?(?:` + zoneOffset + `))?(?: ?` + zoneName + `| ?\(` + zoneName + `\))?`
 )
 
 // timedLayouts have the time after the date, before it, or before the year as the date command prints it.

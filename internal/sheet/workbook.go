@@ -132,6 +132,10 @@ func (w *worksheet) records(yield func(record) bool) {
 			if cell.Merged != "" && r.covered == nil {
 				r.covered = fmt.Errorf("%q is covered by a merged cell, so it is not clear whether %.80q is meant for it; unmerge the cells", w.columns[i], cell.Merged)
 			}
+			// A row that shows an account beside a reference of its own is no spare one.
+			if i == w.account && accountShape.MatchString(cell.Merged) && w.places[0] < len(row.Text) && !isNothing(row.Text[w.places[0]]) {
+				r.err = cmp.Or(r.err, r.covered)
+			}
 			// White headings may have their background from a table's style, whose header is not looked at.
 			if cell.Unclear != nil && r.unclear == nil && (r.row > w.row || !errors.Is(cell.Unclear, xlsx.ErrFaint)) {
 				r.unclear = fmt.Errorf("%q %w", w.columns[i], cell.Unclear)

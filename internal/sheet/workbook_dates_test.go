@@ -94,11 +94,13 @@ func TestAMergedCellCountsInEveryRowThatItCovers(t *testing.T) {
 		{"tax", "wait", "G5:G6", "not understood"},
 		{"project", "cancelled", "G5:G6", "holds its row back"},
 		{"remark", "cancelled", "F5:G6", "holds its row back"},
+		{"hold until", "2064-04-08", "F6:G6", "not understood"},
+		{"remark", "A wide memo", "E6:G6", "not understood"},
+		{"tax", "Sales", "F5:G6", "not understood"},
 		{"dr/cr", "CR", "G5:G6", ""},
 		{"currency", "EUR", "G5:G6", ""},
 		{"project", "Dome", "G5:G6", ""},
-		{"remark", "A wide memo", "E6:G6", ""},
-		{"tax", "Sales", "F5:G6", ""},
+		{"project", "A wide memo", "E6:G6", ""},
 	} {
 		b := payroll(t)
 		b.text("F3", "department")
@@ -139,4 +141,39 @@ func TestANoteThatIsMergedDownPastTheHeaderIsUnderNoHeading(t *testing.T) {
 	expectRefusal(t, func(b testBook) { b.text("G1", "Do not pay"); b.merge("G1:G4") }, `row 4: "Do not pay" is under no heading`)
 	expectPayroll(t, "a note beside the header", func(b testBook) { b.text("G1", "March"); b.merge("G1:G3") })
 	expectPayroll(t, "a wide last memo", func(b testBook) { b.merge("E4:G4") })
+}
+
+func TestACountOfDaysMustHaveComeAsItsWorkbookCounts(t *testing.T) {
+	const march2, march25 = "44986", "45009" // of 2027 if counted from 1904, and otherwise of 2023
+	for name, fill := range map[string]func(b testBook, count string){
+		"a number":    func(b testBook, count string) { b.number("F6", count) },
+		"a text":      func(b testBook, count string) { b.text("F6", count) },
+		"merged down": func(b testBook, count string) { b.number("F5", count); b.merge("F5:F6") },
+	} {
+		for _, c := range []struct {
+			count          string
+			from1904, pays bool
+		}{{march2, true, true}, {march25, true, false}, {march25, false, true}} {
+			b := payroll(t)
+			b.must(b.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: &c.from1904}))
+			b.text("F3", "pay_date")
+			fill(b, c.count)
+			got, _, err := Payments(b.saved(), network.Reference(), Options{Now: march10})
+			if c.pays && len(got) != 2 || !c.pays && (got != nil || !strings.Contains(fmt.Sprint(err), `ahead: "2027-03-25"`)) {
+				t.Errorf("%s, %+v: got %d payments, %v", name, c, len(got), err)
+			}
+		}
+	}
+}
+
+func TestARowIsNotSpareIfItsPayeeIsMergedDownBesideItsOwnReference(t *testing.T) {
+	for _, reference := range []string{"e2", ""} {
+		b := newBook(t)
+		b.fill(firstSheet, []any{"reference", "from", "to", "amount", "memo"}, []any{"e1", "earth-1:1", "luna:4", 5, "March"}, []any{reference, nil, nil, nil, "April"})
+		b.edit("</sheetData>", `</sheetData><mergeCells><mergeCell ref="C2:C3"/><mergeCell ref="D2:D3"/></mergeCells>`)
+		got, _, err := Payments(b.saved(), network.Reference(), Options{})
+		if pays := reference == ""; pays && len(got) != 1 || !pays && !strings.Contains(fmt.Sprint(err), `row 3: "to" is covered by a merged cell`) {
+			t.Errorf("reference %q: got %d payments, %v", reference, len(got), err)
+		}
+	}
 }
