@@ -89,7 +89,8 @@ func (r *Record) follow(p Progress, tolerance func(span) time.Duration) {
 		if p.DatedLater {
 			through, t.undated = t.undated, through
 		}
-		if !p.InDoubt && through != 0 {
+		// Format 5 also follows a step that lets nothing be spent, and its digests depend on that.
+		if !p.InDoubt && (through != 0 || i == 0 && !p.DatedLater) {
 			if t.start == 0 {
 				t.start = before
 			}
