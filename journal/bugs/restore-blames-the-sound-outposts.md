@@ -1,0 +1,12 @@
+# Beside an outpost that had missed a join, a restore blamed the sound outposts
+
+**Found by** a tester, a model, on real processes. The fifth release gives the same alarm.
+
+**How it showed.** Juno had missed Vesta's join under the fifth release, and said so after the upgrade. Before Juno was restored, Vesta lost its disks and was restored from its vault.
+Vesta's alarm said that the final histories of Earth and Mars contradicted the others. Restoring those two, as it asked, lost a payment of Vesta that had been final at three outposts.
+
+**Cause.** As in [the restore that dropped a newcomer's payments](restore-drops-overlooked-outposts-payments.md), the closer cut Vesta's stream at 0 to fit Juno's history. It then named every outpost that had made more of that stream final.
+
+**Tried, and not merged.** The same change, with which the closing names Juno and the payment stays final.
+
+**Test.** `closing.TestKnownIssueARestoreBlamesTheOutpostsThatDidNotMissAJoin`.
