@@ -245,6 +245,8 @@ var awaited = map[closing.Reason]string{
 	closing.Contradicted: "stopped, since the copy here and the one at %s hold different entries of %s's stream" + chooseASide,
 	closing.Disputed:     "stopped, since the final history at %s contradicts the others; restore that outpost too",
 	closing.Unfunded:     "stopped, since %s has spent money that the final history has no room for, which only a fork can cause; restore that outpost from its peers",
+	closing.MissedJoin: "stopped, since an earlier release at %[1]s missed the join of an outpost that is being restored; " +
+		"restore %[1]s too, from its own data, and discard nothing; CHANGELOG.md has the steps",
 	closing.Unruled: "stopped, since the last disk of %s has payments that a restore by the third release called lost; " +
 		"restore it again with --called-lost (docs/restore.md, \"Payments that the third release called lost\")",
 }

@@ -7,6 +7,6 @@ Vesta's alarm said that the final histories of Earth and Mars contradicted the o
 
 **Cause.** As in [the restore that dropped a newcomer's payments](restore-drops-overlooked-outposts-payments.md), the closer cut Vesta's stream at 0 to fit Juno's history. It then named every outpost that had made more of that stream final.
 
-**Tried, and not merged.** The same change, with which the closing names Juno and the payment stays final.
+**Fix and cost.** The same. The closing stops before it chooses a cut, and names Juno.
 
-**Test.** `closing.TestKnownIssueARestoreBlamesTheOutpostsThatDidNotMissAJoin`.
+**Test.** `closing.TestAClosingStopsForASurvivorThatMissedTheLostOutpostsJoin`, "another has made them final", which names the sound outpost without the fix. The tester's script holds.

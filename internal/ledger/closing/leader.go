@@ -84,6 +84,7 @@ const (
 	Disputed     // they have made entries final that no cut can keep
 	Unfunded     // they have spent money that no lost credit can explain
 	Unruled      // their tail awaits an operator's ruling
+	MissedJoin   // they have made entries final without waiting for a lost outpost that had joined
 )
 
 // Wait is why there is no move. It is zero if no closing is under way.

@@ -1,11 +1,10 @@
 package closing
 
 import (
-	"slices"
+	"reflect"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // missedByCeres gives the closer of Mars, which joined at 5 and made its first entry at 10. Ceres has made entries final
@@ -19,20 +18,46 @@ func missedByCeres() *Leader {
 	return l
 }
 
-func TestKnownIssueARestoreDropsTheStreamWhoseJoinASurvivorMissed(t *testing.T) {
-	move, _, err := missedByCeres().Next()
-	if err != nil {
-		t.Fatal(err)
+func TestAClosingStopsForASurvivorThatMissedTheLostOutpostsJoin(t *testing.T) {
+	for name, given := range map[string]func(l *Leader){
+		"it doesn't report the join yet": func(l *Leader) { l.Peers[ceres].Roster.Vacant = 1 << mars },
+		"it has since got the entries":   func(l *Leader) { l.Peers[ceres].Relied[mars] = entry.Watermark{Count: 5, Time: 50} },
+		"another has made them final": func(l *Leader) {
+			l.Peers[earth].Final[mars], l.Peers[earth].FinalStamp, l.Peers[earth].Frontier = 3, 30, 35
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := missedByCeres()
+			given(l)
+			if move, wait, err := l.Next(); move != nil || err != nil || !reflect.DeepEqual(wait, waitFor(MissedJoin, ceres)) {
+				t.Fatalf("got %+v, %+v, %v; want a stop that names Ceres", move, wait, err)
+			}
+		})
 	}
-	knowntest.ExpectFailure(t, move == nil || move.Accept.Needs[mars].Count == 5, "the closer proposes to drop Mars's entries")
 }
 
-func TestKnownIssueARestoreBlamesTheOutpostsThatDidNotMissAJoin(t *testing.T) {
-	l := missedByCeres()
-	l.Peers[earth].Final[mars], l.Peers[earth].FinalStamp, l.Peers[earth].Frontier = 3, 30, 35
-	_, wait, err := l.Next()
-	if err != nil {
-		t.Fatal(err)
+func TestAClosingGoesOnIfNoSurvivorsHistoryMissedAJoin(t *testing.T) {
+	for name, test := range map[string]struct {
+		given func(l *Leader)
+		kept  entry.Number
+	}{
+		"that outpost is restored too": {func(l *Leader) {
+			l.Peers[ceres].Recovering, l.Peers[ceres].Life = true, 8
+			for _, p := range l.Peers {
+				p.Promised.Lives[ceres] = 8
+			}
+		}, 5},
+		"its history has not reached the first entry": {func(l *Leader) { l.Peers[ceres].FinalStamp, l.Peers[ceres].Frontier = 9, 9 }, 5},
+		"the first entry breaks a watermark":          {func(l *Leader) { l.Peers[ceres].Relied[mars].Time = 35 }, 0},
+		"only an advice has passed the first entry":   {func(l *Leader) { l.Peers[ceres].Frontier = 9 }, 0},
+		"the first entry is from before the join":     {func(l *Leader) { l.Starts[mars] = 40 }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := missedByCeres()
+			test.given(l)
+			if c := propose(t, l); c.Needs[mars].Count != test.kept {
+				t.Fatalf("it proposes %+v; want %d entries of Mars kept", c, test.kept)
+			}
+		})
 	}
-	knowntest.ExpectFailure(t, !slices.Contains(wait.Outposts, earth), "the closer names %v", wait.Outposts)
 }

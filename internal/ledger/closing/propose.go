@@ -32,6 +32,9 @@ func (l *Leader) propose() (*Move, Wait, error) {
 			return nil, Wait{Reason: Gathering, Outposts: []entry.Outpost{s}}, nil
 		}
 	}
+	if wait, err := l.awaitMissedJoins(); wait.Reason != 0 || err != nil {
+		return nil, wait, err
+	}
 	c, wait, err := l.choose()
 	if c == nil {
 		return nil, wait, err
