@@ -82,3 +82,20 @@ Three runs of each commit, in turns. Every run verified, and both took about 450
 | Catch-up, over its floor | 1.423, 1.247, 1.203 | 1.232, 1.202, 1.213 |
 | Acknowledgements' p99, ms | 143, 68, 53 | 64, 43, 51 |
 | Restart, s | 1.29, 1.69, 0.73 | 1.65, 1.35, 1.19 |
+
+## After the last fixes to the clients and the server, at 69ae7348
+
+Three runs of each commit, in turns, on 32 cores that ran nothing else. Every run verified. The host's other tenants slowed some, most of all the release's third.
+The fixes that came later touch sheets, restores and the replay of format 5.
+
+| Run | Figure | e175e0c4 | 69ae7348 |
+|---|---|---|---|
+| `bench steady --duration 8s` | Median acknowledgement, ms | 3.2, 2.6, 4.0 | 2.8, 3.1, 3.6 |
+| | Its p99, ms | 8.6, 5.2, 9.5 | 6.2, 7.0, 8.0 |
+| `bench capacity --outposts 1 --payments 12000000` | Million a second | 1.24, 1.65, 1.18 | 1.53, 1.42, 1.35 |
+| With `--batch 1 --payments 400000 --join` | Thousand a second | 111, 112, 76 | 95, 104, 92 |
+| `bench conjunction --payments 20000000` | `catchup_over_floor` | 1.38, 1.49, 1.12 | 1.30, 1.43, 1.43 |
+| | `ack_p99_ms` | 17, 23, 25 | 20, 30, 38 |
+| | `restart_s` | 1.0, 0.8, 1.0 | 0.9, 0.9, 1.1 |
+
+The ranges overlap in every row. **Two figures may still be costs:** joined single payments were 14% slower by their medians, and acknowledgements in a catch-up had a higher p99 in each pair. Neither was traced.
