@@ -103,8 +103,10 @@ type restoreReport struct {
 
 func newRestoreReport(r *folder.Replica, set *folder.Copies, choice copies.Choice) *restoreReport {
 	report := &restoreReport{Outpost: r.Network.Name(r.Home), Replica: r.Name(), Earlier: r.OldData(), dir: r.Dir}
-	// The vault keeps its earlier lineages for good, and the restores that left them behind have named them already.
-	late := slices.DeleteFunc(slices.Clone(choice.Earlier), func(name string) bool { return strings.HasPrefix(name, folder.VaultName+":") })
+	// The vault keeps its earlier lineages for good, and the restores that left them behind have named them already. The genesis has no payments.
+	late := slices.DeleteFunc(slices.Clone(choice.Earlier), func(name string) bool {
+		return name == folder.PeersName || strings.HasPrefix(name, folder.VaultName+":")
+	})
 	report.ToCompare = slices.DeleteFunc(slices.Concat(set.GivenUp, late), func(name string) bool { return name == r.DataDir || slices.Contains(report.Earlier, name) })
 	for _, c := range set.All {
 		seen := seenCopy{c.Name, r.DateOf(c), c.Last().Term, c.Last().Index, c.Waiting, slices.Contains(choice.Earlier, c.Name)}
@@ -121,8 +123,13 @@ func newRestoreReport(r *folder.Replica, set *folder.Copies, choice copies.Choic
 	return report
 }
 
-// followSetAside names the data that a replica had set aside within a folder that has now moved, since no alarm does so any more.
+// followSetAside names a folder that has now moved by its new path, and also the data that a replica had set aside within it, since no alarm does so any more.
 func (report *restoreReport) followSetAside(from, to string) {
+	for i, name := range report.ToCompare {
+		if name == from && to != "" {
+			report.ToCompare[i] = to
+		}
+	}
 	for _, moved := range folder.SetAsideIn(to) {
 		was := filepath.Join(from, filepath.Base(moved))
 		report.ToCompare = append(slices.DeleteFunc(report.ToCompare, func(name string) bool { return name == was }), moved)
