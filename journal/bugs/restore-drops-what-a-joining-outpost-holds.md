@@ -12,7 +12,7 @@ Vesta writes what it drops to `given-up-mars-3.csv` in its replica's folder. The
 
 `unneeded` was changed to leave out only outposts that are gone, so that a ballot also asks every vacant slot. In the test below the restore then no longer closed the stream short. It waited for the dark newcomer until the test's two minutes ran out, turning payments and reads away, with finality stalled.
 
-The change was not kept. A slot that was added and never started looks just like that dark newcomer, so it would hold up a restore in the same way. Waiting only for a newcomer that some peer has heard misses this case, where only the lost outpost had heard it. The change also alters who is in the closing's quorum, which broke joins and leaves when it was tried for a leaver.
+The change was not kept. It broke two of the five other tests of joins that were run: in `TestALaterCopyBringsBackNoEntryOfALostJoin` and `TestATailPaysAnOutpostWhoseJoinIsLost` the restored outpost never served, as it waited for a newcomer whose join was lost. A slot that was added and never started looks just like that dark newcomer, so it would hold up a restore in the same way. Waiting only for a newcomer that some peer has heard misses this case, where only the lost outpost had heard it. The change also alters who is in the closing's quorum, which broke joins and leaves when it was tried for a leaver.
 
 This does not show that no fix exists. The attempt was not run with the newcomer lit again, against the random simulations, or on real processes.
 
