@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -73,6 +74,15 @@ func TestACommandDoesNotCallItsOwnPaymentAnEarlierOne(t *testing.T) {
 	runLosing("account open --file branch.csv", "0 were opened now and 1 either now or earlier.")
 	runLosing("account open --file branch.csv --json", `"resent":true`)
 	o.run("account open --file branch.csv", 0, "0 were opened now and 1 earlier.")
+
+	// Mars has one replica, and so no election that could lose an answer.
+	o.write("mill.csv", "account,name,balance\nmars:8,Mill,0\n")
+	o.run("account open --file mill.csv --json", 0, `"rows":1,"new":1,"replayed":0,`)
+	var hold struct{ ID string }
+	o.check(json.Unmarshal(o.run("hold place mars:1 mars:8 1.00 --json", 0, ""), &hold))
+	capture := "hold capture " + hold.ID + " --key flour"
+	o.run(capture, 0, "Accepted as ")
+	o.run(capture, 0, "Already accepted as ")
 
 	const contacts = "source,destination,contact_start(s),contact_end(s),data_rate(bps),delay(s)\nearth,mars,0,72000,1000000,20\n"
 	o.write("two.csv", contacts+"earth,mars,864000,900000,1000000,20\n")
