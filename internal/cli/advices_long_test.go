@@ -24,7 +24,7 @@ func TestThisReleaseAdvisesThePreviousOne(t *testing.T) {
 
 func spendWagesBehindABacklog(t *testing.T, upgraded ...string) {
 	t.Run("fourth", func(t *testing.T) { spendWagesBeside(t, labtest.FourthRelease, upgraded) })
-	t.Run("fifth", func(t *testing.T) { spendWagesBeside(t, labtest.PreviousRelease, upgraded) })
+	t.Run("sixth", func(t *testing.T) { spendWagesBeside(t, labtest.PreviousRelease, upgraded) })
 }
 
 func spendWagesBeside(t *testing.T, release func(testing.TB) string, upgraded []string) {

@@ -266,7 +266,7 @@ func (w *cursorWalk) aroundMars() {
 // fromEachRelease runs a test on a network of the fourth release, and on one of the fifth.
 func fromEachRelease(t *testing.T, test func(t *testing.T, u *upgrade, from ledger.Format)) {
 	t.Run("fourth", func(t *testing.T) { test(t, newUpgrade(t, labtest.FourthRelease(t)), ledger.Format4) })
-	t.Run("fifth", func(t *testing.T) { test(t, newUpgrade(t, labtest.PreviousRelease(t)), ledger.Format5) })
+	t.Run("sixth", func(t *testing.T) { test(t, newUpgrade(t, labtest.PreviousRelease(t)), ledger.Format6) })
 }
 
 func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {

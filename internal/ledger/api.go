@@ -25,6 +25,7 @@ const (
 	Format4      = formats.V4
 	Format5      = formats.V5
 	Format6      = formats.V6
+	Format7      = formats.V7
 	NewestFormat = formats.Newest
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 )
 
-// PreviousRelease builds the program that wrote format 5, the only one that may run beside this one.
-func PreviousRelease(t testing.TB) string { return Release(t, "e175e0c4") }
+// PreviousRelease builds the program that wrote format 6, the only one that may run beside this one.
+func PreviousRelease(t testing.TB) string { return Release(t, "09e19816") }
 
 // FourthRelease builds the program that wrote format 4, for the tests of what must wait for format 5.
 func FourthRelease(t testing.TB) string { return Release(t, "6cd1a65") }

@@ -27,8 +27,9 @@ const (
 	V4
 	V5
 	V6
+	V7
 	// Newest is the newest that this release reads.
-	Newest = V6
+	Newest = V7
 	// Floor is the oldest that it writes. Earlier formats are only read and replayed.
 	Floor = V4
 )
