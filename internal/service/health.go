@@ -87,12 +87,21 @@ func (s *service) watching(next http.Handler) http.Handler {
 				}
 			}
 		}()
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), watchKey{}, true)))
 	})
 }
 
-func (h *healthService) Check(_ context.Context, in *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+// watchKey marks the context of a watch, for which grpchealth calls Check too.
+type watchKey struct{}
+
+// statusServiceUnknown is the protocol's SERVICE_UNKNOWN, which grpchealth doesn't name. Only a watch gets it, and stays open.
+const statusServiceUnknown grpchealth.Status = 3
+
+func (h *healthService) Check(ctx context.Context, in *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if in.Service != "" && in.Service != apiconnect.LedgerName {
+		if ctx.Value(watchKey{}) != nil {
+			return &grpchealth.CheckResponse{Status: statusServiceUnknown}, nil
+		}
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the only service is %s", apiconnect.LedgerName))
 	}
 	if h.s.stopped() || h.s.notReady() != "" {

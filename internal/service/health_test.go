@@ -50,6 +50,9 @@ func TestGRPCHealthFollowsTheMajorityAndNeedsNoToken(t *testing.T) {
 	}
 	_, err := c.Check(ctx, &grpchealth.CheckRequest{Service: "another"})
 	equal(t, "another service", connectv1.CodeOf(err), connectv1.CodeNotFound)
+	const serviceUnknown = grpchealth.Status(3)
+	event := <-c.Watch(ctx, &grpchealth.CheckRequest{Service: "another"})
+	equal(t, "a watch of another service", rig.Must(event.Response, event.Err)(t).Status, serviceUnknown)
 }
 
 // ailing is a follower that is cut off, or whose apply loop is stuck.

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/service/gate"
+	"meridian.example/meridian/internal/service/panics"
 )
 
 // ErrStalled is why a call fails whose caller sends or reads too slowly.
@@ -202,6 +202,7 @@ func (c *Call) begin(on *conn, w wire, r *http.Request) {
 
 // run runs the handler, and reports whether that parked the call.
 func (c *Call) run() (parked bool) {
+	defer c.conn.contain()
 	if c.handle(); !c.paced {
 		c.conn.paced.Store(false)
 	}
@@ -232,9 +233,7 @@ func (c *Call) handle() {
 	defer func() {
 		if failure := recover(); failure != nil {
 			c.failure = http.ErrAbortHandler
-			if err, _ := failure.(error); !errors.Is(err, c.failure) {
-				c.conn.server.Log.Error("a call's handler panicked", "path", c.request.URL.Path, "panic", failure, "stack", string(debug.Stack()))
-			}
+			panics.Judge(failure, c.conn.server.Log)
 		}
 	}()
 	if c.request.Method == http.MethodOptions && c.request.RequestURI == "*" { // load balancers ask this of the server itself

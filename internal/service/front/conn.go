@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/service/gate"
+	"meridian.example/meridian/internal/service/panics"
 )
 
 const (
@@ -96,13 +97,23 @@ func (c *conn) protocol() protocol {
 	return &c.http1
 }
 
+// contain is deferred by each of the connection's goroutines, so that a panic ends only this connection.
+func (c *conn) contain() {
+	if failure := recover(); failure != nil {
+		panics.Judge(failure, c.server.Log)
+		c.cut()
+	}
+}
+
 // shakeHands begins with a place among the handshakes that are computing.
 func (c *conn) shakeHands() {
+	defer c.contain()
 	c.socket.awaitRest(time.Now().Add(headerTimeout))
 	c.socket.computing = true
-	err := c.stream.(*tls.Conn).Handshake() //nolint:noctx // the socket's deadline ends it
-	c.socket.computing = false
-	<-c.server.handshakes.computing
+	err := func() error {
+		defer func() { c.socket.computing = false; <-c.server.handshakes.computing }()
+		return c.stream.(*tls.Conn).Handshake() //nolint:noctx // the socket's deadline ends it
+	}()
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		_, _ = io.WriteString(&c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis address needs https://\n") // it is closed next
 	}
@@ -115,6 +126,7 @@ func (c *conn) shakeHands() {
 
 // rest waits for the caller's next byte with no buffer. It must start a goroutine, whose stack is still small.
 func (c *conn) rest() {
+	defer c.contain()
 	for {
 		deadline := c.protocol().idleSince().Add(IdleTimeout)
 		if !time.Now().Before(deadline) {
@@ -134,6 +146,7 @@ func (c *conn) rest() {
 }
 
 func (c *conn) serve() {
+	defer c.contain()
 	for c.protocol().next() {
 		if !c.hasInput() && !c.stayWarm() {
 			c.release()

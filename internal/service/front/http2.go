@@ -81,7 +81,7 @@ func startHTTP2(c *conn) bool {
 		return false
 	}
 	_, _ = c.in.Discard(len(preface)) // it is in the buffer
-	h := &http2Conn{conn: c, decoder: hpack.NewDecoder(defaultTable, nil), streams: map[uint32]*stream{}, ended: time.Now(), window: defaultWindow, streamWindow: defaultWindow}
+	h := &http2Conn{conn: c, decoder: hpack.NewDecoder(defaultTable, func(hpack.HeaderField) {}), streams: map[uint32]*stream{}, ended: time.Now(), window: defaultWindow, streamWindow: defaultWindow}
 	h.out.conn, h.widened.L, h.eased.L = c, &h.mu, &h.mu
 	c.http2.Store(h)
 	// With no table, a quiet connection keeps nothing of its headers, and each request carries its token as in HTTP/1.
@@ -231,7 +231,7 @@ func (h *http2Conn) countTable(header http2.FrameHeader, frame http2.Frame) bool
 	// A decoder keeps the buffer that it read last. After an error here, the frame has had one too.
 	_, _ = h.decoder.Write(staticField)
 	_ = h.decoder.Close()
-	if f, ok := frame.(*http2.MetaHeadersFrame); ok && !f.Truncated {
+	if f, ok := frame.(*http2.MetaHeadersFrame); ok && f != nil && !f.Truncated {
 		for _, field := range f.Fields {
 			h.fields += 1 + int(field.Size())/128
 		}

@@ -299,3 +299,41 @@ func TestAnEarlyAnswerIsNotOvertakenByItsReset(t *testing.T) {
 		want("with one request unfinished", "401 401 401 NO_ERROR")
 	})
 }
+
+func TestMalformedFirstHeadersEndOnlyTheirConnection(t *testing.T) {
+	for name, write := range map[string]func(*caller) error{
+		"stream 0": func(c *caller) error { return c.call(0, true) },
+		"too much padding": func(c *caller) error {
+			return c.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersPadded|http2.FlagHeadersEndHeaders, 1, append([]byte{255}, block()...))
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := newCaller(piped(t, func(*Call, *http.Request) {}).dial(t))
+			_ = write(client)
+			if synctest.Wait(); !slices.Equal(client.heard, []string{"GOAWAY PROTOCOL_ERROR"}) {
+				t.Errorf("headers with %s got %v", name, client.heard)
+			}
+		})
+	}
+}
+
+// buggy is a connection on which the server's reading panics.
+type buggy struct{ net.Conn }
+
+func (buggy) Read([]byte) (int, error) { panic("a bug") }
+
+func TestAPanicEndsOnlyItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := piped(t, func(*Call, *http.Request) {})
+		ours, theirs := net.Pipe()
+		listener.conns <- buggy{ours}
+		if _, err := theirs.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Errorf("the connection gave %v", err)
+		}
+		client := newCaller(listener.dial(t))
+		_ = client.call(1, true)
+		if synctest.Wait(); !slices.Equal(client.heard, []string{"200"}) {
+			t.Errorf("the next connection got %v", client.heard)
+		}
+	})
+}
