@@ -5,6 +5,7 @@
 //	network  the network file: outposts, replicas and links, and the names that people use
 //	token    issuing and verifying an outpost's bearer tokens
 //	trust    which replicas' certificates a caller believes
+//	hosts    dialling by host name, with the addresses remembered
 //	loop     threads, monotonic time and randomness, either real or simulated
 //	disk     checksums, the errors for damage and unknown versions, and atomic small files
 //	wire     varints and byte strings, with a reader that is safe on any input

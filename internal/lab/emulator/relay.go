@@ -45,13 +45,12 @@ func (f *flights) Pop() any {
 
 // relay is one link: a Model between a socket and the far outpost's receiver.
 type relay struct {
-	socket   *udp.Conn
-	resolver udp.Resolver
-	name     string
-	network  *network.Network
-	link     network.Link
-	started  time.Time
-	target   atomic.Pointer[string]
+	socket  *udp.Conn
+	name    string
+	network *network.Network
+	link    network.Link
+	started time.Time
+	target  atomic.Pointer[string]
 	// detour is the way round a named receiver, which is taken until the mission time detourTill.
 	detour     atomic.Pointer[string]
 	detourTill atomic.Int64
@@ -122,7 +121,7 @@ func (r *relay) deliver(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var due [][]byte
-	out := r.socket.NewWriter(&r.resolver)
+	out := r.socket.NewWriter()
 	for ctx.Err() == nil {
 		var wait time.Duration
 		due, wait = r.takeDue(due[:0])

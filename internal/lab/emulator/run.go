@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/udp"
 	"meridian.example/meridian/internal/replica/folder"
@@ -151,7 +152,7 @@ func (e *emulator) resolve(n *network.Network, relays ...*relay) error {
 			return err
 		}
 		target := cmp.Or(n.Outposts[r.link.To].Receiver, detour)
-		r.resolver.Prepare(target, detour)
+		hosts.Prepare(target, detour)
 		r.detour.Store(&detour)
 		r.target.Store(&target)
 	}

@@ -1,6 +1,6 @@
 // Package udp carries link datagrams. A Socket is a replica's end of its links, and a Receiver
 // stands at an outpost's ground station and copies what arrives to the replicas. The emulator
-// builds on the same Conn, Writer and Resolver.
+// builds on the same Conn and Writer.
 package udp
 
 import (
@@ -142,4 +142,10 @@ func (c *Conn) Close() (err error) {
 		err = c.other.Close()
 	}
 	return errors.Join(err, c.UDPConn.Close())
+}
+
+// plainAddress gives an IPv4 address in its own form, not mapped into IPv6.
+func plainAddress(address *net.UDPAddr) netip.AddrPort {
+	a := address.AddrPort()
+	return netip.AddrPortFrom(a.Addr().Unmap(), a.Port())
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -40,7 +41,6 @@ func isHeartbeat(datagram []byte) bool {
 type Receiver struct {
 	*Conn
 	address  string
-	resolver Resolver
 	replicas atomic.Pointer[[]network.Replica]
 }
 
@@ -59,14 +59,14 @@ func NewReceiver(address string, replicas []network.Replica, log *slog.Logger) (
 func (r *Receiver) SetReplicas(replicas []network.Replica) {
 	replicas = network.Outpost{Replicas: replicas}.Present()
 	for _, replica := range replicas {
-		r.resolver.Prepare(replica.Link)
+		hosts.Prepare(replica.Link)
 	}
 	r.replicas.Store(&replicas)
 }
 
 // Copy passes datagrams on until Close.
 func (r *Receiver) Copy() {
-	w := r.NewWriter(&r.resolver)
+	w := r.NewWriter()
 	var datagrams [][]byte
 	r.Serve(func(batch []Datagram) {
 		datagrams = datagrams[:0]
@@ -81,7 +81,7 @@ func (r *Receiver) Copy() {
 
 // SendHeartbeats tells the replicas that their receiver runs, until ctx ends.
 func (r *Receiver) SendHeartbeats(ctx context.Context) {
-	w := r.NewWriter(&r.resolver)
+	w := r.NewWriter()
 	for {
 		r.tell(w, [][]byte{heartbeatOf(r.address)})
 		select {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -21,11 +22,10 @@ const errorLasts = 15 * time.Second
 // Socket is one replica's end of its outpost's links. The caller starts its links with Send and
 // Flush, and runs Serve on a goroutine of its own.
 type Socket struct {
-	conn     *Conn
-	home     entry.Outpost
-	slot     network.Slot
-	network  atomic.Pointer[network.Network]
-	resolver Resolver
+	conn    *Conn
+	home    entry.Outpost
+	slot    network.Slot
+	network atomic.Pointer[network.Network]
 	// receiverHeard is when the last heartbeat came, or when a receiver was first expected.
 	receiverHeard atomic.Pointer[time.Time]
 
@@ -67,7 +67,7 @@ func Listen(n *network.Network, home entry.Outpost, slot network.Slot, log *slog
 		return nil, fmt.Errorf("cannot listen for links on %s: %w", address, err)
 	}
 	s := &Socket{conn: conn, home: home, slot: slot, queues: map[route]*queue{}, traffic: map[entry.Outpost]Traffic{}}
-	s.writer = conn.NewWriter(&s.resolver)
+	s.writer = conn.NewWriter()
 	s.writer.segments = false // a traffic shaper on the way to the link would queue or drop a whole run as one packet
 	s.SetAddresses(n)
 	return s, nil
@@ -77,10 +77,10 @@ func Listen(n *network.Network, home entry.Outpost, slot network.Slot, log *slog
 func (s *Socket) SetAddresses(n *network.Network) {
 	for _, link := range n.Links {
 		if link.From == s.home {
-			s.resolver.Prepare(linkAddresses(n.Outposts[link.To])...)
+			hosts.Prepare(linkAddresses(n.Outposts[link.To])...)
 		}
 	}
-	s.resolver.Prepare(linkAddresses(n.Outposts[s.home])...)
+	hosts.Prepare(linkAddresses(n.Outposts[s.home])...)
 	if old := s.network.Load(); old == nil || old.Outposts[s.home].Receiver == "" {
 		s.receiverHeard.Store(new(time.Now()))
 	}
@@ -123,7 +123,7 @@ func (s *Socket) Send(link network.LinkID, to network.Destination, datagram []by
 	}
 	if len(q.datagrams) == 0 {
 		q.address, q.headerBytes = s.addressOf(q.route), network.HeaderBytes
-		if address, _ := s.resolver.Lookup(q.address); address.Addr().Is6() {
+		if address, _ := hosts.ForDatagrams(q.address); address.Addr().Is6() {
 			q.headerBytes = network.IPv6HeaderBytes
 		}
 		s.waiting = append(s.waiting, q)
@@ -194,7 +194,7 @@ func (s *Socket) ReceiverSilent() bool {
 // A copy is known by its source address. If that is hidden, as by address translation, it is
 // copied once more by each replica, and then dropped as a repeat.
 func (s *Socket) Serve(deliver func(datagram []byte) (fresh bool)) {
-	w := s.conn.NewWriter(&s.resolver)
+	w := s.conn.NewWriter()
 	var copies [][]byte
 	var local []netip.AddrPort
 	s.conn.Serve(func(batch []Datagram) {
@@ -202,7 +202,7 @@ func (s *Socket) Serve(deliver func(datagram []byte) (fresh bool)) {
 		addresses := linkAddresses(n.Outposts[s.home])
 		copies, local = copies[:0], local[:0]
 		for _, name := range addresses {
-			address, _ := s.resolver.Lookup(name)
+			address, _ := hosts.ForDatagrams(name)
 			local = append(local, address)
 		}
 		for _, d := range batch {
@@ -231,6 +231,6 @@ func (s *Socket) Close() error { return s.conn.Close() }
 
 // Beside gives a function that sends single datagrams outside any link, for one caller at a time.
 func (s *Socket) Beside() func(address string, datagram []byte) {
-	w := s.conn.NewWriter(&s.resolver)
+	w := s.conn.NewWriter()
 	return func(address string, datagram []byte) { _, _ = w.Write([][]byte{datagram}, address) } // a failure is logged
 }

@@ -181,14 +181,6 @@ func TestIPv4AndIPv6ReachEachOther(t *testing.T) {
 	}
 }
 
-func TestAHostNameIsLookedUp(t *testing.T) {
-	var r Resolver
-	await(t, "the look-up", func() bool {
-		address, err := r.Lookup("localhost:7402")
-		return err == nil && address.Addr().IsLoopback() && address.Port() == 7402
-	})
-}
-
 func TestSendErrorsAreCountedAndLogged(t *testing.T) {
 	var log bytes.Buffer
 	p := newPair(t, "127.0.0.1", "127.0.0.1", slog.New(slog.NewTextHandler(&log, nil)))

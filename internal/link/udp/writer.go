@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/net/ipv4"
+
+	"meridian.example/meridian/internal/base/hosts"
 )
 
 const (
@@ -19,8 +21,7 @@ const (
 
 // Writer sends datagrams in batches, and logs failures. It takes one caller at a time.
 type Writer struct {
-	conn     *Conn
-	resolver *Resolver
+	conn *Conn
 	// segments says that the kernel takes a run of datagrams of one size as
 	// one write, and cuts it up again itself.
 	segments bool
@@ -30,13 +31,13 @@ type Writer struct {
 
 // NewWriter makes a Writer for a local network. It makes as few trips through the kernel's network
 // stack as it can.
-func (c *Conn) NewWriter(resolver *Resolver) *Writer {
-	return &Writer{conn: c, resolver: resolver, segments: c.segments, warned: map[string]time.Time{}}
+func (c *Conn) NewWriter() *Writer {
+	return &Writer{conn: c, segments: c.segments, warned: map[string]time.Time{}}
 }
 
 // Write sends datagrams to a host:port. It stops at the first failure, and says how many were sent.
 func (w *Writer) Write(datagrams [][]byte, address string) (sent int, err error) {
-	to, err := w.resolver.Lookup(address)
+	to, err := hosts.ForDatagrams(address)
 	if err == nil {
 		sent, err = w.write(datagrams, to)
 	}

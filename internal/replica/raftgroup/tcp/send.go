@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -131,7 +132,7 @@ func (s *sender) connect(ctx context.Context, address string) error {
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	conn, err := hosts.Within(connectTimeout)(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
