@@ -19,6 +19,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/service/front"
@@ -33,7 +34,7 @@ func (s *service) newRelay(address string, config *tls.Config) http.Handler {
 	target := &url.URL{Scheme: "https", Host: address}
 	transport := &http.Transport{
 		TLSClientConfig: config, TLSHandshakeTimeout: relayPing, Protocols: new(http.Protocols), IdleConnTimeout: front.IdleTimeout / 2,
-		DisableCompression: true, HTTP2: &http.HTTP2Config{SendPingTimeout: relayPing, PingTimeout: relayPing},
+		DialContext: hosts.DialContext, DisableCompression: true, HTTP2: &http.HTTP2Config{SendPingTimeout: relayPing, PingTimeout: relayPing},
 	}
 	transport.Protocols.SetHTTP2(true)
 	if network.IsLoopback(address) {

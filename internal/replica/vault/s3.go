@@ -21,6 +21,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/hosts"
 )
 
 const (
@@ -84,6 +85,7 @@ func s3Client(parameters string, getenv func(string) string) (*minio.Client, err
 	if err != nil {
 		return nil, err
 	}
+	transport.DialContext = hosts.Within(30 * time.Second) // the library's own limit
 	return minio.New(server.Host, &minio.Options{
 		Transport:  ownAnswers{transport},
 		Creds:      keys,

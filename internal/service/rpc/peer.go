@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/trust"
 )
 
@@ -338,13 +339,18 @@ func (p *Peer) awaitSlot(ctx context.Context, call *Call) error {
 }
 
 func (p *Peer) dial(ctx context.Context, call *Call) (*conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, min(max(p.dialFor, call.DialFor), time.Until(call.Deadline)))
+	ctx, cancel := context.WithDeadline(ctx, call.Deadline)
+	defer cancel()
+	if err := hosts.Await(ctx, p.Address); err != nil {
+		return nil, err
+	}
+	ctx, cancel = context.WithTimeout(ctx, max(p.dialFor, call.DialFor))
 	defer cancel()
 	return p.dialWith(ctx, p.tls)
 }
 
 func (p *Peer) dialWith(ctx context.Context, config *tls.Config) (*conn, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", p.Address)
+	raw, err := hosts.DialContext(ctx, "tcp", p.Address)
 	if err != nil {
 		return nil, err
 	}
@@ -359,7 +365,12 @@ func (p *Peer) dialWith(ctx context.Context, config *tls.Config) (*conn, error) 
 	return c, nil
 }
 
-func (p *Peer) dialShared(ctx context.Context) (*multiplexer, error) {
+func (p *Peer) dialShared(ctx context.Context, limit time.Duration) (*multiplexer, error) {
+	if err := hosts.Await(ctx, p.Address); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	config := p.tls.Clone()
 	if config != nil {
 		config.NextProtos = []string{"h2", "http/1.1"}

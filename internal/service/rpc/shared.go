@@ -19,7 +19,7 @@ const maxShared, usualCalls, mostCalls = 8, 200, 256
 // but many share a system call, and none waits for a TLS handshake of its own (journal/shared-connections.md).
 type shared struct {
 	// dial fails with errNoSharing if the other end lacks HTTP/2.
-	dial func(context.Context) (*multiplexer, error)
+	dial func(context.Context, time.Duration) (*multiplexer, error)
 	// calls counts those of all the connections.
 	calls atomic.Int32
 
@@ -110,9 +110,7 @@ func (s *shared) retireAll(forGood bool) {
 
 func (s *shared) open(life context.Context, c *sharedConn, dialFor time.Duration) {
 	defer close(c.dialed)
-	ctx, cancel := context.WithTimeout(life, dialFor)
-	defer cancel()
-	m, err := s.dial(ctx)
+	m, err := s.dial(life, dialFor)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c.multiplexer, c.err = m, err; err == nil {
