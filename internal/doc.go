@@ -31,6 +31,7 @@
 //   - a command is replicated: replica/raftgroup
 //   - the log and snapshots go to the vault: replica/vault and ledger/shipping
 //   - keys are changed: base/keyring, replica/keys.go and link/notices.go
+//   - an alarm is raised, and finality is estimated: replica/report and replica/outlook
 //   - a sick replica is found: replica/health
 //   - a lost datagram is repaired: link, link/erasure and link/kept. link/policy decides what a backlog sends
 //   - entries are compressed and stored: storage/block and storage/streamstore

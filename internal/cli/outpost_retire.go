@@ -10,7 +10,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 type retireOutpostCommand struct {
@@ -175,5 +175,5 @@ func (a *rosterAdmin) restoreNeeds(ctx context.Context, restored entry.Outpost, 
 		return nil, err
 	})
 	return err == nil && leaver.Membership.State != api.MemberRetired &&
-		slices.ContainsFunc(alarms, func(alarm *api.OutpostStatus_Alarm) bool { return alarm.Kind == string(replica.AlarmRecovering) })
+		slices.ContainsFunc(alarms, func(alarm *api.OutpostStatus_Alarm) bool { return alarm.Kind == string(status.AlarmRecovering) })
 }

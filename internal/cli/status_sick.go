@@ -6,7 +6,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // findCuts finds a replica that is cut off from clients or from its peers. Only a caller that asks them all can tell that from
@@ -51,7 +51,7 @@ func (o *outpostReport) alarmForSick() {
 	for _, r := range o.Replicas {
 		named := r.Name + " is sick: "
 		if r.Sick != "" && !slices.ContainsFunc(o.Alarms, func(a alarmReport) bool { return strings.HasPrefix(a.Detail, named) }) {
-			o.Alarms = append(o.Alarms, alarmReport{string(replica.AlarmSlowReplica), named + r.Sick})
+			o.Alarms = append(o.Alarms, alarmReport{string(status.AlarmSlowReplica), named + r.Sick})
 		}
 	}
 }

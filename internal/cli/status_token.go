@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // alarmForTokens names each token of the admin folder that is about to expire, which no replica can know.
@@ -16,7 +16,7 @@ func (r *statusReport) alarmForTokens(admin *folder.Admin) {
 		for _, t := range tokens {
 			if o := &r.Outposts[home]; t.Current && time.Until(t.Expires) < folder.RenewalWarning {
 				detail := fmt.Sprintf("the admin folder's token expires on %s; run `meridian certs renew`", t.Expires.UTC().Format(time.DateOnly))
-				o.Alarms = append(o.Alarms, alarmReport{string(replica.AlarmCertificates), detail})
+				o.Alarms = append(o.Alarms, alarmReport{string(status.AlarmCertificates), detail})
 			}
 		}
 	}

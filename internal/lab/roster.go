@@ -12,8 +12,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/emulator"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/report"
 	"meridian.example/meridian/internal/replica/vault"
 )
 
@@ -34,7 +34,7 @@ func (l *Lab) FollowRoster(ctx context.Context, roster *api.Roster) (err error) 
 		if edition <= n.Outposts[slot].Edition {
 			continue
 		}
-		if _, n, err = replica.ReadSite(n, m.Site); err != nil {
+		if _, n, err = report.ReadSite(n, m.Site); err != nil {
 			return err
 		}
 	}

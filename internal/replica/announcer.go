@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // statusEvery is the mission time for which an encoded status is reused. It matches an idle outpost's steps.
@@ -23,7 +24,7 @@ type announcer struct {
 	leading func() bool
 	now     func() time.Duration
 	// describe and answer give the two parts of the outpost's status.
-	describe func(*ledger.Summary) OutpostStatus
+	describe func(*ledger.Summary) status.Outpost
 	answer   func(*ledger.Summary) closing.Answer
 	// heardOfRestore reports whether some peer has had a part in a restore.
 	heardOfRestore func() bool
@@ -132,19 +133,19 @@ func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
 
 // encodeStatus gives the outpost's status, or nil if its streams can't be read.
 func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
-	own := peerStatus{OutpostStatus: a.describe(s), answer: a.answer(s), revoked: s.Revoked}
+	own := status.Peer{Outpost: a.describe(s), Answer: a.answer(s), Revoked: s.Revoked}
 	for stream, count := range own.Held {
-		chain, err := chainOf(s.View, entry.Outpost(stream), count)
+		chain, err := status.ChainOf(s.View, entry.Outpost(stream), count)
 		if a.check(err) != nil {
 			return nil
 		}
-		own.chains = append(own.chains, chain)
+		own.Chains = append(own.Chains, chain)
 	}
 	if !s.Roster.Changed() {
-		return own.encode()
+		return own.Encode()
 	}
-	news := newsOf(s, a.sites(&s.Roster))
-	return append(news.append(nil), own.encode()...)
+	news := status.NewsOf(s, a.sites(&s.Roster))
+	return append(news.Append(nil), own.Encode()...)
 }
 
 // incarnations tells the links which incarnations to carry.

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // auditEvery is the wall time between comparisons of hashes with one peer, and auditsAtOnce how many peers
@@ -37,7 +38,7 @@ type closingListener interface {
 	widen(outposts int)
 	hearRank(link.PeerStatus)
 	hearEchoes(*closing.Answer)
-	hear(link.PeerStatus, *peerStatus)
+	hear(link.PeerStatus, *status.Peer)
 }
 
 // claim is the hash that a peer reported for its final history. It is kept until this outpost's history is as long.
@@ -64,16 +65,16 @@ func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
 		a.claims = entry.Fit(a.claims, len(a.Network().Outposts))
 		a.closer.widen(len(a.claims))
 		for _, heard := range outranked {
-			if peer, err := a.readStatus(heard.Data, len(a.claims)); err == nil || errors.Is(err, errWiderRoster) {
-				a.closer.hearEchoes(&peer.answer)
+			if peer, err := a.readStatus(heard.Data, len(a.claims)); err == nil || errors.Is(err, status.ErrWiderRoster) {
+				a.closer.hearEchoes(&peer.Answer)
 			}
 		}
 		for _, heard := range statuses {
 			a.closer.hearRank(heard)
 			a.onStatus(heard)
 			peer, err := a.readStatus(heard.Data, len(a.claims))
-			if errors.Is(err, errWiderRoster) {
-				a.closer.hearEchoes(&peer.answer)
+			if errors.Is(err, status.ErrWiderRoster) {
+				a.closer.hearEchoes(&peer.Answer)
 			}
 			l := a.state.ledger.Load()
 			if err != nil || l == nil || heard.From == a.home {
@@ -83,8 +84,8 @@ func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
 			if fork := a.compare(l, heard, &peer); fork != nil && isNewFork(fork, l.Summary()) {
 				a.commit(ledger.Control{Fork: fork}, func(error) {}) // if it fails, the next status brings it up again
 			}
-			if peer.revoked.Adds(l.Summary().RevokedAt(heard.From)) {
-				a.commit(ledger.Control{Revocations: &ledger.HeardRevocations{Outpost: heard.From, Tally: peer.revoked}}, func(error) {})
+			if peer.Revoked.Adds(l.Summary().RevokedAt(heard.From)) {
+				a.commit(ledger.Control{Revocations: &ledger.HeardRevocations{Outpost: heard.From, Tally: peer.Revoked}}, func(error) {})
 			}
 		}
 	})
@@ -95,12 +96,12 @@ func isNewFork(fork *ledger.Fork, s *ledger.Summary) bool {
 	return s.Fork == "" || fork.Own && !s.Halted
 }
 
-func (a *auditor) compare(l *ledger.Ledger, heard link.PeerStatus, peer *peerStatus) *ledger.Fork {
+func (a *auditor) compare(l *ledger.Ledger, heard link.PeerStatus, peer *status.Peer) *ledger.Fork {
 	own := l.Summary()
 	// What an outpost holds may yet be cut, while it recovers or lacks a closing.
-	lacks := peer.answer.LastClosing != own.Closings.ID() && peer.answer.Closings <= len(own.Closings)
+	lacks := peer.Answer.LastClosing != own.Closings.ID() && peer.Answer.Closings <= len(own.Closings)
 	left := own.Roster.Left.Has(a.home) || own.Roster.Left.Has(heard.From) // closings go on without such an outpost
-	if own.Recovering || heard.Recovering || left || lacks || peer.answer.Root != own.Answer.Root {
+	if own.Recovering || heard.Recovering || left || lacks || peer.Answer.Root != own.Answer.Root {
 		return nil
 	}
 	fork := a.difference(l, own, heard, peer)
@@ -110,7 +111,7 @@ func (a *auditor) compare(l *ledger.Ledger, heard link.PeerStatus, peer *peerSta
 	return fork
 }
 
-func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.PeerStatus, peer *peerStatus) *ledger.Fork {
+func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.PeerStatus, peer *status.Peer) *ledger.Fork {
 	name := a.Network().Name(heard.From)
 	// Only committed state leaves an outpost, so no peer can know more of it than its leader.
 	if held := (entry.Watermark{Count: peer.Held[a.home], Time: peer.Watermarks[a.home]}); held.Count > own.Watermark.Count || held.Time > own.Watermark.Time {
@@ -128,7 +129,7 @@ func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.P
 		return nil
 	}
 	pending.nextAt = now + auditEvery*time.Duration(1+len(a.claims)/auditsAtOnce)
-	if chain, err := chainOf(own.View, a.home, peer.Held[a.home]); a.check(err) == nil && chain != peer.chains[a.home] {
+	if chain, err := status.ChainOf(own.View, a.home, peer.Held[a.home]); a.check(err) == nil && chain != peer.Chains[a.home] {
 		return &ledger.Fork{Own: true, Why: name + " holds other entries of this outpost's stream than it does itself, so its disks are from the past"}
 	}
 	position := pending.position

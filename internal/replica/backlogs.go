@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // In mission time.
@@ -75,12 +76,12 @@ func (b *backlogs) look() {
 		}
 		// A report that has outlasted a restart has no status. It may be the last before weeks of darkness.
 		if peer, err := b.readStatus(heard.Peer.Data, len(own.Usable)); err == nil {
-			if peer.answer.Halted || peer.Roster.Aside || peer.answer.LastClosing != v.lastClosing {
+			if peer.Answer.Halted || peer.Roster.Aside || peer.Answer.LastClosing != v.lastClosing {
 				continue
 			}
 			v.confirmed[from] = max(peer.Cleared, peer.FinalThrough, 1)
 			if held := peer.Held[b.home]; held > v.seconded && held <= own.View.Count(b.home) {
-				if chain, err := chainOf(own.View, b.home, held); b.check(err) == nil && chain == peer.chains[b.home] {
+				if chain, err := status.ChainOf(own.View, b.home, held); b.check(err) == nil && chain == peer.Chains[b.home] {
 					v.seconded = held
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // closer plays the outpost's part in closings (R14): it keeps the newest answer
@@ -119,16 +120,16 @@ func (c *closer) idle(own *ledger.Summary) bool {
 }
 
 // hear takes in a peer's status.
-func (c *closer) hear(heard link.PeerStatus, n *peerStatus) {
+func (c *closer) hear(heard link.PeerStatus, n *status.Peer) {
 	least := oldestFormat
 	if l := c.state.ledger.Load(); l != nil {
 		least = max(least, l.Summary().CommonFormat)
 	}
-	peer := &closing.Peer{Answer: n.answer, Outdated: ledger.Format(n.ReadsFormat) < least}
+	peer := &closing.Peer{Answer: n.Answer, Outdated: ledger.Format(n.ReadsFormat) < least}
 	peer.Stamping, peer.Reads5 = entry.Stamp(n.Clock.Add(n.Lead)), ledger.Format(n.ReadsFormat) >= ledger.Format5
 	holds := entry.Fit(heard.Holds, len(n.Held))
 	for s, count := range n.Held {
-		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.chains[s][:]})
+		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.Chains[s][:]})
 		peer.Holds = append(peer.Holds, holds[s])
 	}
 	c.mu.Lock()
@@ -309,15 +310,15 @@ func (c *closer) wayOut(s *ledger.Summary) (advice string) {
 	return advice
 }
 
-// alarm describes the outpost's part in a restore, if it has one.
-func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
+// Alarm describes the outpost's part in a restore, if it has one.
+func (c *closer) Alarm(s *ledger.Summary) (status.Alarm, bool) {
 	switch {
 	case s.Recovering && s.Roster.Left.Has(c.home):
-		return Alarm{AlarmRecovering, "restored after its last entry; it can be stopped once the other outposts show it as retired" + c.progress()}, true
+		return status.Alarm{Kind: status.AlarmRecovering, Detail: "restored after its last entry; it can be stopped once the other outposts show it as retired" + c.progress()}, true
 	case s.Recovering:
-		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away" + c.progress() + c.wayOut(s)}, true
+		return status.Alarm{Kind: status.AlarmRecovering, Detail: "restored, so payments and reads are turned away" + c.progress() + c.wayOut(s)}, true
 	case s.CatchingUp:
-		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away until its final history is as long as it was"}, true
+		return status.Alarm{Kind: status.AlarmRecovering, Detail: "restored, so payments and reads are turned away until its final history is as long as it was"}, true
 	case s.Answer.HasPromised() && !s.Halted:
 		var lost []string
 		for o, life := range s.Answer.Promised.Lives {
@@ -325,12 +326,12 @@ func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 				lost = append(lost, c.Network().Name(entry.Outpost(o)))
 			}
 		}
-		return Alarm{AlarmClosing, "finality waits for the restore of " + strings.Join(lost, ", ") + c.progress()}, true
+		return status.Alarm{Kind: status.AlarmClosing, Detail: "finality waits for the restore of " + strings.Join(lost, ", ") + c.progress()}, true
 	}
 	if names := c.steppedBack(); names != nil {
-		return Alarm{AlarmClosing, fmt.Sprintf("finality waits for %s, which is being restored with an earlier release than the network has moved to; upgrade every replica there", strings.Join(names, ", "))}, true
+		return status.Alarm{Kind: status.AlarmClosing, Detail: fmt.Sprintf("finality waits for %s, which is being restored with an earlier release than the network has moved to; upgrade every replica there", strings.Join(names, ", "))}, true
 	}
-	return Alarm{}, false
+	return status.Alarm{}, false
 }
 
 // steppedBack names the restored outposts that can't read what this one sends, and so can't begin a closing. Only the leader knows.

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 func TestTheCloserIsIdleOnlyOnceEveryRestoreIsOver(t *testing.T) {
@@ -49,8 +50,8 @@ func TestAnOutpostThatIsRestoredWithAnEarlierReleaseIsNamed(t *testing.T) {
 		closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1)}, state: new(state)})
 		closer.wake = func() {}
 		closer.state.leading.Store(true)
-		closer.hear(link.PeerStatus{From: 1}, &peerStatus{OutpostStatus: OutpostStatus{ReadsFormat: c.reads}, answer: closing.Answer{State: closing.State{Recovering: c.restored}}})
-		a, raised := closer.alarm(&ledger.Summary{Format: ledger.Format4, CommonFormat: ledger.Format4})
+		closer.hear(link.PeerStatus{From: 1}, &status.Peer{Outpost: status.Outpost{ReadsFormat: c.reads}, Answer: closing.Answer{State: closing.State{Recovering: c.restored}}})
+		a, raised := closer.Alarm(&ledger.Summary{Format: ledger.Format4, CommonFormat: ledger.Format4})
 		if raised != c.is || raised && (!strings.Contains(a.Detail, closer.net.Name(1)) || !strings.Contains(a.Detail, "upgrade")) {
 			t.Errorf("%s: the alarm is %+v", name, a)
 		}
@@ -72,7 +73,7 @@ func TestTheAlarmSaysWhyAMoveWasNotCommitted(t *testing.T) {
 	closer.state.leading.Store(true)
 	closer.commit = func(_ ledger.Control, done func(error)) { done(ErrDiskFull) }
 	closer.commitAll(controlsOf(&closing.Move{Rank: 1}, ledger.NewestFormat))
-	if a, _ := closer.alarm(&ledger.Summary{Recovering: true}); !strings.Contains(a.Detail, ErrDiskFull.Error()) {
+	if a, _ := closer.Alarm(&ledger.Summary{Recovering: true}); !strings.Contains(a.Detail, ErrDiskFull.Error()) {
 		t.Errorf("the alarm is %+v", a)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
 )
 
@@ -27,7 +28,7 @@ type Host interface {
 	Uptime() time.Duration
 	Boot() string
 	// Describe fills in the version, pid, memory, CPU, free disk and certificate expiry. It has one caller at a time, and may block.
-	Describe(*MemberStatus)
+	Describe(*status.Member)
 }
 
 // Config is all that a Replica needs of the world.

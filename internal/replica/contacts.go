@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,16 @@ func (r *Replica) LackingContacts(version contacts.Version) (lacking []entry.Out
 // planWarning is how long before a contact plan ends the alarm goes up, so that daily passes can still carry
 // the next one. A plan of under eight days has the alarm in its last quarter.
 const planWarning = 48 * time.Hour
+
+// contactsWatch raises the alarm of the contact plan.
+type contactsWatch struct {
+	place
+	favor favorWatch
+}
+
+func (w *contactsWatch) Alarm(p *contacts.Plan, now entry.Time) string {
+	return cmp.Or(w.favor.alarm(p, w.Network(), w.home, now), runningOut(p, now))
+}
 
 // runningOut says that a contact plan is about to end or has ended, if so.
 func runningOut(p *contacts.Plan, now entry.Time) string {

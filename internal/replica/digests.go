@@ -99,6 +99,9 @@ func (d *digests) stalled() error {
 	return nil
 }
 
+// Disputed reports whether the replicas have come to different states, and no majority agrees.
+func (d *digests) Disputed() bool { return errors.Is(d.stalled(), errDisputed) }
+
 // confirm calls done once a majority is known to have had the state of l as it is now.
 func (d *digests) confirm(l *ledger.Ledger, done func(error)) {
 	if l == nil {

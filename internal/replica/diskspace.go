@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // diskSpace is the free space of the outpost's disks, as their replicas last reported it (R9).
@@ -24,7 +25,7 @@ func newDiskSpace(here place, host Host, low int64) *diskSpace {
 	for slot := range d.free {
 		d.free[slot].Store(math.MaxInt64)
 	}
-	var self MemberStatus
+	var self status.Member
 	host.Describe(&self)
 	d.free[here.slot].Store(self.DiskFreeBytes)
 	d.least.Store(self.DiskFreeBytes)
@@ -32,12 +33,12 @@ func newDiskSpace(here place, host Host, low int64) *diskSpace {
 	return d
 }
 
-func (d *diskSpace) update(replicas memberStatuses, group *raftgroup.Status) {
+func (d *diskSpace) update(replicas status.Members, group *raftgroup.Status) {
 	var free, ofVoters []int64
 	for slot, replica := range replicas.All() {
 		votes := false
 		switch raftgroup.Role(replica.Role) {
-		case roleUnreachable:
+		case status.RoleUnreachable:
 			continue
 		case raftgroup.RoleLeader, raftgroup.RoleFollower, raftgroup.RoleCandidate:
 			votes = group.Counted.Has(slot)
@@ -77,14 +78,14 @@ func (d *diskSpace) ofReplica(slot network.Slot) raftgroup.Space { return d.leve
 // ofOutpost is low when payments are turned away, and critical when other streams are too.
 func (d *diskSpace) ofOutpost() raftgroup.Space { return d.level(d.ofMajority.Load()) }
 
-// spare is how many bytes the fullest disk can take before it is low.
-func (d *diskSpace) spare() int64 { return max(d.least.Load()-d.low, 0) }
+// Spare is how many bytes the fullest disk can take before it is low.
+func (d *diskSpace) Spare() int64 { return max(d.least.Load()-d.low, 0) }
 
 // spareAt is how many bytes a replica's disk can take before its log pauses, which may be negative.
 func (d *diskSpace) spareAt(slot network.Slot) int64 { return d.free[slot].Load() - d.critical() }
 
-// alarm says what a full disk is costing, or is empty if none is full.
-func (d *diskSpace) alarm() string {
+// Alarm says what a full disk is costing, or is empty if none is full.
+func (d *diskSpace) Alarm() string {
 	least := d.least.Load()
 	switch {
 	case least >= d.low:

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 func TestOnlyAVotersRoomCountsTowardsAMajority(t *testing.T) {
@@ -16,16 +17,16 @@ func TestOnlyAVotersRoomCountsTowardsAMajority(t *testing.T) {
 		raftgroup.RoleLearner:   raftgroup.SpaceLow,
 		raftgroup.RoleWaiting:   raftgroup.SpaceLow,
 		raftgroup.RoleRejoining: raftgroup.SpaceLow,
-		roleUnreachable:         raftgroup.SpaceLow,
+		status.RoleUnreachable:  raftgroup.SpaceLow,
 	} {
 		d := &diskSpace{low: low, free: make([]atomic.Int64, 3)}
-		replicas := []MemberStatus{{Role: "leader", DiskFreeBytes: roomy}, {Role: "follower", DiskFreeBytes: low - 1}, {Role: string(role), DiskFreeBytes: roomy}}
+		replicas := []status.Member{{Role: "leader", DiskFreeBytes: roomy}, {Role: "follower", DiskFreeBytes: low - 1}, {Role: string(role), DiskFreeBytes: roomy}}
 		all := network.FirstSlots(len(replicas))
 		voters := all
 		if role == raftgroup.RoleLearner {
 			voters = all.Without(2)
 		}
-		d.update(network.ForSlots(all, func(slot network.Slot) MemberStatus { return replicas[slot] }), &raftgroup.Status{Counted: all, Voters: voters})
+		d.update(network.ForSlots(all, func(slot network.Slot) status.Member { return replicas[slot] }), &raftgroup.Status{Counted: all, Voters: voters})
 		if got := d.ofOutpost(); got != want {
 			t.Errorf("with the third replica %s, the outpost's space is %d, want %d", role, got, want)
 		}

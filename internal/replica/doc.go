@@ -27,8 +27,9 @@
 //	auditor     checks other outposts' statuses against this one's history
 //	closer      plays this outpost's part in a restore
 //	gossip      trades wall clocks and descriptions with the outpost's other replicas
-//	sickness    says what is wrong with a sick replica, and sends its callers elsewhere
+//	sickness    finds what only this replica can see of its health, and sends its callers elsewhere
 //	timekeeper  keeps the outpost's clock, whose readings the ledger turns into stamps
 //	vaulting    joins it to the outpost's vault, which keeps it from serving on old disks
 //	diskspace   says which replicas are short of disk
+//	reporting   lets package report, which makes the status and the alarms, read the other parts
 package replica

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/outlook"
 )
 
 // backlogMargin allows for a gap that is busier than the last day, and for entries that are larger than usual.
@@ -34,7 +35,7 @@ func followFavor(f contacts.Forecast, file *network.Network, home entry.Outpost,
 		return duty.Lead, min(duty.Until, limit)
 	}
 	backlog := float64(s.View.Count(home)-before) * duty.Gap.Seconds() / day.Seconds()
-	return duty.Lead, min(duty.Until.Add(airtime(backlogMargin*backlog, duty.Rate)), limit)
+	return duty.Lead, min(duty.Until.Add(outlook.Airtime(backlogMargin*backlog, duty.Rate)), limit)
 }
 
 // overreaches reports whether a promise would reach further than the plan's favor allows.

@@ -60,8 +60,8 @@ func (f *peerFormats) common(s *ledger.Summary) ledger.Format {
 	return max(common, s.CommonFormat)
 }
 
-// alarm names the outposts that run a release which is too old, or else those that are awaited. It gives "" if there are none.
-func (f *peerFormats) alarm(s *ledger.Summary) string {
+// Alarm names the outposts that run a release which is too old, or else those that are awaited. It gives "" if there are none.
+func (f *peerFormats) Alarm(s *ledger.Summary) string {
 	if f.net.Format != 0 { // no older release can read its network file
 		return ""
 	}

@@ -12,11 +12,9 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
 )
-
-// roleUnreachable is the role of a replica that has not been heard lately.
-const roleUnreachable = "unreachable"
 
 // gossip is what the outpost's replicas say of themselves in their heartbeats, such as their wall clocks and their free disk.
 type gossip struct {
@@ -28,35 +26,35 @@ type gossip struct {
 	log         *slog.Logger
 	groupStatus func() raftgroup.Status
 	vote        func() clock.Vote
-	hearing     func() Hearing
-	standstill  func() Standstill
+	hearing     func() status.Hearing
+	standstill  func() status.Standstill
 	vault       func() vault.Report
-	keys        func() KeyReport
+	keys        func() status.KeyReport
 	setAside    func() string
 	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
-	onReplica  func(*MemberStatus)
-	onReplicas func(memberStatuses, *raftgroup.Status)
+	onReplica  func(*status.Member)
+	onReplicas func(status.Members, *raftgroup.Status)
 
 	// surveyed is the part of this replica's description that takes I/O to find out.
-	surveyed  atomic.Pointer[MemberStatus]
+	surveyed  atomic.Pointer[status.Member]
 	unreached atomic.Uint64
 	growth    growth
 
 	mu     sync.Mutex
-	latest []MemberStatus
+	latest []status.Member
 }
 
 // newGossip completes g, whose dependencies are set.
 func newGossip(g *gossip) *gossip {
-	g.latest = make([]MemberStatus, network.MaxReplicas)
-	g.surveyed.Store(&MemberStatus{})
+	g.latest = make([]status.Member, network.MaxReplicas)
+	g.surveyed.Store(&status.Member{})
 	g.survey()
 	return g
 }
 
 // survey looks at the machine and the ledger's files, and may block.
-func (g *gossip) survey() *MemberStatus {
-	s := &MemberStatus{Slot: g.slot, ReadsFormat: byte(cmp.Or(g.reads, ledger.NewestFormat)), SetAside: g.setAside()}
+func (g *gossip) survey() *status.Member {
+	s := &status.Member{Slot: g.slot, ReadsFormat: byte(cmp.Or(g.reads, ledger.NewestFormat)), SetAside: g.setAside()}
 	if l := g.state.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
 		g.growth.observe(size{s.HistoryBytes + s.KeyBytes, l.Summary().Reading, g.net.Mission(g.now())})
@@ -68,8 +66,8 @@ func (g *gossip) survey() *MemberStatus {
 	return s
 }
 
-// self describes this replica, and never blocks.
-func (g *gossip) self() MemberStatus {
+// Self describes this replica, and never blocks.
+func (g *gossip) Self() status.Member {
 	s, raft := *g.surveyed.Load(), g.groupStatus()
 	s.Role, s.Why, s.Term, s.Commit, s.Applied = string(raft.Role), raft.Why, raft.Term, raft.Commit, raft.Applied
 	if l := g.state.ledger.Load(); l != nil {
@@ -83,61 +81,60 @@ func (g *gossip) self() MemberStatus {
 
 // tell describes this replica to its own parts, and gives the description for the others.
 func (g *gossip) tell() []byte {
-	s := g.self()
+	s := g.Self()
 	g.record(s)
 	data, _ := json.Marshal(s) // with none, the others keep the last
 	return data
 }
 
 func (g *gossip) hear(slot network.Slot, data []byte) {
-	var s MemberStatus
+	var s status.Member
 	if json.Unmarshal(data, &s) == nil && s.Slot == slot && int(slot) < len(g.latest) {
 		g.record(s)
 	}
 }
 
-func (g *gossip) record(s MemberStatus) {
+func (g *gossip) record(s status.Member) {
 	g.onReplica(&s)
-	s.wallAhead = s.Wall.Sub(g.host.Wall())
+	s.WallAhead = s.Wall.Sub(g.host.Wall())
 	g.mu.Lock()
 	g.latest[s.Slot] = s
 	g.mu.Unlock()
-	g.onReplicas(g.all(), new(g.groupStatus()))
+	g.onReplicas(g.All(), new(g.groupStatus()))
 }
 
-// memberStatuses describes an outpost's replicas.
-type memberStatuses = network.BySlot[MemberStatus]
-
-// all describes the outpost's replicas, and this one in any case.
-func (g *gossip) all() memberStatuses {
+// All describes the outpost's replicas, and this one in any case.
+func (g *gossip) All() status.Members {
 	raft := g.groupStatus()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return network.ForSlots(raft.Members.With(g.slot), func(slot network.Slot) MemberStatus {
+	return network.ForSlots(raft.Members.With(g.slot), func(slot network.Slot) status.Member {
 		s := g.latest[slot]
 		if s.Role == "" || slot != g.slot && !raft.Up[slot] {
-			return MemberStatus{Slot: slot, Role: roleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}
+			return status.Member{Slot: slot, Role: status.RoleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}
 		}
 		return s
 	})
 }
 
+func (g *gossip) DaysUntilUsed(spare int64) float64 { return g.growth.daysUntilUsed(spare) }
+
 // wrongClockBy is how far, in mission time, a replica's clock must be from the others' to be named.
 const wrongClockBy = time.Minute
 
-// wrongClocks gives how far each replica's wall clock is ahead of a majority's, or 0 unless it is far off.
-func (g *gossip) wrongClocks(replicas memberStatuses) []time.Duration {
+// WrongClocks gives how far each replica's wall clock is ahead of a majority's, or 0 unless it is far off.
+func (g *gossip) WrongClocks(replicas status.Members) []time.Duration {
 	wrong := make([]time.Duration, network.MaxReplicas)
 	limit := max(wrongClockBy, g.net.Mission(wallLasts)) // a heartbeat's delay is part of what is measured
-	heard := replicas.Where(func(s MemberStatus) bool { return s.Wall != 0 })
+	heard := replicas.Where(func(s status.Member) bool { return s.Wall != 0 })
 	for slot := range heard.All() {
 		s := replicas.At(slot)
-		agreeing := heard & replicas.Where(func(o MemberStatus) bool { return (o.wallAhead - s.wallAhead).Abs() <= limit/2 })
+		agreeing := heard & replicas.Where(func(o status.Member) bool { return (o.WallAhead - s.WallAhead).Abs() <= limit/2 })
 		if agreeing.Count() <= replicas.Slots().Count()/2 {
 			continue
 		}
 		for other := range heard.All() {
-			if off := replicas.At(other).wallAhead - s.wallAhead; off.Abs() > limit {
+			if off := replicas.At(other).WallAhead - s.WallAhead; off.Abs() > limit {
 				wrong[other] = off
 			}
 		}

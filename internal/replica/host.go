@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // host is the real machine, and the emulated faults that it acts out.
@@ -70,7 +71,7 @@ func (h *host) Uptime() time.Duration {
 
 func (h *host) Boot() string { return h.boot }
 
-func (h *host) Describe(s *MemberStatus) {
+func (h *host) Describe(s *status.Member) {
 	expires, err := h.folder.TLS.Check()
 	s.Version, s.PID, s.CertsExpire, s.CertsExpiring = h.version, os.Getpid(), expires, time.Until(expires) < folder.RenewalWarning
 	if err != nil {

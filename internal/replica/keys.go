@@ -9,14 +9,8 @@ import (
 	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/cards"
+	"meridian.example/meridian/internal/replica/status"
 )
-
-// KeyReport is what a replica tells the outpost's others about rotations.
-type KeyReport struct {
-	Sum uint64
-	// Known is sent only while some replica has another sum.
-	Known keyring.Known `json:",omitempty"`
-}
 
 // keyKeeper makes sure that what one replica learns of keys is never forgotten. It copies that to the replica's
 // folder, to the other replicas and to the ledger, and back from each. No copy is needed to use a
@@ -28,24 +22,24 @@ type keyKeeper struct {
 	save  func(keyring.Known) error
 	log   *slog.Logger
 
-	told          atomic.Pointer[KeyReport]
+	told          atomic.Pointer[status.KeyReport]
 	committing    atomic.Bool
 	saved, failed uint64 // sums
 }
 
 // newKeyKeeper completes k, whose dependencies are set.
 func newKeyKeeper(k *keyKeeper) *keyKeeper {
-	k.told.Store(&KeyReport{})
+	k.told.Store(&status.KeyReport{})
 	return k
 }
 
 // Keys is the replica's keyring.
 func (r *Replica) Keys() *keyring.Ring { return r.keys.ring }
 
-func (k *keyKeeper) report() KeyReport { return *k.told.Load() }
+func (k *keyKeeper) report() status.KeyReport { return *k.told.Load() }
 
 // keep runs on one loop, as often as the replicas describe themselves.
-func (k *keyKeeper) keep(now time.Duration, members memberStatuses, commit func(ledger.Control, func(error))) {
+func (k *keyKeeper) keep(now time.Duration, members status.Members, commit func(ledger.Control, func(error))) {
 	var committed keyring.Known
 	if l := k.state.ledger.Load(); l != nil {
 		cards.Part.Read(l, func(s *cards.State) { committed = s.Known }) // a command replaces the value, and never changes it
@@ -80,12 +74,12 @@ func (k *keyKeeper) store(v *keyring.View) {
 }
 
 // share settles what a majority knows, unless a replica that is running differs.
-func (k *keyKeeper) share(v *keyring.View, members memberStatuses) {
-	report, agreeing := KeyReport{Sum: v.Sum}, 0
+func (k *keyKeeper) share(v *keyring.View, members status.Members) {
+	report, agreeing := status.KeyReport{Sum: v.Sum}, 0
 	for _, m := range members.All() {
 		if m.Slot == k.slot || m.Keys.Sum == v.Sum {
 			agreeing++
-		} else if m.Role != roleUnreachable {
+		} else if m.Role != status.RoleUnreachable {
 			report.Known = v.Known
 		}
 	}
@@ -104,7 +98,7 @@ func (k *keyKeeper) grace() time.Duration {
 	return k.net.Wall(2*jitter+reordering) + stall
 }
 
-func (k *keyKeeper) describe(refused uint64) *api.Keys {
+func (k *keyKeeper) Describe(refused uint64) *api.Keys {
 	v := k.ring.View()
 	out := &api.Keys{Generation: uint32(v.InUse), Held: uint32(v.Held), OldestTokens: uint32(v.Oldest), RefusedDatagrams: refused}
 	for _, far := range k.Network().Neighbours(k.home) {

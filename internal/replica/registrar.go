@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,13 +14,13 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/outlook"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 const (
 	// sitesAtOnce keeps a status to a few kilobytes.
 	sitesAtOnce = 4
-	// heardWithin is how lately, in mission time, a sponsor must have heard a newcomer. Reports come every 10 to 40 seconds.
-	heardWithin = 5 * time.Minute
 	// leaverSilence is how long the others leave it to an outpost that has left to close its own links.
 	leaverSilence = time.Hour
 )
@@ -31,7 +32,7 @@ type registrar struct {
 	state    *state
 	recalled []roster.Site
 	reports  func() []link.OutpostStatus
-	statuses func() []OutpostStatus
+	statuses func() []status.Outpost
 	commit   func(ledger.Control, func(error))
 
 	committing atomic.Bool
@@ -48,10 +49,10 @@ func (g *registrar) lacked(r *roster.Roster) (sites []roster.Site) {
 	}
 	for _, heard := range g.reports() {
 		reported |= 1 << heard.Peer.From
-		news := readRosterNews(&wire.Reader{Rest: heard.Peer.Data}, g.net.Founders())
+		news := status.ReadRosterNews(&wire.Reader{Rest: heard.Peer.Data}, g.net.Founders())
 		// Each neighbour has its own share, or a dark one would hold up the rest.
 		for i, room := 0, sitesAtOnce; neighbours.Has(heard.Peer.From) && i < len(r.Sites) && room > 0; i++ {
-			if news.lacks(&r.Sites[i]) {
+			if news.Lacks(&r.Sites[i]) {
 				wanted, room = wanted|1<<r.Sites[i].Slot, room-1
 			}
 		}
@@ -75,14 +76,14 @@ func (g *registrar) attend() {
 // hear adopts the new sites in a status. Until that is done, nothing else in the status can be read.
 func (g *registrar) hear(heard link.PeerStatus) {
 	r := wire.Reader{Rest: heard.Data}
-	news, l := readRosterNews(&r, g.net.Founders()), g.state.ledger.Load()
-	if len(news.sites) == 0 || l == nil || l.Format() < ledger.Format5 {
+	news, l := status.ReadRosterNews(&r, g.net.Founders()), g.state.ledger.Load()
+	if len(news.Sites) == 0 || l == nil || l.Format() < ledger.Format5 {
 		return
 	}
 	var sites []roster.Site
 	own := l.Summary()
-	peer, err := decodePeerStatus(r.Rest, len(news.editions))
-	if err != nil || mayBeLost(own, heard.From, &peer) || json.Unmarshal(news.sites, &sites) != nil {
+	peer, err := status.DecodePeer(r.Rest, len(news.Editions))
+	if err != nil || mayBeLost(own, heard.From, &peer) || json.Unmarshal(news.Sites, &sites) != nil {
 		return
 	}
 	if own.Recovering { // a leaver that still answers may have the last copy of any stream, so its link stays open
@@ -94,11 +95,11 @@ func (g *registrar) hear(heard link.PeerStatus) {
 }
 
 // mayBeLost reports whether a status may come from a life that has ended. A sponsor's next life would know nothing of a slot that it gave out.
-func mayBeLost(own *ledger.Summary, from entry.Outpost, peer *peerStatus) bool {
+func mayBeLost(own *ledger.Summary, from entry.Outpost, peer *status.Peer) bool {
 	lives := own.Answer.Promised.Lives
-	since, behind := own.Closings.Since(peer.answer.LastClosing)
-	return int(from) < len(lives) && lives[from] != 0 && lives[from] != peer.answer.Life && !peer.answer.Recovering ||
-		behind && !peer.answer.Recovering && since.Kept(from) != closing.Uncut
+	since, behind := own.Closings.Since(peer.Answer.LastClosing)
+	return int(from) < len(lives) && lives[from] != 0 && lives[from] != peer.Answer.Life && !peer.Answer.Recovering ||
+		behind && !peer.Answer.Recovering && since.Kept(from) != closing.Uncut
 }
 
 // propose drops a command that fails, since the next report brings it up again.
@@ -116,34 +117,34 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 	if r.Vacant|r.Leaving == r.Retired() && r.Stage != roster.Knocking || s.Answer.Frozen() {
 		return nil
 	}
-	p := rosterProgress{g.Network().UpTo(len(r.Members)), g.home, s, g.statuses()}
-	if len(p.net.Outposts) != len(r.Members) || len(p.statuses) != len(r.Members) {
+	p := outlook.RosterProgress{Net: g.Network().UpTo(len(r.Members)), Home: g.home, Summary: s, Statuses: g.statuses()}
+	if len(p.Net.Outposts) != len(r.Members) || len(p.Statuses) != len(r.Members) {
 		return nil
 	}
 	switch {
-	case r.Stage == roster.Knocking && !r.Vacant.Has(g.home) && p.unaware(g.home) == 0:
-		return &roster.Command{Welcome: &roster.Reports{LastClosing: s.Closings.ID(), Clock: p.latestClock()}}
+	case r.Stage == roster.Knocking && !r.Vacant.Has(g.home) && p.Unaware(g.home) == 0:
+		return &roster.Command{Welcome: &roster.Reports{LastClosing: s.Closings.ID(), Clock: p.LatestClock()}}
 	case !s.Fit:
 		return nil
-	case r.First(entry.Leave, g.home).Within(s.Final.Counts) && r.First(entry.WindUp, g.home) == nil && p.payers(g.home) == 0 && p.cutOff(g.home) == 0:
+	case r.First(entry.Leave, g.home).Within(s.Final.Counts) && r.First(entry.WindUp, g.home) == nil && p.Payers(g.home) == 0 && p.CutOff(g.home) == 0:
 		return &roster.Command{WindUp: true}
 	}
 	return g.nextForOthers(&p)
 }
 
 // nextForOthers lets a newcomer in, or closes the links of an outpost that has left.
-func (g *registrar) nextForOthers(p *rosterProgress) *roster.Command {
+func (g *registrar) nextForOthers(p *outlook.RosterProgress) *roster.Command {
 	r := &p.Roster
 	quiet := slices.Repeat([]time.Duration{network.Unreachable}, entry.MaxOutposts)
 	var frozen entry.Outposts
 	for _, heard := range g.reports() {
 		quiet[heard.Peer.From] = heard.Quiet
-		if peer, err := g.readStatus(heard.Peer.Data, len(p.statuses)); err == nil && staysFrozen(p.Closings, heard.Peer.From, &peer.answer) {
+		if peer, err := g.readStatus(heard.Peer.Data, len(p.Statuses)); err == nil && staysFrozen(p.Closings, heard.Peer.From, &peer.Answer) {
 			frozen |= 1 << heard.Peer.From
 		}
 	}
 	for o := range (r.Left &^ r.Retired()).All() {
-		if (o == g.home || quiet[o] > leaverSilence || frozen.Has(o)) && p.unfinished(o) == 0 {
+		if (o == g.home || quiet[o] > leaverSilence || frozen.Has(o)) && p.Unfinished(o) == 0 {
 			site := r.Site(o)
 			site.Edition = network.Retired
 			return &roster.Command{Adopt: []roster.Site{site}}
@@ -153,8 +154,8 @@ func (g *registrar) nextForOthers(p *rosterProgress) *roster.Command {
 		return nil
 	}
 	for o := range (r.Vacant &^ r.Retired()).All() {
-		if heard := &p.statuses[o]; quiet[o] < heardWithin && heard.Heard && !heard.Frozen && heard.LastClosing == p.Closings.ID() && p.keepsTime(o) && p.eclipses(o) == 0 {
-			return &roster.Command{Join: &entry.Motion{Of: o, Start: entry.Stamp(p.Reading.Add(p.longestRoundTrip(o)))}}
+		if heard := &p.Statuses[o]; quiet[o] < outlook.HeardWithin && heard.Heard && !heard.Frozen && heard.LastClosing == p.Closings.ID() && p.KeepsTime(o) && p.Eclipses(o) == 0 {
+			return &roster.Command{Join: &entry.Motion{Of: o, Start: entry.Stamp(p.Reading.Add(p.LongestRoundTrip(o)))}}
 		}
 	}
 	return nil
@@ -166,4 +167,30 @@ func staysFrozen(known closing.Closings, o entry.Outpost, a *closing.Answer) boo
 	since, related := known.Since(a.LastClosing)
 	freed := related && len(since) > 0 && !a.Halted && (!a.Recovering || a.Life == known.Current(o))
 	return a.Frozen() && !freed
+}
+
+// keepsPaths fails if the other outposts would not stay connected after a leave, or without a newcomer that is turned away.
+// It also fails if that newcomer's join may only be missing from the copy that this outpost is restored from.
+func (r *Replica) keepsPaths(c *roster.Command) error {
+	if c == nil || c.Leave.None() && c.Withdraw == nil {
+		return nil
+	}
+	p := r.reporter.RosterProgress(r.reporter.Newest())
+	if p == nil {
+		return ErrUnavailable
+	}
+	refuse := func(without, a, b entry.Outpost) error {
+		return fmt.Errorf("%w: without %s, no path of links would join %s and %s", ledger.ErrControl, p.Net.Name(without), p.Net.Name(a), p.Net.Name(b))
+	}
+	if c.Withdraw != nil {
+		if holders := slices.Collect(r.closer.mayHoldJoin(p.Summary, *c.Withdraw).All()); p.Recovering && r.leading.Load() && len(holders) > 0 {
+			return fmt.Errorf("%w: %s may have joined, since %s has not reported lacking its join", ledger.ErrControl, p.Net.Name(*c.Withdraw), p.Net.Name(holders[0]))
+		}
+		if gap, found := p.Net.Gap(p.Net.Active() &^ (1 << *c.Withdraw)); found && p.Roster.Vacant.Has(*c.Withdraw) {
+			return refuse(*c.Withdraw, gap.From, gap.To)
+		}
+	} else if apart := slices.Collect(p.CutOff(r.home).All()); len(apart) > 0 && !p.Roster.Leaving.Has(r.home) {
+		return refuse(r.home, apart[0], apart[1])
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/report"
 )
 
 // Replica is the logic of one member of an outpost, which runs in a Node or in the simulator.
@@ -38,10 +39,7 @@ type Replica struct {
 	dismisser  *dismisser
 	formats    *peerFormats
 	gossip     *gossip
-	hearing    hearing
-	favor      favorWatch
-	standstill standstill
-	loads      loads
+	reporter   *report.Reporter
 	time       *timekeeper
 	space      *diskSpace
 	vault      *vaulting
@@ -67,10 +65,10 @@ func (r *Replica) DeliverDatagram(datagram []byte) bool {
 func (r *Replica) Leader() network.Slot { return r.group.leader() }
 
 // Standing is this replica's place in its group. Unlike Status, it costs next to nothing.
-func (r *Replica) Standing() raftgroup.Status { return r.group.status() }
+func (r *Replica) Standing() raftgroup.Status { return r.group.Status() }
 
 // Now is the outpost's clock, or 0 if that is not known yet.
-func (r *Replica) Now() entry.Time { return r.time.now() }
+func (r *Replica) Now() entry.Time { return r.time.Now() }
 
 // Wall is the machine's wall clock in mission time, corrected if the rest of the outpost disagrees. It takes no lock.
 func (r *Replica) Wall() entry.Time { return r.time.wall() }

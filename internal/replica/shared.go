@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // place says which replica of which outpost this is.
@@ -46,7 +47,7 @@ func (s *state) format() ledger.Format {
 type proposeFunc func(command []byte, tag any, failed func(error))
 
 // groupRef stands for the Raft group while the parts are wired. The group can
-// start only after them, because it calls them. Only counted, status and leader may be called before it is set.
+// start only after them, because it calls them. Only counted, Status and leader may be called before it is set.
 type groupRef struct {
 	atomic.Pointer[raftgroup.Group]
 	// listed is the slots in the network file at the start.
@@ -60,14 +61,14 @@ func (g *groupRef) counted() network.SlotSet {
 	return g.listed
 }
 
-func (g *groupRef) status() raftgroup.Status {
+func (g *groupRef) Status() raftgroup.Status {
 	if group := g.Load(); group != nil {
 		return group.Status()
 	}
 	return raftgroup.Status{Role: raftgroup.RoleWaiting, Leader: -1, Members: g.listed}
 }
 
-func (g *groupRef) leader() network.Slot                      { return g.status().Leader }
+func (g *groupRef) leader() network.Slot                      { return g.Status().Leader }
 func (g *groupRef) forwardToLeader(payload []byte)            { g.Load().ForwardToLeader(payload) }
 func (g *groupRef) sendDigest(slot network.Slot, data []byte) { g.Load().SendDigest(slot, data) }
 func (g *groupRef) setQuickest(slots uint32)                  { g.Load().SetQuickest(slots) }
@@ -83,4 +84,9 @@ func (g *groupRef) proposeUrgent(command []byte, tag any, failed func(error)) {
 
 func (g *groupRef) saveSnapshot(s raftgroup.Snapshot, done func(error)) {
 	g.Load().SaveSnapshot(s, done)
+}
+
+// readStatus is status.ReadPeer for this network.
+func (p place) readStatus(data []byte, slots int) (status.Peer, error) {
+	return status.ReadPeer(data, p.net.Founders(), slots)
 }

@@ -11,7 +11,10 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/report"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // scrubEvery paces the search for damage in old data. At this pace it reads 180 GB of history a day.
@@ -26,8 +29,8 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	c.shareMemory()
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, atlas: newAtlas(&c), home: c.Home, slot: c.Slot}
-	// The stepper is filled in last, but the parts that it uses must be able to wake it.
-	r := &Replica{place: here, onFatal: c.OnFatal, givingUp: givingUp, stepper: new(stepper), monitor: health.NewMonitor(c.Runtime)}
+	// The stepper and the reporter are filled in last, but the parts that they use must be able to call them.
+	r := &Replica{place: here, onFatal: c.OnFatal, givingUp: givingUp, stepper: new(stepper), reporter: new(report.Reporter), monitor: health.NewMonitor(c.Runtime)}
 	state, group, now := &r.state, &r.group, c.Runtime.Now
 	group.listed, _ = c.listed()
 
@@ -47,7 +50,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.keys = newKeyKeeper(&keyKeeper{place: here, state: state, ring: c.Keys, save: c.SaveKeys, log: c.Log})
 	r.gossip = newGossip(&gossip{
 		reads: c.Options.ReadsFormat, place: here, state: state, host: c.Host, now: now, log: c.Log, setAside: func() string { return raftgroup.SetAside(c.FS, c.Dir) },
-		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, vault: r.vault.watch.report, keys: r.keys.report, onReplica: r.heardOf, onReplicas: r.space.update,
+		groupStatus: group.Status, vote: r.time.vote, hearing: r.reporter.TellHearing, standstill: r.reporter.Standstill, vault: r.vault.watch.report, keys: r.keys.report, onReplica: r.heardOf, onReplicas: r.space.update,
 	})
 	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}
 	r.digests = &digests{
@@ -68,11 +71,11 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		recalled: c.recalled(), commit: r.controller.commit, check: r.Check,
 	})
 	r.dismisser = &dismisser{place: here, state: state, keys: c.Keys, send: c.SendTo, commit: r.controller.commit}
-	registrar := &registrar{place: here, state: state, recalled: c.recalled(), reports: r.formats.reports, statuses: r.outposts, commit: r.controller.commit}
+	registrar := &registrar{place: here, state: state, recalled: c.recalled(), reports: r.formats.reports, statuses: r.reporter.Newest, commit: r.controller.commit}
 	r.announcer = &announcer{
 		shown: here.Network(), sites: registrar.lacked, onNetwork: func() { r.links.FollowNetwork() },
 		place: here, leading: state.leading.Load, now: now,
-		describe: r.ownStatus, answer: r.closer.answer, heardOfRestore: r.closer.heardOfRestore, onFrozen: r.closer.wake, check: r.Check,
+		describe: r.reporter.Own, answer: r.closer.answer, heardOfRestore: r.closer.heardOfRestore, onFrozen: r.closer.wake, check: r.Check,
 	}
 	auditor := newAuditor(&auditor{
 		place: here, state: state, loop: chores, now: now,
@@ -83,19 +86,20 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,
-		clock: r.time, outposts: r.outposts, forecast: r.forecast, space: r.space.ofOutpost, readFormat: r.gossip.readFormat, commonFormat: r.formats.common,
+		clock: r.time, outposts: r.reporter.Newest, forecast: r.reporter.Forecast, space: r.space.ofOutpost, readFormat: r.gossip.readFormat, commonFormat: r.formats.common,
 		announced: r.announcer.summary, busy: r.proposer.busy, ride: r.proposer.ride, audit: auditor.audit, advise: backlogs.fill,
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
 	r.links = link.Start(link.Config{
-		Runtime: r.monitor.Watching(health.Background), Network: here.Network(), Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.now,
+		Runtime: r.monitor.Watching(health.Background), Network: here.Network(), Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.Now,
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
 		Addresses: c.Addresses, Send: r.vault.muffle(c.SendDatagram), Muffled: r.vault.muffled, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
-		Entrance: here.entrance, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
+		Entrance: func(s []byte) link.Entrance { return status.Entrance(s, c.Network.Founders()) }, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
 		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) },
 		Log:           c.Log, Options: c.Options.Link,
 	})
 	r.stepper.links = r.links
+	r.connectReporter()
 
 	// The group may call the machine at once, so the apply loop is paused until the parts can reach the group.
 	apply := &pausedLoop{Loop: c.Runtime.NewLoop("apply")}
@@ -115,7 +119,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 			r.stepper.setLeading(on)
 		},
 	}
-	r.vault.connect(&c, chores, *r.controller, r.time, r.gossip.all, func() { apply.Post(machine.updateSending) })
+	r.vault.connect(&c, chores, *r.controller, r.time, r.gossip.All, func() { apply.Post(machine.updateSending) })
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: len(c.Network.Outposts[c.Home].Replicas), Listed: c.listed,
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica, Spare: func() int64 { return r.space.spareAt(c.Slot) },
@@ -135,10 +139,10 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	watch := linkWatch{place: here, links: r.links, at: now()}
 	loop.Every(chores, raftgroup.AboutEvery, func() {
 		self := r.gossip.survey()
-		r.keys.keep(now(), r.gossip.all(), r.controller.commit)
+		r.keys.keep(now(), r.gossip.All(), r.controller.commit)
 		registrar.attend()
 		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults|r.reachFault())
-		r.watchFinality(c.Network.Mission(raftgroup.AboutEvery))
+		r.reporter.WatchFinality(c.Network.Mission(raftgroup.AboutEvery))
 	})
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	if c.SendTo != nil && c.Network.Emulator == nil { // an emulated outpost has only one site
@@ -146,7 +150,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	loop.Every(proposing, compareEvery, r.digests.compare)
 	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)
-	loop.Every(chores, c.Network.Wall(loadsEvery), r.watchLoads)
+	loop.Every(chores, c.Network.Wall(outlook.LoadsEvery), func() { _ = r.Check(r.reporter.WatchLoads()) })
 	loop.Every(chores, scrubEvery, func() {
 		g.Scrub()
 		r.time.remember()

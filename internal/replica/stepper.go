@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // How soon one step follows another. Each costs an fsync on every replica, so
@@ -45,7 +46,7 @@ type stepper struct {
 
 	links    inbox
 	clock    stepClock
-	outposts func() []OutpostStatus
+	outposts func() []status.Outpost
 	forecast func(now entry.Time) contacts.Forecast
 	space    func() raftgroup.Space
 	// readFormat is the newest format that every replica reads.
@@ -92,7 +93,7 @@ type stepClock interface {
 	inDoubt() bool
 	pull(reading entry.Time)
 	vouch(from entry.Outpost, reading entry.Time)
-	confirm(outposts func() []OutpostStatus)
+	confirm(outposts func() []status.Outpost)
 }
 
 // onWork says that there is something for the next step. It may be called from any loop.

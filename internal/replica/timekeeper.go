@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/clock"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // The clock file ties the outpost's clock to the machine's uptime, so that the
@@ -94,7 +95,7 @@ func (t *timekeeper) update(f func(c *clock.Clock, uptime time.Duration)) {
 	})
 }
 
-func (t *timekeeper) now() (now entry.Time) {
+func (t *timekeeper) Now() (now entry.Time) {
 	t.with(func(c *clock.Clock, uptime time.Duration) { now = c.Now(uptime) })
 	return now
 }
@@ -147,7 +148,7 @@ func (t *timekeeper) unconfirmed() (is bool) {
 
 // confirm sets an unconfirmed clock if other outposts' statuses agree with the wall
 // clocks. Only the leader may call it, as only the leader knows that no reading was committed.
-func (t *timekeeper) confirm(outposts func() []OutpostStatus) {
+func (t *timekeeper) confirm(outposts func() []status.Outpost) {
 	if !t.unconfirmed() {
 		return
 	}
@@ -170,7 +171,7 @@ func (t *timekeeper) vote() (v clock.Vote) {
 }
 
 // heardOf takes in a replica's description, this one's included.
-func (t *timekeeper) heardOf(s *MemberStatus, members network.SlotSet) {
+func (t *timekeeper) heardOf(s *status.Member, members network.SlotSet) {
 	t.with(func(c *clock.Clock, _ time.Duration) { c.SetMembers(members) })
 	if !members.Has(s.Slot) {
 		return
@@ -233,9 +234,9 @@ func (t *timekeeper) awaitMajority(ctx context.Context) error {
 	return nil
 }
 
-// alarm says what is wrong between the outpost's clock and its machines', if anything is.
+// Alarm says what is wrong between the outpost's clock and its machines', if anything is.
 // Only a leader knows that a clock which is not set is the outpost's, and not that of a replica with no data yet.
-func (t *timekeeper) alarm(leading bool) (detail string) {
+func (t *timekeeper) Alarm(leading bool) (detail string) {
 	t.with(func(c *clock.Clock, uptime time.Duration) {
 		switch off, tooFar := c.WallOffset(uptime); {
 		case leading && c.Unconfirmed(uptime):

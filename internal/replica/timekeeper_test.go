@@ -154,11 +154,11 @@ func TestATokenIsDisputedWhileTheClockIsInDoubtAndTheMachinesDisagree(t *testing
 		c.before(keeper)
 		host.uptime += keeper.net.Mission(wallLasts) + time.Second // the third machine is down
 		keeper.heard(0, host.wall)
-		keeper.heard(1, keeper.now())
+		keeper.heard(1, keeper.Now())
 		if keeper.wall().UTC().After(expired) || keeper.disputed(expired) != c.disputed || keeper.disputed(good) || keeper.split() != c.disputed {
 			t.Errorf("%s, tokens are judged at %v, and one in between is disputed: %v", name, keeper.wall().UTC(), keeper.disputed(expired))
 		}
-		if keeper.heard(2, keeper.now()); keeper.disputed(expired) || keeper.inDoubt() {
+		if keeper.heard(2, keeper.Now()); keeper.disputed(expired) || keeper.inDoubt() {
 			t.Errorf("%s, a majority for the clock leaves it in doubt", name)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
 )
 
@@ -47,20 +48,20 @@ func (v *vaultWatch) report() vault.Report {
 
 const noVault = "its network file names no vault"
 
-// lag is the wall age of the oldest command that the vault lacks, or nil if nothing is being shipped.
-func (v *vaultWatch) lag(members memberStatuses) *time.Duration {
+// Lag is the wall age of the oldest command that the vault lacks, or nil if nothing is being shipped.
+func (v *vaultWatch) Lag(members status.Members) *time.Duration {
 	if l := v.state.ledger.Load(); v.keeper == nil || l == nil || l.Format() < ledger.Format5 || v.check() != nil {
 		return nil
 	}
 	return cmp.Or(v.keeper.Report().Lag, members.At(v.group.leader()).Vault.Lag, new(v.Lacks()))
 }
 
-// alarm says what is wrong with the vault, if anything. With no majority nothing is shipped, which is no fault of the vault.
-func (v *vaultWatch) alarm(members memberStatuses, lag *time.Duration, hasMajority bool) string {
+// Alarm says what is wrong with the vault, if anything. With no majority nothing is shipped, which is no fault of the vault.
+func (v *vaultWatch) Alarm(members status.Members, lag *time.Duration, hasMajority bool) string {
 	if err := v.check(); errors.Is(err, ErrHalted) {
 		return err.Error()
 	}
-	if halted := members.Where(func(m MemberStatus) bool { return m.Vault.Difference != "" }); halted != 0 {
+	if halted := members.Where(func(m status.Member) bool { return m.Vault.Difference != "" }); halted != 0 {
 		return oldDisksError(members.At(halted.First()).Vault.Difference).Error()
 	}
 	if waiting := waitingForVault(members); waiting != "" {
@@ -109,7 +110,7 @@ func (v *vaultWatch) alarm(members memberStatuses, lag *time.Duration, hasMajori
 
 // waitingForVault describes the replicas that serve nothing until the vault answers, if there are any.
 // A learner waits for its data instead, and is cleared by its peers once it has that.
-func waitingForVault(members memberStatuses) (alarm string) {
+func waitingForVault(members status.Members) (alarm string) {
 	for _, m := range members.All() {
 		who, leads := fmt.Sprint("replica ", m.Slot+1), m.Role == string(raftgroup.RoleLeader)
 		if leads {
@@ -125,13 +126,13 @@ func waitingForVault(members memberStatuses) (alarm string) {
 	return alarm
 }
 
-// describeWait notes that a replica has yet to pass the check for old disks. To restart the peers that could clear it would make a cold start.
-func (v *vaultWatch) describeWait(out *api.ReplicaStatus, m *MemberStatus, members memberStatuses) {
+// DescribeWait notes that a replica has yet to pass the check for old disks. To restart the peers that could clear it would make a cold start.
+func (v *vaultWatch) DescribeWait(out *api.ReplicaStatus, m *status.Member, members status.Members) {
 	if m.Vault.Ticket == 0 || v.halted() {
 		return
 	}
 	out.Why = cmp.Or(out.Why, WaitsForVault)
-	if members.Where(func(peer MemberStatus) bool { return peer.Role != roleUnreachable && peer.Vault.Ticket == 0 }) != 0 {
+	if members.Where(func(peer status.Member) bool { return peer.Role != status.RoleUnreachable && peer.Vault.Ticket == 0 }) != 0 {
 		out.RestartRisk = cmp.Or(out.RestartRisk, WaitsForVault)
 	}
 }
@@ -145,7 +146,7 @@ func (v *vaultWatch) yieldIfCutOff() {
 	if own.Reaches || own.Lag == nil || *own.Lag < vaultYieldAt || v.now() < v.yieldedAt+v.yieldPause {
 		return
 	}
-	if able := v.members().Where(func(m MemberStatus) bool { return m.Role == string(raftgroup.RoleFollower) && m.Vault.Reaches }); able != 0 {
+	if able := v.members().Where(func(m status.Member) bool { return m.Role == string(raftgroup.RoleFollower) && m.Vault.Reaches }); able != 0 {
 		// The successor may be sick and hand leadership back, so this tries ever less often.
 		v.yieldedAt, v.yieldPause = v.now(), min(max(2*v.yieldPause, vaultYieldAt), time.Hour)
 		v.group.Load().YieldTo(able.First())

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
 )
 
@@ -29,7 +30,7 @@ type vaulting struct {
 	clock, wall func() entry.Time
 	// commit is a controller's that the guard doesn't hold back.
 	commit  func(ledger.Control, func(error))
-	members func() memberStatuses
+	members func() status.Members
 	hold    func() (*raftgroup.HeldSnapshot, error)
 	// onChange is called when check may give another answer.
 	onChange func()
@@ -42,9 +43,9 @@ type vaulting struct {
 }
 
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
-func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, times *timekeeper, members func() memberStatuses, onChange func()) {
+func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, times *timekeeper, members func() status.Members, onChange func()) {
 	control.guard = func() error { return nil }
-	v.commit, v.clock, v.wall, v.members, v.onChange = control.commit, times.now, times.wall, members, onChange
+	v.commit, v.clock, v.wall, v.members, v.onChange = control.commit, times.Now, times.wall, members, onChange
 	v.hold = func() (*raftgroup.HeldSnapshot, error) { return raftgroup.HoldSnapshot(c.FS, c.Dir) }
 	v.watch.vaulting, v.watch.required, v.watch.timers = v, c.NeedsVault, timers
 	v.shipped.Store(new(shipping.State))
@@ -159,7 +160,7 @@ func (v *vaulting) wanted() (index uint64, wanted bool) {
 
 // View implements vault.Replica.
 func (v *vaulting) View() vault.View {
-	g, l := v.group.status(), v.state.ledger.Load()
+	g, l := v.group.Status(), v.state.ledger.Load()
 	if l == nil || !g.Extent.Open {
 		return vault.View{}
 	}

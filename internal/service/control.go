@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/report"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -102,10 +103,10 @@ func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRe
 		}
 		for _, made := range l.Plans() {
 			if plan.Repeats(made) {
-				return replica.DescribePlan(&made), nil
+				return report.DescribePlan(&made), nil
 			}
 		}
-		return replica.DescribePlan(&plan), nil // over or cancelled already
+		return report.DescribePlan(&plan), nil // over or cancelled already
 	})
 }
 
@@ -115,7 +116,7 @@ func (s *service) ListConjunctions(ctx context.Context, _ *api.ListConjunctionsR
 		cutOff = append(cutOff, s.net().Name(o))
 	}
 	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
-		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), replica.DescribePlan), CutOff: cutOff}, nil
+		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), report.DescribePlan), CutOff: cutOff}, nil
 	})
 }
 

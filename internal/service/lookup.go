@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -226,7 +226,7 @@ func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
 	}
 	final := row.State == ledger.StateFinal
 	var silent []entry.Outpost
-	var here replica.Estimate
+	var here outlook.Estimate
 	if !final {
 		here = s.node.Estimate(row, s.home)
 		out.ExpectedFinalAt, silent = stamp(here.At), here.Silent

@@ -16,7 +16,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // metrics counts calls. The rest is read from the node's status at each scrape.
@@ -96,16 +96,16 @@ func (g gauges) seconds(name, help string, d *durationpb.Duration, labels ...str
 
 func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	s, g := c.s, gauges(ch)
-	status := s.node.Status()
-	self, here, now := status.Replica, status.Outposts[s.home], status.Clock.AsTime()
+	all := s.node.Status()
+	self, here, now := all.Replica, all.Outposts[s.home], all.Clock.AsTime()
 
 	g.set("build_info", "The release that is running.", 1, "version", c.version)
-	g.flag("has_majority", "Whether this replica is in touch with a majority.", status.HasMajority)
+	g.flag("has_majority", "Whether this replica is in touch with a majority.", all.HasMajority)
 	g.set("role", "This replica's role.", 1, "role", self.Role)
 	g.set("raft_term", "The Raft term.", float64(self.Term))
 	g.set("raft_commit_index", "The last Raft entry known to be committed.", float64(self.Commit))
 	g.set("raft_applied_index", "The last Raft entry applied.", float64(self.Applied))
-	if status.Clock != nil {
+	if all.Clock != nil {
 		g.set("clock_offset_seconds", "Mission time by which this replica's clock is ahead of the outpost's.", self.Clock.AsTime().Sub(now).Seconds())
 	}
 	g.set("disk_free_bytes", "Free space on this replica's disk.", float64(self.DiskFreeBytes))
@@ -129,17 +129,17 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 			g.set("memory_held_bytes", "What a part holds of the replica's budget of memory.", float64(budget.HeldBy(part)), "part", part.Name)
 		}
 	}
-	for _, kind := range replica.AlarmKinds {
+	for _, kind := range status.AlarmKinds {
 		raised := slices.ContainsFunc(here.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(kind) })
 		g.flag("alarm", "Whether an alarm is raised at this outpost.", raised, "kind", string(kind))
 	}
 	if here.FinalHash != "" {
 		c.history(g, here, now)
 	}
-	c.health(g, status)
-	c.streams(g, status)
-	c.plannedLinks(g, status)
-	for _, l := range status.Links {
+	c.health(g, all)
+	c.streams(g, all)
+	c.plannedLinks(g, all)
+	for _, l := range all.Links {
 		g.flag("link_dark", "Whether nothing has lately been heard to get through.", l.Dark, "to", l.To)
 		g.set("link_backlog_entries", "Entries that the far end lacks.", float64(l.BacklogEntries), "to", l.To)
 		g.set("link_backlog_bytes", "The size of those entries.", float64(l.BacklogBytes), "to", l.To)

@@ -11,7 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/roster"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/report"
 )
 
 func (s *service) GetRoster(ctx context.Context, _ *api.GetRosterRequest) (*api.Roster, error) {
@@ -68,7 +68,7 @@ func (s *service) readSite(ctx context.Context, in *api.Site) (*roster.Site, err
 	if _, err := s.node.Inspect(ctx); err != nil {
 		return nil, err
 	}
-	site, with, err := replica.ReadSite(s.node.Addresses(), in)
+	site, with, err := report.ReadSite(s.node.Addresses(), in)
 	if err == nil {
 		err = errors.Join(with.Check(), with.CheckAddresses())
 	}

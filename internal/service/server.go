@@ -39,6 +39,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
@@ -72,7 +73,7 @@ type Node interface {
 	Now() entry.Time
 	TokenTime() time.Time
 	TokenDisputed(expires time.Time) bool
-	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
+	Estimate(row ledger.Row, at entry.Outpost) outlook.Estimate
 	LackingContacts(contacts.Version) []entry.Outpost
 	Status() *api.Status
 }

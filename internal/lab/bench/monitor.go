@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/lab/audit"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 const (
@@ -86,9 +87,9 @@ func (r *rig) watchReplica(p *watchedReplica) {
 var errForked = errors.New("an outpost has found a fork or old disks, and finality has stopped")
 
 // forked records a fork or old disks at a replica's own outpost as a broken promise.
-func (r *rig) forked(p *watchedReplica, status *api.Status) error {
-	for _, alarm := range status.Outposts[p.Home].Alarms {
-		if alarm.Kind == string(replica.AlarmFork) || strings.Contains(alarm.Detail, replica.OldDisks) {
+func (r *rig) forked(p *watchedReplica, s *api.Status) error {
+	for _, alarm := range s.Outposts[p.Home].Alarms {
+		if alarm.Kind == string(status.AlarmFork) || strings.Contains(alarm.Detail, replica.OldDisks) {
 			r.checker.Fail(check.RulePrefix, "%s raised the %s alarm: %s", p.Name, alarm.Kind, alarm.Detail)
 			return errForked
 		}

@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 const wage = 7000
@@ -211,7 +212,7 @@ func (w *World) requireCovered(amount entry.Amount) {
 	for home := range entry.Outpost(len(w.Outposts)) {
 		s := w.ledgerOf(w.Leader(home)).Summary()
 		w.count[home], amount = s.View.Count(home), amount-s.Owed
-		w.Require(w.Leader(home).Alarmed(replica.AlarmCovered) == (s.Owed > 0), "outpost %d owes %d, and has the alarms %v", home, s.Owed, w.Leader(home).Own().Alarms)
+		w.Require(w.Leader(home).Alarmed(status.AlarmCovered) == (s.Owed > 0), "outpost %d owes %d, and has the alarms %v", home, s.Owed, w.Leader(home).Own().Alarms)
 	}
 	w.Require(amount == 0, "the covers are short by %d", amount)
 	w.requireOneLedger()

@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // speedUpLeaderClock makes the outpost's clock leap on its leader alone, and waits until the others
@@ -112,7 +112,7 @@ func TestClockCases(t *testing.T) {
 			w.Sim.Run(3 * time.Second)
 			wait := w.timeToFinality(Near)
 			w.Require(wait < c.wait+slack, "another outpost waited %v", wait)
-			w.Require(w.Leader(Far).Alarmed(replica.AlarmClock) == c.alarm, "the alarm is not %t", c.alarm)
+			w.Require(w.Leader(Far).Alarmed(status.AlarmClock) == c.alarm, "the alarm is not %t", c.alarm)
 			for _, m := range w.Machines() {
 				ahead := m.Replica.Now().Sub(w.missionTime())
 				w.Require(ahead < time.Second, "the clock of %v is %v ahead", m, ahead)
@@ -127,9 +127,9 @@ func TestOperatorAcceptsALeap(t *testing.T) {
 	w.Watch()
 	leader, _, _ := w.Roles(Far)
 	leader.everywhere(func(m *Machine) { m.clockOffset = 48 * time.Hour })()
-	w.Await(2*time.Second, "the alarm", func() bool { return leader.Alarmed(replica.AlarmClock) })
+	w.Await(2*time.Second, "the alarm", func() bool { return leader.Alarmed(status.AlarmClock) })
 	leader.Replica.AcceptClockAsync(ledger.Control{}, func(_ entry.Time, err error) { w.Must(err) })
-	w.Await(2*time.Second, "the alarm to end", func() bool { return !leader.Alarmed(replica.AlarmClock) })
+	w.Await(2*time.Second, "the alarm to end", func() bool { return !leader.Alarmed(status.AlarmClock) })
 	w.Await(5*time.Second, "the others to follow", func() bool { return w.Leader(Near).Replica.Now().Sub(w.missionTime()) > 47*time.Hour })
 	w.payEverywhere()
 	w.Finish()
@@ -140,7 +140,7 @@ func TestALeapThatWasNotCommittedMovesNoClock(t *testing.T) {
 	w.Watch()
 	leader, _, _ := w.Roles(Far)
 	leader.everywhere(func(m *Machine) { m.clockOffset = 48 * time.Hour })()
-	w.Await(2*time.Second, "the alarm", func() bool { return leader.Alarmed(replica.AlarmClock) })
+	w.Await(2*time.Second, "the alarm", func() bool { return leader.Alarmed(status.AlarmClock) })
 	leader.Isolate(true)
 	var failure error
 	leader.Replica.AcceptClockAsync(ledger.Control{}, func(_ entry.Time, err error) { failure = err })
@@ -160,8 +160,8 @@ func TestALeapThatWasNotCommittedMovesNoClock(t *testing.T) {
 func (w *World) requireClockAlarm(home entry.Outpost, says string) {
 	w.t.Helper()
 	alarms := w.Leader(home).Own().Alarms
-	w.Require(slices.ContainsFunc(alarms, func(a replica.Alarm) bool {
-		return a.Kind == replica.AlarmClock && strings.Contains(a.Detail, says)
+	w.Require(slices.ContainsFunc(alarms, func(a status.Alarm) bool {
+		return a.Kind == status.AlarmClock && strings.Contains(a.Detail, says)
 	}), "the alarms of outpost %d are %v", home, alarms)
 }
 
@@ -182,7 +182,7 @@ func TestClocksThatWereWronglyAcceptedComeBack(t *testing.T) {
 	}
 	w.Await(w.Net.Wall(20*4*time.Minute), "every alarm to end", func() bool {
 		w.Sim.Run(time.Second)
-		return !slices.ContainsFunc(w.Machines(), func(m *Machine) bool { return m.Alarmed(replica.AlarmClock) })
+		return !slices.ContainsFunc(w.Machines(), func(m *Machine) bool { return m.Alarmed(status.AlarmClock) })
 	})
 	w.payEverywhere()
 	w.Finish()
@@ -222,7 +222,7 @@ func TestSmallStepsOfOneOutpostsClocksPullTheOthersLessThanAnHour(t *testing.T) 
 	for _, offset := range []time.Duration{32 * time.Minute, 64 * time.Minute, 96 * time.Minute, 0} {
 		second.clockOffset, last.clockOffset = offset, offset
 		w.Sim.Run(2 * time.Second)
-		w.Require(w.Leader(Far).Alarmed(replica.AlarmClock) == (offset > time.Hour), "%v ahead, the alarms are %v", offset, w.Leader(Far).Own().Alarms)
+		w.Require(w.Leader(Far).Alarmed(status.AlarmClock) == (offset > time.Hour), "%v ahead, the alarms are %v", offset, w.Leader(Far).Own().Alarms)
 	}
 	ahead := w.payLocally(Near).AcceptedAt.Sub(w.missionTime())
 	w.Require(ahead < time.Hour, "an outpost whose wall clocks were always right dates a payment %v ahead", ahead)

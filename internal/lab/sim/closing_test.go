@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // rebuildFar destroys far, restores it and waits until it serves again.
@@ -220,7 +221,7 @@ func TestAForkEndsWhenTheOddOutpostIsRebuilt(t *testing.T) {
 			w.payUnchecked(Far, w.Bulk(Far, 400))
 			w.Blackout(Far, false)
 			for _, home := range []entry.Outpost{Far, Near} {
-				w.Await(20*time.Second, "the alarm", func() bool { return w.Leader(home) != nil && w.Leader(home).Alarmed(replica.AlarmFork) })
+				w.Await(20*time.Second, "the alarm", func() bool { return w.Leader(home) != nil && w.Leader(home).Alarmed(status.AlarmFork) })
 			}
 
 			if from != "its peers" {
@@ -256,10 +257,10 @@ func TestAnOldCopyHaltsWhenItHearsOfItsRestore(t *testing.T) {
 		m.disk = old[slot]
 		m.Start()
 	}
-	w.Await(time.Minute, "it to halt", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(replica.AlarmFork) })
+	w.Await(time.Minute, "it to halt", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(status.AlarmFork) })
 	_, err := w.offer(Far, w.fromFar(6))
 	w.Require(errors.Is(err, replica.ErrHalted), "it answered: %v", err)
-	w.Require(!w.Leader(Near).Alarmed(replica.AlarmFork) && w.heldAt(Near, Far) == w.count[Far], "it misled its peer")
+	w.Require(!w.Leader(Near).Alarmed(status.AlarmFork) && w.heldAt(Near, Far) == w.count[Far], "it misled its peer")
 }
 
 // Each outpost hears a restore of the other that is then lost, and whose clock was ahead of the next one's.

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // plantedWorld is a calm one in which replicas may diverge.
@@ -175,7 +176,7 @@ func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 				serve(m, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(payer) }, func(b ledger.Balance, _ error) {
 					w.Require(false, "%v served %+v", m, b)
 				})
-				w.Require(m.Alarmed(replica.AlarmDiverged), "%v has no alarm", m)
+				w.Require(m.Alarmed(status.AlarmDiverged), "%v has no alarm", m)
 			}
 			w.Sim.Run(3 * time.Second)
 			w.Require(w.heldAt(Near, Far) == held, "the entry was sent")
@@ -186,7 +187,7 @@ func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 			w.keepReading(leader, ids[0], func() {})
 			w.Require(w.Wait(w.Submit(batch)) == held+1, "the payment was made twice")
 			w.Finish()
-			w.Require(!second.Alarmed(replica.AlarmDiverged) && second.raftID() == ids[1] && last.raftID() == ids[2], "the majority did not carry on")
+			w.Require(!second.Alarmed(status.AlarmDiverged) && second.raftID() == ids[1] && last.raftID() == ids[2], "the majority did not carry on")
 		})
 	}
 }

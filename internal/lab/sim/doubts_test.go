@@ -11,7 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 const longCut = 3 * time.Hour
@@ -155,7 +155,7 @@ func TestTwoMachinesThatDisagreeEndNoDoubt(t *testing.T) {
 	w.Require(w.payLocally(Far).Extras.InDoubt(), "a date is in no doubt")
 	down.Kill()
 	w.pass(10 * time.Minute)
-	w.Require(w.payLocally(Far).Extras.InDoubt() && w.Leader(Far).Alarmed(replica.AlarmClock), "the doubt has ended, with the alarms %v", w.Leader(Far).Own().Alarms)
+	w.Require(w.payLocally(Far).Extras.InDoubt() && w.Leader(Far).Alarmed(status.AlarmClock), "the doubt has ended, with the alarms %v", w.Leader(Far).Own().Alarms)
 	w.Require(errors.Is(w.acceptClock(Far), ledger.ErrControl), "one of two times was accepted")
 
 	slow.clockOffset = 0

@@ -11,6 +11,8 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/outlook"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // passFor is the length of far's passes, which are darkFor apart.
@@ -71,7 +73,7 @@ func (w *World) darkenGaps(p passes) {
 	}
 }
 
-func (w *World) gapsAtNear() replica.Gaps {
+func (w *World) gapsAtNear() outlook.Gaps {
 	leader, _, _ := w.Roles(Near)
 	return leader.Replica.Gaps(leader.Replica.Outposts())
 }
@@ -294,7 +296,7 @@ func TestAFavorPromisesWeeksAheadOnlyIfItsPlanAllowsThat(t *testing.T) {
 			list := append(channel(Near, Far, w.missionTime(), end), channel(Third, Far, w.missionTime(), end)...)
 			w.loadContacts(append(list, channel(Near, Far, end.Add(gap), end.Add(gap+time.Hour))...), favor)
 			w.passUntil(end.Add(-notice))
-			w.Require(w.Leader(Far).Alarmed(replica.AlarmContacts) == (longest == 0), "allowed %v, the alarms are %v", longest, w.Leader(Far).Own().Alarms)
+			w.Require(w.Leader(Far).Alarmed(status.AlarmContacts) == (longest == 0), "allowed %v, the alarms are %v", longest, w.Leader(Far).Own().Alarms)
 			w.passUntil(end)
 			reach := entry.Time(w.Leader(Far).Own().Watermarks[Far]).Sub(w.missionTime())
 			w.Require(reach <= favor.Allows() && (reach > gap) == (longest > gap), "allowed %v, the promise reaches %v ahead", longest, reach)
@@ -316,7 +318,7 @@ func TestAFavorThatWillMakeNoPromiseHasAnAlarmUntilTheGap(t *testing.T) {
 			w.passUntil(end.Add(-notice / 2))
 			own := w.Leader(Far).Own()
 			w.Require(entry.Time(own.Watermarks[Far]) < end.Add(time.Hour), "it has promised")
-			w.Require(w.Leader(Far).Alarmed(replica.AlarmContacts), "the alarms are %v", own.Alarms)
+			w.Require(w.Leader(Far).Alarmed(status.AlarmContacts), "the alarms are %v", own.Alarms)
 		})
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // The payee's home has every watermark past the payment, but another outpost's restore holds its finality still.
@@ -27,7 +27,7 @@ func TestAPaymentIsNotCalledFinalAtAPayeeThatHasNotMadeItSo(t *testing.T) {
 	w.Await(10*time.Second, "the closing", func() bool { return w.inspect(w.Leader(Third)).Summary().Answer.Frozen() })
 	w.Blackout(Near, false)
 	w.Blackout(Far, true)
-	heard := func() replica.OutpostStatus { return w.Leader(Near).Replica.Outposts()[Third] }
+	heard := func() status.Outpost { return w.Leader(Near).Replica.Outposts()[Third] }
 	w.Await(time.Minute, "word that it has arrived", func() bool { return slices.Min(heard().Watermarks) >= row.Stamp })
 
 	there, err := w.ledgerOf(w.Leader(Third)).Payment(Near, row.Number)

@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 const quarter = 90 * 24 * time.Hour
@@ -70,10 +70,10 @@ func TestFirstStartWithWrongClocks(t *testing.T) {
 			w.payLocally(Far)
 			w.Sim.Run(3 * time.Second)
 			w.requireTime(offsets[Near])
-			w.Require(w.Leader(Far).Alarmed(replica.AlarmClock) && !w.Leader(Near).Alarmed(replica.AlarmClock), "the alarm is not at the wrong outpost alone")
+			w.Require(w.Leader(Far).Alarmed(status.AlarmClock) && !w.Leader(Near).Alarmed(status.AlarmClock), "the alarm is not at the wrong outpost alone")
 
 			w.Leader(Far).everywhere(func(m *Machine) { m.clockOffset = offsets[Near] })()
-			w.Await(2*time.Second, "the alarm to end", func() bool { return !w.Leader(Far).Alarmed(replica.AlarmClock) })
+			w.Await(2*time.Second, "the alarm to end", func() bool { return !w.Leader(Far).Alarmed(status.AlarmClock) })
 			w.requireTime(offsets[Near])
 			w.Finish()
 		})
@@ -91,7 +91,7 @@ func TestFirstStartLongAfterTheGenesis(t *testing.T) {
 			w.Sim.Run(3 * time.Second)
 			w.requireTime(offsets[Near])
 			for _, m := range w.Machines() {
-				w.Require(!m.Alarmed(replica.AlarmClock), "%v has an alarm", m)
+				w.Require(!m.Alarmed(status.AlarmClock), "%v has an alarm", m)
 			}
 			w.Finish()
 		})
@@ -114,7 +114,7 @@ func TestFirstStartInTheDark(t *testing.T) {
 				w.Sim.Run(2 * time.Second)
 				e := w.payLocally(Far)
 				w.Require(entry.Time(e.Stamp).Sub(w.missionTime()) < time.Second, "it stamped %v on its own word", entry.Time(e.Stamp).UTC())
-				w.Require(w.Leader(Far).Alarmed(replica.AlarmClock), "there is no alarm")
+				w.Require(w.Leader(Far).Alarmed(status.AlarmClock), "there is no alarm")
 				w.Leader(Far).everywhere((*Machine).Kill)()
 				w.Revive(Far)
 			}

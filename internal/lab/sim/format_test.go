@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // foundedIn starts a network whose far outpost is dark from the genesis. The format 0 is that of one which an earlier release founded.
@@ -97,7 +97,7 @@ func TestOldDataWaitsForItsPeersUnlessAnOperatorSaysThatAllAreUpgraded(t *testin
 		m.Start()
 		w.Sim.Run(3 * time.Second)
 		alarms := m.Own().Alarms
-		if i := slices.IndexFunc(alarms, func(a replica.Alarm) bool { return a.Kind == replica.AlarmUpgrade }); i >= 0 {
+		if i := slices.IndexFunc(alarms, func(a status.Alarm) bool { return a.Kind == status.AlarmUpgrade }); i >= 0 {
 			alarm = alarms[i].Detail
 		}
 		return w.ledgerOf(m).Summary(), alarm
@@ -122,7 +122,7 @@ func TestAVaultThatWaitsForTheFormatIsAnAlarm(t *testing.T) {
 		m.Start()
 		w.Sim.Run(15 * time.Second)
 		alarms := m.Own().Alarms
-		if i := slices.IndexFunc(alarms, func(a replica.Alarm) bool { return a.Kind == replica.AlarmVault }); i >= 0 {
+		if i := slices.IndexFunc(alarms, func(a status.Alarm) bool { return a.Kind == status.AlarmVault }); i >= 0 {
 			return alarms[i].Detail
 		}
 		return ""

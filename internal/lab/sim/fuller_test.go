@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/copies"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // Two replicas come back on old disks, and go on without the third, which alone has a payment.
@@ -173,7 +174,7 @@ func TestAReplicaThatCannotShowItsCommitsSetsItsDataAside(t *testing.T) {
 			b := w.fromFar(31)
 			fuller, first := c.run(w, b)
 			for _, m := range w.Outposts[Far] {
-				w.Require(m.Alarmed(replica.AlarmSetAside), "%v has no alarm", m)
+				w.Require(m.Alarmed(status.AlarmSetAside), "%v has no alarm", m)
 				w.Require(m.Replica.Group().Status().Why == "", "%v says: %s", m, m.Replica.Group().Status().Why)
 			}
 

@@ -6,7 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // setLeadInFile edits the network file and restarts far's replicas one by one.
@@ -29,7 +29,7 @@ func TestStatusShowsALeadAndAPlanAsSoonAsTheyAreSet(t *testing.T) {
 	w := CalmWorld(t)
 	leader, _, _ := w.Roles(Far)
 	lead, plan := time.Minute, ledger.NewPlan(w.missionTime().Add(24*time.Hour), time.Hour, time.Minute, time.Hour)
-	var shown []replica.OutpostStatus
+	var shown []status.Outpost
 	for _, c := range []ledger.Control{{Lead: &lead}, {Plan: &plan}} {
 		leader.Replica.ControlAsync(c, func(err error) {
 			w.Must(err)

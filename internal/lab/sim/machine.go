@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // Machine is where a replica runs. It outlives its processes.
@@ -95,7 +96,7 @@ func (m *Machine) Uptime() time.Duration { return m.w.Net.Mission(m.w.Sim.Now())
 func (m *Machine) Boot() string { return fmt.Sprint(m.boots) }
 
 // Describe implements replica.Host.
-func (m *Machine) Describe(s *replica.MemberStatus) { s.DiskFreeBytes, s.CPU = m.diskFree, m.cpu }
+func (m *Machine) Describe(s *status.Member) { s.DiskFreeBytes, s.CPU = m.diskFree, m.cpu }
 
 // runtime names a process's loops after its machine, so that one disk can be slow.
 type runtime struct {

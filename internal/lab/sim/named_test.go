@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 func TestDeposedLeaderKeepsItsSpaceLinks(t *testing.T) {
@@ -153,9 +154,9 @@ func TestOutpostThatReissuesNumbersIsCaught(t *testing.T) {
 	})
 	w.Require(got.Answers == nil || got.Answers[0].Number == reissued, "it gave %+v", got)
 	w.Settle(Near)
-	w.Await(20*time.Second, "the alarm at the restored outpost", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(replica.AlarmFork) })
+	w.Await(20*time.Second, "the alarm at the restored outpost", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(status.AlarmFork) })
 	w.Await(2*time.Second, "it to stop accepting", func() bool { submit(); return errors.Is(refusal, replica.ErrHalted) })
-	w.Await(20*time.Second, "the alarm elsewhere", func() bool { return w.Leader(Near).Alarmed(replica.AlarmFork) })
+	w.Await(20*time.Second, "the alarm elsewhere", func() bool { return w.Leader(Near).Alarmed(status.AlarmFork) })
 	var hash entry.Hash
 	w.Leader(Near).Replica.ReadAsync(func(l *ledger.Ledger, err error) {
 		w.Must(err)

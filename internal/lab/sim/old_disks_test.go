@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // imageDisks copies Far's disks, and gives a function that puts the copies back under new machines.
@@ -153,7 +154,7 @@ func TestAHeadThatARestoreDiscardedHaltsNothing(t *testing.T) {
 				w.Outposts[Far][0].restore(old, ledger.Restore{})
 				w.SpoilVault(Far, fault)
 				w.startFar()
-				w.Await(10*time.Second, "the recovery", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(replica.AlarmRecovering) })
+				w.Await(10*time.Second, "the recovery", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(status.AlarmRecovering) })
 				w.recovered(Far)
 				w.SpoilVault(Far, VaultWell)
 			}

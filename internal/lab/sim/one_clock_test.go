@@ -6,7 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // elect kills other leaders until m leads.
@@ -100,7 +100,7 @@ func TestAReplicaWithAnEmptyDiskRaisesNoClockAlarm(t *testing.T) {
 	second.Wipe()
 	second.Start()
 	w.Sim.Run(2 * time.Second)
-	w.Require(!second.Alarmed(replica.AlarmClock), "the alarms are %v", second.Own().Alarms)
+	w.Require(!second.Alarmed(status.AlarmClock), "the alarms are %v", second.Own().Alarms)
 }
 
 func TestOneSlowClockOfTwoMovesNothing(t *testing.T) {
@@ -112,5 +112,5 @@ func TestOneSlowClockOfTwoMovesNothing(t *testing.T) {
 	w.Sim.Run(10 * time.Second)
 	tokens, clock := slow.Replica.Wall().Sub(w.missionTime()), slow.Replica.Now().Sub(w.missionTime())
 	w.Require(tokens.Abs() < time.Second && clock.Abs() < time.Second, "the time of tokens is off by %v, and the clock by %v", tokens, clock)
-	w.Require(!slow.Alarmed(replica.AlarmClock), "the alarms are %v", slow.Own().Alarms)
+	w.Require(!slow.Alarmed(status.AlarmClock), "the alarms are %v", slow.Own().Alarms)
 }

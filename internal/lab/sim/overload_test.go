@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // narrowRate carries about narrowEntries of payBulky's payments a minute.
@@ -57,7 +57,7 @@ func (w *World) payFor(mission time.Duration, load float64, each func()) {
 func (w *World) noOverload() {
 	w.t.Helper()
 	for _, m := range w.Machines() {
-		w.Require(m.Replica == nil || !m.Alarmed(replica.AlarmOverload), "%v has the alarms %v", m, m.Own().Alarms)
+		w.Require(m.Replica == nil || !m.Alarmed(status.AlarmOverload), "%v has the alarms %v", m, m.Own().Alarms)
 	}
 }
 
@@ -68,8 +68,8 @@ func (w *World) overloaded(times float64) func() {
 		_, l := w.linkAtNear(uplink)
 		w.Require(l.CatchUp == nil && math.Abs((1+l.Shortfall)/times-1) < 0.15, "at %v times what it carries, the link shows as {%v}", times, l)
 		says := fmt.Sprintf("needs to carry about %.0f%% more", 100*l.Shortfall)
-		w.Require(slices.ContainsFunc(w.Leader(Near).Own().Alarms, func(a replica.Alarm) bool {
-			return a.Kind == replica.AlarmOverload && strings.Contains(a.Detail, says)
+		w.Require(slices.ContainsFunc(w.Leader(Near).Own().Alarms, func(a status.Alarm) bool {
+			return a.Kind == status.AlarmOverload && strings.Contains(a.Detail, says)
 		}), "its alarms are %v", w.Leader(Near).Own().Alarms)
 	}
 }
@@ -82,7 +82,7 @@ func TestAGrowingBacklogHasAnAlarmAndNoTimeToCatchUp(t *testing.T) {
 		w.Require(l.State == api.LinkBehind && l.CatchUp == nil, "before the alarm, the link shows as {%v}", l)
 	})
 	w.payFor(5*time.Minute, 1.4, w.overloaded(1.4))
-	w.Require(slices.ContainsFunc(w.Leader(Far).Replica.Outposts()[Near].Alarms, func(a replica.Alarm) bool { return a.Kind == replica.AlarmOverload }), "the far end isn't told")
+	w.Require(slices.ContainsFunc(w.Leader(Far).Replica.Outposts()[Near].Alarms, func(a status.Alarm) bool { return a.Kind == status.AlarmOverload }), "the far end isn't told")
 
 	w.Leader(Near).Kill()
 	w.Await(5*time.Second, "a new leader", func() bool { return w.Leader(Near) != nil })
@@ -90,7 +90,7 @@ func TestAGrowingBacklogHasAnAlarmAndNoTimeToCatchUp(t *testing.T) {
 	w.payFor(5*time.Minute, 1.4, w.overloaded(1.4))
 
 	w.pass(20 * time.Minute)
-	w.Require(!w.Leader(Near).Alarmed(replica.AlarmOverload), "the alarm outlasts the load")
+	w.Require(!w.Leader(Near).Alarmed(status.AlarmOverload), "the alarm outlasts the load")
 }
 
 // After about two hours the far end has more gaps than a report can list.

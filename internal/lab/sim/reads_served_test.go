@@ -20,8 +20,8 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/service"
 )
 
@@ -121,7 +121,7 @@ func (n *stillNode) Read(context.Context) (*ledger.Ledger, error) { return n.x.l
 func (*stillNode) Confirm(context.Context, *ledger.Ledger) error  { return nil }
 func (n *stillNode) Now() entry.Time                              { return n.x.model.now }
 
-func (n *stillNode) Estimate(row ledger.Row, at entry.Outpost) replica.Estimate {
+func (n *stillNode) Estimate(row ledger.Row, at entry.Outpost) outlook.Estimate {
 	return n.x.at.Replica.Estimate(row, at)
 }
 

@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 var restoreSeeds = flag.Uint64("restore-seeds", 32, "how many random restores to run")
@@ -63,7 +63,7 @@ func TestRestoreAtRandom(t *testing.T) {
 			for home := range entry.Outpost(len(w.Outposts)) {
 				held = max(held, w.heldAt(home, Far))
 			}
-			recovering := w.Leader(Far).Alarmed(replica.AlarmRecovering)
+			recovering := w.Leader(Far).Alarmed(status.AlarmRecovering)
 			w.Heal()
 			got := w.recovered(Far)
 			w.Require(!recovering || got.Recovered >= held, "it recovered %d entries, and a peer held %d", got.Recovered, held)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // shortened is the reference network with that many outposts, one replica at each, and no link longer than delay.
@@ -199,7 +200,7 @@ func TestDisksThatMissedAnotherOutpostsRestoreHalt(t *testing.T) {
 				m.disk = images[slot]
 				m.Start()
 			}
-			w.Await(5*time.Second, "it to halt", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(replica.AlarmFork) })
+			w.Await(5*time.Second, "it to halt", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(status.AlarmFork) })
 			_, err := w.offer(Far, w.fromFar(6))
 			w.Require(errors.Is(err, replica.ErrHalted), "it answered: %v", err)
 
@@ -219,7 +220,7 @@ func TestASurvivorWithFullDisksTakesPartInAClosing(t *testing.T) {
 	for _, m := range w.Outposts[Near] {
 		m.diskFree = full
 	}
-	w.Await(10*time.Second, "the alarm", func() bool { return w.Leader(Near) != nil && w.Leader(Near).Alarmed(replica.AlarmDisk) })
+	w.Await(10*time.Second, "the alarm", func() bool { return w.Leader(Near) != nil && w.Leader(Near).Alarmed(status.AlarmDisk) })
 	issued := w.count[Far]
 	w.Require(w.rebuildFar(nil).Recovered == issued, "entries were lost")
 	for _, m := range w.Outposts[Near] {
@@ -241,7 +242,7 @@ func TestARestoreDoesNotWaitForASurvivorsDeadReplica(t *testing.T) {
 	w.Sim.Run(5 * time.Second)
 	w.destroy(Far)
 	w.restore(Far, nil, ledger.Restore{})
-	w.Await(10*time.Second, "the restore", func() bool { return !w.Leader(Far).Alarmed(replica.AlarmRecovering) })
+	w.Await(10*time.Second, "the restore", func() bool { return !w.Leader(Far).Alarmed(status.AlarmRecovering) })
 	w.requireOneLedger()
 }
 
@@ -263,6 +264,6 @@ func TestRestoreWithAClockThatWentBackAfterThePeersRestart(t *testing.T) {
 	w.Revive(Third)
 	w.Sim.Run(2 * time.Second)
 	w.restore(Far, nil, ledger.Restore{Rank: 5})
-	w.Await(10*time.Second, "the restore", func() bool { return !w.Leader(Far).Alarmed(replica.AlarmRecovering) })
+	w.Await(10*time.Second, "the restore", func() bool { return !w.Leader(Far).Alarmed(status.AlarmRecovering) })
 	w.requireOneLedger()
 }

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 const backupDir = "/backup"
@@ -65,7 +66,7 @@ func (w *World) restore(home entry.Outpost, backup *vfs.MemFS, r ledger.Restore)
 	w.beginRestore(home, backup, r)
 	w.Await(10*time.Second, "the recovery to begin", func() bool {
 		leader := w.Leader(home)
-		return leader != nil && leader.Alarmed(replica.AlarmRecovering) && !leader.Alarmed(replica.AlarmNoMajority)
+		return leader != nil && leader.Alarmed(status.AlarmRecovering) && !leader.Alarmed(status.AlarmNoMajority)
 	})
 }
 
@@ -80,7 +81,7 @@ func (w *World) recovered(home entry.Outpost) ledger.Restoration {
 	w.Await(2*time.Minute, "the recovery to end", func() bool {
 		w.Sim.Run(50 * ms)
 		w.requireNoFork()
-		return w.Leader(home) != nil && !w.Leader(home).Alarmed(replica.AlarmRecovering)
+		return w.Leader(home) != nil && !w.Leader(home).Alarmed(status.AlarmRecovering)
 	})
 	all := w.Leader(home).Own().Restorations
 	return all[len(all)-1]
@@ -88,7 +89,7 @@ func (w *World) recovered(home entry.Outpost) ledger.Restoration {
 
 func (w *World) requireNoFork() {
 	for _, m := range w.Machines() {
-		w.Require(m.process == nil || !m.Alarmed(replica.AlarmFork), "%v sees a fork", m)
+		w.Require(m.process == nil || !m.Alarmed(status.AlarmFork), "%v sees a fork", m)
 	}
 }
 
@@ -256,7 +257,7 @@ func TestRestoreWaitsForADarkPeer(t *testing.T) {
 	w.links[network.LinkID{From: Far, To: Near}].Weather.Dark = false
 	w.restore(Far, backup, ledger.Restore{Rank: 1})
 	w.Sim.Run(20 * time.Second)
-	w.Require(w.Leader(Far).Alarmed(replica.AlarmRecovering), "it went on without the only peer that has its last entry")
+	w.Require(w.Leader(Far).Alarmed(status.AlarmRecovering), "it went on without the only peer that has its last entry")
 
 	// The entry has to come by way of near.
 	w.links[network.LinkID{From: Third, To: Near}].Weather.Dark = false

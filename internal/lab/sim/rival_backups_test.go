@@ -14,8 +14,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // rivalBackups gives the backups of a calm network, and two that differ: far's last
@@ -107,7 +107,7 @@ func (w *World) restoreAgain(home entry.Outpost, backup *vfs.MemFS) {
 }
 
 func (m *Machine) alarmSays(text string) bool {
-	return slices.ContainsFunc(m.Own().Alarms, func(a replica.Alarm) bool { return strings.Contains(a.Detail, text) })
+	return slices.ContainsFunc(m.Own().Alarms, func(a status.Alarm) bool { return strings.Contains(a.Detail, text) })
 }
 
 // requireStopped requires that a restore comes to a halt, and stays there, with an alarm that has some text.
@@ -115,7 +115,7 @@ func (w *World) requireStopped(home entry.Outpost, text string) {
 	w.t.Helper()
 	w.Await(10*time.Second, "the alarm to say "+text, func() bool { return w.Leader(home).alarmSays(text) })
 	w.Sim.Run(3 * time.Second)
-	w.Require(w.Leader(home).alarmSays(text) && w.Leader(home).Alarmed(replica.AlarmRecovering), "the restore went on")
+	w.Require(w.Leader(home).alarmSays(text) && w.Leader(home).Alarmed(status.AlarmRecovering), "the restore went on")
 }
 
 func TestBackupsThatContradictEachOtherStopUntilTheOperatorChooses(t *testing.T) {

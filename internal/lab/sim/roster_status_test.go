@@ -10,7 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/roster"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // requireNoOutage fails if any running replica tells of one.
@@ -20,14 +20,14 @@ func (w *World) requireNoOutage() {
 		if m.Replica == nil {
 			continue
 		}
-		status := m.Replica.Status()
-		for _, o := range status.Outposts {
+		all := m.Replica.Status()
+		for _, o := range all.Outposts {
 			w.Require(o.News == api.NewsCurrent, "%v calls %s %s", m, o.Name, o.News)
 			for _, a := range o.Alarms {
-				w.Require(a.Kind != string(replica.AlarmClock), "%v shows the alarm %s at %s", m, a.Kind, o.Name)
+				w.Require(a.Kind != string(status.AlarmClock), "%v shows the alarm %s at %s", m, a.Kind, o.Name)
 			}
 		}
-		for _, l := range status.LinkStates {
+		for _, l := range all.LinkStates {
 			w.Require(l.State != api.LinkDark, "%v calls the link from %s to %s dark", m, l.From, l.To)
 		}
 	}

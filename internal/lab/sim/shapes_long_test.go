@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // shapes are states of Far's group other than the one that it is founded in.
@@ -63,7 +63,7 @@ func (w *World) holdAnAddition() {
 	}
 	followRestores()
 	w.t.Cleanup(func() {
-		unwell := func(o *Machine) bool { return o.process == nil || !o.votes() || o.Alarmed(replica.AlarmVault) }
+		unwell := func(o *Machine) bool { return o.process == nil || !o.votes() || o.Alarmed(status.AlarmVault) }
 		if w.joiner != nil && !w.t.Failed() && !slices.ContainsFunc(w.Outposts[Far], unwell) {
 			release()
 			z.wait()

@@ -14,7 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // sickness is a fault that leaves a replica alive.
@@ -114,8 +114,8 @@ func (w *World) payingAt(home entry.Outpost) (gap func() time.Duration, stop fun
 func (m *Machine) term() uint64 { return m.Replica.Group().Status().Term }
 
 func (m *Machine) namesAsSick(sick *Machine, says string) bool {
-	return slices.ContainsFunc(m.Own().Alarms, func(a replica.Alarm) bool {
-		return a.Kind == replica.AlarmSlowReplica && strings.HasPrefix(a.Detail, sick.String()+" ") && strings.Contains(a.Detail, says)
+	return slices.ContainsFunc(m.Own().Alarms, func(a status.Alarm) bool {
+		return a.Kind == status.AlarmSlowReplica && strings.HasPrefix(a.Detail, sick.String()+" ") && strings.Contains(a.Detail, says)
 	})
 }
 
@@ -145,7 +145,7 @@ func TestOneSickMachineIsNamedAndDoesNotLead(t *testing.T) {
 			w.Require(w.Leader(Third) != follower && thirdLeader.term() == thirdTerm+1, "the sick follower was given the lead")
 			stop()
 			w.Heal()
-			w.Await(5*time.Second, "the alarm to clear", func() bool { return !witness.Alarmed(replica.AlarmSlowReplica) })
+			w.Await(5*time.Second, "the alarm to clear", func() bool { return !witness.Alarmed(status.AlarmSlowReplica) })
 			w.Finish()
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 var thresholds = map[string]int64{"first threshold": tight, "second threshold": full}
@@ -49,7 +50,7 @@ func TestMinorityOfFullDisksCostsNothing(t *testing.T) {
 				w.stopsFraud(leader)
 				w.Settle(Near)
 				w.Await(5*time.Second, "finality", func() bool { return leader.Own().FinalPosition == w.total() })
-				w.Require(leader.Alarmed(replica.AlarmDisk), "there is no alarm")
+				w.Require(leader.Alarmed(status.AlarmDisk), "there is no alarm")
 				paused := short.Replica.Group().Status().Commit == before
 				w.Require(paused == (free == full), "its log is paused: %t", paused)
 				short.Kill()
@@ -83,7 +84,7 @@ func TestAFollowersFullDiskCostsNothing(t *testing.T) {
 				w.Must(w.tryOnce(leader))
 				w.Must(w.readOnce(leader))
 			}
-			w.Require(leader.Alarmed(replica.AlarmDisk), "there is no alarm")
+			w.Require(leader.Alarmed(status.AlarmDisk), "there is no alarm")
 			w.Require(leader.Replica.Group().Status().Term == term, "it caused an election")
 			w.Finish()
 		})
@@ -100,7 +101,7 @@ func TestMajorityOfFullDisksTurnsPaymentsAway(t *testing.T) {
 			second.diskFree, last.diskFree = free, free
 			w.Sim.Run(500 * ms)
 			w.Require(errors.Is(w.tryOnce(leader), replica.ErrDiskFull), "a payment was not turned away")
-			w.Require(leader.Alarmed(replica.AlarmDisk), "there is no alarm")
+			w.Require(leader.Alarmed(status.AlarmDisk), "there is no alarm")
 			w.Must(w.readOnce(leader))
 			w.Must(w.readOnce(second))
 			w.stopsFraud(leader)

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 func TestALeaderThatLosesLongMessagesIsReplacedAndNamed(t *testing.T) {
@@ -35,7 +36,7 @@ func TestALeaderCarriesOnAfterItsFollowersDisksHung(t *testing.T) {
 		second.diskDelay, last.diskDelay = 4*time.Second, 4*time.Second
 		w.Sim.Run(2500 * ms)
 		w.Require(errors.Is(w.tryOnce(leader), replica.ErrNoMajority), "a payment was not turned away")
-		w.Require(leader.Alarmed(replica.AlarmNoMajority) && second.Alarmed(replica.AlarmNoMajority), "there is no alarm")
+		w.Require(leader.Alarmed(status.AlarmNoMajority) && second.Alarmed(status.AlarmNoMajority), "there is no alarm")
 		second.diskDelay, last.diskDelay = 0, 0
 		w.Settle(Far)
 		w.Require(leader.term() == term, "there was an election")

@@ -11,7 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 func TestOnlyAnOverrunRaisesTheAlarmInAPlannedSilence(t *testing.T) {
@@ -40,7 +40,7 @@ func TestOnlyAnOverrunRaisesTheAlarmInAPlannedSilence(t *testing.T) {
 			w.darken(Far, start, start.Add(silence+100*time.Minute))
 			w.passUnalarmed(start.Sub(w.missionTime()) + silence + 50*time.Minute)
 			w.pass(40 * time.Minute)
-			w.Require(w.Leader(Near).Alarmed(replica.AlarmStalled) && w.Leader(Far).Alarmed(replica.AlarmStalled), "the overrun raised no alarm")
+			w.Require(w.Leader(Near).Alarmed(status.AlarmStalled) && w.Leader(Far).Alarmed(status.AlarmStalled), "the overrun raised no alarm")
 			w.pass(40 * time.Minute)
 			w.passUnalarmed(time.Minute)
 			w.Finish()
@@ -59,7 +59,7 @@ func TestTheAlarmOfAMissedPassStaysThroughTheNextGap(t *testing.T) {
 	w.loadContacts(list, contacts.Favor{})
 	w.darken(Far, start, next)
 	w.passUntil(start.Add(3 * time.Hour))
-	w.Require(w.Leader(Near).Alarmed(replica.AlarmStalled), "there is no alarm in the gap")
+	w.Require(w.Leader(Near).Alarmed(status.AlarmStalled), "there is no alarm in the gap")
 	w.passUntil(next.Add(30 * time.Minute))
 	w.passUnalarmed(time.Minute)
 	w.Finish()

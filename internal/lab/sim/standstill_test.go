@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // hastyWorld has a clock so fast that hours are cheap.
@@ -25,7 +25,7 @@ func hastyWorld(t *testing.T, replicas int, rate int64) *World {
 // stalledAlarm is the alarm of an outpost in a replica's status, or nil.
 func (m *Machine) stalledAlarm(of entry.Outpost) *api.OutpostStatus_Alarm {
 	alarms := m.Replica.Status().Outposts[of].Alarms
-	if i := slices.IndexFunc(alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(replica.AlarmStalled) }); i >= 0 {
+	if i := slices.IndexFunc(alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(status.AlarmStalled) }); i >= 0 {
 		return alarms[i]
 	}
 	return nil
@@ -37,7 +37,7 @@ func (w *World) passUnalarmed(mission time.Duration) {
 	for range mission / time.Minute {
 		w.pass(time.Minute)
 		for _, m := range w.Machines() {
-			w.Require(!m.Alarmed(replica.AlarmStalled), "%v has the alarm", m)
+			w.Require(!m.Alarmed(status.AlarmStalled), "%v has the alarm", m)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/outlook"
 )
 
 // In mission time.
@@ -82,7 +83,7 @@ type trip struct {
 	w   *World
 	row ledger.Row
 	// estimates are those that its home gave on accepting it.
-	estimates []replica.Estimate
+	estimates []outlook.Estimate
 	final     []entry.Time
 }
 

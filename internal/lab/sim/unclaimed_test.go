@@ -14,7 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 const unclaimedAmount = 55
@@ -91,7 +91,7 @@ func TestASurvivorsPaymentKeepsItsPayeesOpening(t *testing.T) {
 	w.requireCovered(poor)
 	for _, m := range w.Machines() {
 		b, err := w.ledgerOf(m).Balance(payee)
-		w.Require(err == nil && b.Final == unclaimedAmount && b.Name != entry.UnclaimedName && !m.Alarmed(replica.AlarmUnclaimed), "%v shows %+v, %v", m, b, err)
+		w.Require(err == nil && b.Final == unclaimedAmount && b.Name != entry.UnclaimedName && !m.Alarmed(status.AlarmUnclaimed), "%v shows %+v, %v", m, b, err)
 	}
 	w.Require(w.openUnchecked(Far) != payee, "its number was given out again")
 	w.destroy(Third)
@@ -117,8 +117,8 @@ func (w *World) requireUnclaimed(payee entry.Account) {
 	for _, m := range w.Machines() {
 		b, err := w.ledgerOf(m).Balance(payee)
 		w.Require(err == nil && b.Final == unclaimedAmount && b.Name == entry.UnclaimedName, "%v shows %+v, %v", m, b, err)
-		named := slices.ContainsFunc(m.Own().Alarms, func(a replica.Alarm) bool {
-			return a.Kind == replica.AlarmUnclaimed && strings.Contains(a.Detail, w.Net.FormatAccount(payee))
+		named := slices.ContainsFunc(m.Own().Alarms, func(a status.Alarm) bool {
+			return a.Kind == status.AlarmUnclaimed && strings.Contains(a.Detail, w.Net.FormatAccount(payee))
 		})
 		w.Require(named == (m.Home == Far), "%v has the alarms %v", m, m.Own().Alarms)
 	}
@@ -140,7 +140,7 @@ func TestMoneyPaidToALostOpening(t *testing.T) {
 			w.Require(got.Outcome == ledger.Accepted, "paying it on got %+v", got)
 			w.requireOneLedger()
 			for _, m := range w.Machines() {
-				w.Require(!m.Alarmed(replica.AlarmUnclaimed), "%v still has the alarm", m)
+				w.Require(!m.Alarmed(status.AlarmUnclaimed), "%v still has the alarm", m)
 			}
 			w.requireVerified()
 		},

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/longtest"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 func TestALostMajorityIsNotBlamedOnTheVault(t *testing.T) {
@@ -20,7 +20,7 @@ func TestALostMajorityIsNotBlamedOnTheVault(t *testing.T) {
 		second.Kill()
 		last.Kill()
 		w.Sim.Run(10 * time.Second)
-		w.Require(stays.Alarmed(replica.AlarmNoMajority) && !stays.Alarmed(replica.AlarmVault), "%v has the wrong alarms", stays)
+		w.Require(stays.Alarmed(status.AlarmNoMajority) && !stays.Alarmed(status.AlarmVault), "%v has the wrong alarms", stays)
 		w.Revive(Far)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // vaultWorld is a calm world whose outposts have vaults.
@@ -47,7 +48,7 @@ func (w *World) inVault() uint64 {
 
 func (m *Machine) vaultAlarm() string {
 	for _, a := range m.Own().Alarms {
-		if a.Kind == replica.AlarmVault {
+		if a.Kind == status.AlarmVault {
 			return a.Detail
 		}
 	}

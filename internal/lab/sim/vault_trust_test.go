@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // A restore takes the newest snapshot, so one from the old disks would hide all that the true disks had shipped.
@@ -149,7 +149,7 @@ func TestDisksOfARestoreThatNeverShippedAreCaught(t *testing.T) {
 		w.Outposts[Far][0].restore(old, ledger.Restore{})
 		w.SpoilVault(Far, fault)
 		w.startFar()
-		w.Await(10*time.Second, "the recovery", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(replica.AlarmRecovering) })
+		w.Await(10*time.Second, "the recovery", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(status.AlarmRecovering) })
 		w.recovered(Far)
 		w.Settle(Far)
 	}

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // askVault has the outpost's leader say what the vault has, as it would for a freeze.
@@ -66,7 +67,7 @@ func (w *World) AwaitVault(home entry.Outpost) {
 			continue
 		}
 		count, err = w.EntriesInVault(home, leader.Replica.Standing().Extent.Lineage)
-		if err == nil && count >= w.count[home] && !leader.Alarmed(replica.AlarmVault) {
+		if err == nil && count >= w.count[home] && !leader.Alarmed(status.AlarmVault) {
 			return
 		}
 	}

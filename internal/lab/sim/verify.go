@@ -13,14 +13,15 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // Own is what a running replica says of its outpost.
-func (m *Machine) Own() replica.OutpostStatus { return m.Replica.Outposts()[m.Home] }
+func (m *Machine) Own() status.Outpost { return m.Replica.Outposts()[m.Home] }
 
 // Alarmed reports whether a running replica shows that alarm for its outpost.
-func (m *Machine) Alarmed(kind replica.AlarmKind) bool {
-	return slices.ContainsFunc(m.Own().Alarms, func(a replica.Alarm) bool { return a.Kind == kind })
+func (m *Machine) Alarmed(kind status.AlarmKind) bool {
+	return slices.ContainsFunc(m.Own().Alarms, func(a status.Alarm) bool { return a.Kind == kind })
 }
 
 func (m *Machine) votes() bool {
@@ -44,7 +45,7 @@ func (w *World) Watch() {
 			w.Checker.SawHash(m.String(), own.FinalPosition, own.FinalHash)
 		}
 		for _, alarm := range own.Alarms {
-			w.Require(alarm.Kind != replica.AlarmFork, "%v sees a fork: %s", m, alarm.Detail)
+			w.Require(alarm.Kind != status.AlarmFork, "%v sees a fork: %s", m, alarm.Detail)
 			w.Require(!strings.Contains(alarm.Detail, "from the past"), "%v is taken for an old disk: %s", m, alarm.Detail)
 		}
 	}

@@ -1,0 +1,27 @@
+package report
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/status"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+type fixedAtlas struct{ net *network.Network }
+
+func (a fixedAtlas) Network() *network.Network { return a.net }
+
+func TestAReplicaThatWaitsForItsVaultIsNotCalledUnheard(t *testing.T) {
+	net := network.Scaled(3, 3)
+	r := New(Config{File: net, Atlas: fixedAtlas{net}})
+	missed := &health.Verdict{Figures: &health.Figures{Links: health.Links{Unanswered: []entry.Outpost{1}}}}
+	if r.describeSickness(&status.Member{}, missed, 0) == "" {
+		t.Error("a replica that calls in vain is called well")
+	}
+	if sick := r.describeSickness(&status.Member{Vault: vault.Report{Ticket: 1, Waits: true}}, missed, 0); sick != "" {
+		t.Errorf("a replica that must send nothing is sick: %s", sick)
+	}
+}
