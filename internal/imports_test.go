@@ -10,7 +10,7 @@ import (
 )
 
 // layers lists the top folders from the highest down, as doc.go does.
-var layers = []string{"cli", "console", "sheet", "lab", "service", "replica", "link", "ledger", "storage", "base"}
+var layers = []string{"cli", "upkeep", "console", "sheet", "lab", "service", "replica", "link", "ledger", "storage", "base"}
 
 func TestImportsPointDownwards(t *testing.T) {
 	seen := map[string]bool{}
@@ -30,7 +30,7 @@ func TestImportsPointDownwards(t *testing.T) {
 			if slices.Index(layers, to) < slices.Index(layers, from) {
 				t.Errorf("%s imports %s, which is above it", dir, path)
 			}
-			if to == "lab" && from != "lab" && from != "cli" {
+			if to == "lab" && from != "lab" && from != "cli" && from != "upkeep" {
 				t.Errorf("%s imports %s, which is only for emulated networks", dir, path)
 			}
 		}

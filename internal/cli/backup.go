@@ -5,20 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
-	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"meridian.example/meridian/api"
-	"meridian.example/meridian/api/apiconnect"
-	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/service/rpc"
+	"meridian.example/meridian/internal/upkeep/backup"
 )
 
 type backupCommand struct {
@@ -64,22 +55,6 @@ func (f localReplica) load(ctx context.Context, env *Env) (*folder.Replica, erro
 	return folder.Load(r.Dir)
 }
 
-type createdBackup struct {
-	Backup  string    `json:"backup"`
-	Outpost string    `json:"outpost"`
-	MadeAt  time.Time `json:"made_at"`
-	Index   uint64    `json:"index"`
-	Replica string    `json:"replica"`
-	Written int64     `json:"written_bytes"`
-	// NoMajority says that the outpost could not say what it had committed, so the backup has what the disk had.
-	NoMajority bool `json:"no_majority"`
-	// SameDisk says that the backup would be lost with the replica's data.
-	SameDisk bool `json:"same_disk"`
-}
-
-// catchUpWait is how long a backup waits for its replica to have all that is committed. It outlasts an election.
-const catchUpWait = 5 * time.Second
-
 type createBackupCommand struct {
 	To string `arg:"" help:"A new folder, or an earlier backup of this outpost. The folder above it must exist."`
 	On string `placeholder:"MOUNT" help:"The mount point of the file system that it must be on, such as /mnt/nas or /. The first backup in a folder needs it."`
@@ -102,80 +77,17 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	if err := r.CheckIntended(c.To, c.On); err != nil {
-		return err
-	}
-	serving, err := servingReplica(ctx, r)
+	b, err := backup.Create(ctx, r, c.To, c.On)
 	if err != nil {
 		return err
 	}
-	var b folder.Created
-	if serving == "" {
-		b, err = r.Salvage(ctx, c.To, func() error { return checkRestoreEnded(ctx, r, filepath.Dir(filepath.Clean(c.To))) })
-	} else if b, err = c.backUp(ctx, r); errors.Is(err, folder.ErrBehind) {
-		err = fmt.Errorf("%w; back up another replica, such as the leader", err)
-	}
-	if err != nil {
-		return err
-	}
-	return env.Print(createdBackup{c.To, b.Outpost, b.Made, b.Index, r.Name(), b.Bytes, serving == "", b.SameDisk}, func(w io.Writer) {
+	return env.Print(b, func(w io.Writer) {
 		fmt.Fprintf(w, "Backed %s up to %s, from %s as of log entry %d.\n", b.Outpost, c.To, r.Name(), b.Index)
-		if serving == "" {
-			fmt.Fprintf(w, "No majority of %s answers, so this is only what reached this disk. It ends at %s.\n", b.Outpost, words.Time(b.Made))
+		if b.NoMajority {
+			fmt.Fprintf(w, "No majority of %s answers, so this is only what reached this disk. It ends at %s.\n", b.Outpost, words.Time(b.MadeAt))
 		}
 		if b.SameDisk {
 			fmt.Fprintf(w, "It is on the same disk as the data of %s, so copy it elsewhere.\n", r.Name())
 		}
-	})
-}
-
-func (c *createBackupCommand) backUp(ctx context.Context, r *folder.Replica) (folder.Created, error) {
-	// An idle outpost writes its log once a mission second.
-	return r.BackUp(ctx, c.To, catchUpWait+r.Network.Wall(time.Second), func() (uint64, error) { return committedAt(ctx, r) })
-}
-
-// committedAt learns what is committed from a linearizable read at the replica's address.
-func committedAt(ctx context.Context, r *folder.Replica) (index uint64, err error) {
-	config, err := directConfig(r, token.Auditor)
-	if err != nil {
-		return 0, err
-	}
-	self := rpc.NewPeer(rpc.EndpointAt(r.Self().API), config.TLS)
-	defer self.Close()
-	deadline := time.Now().Add(catchUpWait)
-	ask := func(procedure string, request, response proto.Message) *rpc.Problem {
-		// A replica that is short of space has the leader answer its reads, unless they are marked as forwarded.
-		_, problem := self.Do(ctx, &rpc.Call{Procedure: procedure, Token: config.Token, Forwarded: true, Request: request, Response: response, Deadline: deadline})
-		return problem
-	}
-	for {
-		var status api.Status
-		problem := ask(apiconnect.LedgerGetHashProcedure, &api.GetHashRequest{}, &api.GetHashResponse{})
-		if problem == nil {
-			problem = ask(apiconnect.LedgerGetStatusProcedure, &api.GetStatusRequest{}, &status)
-		}
-		switch {
-		case problem == nil:
-			return status.Replica.Applied, nil
-		case problem.Reason == api.ReasonHalted:
-			return 0, errIncomplete
-		case !rpc.Pause(ctx, upkeepPoll):
-			return 0, ctx.Err()
-		case time.Now().After(deadline):
-			return 0, fmt.Errorf("%w: it answers no read (%s)", folder.ErrBehind, problem.Error())
-		}
-	}
-}
-
-var errIncomplete = errors.New("its outpost is being restored or has halted, so its data may lack payments that were acknowledged; " +
-	"keep the backups that you have, and make the next when `meridian status` shows no such alarm")
-
-// checkRestoreEnded fails if the replica stopped in the middle of a restore. It works in a copy under room.
-func checkRestoreEnded(ctx context.Context, r *folder.Replica, room string) error {
-	return replica.Inspect(ctx, r, r.DataDir, room, func(l *ledger.Ledger) error {
-		if s := l.Summary(); s.Recovering || s.CatchingUp {
-			return errIncomplete
-		}
-		return nil
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab/bench"
 	"meridian.example/meridian/internal/lab/trace"
 	"meridian.example/meridian/internal/lab/workload"
@@ -296,6 +297,6 @@ func (c *traceCommand) Run(_ context.Context, env *Env) error {
 		return err
 	}
 	return env.Print(map[string]any{"trace": c.Folder, "seed": recipe.Seed}, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote the trace of seed %d. Run it with `meridian bench replay %s`.\n", recipe.Seed, shellQuote(c.Folder))
+		fmt.Fprintf(w, "Wrote the trace of seed %d. Run it with `meridian bench replay %s`.\n", recipe.Seed, words.ShellQuote(c.Folder))
 	})
 }

@@ -27,6 +27,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/upkeep/operator"
 )
 
 type commands struct {
@@ -189,12 +190,15 @@ func (env *Env) finish(err error) int {
 		return exitDone
 	}
 	code := exitFailed
+	upkeep, ofUpkeep := errors.AsType[*operator.Error](err)
 	switch exit, own := errors.AsType[*exitError](err); {
 	case own:
 		if code = exit.code; exit.err == nil {
 			return code
 		}
-	case unanswered(err):
+	case ofUpkeep && !upkeep.Unsettled:
+		code = exitUsage
+	case ofUpkeep, unanswered(err):
 		code = exitUnsettled
 	case badValue(client.Reason(err)):
 		code = exitUsage

@@ -34,3 +34,17 @@ func (c consent) confirm(ctx context.Context, env *Env, question string) error {
 	}
 	return errors.New("not confirmed, so nothing was changed; answer y, or add --yes")
 }
+
+// person is whoever is at the terminal.
+type person struct {
+	env     *Env
+	consent consent
+}
+
+func (c consent) person(env *Env) person { return person{env, c} }
+
+func (p person) Notef(format string, args ...any) { p.env.notef(format, args...) }
+
+func (p person) Confirm(ctx context.Context, question string) error {
+	return p.consent.confirm(ctx, p.env, question)
+}

@@ -136,5 +136,5 @@ func (env *Env) dirFlag() string {
 	if env.Dir == defaultDir {
 		return ""
 	}
-	return " --dir " + shellQuote(env.Dir)
+	return " --dir " + words.ShellQuote(env.Dir)
 }

@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service/rpc"
+	"meridian.example/meridian/internal/upkeep/probe"
 )
 
 type rotateCommand struct {
@@ -90,7 +91,7 @@ func (c *rotateCommand) Run(ctx context.Context, env *Env) error {
 func lockAdmin(ctx context.Context, l *lab.Lab) (unlock func(), err error) {
 	for start := time.Now(); ; {
 		unlock, err = folder.Lock(l.Admin.Dir)
-		if _, busy := errors.AsType[*folder.BusyError](err); !busy || time.Since(start) > time.Minute || !rpc.Pause(ctx, upkeepPoll) {
+		if _, busy := errors.AsType[*folder.BusyError](err); !busy || time.Since(start) > time.Minute || !rpc.Pause(ctx, probe.Poll) {
 			return unlock, err
 		}
 	}
@@ -159,9 +160,9 @@ func requireListed(l *lab.Lab, home entry.Outpost, status *api.Status) error {
 	return nil
 }
 
-// askForKeys is askReplica for an admin folder that may have missed the outpost's first rotation.
+// askForKeys is probe.Status for an admin folder that may have missed the outpost's first rotation.
 func askForKeys(ctx context.Context, l *lab.Lab, r lab.Replica) *api.Status {
-	asking, cancel := context.WithTimeout(ctx, electionPatience)
+	asking, cancel := context.WithTimeout(ctx, probe.ElectionPatience)
 	defer cancel()
 	status, err := l.Status(asking, r)
 	if client.Reason(err) == api.ReasonTokenRevoked {

@@ -20,6 +20,7 @@ import (
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 	"meridian.example/meridian/internal/service/rpc"
+	"meridian.example/meridian/internal/upkeep/lost"
 )
 
 type nodeCommand struct {
@@ -49,8 +50,8 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 	governor := &replica.Governor{Limit: local.Network.Outposts[local.Home].Memory}
 	go governor.Govern(ctx)
 	go rpc.ExpectConnections(16 << 10)
-	givenUp := &givenUpSheets{dir: local.Dir, log: log}
-	node, err := replica.Open(local, version(), log, givenUp.begin)
+	givenUp := lost.NewGivenUpSheets(local.Dir, log)
+	node, err := replica.Open(local, version(), log, givenUp.Begin)
 	if err != nil {
 		return err
 	}
@@ -90,7 +91,7 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 		err = <-served
 	}
 	defer log.Info("stopped")
-	givenUp.finish()
+	givenUp.Finish()
 	return errors.Join(err, node.Close())
 }
 

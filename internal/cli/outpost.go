@@ -19,6 +19,8 @@ import (
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service/rpc"
+	"meridian.example/meridian/internal/upkeep/backup"
+	"meridian.example/meridian/internal/upkeep/probe"
 )
 
 type outpostCommand struct {
@@ -79,14 +81,14 @@ type rosterResult struct {
 	membershipReport
 	// Folders are those to copy to their machines and start, unless `up` runs the network.
 	Folders []string       `json:"folders,omitempty"`
-	Restore *restoreReport `json:"restore,omitempty"`
+	Restore *backup.Report `json:"restore,omitempty"`
 }
 
 func (r *rosterResult) write(w io.Writer) {
 	if r.Restore != nil {
-		fmt.Fprintf(w, "Restored %s from %s. It serves once every outpost has agreed where its old stream ends.\n", r.Outpost, r.Restore.source)
-		r.Restore.write(w, r.Outpost)
-		r.Restore.writeOldData(w)
+		fmt.Fprintf(w, "Restored %s from %s. It serves once every outpost has agreed where its old stream ends.\n", r.Outpost, r.Restore.Source)
+		writeRestoredTokens(w, r.Restore.Tokens, r.Outpost)
+		writeOldData(w, r.Restore)
 	} else {
 		fmt.Fprintln(w, r.describe(r.Outpost))
 	}
@@ -206,7 +208,7 @@ func (a *rosterAdmin) await(ctx context.Context, at, home entry.Outpost, state s
 		if !a.Reread().Network.Active().Has(home) {
 			return nil, fmt.Errorf("%s %w", a.Network.Name(home), errRetiredMeanwhile)
 		}
-		if !rpc.Pause(ctx, upkeepPoll) {
+		if !rpc.Pause(ctx, probe.Poll) {
 			return nil, &exitError{exitUnsettled, fmt.Errorf("%s has not got that far yet, and goes on by itself; `meridian status` shows whom it waits for", a.Network.Name(home))}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/upkeep/backup"
 )
 
 type moveOutpostCommand struct {
@@ -134,8 +135,8 @@ func hasSite(n, plan *network.Network, home entry.Outpost) bool {
 }
 
 // move asks, gives the outpost the site that n has for it, and restores it there.
-func (c *moveOutpostCommand) move(ctx context.Context, env *Env, a *rosterAdmin, n *network.Network, home, beside entry.Outpost) (*restoreReport, error) {
-	data, err := c.findData(a, n, home)
+func (c *moveOutpostCommand) move(ctx context.Context, env *Env, a *rosterAdmin, n *network.Network, home, beside entry.Outpost) (*backup.Report, error) {
+	data, err := c.findData(env, a, n, home)
 	if err != nil {
 		return nil, err
 	}

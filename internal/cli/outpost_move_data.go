@@ -17,33 +17,35 @@ import (
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/vault"
+	"meridian.example/meridian/internal/upkeep/backup"
+	"meridian.example/meridian/internal/upkeep/operator"
 )
 
 // movedData is the copies of an outpost that is being moved, and its restore from them.
 type movedData struct {
 	*rosterAdmin
 	home    entry.Outpost
-	command restoreBackupCommand
+	command backup.Restore
 }
 
 // findData also checks any new vault that n names. One that is there already may be a copy of the old, so it is read too.
-func (c *moveOutpostCommand) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
-	d := &movedData{a, home, restoreBackupCommand{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, consent: consent{Yes: true}, moved: true}}
-	if _, _, err := d.command.firstCommand(); err != nil { // a mistyped flag must stop the move before it changes anything
+func (c *moveOutpostCommand) findData(env *Env, a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
+	d := &movedData{a, home, backup.Restore{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, AdminDir: env.Dir, Moved: true}}
+	if err := d.command.Check(); err != nil { // a mistyped flag must stop the move before it changes anything
 		return nil, err
 	}
 	former, err := a.Admin.FormerVaults(home)
 	if err != nil {
 		return nil, err
 	}
-	d.command.otherVaults = former
+	d.command.OtherVaults = former
 	place := n.Outposts[home].Vault
-	if d.command.leavesVault = place != a.Network.Outposts[home].Vault; !d.command.leavesVault || !n.Outposts[home].HasVault() {
+	if d.command.LeavesVault = place != a.Network.Outposts[home].Vault; !d.command.LeavesVault || !n.Outposts[home].HasVault() {
 		return d, nil
 	}
 	switch _, err := d.openVault(n); {
 	case err == nil:
-		d.command.otherVaults = append(d.without(former, place), vault.Resolve(a.Admin.Root(), place))
+		d.command.OtherVaults = append(d.without(former, place), vault.Resolve(a.Admin.Root(), place))
 	case !errors.Is(err, vault.ErrMissing):
 		return nil, fmt.Errorf("--vault: %w", err)
 	}
@@ -80,7 +82,7 @@ func (d *movedData) vaultEnds() (shipping.Ends, error) {
 }
 
 // ofFirstReplica is the restore, which the first replica gets. The others must start empty, so any data that they have is read too.
-func (d *movedData) ofFirstReplica() *restoreBackupCommand {
+func (d *movedData) ofFirstReplica() *backup.Restore {
 	restore := d.command
 	for _, r := range d.ReplicasAt(d.home)[1:] {
 		if r.Dir != "" {
@@ -106,15 +108,11 @@ func (d *movedData) rehearse(ctx context.Context) error {
 		return err
 	}
 	first.Network = d.Network // which the move will write there
-	_, _, done, err := d.ofFirstReplica().read(ctx, first)
-	if err == nil {
-		done()
-	}
-	return err
+	return d.ofFirstReplica().Rehearse(ctx, first)
 }
 
 // restore writes the folders, gives the first replica the best of all copies, and sets the others' data aside.
-func (d *movedData) restore(ctx context.Context, env *Env) (*restoreReport, error) {
+func (d *movedData) restore(ctx context.Context, env *Env) (*backup.Report, error) {
 	if err := d.Admin.WriteOutpost(d.home); err != nil {
 		return nil, err
 	}
@@ -123,19 +121,19 @@ func (d *movedData) restore(ctx context.Context, env *Env) (*restoreReport, erro
 	if err != nil {
 		return nil, err
 	}
-	report, err := d.ofFirstReplica().restore(ctx, env, first)
+	report, err := d.ofFirstReplica().Run(ctx, operator.Agreed{Person: person{env: env}}, first)
 	for i := 1; i < len(replicas) && err == nil; i++ {
 		var aside string
 		aside, err = folder.SetDataAside(replicas[i].Dir)
-		report.followSetAside(filepath.Join(replicas[i].Dir, folder.DataFolder), aside)
+		report.FollowSetAside(filepath.Join(replicas[i].Dir, folder.DataFolder), aside)
 	}
 	return report, err
 }
 
 // rememberVaults has a later move read the vaults that this one has read, since a new vault has nothing until the outpost has run.
 func (d *movedData) rememberVaults(place string) error {
-	old, read := d.Network.Outposts[d.home].Vault, slices.Clone(d.command.otherVaults)
-	if d.readsVault() && d.command.leavesVault {
+	old, read := d.Network.Outposts[d.home].Vault, slices.Clone(d.command.OtherVaults)
+	if d.readsVault() && d.command.LeavesVault {
 		read = append(read, vault.Resolve(d.Admin.Root(), old))
 	}
 	if len(read) == 0 {

@@ -138,7 +138,7 @@ func (r *runReport) verdict(stuck error) error {
 	case r.conflicts > 0:
 		return fmt.Errorf("the sheet conflicts with the run %s: %d of %d rows have a reference that it has used for another payment. %s.\n"+
 			"If these are new payments, such as another month's, give the run a new name. If not, put those rows and their references back as they were, "+
-			"and give anything that is still owed a new reference", shellQuote(r.Run), r.conflicts, r.Rows, outcome)
+			"and give anything that is still owed a new reference", words.ShellQuote(r.Run), r.conflicts, r.Rows, outcome)
 	case r.duplicates > 0:
 		advice := "If they are those payments, delete the rows, or go back to the run name and references that they were paid with"
 		if r.keysLost {
@@ -152,13 +152,13 @@ func (r *runReport) verdict(stuck error) error {
 			api.ReasonPossibleDuplicate, r.reserved, outcome, override)
 	case r.newPayers > 0:
 		return fmt.Errorf("%s: the run %s began with another --runs-dir, which knows whether %d rows have changed their payer. %s.\n"+
-			"Run it with that folder. If no other account has paid a row, %s", payrun.ReasonRecordMissing, shellQuote(r.Run), r.newPayers, outcome, override)
+			"Run it with that folder. If no other account has paid a row, %s", payrun.ReasonRecordMissing, words.ShellQuote(r.Run), r.newPayers, outcome, override)
 	case stuck != nil:
 		promise := "what has been paid is not paid again"
 		if r.allowDuplicate {
 			promise = "if their outpost has been restored from a backup by then, leave out --allow-duplicate and --allow-duplicate-ref, or rows can be paid twice"
 		}
-		err := fmt.Errorf("%w\n%d rows are not settled. Run the same command again, with --run %s and the sheet unchanged, until they are; %s", stuck, r.Unsettled, shellQuote(r.Run), promise)
+		err := fmt.Errorf("%w\n%d rows are not settled. Run the same command again, with --run %s and the sheet unchanged, until they are; %s", stuck, r.Unsettled, words.ShellQuote(r.Run), promise)
 		// A proxy's refusal is a bad value, and a token may expire on the way. Their own codes would say that nothing was paid.
 		if badValue(client.Reason(stuck)) || r.New > 0 && !r.DryRun {
 			return &exitError{exitUnsettled, err}

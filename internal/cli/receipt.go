@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -141,14 +142,14 @@ func (r *receipt) report(env *Env, done string) error {
 	case r.Outcome == api.OutcomeAccepted:
 		return nil
 	case r.Reason == api.ReasonPossibleDuplicate:
-		return fmt.Errorf("%s\nCompare those with your own record of what you sent, and when. If this is none of them, run it again with --allow-duplicate --key %s", r.Error, shellQuote(r.Key))
+		return fmt.Errorf("%s\nCompare those with your own record of what you sent, and when. If this is none of them, run it again with --allow-duplicate --key %s", r.Error, words.ShellQuote(r.Key))
 	case r.Error != "":
 		return errors.New(r.Error)
 	case r.Outcome == api.OutcomeRefused:
 		return fmt.Errorf("%s: %s: %s\nThis key keeps that answer, unless the outpost loses every disk. Once the cause is fixed, try again with a new key", r.refused(), r.Reason, r.Message)
 	}
 	return &exitError{exitUnsettled, fmt.Errorf("%s: %s: %s\nIt is not settled. Run the same command with --key %s until it is; that can't act twice",
-		r.Outcome, r.Reason, r.Message, shellQuote(r.Key))}
+		r.Outcome, r.Reason, r.Message, words.ShellQuote(r.Key))}
 }
 
 // refused says when the refusal was decided, since its cause may have ended before a replay.
@@ -164,7 +165,7 @@ func (r *receipt) refused() string {
 
 // acceptedBut is the error of anything that fails once the request is accepted. Exit code 1 would invite a second payment under a new key.
 func (r *receipt) acceptedBut(err error) error {
-	return &exitError{exitUnsettled, fmt.Errorf("it was accepted as %s, but %w\nRun the same command with --key %s to get the answer again; that can't act twice", r.ID, err, shellQuote(r.Key))}
+	return &exitError{exitUnsettled, fmt.Errorf("it was accepted as %s, but %w\nRun the same command with --key %s to get the answer again; that can't act twice", r.ID, err, words.ShellQuote(r.Key))}
 }
 
 func (r *receipt) write(w io.Writer, done string) {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/probe"
 )
 
 type replicaCommand struct {
@@ -59,7 +60,7 @@ func (c *vouchCommand) config(ctx context.Context, env *Env) (config client.Conf
 		if err := env.useFolderRights(); err != nil {
 			return config, err
 		}
-		config, err = directConfig(own, token.Operator)
+		config, err = probe.DirectConfig(own, token.Operator)
 		config.Addresses = []string{own.Self().API}
 		return config, err
 	}

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/probe"
 )
 
 type addReplicaCommand struct {
@@ -50,7 +51,7 @@ func (c *addReplicaCommand) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 	}
-	done := z.settled.Has(slot) || z.Supervised() || askReplica(ctx, z.Lab, added) != nil
+	done := z.settled.Has(slot) || z.Supervised() || probe.Status(ctx, z.Lab, added) != nil
 	if done {
 		if err := z.await(ctx, added.Name+" has not joined yet", func() bool { return z.settled.Has(slot) }); err != nil {
 			return err

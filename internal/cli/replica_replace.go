@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/probe"
 )
 
 type replaceCommand struct {
@@ -116,12 +117,12 @@ func (c *replaceCommand) Run(ctx context.Context, env *Env) error {
 
 // retire makes sure that the old replica is gone, and that the outpost can do without it.
 func (c *replaceCommand) retire(ctx context.Context, env *Env, l *lab.Lab, old lab.Replica) error {
-	if !l.Supervised() && (old.PID() != 0 || askReplica(ctx, l, old) != nil) {
+	if !l.Supervised() && (old.PID() != 0 || probe.Status(ctx, l, old) != nil) {
 		return fmt.Errorf("%s is still running at %s; stop it for good first", old.Name, old.API)
 	}
 	replicas := l.ReplicasAt(old.Home)
 	others, needed := slices.DeleteFunc(slices.Clone(replicas), func(r lab.Replica) bool { return r.Slot == old.Slot }), len(replicas)/2+1
-	if voters := len(askVoters(ctx, others, needed, func(r lab.Replica) *api.Status { return askReplica(ctx, l, r) })); voters < needed {
+	if voters := len(probe.Voters(ctx, others, needed, func(r lab.Replica) *api.Status { return probe.Status(ctx, l, r) })); voters < needed {
 		question := fmt.Sprintf(`Only %d of the other replicas answered as voters, and the new one needs %d to join.
 If the rest are gone for good, the old one's disk may hold the last copy of acknowledged
 payments: keep it, and see 'meridian backup restore'.

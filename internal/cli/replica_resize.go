@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service/rpc"
+	"meridian.example/meridian/internal/upkeep/probe"
 )
 
 // resize is what `replica add` and `replica remove` share.
@@ -44,7 +45,7 @@ func beginResize(ctx context.Context, env *Env, outpost string) (_ *resize, unlo
 		unlock()
 		return nil, nil, err
 	}
-	asking, cancel := context.WithTimeout(ctx, electionPatience)
+	asking, cancel := context.WithTimeout(ctx, probe.ElectionPatience)
 	defer cancel()
 	if err := z.await(asking, "nothing has changed, since "+outpost+" has no leader", func() bool { return true }); err != nil {
 		unlock()
@@ -58,8 +59,8 @@ func (z *resize) outpost() network.Outpost { return z.Network.Outposts[z.home] }
 // look asks the leader for the members, and reports whether it answered.
 func (z *resize) look(ctx context.Context) bool {
 	for _, r := range z.ReplicasAt(z.home) {
-		s := askReplica(ctx, z.Lab, r)
-		if !votes(s) || s.Replica.Role != roleLeader {
+		s := probe.Status(ctx, z.Lab, r)
+		if !probe.Votes(s) || s.Replica.Role != roleLeader {
 			continue
 		}
 		z.members, z.settled = membersIn(s)
@@ -86,7 +87,7 @@ func errOtherMembers(l *lab.Lab, home entry.Outpost, odd network.SlotSet) error 
 
 func (z *resize) await(ctx context.Context, otherwise string, done func() bool) error {
 	for !z.look(ctx) || !done() {
-		if !rpc.Pause(ctx, upkeepPoll) {
+		if !rpc.Pause(ctx, probe.Poll) {
 			return &exitError{exitUnsettled, fmt.Errorf("%s; see `meridian status`, and run this again", otherwise)}
 		}
 	}
@@ -104,15 +105,15 @@ func (z *resize) others(slot network.Slot) (others []lab.Replica) {
 func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 	listed := z.outpost().Listed()
 	// An added replica votes a moment before its addition is over.
-	for start := time.Now(); (z.members&^z.settled).Without(except) != 0 && time.Since(start) < electionPatience && rpc.Pause(ctx, upkeepPoll); {
+	for start := time.Now(); (z.members&^z.settled).Without(except) != 0 && time.Since(start) < probe.ElectionPatience && rpc.Pause(ctx, probe.Poll); {
 		z.look(ctx)
 	}
 	if odd := (listed ^ z.settled | (z.members ^ z.settled)).Without(except); odd != 0 {
 		return errOtherMembers(z.Lab, z.home, odd)
 	}
 	others := z.others(except)
-	ask := func(r lab.Replica) *api.Status { return askReplica(ctx, z.Lab, r) }
-	voters := askVoters(ctx, others, len(others), ask)
+	ask := func(r lab.Replica) *api.Status { return probe.Status(ctx, z.Lab, r) }
+	voters := probe.Voters(ctx, others, len(others), ask)
 	for _, r := range others {
 		switch s := voters[r.Slot]; {
 		case s == nil:
@@ -130,7 +131,7 @@ func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 func awaitResizingFormat(ctx context.Context, replicas []lab.Replica, ask func(lab.Replica) *api.Status) error {
 	for _, r := range replicas {
 		for s := ask(r); s == nil || s.Outposts[r.Home].ReadsFormat < resizingFormat; s = ask(r) {
-			if !rpc.Pause(ctx, upkeepPoll) {
+			if !rpc.Pause(ctx, probe.Poll) {
 				return &exitError{exitUnsettled, fmt.Errorf("nothing has changed, since %s has not yet shown format %d; see `meridian status`, and run this again", r.Name, resizingFormat)}
 			}
 		}
@@ -166,7 +167,7 @@ func (z *resize) tell(ctx context.Context, n *network.Network, except network.Sl
 // outlastElection repeats a call to one replica while that has no majority, for as long as an election may take.
 func outlastElection(ctx context.Context, call func() error) error {
 	for start := time.Now(); ; {
-		if err := call(); client.Reason(err) != api.ReasonNoMajority || time.Since(start) >= electionPatience || !rpc.Pause(ctx, upkeepPoll) {
+		if err := call(); client.Reason(err) != api.ReasonNoMajority || time.Since(start) >= probe.ElectionPatience || !rpc.Pause(ctx, probe.Poll) {
 			return err
 		}
 	}

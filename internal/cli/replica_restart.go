@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
+	"meridian.example/meridian/internal/upkeep/probe"
 )
 
 type restartCommand struct {
@@ -49,7 +50,7 @@ func (c *restartCommand) Run(ctx context.Context, env *Env) error {
 	}
 	all := l.ReplicasAt(home)
 	for _, r := range all {
-		if s := askReplica(ctx, l, r); votes(s) {
+		if s := probe.Status(ctx, l, r); probe.Votes(s) {
 			if err := requireListed(l, home, s); err != nil {
 				return err
 			}
@@ -59,7 +60,7 @@ func (c *restartCommand) Run(ctx context.Context, env *Env) error {
 		Restarted []string `json:"restarted"`
 	}{}
 	for todo := slices.Clone(all); len(todo) > 0; {
-		answers, err := c.awaitSpare(ctx, all, func(r lab.Replica) *api.Status { return askReplica(ctx, l, r) })
+		answers, err := c.awaitSpare(ctx, all, func(r lab.Replica) *api.Status { return probe.Status(ctx, l, r) })
 		if err != nil {
 			return fmt.Errorf("%w, so restarting another could stop the payments of %s; %d were restarted", err, c.Outpost, len(result.Restarted))
 		}
@@ -81,7 +82,7 @@ func (c *restartCommand) awaitSpare(ctx context.Context, all []lab.Replica, ask 
 	defer cancel()
 	var committed uint64
 	for round, began := 0, time.Now(); ; round++ {
-		answers, unready := askVoters(ctx, all, len(all), ask), ""
+		answers, unready := probe.Voters(ctx, all, len(all), ask), ""
 		for _, r := range all {
 			switch s := answers[r.Slot].GetReplica(); {
 			case ctx.Err() != nil:
@@ -151,12 +152,12 @@ func (c *restartCommand) restart(ctx context.Context, env *Env, l *lab.Lab, r la
 // counts as new.
 func awaitReturn(ctx context.Context, l *lab.Lab, r lab.Replica, before *api.ReplicaStatus) error {
 	for restarted := false; ; {
-		s := askReplica(ctx, l, r)
-		restarted = restarted || !votes(s) || s.Replica.Pid != before.Pid
-		if restarted && votes(s) && s.Replica.Applied > before.Commit {
+		s := probe.Status(ctx, l, r)
+		restarted = restarted || !probe.Votes(s) || s.Replica.Pid != before.Pid
+		if restarted && probe.Votes(s) && s.Replica.Applied > before.Commit {
 			return nil
 		}
-		if !rpc.Pause(ctx, upkeepPoll) {
+		if !rpc.Pause(ctx, probe.Poll) {
 			return fmt.Errorf("%s has not come back as a new process that votes, so no other was restarted after it; see `meridian status`: %w", r.Name, ctx.Err())
 		}
 	}

@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"text/tabwriter"
 	"time"
 
 	"golang.org/x/term"
+
+	"meridian.example/meridian/internal/base/words"
 )
 
 const nothing = "-"
@@ -48,9 +49,4 @@ func isTerminal(stream any) bool {
 // newTable lines up cells that end in tabs, once it is flushed.
 func newTable(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
 
-func shellQuote(word string) string {
-	if !strings.ContainsAny(word, " \t\n'\"\\$`&|;<>()*?[]{}~#!") {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-}
+var shellQuote = words.ShellQuote

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/sheet"
 	"meridian.example/meridian/internal/sheet/payrun"
 )
@@ -57,7 +58,7 @@ func (c *issueCommand) issueFile(ctx context.Context, env *Env) error {
 		return err
 	}
 	if err := errors.Join(c.issueAll(ctx, env, n, batches, keyed.Key, file), file.Sync(), file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("%w\nTo get the same tokens, and no second ones, run it again with --key %s", err, shellQuote(keyed.Key)), os.Remove(c.Out))
+		return errors.Join(fmt.Errorf("%w\nTo get the same tokens, and no second ones, run it again with --key %s", err, words.ShellQuote(keyed.Key)), os.Remove(c.Out))
 	}
 	report := struct {
 		Tokens int    `json:"tokens"`

@@ -120,14 +120,7 @@ func (env *Env) adminTokens(ctx context.Context, outpost string, page *api.ListT
 
 // adminOf gives the admin folder in --dir, or nil if that holds none of this network.
 func (env *Env) adminOf(n *network.Network) *folder.Admin {
-	return adminIn(env.Dir, n)
-}
-
-func adminIn(dir string, n *network.Network) *folder.Admin {
-	if admin, err := folder.LoadAdmin(dir); err == nil && admin.Network.ID == n.ID {
-		return admin
-	}
-	return nil
+	return folder.AdminIn(env.Dir, n)
 }
 
 func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {

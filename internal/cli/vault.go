@@ -10,7 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/replica/vault"
+	"meridian.example/meridian/internal/upkeep/backup"
 )
 
 type vaultCommand struct {
@@ -58,22 +58,10 @@ func (c *createVaultCommand) Run(env *Env) error {
 	if err != nil {
 		return err
 	}
-	store, err := folder.VaultStore(root, n, home)
+	result, err := backup.CreateVault(root, n, home)
 	if err != nil {
 		return err
 	}
-	if store == nil {
-		return fmt.Errorf("the network file names no vault for %s; add a line such as vault = \"/mnt/vault/%[1]s\" to its [[outpost]], in each replica's folder", n.Name(home))
-	}
-	_, _, before := vault.Identify(store)
-	if _, err := vault.Create(store, vault.OwnerOf(n, home), vault.KindVault); err != nil {
-		return err
-	}
-	result := struct {
-		Outpost string `json:"outpost"`
-		Vault   string `json:"vault"`
-		Created bool   `json:"created"`
-	}{n.Name(home), store.String(), before != nil}
 	return env.Print(result, func(w io.Writer) {
 		if result.Created {
 			fmt.Fprintf(w, "Made the vault of %s at %s.\n", result.Outpost, result.Vault)

@@ -234,3 +234,11 @@ func (a *Admin) share(dir, name string) error {
 	}
 	return writeOwn(filepath.Join(dir, name), content)
 }
+
+// AdminIn gives the admin folder in dir, or nil if that holds none of n.
+func AdminIn(dir string, n *network.Network) *Admin {
+	if admin, err := LoadAdmin(dir); err == nil && admin.Network.ID == n.ID {
+		return admin
+	}
+	return nil
+}

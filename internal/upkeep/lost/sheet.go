@@ -1,11 +1,9 @@
-package cli
+package lost
 
 import (
 	"context"
 	"encoding/csv"
 	"errors"
-	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -23,8 +21,8 @@ import (
 
 const inAtomicBatch = "it is in an atomic batch"
 
-// writtenSheet describes a sheet of the payments that only an old copy has.
-type writtenSheet struct {
+// Sheet describes a sheet of the payments that only an old copy has.
+type Sheet struct {
 	File string `json:"file"`
 	Rows int    `json:"rows"`
 	// LeftOut counts the entries that a sheet can't safely pay, and Why gives the reason for each, by its id.
@@ -32,21 +30,10 @@ type writtenSheet struct {
 	Why     map[string]string `json:"left_out_because,omitempty"`
 }
 
-func (s *writtenSheet) describe(w io.Writer) {
-	if s == nil {
-		fmt.Fprintln(w, "To pay them again under their original keys, add --sheet FILE.")
-		return
-	}
-	fmt.Fprintf(w, "%s has %d of them. Remove any that was made good in another way, and then run:\n  meridian pay --file %s --run NAME\n", s.File, s.Rows, shellQuote(s.File))
-	if s.LeftOut > 0 {
-		fmt.Fprintf(w, "It leaves out %d, as marked, which their senders must send again. See to the openings, deposits and freezes first.\n", s.LeftOut)
-	}
-}
-
 // writeSheet writes the old copy's payments after the shared entries. It leaves out any that has no key, since nothing
 // could tell whether that has been paid since, the rows of atomic batches, which a sheet could pay in part,
 // and any that would move another holder's money.
-func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, accounts *holders, shared entry.Number) (s *writtenSheet, err error) {
+func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger.Ledger, accounts *holders, shared entry.Number) (s *Sheet, err error) {
 	keys, batches, err := old.KeysAfter(ctx, shared)
 	if err != nil {
 		return nil, err
@@ -71,7 +58,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 		}
 	}()
 	reader, takesMasks := old.KeyReader(), status.Outposts[r.Home].ReadsFormat >= uint32(ledger.Format6)
-	s = &writtenSheet{File: path, Why: map[string]string{}}
+	s = &Sheet{File: path, Why: map[string]string{}}
 	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key", "release_at"}) // out keeps the error
 	for first, continued := shared+1, false; ; {
 		rows, err := old.Run(r.Home, first)

@@ -1,4 +1,4 @@
-package cli
+package probe
 
 import (
 	"context"
@@ -16,10 +16,10 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// servingReplica names a replica of r's outpost that is part of a majority. It returns "" only if
+// Serving names a replica of r's outpost that is part of a majority. It returns "" only if
 // it has asked them all and found none. A majority that runs gets the time for an election.
-func servingReplica(ctx context.Context, r *folder.Replica) (string, error) {
-	for start := time.Now(); ; rpc.Pause(ctx, upkeepPoll) {
+func Serving(ctx context.Context, r *folder.Replica) (string, error) {
+	for start := time.Now(); ; rpc.Pause(ctx, Poll) {
 		var unasked error
 		running := 0
 		for slot := range r.Outpost().Listed().All() {
@@ -36,7 +36,7 @@ func servingReplica(ctx context.Context, r *folder.Replica) (string, error) {
 				unasked = fmt.Errorf("%s runs, and can't be asked whether it is serving: %w; mend that or stop it, and try again", name, err)
 			}
 		}
-		if running <= r.Outpost().Listed().Count()/2 || time.Since(start) > electionPatience {
+		if running <= r.Outpost().Listed().Count()/2 || time.Since(start) > ElectionPatience {
 			return "", unasked
 		}
 	}
@@ -47,7 +47,7 @@ func askReady(ctx context.Context, r *folder.Replica, slot network.Slot) (bool, 
 	if err != nil {
 		return false, err
 	}
-	web := http.Client{Timeout: askTimeout, Transport: &http.Transport{TLSClientConfig: r.TLS.PeerClient(slot), DisableKeepAlives: true}}
+	web := http.Client{Timeout: Timeout, Transport: &http.Transport{TLSClientConfig: r.TLS.PeerClient(slot), DisableKeepAlives: true}}
 	response, err := web.Do(request)
 	if err != nil {
 		return false, err

@@ -1,4 +1,4 @@
-package cli
+package probe
 
 import (
 	"path/filepath"
@@ -8,8 +8,8 @@ import (
 	"meridian.example/meridian/internal/replica/folder"
 )
 
-// directConfig reaches a replica's outpost with a token from the replica's own key, as its folder has no operator's.
-func directConfig(r *folder.Replica, role token.Role) (config client.Config, err error) {
+// DirectConfig reaches a replica's outpost with a token from the replica's own key, as its folder has no operator's.
+func DirectConfig(r *folder.Replica, role token.Role) (config client.Config, err error) {
 	if config.Token, err = r.DirectToken(role); err != nil {
 		return config, err
 	}

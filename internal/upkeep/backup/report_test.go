@@ -1,4 +1,4 @@
-package cli
+package backup
 
 import (
 	"path/filepath"
@@ -12,8 +12,8 @@ import (
 
 func TestARestoreNamesACopyWhereItHasMovedIt(t *testing.T) {
 	data := filepath.Join(t.TempDir(), folder.DataFolder)
-	report := &restoreReport{ToCompare: []string{"vault", data}}
-	report.followSetAside(data, data+".old")
+	report := &Report{ToCompare: []string{"vault", data}}
+	report.FollowSetAside(data, data+".old")
 	if want := []string{"vault", data + ".old"}; !slices.Equal(report.ToCompare, want) {
 		t.Errorf("it says to compare %q, want %q", report.ToCompare, want)
 	}
@@ -22,7 +22,7 @@ func TestARestoreNamesACopyWhereItHasMovedIt(t *testing.T) {
 func TestARestoreOffersNoComparisonWithPeers(t *testing.T) {
 	dir := t.TempDir()
 	r := &folder.Replica{Dir: dir, DataDir: filepath.Join(dir, folder.DataFolder), Network: &network.Network{Outposts: []network.Outpost{{Name: "mars"}}}}
-	report := newRestoreReport(r, new(folder.Copies), copies.Choice{Earlier: []string{folder.PeersName, "late"}})
+	report := newReport(r, new(folder.Copies), copies.Choice{Earlier: []string{folder.PeersName, "late"}})
 	if want := []string{"late"}; !slices.Equal(report.ToCompare, want) {
 		t.Errorf("it says to compare %q, want %q", report.ToCompare, want)
 	}

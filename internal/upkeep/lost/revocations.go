@@ -1,10 +1,9 @@
-package cli
+package lost
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -13,12 +12,11 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
-	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 )
 
-// lostRevocation is a token that an old copy has as revoked, and the running outpost doesn't.
-type lostRevocation struct {
+// Revocation is a token that an old copy has as revoked, and the running outpost doesn't.
+type Revocation struct {
 	ID      string `json:"id"`
 	Role    string `json:"role,omitempty"`
 	Account string `json:"account,omitempty"`
@@ -28,11 +26,11 @@ type lostRevocation struct {
 }
 
 // findLostRevocations leaves out the tokens that have expired, and used sign-in links, since a restore ends every link.
-func findLostRevocations(ctx context.Context, n *network.Network, old *ledger.Ledger, outpost *client.Client) ([]*lostRevocation, error) {
-	lost := map[string]*lostRevocation{}
+func findLostRevocations(ctx context.Context, n *network.Network, old *ledger.Ledger, outpost *client.Client) ([]*Revocation, error) {
+	lost := map[string]*Revocation{}
 	for t := range old.Tokens(0) {
 		if id := token.ID(t.ID); (t.Revoked || t.Issuer != 0 && old.Revoked(t.ID)) && id != id.OfLink() && (t.Expires.IsZero() || t.Expires.After(time.Now())) {
-			lost[id.String()] = &lostRevocation{ID: id.String(), Role: t.Role, Account: n.FormatAccount(t.Account), Label: t.Label}
+			lost[id.String()] = &Revocation{ID: id.String(), Role: t.Role, Account: n.FormatAccount(t.Account), Label: t.Label}
 		}
 	}
 	restoredSince := false
@@ -53,22 +51,5 @@ func findLostRevocations(ctx context.Context, n *network.Network, old *ledger.Le
 	for _, t := range lost { // only a restore ends a token for having no record
 		t.MayWork = t.MayWork || !restoredSince
 	}
-	return slices.SortedFunc(maps.Values(lost), func(a, b *lostRevocation) int { return cmp.Compare(a.ID, b.ID) }), nil
-}
-
-func describeLostRevocations(w io.Writer, lost []*lostRevocation, old, outpost string) {
-	if len(lost) == 0 {
-		return
-	}
-	fmt.Fprintf(w, "\n%d revocations are only in %s:\n", len(lost), old)
-	rows := newTable(w)
-	defer rows.Flush()
-	fmt.Fprintln(rows, "TOKEN\tROLE\tACCOUNT\tLABEL\tSTATE")
-	for _, t := range lost {
-		state := "ended by the restore"
-		if t.MayWork {
-			state = fmt.Sprintf("MAY WORK AGAIN; run `meridian token revoke %s --at %s`", t.ID, outpost)
-		}
-		fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\n", t.ID, cmp.Or(t.Role, nothing), cmp.Or(t.Account, nothing), cmp.Or(words.Printable(t.Label), nothing), state)
-	}
+	return slices.SortedFunc(maps.Values(lost), func(a, b *Revocation) int { return cmp.Compare(a.ID, b.ID) }), nil
 }

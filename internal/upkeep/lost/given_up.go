@@ -1,4 +1,4 @@
-package cli
+package lost
 
 import (
 	"bufio"
@@ -20,9 +20,9 @@ import (
 	"meridian.example/meridian/internal/sheet"
 )
 
-// givenUpSheets writes the entries that another outpost's restore drops here, as sheets in the replica's folder.
+// GivenUpSheets writes the entries that another outpost's restore drops here, as sheets in the replica's folder.
 // They have no keys, so their senders' retries would pay them again. Each row's status therefore stops the sheet until it is approved.
-type givenUpSheets struct {
+type GivenUpSheets struct {
 	dir     string
 	log     *slog.Logger
 	writing sync.RWMutex // each sheet that is under way has a read lock
@@ -31,8 +31,13 @@ type givenUpSheets struct {
 // A sheet takes at most one part in diskShare of the disk's free space.
 const diskShare = 10
 
-// begin returns at once, since the ledger waits for it.
-func (s *givenUpSheets) begin(g restoring.GivenUp) {
+// NewGivenUpSheets writes into a replica's folder.
+func NewGivenUpSheets(dir string, log *slog.Logger) *GivenUpSheets {
+	return &GivenUpSheets{dir: dir, log: log}
+}
+
+// Begin returns at once, since the ledger waits for it.
+func (s *GivenUpSheets) Begin(g restoring.GivenUp) {
 	n := &network.Network{Outposts: make([]network.Outpost, len(g.Names))}
 	for i, name := range g.Names {
 		n.Outposts[i].Name = name
@@ -54,10 +59,10 @@ func (s *givenUpSheets) begin(g restoring.GivenUp) {
 	}()
 }
 
-// finish waits for the sheets that are under way, and lets no more begin.
-func (s *givenUpSheets) finish() { s.writing.Lock() }
+// Finish waits for the sheets that are under way, and lets no more begin.
+func (s *GivenUpSheets) Finish() { s.writing.Lock() }
 
-func (s *givenUpSheets) save(path string, n *network.Network, g *restoring.GivenUp) (leftOut int, _ error) {
+func (s *GivenUpSheets) save(path string, n *network.Network, g *restoring.GivenUp) (leftOut int, _ error) {
 	usage, err := vfs.Default.GetDiskUsage(s.dir)
 	if err != nil {
 		return 0, err
