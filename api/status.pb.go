@@ -77,6 +77,8 @@ type Location struct {
 	Emulated bool    `protobuf:"varint,7,opt,name=emulated,proto3" json:"emulated,omitempty"`
 	// The currency's decimals: with 2, an amount of 1250 minor units is 12.50.
 	Decimals uint32 `protobuf:"varint,8,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	// The currency's code in ISO 4217, such as EUR. It is empty if the network has not named one, or while outposts disagree.
+	Currency string `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
 	// When the network was founded. An entry with this date is in doubt, unless it is an opening balance.
 	Genesis *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// So many tokens are waiting for news here that none should call Locate only to watch over its wait.
@@ -169,6 +171,13 @@ func (x *Location) GetDecimals() uint32 {
 		return x.Decimals
 	}
 	return 0
+}
+
+func (x *Location) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
 }
 
 func (x *Location) GetGenesis() *timestamppb.Timestamp {
@@ -1696,7 +1705,7 @@ var File_meridian_v1_status_proto protoreflect.FileDescriptor
 const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x18meridian/v1/roster.proto\"\x0f\n" +
-	"\rLocateRequest\"\x92\x03\n" +
+	"\rLocateRequest\"\xae\x03\n" +
 	"\bLocation\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
 	"\aoutpost\x18\x02 \x01(\tR\aoutpost\x12\x16\n" +
@@ -1705,7 +1714,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\boutposts\x18\x05 \x03(\v2\x1a.meridian.v1.Location.SiteR\boutposts\x12\x14\n" +
 	"\x05speed\x18\x06 \x01(\x01R\x05speed\x12\x1a\n" +
 	"\bemulated\x18\a \x01(\bR\bemulated\x12\x1a\n" +
-	"\bdecimals\x18\b \x01(\rR\bdecimals\x124\n" +
+	"\bdecimals\x18\b \x01(\rR\bdecimals\x12\x1a\n" +
+	"\bcurrency\x18\v \x01(\tR\bcurrency\x124\n" +
 	"\agenesis\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\agenesis\x12\x18\n" +
 	"\acrowded\x18\n" +
 	" \x01(\bR\acrowded\x1aP\n" +

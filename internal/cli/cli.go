@@ -62,6 +62,7 @@ type commands struct {
 	Token       tokenCommand       `cmd:"" group:"upkeep" help:"Issue, list and revoke tokens."`
 	Conjunction conjunctionCommand `cmd:"" group:"upkeep" help:"Plan for an outpost's blackout, so that the others need not wait."`
 	Contacts    contactsCommand    `cmd:"" group:"upkeep" help:"Load or show the plan of when links are booked."`
+	Currency    currencyCommand    `cmd:"" group:"upkeep" help:"Show the network's currency, or name it once."`
 	Credit      creditCommand      `cmd:"" group:"upkeep" help:"Show or set when money from other outposts can be spent."`
 	Lead        leadCommand        `cmd:"" group:"upkeep" help:"Show or set how far ahead of its clock an outpost stamps."`
 

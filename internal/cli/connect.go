@@ -20,7 +20,7 @@ import (
 func (env *Env) Remote() bool { return len(env.API) > 0 }
 
 // Network is the network in --dir. With --api it has only what the API tells:
-// the id, the speed, and the outposts' names and API addresses.
+// the id, the speed, the currency, and the outposts' names and API addresses.
 func (env *Env) Network(ctx context.Context) (*network.Network, error) {
 	if !env.Remote() {
 		l, err := env.Lab()
@@ -33,7 +33,7 @@ func (env *Env) Network(ctx context.Context) (*network.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return withOutpostsOf(&network.Network{ID: location.Network, Speed: location.Speed, Genesis: location.Genesis.AsTime()}, location), nil
+	return withOutpostsOf(&network.Network{ID: location.Network, Speed: location.Speed, Genesis: location.Genesis.AsTime(), Currency: network.Currency(location.Currency)}, location), nil
 }
 
 // withOutpostsOf gives n, or a copy with the further outposts that a replica of that network has listed.

@@ -14,7 +14,7 @@ func TestTheGatewaysGuide(t *testing.T) {
 	o := newOperator(t)
 	o.write("network.toml", strings.ReplaceAll(twoOutposts, "earth", "earth-1"))
 	o.write("accounts.csv", "account,name,balance\nearth-1:1,Holder 1,100.00\nmars:1,Holder 1,100.00\n")
-	o.run(upSmall+" --detach", 0, "")
+	o.run(upSmall+" --detach --currency EUR", 0, "")
 	root, err := filepath.Abs("../..")
 	o.check(err)
 	o.check(os.Symlink(filepath.Join(root, "examples"), filepath.Join(o.dir, "examples")))

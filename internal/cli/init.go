@@ -17,6 +17,7 @@ type initCommand struct {
 	Accounts string   `placeholder:"FILE" help:"A sheet with account,name,balance. Without one, a production network begins with no accounts, and an emulated one with 60,000."`
 	Speed    *float64 `placeholder:"60" help:"Mission seconds in a wall second, in an emulated network."`
 	BasePort int      `default:"7400" placeholder:"7400" help:"The first loopback port, if the network file gives no addresses."`
+	currencyFlag
 	sheetChecks
 }
 
@@ -25,7 +26,7 @@ func (*initCommand) Help() string {
 
 Example:
 
-	meridian init --network network.toml --accounts accounts.csv --dir folders
+	meridian init --network network.toml --accounts accounts.csv --currency EUR --dir folders
 	meridian node --dir folders/mars-1        # on each replica's machine
 	meridian status --dir folders/admin`
 }
@@ -60,6 +61,9 @@ func (c *initCommand) network() (n *network.Network, err error) {
 		if n, err = network.Load(c.Network); err != nil {
 			return nil, err
 		}
+	}
+	if n, err = c.name(n); err != nil {
+		return nil, err
 	}
 	if c.Speed != nil {
 		n.Speed = *c.Speed

@@ -39,7 +39,7 @@ Examples:
 	meridian pay earth-1:1 mars:42 2400.00 --release-at +3d --key wages-42-march
 	meridian pay --file march.xlsx --run payroll-2027-03 --dry-run
 	meridian pay --file march.xlsx --run payroll-2027-03 --results paid.csv
-	meridian pay --file pain001.xml --run suppliers-2027-03 --currency EUR`
+	meridian pay --file pain001.xml --run suppliers-2027-03`
 }
 
 func (c *payCommand) Run(ctx context.Context, env *Env) (err error) {

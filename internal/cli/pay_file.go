@@ -28,7 +28,7 @@ import (
 type sheetFlags struct {
 	File              string       `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo, payee_name and release_at. Or an ISO 20022 file, pain.001. - is standard input."`
 	Worksheet         string       `placeholder:"NAME" help:"Which of a workbook's worksheets to pay, if several have those columns."`
-	Currency          currencyCode `placeholder:"CODE" help:"Go on only if a pain.001 file is in this currency."`
+	Currency          currencyCode `placeholder:"CODE" help:"Go on only if this is the network's currency. A file that names another is refused in any case."`
 	DebitNow          bool         `help:"Go on although a pain.001 file has an execution date that is still ahead. The payer is debited now, and the payee can spend from that date."`
 	RunName           string       `name:"run" placeholder:"NAME" help:"Names this set of payments, such as payroll-2027-03. Within a run, a reference is paid at most once."`
 	DryRun            bool         `help:"Check the sheet, its payers' funds and its payees, and show what would be paid, without paying."`
@@ -55,12 +55,15 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 	if err != nil {
 		return err
 	}
-	options.Release, options.Currency, options.DebitNow = release, string(f.Currency), f.DebitNow
+	options.Release, options.DebitNow = release, f.DebitNow
 	bar := env.progress()
 	defer bar.clear()
 	run := &payrun.Run{Name: f.RunName, Atomic: f.Atomic, RetryRefused: f.RetryRefused, AllowDuplicate: allowDuplicate, AllowedReferences: f.AllowDuplicateRef}
 	if err := connectRun(ctx, env, run, reportRateLimits(env, bar)); err != nil {
 		return fmt.Errorf("%w\nNothing was sent; run the same command again when that is put right", err)
+	}
+	if err := f.Currency.expect(run.Network); err != nil {
+		return fmt.Errorf("%w\nNothing was sent", err)
 	}
 	rows, err := f.read(ctx, env, run, options)
 	if err != nil {

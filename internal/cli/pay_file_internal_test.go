@@ -44,6 +44,7 @@ func TestOnlyThePayersHomeMakesADateCome(t *testing.T) {
 	expect := func(want, text string, atEarth, atMars outpostWithClock) {
 		t.Helper()
 		run := &payrun.Run{Network: network.Reference(), Outposts: map[entry.Outpost]payrun.Outpost{earth: atEarth, mars: atMars}}
+		run.Network.Currency = "EUR"
 		now := func(payer entry.Account) (time.Time, error) { return run.TimeAt(t.Context(), payer) }
 		if _, _, err := sheet.Payments(strings.NewReader(text), run.Network, sheet.Options{Now: now}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.40q with %v at Earth and %v at Mars: got %v, want %q", text, atEarth, atMars, err, want)

@@ -32,7 +32,7 @@ type statementCommand struct {
 	Follow     bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
 	CursorFile *string      `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
 	Format     string       `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
-	Currency   currencyCode `placeholder:"CODE" help:"What camt053 calls the ledger's currency (default XXX)."`
+	Currency   currencyCode `placeholder:"CODE" help:"With camt053, go on only if this is the network's currency."`
 	Limit      *uint32      `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
 	All        bool         `help:"Print every page."`
 	Page       string       `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
@@ -54,7 +54,7 @@ Examples:
 	meridian statement mars:42 --since 2027-03-01 --until 2027-04-01 --format csv > march.csv
 	meridian statement mars:42 --follow --cursor-file till.cursor --token-file shop.token
 	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-04-01 --format csv --by-account > march.csv
-	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-03-02 --format camt053 --currency EUR > day.xml
+	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-03-02 --format camt053 > day.xml
 	meridian statement --all-accounts --at mars --follow --json --cursor-file bank.cursor --token-file bank.token`
 }
 

@@ -3,29 +3,16 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/sheet/books"
 	"meridian.example/meridian/internal/sheet/camt"
-	"meridian.example/meridian/internal/sheet/pain"
 )
 
 const formatCamt = "camt053"
-
-// currencyCode is a flag that names the ledger's currency, which has no code of its own.
-type currencyCode string
-
-func (c *currencyCode) UnmarshalText(text []byte) error {
-	if *c = currencyCode(strings.ToUpper(string(text))); !pain.IsCurrency(string(*c)) {
-		return errors.New("a currency is three letters, such as EUR")
-	}
-	return nil
-}
 
 func (c *statementCommand) checkCamt() error {
 	byPosition := func(p point) bool { return p.bound != nil && p.bound.GetTime() == nil }
@@ -43,6 +30,9 @@ func (c *statementCommand) checkCamt() error {
 
 // printCamt prints the statements of one account or all as one document.
 func (c *statementCommand) printCamt(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter, summary *statementSummary) error {
+	if err := c.Currency.expect(out.encoder.Network); err != nil {
+		return err
+	}
 	a := &allAccounts{statementCommand: c, env: env, outpost: outpost, out: out, summary: summary, bar: env.exportProgress()}
 	defer a.bar.clear()
 	statements := &books.Statements{Network: out.encoder.Network}
@@ -77,7 +67,7 @@ func (a *allAccounts) camtOptions(ctx context.Context) (camt.Options, error) {
 	status, err := a.outpost.GetStatus(ctx, &api.GetStatusRequest{})
 	n, now := a.out.encoder.Network, status.GetClock().AsTime()
 	o := camt.Options{
-		Network: n.ID, Currency: cmp.Or(string(a.Currency), camt.NoCurrency), Since: n.Genesis, Until: now.Add(time.Millisecond), Created: now,
+		Network: n.ID, Currency: n.Currency.Code(), Since: n.Genesis, Until: now.Add(time.Millisecond), Created: now,
 		Final: a.summary.PeriodFinal != nil && *a.summary.PeriodFinal, Screen: isTerminal(a.env.Stdout),
 	}
 	if a.Since.bound != nil {

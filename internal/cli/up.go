@@ -26,6 +26,7 @@ type upCommand struct {
 	BasePort *int     `placeholder:"7400" help:"The first of the loopback ports to use; the reference network takes 58. With 0, a new network takes any that are free."`
 	Leads    bool     `help:"Give each outpost of a new network its light time to the first as its lead."`
 	Detach   bool     `help:"Return once it is serving, and leave it running until 'meridian down'."`
+	currencyFlag
 	creditFlag
 	sheetChecks
 	contactFlags
@@ -36,7 +37,7 @@ func (*upCommand) Help() string {
 
 Examples:
 
-	meridian up --detach
+	meridian up --detach --currency EUR
 	meridian up --dir /tmp/shop --accounts accounts.csv --speed 600 --base-port 9400
 	meridian up --contacts planned.csv --actual-contacts actual.csv --map dish=earth-1,orbiter=mars`
 }
@@ -60,6 +61,12 @@ func (c *upCommand) options(ctx context.Context, env *Env) (o lab.Options, n *ne
 	}
 	if c.Network != "" {
 		if n, err = network.Load(c.Network); err != nil {
+			return o, nil, err
+		}
+		o.Network = n
+	}
+	if c.Currency != "" {
+		if n, err = c.name(n); err != nil {
 			return o, nil, err
 		}
 		o.Network = n

@@ -136,7 +136,7 @@ func resume(admin *folder.Admin, o Options) (*Lab, error) {
 				l.root, had.Name, n.Outposts[i].Listed().Count(), had.Listed().Count())
 		}
 	}
-	n.ID, n.Genesis, n.Format = was.ID, was.Genesis, was.Format
+	n.ID, n.Genesis, n.Format, n.Currency = was.ID, was.Genesis, was.Format, cmp.Or(n.Currency, was.Currency)
 	if o.BasePort == 0 {
 		err = KeepPorts(n, was)
 	} else {

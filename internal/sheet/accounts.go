@@ -16,7 +16,7 @@ var accountLayout = layout{
 
 // Accounts reads a sheet with the columns account, name and balance. Its notes say how any other columns were taken.
 func Accounts(source io.Reader, n *network.Network, o Options) (openings []network.Opening, notes []string, err error) {
-	t, notes, err := openTable(source, accountLayout, o)
+	t, notes, err := openTable(source, accountLayout, n.Currency, o)
 	if err != nil {
 		return nil, nil, err
 	}

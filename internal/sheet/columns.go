@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/sheet/xlsx"
 )
@@ -71,8 +72,10 @@ type extraColumn struct {
 	name  string
 	place int
 	holds holds
+	// currency is the network's.
+	currency network.Currency
 
-	// first and other are its first cell, and the first that differs. Empty cells count only in a column of statuses.
+	// first and other are its first status, and the first that differs. Empty cells count.
 	first, other *cellAt
 	harmless     map[homeCell]bool // some cells that have been examined, since most columns repeat a few
 	objection    error
@@ -98,13 +101,13 @@ type homeCell struct {
 	text string
 }
 
-func watchExtraColumns(h *header, o Options) (*extraColumns, error) {
+func watchExtraColumns(h *header, currency network.Currency, o Options) (*extraColumns, error) {
 	x := &extraColumns{clocks: o.clocks()}
 	for place, name := range h.names {
 		if !slices.Contains(h.places, place) {
 			name = cmp.Or(name, fmt.Sprint("column_", place+1))
 			kind := 1 + slices.IndexFunc(kindHeadings, func(heading *regexp.Regexp) bool { return heading.MatchString(name) })
-			x.columns = append(x.columns, &extraColumn{name: name, place: place, holds: holds(kind), harmless: map[homeCell]bool{}})
+			x.columns = append(x.columns, &extraColumn{name: name, place: place, holds: holds(kind), currency: currency, harmless: map[homeCell]bool{}})
 		}
 	}
 	for _, heading := range o.Ignore {
@@ -179,12 +182,14 @@ func (c *extraColumn) see(cell cellAt, home entry.Outpost, now func() time.Time)
 	plain := plainCell(cell.text)
 	if what := c.objectTo(plain, now); what != "" {
 		c.objection = cell.objection(c.name, what)
+	} else if c.holds == holdsCurrencies && !isBlank(plain) && !xlsx.MayDenote(plain, c.currency.Code()) {
+		c.objection = fmt.Errorf("the column %q says that row %d is %w", c.name, cell.row, c.currency.Refuse(fmt.Sprintf("%.20q", cell.text)))
 	}
 	if len(c.harmless) < maxHarmless {
 		c.harmless[homeCell{home, cell.text}] = true
 	}
 	switch {
-	case c.holds != holdsStatuses && isBlank(plain):
+	case c.holds != holdsStatuses:
 	case c.first == nil:
 		c.first = &cell
 	case c.other == nil && plain != plainCell(c.first.text):
@@ -236,19 +241,12 @@ func (c *extraColumn) expects(cell string) bool {
 	}
 }
 
-// mix objects to a column whose rows differ in their status or currency.
+// mix objects to a column whose rows differ in their status.
 func (c *extraColumn) mix() error {
-	what := "statuses"
-	switch {
-	case c.other == nil:
-		return nil
-	case c.holds == holdsStatuses:
-	case c.holds == holdsCurrencies:
-		what = "currencies"
-	default:
+	if c.other == nil {
 		return nil
 	}
-	return fmt.Errorf("the column %q has a mix of %s: %q in row %d, and %q in row %d", c.name, what, c.first.text, c.first.row, c.other.text, c.other.row)
+	return fmt.Errorf("the column %q has a mix of statuses: %q in row %d, and %q in row %d", c.name, c.first.text, c.first.row, c.other.text, c.other.row)
 }
 
 // err gives every column's objection, once all rows have been seen.

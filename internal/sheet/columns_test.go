@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 )
 
 func march10(entry.Account) (time.Time, error) {
@@ -54,10 +53,10 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"due / 令和9年5月25日", "due / R9.5.25", "due / 1-2 mai 2027", "due / 27 May 15", "due / mar. 1 juin 2027",
 			"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May", "Scadenza / subito / 15/05/2027",
 		},
-		"a mix of currencies": {"currency / JPY / EUR", "Ccy / usd /  / eur", "Währung / Euro / Franken"},
-		"a debit":             {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
-		"a mix of statuses":   {"status / approved / pending", "Payment Status / ok / "},
-		"holds its row back":  {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N", "status / Draft", "Date paid / 2027-03-01 / "},
+		"and not in EUR":     {"currency / JPY / EUR", "Ccy / usd /  / eur", "Währung / Euro / Franken"},
+		"a debit":            {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
+		"a mix of statuses":  {"status / approved / pending", "Payment Status / ok / "},
+		"holds its row back": {"status / Cancelled", "note /  / ON  HOLD!", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N", "status / Draft", "Date paid / 2027-03-01 / "},
 	} {
 		for _, column := range columns {
 			text, heading := withColumn(column)
@@ -127,7 +126,7 @@ func TestAWorkbooksColumnsAndFormatsStopItToo(t *testing.T) {
 		b.text("F3", "Pay date")
 		b.must(b.SetCellFormula(firstSheet, "F6", "DATE(2090,3,15)"))
 	}, `in row 6, the column "pay_date"`)
-	expectRefusal(t, func(b testBook) { b.format("D4", `"$"0.00`); b.format("D6", `0.00" €"`) }, "row 6: the amount is shown in €, but that of row 4 in $")
+	expectRefusal(t, func(b testBook) { b.format("D4", `"$"0.00`); b.format("D6", `0.00" €"`) }, "row 4: the amount is shown in $ and not in EUR")
 }
 
 func TestAccountsGetTheSameCare(t *testing.T) {
@@ -139,11 +138,11 @@ func TestAccountsGetTheSameCare(t *testing.T) {
 		"account,name,balance,tax\nmars:1,Dock 4, 12,5000.00,\n":                       "ambiguous",
 		"account,name,balance\nmars:1,A,1.00\nmars:2,B,2.00\nmars:3,Total owed,3.00\n": "it may be a total",
 	} {
-		if got, _, err := Accounts(strings.NewReader(text), network.Reference(), Options{}); got != nil || !strings.Contains(fmt.Sprint(err), want) {
+		if got, _, err := Accounts(strings.NewReader(text), inEuros(), Options{}); got != nil || !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, %v, want %q", text, got, err, want)
 		}
 	}
-	got, notes, err := Accounts(strings.NewReader(overdrawn), network.Reference(), Options{Ignore: []string{"DR/CR"}, Total: new(entry.Amount(1700_00))})
+	got, notes, err := Accounts(strings.NewReader(overdrawn), inEuros(), Options{Ignore: []string{"DR/CR"}, Total: new(entry.Amount(1700_00))})
 	if len(got) != 2 || !strings.Contains(fmt.Sprint(notes), "dr/cr") {
 		t.Errorf("got %v, %q, %v", got, notes, err)
 	}

@@ -17,7 +17,7 @@ var holderLayout = layout{columns: []string{"account", "-"}, required: 1, accoun
 
 // Holders reads the column account of a sheet, such as the one that opened those accounts. It passes over a Total row.
 func Holders(source io.Reader, n *network.Network) (holders []entry.Account, notes []string, _ error) {
-	t, err := findTable(source, "", holderLayout)
+	t, err := findTable(source, "", holderLayout, n.Currency)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -19,8 +19,6 @@ type Options struct {
 	Ignore []string
 	// Release, if set, dates every row of a sheet of payments. No row may then have another time.
 	Release ledger.ReleaseTime
-	// Currency, if set, is the only one that a pain.001 file may be in.
-	Currency string
 	// DebitNow lets a pain.001 file have execution dates that are still ahead. They become release times.
 	DebitNow bool
 	// Now gives the time at a payer's home. It is called once for each home that has dates to pay. The default is this machine's time.

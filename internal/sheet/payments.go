@@ -46,10 +46,10 @@ func Payments(source io.Reader, n *network.Network, o Options) (payments []Payme
 	} else if pain.IsXML(start) {
 		return readTransfers(buffered, n, o)
 	}
-	if o.Currency != "" || o.DebitNow {
-		return nil, nil, errors.New("--currency and --debit-now are only for a pain.001 file, and this is not one")
+	if o.DebitNow {
+		return nil, nil, errors.New("--debit-now is only for a pain.001 file, and this is not one")
 	}
-	t, notes, err := openTable(buffered, paymentLayout, o)
+	t, notes, err := openTable(buffered, paymentLayout, n.Currency, o)
 	if err == nil {
 		payments, err = readPayments(t, n, o.Release)
 	}

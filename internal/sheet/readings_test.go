@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 )
 
 // afterAccounts makes a sheet whose heading and rows end as given, with " / " between them.
@@ -29,7 +28,7 @@ func afterAccounts(text string) string {
 }
 
 func readWith(text string, o Options) ([]Payment, error) {
-	payments, _, err := Payments(strings.NewReader(text), network.Reference(), o)
+	payments, _, err := Payments(strings.NewReader(text), inEuros(), o)
 	return payments, err
 }
 

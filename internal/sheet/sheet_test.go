@@ -18,7 +18,7 @@ const (
 )
 
 func read(text string) ([]Payment, error) {
-	payments, _, err := Payments(strings.NewReader(text), network.Reference(), Options{})
+	payments, _, err := Payments(strings.NewReader(text), inEuros(), Options{})
 	return payments, err
 }
 
@@ -196,7 +196,7 @@ func TestNamesAreCheckedUnderAnyPlainHeading(t *testing.T) {
 		"payee": "Ada", "Name": "Ada", "Payee's name": "Ada", "Name of beneficiary": "Ada", "Account holder": "Ada", "Employee": "Ada", "PAYEE NAME:": "Ada",
 		"payee id": "", "payer name": "", "payment": "", "department": "",
 	} {
-		got, notes, err := Payments(strings.NewReader("reference,from,to,amount,"+heading+"\na,mars:1,mars:2,1.00,Ada\n"), network.Reference(), Options{Ignore: []string{"payee id", "payer name", "payment"}})
+		got, notes, err := Payments(strings.NewReader("reference,from,to,amount,"+heading+"\na,mars:1,mars:2,1.00,Ada\n"), inEuros(), Options{Ignore: []string{"payee id", "payer name", "payment"}})
 		if err != nil || got[0].PayeeName != want || strings.Contains(fmt.Sprint(notes), "no names are checked") != (want == "") {
 			t.Errorf("%s: got %+v, %q, %v", heading, got, notes, err)
 		}
@@ -223,7 +223,7 @@ func TestMangledReferencesAreRefused(t *testing.T) {
 }
 
 func TestAccounts(t *testing.T) {
-	got, _, err := Accounts(strings.NewReader("\ufeffOpening\r\nName;Account;Balance\r\nDepot;Luna:4;1.250,00\r\n;mars:1;0\r\nTotal;;1250\r\n"), network.Reference(), Options{})
+	got, _, err := Accounts(strings.NewReader("\ufeffOpening\r\nName;Account;Balance\r\nDepot;Luna:4;1.250,00\r\n;mars:1;0\r\nTotal;;1250\r\n"), inEuros(), Options{})
 	want := []network.Opening{{Account: entry.NewAccount(2, 4), Name: "Depot", Balance: 1250_00}, {Account: entry.NewAccount(3, 1)}}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %+v, %v", got, err)
@@ -234,7 +234,7 @@ func TestAccounts(t *testing.T) {
 		"account,balance,name\nmars:1,310,50\n":            "row 2: 310,50 is ambiguous",
 		"account,name,balance\nmars:1,A,1\nTotal,,2\n":     "row 3: the total is 2.00",
 	} {
-		if got, _, err := Accounts(strings.NewReader(text), network.Reference(), Options{}); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
+		if got, _, err := Accounts(strings.NewReader(text), inEuros(), Options{}); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q: got %v, %v, want %q", text, got, err, want)
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/xuri/excelize/v2"
-
-	"meridian.example/meridian/internal/base/network"
 )
 
 var whenLarge = excelize.ConditionalFormatOptions{Type: "cell", Criteria: ">", Value: "5"}
@@ -239,7 +237,7 @@ func TestAWorkbookThatFailsItsChecksumIsRefused(t *testing.T) {
 	}
 	good.must(w.Close())
 	for payee, damaged := range map[string]bool{"luna:2": false, "luna:3": true} {
-		got, _, err := Payments(strings.NewReader(strings.Replace(stored.String(), "luna:2", payee, 1)), network.Reference(), Options{})
+		got, _, err := Payments(strings.NewReader(strings.Replace(stored.String(), "luna:2", payee, 1)), inEuros(), Options{})
 		if (err != nil && strings.Contains(err.Error(), "the workbook is damaged")) != damaged || (got == nil) != damaged {
 			t.Errorf("%s: got %v, %v", payee, got, err)
 		}
@@ -257,7 +255,7 @@ func TestNoWorksheetOfPaymentsIsPassedOver(t *testing.T) {
 	})
 	b := payroll(t)
 	b.fill("Notes", []any{"Ask Ada"})
-	if _, notes, err := Payments(b.saved(), network.Reference(), Options{}); err != nil || len(notes) != 1 || !strings.Contains(notes[0], `"Sheet1"`) {
+	if _, notes, err := Payments(b.saved(), inEuros(), Options{}); err != nil || len(notes) != 1 || !strings.Contains(notes[0], `"Sheet1"`) {
 		t.Errorf("got %q, %v", notes, err)
 	}
 }

@@ -14,9 +14,7 @@ func TestOnlyACurrencyMayStandBesideAnAmount(t *testing.T) {
 		expectRefusal(t, func(b testBook) { b.format("D6", code) }, "row 6: the amount is shown as")
 		expectRefusal(t, func(b testBook) { b.conditionalFormat("D6", code) }, `row 6: "amount" has a format, or a conditional format`)
 	}
-	for _, code := range []string{`[>=100000]##\,##\,##0.00;##,##0.00`, `0.00" EUR"`, `"US$"0.00`, `0.00" zł"`, `0"円"`, `"S/ "0.00`, `[$S/.-280A]\ 0.00`, `"Ksh"0.00`, `"Php"0.00`, `0.00" kn"`, `"RD$"0.00`, `0.00" د.إ."`, `"Fr. "0".–"`} {
-		expectPayroll(t, code, func(b testBook) { b.format("D6", code) })
-	}
+	expectPayroll(t, "groups as in India", func(b testBook) { b.format("D6", `[>=100000]##\,##\,##0.00;##,##0.00`) })
 }
 
 func TestAReferenceThatBecameADateIsRefusedInAnyLanguage(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"unicode"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/sheet/xlsx"
 )
 
@@ -76,8 +77,8 @@ const (
 )
 
 // openTable finds the table in a file. Its notes say how other columns than the layout's are taken.
-func openTable(source io.Reader, l layout, o Options) (t *table, notes []string, err error) {
-	if t, err = findTable(source, o.Worksheet, l); err != nil {
+func openTable(source io.Reader, l layout, currency network.Currency, o Options) (t *table, notes []string, err error) {
+	if t, err = findTable(source, o.Worksheet, l, currency); err != nil {
 		return nil, nil, err
 	}
 	if t.worksheet != "" {
@@ -97,7 +98,7 @@ func openTable(source io.Reader, l layout, o Options) (t *table, notes []string,
 		}
 	}
 	t.options = o
-	t.extras, err = watchExtraColumns(&t.header, o)
+	t.extras, err = watchExtraColumns(&t.header, currency, o)
 	return t, notes, err
 }
 
@@ -114,11 +115,11 @@ func (t *table) confirm() error {
 	return t.totals.control(t.options, &t.doubts, t.settled)
 }
 
-func findTable(source io.Reader, worksheet string, l layout) (*table, error) {
+func findTable(source io.Reader, worksheet string, l layout, currency network.Currency) (*table, error) {
 	buffered := bufio.NewReader(source)
 	switch start, _ := buffered.Peek(len(zipSignature)); { // the next read reports any error
 	case string(start) == zipSignature:
-		return openWorkbook(buffered, worksheet, l)
+		return openWorkbook(buffered, worksheet, l, currency)
 	case string(start) == compoundSignature:
 		return nil, errors.New("it is an old .xls workbook, or has a password; save it as .xlsx with no password")
 	case worksheet != "":

@@ -16,12 +16,12 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 	if o.Worksheet != "" || o.Ignore != nil || o.Release != 0 {
 		return nil, nil, errors.New("a pain.001 file has its own dates and no columns, so leave out --release-at, --worksheet and --ignore-column")
 	}
-	now, currency, dated := o.clocks(), o.Currency, 0
+	now, dated := o.clocks(), 0
 	var sums totals
 	problems := &Problems{unit: "line"}
 	pain.Read(source, func(t pain.Transfer) error {
-		if currency = cmp.Or(currency, t.Currency); t.Currency != currency {
-			return fmt.Errorf("it is in %s and not in %s, and the ledger has one currency", t.Currency, currency)
+		if t.Currency != n.Currency.Code() {
+			return fmt.Errorf("it is %w", n.Currency.Refuse(t.Currency))
 		}
 		p, err := transferRow(n, t, now)
 		if p.Release != 0 {
@@ -43,9 +43,6 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 	}
 	if len(payments) == 0 {
 		return nil, nil, errors.New("it has no payments")
-	}
-	if o.Currency == "" {
-		notes = append(notes, fmt.Sprintf("The amounts are in %s, which is taken for the ledger's currency. --currency CODE checks that.", currency))
 	}
 	if dated > 0 {
 		notes = append(notes, fmt.Sprintf("Payments whose execution date is ahead are debited now, and can be spent from that date: %d of %d.", dated, len(payments)))

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 )
 
 // painFile is the example with some texts replaced.
@@ -122,8 +121,8 @@ func TestABadPain001GetsItsLineAndCause(t *testing.T) {
 			t.Fatalf("its first %d bytes gave %v", size, got)
 		}
 	}
-	for want, o := range map[string]Options{"not in CHF": {Currency: "CHF"}, "the total that you gave": {Total: new(entry.Amount(20_00))}, "its own dates": {Release: 1}} {
-		if _, _, err := Payments(strings.NewReader(whole), network.Reference(), o); err == nil || !strings.Contains(err.Error(), want) {
+	for want, o := range map[string]Options{"the total that you gave": {Total: new(entry.Amount(20_00))}, "its own dates": {Release: 1}} {
+		if _, _, err := Payments(strings.NewReader(whole), inEuros(), o); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -132,7 +131,7 @@ func TestABadPain001GetsItsLineAndCause(t *testing.T) {
 func TestAnExecutionDateHoldsMoneyBackOnlyWhileItIsAhead(t *testing.T) {
 	due := time.Date(2031, 3, 30, 22, 0, 0, 0, time.UTC)
 	for now, want := range map[time.Time]Payment{due.Add(-time.Second): {Release: releaseAt(due)}, due: {PastRelease: releaseAt(due)}} {
-		got, _, err := Payments(strings.NewReader(painFile(t, "1999-01-01", "2031-03-31+02:00")), network.Reference(), Options{DebitNow: true, Now: func(entry.Account) (time.Time, error) { return now, nil }})
+		got, _, err := Payments(strings.NewReader(painFile(t, "1999-01-01", "2031-03-31+02:00")), inEuros(), Options{DebitNow: true, Now: func(entry.Account) (time.Time, error) { return now, nil }})
 		if err != nil || got[0].Release != want.Release || got[0].PastRelease != want.PastRelease {
 			t.Errorf("at %v: got %+v, %v", now, got, err)
 		}

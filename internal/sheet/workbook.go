@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"meridian.example/meridian/internal/base/delimited"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/sheet/xlsx"
 )
@@ -22,16 +23,18 @@ import (
 type worksheet struct {
 	header
 	xlsx.Worksheet
-	currency cellAt // the first that an amount is shown with
+	currency network.Currency
+	// ownSign is the last sign that was found to be the currency's.
+	ownSign string
 }
 
 // openWorkbook gives the visible worksheet that is wanted, or else the only one that looks like the table.
-func openWorkbook(source io.Reader, wanted string, l layout) (*table, error) {
+func openWorkbook(source io.Reader, wanted string, l layout, currency network.Currency) (*table, error) {
 	book, err := xlsx.Open(source)
 	if err != nil {
 		return nil, fmt.Errorf("it can't be read as an .xlsx workbook (%w); save it again as .xlsx", err)
 	}
-	var w worksheet
+	w := worksheet{currency: currency}
 	var closest *headerSearch
 	var names, candidates []string
 	for _, sheet := range book.Visible {
@@ -152,10 +155,10 @@ func (w *worksheet) records(yield func(record) bool) {
 			}
 		case r.err == nil && delimited.Trim(row.Text):
 			if r.cells = row.Text; row.Cells[w.amount].Number != "" && place < len(r.cells) {
-				shown := r.cells[place]
-				if r.cells[place], r.err = storedAmount(row.Cells[w.amount], shown); r.err == nil && !isNothing(r.cells[place]) {
-					r.err = w.checkCurrency(r.row, shown)
-				}
+				r.cells[place], r.err = storedAmount(row.Cells[w.amount], r.cells[place])
+			}
+			if r.err == nil && place >= 0 && place < len(r.cells) && !isNothing(r.cells[place]) {
+				r.err = w.checkCurrency(row.Cells[w.amount].Currencies)
 			}
 		}
 		if !yield(r) {
@@ -164,15 +167,13 @@ func (w *worksheet) records(yield func(record) bool) {
 	}
 }
 
-// checkCurrency refuses an amount whose format shows another currency than an earlier row's does.
-func (w *worksheet) checkCurrency(row int, shown string) error {
-	before, after, _ := strings.Cut(shown, shownNumber.FindString(shown))
-	switch currency := strings.Trim(before+after, " \u00a0.,'-–—()"); {
-	case currency == "" || !xlsx.OnlyCurrency(currency, ""):
-	case w.currency.text == "":
-		w.currency = cellAt{row, currency}
-	case currency != w.currency.text:
-		return fmt.Errorf("the amount is shown in %s, but that of row %d in %s; the ledger has one currency, so convert the amounts and give the column one format", currency, w.currency.row, w.currency.text)
+// checkCurrency refuses an amount whose formats show a sign that can't be the network's currency.
+func (w *worksheet) checkCurrency(signs []string) error {
+	for _, sign := range signs {
+		if sign != w.ownSign && !xlsx.MayDenote(sign, w.currency.Code()) {
+			return fmt.Errorf("the amount is shown %w. If the sign is only a matter of format, format the column as a plain number", w.currency.Refuse(sign))
+		}
+		w.ownSign = sign
 	}
 	return nil
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/xuri/excelize/v2"
-
-	"meridian.example/meridian/internal/base/network"
 )
 
 func TestAPayDateIsJudgedByTheDayThatItsCellStores(t *testing.T) {
@@ -42,7 +40,7 @@ func TestAPayDateIsJudgedByTheDayThatItsCellStores(t *testing.T) {
 			b.text("F3", "pay_date")
 			b.number("F6", fmt.Sprint(day))
 			c.show(b, day)
-			got, _, err := Payments(b.saved(), network.Reference(), Options{Now: march10})
+			got, _, err := Payments(b.saved(), inEuros(), Options{Now: march10})
 			if pays := hasCome && !c.unread; pays && len(got) != 2 || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), "pay_date")) {
 				t.Errorf("%s, day %d: got %d payments, %v", name, day, len(got), err)
 			}
@@ -77,7 +75,7 @@ func TestAPayDateMustHaveComeAsItIsShownToo(t *testing.T) {
 		b.text("F3", "period_end")
 		b.text("G3", "pay_date")
 		fill(b)
-		if got, _, err := Payments(b.saved(), network.Reference(), Options{Now: march10}); got != nil || !strings.Contains(fmt.Sprint(err), "pay_date") {
+		if got, _, err := Payments(b.saved(), inEuros(), Options{Now: march10}); got != nil || !strings.Contains(fmt.Sprint(err), "pay_date") {
 			t.Errorf("%s: got %d payments, %v", name, len(got), err)
 		}
 	}
@@ -88,8 +86,8 @@ func TestAMergedCellCountsInEveryRowThatItCovers(t *testing.T) {
 		{"dr/cr", "DR", "G5:G6", "a debit"},
 		{"dr/cr", "DR", "F6:G6", "a debit"},
 		{"debit", "8.00", "G5:G6", "a debit"},
-		{"currency", "JPY", "G5:G6", "a mix of currencies"},
-		{"currency", "JPY", "F5:G6", "a mix of currencies"},
+		{"currency", "JPY", "G5:G6", "and not in EUR"},
+		{"currency", "JPY", "F5:G6", "and not in EUR"},
 		{"remark", "ask Ann first", "G5:G6", "not understood"},
 		{"tax", "wait", "G5:G6", "not understood"},
 		{"project", "cancelled", "G5:G6", "holds its row back"},
@@ -111,7 +109,7 @@ func TestAMergedCellCountsInEveryRowThatItCovers(t *testing.T) {
 		first, _, _ := strings.Cut(c.cells, ":")
 		b.text(first, c.text)
 		b.merge(c.cells)
-		got, _, err := Payments(b.saved(), network.Reference(), Options{})
+		got, _, err := Payments(b.saved(), inEuros(), Options{})
 		if pays := c.want == ""; pays && len(got) != 2 || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), c.want)) {
 			t.Errorf("%+v: got %d payments, %v", c, len(got), err)
 		}
@@ -132,7 +130,7 @@ func TestACellThatIsReadIsNotEmptyForBeingMergedFromTheLeft(t *testing.T) {
 	b := newBook(t)
 	b.fill(firstSheet, []any{"Account", "Department", "Name", "Balance"}, []any{"luna:4", "Depot", nil, 5})
 	b.merge("B2:C2")
-	if got, _, err := Accounts(b.saved(), network.Reference(), Options{}); !strings.Contains(fmt.Sprint(err), `row 2: "name" is covered by a merged cell`) {
+	if got, _, err := Accounts(b.saved(), inEuros(), Options{}); !strings.Contains(fmt.Sprint(err), `row 2: "name" is covered by a merged cell`) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
@@ -158,7 +156,7 @@ func TestACountOfDaysMustHaveComeAsItsWorkbookCounts(t *testing.T) {
 			b.must(b.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: &c.from1904}))
 			b.text("F3", "pay_date")
 			fill(b, c.count)
-			got, _, err := Payments(b.saved(), network.Reference(), Options{Now: march10})
+			got, _, err := Payments(b.saved(), inEuros(), Options{Now: march10})
 			if c.pays && len(got) != 2 || !c.pays && (got != nil || !strings.Contains(fmt.Sprint(err), `ahead: "2027-03-25"`)) {
 				t.Errorf("%s, %+v: got %d payments, %v", name, c, len(got), err)
 			}
@@ -171,7 +169,7 @@ func TestARowIsNotSpareIfItsPayeeIsMergedDownBesideItsOwnReference(t *testing.T)
 		b := newBook(t)
 		b.fill(firstSheet, []any{"reference", "from", "to", "amount", "memo"}, []any{"e1", "earth-1:1", "luna:4", 5, "March"}, []any{reference, nil, nil, nil, "April"})
 		b.edit("</sheetData>", `</sheetData><mergeCells><mergeCell ref="C2:C3"/><mergeCell ref="D2:D3"/></mergeCells>`)
-		got, _, err := Payments(b.saved(), network.Reference(), Options{})
+		got, _, err := Payments(b.saved(), inEuros(), Options{})
 		if pays := reference == ""; pays && len(got) != 1 || !pays && !strings.Contains(fmt.Sprint(err), `row 3: "to" is covered by a merged cell`) {
 			t.Errorf("reference %q: got %d payments, %v", reference, len(got), err)
 		}

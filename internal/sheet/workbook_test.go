@@ -118,7 +118,7 @@ func expectPayroll(t *testing.T, name string, change func(testBook)) {
 	want[0].Row, want[1].Row = 4, 6
 	b := payroll(t)
 	change(b)
-	if got, _, err := Payments(b.saved(), network.Reference(), Options{}); !slices.Equal(got, want) {
+	if got, _, err := Payments(b.saved(), inEuros(), Options{}); !slices.Equal(got, want) {
 		t.Errorf("%s: got %+v, %v", name, got, err)
 	}
 }
@@ -127,7 +127,7 @@ func expectRefusal(t *testing.T, change func(testBook), want string) {
 	t.Helper()
 	b := payroll(t)
 	change(b)
-	if got, _, err := Payments(b.saved(), network.Reference(), Options{}); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
+	if got, _, err := Payments(b.saved(), inEuros(), Options{}); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
 		t.Errorf("got %v, %v, want %s", got, err, want)
 	}
 }
@@ -136,8 +136,8 @@ func TestAWorkbookReadsLikeItsCSV(t *testing.T) {
 	for name, change := range map[string]func(testBook){
 		"as it is":                func(testBook) {},
 		"currency":                func(b testBook) { b.format("D4", `#,##0.00\ "€"`) },
-		"accounting":              func(b testBook) { b.format("D4", `_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)`) },
-		"a currency with a point": func(b testBook) { b.format("D4", `"Rs."#,##0.00`) },
+		"accounting":              func(b testBook) { b.format("D4", `_("€"* #,##0.00_);_("€"* \(#,##0.00\);_("€"* "-"??_);_(@_)`) },
+		"a currency with a point": func(b testBook) { b.format("D4", `"Euro."#,##0.00`) },
 		"whole":                   func(b testBook) { b.format("D6", "#,##0") },
 		"three decimals":          func(b testBook) { b.format("D6", "0.000") },
 		"scientific":              func(b testBook) { b.format("D6", "0.00E+00") },
@@ -218,11 +218,11 @@ func TestAWorksheetIsChosenByName(t *testing.T) {
 	}
 	b.must(b.SetSheetVisible("May", false))
 	b.edit(`name="April"`, `name="`+long+`"`)
-	if got, _, err := Payments(b.saved(), network.Reference(), Options{Worksheet: strings.ToLower(long)}); len(got) != 1 || got[0].Amount != 7 {
+	if got, _, err := Payments(b.saved(), inEuros(), Options{Worksheet: strings.ToLower(long)}); len(got) != 1 || got[0].Amount != 7 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	for name, want := range map[string]string{"": long + `"] all have`, "May": `shows no worksheet "May"`} {
-		if _, _, err := Payments(b.saved(), network.Reference(), Options{Worksheet: name}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, _, err := Payments(b.saved(), inEuros(), Options{Worksheet: name}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v", name, err)
 		}
 	}
@@ -235,7 +235,7 @@ func TestNumbersAreReadHoweverTheyAreStored(t *testing.T) {
 			if b.number("D4", digits); code != "" {
 				b.format("D4", code)
 			}
-			if got, _, err := Payments(b.saved(), network.Reference(), Options{}); err != nil || got[0].Amount != want {
+			if got, _, err := Payments(b.saved(), inEuros(), Options{}); err != nil || got[0].Amount != want {
 				t.Errorf("%s as %q: got %+v, %v", digits, code, got, err)
 			}
 		}
@@ -246,11 +246,11 @@ func TestAccountsInAWorkbook(t *testing.T) {
 	b := newBook(t)
 	b.fill(firstSheet, []any{"Account", "Name", "Balance"}, []any{"luna:4", "Depot", 1250.1}, []any{"mars:1", nil, 0}, []any{nil, nil, 0}, []any{"Total", nil, 1250.1})
 	b.format("C3", `#,##0.00;(#,##0.00);"-"`)
-	got, _, err := Accounts(b.saved(), network.Reference(), Options{})
+	got, _, err := Accounts(b.saved(), inEuros(), Options{})
 	if want := []network.Opening{{Account: entry.NewAccount(2, 4), Name: "Depot", Balance: 1250_10}, {Account: entry.NewAccount(3, 1)}}; !slices.Equal(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if holders, _, err := Holders(b.saved(), network.Reference()); !slices.Equal(holders, []entry.Account{entry.NewAccount(2, 4), entry.NewAccount(3, 1)}) {
+	if holders, _, err := Holders(b.saved(), inEuros()); !slices.Equal(holders, []entry.Account{entry.NewAccount(2, 4), entry.NewAccount(3, 1)}) {
 		t.Errorf("the holders are %v, %v", holders, err)
 	}
 }
@@ -266,7 +266,7 @@ func BenchmarkWorkbook(b *testing.B) {
 	book.must(cmp.Or(err, book.SetColStyle(firstSheet, "D", style)))
 	file := book.saved().Bytes()
 	for b.Loop() {
-		_, _, err := Payments(bytes.NewReader(file), network.Reference(), Options{})
+		_, _, err := Payments(bytes.NewReader(file), inEuros(), Options{})
 		book.must(err)
 	}
 	b.ReportMetric(float64(b.N)*rows/b.Elapsed().Seconds(), "rows/s")

@@ -30,6 +30,9 @@ func (n *Network) Check() error {
 	if n.Format != 0 && (n.Format < 5 || n.Format > 255) {
 		return fmt.Errorf("format is %d; keep what init wrote, which is 5 or more, and leave it out of an older network's file", n.Format)
 	}
+	if err := n.Currency.check(); err != nil {
+		return err
+	}
 	if len(n.Outposts) == 0 || len(n.Outposts) > entry.MaxOutposts {
 		return fmt.Errorf("there are %d outposts; a network has 1 to %d", len(n.Outposts), entry.MaxOutposts)
 	}

@@ -20,6 +20,7 @@ var forms = map[string]string{
 	"version":  "a whole number without quotes",
 	"format":   "a whole number without quotes",
 	"id":       "text in quotes",
+	"currency": `a code in quotes, such as "EUR"`,
 	"speed":    "a number without quotes, such as 60",
 	"genesis":  "a time such as 2027-01-01T00:00:00Z",
 	"emulator": "a table that starts with [emulator]",

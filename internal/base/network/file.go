@@ -21,6 +21,7 @@ type networkFile struct {
 	Speed    *float64      `toml:"speed"`
 	Genesis  *time.Time    `toml:"genesis,omitempty"`
 	Format   int           `toml:"format,omitempty"`
+	Currency string        `toml:"currency,omitempty"`
 	Emulator *emulatorFile `toml:"emulator,omitempty"`
 	Outposts []outpostFile `toml:"outpost"`
 	Links    []linkFile    `toml:"link,omitempty"`
@@ -117,7 +118,7 @@ func parse(data []byte, strict bool) (*Network, error) {
 }
 
 func (f *networkFile) network() (*Network, error) {
-	n := &Network{ID: f.ID, Speed: f.speed(), Format: f.Format}
+	n := &Network{ID: f.ID, Speed: f.speed(), Format: f.Format, Currency: Currency(f.Currency)}
 	if f.Genesis != nil {
 		n.Genesis = f.Genesis.UTC()
 	}
@@ -210,7 +211,7 @@ func (f linkFile) links(n *Network) ([]Link, error) {
 
 // Marshal writes the text that Parse reads.
 func (n *Network) Marshal() ([]byte, error) {
-	f := networkFile{Version: fileVersion, ID: n.ID, Speed: &n.Speed, Format: n.Format}
+	f := networkFile{Version: fileVersion, ID: n.ID, Speed: &n.Speed, Format: n.Format, Currency: string(n.Currency)}
 	if !n.Genesis.IsZero() {
 		f.Genesis = &n.Genesis
 	}

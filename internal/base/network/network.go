@@ -36,6 +36,7 @@ type Network struct {
 	Speed    float64   // mission seconds in a wall second
 	Genesis  time.Time // the stamp of the opening balances; set by init
 	Format   int       // the format that every outpost has read since the genesis, or 0 before format 5; set by init
+	Currency Currency  // never changes once it is named
 	Outposts []Outpost // an index here is an entry.Outpost
 	Links    []Link
 	Emulator *Emulator // nil in production

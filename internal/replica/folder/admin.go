@@ -121,7 +121,7 @@ func (a *Admin) Openings() ([]network.Opening, error) {
 // EachOpening goes through the same accounts, without holding them in memory.
 func (a *Admin) EachOpening() network.Openings { return readOpenings(a.Dir) }
 
-// SetNetwork changes the admin folder's addresses, links, leads or speed. The
+// SetNetwork changes the admin folder's addresses, links, leads or speed, or names its currency. The
 // other folders get the change when they are written again.
 func (a *Admin) SetNetwork(n *network.Network) error {
 	if err := a.madeFor.check(n); err != nil {
@@ -130,11 +130,25 @@ func (a *Admin) SetNetwork(n *network.Network) error {
 	if err := checkRunnable(n); err != nil {
 		return err
 	}
+	n.Currency = cmp.Or(n.Currency, a.Network.Currency)
 	if err := WriteNetwork(a.Dir, n); err != nil {
 		return err
 	}
-	a.Network = n
-	return nil
+	if a.Network = n; n.Currency == a.madeFor.Currency {
+		return nil
+	}
+	return a.fixCurrency(n.Currency)
+}
+
+// fixCurrency keeps any later network file from naming another currency, here and in the folders that are written from here.
+func (a *Admin) fixCurrency(c network.Currency) error {
+	var secrets adminSecrets
+	path := filepath.Join(a.Dir, secretsFile)
+	if err := ReadTOML(path, &secrets); err != nil {
+		return err
+	}
+	secrets.Currency, a.madeFor.Currency = c, c
+	return WriteTOML(path, secrets)
 }
 
 // WriteReplica writes or rewrites all of a replica's folder but its data. With

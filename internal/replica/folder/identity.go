@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -45,10 +46,12 @@ type MadeFor struct {
 	Network string `toml:"network"`
 	// Roster is a copy of the ledger's, with each outpost's number of replicas. By it a process refuses a wrong file before it has any data.
 	Roster []string `toml:"roster,omitempty"`
+	// Currency is no part of the identity, since a network may name it long after its data and backups were marked.
+	Currency network.Currency `toml:"currency,omitempty"`
 }
 
 func madeFor(n *network.Network) MadeFor {
-	m := MadeFor{Network: identity(n)}
+	m := MadeFor{Network: identity(n), Currency: n.Currency}
 	for _, o := range n.Outposts {
 		m.Roster = append(m.Roster, fmt.Sprintf("%s/%d", o.Name, len(o.Replicas)))
 	}
@@ -67,6 +70,9 @@ func (m MadeFor) migrated() MadeFor {
 func (m MadeFor) check(n *network.Network) error {
 	if id, _ := splitIdentity(m.Network); id != identity(n) {
 		return fmt.Errorf("it is the wrong network file: the folder was made for [%s] and the file describes [%s]; the id, the genesis and the format never change", id, identity(n))
+	}
+	if m.Currency != "" && n.Currency != "" && n.Currency != m.Currency {
+		return fmt.Errorf("the network's currency is %s and never changes, but the file has %s", m.Currency, n.Currency)
 	}
 	var names, replicas []string
 	for _, member := range m.migrated().Roster {
@@ -101,5 +107,6 @@ func loadNetwork(dir string, m MadeFor) (*network.Network, error) {
 	if err := checkRunnable(n); err != nil {
 		return nil, fmt.Errorf("network file %s: %w", path, err)
 	}
+	n.Currency = cmp.Or(n.Currency, m.Currency) // the file may be older than the name
 	return n, nil
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -45,5 +46,31 @@ func TestAFolderOfAnEarlierReleaseKeepsItsNameAndGetsItsRoster(t *testing.T) {
 	swapped.Outposts[0], swapped.Outposts[1] = swapped.Outposts[1], swapped.Outposts[0]
 	if err := old.check(swapped); err == nil || !strings.Contains(err.Error(), "outpost 1 is earth-1, not earth-2") {
 		t.Errorf("a reordered file gave %v", err)
+	}
+}
+
+func TestACurrencyIsNamedOnceAndOutlastsAnOlderFile(t *testing.T) {
+	admin := create(t)
+	unnamed, owner := admin.Network, admin.load(network.Mars, 0).owner()
+	if err := errors.Join(admin.SetNetwork(must(unnamed.WithCurrency("EUR"))), admin.WriteAll()); err != nil {
+		t.Fatal(err)
+	}
+	dir := admin.load(network.Mars, 0).Dir
+	if err := errors.Join(WriteNetwork(admin.Dir, unnamed), WriteNetwork(dir, unnamed)); err != nil {
+		t.Fatal(err)
+	}
+	reloaded, r := must(LoadAdmin(admin.Dir)), admin.load(network.Mars, 0)
+	if reloaded.Network.Currency != "EUR" || r.Network.Currency != "EUR" || r.owner() != owner {
+		t.Errorf("the admin folder is in %q, and the replica of %v in %q", reloaded.Network.Currency, r.owner(), r.Network.Currency)
+	}
+	dollars := must(unnamed.WithCurrency("USD"))
+	if err := WriteNetwork(dir, dollars); err != nil {
+		t.Fatal(err)
+	}
+	_, atReplica := r.RereadNetwork()
+	for _, err := range []error{reloaded.SetNetwork(dollars), atReplica} {
+		if err == nil || !strings.Contains(err.Error(), "is EUR and never changes") {
+			t.Errorf("a file in dollars gave %v", err)
+		}
 	}
 }

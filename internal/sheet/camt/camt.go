@@ -20,9 +20,6 @@ import (
 
 const namespace = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"
 
-// NoCurrency is the code of ISO 4217 for a currency that has none.
-const NoCurrency = "XXX"
-
 // Options is what all of a document's statements share.
 type Options struct {
 	// Network is the network's id, which goes into each statement's.

@@ -15,6 +15,7 @@ import (
 	"unicode/utf8"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 )
 
@@ -150,18 +151,13 @@ func reference(p *part) (string, error) {
 	return "", mistakef(p.get("PmtId/EndToEndId").line, "its EndToEndId is not provided, so nothing would keep it from being paid twice; give it an EndToEndId or an InstrId of its own")
 }
 
-var currencyCode = regexp.MustCompile(`^[A-Z]{3}$`)
-
-// IsCurrency reports whether a code has the form of ISO 4217.
-func IsCurrency(code string) bool { return currencyCode.MatchString(code) }
-
 func amount(p *part) (entry.Amount, error) {
 	stated := p.get(amountField)
 	a, err := decimal(stated, "InstdAmt")
 	switch {
 	case !stated.given:
 		return 0, mistakef(p.line, "it has no %s; the ledger changes no money, so an EqvtAmt won't do", amountField)
-	case !IsCurrency(stated.currency):
+	case !network.IsCurrencyCode(stated.currency):
 		return 0, mistakef(stated.line, `InstdAmt needs a currency, such as Ccy="EUR"`)
 	case err == nil && a == 0:
 		return 0, mistakef(stated.line, "the amount is zero; correct it, or take the payment out")

@@ -24,6 +24,8 @@ type Cell struct {
 	Unclear error
 	// Restyled says why a number's text may differ from the one shown, though only in a way that leaves a sum of money the same.
 	Restyled error
+	// Currencies has the signs and codes that its formats may show beside it.
+	Currencies []string
 	// Spaced says that the library has put the format's spaces wrongly. Unless the cell is Unclear, it shows the number that is stored.
 	Spaced bool
 	Date   bool // the number is shown as a date or a time

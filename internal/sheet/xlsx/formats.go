@@ -15,6 +15,7 @@ type format struct {
 	sections []section // for positive numbers, negative ones, zero and text, unless there are conditions
 	// conditional says that the number chooses among the sections by conditions, which the library ignores.
 	conditional bool
+	builtIn     bool
 	unapplied   bool // by the library, which gives the bare number
 }
 
@@ -37,6 +38,8 @@ type section struct {
 	// before and after are the literals around the skeleton, and within those inside it.
 	before, within, after string
 	mayShowZone           bool
+	// currencies has the signs among those literals. A built-in format has none, since it shows each reader's own.
+	currencies []string
 }
 
 // builtInFormats are the same in every language, apart from their currency and the names of months.
@@ -69,7 +72,7 @@ func (n numberFormat) parse() format {
 	} else if !known {
 		return format{sections: []section{{}}}
 	}
-	f := format{unapplied: n.Code == "" && n.ID >= 5 && n.ID <= 8}
+	f := format{builtIn: n.Code == "", unapplied: n.Code == "" && n.ID >= 5 && n.ID <= 8}
 	tokens := formatToken.FindAllString(code, -1)
 	for {
 		end := slices.Index(tokens, ";")
@@ -131,6 +134,9 @@ func (f *format) add(tokens []string) {
 	}
 	f.unapplied = f.unapplied || strings.HasPrefix(s.skeleton, "##") && strings.Contains(s.skeleton, "e+") // engineers' notation
 	s.mayShowZone = mayBeZone(added)
+	if !f.builtIn {
+		s.currencies = slices.DeleteFunc(marks(s.before, s.after), func(mark string) bool { return meanings(mark) == "" })
+	}
 	f.sections = append(f.sections, s)
 }
 
@@ -211,7 +217,7 @@ func (f *format) sectionsFor(c *Cell) []section {
 // compare notes in a cell how a format may show it otherwise than the library, whose text goes by the section own.
 func (f *format) compare(c *Cell, own section) {
 	for _, s := range f.sectionsFor(c) {
-		c.Zoned = c.Zoned || s.mayShowZone
+		c.Zoned, c.Currencies = c.Zoned || s.mayShowZone, append(c.Currencies, s.currencies...)
 		asStored := s.kind == generalSection || s.kind == textSection // the library drops the literals around these
 		switch {
 		case c.Number == "":

@@ -901,6 +901,8 @@ class Location:
     emulated: bool = False
     decimals: int = 0
     """The currency's decimals: with 2, an amount of 1250 minor units is 12.50."""
+    currency: str = ""
+    """The currency's code in ISO 4217, such as EUR. It is empty if the network has not named one, or while outposts disagree."""
     genesis: Timestamp | None = None
     """When the network was founded. An entry with this date is in doubt, unless it is an opening balance."""
     crowded: bool = False
