@@ -104,6 +104,14 @@ const (
 	ReasonInternal    = "internal"
 )
 
+// ReasonPayeeInDoubt means that the payee's outpost is being restored, and may or may not keep the account.
+// The request had no effect, and can be sent again with its key.
+const ReasonPayeeInDoubt = "payee_in_doubt"
+
+// PutOff reports whether a reason says that a request can't be decided yet, and has left its key unused.
+// A batch's row gets such a reason as "invalid", and a call of its own as "unavailable".
+func PutOff(reason string) bool { return reason == ReasonClockInDoubt || reason == ReasonPayeeInDoubt }
+
 // Reasons that are errors in the request.
 const (
 	ReasonKeyReused    = "key_reused"

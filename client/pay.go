@@ -37,6 +37,9 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 		case queue <- p:
 			queue = nil
 		case <-p.done:
+			if api.PutOff(Reason(p.err)) { // it is tried again alone, so that the rest of its batch needn't wait
+				return c.LedgerClient.Pay(ctx, payment)
+			}
 			return p.answer, p.err
 		case <-ctx.Done():
 		case <-c.ctx.Done():
@@ -98,6 +101,8 @@ func (c *Client) send(batch []*pendingPayment) {
 		case err != nil && (ctx.Err() != nil || p.ctx.Err() != nil): // its caller is leaving, and knows why
 		case err != nil:
 			p.finish(nil, err)
+		case api.PutOff(response.Answers[i].Reason):
+			p.finish(nil, &Error{Outcome: api.OutcomeUnavailable, Reason: response.Answers[i].Reason, Message: response.Answers[i].Message})
 		case response.Answers[i].Outcome == api.OutcomeInvalid:
 			a := response.Answers[i]
 			p.finish(nil, &Error{Outcome: a.Outcome, Reason: a.Reason, Message: a.Message, Matches: a.Matches, DuplicateOf: a.DuplicateOf, FirstAnswer: a.FirstAnswer})

@@ -109,6 +109,7 @@ var advice = map[ledger.Reason]string{
 	ledger.ReleaseInPast:     "the release time has passed, by the outpost's clock; give a later one, or none to pay at once",
 	ledger.ReleaseTooFar:     "the release time is over five years ahead",
 	request.ClockInDoubt:     "the outpost's clock may be behind, so it can't count a wait or tell whether a hold has expired until it hears another outpost or an operator runs `meridian clock accept`; a dated payment can give a time instead",
+	request.PayeeInDoubt:     "the payee's outpost is being restored, and whether it has that account is not known yet; send this again with the same key once the restore is over",
 	request.Cancelled:        "the key was cancelled, so it pays nothing",
 	request.UnknownHold:      "this outpost has no such hold",
 	request.HoldEnded:        "the hold has been captured or released already",

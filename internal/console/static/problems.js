@@ -5,6 +5,7 @@ import { sentence, span } from "./words.js";
 const REASONS = {
   insufficient_funds: "The account has too little available. Incoming money counts only once it can be spent.",
   unknown_payee: "No such account is known here, so check its number. A new account at another outpost takes a while to be known.",
+  payee_in_doubt: "The payee's outpost is being repaired, so that account can't be confirmed yet. Try again later.",
   unknown_account: "There is no such account to pay from.",
   payee_name_mismatch: "That account belongs to someone with another name. Check the number and the name.",
   release_in_past: "The time from which the payee can spend it has passed. Choose a later one, in UTC, or none.",

@@ -39,11 +39,17 @@ func (a Answer) reach() Reach { return Reach{a.Final, a.Cleared, a.Arrived} }
 
 // The reasons that the checker has to understand.
 const (
-	reasonNoFunds   = "insufficient_funds"
-	reasonKeyReused = "key_reused"
-	// reasonClockInDoubt leaves its key unused.
+	reasonNoFunds      = "insufficient_funds"
+	reasonKeyReused    = "key_reused"
+	reasonUnknownPayee = "unknown_payee"
+	// These two leave the key unused.
 	reasonClockInDoubt = "clock_in_doubt"
+	reasonPayeeInDoubt = "payee_in_doubt"
 )
+
+func (a Answer) putOff() bool {
+	return a.Reason == reasonClockInDoubt || a.Reason == reasonPayeeInDoubt
+}
 
 // Accepted reports whether the request became an entry.
 func (a Answer) Accepted() bool { return a.Number != 0 }

@@ -149,7 +149,7 @@ func (c *Checker) settle(attempts []Attempt) {
 	var merged *Attempt
 	for _, t := range attempts {
 		switch {
-		case t.Reason == reasonKeyReused, t.Reason == reasonClockInDoubt, t.Cancels:
+		case t.Reason == reasonKeyReused, t.putOff(), t.Cancels:
 		case merged == nil:
 			merged = &t
 		case t.Fields != merged.Fields:
@@ -168,8 +168,8 @@ func (c *Checker) settle(attempts []Attempt) {
 		switch {
 		case t.Cancels && merged != nil && t.Number != merged.Number:
 			c.Fail(RuleCancel, "key %s was %v, but the answer to its cancellation was %v", t.Key, merged.Answer, t.Answer)
-		case t.Reason == reasonClockInDoubt && (t.Replayed || merged != nil && merged.Returned < t.Called):
-			c.Fail(RuleRetry, "key %s got clock_in_doubt, which only a new request can", t.Key)
+		case t.putOff() && (t.Replayed || merged != nil && merged.Returned < t.Called):
+			c.Fail(RuleRetry, "key %s got %s, which only a new request can", t.Key, t.Reason)
 		case t.Reason != reasonKeyReused:
 		case merged == nil || t.Fields == merged.Fields:
 			c.Fail(RuleRetry, "key %s was said to be reused, but no other request was recorded under it", t.Key)

@@ -75,6 +75,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 	for _, lives := range r.lives {
 		for _, l := range lives {
 			lr.checkKeys(l)
+			lr.checkKnownPayees(l)
 			lr.checkCancellations(l)
 			lr.checkVault(l)
 			lr.checkBatches(l)

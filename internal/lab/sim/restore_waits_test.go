@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
 )
 
 // journal/bugs/K40.md shows why the restore must hear every outpost.
@@ -23,8 +24,8 @@ func TestKnownIssueARestoreWaitsForADarkOutpost(t *testing.T) {
 	w.awaitServing(Far)
 }
 
-// Every outpost holds the opening, so the restore keeps it. journal/bugs/real-payee-refused-in-restore.md says why Near can't count on that.
-func TestKnownIssueAKeptAccountIsAnUnknownPayeeDuringARestore(t *testing.T) {
+// Every outpost holds the opening, so the restore keeps it. Near can't count on that until the restore is over.
+func TestAPaymentToAKeptAccountCanBeSentAgainAfterTheRestore(t *testing.T) {
 	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.Must(w.command(Far, ledger.Control{Lead: new(30 * time.Minute)})) // so that the opening is not final in time
@@ -40,10 +41,11 @@ func TestKnownIssueAKeptAccountIsAnUnknownPayeeDuringARestore(t *testing.T) {
 	w.restore(Far, nil, ledger.Restore{})
 	w.Await(time.Minute, "Near's promise", func() bool { return w.inspect(w.Leader(Near)).Summary().Answer.HasPromised() })
 	during := pay()
-	w.payUnchecked(Near, during)
+	first := w.payUnchecked(Near, during)
+	w.Require(first.Outcome == ledger.Invalid && first.Reason == request.PayeeInDoubt, "during the restore it gets %+v", first)
 	w.awaitServing(Far)
 	w.pass(3 * lightTime)
 	w.Require(w.payUnchecked(Near, pay()).Outcome == ledger.Accepted, "the account can't be paid after the restore")
 	retry := w.payUnchecked(Near, during)
-	knowntest.ExpectFailure(t, retry.Reason != ledger.UnknownPayee, "the payment that was sent during the restore has %+v", retry)
+	w.Require(retry.Outcome == ledger.Accepted, "the payment that was sent during the restore has %+v", retry)
 }

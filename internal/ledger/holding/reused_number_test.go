@@ -60,7 +60,52 @@ func TestNeitherACaptureNorAClosedAccountPaysTheNewHolderOfALostNumber(t *testin
 	}
 }
 
+var newPayee = Account(Mars, 99)
+
+// Earth is lost with Mars, which then gives a lost number to a stranger. Earth's last disk has a hold for the lost account, and
+// a payment to another lost account, at which Earth stops making entries again. So it makes fewer than its cut allows.
+func TestOnlyAHoldThatIsMadeAgainIsKeptFromTheNewHolderOfALostNumber(t *testing.T) {
+	const life = 7
+	all, mars := NewFoundedOutposts(t), NewFoundedOutposts(t)[Mars]
+	earth, otherPayee := all[Earth], Account(Mars, 98)
+	for _, id := range []entry.Account{newPayee, otherPayee} {
+		all[Mars].Request(ledger.Request{Kind: entry.Open, To: id, Memo: "A shop"})
+	}
+	all[Mars].Tick(time.Second)
+	earth.Tick(time.Minute)
+	earth.Hear(all[Mars])
+	earth.Commit(ledger.TailMark(), nil)
+	remade := entry.ID{Stream: Earth, Number: earth.Request(hold(visitor, newPayee, 5, Day)).Number, Incarnation: life}
+	Want(t, "the tail's payment", earth.Pay(visitor, otherPayee, 1).Outcome, ledger.Accepted)
+
+	c := &closing.Closing{ID: 2, Needs: make([]closing.Prefix, len(all))}
+	for _, s := range []entry.Outpost{Earth, Mars, Ceres} {
+		c.Needs[s].Count = AccountsEach
+		c.Cuts = append(c.Cuts, closing.Cut{Stream: s, Count: AccountsEach, Opens: life, Floor: entry.Stamp(earth.Clock)})
+	}
+	c.Cuts[Earth].Remade = 2
+	for _, o := range []*Outpost{earth, mars} {
+		Must(t, o.Control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
+		Must(t, o.Control(ledger.Control{Move: &closing.Move{Learn: c}}))
+	}
+	mars.Tick(2 * time.Minute)
+	Want(t, "the stranger's opening", mars.Request(ledger.Request{Kind: entry.Open, To: newPayee, Memo: "A stranger"}).Outcome, ledger.Accepted)
+	mars.Tick(time.Second)
+	earth.Tick(time.Hour)
+	earth.Hear(mars)
+	Want(t, "the entries that Earth has made again", earth.Count(Earth), AccountsEach+1)
+	earth.UntilSnapshot()
+	earth.Crash()
+
+	capture := func(id entry.ID) request.Reason {
+		return earth.Request(ledger.Request{Kind: request.Capture, From: visitor, To: newPayee, Amount: 5, Of: &id}).Reason
+	}
+	later := earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth)
+	Want(t, "why each capture was refused", [...]request.Reason{capture(remade), capture(later)}, [...]request.Reason{request.UnknownPayee, 0})
+}
+
 // Earth is lost with Mars. Its new life makes two entries of a last disk again, of which the second is a hold for the lost account.
+// No record says how many it has made, as in format 6.
 func TestAHoldThatIsMadeAgainPaysNoNewHolderOfALostNumber(t *testing.T) {
 	earth, capture := restoredWithMars(t, 2)
 	earth.Pay(visitor, Account(Earth, 2), 1)
@@ -68,14 +113,13 @@ func TestAHoldThatIsMadeAgainPaysNoNewHolderOfALostNumber(t *testing.T) {
 	Want(t, "why each capture was refused", [...]request.Reason{capture(remade), capture(later)}, [...]request.Reason{request.UnknownPayee, 0})
 }
 
-// Earth's last disk had one entry, which is not made again. See journal/bugs/real-payee-refused-in-restore.md.
-func TestKnownIssueANewHoldIsTakenForOneOfALastDisk(t *testing.T) {
-	earth, capture := restoredWithMars(t, 1)
-	refusal := capture(earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth))
-	knowntest.ExpectFailure(t, refusal != request.UnknownPayee, "the capture got %q", refusal)
+// Earth's last disk had one entry, which is not made again. Only Earth knows that, so reads go by what the closing allowed.
+// See journal/bugs/real-payee-refused-in-restore.md.
+func TestKnownIssueAReadTakesANewHoldForOneOfALastDisk(t *testing.T) {
+	earth, _ := restoredWithMars(t, 1)
+	row := earth.Row(Earth, earth.Request(hold(visitor, newPayee, 5, Day)).Number)
+	knowntest.ExpectFailure(t, !earth.NamesLostPayee(&row), "the payee's reads leave the hold out")
 }
-
-var newPayee = Account(Mars, 99)
 
 // restoredWithMars restores Earth, from a last disk with so many entries in its tail, and Mars, which then opens newPayee.
 func restoredWithMars(t *testing.T, tail entry.Number) (_ *Outpost, capture func(hold entry.ID) request.Reason) {

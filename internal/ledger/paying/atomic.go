@@ -42,7 +42,7 @@ func (ba *Applier) answerAtomic(b *request.LoggedBatch, answers []request.Answer
 			if err := ba.checkReference(b, i, &answers[i]); err != nil {
 				return verdict, err
 			}
-			ba.checkWait(&b.Rows[i], &answers[i])
+			ba.putOff(&b.Rows[i], &answers[i])
 		}
 		if verdict = ba.decide(b, answers); verdict.Outcome != request.Invalid {
 			ba.recordKey(b, verdict, answers)

@@ -230,7 +230,7 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	if err == nil {
 		err = ba.checkReference(b, i, a)
 	}
-	if ba.checkWait(o, a); err != nil || a.Outcome != 0 {
+	if ba.putOff(o, a); err != nil || a.Outcome != 0 {
 		return err
 	}
 	switch {

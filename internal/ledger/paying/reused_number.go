@@ -33,8 +33,14 @@ func (ba *Applier) openedAfter(payee entry.Account, named entry.Stamp) (bool, er
 	return ba.mayBeFromTail(n, ownCut)
 }
 
-// mayBeFromTail reports whether own entry n is among as many as a cut was to make again. Each of those can follow a cover.
+// mayBeFromTail reports whether own entry n may be one that a cut's incarnation made again. If no record of those is left, as after
+// a later restore from an older copy, it counts as many entries as the cut allowed. Each of them can follow a cover.
 func (ba *Applier) mayBeFromTail(n entry.Number, cut closing.Cut) (bool, error) {
+	for _, first := range ba.Recovery.FirstNew {
+		if first.Incarnation == cut.Opens {
+			return n < first.Number, nil
+		}
+	}
 	opensWith, err := ba.countAt(cut.Stream, cut.Floor)
 	if err != nil || n <= opensWith || n > opensWith+2*cut.Remade {
 		return n <= opensWith, err

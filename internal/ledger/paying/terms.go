@@ -20,19 +20,6 @@ func (ba *Applier) admit(r *request.Logged, tried entry.Amount) request.Reason {
 	return ba.Authorize(r)
 }
 
-// waitsInDoubt reports whether a request's wait would be counted from a clock that may be behind. The wait would then end early, when the clock catches up.
-// Such a clock can't tell whether a captured hold has expired either.
-func (ba *Applier) waitsInDoubt(r *request.Logged) bool {
-	return (r.Release.IsWait() || r.Kind == request.Capture) && ba.Own.InDoubt && ba.Format.Get() >= formats.V6
-}
-
-// checkWait turns such a request away, unless it has an answer already.
-func (ba *Applier) checkWait(r *request.Logged, a *request.Answer) {
-	if a.Outcome == 0 && ba.waitsInDoubt(r) {
-		a.Outcome, a.Reason = request.Invalid, request.ClockInDoubt
-	}
-}
-
 // AuthorizeAgain is Authorize for an entry that a restore makes again. That may forward a closed account's money, which no freeze stops.
 func (ba *Applier) AuthorizeAgain(r *request.Logged) request.Reason {
 	reason := ba.Authorize(r)

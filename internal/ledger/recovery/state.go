@@ -110,7 +110,13 @@ func (s *State) Frontier(o *order.State) (entry.Stamp, entry.Outpost) {
 
 // MayCut reports whether the closing under way may drop a stream's entry, given the last final stamp.
 func (s *State) MayCut(stream entry.Outpost, stamp, final entry.Stamp) bool {
-	return s.Closing.HasPromised() && s.Closing.Promised.Lives[stream] != 0 && stamp > max(s.Pinned, final)
+	return s.Restoring(stream) && stamp > max(s.Pinned, final)
+}
+
+// Restoring reports whether the closing under way is to cut a stream, which need not be in the roster.
+func (s *State) Restoring(stream entry.Outpost) bool {
+	lives := s.Closing.Promised.Lives
+	return s.Closing.HasPromised() && int(stream) < len(lives) && lives[stream] != 0
 }
 
 // UncheckedOf is how many of a stream's entries come from the backup, and are not confirmed by a peer.

@@ -143,6 +143,7 @@ var reasonNames = map[Reason]string{
 	SetByOperator:     "set_by_operator",
 	KeyInDoubt:        "key_in_doubt",
 	ClockInDoubt:      "clock_in_doubt",
+	PayeeInDoubt:      "payee_in_doubt",
 	KeyReused:         "key_reused",
 	WrongOutpost:      "wrong_outpost",
 	InvalidKey:        "invalid_key",

@@ -38,6 +38,9 @@ const (
 // KeyInDoubt is the Invalid answer to a Cancel whose key may have paid before a restore lost it. The key is used up all the same.
 const KeyInDoubt Reason = 96
 
+// PayeeInDoubt is the Invalid answer to a new request whose payee's opening a restore may or may not keep. The key stays unused.
+const PayeeInDoubt Reason = 105
+
 // Plain reports whether the request has the same fields as its entry.
 func (r *Request) Plain() bool { return r.Kind < entry.Hold }
 

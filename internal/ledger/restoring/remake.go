@@ -200,6 +200,9 @@ func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) erro
 		rc.Keys.Drops = slices.Concat(t.Drops, p.moves, recovery.Drops{p.move(p.last, len(t.Entries))})
 	}
 	rc.Log.Warn("the last disk's newest entries are settled", "entries", len(t.Entries), "kept", p.held, "made_again", r.Remade)
+	if rc.Format.Get() >= formats.V7 && !s.Marked { // after a mark, the other replicas may have made more
+		s.FirstNew = append(slices.Clip(s.FirstNew), s.Closings.Name(rc.Home, max(p.last, cut)+1))
+	}
 	s.Tail = nil
 	rc.ReopenUnclaimed()
 	return nil

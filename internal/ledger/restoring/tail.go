@@ -27,7 +27,7 @@ func (rc *Restorer) setTailAside() error {
 	s := &rc.State.TailState
 	first, numbered := s.FirstMarked, s.Numbered
 	rc.Mu.Lock()
-	*s = recovery.TailState{TailMarks: s.TailMarks, Tail: s.Tail}
+	*s = recovery.TailState{TailMarks: s.TailMarks, Tail: s.Tail, FirstNew: s.FirstNew}
 	rc.Mu.Unlock()
 	if first == 0 {
 		return nil

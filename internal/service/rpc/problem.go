@@ -37,6 +37,7 @@ var codes = map[string]connect.Code{
 	api.ReasonDiskFull:     connect.CodeUnavailable,
 	api.ReasonHalted:       connect.CodeUnavailable,
 	api.ReasonClockInDoubt: connect.CodeUnavailable,
+	api.ReasonPayeeInDoubt: connect.CodeUnavailable,
 	api.ReasonNotLeader:    connect.CodeUnavailable,
 	api.ReasonUnreachable:  connect.CodeUnavailable,
 	api.ReasonUnknown:      connect.CodeUnknown,

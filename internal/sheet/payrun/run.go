@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/sheet"
@@ -383,7 +384,9 @@ func (r *Run) byOutpost(rows []*Row, work func(batch []*Row) error) error {
 			for batch := range slices.Chunk(homes[home], api.MaxBatch) {
 				if err := work(batch); err != nil {
 					failures[home] = fmt.Errorf("%s: %w", r.Network.Name(home), err)
-					return
+					if client.Reason(err) != api.ReasonPayeeInDoubt { // a restore can take weeks, and concerns only some payees
+						return
+					}
 				}
 			}
 		})

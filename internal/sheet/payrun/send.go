@@ -69,7 +69,7 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 		if len(response.Answers) != len(rows) {
 			return errShort
 		}
-		stuck := clockInDoubt(response.Answers)
+		stuck := putOff(response.Answers)
 		if stuck != nil && s.atomic {
 			return stuck
 		}
@@ -89,10 +89,10 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 	return nil
 }
 
-// clockInDoubt gives an error if the outpost could not count a row's wait. That passes, as an outage does.
-func clockInDoubt(answers []*api.Answer) error {
+// putOff gives an error if the outpost could not decide a row yet. That passes, as an outage does.
+func putOff(answers []*api.Answer) error {
 	for _, a := range answers {
-		if a.Reason == api.ReasonClockInDoubt {
+		if api.PutOff(a.Reason) {
 			return &client.Error{Outcome: api.OutcomeUnavailable, Reason: a.Reason, Message: a.Message}
 		}
 	}
@@ -131,7 +131,7 @@ func (s *sender) take(row *Row, a *api.Answer) bool {
 		row.settle(New, a.Id, "", "")
 	case a.Reason == reasonBatchRefused || a.Reason == reasonInvalidBatch:
 		row.settle(Refused, "", reasonBatchRefused, batchRefused)
-	case a.Reason == api.ReasonClockInDoubt: // it stays unsettled
+	case api.PutOff(a.Reason): // it stays unsettled
 	case answersInDoubt(a):
 		row.settle(Unsettled, "", ReasonInDoubt, unconfirmedRefusal)
 		return false
