@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/dating"
-	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -112,8 +111,7 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	}
 	releases.forget(page.TakenBack)
 	home, final, seen := id.Home(), place.final, place.seen
-	// Earlier releases read no cursor that has unfiled credits.
-	followsUnfiled := home != qs.Home && qs.Format() >= formats.V6
+	followsUnfiled := home != qs.Home
 	atStart := sync.OnceValues(func() (releasePlace, error) { return qs.releasedBefore(at, place, home) })
 	if !releases.set {
 		if releases, err = atStart(); err != nil {

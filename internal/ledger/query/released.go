@@ -3,12 +3,10 @@ package query
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/dating"
-	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // A reader may take any credit in its feed for paid. So a feed passes over a dated credit that is
@@ -46,9 +44,6 @@ func (m moment) giveReleases(id entry.Account, p *releasePlace, read *feedPlace,
 		p.set = true
 	}
 	now := m.reachOf(id.Home())
-	if m.format < formats.V6 { // the fifth release reads no cursor whose reach has fallen
-		now = now.Join(p.done).Join(p.goal)
-	}
 	if err := m.fallBack(p, now, read); err != nil {
 		return err
 	}
@@ -159,16 +154,8 @@ func (m moment) narrowUnfiled(id entry.Account, p *releasePlace) error {
 
 // nextRelease gives the first time at which the clock here brings a dated credit to the feed of another outpost's account, or 0.
 func (m moment) nextRelease(id entry.Account, p *releasePlace) (entry.Time, error) {
-	now, next := m.reachOf(id.Home()), p.unfiled.next
-	for payment, err := range dating.ReleasedTo(m.calendar, id, now, entry.Reach{Time: math.MaxInt64, Final: now.Final}, 0) {
-		if err != nil {
-			return 0, err
-		}
-		if next == 0 || payment.Time < next {
-			next = payment.Time
-		}
-	}
-	return next, nil
+	filed, err := dating.NextRelease(m.calendar, id, m.reachOf(id.Home()))
+	return min(cmp.Or(filed, p.unfiled.next), cmp.Or(p.unfiled.next, filed)), err
 }
 
 // rowStamped gives the held entry that has a stamp.

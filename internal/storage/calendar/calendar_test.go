@@ -104,7 +104,7 @@ func TestACalendarHasWhatItWasGivenThroughMergesCutsAndCrashes(t *testing.T) {
 			default:
 				tr.file(tr.IntN(20))
 			}
-			q := Query{List(tr.IntN(2)), tr.place(), tr.place(), entry.Stamp(tr.IntN(2) * tr.IntN(500))}
+			q := Query{List: List(tr.IntN(2)), After: tr.place(), UpTo: tr.place(), StampedAfter: entry.Stamp(tr.IntN(2) * tr.IntN(500))}
 			tr.check(tr.View, tr.want, q)
 			tr.check(before, had, q)
 		}

@@ -2,6 +2,7 @@ package calendar
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -30,6 +31,15 @@ type page struct {
 	span        record.Span
 	data        []byte // in memory
 	list        List
+	// lull is nil unless all its records have one At. It holds nil until a page from a file has been read.
+	lull *atomic.Pointer[lull]
+}
+
+func (p *page) remember(l *lull) {
+	if p.first.At == p.last.At {
+		p.lull = new(atomic.Pointer[lull])
+		p.lull.Store(l)
+	}
 }
 
 func (r *run) read(p *page, q *Query, dst []Record, buf *[]byte) (_ []Record, err error) {
@@ -43,6 +53,9 @@ func (r *run) read(p *page, q *Query, dst []Record, buf *[]byte) (_ []Record, er
 	}
 	if dst, err = readRecords(dst, p.list, data, q); err != nil {
 		return nil, disk.Corruptf("a page of the calendar: %v", err)
+	}
+	if q.remembers(p) { // before the cut, since an older View shares the page
+		p.lull.Store(lullAround(q.DueAfter, dst))
 	}
 	if r.upTo != nil {
 		dst = slices.DeleteFunc(dst, func(x Record) bool { return isCut(&x, r.upTo) })
@@ -78,6 +91,7 @@ func (b *builder) endPage() error {
 	for i := range b.pending {
 		p.newest = max(p.newest, b.pending[i].Stamp)
 	}
+	p.remember(lullAround(End, b.pending))
 	b.scratch, b.pending = appendRecords(b.scratch[:0], b.pending), b.pending[:0]
 	if b.batch == nil {
 		p.data = slices.Clone(disk.Seal(b.scratch, 0))
@@ -131,6 +145,7 @@ func readPages(in *wire.Reader) []page {
 		if data := in.Bytes(); len(data) > 0 {
 			p.data = slices.Clone(data)
 		}
+		p.remember(nil)
 		offset = p.span.End()
 	}
 	return pages

@@ -28,6 +28,9 @@ type Query struct {
 	After, UpTo Place
 	// StampedAfter leaves out the records with that stamp or a lower one, and spares reading most of them.
 	StampedAfter entry.Stamp
+	// Skip, if set, is shown the pages whose first Due after DueAfter is known. The records of those that it chooses are left out.
+	Skip     func(Outline) bool
+	DueAfter Place
 }
 
 func (q *Query) has(r *Record) bool {
@@ -95,7 +98,7 @@ func (m *merge) next() (_ *Record, err error) {
 		for i := range m.cursors {
 			c := &m.cursors[i]
 			for ; len(c.left) == 0 && len(c.pages) > 0; c.pages = c.pages[1:] {
-				if m.query != nil && c.pages[0].newest <= m.query.StampedAfter {
+				if m.query.skips(&c.pages[0]) {
 					continue
 				}
 				if c.space, err = c.run.read(&c.pages[0], m.query, c.space[:0], &m.buf); err != nil {
