@@ -15,7 +15,7 @@ func TestARepeatInAnOutageDoesNotDenyWhatItsRunHasPaid(t *testing.T) {
 	o := newFundedMars(t)
 	o.write("wages.csv", "reference,from,to,amount,pay_date\na,mars:1,earth:1,3.10,2020-01-01\n")
 	const pay = "pay --file wages.csv --run march --timeout "
-	o.run(pay+"2m", 0, "")
+	o.run(pay+"2m --ignore-column pay_date", 0, "")
 	o.run("fault kill mars", 0, "")
 	for timeout, interrupted := range map[string]bool{"1s": false, "2m": true} {
 		repeat := o.command(pay + timeout)

@@ -38,9 +38,9 @@ type runReport struct {
 	Problems []rowProblem `json:"problems"`
 	Warnings []string     `json:"warnings,omitempty"`
 
-	conflicts, duplicates, reserved, newPayers int
-	keysLost, allowDuplicate                   bool
-	lastPaid                                   time.Time
+	conflicts, duplicates, reserved, newPayers, oldDates int
+	keysLost, allowDuplicate                             bool
+	lastPaid                                             time.Time
 }
 
 type rowProblem struct {
@@ -70,6 +70,8 @@ func newRunReport(run *payrun.Run, rows []*payrun.Row, dryRun bool) *runReport {
 			r.keysLost = r.keysLost || row.KeyLost
 		case row.Reason == payrun.ReasonRecordMissing:
 			r.newPayers, r.Reason = r.newPayers+1, cmp.Or(r.Reason, row.Reason)
+		case row.Reason == payrun.ReasonOldPayDate:
+			r.oldDates, r.Reason = r.oldDates+1, cmp.Or(r.Reason, row.Reason)
 		case row.Stops():
 			r.reserved, r.Reason = r.reserved+1, cmp.Or(r.Reason, row.Reason)
 		}
@@ -153,6 +155,9 @@ func (r *runReport) verdict(stuck error) error {
 	case r.newPayers > 0:
 		return fmt.Errorf("%s: the run %s began with another --runs-dir, which knows whether %d rows have changed their payer. %s.\n"+
 			"Run it with that folder. If no other account has paid a row, %s", payrun.ReasonRecordMissing, words.ShellQuote(r.Run), r.newPayers, outcome, override)
+	case r.oldDates > 0:
+		return fmt.Errorf("%s: %d of %d rows have a pay date that is read as over a year ago, and so may be misread. %s.\n"+
+			"Write such dates like 2027-03-31. If they really are that old, name their column with --ignore-column", payrun.ReasonOldPayDate, r.oldDates, r.Rows, outcome)
 	case stuck != nil:
 		promise := "what has been paid is not paid again"
 		if r.allowDuplicate {

@@ -77,7 +77,7 @@ type extraColumn struct {
 
 	// first and other are its first status, and the first that differs. Empty cells count.
 	first, other *cellAt
-	harmless     map[homeCell]bool // some cells that have been examined, since most columns repeat a few
+	harmless     map[homeCell]bool // some cells that have been examined, since most columns repeat a few, and whether each is an old pay date
 	objection    error
 }
 
@@ -120,8 +120,8 @@ func watchExtraColumns(h *header, currency network.Currency, o Options) (*extraC
 	return x, nil
 }
 
-// see is shown each row that would be paid.
-func (x *extraColumns) see(r record) {
+// see is shown each row that would be paid. It names any pay date of the row that is long past, which matters only if the row is still unpaid.
+func (x *extraColumns) see(r record) (oldDate error) {
 	for _, c := range x.columns {
 		if c.objection != nil {
 			continue
@@ -130,23 +130,27 @@ func (x *extraColumns) see(r record) {
 		if why != nil && c.holds != holdsLabels && c.holds != holdsFigures {
 			c.objection = fmt.Errorf("in row %d, the column %q %w", r.row, c.name, why)
 		}
-		x.judge(c, cellAt{r.row, text})
-		switch stored := r.others[c.place]; {
-		case c.holds != holdsPayDates:
-		case !stored.Time.IsZero():
-			x.judge(c, cellAt{r.row, storedDate(stored, text)})
-		case stored.From1904:
-			if n, ok := countOfDays(plainCell(text)); ok {
-				x.judge(c, cellAt{r.row, time.Date(1904, time.January, 1+n, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)})
-			}
+		old := x.judge(c, cellAt{r.row, text})
+		if stored := r.others[c.place]; c.holds == holdsPayDates && !stored.Time.IsZero() {
+			old = x.judge(c, cellAt{r.row, storedDate(stored)})
+		}
+		if old {
+			oldDate = fmt.Errorf("its %s, %q, is read as over a year ago; if it means another day, write it like 2027-03-31, or else add --ignore-column %q", c.name, text, c.name)
 		}
 	}
+	return oldDate
 }
 
-func (x *extraColumns) judge(c *extraColumn, cell cellAt) {
-	if c.objection == nil && !c.harmless[homeCell{x.payer.Home(), cell.text}] {
-		c.see(cell, x.payer.Home(), func() time.Time { return x.clocks.at(x.payer) })
+func (x *extraColumns) judge(c *extraColumn, cell cellAt) (oldDate bool) {
+	oldDate, examined := c.harmless[homeCell{x.payer.Home(), cell.text}]
+	if c.objection != nil || examined {
+		return oldDate
 	}
+	oldDate = c.see(cell, func() time.Time { return x.clocks.at(x.payer) })
+	if len(c.harmless) < maxHarmless {
+		c.harmless[homeCell{x.payer.Home(), cell.text}] = oldDate
+	}
+	return oldDate
 }
 
 // textIn gives the column's cell in a row, and any reason why that may hold more than its text.
@@ -165,28 +169,26 @@ func (c *extraColumn) textIn(r record) (text string, _ error) {
 	return text, r.unknown[c.place]
 }
 
-// storedDate is another reading of a workbook's date, whose format may show the year in an era, or leave it out.
-func storedDate(cell xlsx.Cell, shown string) string {
+// storedDate is another reading of a workbook's date, whose format may show the year in an era, or leave out the day or the time.
+func storedDate(cell xlsx.Cell) string {
 	const westernmost = 12 * time.Hour
-	switch at := cell.Time.Round(time.Second); {
-	case !strings.Contains(shown, ":"):
-		return cell.Time.Format(time.DateOnly)
-	case cell.Zoned:
-		return words.Time(at.Add(westernmost))
-	default:
-		return words.Time(at)
+	at := cell.Time.Round(time.Second)
+	if cell.Zoned {
+		at = at.Add(westernmost)
 	}
+	return words.Time(at)
 }
 
-func (c *extraColumn) see(cell cellAt, home entry.Outpost, now func() time.Time) {
+func (c *extraColumn) see(cell cellAt, now func() time.Time) (oldDate bool) {
 	plain := plainCell(cell.text)
-	if what := c.objectTo(plain, now); what != "" {
+	what := c.objectTo(plain)
+	if what == "" && !isBlank(plain) && c.holds == holdsPayDates {
+		what, oldDate = judgeDate(plain, now)
+	}
+	if what != "" {
 		c.objection = cell.objection(c.name, what)
 	} else if c.holds == holdsCurrencies && !isBlank(plain) && !xlsx.MayDenote(plain, c.currency.Code()) {
 		c.objection = fmt.Errorf("the column %q says that row %d is %w", c.name, cell.row, c.currency.Refuse(fmt.Sprintf("%.20q", cell.text)))
-	}
-	if len(c.harmless) < maxHarmless {
-		c.harmless[homeCell{home, cell.text}] = true
 	}
 	switch {
 	case c.holds != holdsStatuses:
@@ -195,6 +197,7 @@ func (c *extraColumn) see(cell cellAt, home entry.Outpost, now func() time.Time)
 	case c.other == nil && plain != plainCell(c.first.text):
 		c.other = &cell
 	}
+	return oldDate
 }
 
 func isBlank(cell string) bool { return strings.Trim(cell, "-") == "" }
@@ -209,7 +212,7 @@ func plainCell(text string) string {
 }
 
 // objectTo says what is wrong with a cell, whatever the other rows have.
-func (c *extraColumn) objectTo(cell string, now func() time.Time) string {
+func (c *extraColumn) objectTo(cell string) string {
 	marked := !isNothing(cell) && !no.MatchString(cell)
 	switch {
 	case c.holds == holdsSigns && debitWord.MatchString(cell), c.holds == holdsDebits && marked:
@@ -217,8 +220,6 @@ func (c *extraColumn) objectTo(cell string, now func() time.Time) string {
 	case isBlank(cell):
 	case stopWord.MatchString(cell), c.holds == holdsStops && marked, c.holds == holdsStatuses && no.MatchString(cell):
 		return "a status that holds its row back"
-	case c.holds == holdsPayDates:
-		return objectToDate(cell, now)
 	case !c.expects(cell):
 		return "something that is not understood, and may hold its row back"
 	}

@@ -31,7 +31,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04", "date to pay / 1 Sept 2027",
 			"Salary date / 2027-05-15", "Scadenza / 15/05/27", "Fälligkeit / 15. Mai 2027",
 			"Vencimiento / 15 de mayo de 2027", "Scadenza / 05-15-27",
-			"due / Sat May 15 09:00:00 UTC 2027", "due / 09:00 15 May 2027", "due / 27-05-15", "due / 27.05.15", "due / 27-Mar-15", "due / 28-Feb-27", "due / 27-Mai-15",
+			"due / Sat May 15 09:00:00 UTC 2027", "due / 09:00 15 May 2027", "due / 27-05-15", "due / 27.05.15", "due / 27-Mar-15", "due / 28-Feb-27", "due / 27-Mai-15", "due / 27 May 15",
 			"due / Samstag, 1. Mai 2027", "due / samedi 1 mai 2027", "due / sábado, 1 de mayo de 2027", "due / 2027. május 1.",
 		},
 		"is not understood": {
@@ -50,7 +50,7 @@ func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
 			"due / 15 May 09:00", "due / 15/05 09:00", "due / 15 May 9am", "due / 15 May 09.00", "due / 15-19 May 2027", "due / 15-19 May", "due / May 15-19",
 			"due / End of March 2027", "due / mid-March 2027", "due / last Friday of March 2027", "due / 4th Friday of March 2027", "due / Ende 03/2027",
 			"due / 4th Friday March 2027", "due / ٢٨ Mar 2027", "due / two weeks after 2027-03-05", "due / 2 weeks after March 2027",
-			"due / 令和9年5月25日", "due / R9.5.25", "due / 1-2 mai 2027", "due / 27 May 15", "due / mar. 1 juin 2027",
+			"due / 令和9年5月25日", "due / R9.5.25", "due / 1-2 mai 2027", "due / mar. 1 juin 2027",
 			"pay date / next Friday", "pay_at / +3d", "Zahlungsdatum / 15. Mai", "Due / 15-May", "Scadenza / subito / 15/05/2027",
 		},
 		"and not in EUR":     {"currency / JPY / EUR", "Ccy / usd /  / eur", "Währung / Euro / Franken"},
@@ -108,7 +108,7 @@ func TestOtherColumnsAreIgnored(t *testing.T) {
 		"Zahlungsdatum / 15. Dezember 2026", "Scadenza / 15/02/2027", "start date / 2090-01-01", "invoice / INV-2090-01-02", "invoice / 1041 / 32.02.13 / A7",
 	} {
 		text, _ := withColumn(column)
-		if got, err := readWith(text, Options{Now: march10}); len(got) != strings.Count(column, " / ") {
+		if got, err := readWith(text, Options{Now: march10}); len(got) != strings.Count(column, " / ") || oldDateIn(got) != nil {
 			t.Errorf("%s: got %v, %v", column, got, err)
 		}
 	}

@@ -14,27 +14,32 @@ import (
 
 // A pay date is read only if the whole cell fits a known layout, so no part of it is passed over. Texts are as plainCell gives them.
 
-// objectToDate says what is wrong with a pay date, unless it has come in every reading. 01/02/2027 has two.
-func objectToDate(cell string, now func() time.Time) string {
+// oldestPayDate is how long ago a pay date may be. An earlier one is more likely misread than overdue: its year may be an era's,
+// or an hour, or its count of days may start in 1904. Each of those is at least two years off.
+const oldestPayDate = 366 * 24 * time.Hour
+
+// judgeDate says what is wrong with a pay date, unless it has come in every reading. 01/02/2027 has two. It is old if even the last is long past.
+func judgeDate(cell string, now func() time.Time) (objection string, old bool) {
 	const ahead, advice = "a date that may still be ahead", " (write it like 2027-03-31)"
 	// A program's sheet may have another timestamp in every row, and trying the layouts takes 30 times as long.
-	if t, err := words.ParseTime(cell); err == nil && t.Year() >= firstYear && !t.After(now()) {
-		return ""
+	if t, err := words.ParseTime(cell); err == nil && !t.After(now()) {
+		return "", now().Sub(t) > oldestPayDate
 	}
 	date, sinceMidnight, timed := cutTimeOfDay(anyDash.ReplaceAllString(cell, "-"))
 	days := dateReadings(date, timed)
-	hasCome := func(day time.Time) bool { return !day.Add(sinceMidnight).After(now()) }
-	switch {
-	case len(days) == 0:
-		return "a date that can't be read" + advice
-	case hasCome(slices.MaxFunc(days, time.Time.Compare)):
-		return ""
-	case slices.ContainsFunc(days, hasCome):
-		return ahead + ", since it can be read in several ways" + advice
-	case timed:
-		return ahead + " (its time of day is in UTC unless it has a zone)"
+	if len(days) == 0 {
+		return "a date that can't be read" + advice, false
 	}
-	return ahead
+	hasCome := func(day time.Time) bool { return !day.Add(sinceMidnight).After(now()) }
+	switch last := slices.MaxFunc(days, time.Time.Compare); {
+	case hasCome(last):
+		return "", now().Sub(last) > oldestPayDate
+	case slices.ContainsFunc(days, hasCome):
+		return ahead + ", since it can be read in several ways" + advice, false
+	case timed:
+		return ahead + " (its time of day is in UTC unless it has a zone)", false
+	}
+	return ahead, false
 }
 
 var anyDash = regexp.MustCompile(`\p{Pd}`)
@@ -71,11 +76,7 @@ var dateLayouts = sync.OnceValue(func() (compiled []*regexp.Regexp) {
 const weekday = `(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs?)?|fri|sat(?:ur)?|sun)(?:day)?|(?:mon|diens|donners|frei|sams|sonn)tag|mittwoch|` +
 	`(?:lun|mar|mercre|jeu|vendre|same)di|dimanche|lunes|martes|miércoles|jueves|viernes|sábado|domingo|[月火水木金土日]曜日)`
 
-var (
-	withWeekday = regexp.MustCompile(`^` + weekday + `\.?[, ] ?(.+)$|^(.+?),? ?(?:` + weekday + `|\((?:` + weekday + `|[月火水木金土日])\))$`)
-	// lastNumberIsHour matches the end of 15 Mar 12 and of 15 Mar 1930.
-	lastNumberIsHour = regexp.MustCompile(` ([01]?\d|2[0-4]|19\d\d)\.?$`)
-)
+var withWeekday = regexp.MustCompile(`^` + weekday + `\.?[, ] ?(.+)$|^(.+?),? ?(?:` + weekday + `|\((?:` + weekday + `|[月火水木金土日])\))$`)
 
 // dateReadings gives the days that a text could mean. A month alone stands for its first day, unless it comes with a time or a weekday.
 func dateReadings(text string, timed bool) (days []time.Time) {
@@ -89,9 +90,6 @@ func dateReadings(text string, timed bool) (days []time.Time) {
 			continue
 		}
 		year := wholeNumber(part["year"])
-		if year < 2000 && lastNumberIsHour.MatchString(date) {
-			return nil
-		}
 		if len(part["year"]) == 2 {
 			year += 2000
 		}
@@ -122,17 +120,11 @@ func monthsIn(part map[string]string) []int {
 	return nil
 }
 
-// countOfDays reads the number that a spreadsheet shows for a date which has lost its format.
-func countOfDays(text string) (n int, ok bool) {
-	const first, last = 40_000, 99_999 // from 2009 to 2173
-	n = wholeNumber(text)
-	return n, n >= first && n <= last && text == strconv.Itoa(n)
-}
-
-// serialReadings gives the days that a count of days could mean in any sheet. A workbook that counts from 1904 adds one.
+// serialReadings gives the days that a count of days could mean, which a spreadsheet shows for a date that has lost its format.
 func serialReadings(text string) []time.Time {
-	n, ok := countOfDays(text)
-	if !ok {
+	const first, last = 40_000, 99_999 // from 2009 to 2173
+	n := wholeNumber(text)
+	if n < first || n > last || text != strconv.Itoa(n) {
 		return nil
 	}
 	days := []time.Time{time.Date(1899, time.December, 30+n, 0, 0, 0, 0, time.UTC)}
@@ -140,12 +132,9 @@ func serialReadings(text string) []time.Time {
 	return appendDay(appendDay(days, year, a, b), year, b, a)
 }
 
-// Any other year is a slip.
-const firstYear, lastYear = 1900, 2199
-
 // appendDay adds a day if the calendar has it.
 func appendDay(days []time.Time, year, month, day int) []time.Time {
-	if t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC); year >= firstYear && year <= lastYear && int(t.Month()) == month && t.Day() == day {
+	if t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC); int(t.Month()) == month && t.Day() == day {
 		return append(days, t)
 	}
 	return days

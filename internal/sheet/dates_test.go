@@ -1,7 +1,9 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,14 +12,42 @@ import (
 // readPayDate gives the reason why a pay date stops its sheet on 10 March 2027.
 func readPayDate(cell string) error {
 	text, _ := withColumn("pay_date / " + cell)
-	_, err := readWith(text, Options{Now: march10})
-	return err
+	payments, err := readWith(text, Options{Now: march10})
+	return cmp.Or(err, oldDateIn(payments))
+}
+
+func oldDateIn(payments []Payment) (why error) {
+	for _, p := range payments {
+		why = cmp.Or(why, p.OldDate)
+	}
+	return why
+}
+
+func TestAPayDateThatIsReadAsLongPastMarksItsRow(t *testing.T) {
+	for _, cell := range []string{"09年3月15日", "15-Mar-1930", "15 Mar 1930", "15.03. 14", "15 Mar 12", "15 Mar 24", "45009", "2026-03-08", "0027-03-31", "1899-12-30T00:00Z"} {
+		if err := fmt.Sprint(readPayDate(cell)); !strings.Contains(err, fmt.Sprintf("its pay_date, %q, is read as over a year ago", cell)) {
+			t.Errorf("%s: got %s", cell, err)
+		}
+	}
+	text, _ := withColumn("due / 2026-03-10 / 2020-01-01 / 01/02/27 / 2020-01-01 / ")
+	payments, err := readWith(text, Options{Now: march10})
+	var old []bool
+	for _, p := range payments {
+		old = append(old, p.OldDate != nil)
+	}
+	if !slices.Equal(old, []bool{false, true, false, true, false}) {
+		t.Errorf("the rows with an old date are %v, %v", old, err)
+	}
+	const accounts = "account,name,balance,date\nmars:1,Bakery,5.00,2009-01-01\n"
+	if got, _, err := Accounts(strings.NewReader(accounts), inEuros(), Options{Now: march10}); len(got) != 1 {
+		t.Errorf("an old account gave %v", err)
+	}
 }
 
 func TestAPayDateWithAPartThatFitsNoLayoutStopsItsSheet(t *testing.T) {
 	for _, cell := range []string{
 		"15 March 9.30 am", "15 March 9.15am", "15.03. 14.30 Uhr", "15 Mar 9-11am", "15 March 10-12h", "15 Mar 12 (UTC)", "15 Mar (12 UTC)", "03-15T12Z",
-		"15 March, 9", "15/03 12", "15.03. 14", "15 Mar 12", "15 Mar 1930", "15 Mar 9 h 25", "15 May-19", "15 bis 26", "15-bis-26",
+		"15 March, 9", "15/03 12", "15 Mar 9 h 25", "15 May-19", "15 bis 26", "15-bis-26",
 		"1 Apr (Mar 2027)", "April/March 2027", "15 Dec-Jan 2027", "Friday March 2027", "March 2027 09:00",
 		"10 Mar 2027 09:00 UTC PST", "10 Mar 2027 01:00-05:00 PST", "2027-03-10 PST", "2027-03-09 09:00 later",
 	} {

@@ -30,6 +30,8 @@ type Payment struct {
 	Release ledger.ReleaseTime
 	// PastRelease is an execution date that has come. The row is paid at once, but an earlier run may have paid it for release then.
 	PastRelease ledger.ReleaseTime
+	// OldDate says that a pay date is so long past that it may be misread. The row must not be sent, but an earlier run may have paid it.
+	OldDate error
 }
 
 var paymentLayout = layout{
@@ -67,6 +69,7 @@ func Payments(source io.Reader, n *network.Network, o Options) (payments []Payme
 
 func readPayments(t *table, n *network.Network, release ledger.ReleaseTime) ([]Payment, error) {
 	payments := make([]Payment, 0, t.expected)
+	t.onOldDate = func(why error) { payments[len(payments)-1].OldDate = why }
 	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
 		p, err := readPayment(n, cells)
 		if err != nil {

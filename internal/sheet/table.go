@@ -65,9 +65,11 @@ type table struct {
 
 	options Options
 	extras  *extraColumns
-	totals  totals
-	doubts  Problems
-	settled bool // the sheet's own totals vouch for every row
+	// onOldDate, if set, is told that the row which was just taken has a pay date that is long past.
+	onOldDate func(error)
+	totals    totals
+	doubts    Problems
+	settled   bool // the sheet's own totals vouch for every row
 }
 
 // The first bytes of the files that are not text.
@@ -163,7 +165,9 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 			var sum entry.Amount
 			if sum, err = take(r.row, cells); err == nil {
 				t.totals.add(r, cells[0], sum, &t.doubts)
-				t.extras.see(r)
+				if oldDate := t.extras.see(r); oldDate != nil && t.onOldDate != nil {
+					t.onOldDate(oldDate)
+				}
 			}
 		}
 		if err != nil && r.doubt != nil && !errors.Is(err, r.doubt) { // which may well be the cause

@@ -20,7 +20,7 @@ func TestAPayDateIsJudgedByTheDayThatItsCellStores(t *testing.T) {
 	}{
 		"a short date":    {show: builtIn(14)},
 		"a Japanese era":  {show: custom("[$-411]e.m.d"), unread: true},
-		"an hour":         {show: custom("d mmm hh"), unread: true},
+		"an hour":         {show: custom("d mmm hh")},
 		"a month":         {show: custom("mmmm yyyy")},
 		"a hiding format": {show: custom(";;;"), unread: true},
 		"a country's own format, from 1904": {show: func(b testBook, day int) {
@@ -41,7 +41,7 @@ func TestAPayDateIsJudgedByTheDayThatItsCellStores(t *testing.T) {
 			b.number("F6", fmt.Sprint(day))
 			c.show(b, day)
 			got, _, err := Payments(b.saved(), inEuros(), Options{Now: march10})
-			if pays := hasCome && !c.unread; pays && len(got) != 2 || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), "pay_date")) {
+			if pays := hasCome && !c.unread; pays && (len(got) != 2 || oldDateIn(got) != nil) || !pays && (got != nil || !strings.Contains(fmt.Sprint(err), "pay_date")) {
 				t.Errorf("%s, day %d: got %d payments, %v", name, day, len(got), err)
 			}
 		}
@@ -63,13 +63,15 @@ func TestAPayDateMustHaveComeAsItIsShownToo(t *testing.T) {
 		return func(b testBook) { b.number("G6", digits); b.format("G6", code) }
 	}
 	for name, fill := range map[string]func(testBook){
-		"digits with slashes drawn in": number("10328", "00/00/00"),
-		"a day of the month":           number("28", "dd"),
-		"a time of day":                number("0.9995", "h:mm"),
-		"the end of this month":        number("46447", `"End of "mmmm yyyy`),
-		"an hour ago, but in the west": number("46456.4583", `yyyy-mm-dd"T"hh:mm"-08:00"`),
-		"merged from the left":         func(b testBook) { b.text("F6", "2064-04-08"); b.merge("F6:G6") },
-		"hidden, and merged down":      func(b testBook) { b.number("G5", "60000"); b.format("G5", ";;;"); b.merge("G5:G6") },
+		"digits with slashes drawn in":  number("10328", "00/00/00"),
+		"a day of the month":            number("28", "dd"),
+		"a time of day":                 number("0.9995", "h:mm"),
+		"the end of this month":         number("46447", `"End of "mmmm yyyy`),
+		"an hour ago, but in the west":  number("46456.4583", `yyyy-mm-dd"T"hh:mm"-08:00"`),
+		"a hidden time later today":     number("46456.75", "yyyy-mm-dd"),
+		"merged, with reversed corners": func(b testBook) { b.text("F6", "2064-04-08"); b.merge("G6:F6") },
+		"merged from the left":          func(b testBook) { b.text("F6", "2064-04-08"); b.merge("F6:G6") },
+		"hidden, and merged down":       func(b testBook) { b.number("G5", "60000"); b.format("G5", ";;;"); b.merge("G5:G6") },
 	} {
 		b := payroll(t)
 		b.text("F3", "period_end")
@@ -141,25 +143,19 @@ func TestANoteThatIsMergedDownPastTheHeaderIsUnderNoHeading(t *testing.T) {
 	expectPayroll(t, "a wide last memo", func(b testBook) { b.merge("E4:G4") })
 }
 
-func TestACountOfDaysMustHaveComeAsItsWorkbookCounts(t *testing.T) {
-	const march2, march25 = "44986", "45009" // of 2027 if counted from 1904, and otherwise of 2023
+func TestACountOfDaysFrom1904IsTooOldToPay(t *testing.T) {
+	const march25 = "45009" // of 2027 if counted from 1904, and otherwise of 2023
 	for name, fill := range map[string]func(b testBook, count string){
 		"a number":    func(b testBook, count string) { b.number("F6", count) },
 		"a text":      func(b testBook, count string) { b.text("F6", count) },
 		"merged down": func(b testBook, count string) { b.number("F5", count); b.merge("F5:F6") },
 	} {
-		for _, c := range []struct {
-			count          string
-			from1904, pays bool
-		}{{march2, true, true}, {march25, true, false}, {march25, false, true}} {
-			b := payroll(t)
-			b.must(b.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: &c.from1904}))
-			b.text("F3", "pay_date")
-			fill(b, c.count)
-			got, _, err := Payments(b.saved(), inEuros(), Options{Now: march10})
-			if c.pays && len(got) != 2 || !c.pays && (got != nil || !strings.Contains(fmt.Sprint(err), `ahead: "2027-03-25"`)) {
-				t.Errorf("%s, %+v: got %d payments, %v", name, c, len(got), err)
-			}
+		b := payroll(t)
+		b.must(b.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: new(true)}))
+		b.text("F3", "pay_date")
+		fill(b, march25)
+		if got, _, err := Payments(b.saved(), inEuros(), Options{Now: march10}); len(got) != 2 || got[1].OldDate == nil {
+			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
 }

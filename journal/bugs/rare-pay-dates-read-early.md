@@ -1,4 +1,4 @@
-# Some rare pay dates are still read as earlier ones
+# Some rare pay dates were read as earlier ones
 
 **Found** by a tester, a model, which saw each once, on real processes. The last release pays them too.
 
@@ -9,6 +9,15 @@
 
 These past dates stop a sheet, although the last release paid them: `Dec 2, 26`, `02JAN2027:10:00:00` and `Jan  2 2027 12:00:00:000AM`. The changelog has the upgrade step.
 
-**Not fixed,** and there was no time for an attempt.
+**Cause.** Any reading in the past let a row be paid, so each new way to misread a year needed a rule of its own.
 
-**Test.** `sheet.TestKnownIssueSomeRarePayDatesAreReadAsEarlierOnes` has the two that are text.
+**Fix,** by a model. A pay date whose latest reading is over 366 days ago stops the run. An era is 18 years off, an hour at least 2, and a count from 1904 is 4.
+That replaces the rules for a last number that could be an hour, for counts of days from 1904, and for the first and last year. A workbook's stored time now counts whatever its format shows, and a range's corners may be in any order.
+
+The reader only marks the row, and the run stops if that row is unpaid. Stopping in the reader would have refused the rerun of a sheet that was paid a year ago.
+
+**Cost.** An invoice that really is a year overdue needs `--ignore-column`. So does a past count of days in a workbook from 1904.
+
+**What is left.** `15 Mar 2026`, if it means 20:26, is taken for a year while that year is recent. The three past dates above still stop a sheet.
+
+**Tests.** `sheet.TestAPayDateThatIsReadAsLongPastMarksItsRow` has the marked test's cells, and the script `old_dates.txtar` the rerun.

@@ -69,6 +69,8 @@ const (
 	ReasonInDoubt = "refusal_in_doubt"
 	// ReasonRecordMissing means that only the Payers with which the run began could tell whether another account has paid the row.
 	ReasonRecordMissing = "record_missing"
+	// ReasonOldPayDate means that the row is unpaid, and has a pay date so long past that it may be misread.
+	ReasonOldPayDate = "old_pay_date"
 )
 
 // Row is a payment and what has become of it.
@@ -102,7 +104,7 @@ func (r *Row) Conflicts() bool {
 
 // Stops reports whether the row keeps its whole run from being paid.
 func (r *Row) Stops() bool {
-	return r.Conflicts() || r.Reason == api.ReasonPossibleDuplicate || r.Reason == ReasonRecordMissing
+	return r.Conflicts() || r.Reason == api.ReasonPossibleDuplicate || r.Reason == ReasonRecordMissing || r.Reason == ReasonOldPayDate
 }
 
 // Stage is what a run is doing.
@@ -217,6 +219,7 @@ func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved [e
 	if stuck == nil {
 		stuck = r.findPaidReferences(ctx, rows)
 	}
+	refuseOldDates(rows)
 	r.warnOfLostKeys(rows)
 	if alike := <-groups; stuck == nil {
 		reserved = reservations(alike)
@@ -236,6 +239,14 @@ func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved [e
 	}
 	r.holdBack(rows, stuck)
 	return reserved, stuck
+}
+
+func refuseOldDates(rows []*Row) {
+	for _, row := range rows {
+		if row.Status == New && row.OldDate != nil {
+			row.settle(Refused, "", ReasonOldPayDate, row.OldDate.Error())
+		}
+	}
 }
 
 // holdBack leaves no row New unless the whole sheet may be paid. Stuck is why a check didn't finish.

@@ -35,8 +35,6 @@ type Cell struct {
 	Zoned bool
 	// Merged is the text of a merged cell that covers this one. Time, Zoned and any Doubt are then that cell's too.
 	Merged string
-	// From1904 says that the workbook counts days from 1904, and not from 1900.
-	From1904 bool
 }
 
 // lastDay is the number of the last date that a spreadsheet can show, 31 December 9999.
@@ -93,9 +91,8 @@ func (e *examiner) examine(r *storedRow, text []string) []Cell {
 		}
 	}
 	e.current = slices.DeleteFunc(e.current, func(o overlay) bool { return o.bottom < r.Number })
-	settings := e.book.file.WorkBook.WorkbookPr
 	for i, place := range e.places {
-		if e.cells[i] = (Cell{From1904: settings != nil && settings.Date1904}); place < 0 {
+		if e.cells[i] = (Cell{}); place < 0 {
 			continue
 		}
 		c := at(r.Cells, slices.IndexFunc(r.Cells, func(c storedCell) bool { return c.column == place+1 }))
@@ -177,7 +174,8 @@ func (e *examiner) checkFormat(c *storedCell, cell *Cell, shown string) {
 	case c.Type == "d":
 		cell.Time, _ = words.ParseTime(cell.Number) // a time of day alone stands for none
 	case (cell.Date || first.kind == unknownSection) && cell.value() > 0 && cell.value() <= lastDay:
-		cell.Time, _ = excelize.ExcelDateToTime(cell.value(), cell.From1904) // only a negative number fails
+		settings := e.book.file.WorkBook.WorkbookPr
+		cell.Time, _ = excelize.ExcelDateToTime(cell.value(), settings != nil && settings.Date1904) // only a negative number fails
 	}
 	switch {
 	case cell.Number == "" && !own.showsText(), shown == "" && cell.value() != 0:

@@ -93,6 +93,7 @@ func (o overlay) over(cells string) (overlay, error) {
 	var badFirst, badLast error
 	o.left, o.top, badFirst = excelize.CellNameToCoordinates(first)
 	o.right, o.bottom, badLast = excelize.CellNameToCoordinates(last)
+	o.left, o.right, o.top, o.bottom = min(o.left, o.right), max(o.left, o.right), min(o.top, o.bottom), max(o.top, o.bottom) // any two corners name a range
 	return o, cmp.Or(badFirst, badLast)
 }
 
