@@ -14,3 +14,5 @@
 
 **What is left.** An old replica still hides a key beyond more than 8 unused ones, as `payrun.TestKnownIssueTheFifthReleaseHidesAKeyBeyondAWideHole` shows. Its look-up takes only whole keys, and a chain has 2^32.
 Refusing to run there would close that, and was not tried. It would stop every sheet at an outpost that was ever restored, until its last replica is upgraded.
+
+**Since then.** The fifth release no longer runs beside this one, so the look-ahead and both tests are deleted. Commit 09e19816 has them.

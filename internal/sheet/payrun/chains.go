@@ -81,17 +81,6 @@ func (r *Row) attemptOf(key string) (uint32, error) {
 	return binary.BigEndian.Uint32(first[12:]) ^ binary.BigEndian.Uint32(id[12:]), err
 }
 
-// widestHole is how many unused keys in a row a walk passes where a replica may give no deciding key. Each costs every unpaid row a look-up.
-const widestHole = 8
-
-// lookAhead is how far a walk looks beyond an unused key of the row.
-func (r *Run) lookAhead(row *Row) uint32 {
-	if t := r.terms[row.From.Home()]; t.restored() && !t.namesKeys && !row.hasSender() {
-		return widestHole
-	}
-	return 0
-}
-
 // walk shows visit the used keys of each row's chain, in order, up to one that was accepted. The rows are of one outpost.
 //
 // A chain has a hole if a key was sent by hand after a restore had forgotten the refusals before it.
@@ -130,12 +119,11 @@ func (r *Run) walk(ctx context.Context, rows []*Row, visit func(row *Row, attemp
 					return err
 				}
 			}
-			ahead := r.lookAhead(s.row)
-			paid, last, reach := false, s.first+s.count-1, max(s.row.OriginalAttempt, ahead)
+			paid, last, reach := false, s.first+s.count-1, s.row.OriginalAttempt
 			for i, answer := range answers[:s.count] {
 				if attempt := s.first + uint32(i); isUsed(answer) && !paid {
 					visit(s.row, attempt, answer)
-					paid, reach = answer.Outcome == api.OutcomeAccepted, max(reach, attempt+1+ahead)
+					paid, reach = answer.Outcome == api.OutcomeAccepted, max(reach, attempt+1)
 				}
 			}
 			switch answers = answers[s.count:]; {

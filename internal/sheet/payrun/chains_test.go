@@ -9,7 +9,6 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/sheet"
 )
@@ -201,42 +200,4 @@ func TestAKeySentByHandIsFoundBeyondAnyHole(t *testing.T) {
 		restored.expect("key_reused", "one", reference+",a:1,a:9,1.00,March wage")
 		restored.expect("replayed", "one", reference+",a:1,a:9,1.00,Wage")
 	}
-}
-
-// fifthRelease is an outpost that reads no format after 5, and ignores run_keys in a look-up.
-type fifthRelease struct{ Outpost }
-
-func (o fifthRelease) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
-	status, err := o.Outpost.GetStatus(ctx, r)
-	for _, outpost := range status.GetOutposts() {
-		outpost.ReadsFormat = 5
-	}
-	return status, err
-}
-
-func (o fifthRelease) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
-	r.RunKeys = false
-	return o.Outpost.LookUpKeys(ctx, r)
-}
-
-func TestAKeySentByHandIsFoundAtTheFifthRelease(t *testing.T) {
-	d := newDesk(t)
-	old := d.through(meddler{})
-	old.outposts[0] = fifthRelease{old.outposts[0]}
-	old.expect("new", "one", "never restored,a:1,a:9,2.00,")
-	old.outposts[0] = reborn{old.outposts[0]}
-	for _, attempt := range []uint32{1, 8} {
-		reference := fmt.Sprint("r", attempt)
-		d.send(d.keyOf(reference, attempt), "By hand")
-		old.expect("key_reused", "one", reference+",a:1,a:9,1.00,Wage "+reference)
-		old.expect("replayed", "one", reference+",a:1,a:9,1.00,By hand")
-	}
-	old.expect("new", "one", "unsent,a:1,a:9,3.00,")
-}
-
-func TestKnownIssueTheFifthReleaseHidesAKeyBeyondAWideHole(t *testing.T) {
-	d := newDesk(t)
-	d.send(d.keyOf("r", 9), "By hand")
-	d.outposts[0] = reborn{fifthRelease{d.outposts[0]}}
-	knowntest.ExpectFailure(t, d.pay("one", "r,a:1,a:9,1.00,Wage") != "new", "the row is paid again")
 }

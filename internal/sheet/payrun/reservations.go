@@ -15,7 +15,6 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 	"meridian.example/meridian/internal/sheet"
 )
@@ -34,7 +33,6 @@ type term struct {
 	period      int64
 	ends        *timestamppb.Timestamp
 	incarnation string
-	namesKeys   bool // every replica is known to give a look-up's deciding_key
 }
 
 // restored reports whether the outpost has ever been restored.
@@ -76,8 +74,7 @@ func (r *Run) beginTerm(ctx context.Context, row *Row) error {
 	const seconds = int64(reservationPeriod / time.Second)
 	skipped := status.GetClockSkipped().GetSeconds()
 	period := (cmp.Or(status.GetClockCommitted(), status.GetClock()).GetSeconds() - skipped) / seconds
-	namesKeys := int(home) < len(status.GetOutposts()) && status.Outposts[home].GetReadsFormat() >= uint32(ledger.Format6)
-	r.terms[home] = term{period, timestamppb.New(time.Unix((period+2)*seconds+skipped, 0).Add(-termSlack)), status.GetIncarnation(), namesKeys}
+	r.terms[home] = term{period, timestamppb.New(time.Unix((period+2)*seconds+skipped, 0).Add(-termSlack)), status.GetIncarnation()}
 	return nil
 }
 
