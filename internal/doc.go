@@ -2,6 +2,7 @@
 // those below it here, and nothing that a production replica runs imports lab.
 //
 //	cli       the commands
+//	upkeep    backups and restores, and changes to replicas, outposts and keys
 //	console   the web console
 //	sheet     sheets of payments: reading them, paying them, and exporting
 //	lab       the emulator, workloads, benchmarks, the promise checker and the simulator
@@ -23,14 +24,15 @@
 //   - dated payments wait, and are released: ledger/dating and storage/calendar
 //   - holds end once, and refunds are added up: ledger/holding
 //   - accounts are closed, renamed and limited: ledger/managing
-//   - outposts join and leave: ledger/roster, ledger/enrolling and replica/registrar.go
+//   - outposts join and leave: ledger/roster, ledger/enrolling, upkeep/sites and replica/registrar.go
 //   - credits clear on arrival: ledger/arriving
 //   - streams are merged into the final history: ledger/history
 //   - a restore is agreed, and applied: ledger/closing and ledger/restoring
+//   - a restore chooses its copy, and what it lost is listed: upkeep/backup and upkeep/lost
 //   - a read is answered: ledger/query
 //   - a command is replicated: replica/raftgroup
 //   - the log and snapshots go to the vault: replica/vault and ledger/shipping
-//   - keys are changed: base/keyring, replica/keys.go and link/notices.go
+//   - keys are changed: upkeep/keys, base/keyring, replica/keys.go and link/notices.go
 //   - an alarm is raised, and finality is estimated: replica/report and replica/outlook
 //   - a sick replica is found: replica/health
 //   - a lost datagram is repaired: link, link/erasure and link/kept. link/policy decides what a backlog sends

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/backup"
 )
 
@@ -45,7 +46,7 @@ func (f localReplica) load(ctx context.Context, env *Env) (*folder.Replica, erro
 	if f.Replica == "" {
 		return nil, usagef("%s holds a whole network; choose a replica, as in --replica %s", env.Dir, l.ReplicasAt(0)[0].Name)
 	}
-	r, err := findReplica(ctx, l, f.Replica)
+	r, err := admin.FindReplica(ctx, l, f.Replica)
 	if err != nil {
 		return nil, err
 	}

@@ -4,13 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"path/filepath"
 	"strings"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/keys"
 )
 
 type keysCommand struct {
@@ -18,18 +15,12 @@ type keysCommand struct {
 	Export exportKeysCommand `cmd:"" help:"Write an admin folder that has only one outpost's secrets."`
 }
 
-type keysReport struct {
-	Generation   uint32   `json:"generation"`
-	OldestTokens uint32   `json:"oldest_tokens"`
-	WaitingFor   []string `json:"waiting_for"`
-}
-
-// newKeysReport gives nil for a replica of the previous release.
-func newKeysReport(k *api.Keys) *keysReport {
+// newKeysReport gives nil for a replica that has not answered.
+func newKeysReport(k *api.Keys) *keys.Report {
 	if k == nil {
 		return nil
 	}
-	return &keysReport{k.Generation, k.OldestTokens, append([]string{}, k.WaitingFor...)}
+	return &keys.Report{Generation: k.Generation, OldestTokens: k.OldestTokens, WaitingFor: append([]string{}, k.WaitingFor...)}
 }
 
 func (r *statusReport) keyNotes() (notes []string) {
@@ -39,20 +30,6 @@ func (r *statusReport) keyNotes() (notes []string) {
 		}
 	}
 	return notes
-}
-
-// adminFor opens the admin folder for the upkeep of a named outpost.
-func (env *Env) adminFor(outpost string) (*lab.Lab, entry.Outpost, error) {
-	l, err := env.adminLab()
-	if err != nil {
-		return nil, 0, err
-	}
-	home, err := l.Network.Outpost(outpost)
-	if err != nil {
-		return nil, 0, usagef("%w", err)
-	}
-	_, err = l.ClientConfig(home) // this fails for another outpost's own admin folder
-	return l, home, err
 }
 
 type exportKeysCommand struct {
@@ -69,36 +46,17 @@ Example:
 }
 
 func (c *exportKeysCommand) Run(ctx context.Context, env *Env) error {
-	l, home, err := env.adminFor(c.Outpost)
+	f, home, err := env.lockAdminFor(ctx, c.Outpost)
 	if err != nil {
 		return err
 	}
-	unlock, err := lockAdmin(ctx, l)
+	defer f.Unlock()
+	result, err := keys.Export(ctx, f, home, c.Out)
 	if err != nil {
 		return err
-	}
-	defer unlock()
-	l = l.Reread() // another command may have had the lock
-	if err := followRotations(ctx, l, home); err != nil {
-		return err
-	}
-	dir, err := filepath.Abs(c.Out)
-	if err == nil {
-		err = l.Admin.Export(dir, home)
-	}
-	if err != nil {
-		return err
-	}
-	result := struct {
-		Outpost string `json:"outpost"`
-		Dir     string `json:"dir"`
-		NewCA   string `json:"new_ca,omitempty"`
-	}{Outpost: c.Outpost, Dir: dir}
-	if l.Admin.ClientsNeedNewCA() {
-		result.NewCA = filepath.Join(dir, folder.CAFile)
 	}
 	return env.Print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote the admin folder of %s in %s. Keep it safe, and off the replicas' machines.\n", c.Outpost, dir)
+		fmt.Fprintf(w, "Wrote the admin folder of %s in %s. Keep it safe, and off the replicas' machines.\n", c.Outpost, result.Dir)
 		if result.NewCA != "" {
 			fmt.Fprintf(w, "An earlier release founded this network. Before that folder makes any certificate, give %s to every client of %s.\n", result.NewCA, c.Outpost)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+
+	"meridian.example/meridian/internal/upkeep/sites"
 )
 
 type listOutpostsCommand struct{ timeoutFlag }
@@ -15,31 +17,19 @@ Examples:
 	meridian outpost list --dir mars-admin`
 }
 
-type outpostsReport struct {
-	Sponsor  string         `json:"sponsor"`
-	Outposts []rosterResult `json:"outposts"`
-}
-
 func (c *listOutpostsCommand) Run(ctx context.Context, env *Env) error {
-	a, err := env.rosterAdmin(ctx)
+	f, err := env.lockAdmin(ctx)
 	if err != nil {
 		return err
 	}
-	defer a.unlock()
-	roster, err := a.nearestRoster(ctx)
+	defer f.Unlock()
+	report, err := sites.List(ctx, f)
 	if err != nil {
 		return err
-	}
-	if err := a.FollowRoster(ctx, roster); err != nil {
-		return err
-	}
-	report := outpostsReport{Sponsor: roster.Sponsor}
-	for _, m := range roster.Members {
-		report.Outposts = append(report.Outposts, rosterResult{Outpost: m.Site.Name, membershipReport: newMembershipReport(m.Membership)})
 	}
 	return env.Print(report, func(w io.Writer) {
 		for _, o := range report.Outposts {
-			fmt.Fprintln(w, o.describe(o.Outpost))
+			fmt.Fprintln(w, describeMembership(o.Outpost, o.Standing))
 		}
 		fmt.Fprintf(w, "Outposts join through %s.\n", report.Sponsor)
 	})

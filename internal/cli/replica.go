@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/probe"
 )
 
@@ -74,7 +75,7 @@ func (c *vouchCommand) config(ctx context.Context, env *Env) (config client.Conf
 	if err != nil {
 		return config, err
 	}
-	r, err := findReplica(ctx, l, c.Replica)
+	r, err := admin.FindReplica(ctx, l, c.Replica)
 	if err != nil {
 		return config, err
 	}

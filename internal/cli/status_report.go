@@ -10,6 +10,8 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/emulator"
+	"meridian.example/meridian/internal/upkeep/keys"
+	"meridian.example/meridian/internal/upkeep/sites"
 )
 
 // The roles that status tells apart, besides those that replicas report.
@@ -36,7 +38,7 @@ type statusReport struct {
 
 type outpostReport struct {
 	Name string `json:"name"`
-	membershipReport
+	sites.Standing
 	// Reached says that a replica answered. If none did, the other fields come from the last announcement
 	// that the outpost ReportedBy received, if there is one.
 	Reached         bool                `json:"reached"`
@@ -67,7 +69,7 @@ type outpostReport struct {
 	ClearedThrough time.Time      `json:"cleared_through,omitzero"`
 	Advices        []adviceReport `json:"advices,omitempty"`
 	// Keys is nil unless the outpost was reached.
-	Keys *keysReport `json:"keys,omitempty"`
+	Keys *keys.Report `json:"keys,omitempty"`
 }
 
 type adviceReport struct {
@@ -192,11 +194,11 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 				out.Replicas[slot].Why = a.err.Error()
 			}
 		}
-		if out.membershipReport = membershipIn(all, i); o.Edition == network.Retired { // the others hear of it later
-			out.membershipReport = membershipReport{Membership: api.MemberRetired}
+		if out.Standing = membershipIn(all, i); o.Edition == network.Retired { // the others hear of it later
+			out.Standing = sites.Standing{Membership: api.MemberRetired}
 		}
 		if out.Membership == api.MemberRetired && !out.Reached { // its last news would stand for ever
-			out = outpostReport{Name: o.Name, membershipReport: out.membershipReport, Alarms: []alarmReport{}, Replicas: []replicaReport{}}
+			out = outpostReport{Name: o.Name, Standing: out.Standing, Alarms: []alarmReport{}, Replicas: []replicaReport{}}
 		}
 		report.Outposts = append(report.Outposts, out)
 	}

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/admin"
 )
 
 type revokeCommand struct {
@@ -63,17 +64,17 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 	}
 	id, home := found.ID, found.Home
 	r := &revokeReport{ID: id.String(), Outpost: n.Name(home), Revoked: true}
-	admin := env.adminOf(n)
-	if admin != nil {
-		if err := c.renew(admin, home, id, r); err != nil {
+	adminFolder := env.adminOf(n)
+	if adminFolder != nil {
+		if err := c.renew(adminFolder, home, id, r); err != nil {
 			return err
 		}
 	}
 	outpost, err := env.Client(ctx, r.Outpost)
 	if err == nil && r.Renewed != "" {
 		var life entry.Incarnation
-		if life, err = adminLife(ctx, outpost); err == nil {
-			err = renewIfEnded(admin, home, life)
+		if life, err = admin.Life(ctx, outpost); err == nil {
+			err = admin.RenewIfEnded(adminFolder, home, life)
 		}
 		if err == nil && life != 0 && r.wholeFile {
 			err = r.findRestored(ctx, env, token.OfRestore(life).String())
@@ -151,12 +152,12 @@ func (r *revokeReport) findRestored(ctx context.Context, env *Env, id string) er
 // renew gives the admin folder a new token if its own is about to be revoked. The file may have been
 // renewed since it leaked, so a user who names it may mean any token that it has held, and all of
 // those are revoked too.
-func (c *revokeCommand) renew(admin *folder.Admin, home entry.Outpost, id token.ID, r *revokeReport) error {
-	held, err := admin.Tokens(home)
+func (c *revokeCommand) renew(adminFolder *folder.Admin, home entry.Outpost, id token.ID, r *revokeReport) error {
+	held, err := adminFolder.Tokens(home)
 	if err != nil || !slices.ContainsFunc(held, func(t folder.AdminToken) bool { return t.Current && t.ID == id }) {
 		return err
 	}
-	r.Renewed = admin.TokenPath(home)
+	r.Renewed = adminFolder.TokenPath(home)
 	named, namedErr := os.Stat(c.ID)
 	own, ownErr := os.Stat(r.Renewed)
 	r.wholeFile = namedErr == nil && ownErr == nil && os.SameFile(named, own)
@@ -165,23 +166,7 @@ func (c *revokeCommand) renew(admin *folder.Admin, home entry.Outpost, id token.
 			r.Earlier = append(r.Earlier, t.ID.String())
 		}
 	}
-	return admin.RenewToken(home)
-}
-
-// adminLife asks an outpost for the life that the admin folder's tokens must have.
-func adminLife(ctx context.Context, outpost *client.Client) (entry.Incarnation, error) {
-	page, err := outpost.ListTokens(ctx, &api.ListTokensRequest{})
-	return entry.Incarnation(page.GetAdminLife()), err
-}
-
-// renewIfEnded renews the admin folder's token once more if its outpost has had a restore that the
-// folder didn't know of.
-func renewIfEnded(admin *folder.Admin, home entry.Outpost, life entry.Incarnation) error {
-	held, err := admin.Tokens(home)
-	if err != nil || !token.Outlived(held[len(held)-1].Life, life) {
-		return err
-	}
-	return admin.RenewTokenFor(home, life)
+	return adminFolder.RenewToken(home)
 }
 
 // find fails unless the token is known to exist. An outpost revokes any id, so a mistyped one would

@@ -5,20 +5,14 @@ import (
 	"fmt"
 	"io"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/admin"
 )
 
 // This file has the helpers that the upkeep commands share.
-
-func findReplica(ctx context.Context, l *lab.Lab, name string) (lab.Replica, error) {
-	r, err := l.FindReplica(ctx, name)
-	if err != nil {
-		return r, usagef("%w", err)
-	}
-	return r, nil
-}
 
 func printOldData(w io.Writer, aside string) {
 	if aside != "" {
@@ -27,4 +21,36 @@ func printOldData(w io.Writer, aside string) {
 	for _, earlier := range folder.SetAsideIn(aside) {
 		fmt.Fprintf(w, "First run `meridian backup compare %s`, since that may have payments that the outpost lacks.\n", words.ShellQuote(earlier))
 	}
+}
+
+// lockAdmin opens the admin folder for a change.
+func (env *Env) lockAdmin(ctx context.Context) (*admin.Folder, error) {
+	l, err := env.adminLab()
+	if err != nil {
+		return nil, err
+	}
+	return admin.Lock(ctx, l)
+}
+
+// adminFor opens the admin folder for the upkeep of a named outpost.
+func (env *Env) adminFor(outpost string) (*lab.Lab, entry.Outpost, error) {
+	l, err := env.adminLab()
+	if err != nil {
+		return nil, 0, err
+	}
+	home, err := admin.FindOutpost(l.Network, outpost)
+	if err == nil {
+		_, err = l.ClientConfig(home) // this fails for another outpost's own admin folder
+	}
+	return l, home, err
+}
+
+// lockAdminFor is adminFor for a change.
+func (env *Env) lockAdminFor(ctx context.Context, outpost string) (*admin.Folder, entry.Outpost, error) {
+	l, home, err := env.adminFor(outpost)
+	if err != nil {
+		return nil, 0, err
+	}
+	f, err := admin.Lock(ctx, l)
+	return f, home, err
 }

@@ -48,8 +48,11 @@ func Voters(ctx context.Context, replicas []lab.Replica, needed int, ask func(la
 	}
 }
 
+// Leader is the role of an outpost's leader in a status.
+const Leader = "leader"
+
 // Votes reports whether a replica answered as part of a majority.
 func Votes(s *api.Status) bool {
 	role := s.GetReplica().GetRole()
-	return s.GetHasMajority() && (role == "leader" || role == "follower")
+	return s.GetHasMajority() && (role == Leader || role == "follower")
 }

@@ -1,4 +1,4 @@
-package cli
+package sites
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 func TestAnAddEndsWithAnErrorIfTheSponsorHasForgottenIt(t *testing.T) {
 	restored := &api.Roster{Members: []*api.Roster_Member{{Membership: &api.Membership{State: api.MemberActive}}}}
-	if _, err := (&addOutpostCommand{Name: "vesta"}).isJoining(restored, 1); err == nil {
+	if _, err := (&Add{Name: "vesta"}).isJoining(restored, 1); err == nil {
 		t.Error("it went on")
 	}
 }

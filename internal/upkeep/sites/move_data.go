@@ -1,4 +1,4 @@
-package cli
+package sites
 
 import (
 	"cmp"
@@ -29,8 +29,8 @@ type movedData struct {
 }
 
 // findData also checks any new vault that n names. One that is there already may be a copy of the old, so it is read too.
-func (c *moveOutpostCommand) findData(env *Env, a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
-	d := &movedData{a, home, backup.Restore{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, AdminDir: env.Dir, Moved: true}}
+func (c *Move) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
+	d := &movedData{a, home, backup.Restore{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, AdminDir: a.Admin.Dir, Moved: true}}
 	if err := d.command.Check(); err != nil { // a mistyped flag must stop the move before it changes anything
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (d *movedData) rehearse(ctx context.Context) error {
 }
 
 // restore writes the folders, gives the first replica the best of all copies, and sets the others' data aside.
-func (d *movedData) restore(ctx context.Context, env *Env) (*backup.Report, error) {
+func (d *movedData) restore(ctx context.Context, person operator.Person) (*backup.Report, error) {
 	if err := d.Admin.WriteOutpost(d.home); err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (d *movedData) restore(ctx context.Context, env *Env) (*backup.Report, erro
 	if err != nil {
 		return nil, err
 	}
-	report, err := d.ofFirstReplica().Run(ctx, operator.Agreed{Person: person{env: env}}, first)
+	report, err := d.ofFirstReplica().Run(ctx, operator.Agreed{Person: person}, first)
 	for i := 1; i < len(replicas) && err == nil; i++ {
 		var aside string
 		aside, err = folder.SetDataAside(replicas[i].Dir)

@@ -1,4 +1,4 @@
-package cli
+package admin
 
 import (
 	"strings"
@@ -25,7 +25,7 @@ func TestARenewalNamesAReplicaThatItsFileLacks(t *testing.T) {
 		"the listed replicas":        {with(true), false},
 		"no answer":                  {nil, false},
 	} {
-		err := homeStatuses{{0, c.status}}.checkListed(n)
+		err := Answers{{0, c.status}}.CheckListed(n)
 		if (err != nil) != c.named || c.named && !strings.Contains(err.Error(), "earth-1/4") {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -1,4 +1,4 @@
-package cli
+package sites
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/service/rpc"
+	"meridian.example/meridian/internal/upkeep/operator"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s oldSite) news(ctx context.Context) (siteNews, error) {
 		return siteNews{}, err
 	}
 	if int(max(s.home, s.beside)) >= len(status.Outposts) || int(s.home) >= len(status.Outposts[s.beside].Streams) {
-		return siteNews{}, &exitError{exitUnsettled, fmt.Errorf("%s is starting; try again", s.net.Name(s.beside))}
+		return siteNews{}, operator.Unsettledf("%s is starting; try again", s.net.Name(s.beside))
 	}
 	there, stream := status.Outposts[s.home], status.Outposts[s.beside].Streams[s.home]
 	news := siteNews{status.Clock.AsTime(), s.net.Genesis, stream.Watermark.AsTime(), stream.Held, s.light(status)}
@@ -91,13 +92,13 @@ func (l *listening) hear(news siteNews) (silent, running bool) {
 }
 
 // awaitSilence lets the payments that are in flight arrive, since a move closes their links. It fails if the outpost turns out to be running.
-func (s oldSite) awaitSilence(ctx context.Context, env *Env) error {
+func (s oldSite) awaitSilence(ctx context.Context, person operator.Person) error {
 	name := s.net.Name(s.home)
 	news, err := s.news(ctx)
 	if err != nil {
 		return err
 	}
-	env.notef("Waiting at least %s for anything that is on its way from %s.", max(s.net.Wall(news.light+quietFor).Round(time.Second), silenceFor), name)
+	person.Notef("Waiting at least %s for anything that is on its way from %s.", max(s.net.Wall(news.light+quietFor).Round(time.Second), silenceFor), name)
 	for l := (listening{news, news, news.now}); rpc.Pause(ctx, silenceFor); {
 		if news, err = s.news(ctx); err != nil {
 			return err
@@ -109,5 +110,5 @@ func (s oldSite) awaitSilence(ctx context.Context, env *Env) error {
 			return nil
 		}
 	}
-	return &exitError{exitUnsettled, fmt.Errorf("payments from %s may still be on their way, so it was not moved; run this again", name)}
+	return operator.Unsettledf("payments from %s may still be on their way, so it was not moved; run this again", name)
 }

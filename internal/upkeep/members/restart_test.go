@@ -1,4 +1,4 @@
-package cli
+package members
 
 import (
 	"fmt"
@@ -35,7 +35,7 @@ func TestARestartWaitsUntilAReplicaCanBeSpared(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			_, err := (&restartCommand{Timeout: span(time.Minute)}).awaitSpare(t.Context(), replicas, func(r lab.Replica) *api.Status {
+			_, err := (Restart{Timeout: time.Minute}).awaitSpare(t.Context(), replicas, func(r lab.Replica) *api.Status {
 				index := 1000 + uint64(time.Since(start).Milliseconds())
 				s := &api.ReplicaStatus{Role: "follower", Commit: index, Applied: index, DiskFreeBytes: room}
 				if r.Slot == 2 {

@@ -1,4 +1,4 @@
-package cli
+package sites
 
 import (
 	"testing"
@@ -21,7 +21,7 @@ func TestAMoveCountsOnlyMembersAsRelays(t *testing.T) {
 	}
 	for state, want := range map[string]int{api.MemberActive: 0, api.MemberLeaving: 2, api.MemberJoining: 2} {
 		roster.Members[relay].Membership.State = state
-		_, kept, err := (&moveOutpostCommand{Delay: span(time.Second), Rate: "2Mbit/s"}).plan(ring, roster, moved, survivor)
+		_, kept, err := (&Move{Delay: time.Second, Rate: "2Mbit/s"}).plan(ring, roster, moved, survivor)
 		if err != nil || len(kept) != want || want > 0 && kept[0].From != far {
 			t.Errorf("with the other relay as a %q, it keeps %v: %v", state, kept, err)
 		}
@@ -30,7 +30,7 @@ func TestAMoveCountsOnlyMembersAsRelays(t *testing.T) {
 
 func TestAMoveNeedsNoAddressesForARemovedReplica(t *testing.T) {
 	was := &network.Network{Outposts: []network.Outpost{{}, {Replicas: []network.Replica{{API: "gone", Removed: true}, {}, {}, {}}}}}
-	c := &moveOutpostCommand{Delay: span(time.Second), Rate: "2Mbit/s", siteFlags: siteFlags{Replica: []string{"a,a,a", "b,b,b", "c,c,c"}}}
+	c := &Move{Delay: time.Second, Rate: "2Mbit/s", Site: Site{Replicas: []string{"a,a,a", "b,b,b", "c,c,c"}}}
 	n, _, err := c.plan(was, &api.Roster{}, 1, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -38,7 +38,7 @@ func TestAMoveNeedsNoAddressesForARemovedReplica(t *testing.T) {
 	if o := &n.Outposts[1]; o.Listed() != was.Outposts[1].Listed() || o.Replicas[1].API != "a" || o.Replicas[3].API != "c" {
 		t.Errorf("the replicas are %v", o.Replicas)
 	}
-	c.Replica = c.Replica[:1]
+	c.Replicas = c.Replicas[:1]
 	if _, _, err := c.plan(was, &api.Roster{}, 1, 0); err == nil {
 		t.Error("one address did for three replicas")
 	}

@@ -1,4 +1,4 @@
-package cli
+package keys
 
 import (
 	"errors"
@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
+	"meridian.example/meridian/internal/upkeep/operator"
 )
 
 // member is a scripted replica that reports its keys, and three members.
@@ -56,7 +57,8 @@ func TestARotationSucceedsOnlyOnceAMajorityHasItsLastStep(t *testing.T) {
 			holders = append(holders, keyHolder{Replica: r})
 		}
 		err := rotate(rig.Context(t), l, 0, folder.Rotated{Generation: 1, Oldest: 1}, holders)
-		if _, unsettled := errors.AsType[*exitError](err); unsettled != (breaking == 2) || !unsettled && err != nil {
+		failure, _ := errors.AsType[*operator.Error](err)
+		if unsettled := failure != nil && failure.Unsettled; unsettled != (breaking == 2) || !unsettled && err != nil {
 			t.Errorf("with %d of 3 replicas failing at the last step: %v", breaking, err)
 		}
 	}
@@ -65,7 +67,7 @@ func TestARotationSucceedsOnlyOnceAMajorityHasItsLastStep(t *testing.T) {
 func TestARotationNeedsTheOutpostsOwnListOfReplicas(t *testing.T) {
 	l := startMembers(t, 0)
 	l.Network.Outposts[0].Replicas = l.Network.Outposts[0].Replicas[:1]
-	if _, _, err := new(rotateCommand).reach(rig.Context(t), l, 0); err == nil || !strings.Contains(err.Error(), "disagree about earth-1/3") {
+	if _, _, err := new(Rotate).reach(rig.Context(t), l, 0); err == nil || !strings.Contains(err.Error(), "disagree about earth-1/3") {
 		t.Errorf("with a file that lists one replica of three: %v", err)
 	}
 }

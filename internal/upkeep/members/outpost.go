@@ -1,0 +1,60 @@
+// Package members adds, removes, replaces and restarts an outpost's replicas, while its payments go on.
+//
+// Every change begins with Open. Whatever is cut off can be run again.
+package members
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"path/filepath"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/admin"
+)
+
+// Outpost is an outpost whose replicas are about to be changed, with an admin folder that is locked and fit for that.
+type Outpost struct {
+	*admin.Folder
+	home entry.Outpost
+}
+
+// Open locks and reads the admin folder, checks that it would drop no replica, and brings its keys up to date. The caller must call Unlock.
+func Open(ctx context.Context, l *lab.Lab, home entry.Outpost) (*Outpost, error) {
+	f, err := admin.Lock(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	if err = f.RequireNewestNetwork(); err == nil {
+		err = f.FollowRotations(f.Ask(ctx, home))
+	}
+	if err != nil {
+		f.Unlock()
+		return nil, err
+	}
+	return &Outpost{f, home}, nil
+}
+
+func (o *Outpost) outpost() network.Outpost { return o.Network.Outposts[o.home] }
+
+func (o *Outpost) networkFile() string { return filepath.Join(o.Admin.Dir, folder.NetworkFile) }
+
+// Place says where a new replica runs. What it leaves out is taken from another replica.
+type Place struct {
+	// Host is the machine, with the usual ports.
+	Host            string
+	API, Raft, Link string
+}
+
+func (p Place) addresses(was network.Replica) network.Replica {
+	onHost := func(address string) string {
+		if _, port, err := net.SplitHostPort(address); err == nil && p.Host != "" {
+			return net.JoinHostPort(p.Host, port)
+		}
+		return address
+	}
+	return network.Replica{API: cmp.Or(p.API, onHost(was.API)), Raft: cmp.Or(p.Raft, onHost(was.Raft)), Link: cmp.Or(p.Link, onHost(was.Link))}
+}

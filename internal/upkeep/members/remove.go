@@ -1,0 +1,63 @@
+package members
+
+import (
+	"context"
+	"fmt"
+
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/upkeep/admin"
+)
+
+// Remove takes a replica out of the outpost, whether or not it runs. A repeat is harmless.
+func (o *Outpost) Remove(ctx context.Context, name string) (*Resized, error) {
+	z, err := o.beginResize(ctx)
+	if err != nil {
+		return nil, err
+	}
+	old, err := z.find(ctx, name)
+	if err == nil && (z.members | z.outpost().Listed()).Has(old.Slot) {
+		err = z.remove(ctx, old)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return z.result(old, true), nil
+}
+
+// find also knows a replica that has been removed already.
+func (z *resize) find(ctx context.Context, name string) (lab.Replica, error) {
+	for slot := range z.outpost().Removed().All() {
+		if r := z.Replica(z.home, slot); r.Name == name {
+			return r, nil
+		}
+	}
+	return admin.FindReplica(ctx, z.Lab, name)
+}
+
+// remove changes the admin folder's file last, so that `up` starts the replica for as long as the others may need its vote.
+func (z *resize) remove(ctx context.Context, old lab.Replica) error {
+	if z.settled.Without(old.Slot) == 0 {
+		return fmt.Errorf("%s is its outpost's only replica; add another first", old.Name)
+	}
+	z.cancelsAddition = !z.settled.Has(old.Slot)
+	if err := z.requireVoters(ctx, old.Slot); err != nil {
+		return err
+	}
+	n := z.Network.Clone()
+	n.Outposts[z.home].Replicas[old.Slot].Removed = true
+	if err := z.tell(ctx, n, old.Slot); err != nil {
+		return err
+	}
+	if err := z.await(ctx, old.Name+" has not left yet", func() bool { return !z.members.Has(old.Slot) }); err != nil {
+		return err
+	}
+	if z.Supervised() && old.PID() != 0 {
+		if _, err := z.Fault(ctx, "stop", old.Name, ""); err != nil {
+			return err
+		}
+	}
+	if err := z.Admin.SetNetwork(n); err != nil {
+		return err
+	}
+	return z.ShareNetwork(n)
+}
