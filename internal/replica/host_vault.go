@@ -70,8 +70,8 @@ func (v faultyVault) Get(name string) ([]byte, error) { return v.reach().Get(nam
 
 func (v faultyVault) Probe(name string) error { return v.reach().Probe(name) }
 
-func (v faultyVault) List(prefix, after string) ([]string, error) {
-	return v.reach().List(prefix, after)
+func (v faultyVault) List(prefix, after string, progress func()) ([]string, error) {
+	return v.reach().List(prefix, after, progress)
 }
 
 func (v faultyVault) Delete(name string) error { return v.reach().Delete(name) }

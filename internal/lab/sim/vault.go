@@ -155,9 +155,9 @@ func (t *mount) Probe(name string) error {
 	return store.Probe(name)
 }
 
-func (t *mount) List(prefix, after string) ([]string, error) {
+func (t *mount) List(prefix, after string, progress func()) ([]string, error) {
 	v, store := t.reach()
-	names, err := store.List(prefix, after)
+	names, err := store.List(prefix, after, progress)
 	if t.m.VaultFault == VaultLagging {
 		names = slices.DeleteFunc(names, func(name string) bool { return v.putAt[name] > t.m.w.Sim.Now()-700*ms })
 	}
@@ -181,7 +181,7 @@ func (v *Vault) Objects(kind string) (names []string) {
 	slices.Sort(owners)
 	for _, owner := range owners {
 		if strings.HasSuffix(owner, ".simulated") {
-			found, _ := v.List(owner+"/"+kind+"/", "")
+			found, _ := v.List(owner+"/"+kind+"/", "", func() {})
 			names = append(names, found...)
 		}
 	}

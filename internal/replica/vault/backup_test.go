@@ -22,7 +22,9 @@ func newBackup() (*vault.Vault, vault.Store) {
 	return must(vault.Create(s, mars, vault.KindBackup)), s
 }
 
-func shelf(s vault.Store, name string) []string { return must(s.List("mars.net/"+name+"/", "")) }
+func shelf(s vault.Store, name string) []string {
+	return must(s.List("mars.net/"+name+"/", "", func() {}))
+}
 
 func wantRestored(t *testing.T, v *vault.Vault, want []byte) vault.Laid {
 	t.Helper()
@@ -48,7 +50,7 @@ func TestAShareThatIsNotMountedIsNotWrittenTo(t *testing.T) {
 	s := vault.Folder(fs, "/mnt")
 	must(vault.Create(s, mars, vault.KindVault))
 	must(0, errors.Join(fs.Rename("/mnt", "/elsewhere"), fs.MkdirAll("/mnt", 0o700)))
-	_, listErr := s.List("a/", "")
+	_, listErr := s.List("a/", "", func() {})
 	if err := s.Put("a/b", []byte{1}); !errors.Is(err, vault.ErrMissing) || !errors.Is(listErr, vault.ErrMissing) || len(must(fs.List("/mnt"))) > 0 {
 		t.Fatalf("Put gave %v and List %v, and left %q", err, listErr, must(fs.List("/mnt")))
 	}

@@ -182,7 +182,7 @@ func (f *folder) Probe(name string) error {
 	return file.Close()
 }
 
-func (f *folder) List(prefix, after string) (names []string, err error) {
+func (f *folder) List(prefix, after string, _ func()) (names []string, err error) {
 	dir, _ := path.Split(prefix)
 	all, err := f.fs.List(f.path(dir))
 	if errors.Is(err, os.ErrNotExist) {

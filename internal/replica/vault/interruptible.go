@@ -45,8 +45,8 @@ func (s interruptible) Probe(name string) error {
 	return err
 }
 
-func (s interruptible) List(prefix, after string) ([]string, error) {
-	return unlessStopped(s.stop, func() ([]string, error) { return s.Store.List(prefix, after) })
+func (s interruptible) List(prefix, after string, progress func()) ([]string, error) {
+	return unlessStopped(s.stop, func() ([]string, error) { return s.Store.List(prefix, after, progress) })
 }
 
 func (s interruptible) Delete(name string) error {

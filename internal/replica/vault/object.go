@@ -53,21 +53,16 @@ func split(text string, into ...*uint64) bool {
 // It skips other files, such as those that a share's server leaves.
 func list[T any](v *Vault, shelf, prefix, after string, parse func(string) (T, bool)) (found []T, err error) {
 	shelf = v.root + shelf
-	for after = shelf + after; ; {
-		names, err := v.store.List(shelf+prefix, after)
-		if err != nil {
-			return nil, fmt.Errorf("list the vault: %w", err)
-		}
-		for _, name := range names {
-			if parsed, ok := parse(strings.TrimPrefix(name, shelf)); ok {
-				found = append(found, parsed)
-			}
-		}
-		if len(names) != listPage {
-			return found, nil
-		}
-		after = names[listPage-1]
+	names, err := v.store.List(shelf+prefix, shelf+after, func() {})
+	if err != nil {
+		return nil, fmt.Errorf("list the vault: %w", err)
 	}
+	for _, name := range names {
+		if parsed, ok := parse(strings.TrimPrefix(name, shelf)); ok {
+			found = append(found, parsed)
+		}
+	}
+	return found, nil
 }
 
 // begin starts the content of an object. It has the object's name, so that one in another's place is damage.

@@ -48,17 +48,22 @@ func (r *readBack) plan(e *evidence, snapshot SnapshotName, start, settled, end,
 	} else if err != nil {
 		return nil, err
 	}
-	listed, err := e.vault.store.List(e.vault.root+extentShelf, "")
+	listed, err := list(e.vault, extentShelf, "", "", func(name string) (string, bool) { return name, true })
 	if err != nil {
 		return nil, err
 	}
 	first := r.extents == nil
 	r.extents = slices.Compact(slices.SortedFunc(slices.Values(m.extents()), func(a, b extent) int { return strings.Compare(a.Name, b.Name) }))
 	for _, x := range r.extents {
-		if _, found := slices.BinarySearch(listed, e.vault.root+extentShelf+x.Name); !found { // or the listing lags
-			if damage, err := r.readExtent(e.vault, x); damage != nil || err != nil {
-				return damage, err
-			}
+		if _, found := slices.BinarySearch(listed, x.Name); found {
+			continue
+		}
+		// The listing may only lag, and a download here would not be paced.
+		if err := e.vault.store.Probe(e.vault.root + extentShelf + x.Name); err == nil {
+			continue
+		}
+		if damage, err := r.readExtent(e.vault, x); damage != nil || err != nil {
+			return damage, err
 		}
 	}
 	switch {

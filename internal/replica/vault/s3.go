@@ -83,13 +83,20 @@ func (b *bucket) request(what string, do func(ctx context.Context, allow func(by
 
 // Put asks the server to keep an object that it has. Some servers ignore or refuse that, and nothing rests on it.
 func (b *bucket) Put(name string, data []byte) error {
-	plain := b.plain.Load()
-	err := b.put(name, data, plain)
-	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.StatusCode == http.StatusNotImplemented && !plain {
-		b.plain.Store(true)
-		return b.put(name, data, true)
+	for conflicts := 0; ; {
+		plain := b.plain.Load()
+		err := b.put(name, data, plain)
+		switch refusal, _ := errors.AsType[minio.ErrorResponse](err); {
+		case refusal.StatusCode == http.StatusNotImplemented && !plain:
+			b.plain.Store(true)
+		case refusal.StatusCode == http.StatusConflict && conflicts < s3Attempts-1:
+			// Another call for the name was under way, such as an earlier attempt. S3 asks for a retry, which the client doesn't make.
+			conflicts++
+			time.Sleep(time.Duration(conflicts) * minio.DefaultRetryUnit)
+		default:
+			return err
+		}
 	}
-	return err
 }
 
 func (b *bucket) put(name string, data []byte, plain bool) error {
@@ -163,7 +170,7 @@ func (b *bucket) Probe(name string) error {
 	})
 }
 
-func (b *bucket) List(prefix, after string) (names []string, err error) {
+func (b *bucket) List(prefix, after string, progress func()) (names []string, err error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, FetchOwner: new(false)}
 	if after > prefix {
 		options.StartAfter = b.prefix + after
@@ -174,11 +181,9 @@ func (b *bucket) List(prefix, after string) (names []string, err error) {
 				return object.Err
 			}
 			allow(0)
+			progress()
 			if name := strings.TrimPrefix(object.Key, b.prefix); name > after && !strings.HasSuffix(name, "/") {
 				names = append(names, name)
-			}
-			if len(names) == listPage && slices.IsSorted(names) { // a server that lists in no order must be read to the end
-				break
 			}
 		}
 		return nil
@@ -186,7 +191,7 @@ func (b *bucket) List(prefix, after string) (names []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.Sort(names)
+	slices.Sort(names) // some servers list in no order
 	return names, nil
 }
 

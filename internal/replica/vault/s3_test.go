@@ -44,13 +44,14 @@ func checkServer(t *testing.T, server string) {
 	if err := s.Put("o%3A/log/deeper/1", nil); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := vault.ListAll(s, "o%3A/log/", want[9]); err != nil || !slices.Equal(got, want[10:]) {
+	progressed := false
+	if got, err := s.List("o%3A/log/", want[9], func() { progressed = true }); err != nil || !progressed || !slices.Equal(got, want[10:]) {
 		t.Errorf("listed %d names of %d: %v", len(got), len(want[10:]), err)
 	}
 
 	gone := openBucket(t, "s3://gone/mars"+server)
 	_, getErr := gone.Get("a")
-	_, listErr := gone.List("a/", "")
+	_, listErr := gone.List("a/", "", func() {})
 	for _, err := range []error{getErr, listErr} {
 		if !errors.Is(err, vault.ErrMissing) {
 			t.Errorf("a bucket that doesn't exist gave %v", err)
@@ -92,7 +93,7 @@ func TestABucketsTroubleIsNeverTakenForAnAnswer(t *testing.T) {
 
 			broken.Store(true)
 			_, getErr := hasty.Get("o/a")
-			_, listErr := hasty.List("o/", "")
+			_, listErr := hasty.List("o/", "", func() {})
 			for _, err := range []error{getErr, listErr, hasty.Put("o/b", []byte("new")), hasty.Delete("o/a")} {
 				if err == nil || errors.Is(err, os.ErrNotExist) || errors.Is(err, vault.ErrMissing) || !strings.Contains(err.Error(), "s3://vaults/mars") {
 					t.Errorf("got %v, and want an error that names the store and doesn't call anything missing", err)

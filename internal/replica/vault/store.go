@@ -11,9 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// listPage is as many names as S3 gives in one answer.
-const listPage = 1000
-
 // Store holds named objects. A name is a path with slashes. Its methods block, and are safe for concurrent use.
 type Store interface {
 	// Put stores an object whole or not at all, and durably if it returns nil. It doesn't keep data.
@@ -23,10 +20,10 @@ type Store interface {
 	Get(name string) ([]byte, error)
 	// Probe fails as Get would for an object that is missing, and otherwise reads next to none of it.
 	Probe(name string) error
-	// List gives, in order, the whole names that begin with prefix and sort after the given name.
+	// List gives, in order, all the whole names that begin with prefix and sort after the given name.
 	// It leaves out those with another slash after the prefix. A listing may be out of date.
-	// It may stop after exactly listPage names, so that a long listing is not taken for a call that hangs.
-	List(prefix, after string) ([]string, error)
+	// A store that lists in pages calls progress as they come, so that a long listing is not taken for a call that hangs.
+	List(prefix, after string, progress func()) ([]string, error)
 	// Delete removes an object, if it exists.
 	Delete(name string) error
 	// String says where the store is, for messages. It has no secret.
@@ -63,12 +60,12 @@ type broken struct {
 	err      error
 }
 
-func (b broken) Put(string, []byte) error              { return b.err }
-func (b broken) Get(string) ([]byte, error)            { return nil, b.err }
-func (b broken) Probe(string) error                    { return b.err }
-func (b broken) List(string, string) ([]string, error) { return nil, b.err }
-func (b broken) Delete(string) error                   { return b.err }
-func (b broken) String() string                        { return b.location }
+func (b broken) Put(string, []byte) error                      { return b.err }
+func (b broken) Get(string) ([]byte, error)                    { return nil, b.err }
+func (b broken) Probe(string) error                            { return b.err }
+func (b broken) List(string, string, func()) ([]string, error) { return nil, b.err }
+func (b broken) Delete(string) error                           { return b.err }
+func (b broken) String() string                                { return b.location }
 
 // urlScheme matches the start of a URL, and of the host:path and remote:path of other programs.
 // Taken as a folder, any of those would land on the local disk. A colon before a digit is in a time of day.

@@ -188,19 +188,36 @@ func openAs(s Store, owner Owner, kind Kind) (*Vault, error) {
 }
 
 // Create makes a store an outpost's vault or backup, unless it is that already. It refuses another's.
+// Either way it proves that objects can be put, listed, got and deleted there, and it leaves no new marker where they can't.
 func Create(s Store, owner Owner, kind Kind) (*Vault, error) {
-	if v, err := openAs(s, owner, kind); !errors.Is(err, ErrMissing) {
-		return v, err
-	}
-	data, err := json.Marshal(marker{version, kind, owner, rand.Text(), ""})
-	if err == nil {
-		data = bytes.TrimSuffix(data, []byte("}"))
-		err = s.Put(markerName, fmt.Appendf(data, "%s%q}\n", sumField, markerSum(data)))
+	making := rand.Text()
+	v, err := openAs(s, owner, kind)
+	if errors.Is(err, ErrMissing) {
+		if err := putMarker(s, marker{version, kind, owner, making, ""}); err != nil {
+			return nil, fmt.Errorf("make a %s at %s: %w", kind, s, err)
+		}
+		v, err = openAs(s, owner, kind)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("make a %s at %s: %w", kind, s, err)
+		return nil, err
 	}
-	return openAs(s, owner, kind)
+	// The marker has to come first, since a folder takes no object without it.
+	if err = v.prove(); err == nil {
+		return v, nil
+	}
+	if v.making == making && s.Delete(markerName) != nil {
+		err = fmt.Errorf("%w; its %s could not be removed either", err, markerName)
+	}
+	return nil, fmt.Errorf("%s is unfit for a %s: %w", s, kind, err)
+}
+
+func putMarker(s Store, m marker) error {
+	data, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	data = bytes.TrimSuffix(data, []byte("}"))
+	return s.Put(markerName, fmt.Appendf(data, "%s%q}\n", sumField, markerSum(data)))
 }
 
 func (v *Vault) parallel(n int, f func(i int)) {

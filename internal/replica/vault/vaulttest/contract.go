@@ -23,7 +23,7 @@ func Contract(t *testing.T, s vault.Store) {
 	}
 	wantList := func(prefix, after string, want ...string) {
 		t.Helper()
-		if got, err := s.List(prefix, after); err != nil || !slices.Equal(got, want) {
+		if got, err := s.List(prefix, after, func() {}); err != nil || !slices.Equal(got, want) {
 			t.Errorf("List(%q, %q) = %q, %v; want %q", prefix, after, got, err, want)
 		}
 	}
