@@ -141,6 +141,9 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	}
 	l.screen(next)
 	l.followFormat()
+	if l.format.Get() >= Format7 {
+		l.keys.Align(l.digest) // replicas share it, and clients never see it
+	}
 	s := &step{guarding: l.keys.GuardsDue()}
 	s.running.Store(2)
 	done := func() {

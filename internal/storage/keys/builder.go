@@ -7,6 +7,7 @@ import (
 // A builder makes one section at a time, from items given in order.
 type builder struct {
 	hasher      hasher
+	filtering   hasher // that of the table's filters
 	pageKeys    int
 	sectionKeys int
 
@@ -37,8 +38,8 @@ func (b *builder) endPage() {
 	from := len(b.data)
 	b.data = b.encoder.appendPage(b.data, b.page)
 	for i := range b.page {
-		hash := b.hasher.hash(&b.page[i].key)
-		b.hashes, b.sum = append(b.hashes, hash), b.sum+b.page[i].record.check(hash)
+		it := &b.page[i]
+		b.hashes, b.sum = append(b.hashes, b.filtering.hash(&it.key)), b.sum+it.record.check(b.hasher.hash(&it.key))
 	}
 	b.directory = append(b.directory, item{b.page[0].key, Record{Number: uint64(from), Fields: uint64(len(b.data) - from)}})
 	b.last, b.page = b.page[len(b.page)-1].key, b.page[:0]

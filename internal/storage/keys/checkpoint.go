@@ -11,6 +11,8 @@ import (
 const (
 	// version is that of the manifest, and of tables before placedVersion.
 	version = 1
+	// alignedVersion is that of a manifest after Align.
+	alignedVersion = 2
 	// firstCheckpoint numbers the checkpoint at which a store was opened.
 	firstCheckpoint = 1
 )
@@ -18,11 +20,17 @@ const (
 // state is what a manifest holds.
 type state struct {
 	seed, nextID uint64
+	aligned      bool
+	sharedSeed   uint64
 	extents      []extent
 }
 
 func (st *state) marshal() []byte {
 	data := wire.Uint(wire.Uint([]byte{version}, st.seed), st.nextID)
+	if st.aligned {
+		data[0] = alignedVersion
+		data = wire.Uint(data, st.sharedSeed)
+	}
 	for _, e := range st.extents {
 		for _, v := range [...]uint64{e.id, uint64(e.size), uint64(e.contentsSize), uint64(e.contentsSum)} {
 			data = wire.Uint(data, v)
@@ -37,14 +45,21 @@ func (st *state) unmarshal(manifest []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.CheckVersion(what, data[0], version); err != nil {
-		return err
+	if st.aligned = data[0] == alignedVersion; !st.aligned && data[0] != version {
+		return disk.CheckVersion(what, data[0], alignedVersion)
 	}
 	r := &wire.Reader{Rest: data[1:]}
 	st.seed, st.nextID = r.Uint(), r.Uint()
+	if st.aligned {
+		st.sharedSeed = r.Uint()
+	}
 	for r.Err() == nil && len(r.Rest) > 0 {
 		e := extent{id: r.Uint(), size: int64(r.Uint()), contentsSize: int(r.Uint()), contentsSum: uint32(r.Uint())}
-		if e.id >= st.nextID || e.contentsSize < 0 || int64(e.contentsSize) > e.size {
+		known := e.id < st.nextID
+		if p := e.place(); e.alike() {
+			known = st.aligned && p.family < families && (p.level >= unflushedLevel || p.level <= maxLevel && p.index < 1<<(tierBits*(maxLevel-p.level)))
+		}
+		if !known || e.contentsSize < 0 || int64(e.contentsSize) > e.size {
 			return disk.Corruptf("%s lists an impossible table", what)
 		}
 		st.extents = append(st.extents, e)
@@ -59,6 +74,9 @@ func (st *state) unmarshal(manifest []byte) error {
 type Checkpoint struct {
 	store  *Store
 	number uint64
+	// It has the keys of so many freezes, and those of unflushed.
+	freezes   uint64
+	unflushed *memtable
 
 	// These are set, under Store.work, once its last memtable is written.
 	captured bool
@@ -75,16 +93,42 @@ type unsynced struct {
 // Checkpoint starts a checkpoint of the keys put so far. It does no I/O.
 func (s *Store) Checkpoint() *Checkpoint {
 	s.checkpoints++
-	c := &Checkpoint{store: s, number: s.checkpoints}
-	s.freeze(c)
+	if !s.aligning {
+		s.freeze()
+	}
+	c := &Checkpoint{store: s, number: s.checkpoints, freezes: s.freezes.Load(), unflushed: s.active.rowsSoFar()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.uncaptured = append(s.uncaptured, c)
 	return c
 }
 
-// capture records the tables, at the moment when they hold exactly the checkpoint's keys.
-func (c *Checkpoint) capture() {
+// captureDue captures the checkpoints whose frozen memtables have all been flushed. It must be called before the next is.
+func (s *Store) captureDue() error {
+	s.mu.Lock()
+	n := 0
+	for n < len(s.uncaptured) && s.uncaptured[n].freezes == s.flushes {
+		n++
+	}
+	due := slices.Clone(s.uncaptured[:n])
+	s.uncaptured = slices.Delete(s.uncaptured, 0, n)
+	s.mu.Unlock()
+	for _, c := range due {
+		tables, err := s.writeUnflushed(c.unflushed)
+		if err != nil {
+			return err
+		}
+		c.capture(slices.Concat(s.tables, tables))
+	}
+	return nil
+}
+
+// capture records the tables, which hold exactly the checkpoint's keys.
+func (c *Checkpoint) capture(tables []*table) {
 	s := c.store
-	c.captured, c.state = true, state{seed: s.options.Seed, nextID: s.nextID}
-	for _, t := range s.tables {
+	c.captured, c.unflushed, s.unplanned = true, nil, true
+	c.state = state{seed: s.options.Seed, nextID: s.nextID, aligned: s.aligned, sharedSeed: s.sharedSeed}
+	for _, t := range tables {
 		t.listed = c.number
 		c.state.extents = append(c.state.extents, t.extent)
 		if t.synced < t.size {
@@ -127,7 +171,11 @@ func (c *Checkpoint) flush() error {
 	s.work.Lock()
 	defer s.work.Unlock()
 	for s.failed == nil && !c.captured {
-		if err := s.flush(); err != nil {
+		step := s.flush
+		if c.freezes == s.flushes {
+			step = s.captureDue
+		}
+		if err := step(); err != nil {
 			return s.fail(err)
 		}
 	}

@@ -212,7 +212,7 @@ func TestMergeDoesNotCopyDamage(t *testing.T) {
 func TestUnknownVersionIsRefusedAndNothingDeleted(t *testing.T) {
 	fs, _, manifest, files := smallStore(t, open)
 	later := bytes.Clone(unsealed(manifest))
-	later[0]++
+	later[0] = alignedVersion + 1
 	if _, err := Open(fs, testDir, Options{}, disk.Seal(later, 0)); !errors.Is(err, disk.ErrVersion) || errors.Is(err, disk.ErrCorrupt) {
 		t.Fatalf("a later manifest gave %v", err)
 	}
@@ -248,12 +248,12 @@ func (fs *faultyFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	return faultyFile{f, fs}, err
 }
 
-func (f faultyFile) Write(p []byte) (int, error) {
+func (f faultyFile) WriteAt(p []byte, offset int64) (int, error) {
 	if f.fs.failing == "write" {
 		n, _ := f.File.Write(p[:len(p)/2])
 		return n, errFault
 	}
-	return f.File.Write(p)
+	return f.File.WriteAt(p, offset)
 }
 
 func (f faultyFile) Sync() error {

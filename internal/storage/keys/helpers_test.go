@@ -126,7 +126,15 @@ func open(t failer, fs vfs.FS, o Options, manifest []byte) *Store {
 	return s
 }
 
-// An opener is open or openOld.
+// openAligned opens a store whose tables are alike.
+func openAligned(t failer, fs vfs.FS, o Options, manifest []byte) *Store {
+	t.Helper()
+	s := openOld(t, fs, o, manifest)
+	s.Align(7)
+	return s
+}
+
+// An opener is open, openOld or openAligned.
 type opener func(t failer, fs vfs.FS, o Options, manifest []byte) *Store
 
 // inBothVersions runs a test on stores that write tables of each version.

@@ -28,6 +28,7 @@ func newSearcher() *searcher {
 type candidate struct {
 	section *section
 	line    []uint64
+	hash    uint64 // the key's, as that filter has it
 }
 
 // Get returns the record under k. It is for the goroutine that calls Put, and unlike Lookup it
@@ -76,7 +77,7 @@ func (s *Store) search(w *searcher, k *Key, hash uint64) (Record, bool, error) {
 
 // gather adds the sections whose span includes k to w.candidates.
 func (s *Store) gather(w *searcher, k *Key, hash uint64) {
-	candidates := w.candidates
+	candidates, shared := w.candidates, uint64(0)
 	for _, c := range s.indexes[k.family()].candidates(k) {
 		if c.last.less(k) {
 			continue
@@ -84,12 +85,19 @@ func (s *Store) gather(w *searcher, k *Key, hash uint64) {
 		if hash%heatSample == 0 {
 			c.probes.Add(1)
 		}
+		hash := hash
+		if c.table.alike() {
+			if shared == 0 {
+				shared = s.sharedHasher.hash(k)
+			}
+			hash = shared
+		}
 		line := c.filter.line(lineOf(hash, c.lines))
 		if n := len(line); n > 0 {
 			warm.At(&line[0])
 			warm.At(&line[n-1]) // it may lie across two cache lines
 		}
-		candidates = append(candidates, candidate{c, line})
+		candidates = append(candidates, candidate{c, line, hash})
 	}
 	w.candidates = candidates
 }
@@ -110,14 +118,14 @@ func (s *Store) check(w *searcher, candidates []candidate, k *Key, hash uint64) 
 			return r, true, nil
 		}
 	}
-	if len(candidates) > 0 {
-		w.probe.set(hash)
-	}
-	for _, c := range candidates {
+	for i, c := range candidates {
+		if i == 0 || c.hash != candidates[i-1].hash {
+			w.probe.set(c.hash)
+		}
 		if !w.probe.passes(c.line) {
 			continue
 		}
-		if r, ok, err := w.searchDisk(c.section, k, hash); ok || err != nil {
+		if r, ok, err := w.searchDisk(c.section, k, c.hash); ok || err != nil {
 			return r, ok, err
 		}
 	}

@@ -24,7 +24,9 @@ func (s *Store) Maintain() (more bool, err error) {
 	if s.filterShare.Over() || s.lineReads.Load() >= int64(s.options.MemtableKeys/2) && len(s.resizes) == 0 {
 		s.planFilterMemory()
 	}
-	s.mergeBudget += idlePace
+	if s.mergeBudget += idlePace; s.rewritesEarlier() {
+		s.mergeBudget += earlierPace
+	}
 	switch {
 	case s.oldestFrozen() != nil:
 		err = s.flush()
@@ -32,6 +34,8 @@ func (s *Store) Maintain() (more bool, err error) {
 		err = s.resizeFilters()
 	case s.mergeDue():
 		err = s.stepMerge()
+	case s.aligned && s.unplanned:
+		s.unplanned, err = false, s.planMerges()
 	default:
 		err = s.planRewrite()
 	}
@@ -58,6 +62,9 @@ func (s *Store) oldestFrozen() *memtable {
 
 // flush writes the oldest frozen memtable.
 func (s *Store) flush() error {
+	if err := s.captureDue(); err != nil {
+		return err
+	}
 	m, before := s.oldestFrozen(), s.builder.sum
 	for f := range families {
 		if order := s.sorter.sort(m, f); len(order) > 0 {
@@ -66,11 +73,11 @@ func (s *Store) flush() error {
 			}
 		}
 	}
-	if s.builder.sum-before != m.sum || newHasher(s.options.Seed) != s.builder.hasher {
-		return changedInMemory("a recent key or its record")
+	if err := s.checkWritten(m, s.builder.sum-before); err != nil {
+		return err
 	}
-	if m.checkpoint != nil {
-		m.checkpoint.capture()
+	if s.flushes++; m.alignsWith != nil {
+		s.align(*m.alignsWith)
 	}
 	s.mu.Lock()
 	s.frozen = slices.Delete(s.frozen, 0, 1)
@@ -86,15 +93,36 @@ func (s *Store) flush() error {
 	return s.planMerges()
 }
 
+// checkWritten takes the sum of the checks of what was written of m.
+func (s *Store) checkWritten(m *memtable, sum uint64) error {
+	if sum != m.sum || newHasher(s.options.Seed) != s.builder.hasher || s.aligned && newHasher(s.sharedSeed) != s.sharedHasher {
+		return changedInMemory("a recent key or its record")
+	}
+	return nil
+}
+
 func (s *Store) flushFamily(m *memtable, f family, order []uint64) error {
 	t := s.open[f]
 	if t == nil {
 		var err error
-		if t, err = s.newTable(f); err != nil {
+		if t, err = s.newTable(s.nextFlushedID(f), f); err != nil {
 			return err
 		}
 		s.open[f], s.tables = t, append(s.tables, t)
 	}
+	if err := s.writeRows(t, m, order); err != nil {
+		return err
+	}
+	if s.full(t) {
+		s.open[f] = nil
+	}
+	s.publish(f)
+	return nil
+}
+
+// writeRows appends some of a memtable's rows to a table, and then its contents.
+func (s *Store) writeRows(t *table, m *memtable, order []uint64) error {
+	s.builder.filtering = s.hasherOf(t)
 	for part := range slices.Chunk(order, s.builder.sectionKeys) {
 		for ranks := range slices.Chunk(part, window) {
 			m.warmRows(ranks)
@@ -111,17 +139,30 @@ func (s *Store) flushFamily(m *memtable, f family, order []uint64) error {
 		c.filter = filter{words: slices.Clone(s.builder.filter.words), planes: planes}
 		c.heat = max(float32(c.keys)/heatSample, 1)
 	}
-	if err := t.writeContents(); err != nil {
-		return err
-	}
-	if len(t.sections) >= maxFlushedSections || s.fragmented(t) {
-		s.open[f] = nil
-	}
-	s.publish(f)
-	return nil
+	return t.writeContents()
 }
 
-func (s *Store) newTable(f family) (*table, error) {
+func (s *Store) nextFlushedID(f family) uint64 {
+	if !s.aligned {
+		return s.takeID()
+	}
+	_, begun := s.placedTables(f)
+	return place{family: f, index: begun}.id()
+}
+
+// takeID gives an id for a table that is this store's own.
+func (s *Store) takeID() uint64 {
 	s.nextID++
-	return createTable(s.fs, s.dir, s.nextID-1, f, s.placed.Load())
+	return s.nextID - 1
+}
+
+func (s *Store) newTable(id uint64, f family) (*table, error) {
+	return createTable(s.fs, s.dir, id, f, s.placed.Load())
+}
+
+func (s *Store) hasherOf(t *table) hasher {
+	if t.alike() {
+		return s.sharedHasher
+	}
+	return s.hasher
 }

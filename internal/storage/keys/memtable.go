@@ -37,8 +37,8 @@ type memtable struct {
 	slots []uint32 // linear probing, at most half full
 	sum   uint64   // of the rows' checks
 
-	// checkpoint, if set, covers this memtable and no later one.
-	checkpoint *Checkpoint
+	// alignsWith is Align's seed, if this is the last memtable before it.
+	alignsWith *uint64
 }
 
 // load is the memory in use, in rows.
@@ -46,7 +46,7 @@ func (m *memtable) load() int { return len(m.rows) + len(m.tails)/wordsPerRow }
 
 func (m *memtable) reset() {
 	clear(m.slots)
-	m.rows, m.tails, m.sum, m.checkpoint = m.rows[:0], m.tails[:0], 0, nil
+	m.rows, m.tails, m.sum, m.alignsWith = m.rows[:0], m.tails[:0], 0, nil
 }
 
 func (m *memtable) tailOf(r *row) []uint64 {

@@ -36,8 +36,8 @@ func (h head) less(o head) bool {
 	return h.item().key.compare(&o.item().key) < 0
 }
 
-func (s *Store) startMerge(inputs []*table) error {
-	output, err := s.newTable(inputs[0].family)
+func (s *Store) startMerge(id uint64, inputs []*table) error {
+	output, err := s.newTable(id, inputs[0].family)
 	if err != nil {
 		return err
 	}
@@ -55,6 +55,7 @@ func (s *Store) startMerge(inputs []*table) error {
 // stepMerge writes one section of the merge that is nearest its end.
 func (s *Store) stepMerge() error {
 	m := slices.MinFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.left, b.left) })
+	s.builder.filtering = s.hasherOf(m.output)
 	for !s.builder.full() && !m.done() {
 		if err := m.pop(&s.workReader, s.builder.next()); err != nil {
 			return err

@@ -130,6 +130,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			"apply": m.apply, "apply more": m.apply, "apply again": m.apply, "maintain": m.maintain,
 			"checkpoint": m.checkpoint, "save": m.save, "release": m.release, "restart": m.restart,
 			"place seals": func(*rapid.T) { m.store.PlaceSeals() },
+			"align":       func(t *rapid.T) { m.store.Align(rapid.Uint64().Draw(t, "shared seed")) },
 		})
 		expectPresent(t, m.store.Get, m.source.items...)
 		must(t, m.store.Close())

@@ -26,7 +26,10 @@ const (
 	putStep   = 1024
 )
 
-// fragmented reports whether a table is worth workReader by itself.
+// full reports whether flushes are done with a table.
+func (s *Store) full(t *table) bool { return len(t.sections) >= maxFlushedSections || s.fragmented(t) }
+
+// fragmented reports whether a table is worth rewriting by itself.
 func (s *Store) fragmented(t *table) bool {
 	small := t.keys < len(t.sections)*s.builder.sectionKeys/4
 	return t.depth >= maxFlushedDepth || small && len(t.sections) >= maxFlushedDepth
@@ -39,12 +42,18 @@ func tier(keys int) int { return (bits.Len(uint(keys)) + 1) / tierBits }
 // planMerges starts the merges that are due.
 func (s *Store) planMerges() error {
 	for f := range families {
+		if s.aligned {
+			if err := s.planAlike(f); err != nil {
+				return err
+			}
+			continue
+		}
 		for len(s.merges) < maxMerges {
 			inputs := s.pickInputs(f)
 			if inputs == nil || !s.roomFor(inputs) {
 				break
 			}
-			if err := s.startMerge(inputs); err != nil {
+			if err := s.startMerge(s.takeID(), inputs); err != nil {
 				return err
 			}
 		}
@@ -52,7 +61,7 @@ func (s *Store) planMerges() error {
 	return nil
 }
 
-// pickInputs returns tables that should be merged, or nil.
+// pickInputs returns tables that should be merged before Align, or nil.
 func (s *Store) pickInputs(f family) []*table {
 	var tiers [64/tierBits + 1][]*table
 	for _, t := range s.tables {

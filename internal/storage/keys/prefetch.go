@@ -20,8 +20,7 @@ const (
 	maxSkip = 64
 )
 
-// A batch is the results of a Prefetch. They are valid until the active memtable is frozen,
-// since only that adds keys to what a search covers.
+// A batch is the results of a Prefetch. Only freezing the active memtable adds keys to what a search covers.
 type batch struct {
 	keys     []Key
 	hashes   []uint64
@@ -41,13 +40,20 @@ const (
 
 func (b *batch) forget() { b.next = len(b.keys) }
 
+// cover keeps the rest of the batch true once a memtable has been frozen.
+func (b *batch) cover(m *memtable) {
+	for i := b.next; i < len(b.keys); i++ {
+		m.warmSlot(b.hashes[min(i+slotsAhead, len(b.keys)-1)])
+		if r, found := m.get(&b.keys[i], b.hashes[i]); found {
+			b.verdicts[i], b.records[i] = present, r
+		}
+	}
+}
+
 // Prefetch looks keys up together, which makes Get several times faster if it is asked for
 // them in the same order. If a look-up fails, Get repeats it and reports the error.
 func (s *Store) Prefetch(keys []Key) {
 	keys = keys[:min(len(keys), maxBatch)]
-	if load := s.active.load(); load+len(keys) > s.options.MemtableKeys && load > len(keys) {
-		s.freeze(nil) // now, and not in the middle of the batch
-	}
 	if !s.batch.goesOnWith(keys) {
 		s.searchAll(&s.batch, keys)
 	}

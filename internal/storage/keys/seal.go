@@ -17,7 +17,7 @@ func (s *Store) PlaceSeals() { s.placed.Store(true) }
 
 // planRewrite starts to rewrite an earlier table, if no merge is under way. So the merges that look-ups need always find a place.
 func (s *Store) planRewrite() error {
-	if len(s.merges) > 0 || !s.placed.Load() {
+	if len(s.merges) > 0 || !s.placed.Load() || s.aligned {
 		return nil
 	}
 	for _, t := range s.tables {
@@ -25,7 +25,7 @@ func (s *Store) planRewrite() error {
 			if t == s.open[t.family] {
 				s.open[t.family] = nil
 			}
-			return s.startMerge(inputs)
+			return s.startMerge(s.takeID(), inputs)
 		}
 	}
 	return nil

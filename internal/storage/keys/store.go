@@ -14,7 +14,7 @@
 //
 // The caller's duties:
 //
-//   - Call Get, Put, Prefetch, Adopt and Checkpoint one at a time, and never call Lookup
+//   - Call Get, Put, Prefetch, Adopt, Align and Checkpoint one at a time, and never call Lookup
 //     during a Put. All other calls may overlap.
 //   - Put a key only if Get has not found it. Records never change.
 //   - Call Maintain in the background now and then, and again at once while it
@@ -63,7 +63,7 @@ type Options struct {
 	FilterBytes int
 	// Reserve is the bytes of disk that merges leave free.
 	Reserve int64
-	// Seed seeds the hash function of a new store. If it is unpredictable, clients can't slow
+	// Seed seeds the hash function of a new store, but see Align. If it is unpredictable, clients can't slow
 	// the store down by choosing keys that collide.
 	Seed uint64
 	// Parallel calls f(0) to f(n-1), perhaps at once, and waits for them all.
@@ -84,6 +84,7 @@ type Store struct {
 	searcher    searcher
 	batch       batch
 	checkpoints uint64
+	aligning    bool // Align has been called
 
 	// mu guards what look-ups read, and is held for writing only to swap
 	// pointers. It is taken after work.
@@ -93,6 +94,10 @@ type Store struct {
 	spare   []*memtable
 	indexes [families]index
 	closed  bool
+	// uncaptured are the checkpoints whose keys are not all in tables yet, oldest first.
+	uncaptured []*Checkpoint
+	// sharedHasher takes the place of hasher in the filters of tables that are alike.
+	sharedHasher hasher
 
 	searchers sync.Pool    // for Lookup and Prefetch
 	lineReads atomic.Int64 // filter lines that memory has lacked since the last planFilterMemory
@@ -105,9 +110,13 @@ type Store struct {
 	work         sync.Mutex
 	failed       error
 	nextID       uint64
+	flushes      uint64 // as freezes counts them
+	aligned      bool   // new tables are alike
+	sharedSeed   uint64
+	unplanned    bool // a merge may be due that no flush will start soon: one that a restart ended, or that had no room
 	tables       []*table
 	open         [families]*table // those that flushes append to
-	retired      []*table         // merged away, but listed by a checkpoint
+	retired      []*table         // not searched, but listed by a checkpoint
 	merges       []*merge
 	mergeBudget  int   // how many keys merges may write before they pause
 	budgetedPuts int64 // the value of puts when mergeBudget was last raised
@@ -130,11 +139,15 @@ func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 	o.Seed = state.seed
 	s := &Store{
 		fs: fs, dir: dir, options: o, hasher: newHasher(o.Seed), nextID: state.nextID,
-		searcher: *newSearcher(), active: &memtable{}, checkpoints: firstCheckpoint,
+		searcher: *newSearcher(), active: &memtable{}, checkpoints: firstCheckpoint, unplanned: true,
 		memtableShare: o.Memory.Share(memory.Memtables), filterShare: o.Memory.Share(memory.Filters),
 	}
 	s.searchers.New = func() any { return newSearcher() }
 	s.builder = builder{hasher: s.hasher, sectionKeys: o.MemtableKeys / 2, pageKeys: min(o.MemtableKeys/8+1, 128)}
+	if s.aligning = state.aligned; state.aligned {
+		s.PlaceSeals()
+		s.align(state.sharedSeed)
+	}
 	if err := s.load(state.extents); err != nil {
 		return nil, errors.Join(fmt.Errorf("open keys: %w", err), s.Close())
 	}
@@ -152,7 +165,16 @@ func (s *Store) load(extents []extent) error {
 			return err
 		}
 		t.listed, listed[e.name()] = firstCheckpoint, true
+		if t.alike() && t.place().level == unflushedLevel {
+			if err := s.loadUnflushed(t); err != nil {
+				return err
+			}
+			continue
+		}
 		s.tables = append(s.tables, t)
+		if t.alike() && t.place().level == 0 && !s.full(t) {
+			s.open[t.family] = t
+		}
 	}
 	names, err := s.fs.List(s.dir)
 	if err != nil {
@@ -188,17 +210,16 @@ func (s *Store) Put(k *Key, r Record) {
 		s.puts.Add(putStep)
 	}
 	if s.active.load() >= s.options.MemtableKeys {
-		s.freeze(nil)
+		s.freeze()
 	}
 }
 
 // freeze queues the active memtable for Maintain.
-func (s *Store) freeze(c *Checkpoint) {
-	s.batch.forget()
+func (s *Store) freeze() {
+	s.batch.cover(s.active)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.freezes.Add(1)
-	s.active.checkpoint = c
 	s.frozen = append(s.frozen, s.active)
 	if n := len(s.spare) - 1; n >= 0 {
 		s.active, s.spare[n], s.spare = s.spare[n], nil, s.spare[:n]

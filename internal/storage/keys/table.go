@@ -27,7 +27,12 @@ type extent struct {
 	contentsSum  uint32 // tells this table from another of the same name
 }
 
-func (e extent) name() string { return fmt.Sprintf("%08d%s", e.id, tableSuffix) }
+func (e extent) name() string {
+	if e.alike() {
+		return e.place().String() + tableSuffix
+	}
+	return fmt.Sprintf("%08d%s", e.id, tableSuffix)
+}
 
 // A table is an append-only file of one family's sections. Those of a table
 // made by flushes may overlap, and those of a table made by a merge don't.
@@ -72,7 +77,7 @@ func (t *table) add(c *section) {
 // write appends data and starts its write-back. Left to pile up until a
 // checkpoint, it would stall the Raft log's fsyncs on the same disk.
 func (t *table) write(data []byte) error {
-	if _, err := t.file.Write(data); err != nil {
+	if _, err := t.file.WriteAt(data, t.size); err != nil {
 		return fmt.Errorf("write %s: %w", t.path, err)
 	}
 	t.size += int64(len(data))
@@ -159,9 +164,14 @@ func readKey(r *wire.Reader) Key {
 
 // openTable reads a table's contents. Whatever follows the extent is ignored.
 func openTable(fs vfs.FS, dir string, e extent) (*table, error) {
-	t := &table{extent: e, path: fs.PathJoin(dir, e.name()), synced: e.size}
-	var err error
-	if t.file, err = fs.Open(t.path); errors.Is(err, os.ErrNotExist) {
+	t := &table{extent: e, path: fs.PathJoin(dir, e.name()), synced: e.size, started: e.size}
+	_, err := fs.Stat(t.path)
+	if err == nil && e.alike() && e.place().level == 0 { // flushes may go on with it
+		t.file, err = fs.OpenReadWrite(t.path, vfs.WriteCategoryUnspecified)
+	} else if err == nil {
+		t.file, err = fs.Open(t.path)
+	}
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, disk.Corruptf("%s is missing", t.path)
 	} else if err != nil {
 		return nil, err
