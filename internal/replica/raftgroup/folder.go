@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strconv"
@@ -15,7 +14,6 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
-	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
 const (
@@ -126,82 +124,6 @@ func (f folder) readIdentity(slot network.Slot) (identity, error) {
 	return id, nil
 }
 
-// stored is a snapshot as it is on disk.
-type stored struct {
-	point raftlog.Point
-	state []byte
-	// rest is Snapshot.Rest.
-	rest  func(io.Writer) error
-	files []transfer.File
-	// generation names the machine's folder, so that replacing this one file
-	// switches to a fetched snapshot and all its files at once.
-	generation uint64
-	members    members
-	// terms is nil in a snapshot that the previous release may have to read.
-	terms Terms
-}
-
-func (s *stored) outline() Terms {
-	if s.terms == nil {
-		return termsAt(s.point)
-	}
-	return s.terms
-}
-
-// forMachine is nil at genesis.
-func (s *stored) forMachine() *Snapshot {
-	if s.point.Index == 0 {
-		return nil
-	}
-	snap := &Snapshot{Index: s.point.Index, State: s.state}
-	for _, file := range s.files {
-		snap.Files = append(snap.Files, file.File)
-	}
-	return snap
-}
-
-func (f folder) writeSnapshot(s *stored) error {
-	data := s.members.append(wire.Uint(wire.Uint(wire.Uint(nil, s.generation), s.point.Index), s.point.Term))
-	data = wire.Uint(data, len(s.files))
-	for _, file := range s.files {
-		data = wire.Uint(wire.Int(wire.Bytes(data, file.Name), file.Size), file.Sum)
-	}
-	version := byte(folderVersion)
-	if s.terms != nil {
-		version, data = termsVersion, s.terms.append(data)
-	}
-	return disk.WriteLongFile(f.fs, f.path(snapshotName), version, [][]byte{data, s.state}, s.rest)
-}
-
-func (f folder) readSnapshot(path string) (*stored, error) {
-	version, in, err := f.readUpTo(path, termsVersion)
-	if err != nil {
-		return nil, err
-	}
-	s, err := decodeSnapshot(version, &in)
-	if err != nil {
-		return nil, disk.Corruptf("%s is malformed", path)
-	}
-	return s, nil
-}
-
-func decodeSnapshot(version byte, in *wire.Reader) (*stored, error) {
-	s := &stored{generation: in.Uint()}
-	s.point.Index, s.point.Term, s.members = in.Uint(), in.Uint(), readMembers(in)
-	for range in.Count() {
-		file := transfer.File{File: disk.File{Name: string(in.Bytes()), Size: in.Int()}, Sum: uint32(in.Below(1 << 32))}
-		if !transfer.Valid(file.File) {
-			return nil, wire.ErrMalformed
-		}
-		s.files = append(s.files, file)
-	}
-	if version == termsVersion {
-		s.terms = readTerms(in)
-	}
-	s.state = in.Rest
-	return s, in.Err()
-}
-
 // states lists the machine's folders. Only a crash leaves more than one.
 func (f folder) states() ([]string, error) {
 	names, err := f.fs.List(f.dir)
@@ -228,29 +150,6 @@ func (f folder) tidy(generation uint64) error {
 		}
 	}
 	return errors.Join(err, disk.MakeDir(f.fs, f.state(generation)))
-}
-
-// install switches to the snapshot that has been fetched.
-func (f folder) install(generation uint64) error {
-	s, err := f.readSnapshot(f.path(offeredName))
-	if err != nil {
-		return err
-	}
-	s.generation = generation
-	if err := f.fs.Rename(f.path(incomingName), f.state(generation)); err != nil {
-		return err
-	}
-	if err := disk.SyncDir(f.fs, f.dir); err != nil {
-		return err
-	}
-	if err := f.writeSnapshot(s); err != nil {
-		return err
-	}
-	return f.dropIncoming()
-}
-
-func (f folder) dropIncoming() error {
-	return errors.Join(f.fs.RemoveAll(f.path(incomingName)), f.fs.RemoveAll(f.path(offeredName)))
 }
 
 // clear discards the replica's data. It moves the machine's files to where the next snapshot will
