@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrCorrupt means that data is missing or is not what was written. The replica is then
-// rebuilt from its peers.
+// ErrCorrupt means that data is missing or is not what was written. The replica then
+// mends it, or is rebuilt from its peers.
 var ErrCorrupt = errors.New("damaged data")
 
 // ErrVersion means that data is intact, but in a format that this release doesn't read.
@@ -30,6 +30,26 @@ func NoRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 // Corruptf describes damage.
 func Corruptf(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
+}
+
+// CorruptFile describes damage to one file, which may then be mended by itself. The words follow its path.
+func CorruptFile(path, format string, args ...any) error {
+	return &fileDamage{path, Corruptf("%s %s", path, fmt.Sprintf(format, args...))}
+}
+
+type fileDamage struct {
+	path string
+	error
+}
+
+func (d *fileDamage) Unwrap() error { return d.error }
+
+// DamagedFile gives the path that CorruptFile was given for err, or "".
+func DamagedFile(err error) string {
+	if d, ok := errors.AsType[*fileDamage](err); ok {
+		return d.path
+	}
+	return ""
 }
 
 // CheckVersion refuses any version of the named format but the one wanted.
@@ -60,11 +80,11 @@ func Seal(buf []byte, from int) []byte {
 }
 
 // Unseal checks and strips what Seal added. Empty content counts as damage,
-// since zeroed space would otherwise pass.
+// since zeroed space would otherwise pass. For a file's content, what is its path.
 func Unseal(what string, sealed []byte) ([]byte, error) {
 	n := len(sealed) - SumSize
 	if n <= 0 || Sum(sealed[:n]) != binary.LittleEndian.Uint32(sealed[n:]) {
-		return nil, Corruptf("%s fails its checksum", what)
+		return nil, CorruptFile(what, "fails its checksum")
 	}
 	return sealed[:n], nil
 }
@@ -73,7 +93,7 @@ func Unseal(what string, sealed []byte) ([]byte, error) {
 func ReadSealed(f io.ReaderAt, what string, buf []byte, offset int64) ([]byte, error) {
 	if n, err := f.ReadAt(buf, offset); n < len(buf) {
 		if err == nil || errors.Is(err, io.EOF) {
-			return nil, Corruptf("%s is cut short", what)
+			return nil, CorruptFile(what, "is cut short")
 		}
 		return nil, fmt.Errorf("read %s: %w", what, err)
 	}

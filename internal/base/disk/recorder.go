@@ -81,7 +81,7 @@ func (r *Recorder) Verify(path string, size int64) error {
 	}
 	f, err := r.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return Corruptf("%s is missing", path)
+		return CorruptFile(path, "is missing")
 	} else if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (r *Recorder) Verify(path string, size int64) error {
 			return fmt.Errorf("read %s: %w", path, err)
 		}
 		if n < len(buf) || Sum(buf) != w.sum {
-			return Corruptf("%s no longer holds what was written at offset %d", path, w.from)
+			return CorruptFile(path, "no longer holds what was written at offset %d", w.from)
 		}
 	}
 	return nil

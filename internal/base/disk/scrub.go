@@ -123,6 +123,9 @@ func (s *Scrubber) Prune() {
 	s.pass = slices.DeleteFunc(s.pass, gone)
 }
 
+// Reread goes back to the start of the file that is being read, which may have been mended.
+func (s *Scrubber) Reread() { s.seen = summer{} }
+
 // read checks more of the pass's first file.
 func (s *Scrubber) read() error {
 	w, from := s.pass[0], s.seen.size
@@ -130,7 +133,7 @@ func (s *Scrubber) read() error {
 	if w.whole { // it may be replaced before the next step
 		info, err := s.FS.Stat(w.Path)
 		if errors.Is(err, os.ErrNotExist) {
-			return Corruptf("%s is missing", w.Path)
+			return CorruptFile(w.Path, "is missing")
 		} else if err != nil {
 			return err
 		}
@@ -142,7 +145,7 @@ func (s *Scrubber) read() error {
 		return err
 	}
 	if s.seen.sum != w.Sum || s.seen.misplaced {
-		return Corruptf("the disk no longer holds what was written to %s", w.Path)
+		return CorruptFile(w.Path, "no longer holds on the disk what was written to it")
 	}
 	s.pass, s.seen = s.pass[1:], summer{}
 	return nil

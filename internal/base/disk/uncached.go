@@ -34,7 +34,7 @@ func CopyUncached(to io.Writer, fs vfs.FS, path string, from, end int64) error {
 func copyUncached(to io.Writer, fs vfs.FS, path string, from, end int64, bypass func(fd uintptr) error) error {
 	f, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return Corruptf("%s is missing", path)
+		return CorruptFile(path, "is missing")
 	} else if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func copyUncached(to io.Writer, fs vfs.FS, path string, from, end int64, bypass 
 	if info, err := f.Stat(); err != nil {
 		return err
 	} else if info.Size() < end {
-		return Corruptf("%s is cut short", path)
+		return CorruptFile(path, "is cut short")
 	}
 	if fd := f.Fd(); fd != vfs.InvalidFd && from < end && bypass(fd) != nil {
 		_ = evict(fd, from, end) // a file system that can do neither, such as tmpfs, has no other way to its bytes
@@ -53,7 +53,7 @@ func copyUncached(to io.Writer, fs vfs.FS, path string, from, end int64, bypass 
 		need := min(end-at, uncachedRead)
 		if n, err := f.ReadAt(buf[:(need+alignment-1)/alignment*alignment], at); int64(n) < need {
 			if errors.Is(err, io.EOF) {
-				return Corruptf("%s is cut short", path)
+				return CorruptFile(path, "is cut short")
 			}
 			return fmt.Errorf("read %s: %w", path, err)
 		}

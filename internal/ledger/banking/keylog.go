@@ -36,7 +36,8 @@ type KeyLog struct {
 // Open opens or creates the log's file in dir.
 func (k *KeyLog) Open(fs vfs.FS, dir string) (err error) {
 	if err = disk.MakeDir(fs, dir); err == nil {
-		k.file.File, err = fs.OpenReadWrite(fs.PathJoin(dir, keysFile), vfs.WriteCategoryUnspecified)
+		k.file.Path = fs.PathJoin(dir, keysFile)
+		k.file.File, err = fs.OpenReadWrite(k.file.Path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil && k.pages > 0 {
 		_, err = k.file.Get(k.pages - 1)

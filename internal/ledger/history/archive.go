@@ -108,9 +108,14 @@ func OpenArchive(fs vfs.FS, dir string, o Options, tip Tip) (*Archive, error) {
 	return a, nil
 }
 
+func (a *Archive) path(name string) string {
+	return a.fs.PathJoin(a.dir, disk.Rewritten(name, a.rewinds))
+}
+
 func (a *Archive) open() (err error) {
+	a.samples.Path = a.path(samplesFile)
 	open := func(name string) (vfs.File, error) {
-		return a.fs.OpenReadWrite(a.fs.PathJoin(a.dir, disk.Rewritten(name, a.rewinds)), vfs.WriteCategoryUnspecified)
+		return a.fs.OpenReadWrite(a.path(name), vfs.WriteCategoryUnspecified)
 	}
 	if a.points, err = open(pointsFile); err != nil {
 		return err
@@ -183,13 +188,13 @@ func (a *Archive) stored(i entry.Position) (p Point, latest BalanceSet, err erro
 		return Origin(a.streams), BalanceSet{}, nil
 	}
 	offset, streams := a.locate(i)
-	record, err := disk.ReadSealed(a.points, "a point of the history", make([]byte, recordSize(streams)), offset)
+	record, err := disk.ReadSealed(a.points, a.path(pointsFile), make([]byte, recordSize(streams)), offset)
 	if err != nil {
 		return p, latest, err
 	}
 	p = readPoint(record, streams).Fit(a.streams)
 	if p.Position %= 1 << widthShift; p.Position != i*a.options.PointEvery {
-		return p, latest, disk.Corruptf("the history's point %d is out of place", i)
+		return p, latest, disk.CorruptFile(a.path(pointsFile), "has another point in the place of point %d", i)
 	}
 	_, err = binary.Decode(record[pointSize(streams):], binary.LittleEndian, &latest)
 	return p, latest, err

@@ -22,8 +22,6 @@ const (
 	setHeadSize = 1 + 4 + disk.SumSize
 )
 
-const aBalanceSet = "a set of past balances"
-
 type balance struct {
 	account entry.Account
 	amount  entry.Amount
@@ -101,12 +99,12 @@ func (a *Archive) pagesFor(set BalanceSet, lowest, highest entry.Account) (pages
 	if n, _ := a.balances.ReadAt(head[:1], set.Offset); n == 0 || head[0] != 0 { // reading the page reports any error
 		return []BalanceSet{set}, nil
 	}
-	head, err := disk.ReadSealed(a.balances, aBalanceSet, head, set.Offset)
+	head, err := disk.ReadSealed(a.balances, a.path(balancesFile), head, set.Offset)
 	if err != nil {
 		return nil, err
 	}
 	size := min(int64(binary.LittleEndian.Uint32(head[1:])), set.Size)
-	index, err := disk.ReadSealed(a.balances, aBalanceSet, make([]byte, size), set.Offset+set.Size-size)
+	index, err := disk.ReadSealed(a.balances, a.path(balancesFile), make([]byte, size), set.Offset+set.Size-size)
 	page := BalanceSet{Position: set.Position, Offset: set.Offset, Size: setHeadSize}
 	for r := (wire.Reader{Rest: index}); len(r.Rest) > 1; {
 		first, last := entry.Account(r.Uint()), entry.Account(r.Uint())
@@ -118,7 +116,7 @@ func (a *Archive) pagesFor(set BalanceSet, lowest, highest entry.Account) (pages
 }
 
 func (a *Archive) eachInPage(page BalanceSet, visit func(entry.Account, entry.Amount) bool) error {
-	data, err := disk.ReadSealed(a.balances, aBalanceSet, make([]byte, page.Size), page.Offset)
+	data, err := disk.ReadSealed(a.balances, a.path(balancesFile), make([]byte, page.Size), page.Offset)
 	if err != nil {
 		return err
 	}

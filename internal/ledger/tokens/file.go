@@ -47,7 +47,7 @@ type file struct {
 func openFile(fs vfs.FS, dir string, e extent) (_ *file, err error) {
 	f := &file{extent: e, path: fs.PathJoin(dir, e.name())}
 	if f.data, err = fs.Open(f.path); errors.Is(err, os.ErrNotExist) {
-		return nil, disk.Corruptf("%s is missing", f.path)
+		return nil, disk.CorruptFile(f.path, "is missing")
 	} else if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func openFile(fs vfs.FS, dir string, e extent) (_ *file, err error) {
 
 func (f *file) verify() error {
 	if disk.Sum(f.index) != f.indexSum {
-		return disk.Corruptf("%s doesn't have the index that the snapshot lists", f.path)
+		return disk.CorruptFile(f.path, "doesn't have the index that the snapshot lists")
 	}
 	return nil
 }
@@ -93,7 +93,7 @@ func (f *file) from(first, _ ID) cursor {
 		content, err := disk.ReadSealed(f.data, f.path, page, start)
 		records, placed := bytes.CutSuffix(content, f.index[(next-1)*indexItemBytes:][:indexItemBytes])
 		if !placed {
-			return nil, cmp.Or(err, disk.Corruptf("%s has a page in another's place", f.path))
+			return nil, cmp.Or(err, disk.CorruptFile(f.path, "has a page in another's place"))
 		}
 		return records, nil
 	}}

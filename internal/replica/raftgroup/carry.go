@@ -185,7 +185,7 @@ func (l *Layer) Append(entries []*pb.Entry, committed bool) error {
 func (l *Layer) Finish(description []byte) error {
 	content, err := disk.Unseal("the snapshot", description)
 	if err == nil {
-		err = checkVersion("the snapshot", content[0], termsVersion)
+		err = checkVersion("the snapshot", content[0], extentsVersion)
 	}
 	if err != nil {
 		return errors.Join(err, l.Abandon())

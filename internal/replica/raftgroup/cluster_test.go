@@ -52,6 +52,8 @@ type cluster struct {
 	probed bool
 	// outdated says that the replicas' data is from before format 5.
 	outdated bool
+	// unsummed says that it is from before format 7, so that snapshots have no sums for extents.
+	unsummed bool
 	// drop, if set, picks messages to lose.
 	drop func(from, to *node, msg []byte) bool
 
@@ -207,9 +209,10 @@ func (c *cluster) tryStart(n *node) error {
 	}
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: n.file.listed.End(),
-		Listed:    func() (listed, removed network.SlotSet) { return n.file.listed, n.file.removed },
-		Upgraded:  func() bool { return !c.outdated },
-		Transport: transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
+		Listed:      func() (listed, removed network.SlotSet) { return n.file.listed, n.file.removed },
+		Upgraded:    func() bool { return !c.outdated },
+		SumsExtents: func() bool { return !c.unsummed },
+		Transport:   transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
 		Space: c.space, Spare: func() int64 { return c.spareAt(n) },
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {

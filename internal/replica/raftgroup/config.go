@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -58,7 +59,7 @@ type Committed struct {
 }
 
 // Machine is the replicated state machine. It is called on Config.ApplyLoop.
-// An error that wraps disk.ErrCorrupt makes the replica rejoin, and any other is fatal.
+// An error that wraps disk.ErrCorrupt makes the replica mend the file or rejoin, and any other is fatal.
 type Machine interface {
 	// Open is called at start, after a snapshot is installed and after
 	// rejoining. dir exists. snap is nil at genesis.
@@ -142,6 +143,10 @@ type Config struct {
 	Forked func() bool
 	// Upgraded reports whether the previous release, which reads no Terms, can no longer run in the group. Nil means yes. It must not block.
 	Upgraded func() bool
+	// SumsExtents reports whether every replica reads snapshots with transfer.Extents. Nil means yes. It must not block.
+	SumsExtents func() bool
+	// ReadVault, if set, must call done once, on any goroutine, with what the vault has of a lineage's file, if anything. It must not block.
+	ReadVault func(lineage uint64, p transfer.Part, done func([]byte))
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)
@@ -161,7 +166,7 @@ type Options struct {
 	// RetainBytes bounds the log that is kept behind the snapshot for a peer that lacks it. While
 	// that peer is up or fetching a snapshot, the larger bound CatchUpBytes applies.
 	RetainBytes, CatchUpBytes int64
-	// Snapshots are copied in chunks of ChunkBytes, at TransferRate bytes a second.
+	// Snapshots are copied in chunks of ChunkBytes. TransferRate, if set, caps the bytes a second.
 	ChunkBytes, TransferRate int64
 }
 
@@ -173,7 +178,7 @@ func (o Options) withDefaults() Options {
 		PendingBytes: cmp.Or(o.PendingBytes, memory.Proposals.Most),
 		RetainBytes:  cmp.Or(o.RetainBytes, 256<<20),
 		CatchUpBytes: cmp.Or(o.CatchUpBytes, 2<<30),
-		ChunkBytes:   cmp.Or(o.ChunkBytes, 1<<20),
-		TransferRate: cmp.Or(o.TransferRate, 100<<20),
+		ChunkBytes:   cmp.Or(o.ChunkBytes, 512<<10),
+		TransferRate: o.TransferRate,
 	}
 }

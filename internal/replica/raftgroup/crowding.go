@@ -6,8 +6,8 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
-// A replica that has fallen behind the leader's log fetches a snapshot beside its own data, so that it can vote meanwhile.
-// If its disk has room for only one of the two, it rejoins instead, which mends its own files in place. As after
+// A replica that has fallen behind the leader's log fetches the files that differ beside its own, so that it can vote meanwhile.
+// If its disk has room for only one of the two sets, it rejoins instead, which mends its own files in place. As after
 // damage, it deletes nothing until the others have committed that they can do without its data.
 
 var errCrowded = errors.New("it is too far behind for the log, and its disk has no room for a snapshot beside its own data")
@@ -19,8 +19,10 @@ func (r *replica) rejoinIfCrowded() {
 	if err != nil || g.config.Spare == nil { // no fetch has got that far
 		return
 	}
-	lacking := transfer.Bytes(offered.files) - f.bytesUnder(f.path(incomingName)) - g.config.Spare()
-	if lacking <= 0 || lacking > transfer.Bytes(r.files) {
+	_, wanted := transfer.Split(offered.files, r.files)
+	_, replaced := transfer.Split(r.files, offered.files)
+	lacking := transfer.Bytes(wanted) - f.bytesUnder(f.path(incomingName)) - g.config.Spare()
+	if lacking <= 0 || lacking > transfer.Bytes(replaced) {
 		return
 	}
 	r.post(func() {

@@ -32,9 +32,12 @@ func (c *cluster) space(slot network.Slot) raftgroup.Space {
 }
 
 // lagging gives a stopped follower that has 24 kB of state, and needs a snapshot of 32 kB.
-func lagging(t *testing.T) (c *cluster, n *node, id uint64) {
+// With no sums, it can share none of its files with that snapshot.
+func lagging(t *testing.T) (c *cluster, n *node, id uint64) { return laggingWith(t, false) }
+
+func laggingWith(t *testing.T, sums bool) (c *cluster, n *node, id uint64) {
 	c = newCluster(t, 1, 3)
-	c.snapshotEvery = 1000
+	c.snapshotEvery, c.unsummed = 1000, !sums
 	c.start(c.nodes...)
 	c.commit(3010)
 	c.converge()
@@ -86,4 +89,12 @@ func TestALaggingReplicaKeepsDataThatItMustOrCanKeep(t *testing.T) {
 		c.sim.Run(10 * time.Second)
 		c.require(n.group.Status().ID == id, "it gave up its data although %s", name)
 	}
+}
+
+func TestALaggingReplicaNeedsRoomOnlyForWhatItMissed(t *testing.T) {
+	c, n, id := laggingWith(t, true)
+	n.capacity = c.used(n) + 16_000
+	c.start(n)
+	c.converge()
+	c.require(n.group.Status().ID == id, "it gave up its data")
 }

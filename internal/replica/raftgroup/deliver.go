@@ -61,6 +61,8 @@ func (g *Group) receive(from network.Slot, e envelope) error {
 		return g.onHello(from, e)
 	case e.kind == kindTerms:
 		return g.onTerms(e)
+	case e.kind == kindAskPart || e.kind == kindPart:
+		return g.mender.receive(from, e)
 	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
 		return nil
 	case e.kind == kindUnplacedRaft:

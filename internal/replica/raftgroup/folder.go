@@ -20,6 +20,8 @@ const (
 	folderVersion = 1
 	// termsVersion is that of a snapshot that has Terms.
 	termsVersion = 2
+	// extentsVersion is that of one whose files have Extents too.
+	extentsVersion = 3
 
 	identityName   = "identity"
 	snapshotName   = "snapshot"
@@ -29,6 +31,8 @@ const (
 	// A snapshot that is being fetched: its files, and its description.
 	incomingName = "incoming"
 	offeredName  = "offered"
+	// linkedPrefix and a generation name the fetched files while they are linked into that generation's folder.
+	linkedPrefix = "linked-"
 )
 
 // folder is the layout of a replica's directory.
@@ -149,7 +153,10 @@ func (f folder) tidy(generation uint64) error {
 			err = errors.Join(err, f.fs.RemoveAll(path))
 		}
 	}
-	return errors.Join(err, disk.MakeDir(f.fs, f.state(generation)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.settleInstall(generation), disk.MakeDir(f.fs, f.state(generation)))
 }
 
 // clear discards the replica's data. It moves the machine's files to where the next snapshot will

@@ -54,6 +54,7 @@ type Group struct {
 	rejoin       *rejoin
 	unreadable   error    // while the folder is closed for it
 	remains      *remains // of the folder that is closed for it, once they have been read
+	mender       *mender
 	stake        stake
 	trust        trust
 	unsure       unsurePeers
@@ -100,6 +101,7 @@ func Start(c Config) (*Group, error) {
 		peers: make([]peer, network.MaxReplicas), run: newRun(c.Runtime.Uint64()),
 		figures: &health.Figures{}, verdicts: make([]health.Verdict, network.MaxReplicas), judge: health.NewJudge(network.MaxReplicas),
 	}
+	g.mender = &mender{g: g, awaited: map[uint64]func([]byte){}}
 	c.Monitor.Watch(LoopName, g.raftLoop, health.Payments)
 	c.Monitor.Watch("raft-log", g.logLoop, health.Payments)
 	c.Monitor.Watch("apply", c.ApplyLoop, health.Applies)
@@ -163,10 +165,13 @@ func (g *Group) onTick() {
 }
 
 // Damaged says that the machine has found its files damaged. The replica stops
-// answering, and rejoins.
+// answering until it has mended them, or has rejoined.
 func (g *Group) Damaged(err error) {
 	if r := g.serving.Load(); r != nil {
-		r.report(disk.Corruptf("%v", err))
+		if !errors.Is(err, disk.ErrCorrupt) {
+			err = disk.Corruptf("%v", err)
+		}
+		r.report(err)
 	}
 }
 

@@ -122,9 +122,12 @@ func (g *Group) reopen(change func() error) {
 	})
 }
 
-// fail rejoins after damage, looks into a failed read, and halts after any other error. A failed sync in
+// fail mends or rejoins after damage, looks into a failed read, and halts after any other error. A failed sync in
 // particular is never retried: the kernel may have dropped the pages.
 func (g *Group) fail(err error) {
+	if g.mender.closeAndMend(err) {
+		return
+	}
 	if errors.Is(err, disk.ErrCorrupt) && g.hasPeers() {
 		g.startRejoin(err)
 		return

@@ -26,6 +26,8 @@ const (
 	kindProbe
 	kindAskTerms
 	kindTerms
+	kindAskPart
+	kindPart
 	kinds
 )
 
@@ -59,7 +61,7 @@ func LaneOfLong(begun []byte) Lane {
 	switch kind(begun[1]) {
 	case kindUnplacedRaft, kindRaft:
 		return LaneLog
-	case kindChunk, kindForward:
+	case kindChunk, kindPart, kindForward:
 		return LaneBulk
 	}
 	return LaneControl

@@ -197,17 +197,30 @@ func TestFailedSyncHalts(t *testing.T) {
 }
 
 func TestDamageDoesNotSpreadWithASnapshot(t *testing.T) {
-	c := startedCluster(t, 1, 3)
+	t.Run("with no sums", func(t *testing.T) { damageTheSource(t, false) })
+	t.Run("with sums", func(t *testing.T) { damageTheSource(t, true) })
+}
+
+func damageTheSource(t *testing.T, sums bool) {
+	c := newCluster(t, 1, 3)
+	c.unsummed = !sums
+	c.start(c.nodes...)
+	c.commit(30)
+	c.converge()
 	leader, wiped := c.leader(), c.followers()[0]
 	c.commit(300)
 	c.sim.Run(time.Second)
 	c.snapshotEvery = 0
 	id := leader.group.Status().ID
-	c.flipBit(leader.disk, leader.machine.dir+"/"+leader.machine.parts[0].Name)
+	path := leader.machine.dir + "/" + leader.machine.parts[0].Name
+	good := string(c.content(leader.disk, path))
+	c.flipBit(leader.disk, path)
 	c.kill(wiped)
 	wiped.wipe()
 	c.start(wiped)
-	c.await(10*time.Second, "the damaged replica to rejoin", func() bool { return leader.group.Status().ID > id })
+	c.await(10*time.Second, "the damaged replica to rejoin or mend", func() bool {
+		return leader.group.Status().ID > id || sums && string(c.content(leader.disk, path)) == good
+	})
 	c.converge()
 }
 

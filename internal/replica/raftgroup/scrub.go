@@ -41,11 +41,14 @@ func (g *Group) Scrub() {
 		return
 	}
 	r.onFiles(func() {
-		err := cmp.Or(r.scrubbers.own.Step(), r.scrubbers.machine.Step())
+		err := r.scrubbers.own.Step()
+		if err == nil && !r.mending {
+			err = r.scrubbers.machine.Step()
+		}
 		// A folder that has been moved away is not damaged.
 		err = cmp.Or(r.log.CheckPlace(), err)
 		if err != nil && !errors.Is(err, syscall.EMFILE) {
-			r.report(fmt.Errorf("scrub: %w", err))
+			r.mendInUse(fmt.Errorf("scrub: %w", err), r.report)
 		}
 	})
 }

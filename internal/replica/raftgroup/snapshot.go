@@ -9,6 +9,9 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
+// extentChunks makes an extent 2 MiB, which is what a flipped bit costs. A snapshot has 4 MiB of sums for each TiB of its files.
+const extentChunks = 4
+
 // snapshots is a replica's part in saving, serving and fetching snapshots.
 type snapshots struct {
 	// snapshot is the newest that is on disk or on its way there.
@@ -31,6 +34,7 @@ type snapshots struct {
 	source    *transfer.Source
 	fetcher   *transfer.Fetcher
 	scrubbers scrubbers
+	mending   bool
 	// replaced outlines what the snapshot that is being fetched must contain, and replacedEnd is where the log ended as the fetch began.
 	replaced    Terms
 	replacedEnd tip
@@ -85,7 +89,7 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 		return ErrSuperseded
 	}
 	f := r.g.folder
-	if s.files, err = transfer.Summarize(f.fs, f.state(s.generation), snap.Files, r.files); err == nil && snap.Verify != nil {
+	if s.files, err = transfer.Summarize(f.fs, f.state(s.generation), snap.Files, r.files, r.extentBytes(s)); err == nil && snap.Verify != nil {
 		err = snap.Verify()
 	}
 	if err == nil {
@@ -103,6 +107,14 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 		r.report(fmt.Errorf("save a snapshot: %w", err))
 	}
 	return err
+}
+
+// extentBytes is zero while a release that reads no Extents may still run in the group.
+func (r *replica) extentBytes(s *stored) int64 {
+	if c := &r.g.config; s.terms != nil && (c.SumsExtents == nil || c.SumsExtents()) {
+		return extentChunks * c.Options.ChunkBytes
+	}
+	return 0
 }
 
 // compact keeps what the peers still lack, within bounds. Followers do so too,

@@ -1,8 +1,8 @@
 package raftgroup
 
 import (
-	"errors"
 	"io"
+	"slices"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
@@ -54,11 +54,17 @@ func (f folder) writeSnapshot(s *stored) error {
 	if s.terms != nil {
 		version, data = termsVersion, s.terms.append(data)
 	}
+	if slices.ContainsFunc(s.files, func(f transfer.File) bool { return f.Extents.Bytes > 0 }) && s.terms != nil {
+		version = extentsVersion
+		for _, file := range s.files {
+			data = file.Extents.Append(data)
+		}
+	}
 	return disk.WriteLongFile(f.fs, f.path(snapshotName), version, [][]byte{data, s.state}, s.rest)
 }
 
 func (f folder) readSnapshot(path string) (*stored, error) {
-	version, in, err := f.readUpTo(path, termsVersion)
+	version, in, err := f.readUpTo(path, extentsVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -79,32 +85,12 @@ func decodeSnapshot(version byte, in *wire.Reader) (*stored, error) {
 		}
 		s.files = append(s.files, file)
 	}
-	if version == termsVersion {
+	if version >= termsVersion {
 		s.terms = readTerms(in)
+	}
+	for i := 0; version >= extentsVersion && i < len(s.files); i++ {
+		s.files[i].Extents = transfer.ReadExtents(in, s.files[i].Size)
 	}
 	s.state = in.Rest
 	return s, in.Err()
-}
-
-// install switches to the snapshot that has been fetched.
-func (f folder) install(generation uint64) error {
-	s, err := f.readSnapshot(f.path(offeredName))
-	if err != nil {
-		return err
-	}
-	s.generation = generation
-	if err := f.fs.Rename(f.path(incomingName), f.state(generation)); err != nil {
-		return err
-	}
-	if err := disk.SyncDir(f.fs, f.dir); err != nil {
-		return err
-	}
-	if err := f.writeSnapshot(s); err != nil {
-		return err
-	}
-	return f.dropIncoming()
-}
-
-func (f folder) dropIncoming() error {
-	return errors.Join(f.fs.RemoveAll(f.path(incomingName)), f.fs.RemoveAll(f.path(offeredName)))
 }

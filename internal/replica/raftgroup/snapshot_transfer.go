@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -78,12 +79,13 @@ func (r *replica) onTransfer(from network.Slot, e envelope) {
 	r.onFiles(func() {
 		defer r.post(func() { r.transferTasks-- })
 		if e.kind == kindChunk {
+			r.g.mender.received.Add(int64(len(e.body)))
 			r.fetcher.Deliver(from, e.body)
 			return
 		}
 		reply, err := r.source.Serve(from, newEnvelope(kindChunk, r.identity.lineage, 0), e.body)
 		if errors.Is(err, disk.ErrCorrupt) {
-			r.post(func() { r.snapshotDamage = err })
+			r.mendInUse(err, func(err error) { r.post(func() { r.snapshotDamage = err }) })
 		} else if err != nil {
 			r.report(fmt.Errorf("serve a snapshot: %w", err))
 		}
@@ -93,7 +95,7 @@ func (r *replica) onTransfer(from network.Slot, e envelope) {
 	})
 }
 
-// rejoinIfDamaged rejoins after damage to the snapshot, but only once the others have a majority
+// rejoinIfDamaged rejoins after damage to the snapshot that can't be mended, but only once the others have a majority
 // without this replica. A peer was fetching from it, so leaving at once could lose the majority
 // for good. Meanwhile its log is sound, and another replica can become the leader and serve that
 // peer.
@@ -124,7 +126,14 @@ func (r *replica) startTransfers(s *stored) {
 	r.fetcher = transfer.NewFetcher(transfer.Config{
 		FS: c.FS, Loop: r.g.filesLoop, Runtime: c.Runtime,
 		Head: f.path(offeredName), Dir: f.path(incomingName),
-		ChunkBytes: c.Options.ChunkBytes, Rate: c.Options.TransferRate,
+		Own:        func() (string, []transfer.File) { return f.state(r.generation), r.files },
+		ChunkBytes: c.Options.ChunkBytes,
+		Rest: func(_ time.Duration, bytes int) time.Duration {
+			if c.Options.TransferRate == 0 {
+				return 0
+			}
+			return time.Duration(bytes) * time.Second / time.Duration(c.Options.TransferRate)
+		},
 		Send: func(to network.Slot, ask []byte) {
 			c.Transport.Send(to, LaneBulk, append(newEnvelope(kindAsk, r.identity.lineage, len(ask)), ask...))
 		},
@@ -177,6 +186,6 @@ func (r *replica) onFetched(point raftlog.Point, err error) {
 		// The log is kept if it turns out to hold the snapshot's last entry,
 		// so nothing that could be committed is dropped.
 		g.log.Info("installing a snapshot", "index", point.Index)
-		g.reopen(func() error { return g.folder.install(r.generation + 1) })
+		g.reopen(g.folder.install)
 	}
 }

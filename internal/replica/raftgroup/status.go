@@ -58,6 +58,8 @@ type Status struct {
 	Extent                Extent
 	// LogBytes is the size of the entries that the log holds.
 	LogBytes int64
+	// FetchedBytes counts what this process has received for snapshots and mends.
+	FetchedBytes int64
 	// Why tells an operator what is wrong and what to do. It is empty if all is well.
 	Why string
 }
@@ -65,7 +67,7 @@ type Status struct {
 // Status takes no lock. Role, Leader and Applied are up to date, and the rest may be a tick old.
 func (g *Group) Status() Status {
 	s := *g.status.Load()
-	s.Applied = g.applied.Load()
+	s.Applied, s.FetchedBytes = g.applied.Load(), g.mender.received.Load()
 	s.Commit = max(s.Commit, s.Applied)
 	return s
 }
@@ -152,6 +154,8 @@ func (g *Group) why(s *Status) string {
 		return fmt.Sprintf("rejoining (%v); this needs a majority of the other replicas, and if that is gone for good, `meridian backup restore`", g.rejoin.cause)
 	case g.unreadable != nil:
 		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well; if they wait for it and the errors don't pass, vouch for them", g.unreadable)
+	case g.mender.closedFor != "":
+		return "mending " + g.mender.closedFor
 	case r == nil:
 		return "installing a snapshot"
 	case !s.Members.Has(g.config.Slot) || r.members().hasRemoved(r.identity.id): // it is never sent the entry that clears its mark

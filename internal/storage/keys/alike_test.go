@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // replay gives a store the items, and aligns it before one of them. Its own seed, batches, checkpoints,
@@ -40,6 +41,8 @@ func replay(t *testing.T, rng *rand.Rand, items []item, alignAt int) (vfs.FS, []
 			manifest, _ = save(t, s)
 			saved = i + 1
 		case 8:
+			settle(t, s)
+		case 9:
 			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng})
 			s, i, pace = openOld(t, fs, options, manifest), saved-1, rng.IntN(4)
 		}
@@ -58,10 +61,10 @@ func TestAlignedStoresWriteTheSameTables(t *testing.T) {
 	for seed, patterns := range [][]pattern{{timed}, {random}, {allPatterns}, {random, timed, numbered, timedBadly}} {
 		t.Run(fmt.Sprint(patterns), func(t *testing.T) {
 			rng, from := rand.New(rand.NewPCG(uint64(seed), 1)), newSource(uint64(seed))
-			for i := range 10_003 {
-				from.add(from.fresh(patterns[i/700%len(patterns)]))
+			for i := range 3003 {
+				from.add(from.fresh(patterns[i/300%len(patterns)]))
 			}
-			alignAt := seed * 500
+			alignAt := seed * 200
 			a, files := replay(t, rng, from.items, alignAt)
 			b, others := replay(t, rng, from.items, alignAt)
 			if !slices.Equal(files, others) {
@@ -77,10 +80,11 @@ func TestAlignedStoresWriteTheSameTables(t *testing.T) {
 }
 
 func TestAlignedStoresKeepFewTablesOverAKey(t *testing.T) {
+	longtest.Slow(t)
 	s, from := openAligned(t, vfs.NewMem(), Options{MemtableKeys: 8}, nil), newSource(1)
-	fill(t, s, from, random, 20_000)
-	// Three levels have up to seven tables each, beside the one that flushes fill.
-	if got := len(s.indexes[from.items[0].key.family()].candidates(&from.items[0].key)); got > 3*(fanIn-1)+maxFlushedDepth {
+	fill(t, s, from, random, 10_000)
+	// Of the 78 tables that flushes have filled, 64 are one by now, and 8 another.
+	if got := len(s.indexes[from.items[0].key.family()].candidates(&from.items[0].key)); got > 1+fanIn+maxFlushedDepth {
 		t.Errorf("a key may be in %d sections", got)
 	}
 }

@@ -250,7 +250,7 @@ func (fs *faultyFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 
 func (f faultyFile) WriteAt(p []byte, offset int64) (int, error) {
 	if f.fs.failing == "write" {
-		n, _ := f.File.Write(p[:len(p)/2])
+		n, _ := f.File.WriteAt(p[:len(p)/2], offset)
 		return n, errFault
 	}
 	return f.File.WriteAt(p, offset)

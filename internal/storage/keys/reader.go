@@ -40,7 +40,7 @@ func (r *reader) read(t *table, offset int64, size int) error {
 	case got == size:
 		return nil
 	case err == nil || errors.Is(err, io.EOF):
-		return disk.Corruptf("%s is cut short", t.path)
+		return disk.CorruptFile(t.path, "is cut short")
 	}
 	return fmt.Errorf("read %s: %w", t.path, err)
 }
@@ -73,7 +73,7 @@ func (r *reader) readDirectory(c *section) error {
 // seals of a table of placedVersion would show that it is another.
 func (r *reader) checkPlace(c *section, listed uint64) error {
 	if r.page.mark(0) != listed {
-		return disk.Corruptf("%s has a page of keys in another's place", c.table.path)
+		return disk.CorruptFile(c.table.path, "has a page of keys in another's place")
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (r *reader) checkPlace(c *section, listed uint64) error {
 // readListed loads the page that a row of c's directory points to.
 func (r *reader) readListed(c *section, at listing) error {
 	if at.Number > uint64(c.pagesSize) || at.Fields > uint64(c.pagesSize)-at.Number {
-		return disk.Corruptf("%s lists a page outside its section", c.table.path)
+		return disk.CorruptFile(c.table.path, "lists a page outside its section")
 	}
 	if err := r.readPage(c.table, c.offset+int64(at.Number), int(at.Fields)); err != nil {
 		return err

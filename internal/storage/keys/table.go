@@ -172,7 +172,7 @@ func openTable(fs vfs.FS, dir string, e extent) (*table, error) {
 		t.file, err = fs.Open(t.path)
 	}
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, disk.Corruptf("%s is missing", t.path)
+		return nil, disk.CorruptFile(t.path, "is missing")
 	} else if err != nil {
 		return nil, err
 	}
@@ -188,14 +188,14 @@ func (t *table) readContents() error {
 		return err
 	}
 	if info.Size() < t.size {
-		return disk.Corruptf("%s is cut short", t.path)
+		return disk.CorruptFile(t.path, "is cut short")
 	}
 	data, err := disk.ReadSealed(t.file, t.path, make([]byte, t.contentsSize), t.size-int64(t.contentsSize))
 	if err != nil {
 		return err
 	}
 	if disk.Sum(data) != t.contentsSum {
-		return disk.Corruptf("%s is not the table that the manifest lists", t.path)
+		return disk.CorruptFile(t.path, "is not the table that the manifest lists")
 	}
 	return t.parseContents(data)
 }
@@ -212,7 +212,7 @@ func (t *table) parseContents(data []byte) error {
 			offset: int64(offset), pagesSize: int(pagesSize), directorySize: int(directorySize),
 		}
 		if r.Err() != nil || keys < 1 || keys > maxSectionKeys || max(offset, pagesSize, directorySize) > size || c.last.less(&c.first) {
-			return disk.Corruptf("%s lists an impossible section", t.path)
+			return disk.CorruptFile(t.path, "lists an impossible section")
 		}
 		t.add(c)
 	}

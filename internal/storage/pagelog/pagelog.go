@@ -23,7 +23,11 @@ const (
 )
 
 // Log is such a file.
-type Log struct{ vfs.File }
+type Log struct {
+	vfs.File
+	// Path names it in errors.
+	Path string
+}
 
 // Layout is a disk.Layout.
 func Layout(offset int64, head uint64) int64 {
@@ -47,13 +51,13 @@ func (l Log) Put(i int64, data []byte) error {
 func (l Log) Get(i int64) ([]byte, error) { return l.read(i, make([]byte, PageSize)) }
 
 func (l Log) read(i int64, space []byte) ([]byte, error) {
-	page, err := disk.ReadSealed(l, "a page of a log", space, i*PageSize)
+	page, err := disk.ReadSealed(l, l.Path, space, i*PageSize)
 	if err != nil {
 		return nil, err
 	}
 	size := int(binary.LittleEndian.Uint16(page[8:]))
 	if binary.LittleEndian.Uint64(page) != uint64(i+1) || size > Capacity {
-		return nil, disk.Corruptf("page %d of a log is out of place", i+1)
+		return nil, disk.CorruptFile(l.Path, "has another page in the place of page %d", i+1)
 	}
 	return page[headSize:][:size], nil
 }

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,12 +15,12 @@ import (
 )
 
 const (
-	// A request is repeated once nothing has come for twice as long as the last chunk took, within these bounds.
+	// Requests are repeated once nothing has come for twice as long as the last chunk took, within these bounds.
 	retryAfter, maxRetryAfter = 500 * time.Millisecond, pinTime / 2
 	maxRetries                = 8
-	// sameDiscount is how much faster than the rate unchanged chunks go by,
-	// since they are only read.
-	sameDiscount = 4
+	// window is how many requests may be out. With two, the source and the network work while the disk does, and
+	// no more than two chunks ever queue ahead of a payment.
+	window = 2
 )
 
 // ErrInterrupted ends a fetch whose source went quiet or dropped the snapshot.
@@ -35,15 +34,18 @@ type Config struct {
 	Loop    loop.Loop
 	// The head goes to the path Head, and its files under Dir.
 	Head, Dir string
-	// Rate is in bytes a second.
-	ChunkBytes, Rate int64
+	// Own gives the replica's own folder, which is only read, and the files that its snapshot lists there.
+	Own        func() (dir string, files []File)
+	ChunkBytes int64
+	// Rest gives how long to wait before the next request, after an answer that took so long for so many bytes.
+	Rest func(took time.Duration, bytes int) time.Duration
 	// Send carries a request to a peer's Source.Serve.
 	Send func(peer network.Slot, request []byte)
 	// Arriving changes while a long answer from a peer comes in.
 	Arriving func(peer network.Slot) uint64
 	// List reads the head once it has arrived.
 	List func() ([]File, error)
-	// Done ends each fetch. Without an error, Dir durably holds just the snapshot's files.
+	// Done ends each fetch. Without an error, Dir durably holds just those of the snapshot's files that Own doesn't, ready for Assemble.
 	// disk.ErrCorrupt means that the source's copy is damaged.
 	Done func(error)
 }
@@ -51,247 +53,316 @@ type Config struct {
 // Fetcher fetches one snapshot at a time.
 type Fetcher struct {
 	config Config
-	busy   bool
-	peer   network.Slot
-	// files starts with the head, whose size comes with its first chunk.
-	files []File
-	// ask is the request that is out. Changing its serial cancels its timers.
-	ask      ask
-	askedAt  time.Duration
-	patience time.Duration
-	file     vfs.File
-	// had is how many bytes the open file started with.
-	had int64
-	// own is this replica's copy of the chunk asked for, and seen is the checksum of the file so
-	// far.
-	own         bytes.Buffer
-	seen        File
+	now    *fetch
+	// whole has the files that earlier fetches have finished, so that a fetch of a newer snapshot need not read them again.
+	whole       map[string]*File
 	done, total atomic.Int64
+}
+
+// fetch is one attempt, from one peer.
+type fetch struct {
+	*Fetcher
+	peer network.Slot
+	// snapshot is zero until the first answer, which also gives the head's size.
+	snapshot, serial uint64
+	// files starts with the head. Those that need nothing are nil.
+	files []*File
+	// lacked are the files that Dir must hold in the end.
+	lacked   []File
+	holdings *holdings
+	// queue has the pieces that are planned and not yet stored, in order. The plan has reached an offset in one of the files.
+	queue  []*piece
+	file   int
+	offset int64
+
+	out     *output
+	checker checker
+
+	answers             int
+	patience, restUntil time.Duration
+	waking              bool
+}
+
+// A piece is some bytes of a file. Until they are sure, they are what the request's hash is of.
+type piece struct {
+	ask
+	held
+	asked   bool
+	askedAt time.Duration
 }
 
 // NewFetcher makes an idle fetcher.
 func NewFetcher(c Config) *Fetcher {
 	c.ChunkBytes = min(c.ChunkBytes, maxChunk)
-	return &Fetcher{config: c}
+	return &Fetcher{config: c, whole: map[string]*File{}}
 }
 
-// Progress gives the bytes done and the bytes in all. Any goroutine may call it.
+// Progress gives the bytes done and the bytes in all, without the files that the replica has whole. Any goroutine may call it.
 func (f *Fetcher) Progress() (done, total int64) { return f.done.Load(), f.total.Load() }
 
 // Start fetches a peer's newest snapshot. No fetch may be running.
 func (f *Fetcher) Start(peer network.Slot) {
-	f.busy, f.peer, f.patience = true, peer, retryAfter
-	f.files = []File{{File: disk.File{Name: f.config.Head, Size: f.config.ChunkBytes}}}
-	f.ask = ask{serial: f.config.Runtime.Uint64()}
+	head := &File{File: disk.File{Size: f.config.ChunkBytes}, Sum: disk.SealedSum}
+	f.now = &fetch{Fetcher: f, peer: peer, serial: f.config.Runtime.Uint64(), files: []*File{head}, patience: retryAfter}
 	f.done.Store(0)
 	f.total.Store(0)
-	f.check(f.request())
+	f.now.watch(0)
+	f.now.run(func() error { return f.config.FS.RemoveAll(f.config.Head) })
 }
 
 // Close abandons a running fetch without calling Done.
 func (f *Fetcher) Close() error {
-	f.busy, f.own = false, bytes.Buffer{}
-	f.ask.serial++
-	return f.closeFile()
-}
-
-func (f *Fetcher) closeFile() error {
-	file := f.file
-	if f.file = nil; file == nil {
+	t := f.now
+	if f.now = nil; t == nil {
 		return nil
 	}
-	return file.Close()
-}
-
-func (f *Fetcher) check(err error) {
-	if err != nil {
-		f.config.Done(errors.Join(err, f.Close()))
-	}
-}
-
-// later runs a task after d, unless the fetch has moved on.
-func (f *Fetcher) later(d time.Duration, task func() error) {
-	serial := f.ask.serial
-	f.config.Loop.After(d, func() {
-		if f.busy && f.ask.serial == serial {
-			f.check(task())
-		}
-	})
-}
-
-func (f *Fetcher) request() error {
-	a, want := &f.ask, f.files[f.ask.file]
-	if f.file == nil {
-		if err := f.open(want); err != nil {
-			return err
-		}
-	}
-	a.size, a.have = min(f.config.ChunkBytes, want.Size-a.offset), nil
-	if a.size > 0 && a.offset+a.size <= f.had {
-		// The page cache may hide the very damage that this fetch is to repair.
-		f.own.Reset()
-		if err := disk.CopyUncached(&f.own, f.config.FS, want.Name, a.offset, a.offset+a.size); err != nil {
-			return err
-		}
-		a.have = hash(f.own.Bytes())
-	}
-	f.askedAt = f.config.Runtime.Now()
-	return f.send(0)
-}
-
-func (f *Fetcher) send(tries int) error {
-	if tries > maxRetries {
-		return fmt.Errorf("%w: slot %d doesn't answer", ErrInterrupted, f.peer)
-	}
-	f.config.Send(f.peer, f.ask.encode())
-	f.await(tries)
-	return nil
-}
-
-// await repeats no request while an answer is coming in. Each copy would be answered in full, and hold up the next.
-func (f *Fetcher) await(tries int) {
-	was := f.config.Arriving(f.peer)
-	f.later(f.patience, func() error {
-		if f.config.Arriving(f.peer) == was {
-			return f.send(tries + 1)
-		}
-		f.config.Send(f.peer, (&ask{serial: f.ask.serial - 1, snapshot: stillHere}).encode())
-		f.await(0)
-		return nil
-	})
-}
-
-// open keeps the file's contents for reuse, unless it is longer than the file wanted.
-func (f *Fetcher) open(want File) (err error) {
-	fs := f.config.FS
-	f.seen = File{}
-	if info, err := fs.Stat(want.Name); err == nil && f.ask.file > 0 && info.Size() <= want.Size {
-		f.had = info.Size()
-		f.file, err = fs.OpenReadWrite(want.Name, vfs.WriteCategoryUnspecified)
-		return err
-	}
-	f.had = 0
-	f.file, err = create(fs, want.Name)
-	return err
+	return t.out.close()
 }
 
 // Deliver takes a peer's answer.
 func (f *Fetcher) Deliver(peer network.Slot, answer []byte) {
-	if c, err := decodeChunk(answer); err == nil && f.busy && peer == f.peer && c.serial == f.ask.serial {
-		f.check(f.accept(c))
+	c, err := decodeChunk(answer)
+	if t := f.now; err == nil && t != nil && peer == t.peer {
+		if i := slices.IndexFunc(t.queue, func(p *piece) bool { return p.isOut() && p.serial == c.serial }); i >= 0 {
+			t.run(func() error { return t.accept(t.queue[i], c) })
+		}
 	}
 }
 
-func (f *Fetcher) accept(c chunk) error {
-	a, want := &f.ask, &f.files[f.ask.file]
-	if a.snapshot == 0 {
-		a.snapshot, want.Size, a.size = c.snapshot, c.fileSize, min(a.size, c.fileSize)
+func (p *piece) isOut() bool { return p.asked && !p.sure }
+
+// run does a task and all that it makes possible, unless the fetch has ended.
+func (t *fetch) run(task func() error) {
+	if t.now != t {
+		return
 	}
-	same := c.verdict == verdictSame && a.have != nil
-	if c.snapshot == 0 || c.fileSize != want.Size || !same && (c.verdict != verdictData || int64(len(c.data)) != a.size) {
-		return fmt.Errorf("%w: slot %d no longer has the snapshot", ErrInterrupted, f.peer)
+	err := task()
+	if err == nil {
+		err = t.advance()
 	}
-	if err := f.store(c.data, want); err != nil {
-		return err
+	if err != nil || t.holdings != nil && len(t.queue) == 0 && t.file == len(t.files) {
+		if err == nil {
+			err = prune(t.config.FS, t.config.Dir, t.lacked, false)
+		}
+		t.config.Done(errors.Join(err, t.Close()))
 	}
-	f.patience = min(max(2*(f.config.Runtime.Now()-f.askedAt), retryAfter), maxRetryAfter)
-	pace := time.Duration(a.size) * time.Second / time.Duration(f.config.Rate)
-	if same {
-		pace, c.data = pace/sameDiscount, f.own.Bytes()
-	}
-	_, _ = f.seen.Write(c.data) // never fails
-	a.serial++
-	f.done.Add(a.size)
-	if a.offset += a.size; a.offset == want.Size {
-		if err := f.nextFile(); err != nil || !f.busy {
+}
+
+// advance reads at most one extent, so that the loop's other work is not held up.
+func (t *fetch) advance() error {
+	if t.mayPlan() {
+		if err := t.plan(); err != nil {
 			return err
 		}
 	}
-	f.later(f.askedAt+pace-f.config.Runtime.Now(), f.request)
+	t.request()
+	for len(t.queue) > 0 && t.queue[0].sure {
+		if err := t.store(t.queue[0]); err != nil {
+			return err
+		}
+		t.queue = slices.Delete(t.queue, 0, 1)
+	}
+	if t.mayPlan() {
+		t.wake(0)
+	}
 	return nil
 }
 
-// store syncs every chunk, since a large sync later would stall the Raft log's.
-func (f *Fetcher) store(data []byte, want *File) error {
-	if len(data) == 0 && f.ask.offset+f.ask.size < want.Size {
+func (t *fetch) wake(after time.Duration) {
+	if !t.waking {
+		t.waking = true
+		t.config.Loop.After(after, func() {
+			t.waking = false
+			t.run(func() error { return nil })
+		})
+	}
+}
+
+func (t *fetch) mayPlan() bool {
+	return t.file < len(t.files) && (len(t.queue) == 0 || t.snapshot != 0 && len(t.queue) <= window)
+}
+
+// plan queues the next extent, or the next chunk of a file that has no Extents.
+func (t *fetch) plan() error {
+	f, from, chunk := t.files[t.file], t.offset, t.config.ChunkBytes
+	_, end := f.extentAt(from)
+	if f.Extents.Bytes == 0 {
+		end = min(end, from+chunk)
+	}
+	var have held
+	if t.file > 0 {
+		if from == 0 {
+			if err := t.holdings.begin(f); err != nil {
+				return err
+			}
+		}
+		if have.sure = from == end; !have.sure {
+			have = t.holdings.find(f, from, end)
+		}
+	}
+	if have.sure {
+		t.enqueue(from, end, have)
+	} else {
+		// What the replica may have is compared with the source's a chunk at a time.
+		for part := range slices.Chunk(have.data, int(chunk)) {
+			t.enqueue(from, from+int64(len(part)), held{data: part, inPlace: have.inPlace})
+			from += int64(len(part))
+		}
+		for ; from < end; from += chunk {
+			t.enqueue(from, min(from+chunk, end), held{})
+		}
+	}
+	if t.snapshot != 0 {
+		t.planned(end)
+	}
+	return nil
+}
+
+func (t *fetch) enqueue(from, end int64, have held) {
+	t.serial++
+	p := &piece{ask: ask{serial: t.serial, snapshot: t.snapshot, file: uint64(t.file), offset: from, size: end - from}, held: have}
+	if !have.sure && have.data != nil {
+		p.have = hash(have.data)
+	}
+	t.queue = append(t.queue, p)
+}
+
+// planned moves the plan on to an offset, and from a file's end to the next that needs anything.
+func (t *fetch) planned(offset int64) {
+	if t.offset = offset; offset == t.files[t.file].Size {
+		t.file, t.offset = t.file+1, 0
+		t.skipWhole()
+	}
+}
+
+func (t *fetch) skipWhole() {
+	for t.file < len(t.files) && t.files[t.file] == nil {
+		t.file++
+	}
+}
+
+func (t *fetch) request() {
+	out, now := 0, t.config.Runtime.Now()
+	for _, p := range t.queue {
+		switch {
+		case p.sure:
+		case p.asked:
+			out++
+		case now < t.restUntil:
+			t.wake(t.restUntil - now)
+			return
+		case out < window:
+			p.asked, p.askedAt, out = true, now, out+1
+			t.config.Send(t.peer, p.encode())
+		}
+	}
+}
+
+// watch repeats the requests that are out, but not while answers are coming in. Each copy would be answered in full, and hold up the next.
+func (t *fetch) watch(tries int) {
+	arriving, answers, since := t.config.Arriving(t.peer), t.answers, t.config.Runtime.Now()
+	t.config.Loop.After(t.patience, func() {
+		t.run(func() error {
+			late := slices.DeleteFunc(slices.Clone(t.queue), func(p *piece) bool { return !p.isOut() || p.askedAt > since })
+			if t.answers != answers || t.config.Arriving(t.peer) != arriving || len(late) == 0 {
+				t.config.Send(t.peer, (&ask{serial: t.serial + 1<<63, snapshot: stillHere}).encode())
+				t.watch(0)
+				return nil
+			}
+			if tries == maxRetries {
+				return fmt.Errorf("%w: slot %d doesn't answer", ErrInterrupted, t.peer)
+			}
+			for _, p := range late {
+				t.config.Send(t.peer, p.encode())
+			}
+			t.watch(tries + 1)
+			return nil
+		})
+	})
+}
+
+func (t *fetch) accept(p *piece, c chunk) error {
+	want := t.files[p.file]
+	if t.snapshot == 0 {
+		t.snapshot, want.Size, p.size = c.snapshot, c.fileSize, min(p.size, c.fileSize)
+		t.planned(p.size)
+	}
+	same := c.verdict == verdictSame && p.have != nil
+	if c.snapshot == 0 || c.fileSize != want.Size || !same && (c.verdict != verdictData || int64(len(c.data)) != p.size) {
+		return fmt.Errorf("%w: slot %d no longer has the snapshot", ErrInterrupted, t.peer)
+	}
+	if p.sure = true; !same {
+		p.data, p.inPlace = c.data, false
+	}
+	now := t.config.Runtime.Now()
+	t.answers, t.patience = t.answers+1, min(max(2*(now-p.askedAt), retryAfter), maxRetryAfter)
+	t.restUntil = max(t.restUntil, now) + t.config.Rest(now-p.askedAt, len(c.data))
+	return nil
+}
+
+func (t *fetch) store(p *piece) (err error) {
+	c, f := &t.config, t.files[p.file]
+	path := c.Head
+	if p.file > 0 {
+		path = c.FS.PathJoin(c.Dir, f.Name)
+	}
+	if t.out == nil {
+		if t.out, err = openOutput(c.FS, path); err != nil {
+			return err
+		}
+	}
+	if err := t.checker.add(f, path, p.offset, p.data); err != nil {
+		return err
+	}
+	if !p.inPlace && p.size > 0 {
+		if err := t.out.write(p.data, p.offset); err != nil {
+			return err
+		}
+	}
+	if t.done.Add(p.size); p.offset+p.size < f.Size {
 		return nil
 	}
-	if len(data) > 0 {
-		if _, err := f.file.WriteAt(data, f.ask.offset); err != nil {
-			return err
-		}
+	err = errors.Join(t.out.sync(), t.out.close())
+	if t.out = nil; err != nil {
+		return err
+	} else if p.file == 0 {
+		return t.list()
 	}
-	if err := f.file.Sync(); err != nil {
-		// The page cache may now hold bytes that the disk never will.
-		return errors.Join(err, f.config.FS.Remove(want.Name))
-	}
-	return nil
+	t.whole[f.Name] = f
+	return errors.Join(c.FS.RemoveAll(path+longerSuffix), disk.SyncDir(c.FS, c.FS.PathDir(path)))
 }
 
-func (f *Fetcher) nextFile() error {
-	c := &f.config
-	if err := f.closeFile(); err != nil {
-		return err
-	}
-	if f.ask.file == 0 {
-		files, err := c.List()
-		if err != nil {
-			return err
-		}
-		for _, file := range files {
-			file.Name = c.FS.PathJoin(c.Dir, file.Name)
-			f.files = append(f.files, file)
-		}
-		f.total.Store(Bytes(f.files))
-		if err := f.prune(); err != nil {
-			return err
-		}
-	} else if err := f.files[f.ask.file].verify(f.seen); err != nil {
-		return err
-	}
-	f.ask.offset = 0
-	if f.ask.file++; f.ask.file < uint64(len(f.files)) {
-		return nil
-	}
-	if err := f.prune(); err != nil {
-		return err
-	}
-	f.busy, f.own = false, bytes.Buffer{}
-	c.Done(nil)
-	return nil
-}
-
-// prune removes the files that the snapshot doesn't list, and syncs every folder.
-func (f *Fetcher) prune() error {
-	wanted := make(map[string]bool, len(f.files))
-	for _, file := range f.files {
-		wanted[file.Name] = true
-	}
-	if err := disk.MakeDir(f.config.FS, f.config.Dir); err != nil {
-		return err
-	}
-	return pruneDir(f.config.FS, f.config.Dir, wanted)
-}
-
-func pruneDir(fs vfs.FS, dir string, wanted map[string]bool) error {
-	names, err := fs.List(dir)
+// list reads the head, and sets aside the files that need nothing.
+func (t *fetch) list() error {
+	c := &t.config
+	files, err := c.List()
 	if err != nil {
 		return err
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		path := fs.PathJoin(dir, name)
-		info, err := fs.Stat(path)
-		switch {
-		case err != nil:
-		case info.IsDir():
-			err = pruneDir(fs, path, wanted)
-		case !wanted[path]:
-			err = fs.Remove(path)
-		}
-		if err != nil {
-			return err
-		}
+	ownDir, own := c.Own()
+	shared, replaced := Split(own, files)
+	kept := map[string]bool{}
+	for _, f := range shared {
+		kept[f.Name] = sizeOf(c.FS, c.FS.PathJoin(ownDir, f.Name)) >= f.Size
 	}
-	return disk.SyncDir(fs, dir)
+	total := t.files[0].Size
+	for i := range files {
+		f := &files[i]
+		if kept[f.Name] {
+			t.files = append(t.files, nil)
+			continue
+		}
+		t.lacked, total = append(t.lacked, *f), total+f.Size
+		if had := t.whole[f.Name]; had != nil && had.Same(f) && sizeOf(c.FS, c.FS.PathJoin(c.Dir, f.Name)) == f.Size {
+			t.done.Add(f.Size)
+			f = nil
+		} else {
+			delete(t.whole, f.Name)
+		}
+		t.files = append(t.files, f)
+	}
+	t.total.Store(total)
+	t.holdings = newHoldings(c.FS, c.Dir, ownDir, replaced)
+	t.skipWhole()
+	return prune(c.FS, c.Dir, t.lacked, true)
 }

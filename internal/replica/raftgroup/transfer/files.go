@@ -22,7 +22,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Without that, a replica's undiscovered damage would spread with its snapshot.
 type File struct {
 	disk.File
-	Sum uint32
+	Sum     uint32
+	Extents Extents
 }
 
 // Valid reports whether a snapshot may list a file: it must stay within its folder.
@@ -36,43 +37,16 @@ func Bytes(files []File) (total int64) {
 	return total
 }
 
-// Write extends the file's size and checksum.
+// Write extends the file's size and Sum, but not its Extents.
 func (f *File) Write(data []byte) (int, error) {
 	f.Size, f.Sum = f.Size+int64(len(data)), crc32.Update(f.Sum, castagnoli, data)
 	return len(data), nil
 }
 
-// Summarize checksums files in dir. It reads only what the previous snapshot didn't cover.
-func Summarize(fs vfs.FS, dir string, files []disk.File, previous []File) ([]File, error) {
-	known := make(map[string]File, len(previous))
-	for _, f := range previous {
-		known[f.Name] = f
-	}
-	summed := make([]File, len(files))
-	for i, want := range files {
-		f := &summed[i]
-		if *f = known[want.Name]; f.Size > want.Size {
-			*f = File{}
-		}
-		if f.Name = want.Name; f.Size == want.Size {
-			continue
-		}
-		path := fs.PathJoin(dir, f.Name)
-		handle, err := open(fs, path)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(copyRange(f, handle, path, f.Size, want.Size), handle.Close()); err != nil {
-			return nil, err
-		}
-	}
-	return summed, nil
-}
-
 func open(fs vfs.FS, path string) (vfs.File, error) {
 	handle, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, disk.Corruptf("%s is missing", path)
+		return nil, disk.CorruptFile(path, "is missing")
 	}
 	return handle, err
 }
@@ -87,7 +61,7 @@ func readAt(file io.ReaderAt, name string, buf []byte, offset int64) error {
 	case n == len(buf):
 		return nil
 	case errors.Is(err, io.EOF):
-		return disk.Corruptf("%s is cut short", name)
+		return disk.CorruptFile(name, "is cut short")
 	}
 	return fmt.Errorf("read %s: %w", name, err)
 }
@@ -109,6 +83,7 @@ func copyRange(to io.Writer, file io.ReaderAt, name string, from, end int64) err
 // Pinned is a set of open files. They stay readable if the machine deletes them.
 type Pinned struct {
 	files   []File
+	paths   []string
 	handles []vfs.File
 }
 
@@ -116,11 +91,12 @@ type Pinned struct {
 func Pin(fs vfs.FS, dir string, files []File) (*Pinned, error) {
 	p := &Pinned{}
 	for _, f := range files {
-		handle, err := open(fs, fs.PathJoin(dir, f.Name))
+		path := fs.PathJoin(dir, f.Name)
+		handle, err := open(fs, path)
 		if err != nil {
 			return nil, errors.Join(err, p.Close())
 		}
-		p.files, p.handles = append(p.files, f), append(p.handles, handle)
+		p.files, p.paths, p.handles = append(p.files, f), append(p.paths, path), append(p.handles, handle)
 	}
 	return p, nil
 }
@@ -131,7 +107,7 @@ func (p *Pinned) addHead(fs vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	p.handles = slices.Insert(p.handles, 0, handle)
+	p.paths, p.handles = slices.Insert(p.paths, 0, path), slices.Insert(p.handles, 0, handle)
 	info, err := handle.Stat()
 	if err == nil {
 		p.files = slices.Insert(p.files, 0, File{File: disk.File{Name: path, Size: info.Size()}, Sum: disk.SealedSum})
@@ -164,21 +140,9 @@ func (p *Pinned) Verify() error {
 	return nil
 }
 
-// read writes file i to out, and then checks it.
+// read checks file i as it writes it to out.
 func (p *Pinned) read(i int, out io.Writer) error {
-	var seen File
-	f := &p.files[i]
-	if err := copyRange(io.MultiWriter(&seen, out), p.handles[i], f.Name, 0, f.Size); err != nil {
-		return err
-	}
-	return f.verify(seen)
-}
-
-func (f *File) verify(seen File) error {
-	if seen.Sum != f.Sum {
-		return disk.Corruptf("%s has changed since its snapshot was saved", f.Name)
-	}
-	return nil
+	return copyRange(io.MultiWriter(checking(&p.files[i], p.paths[i], 0), out), p.handles[i], p.paths[i], 0, p.files[i].Size)
 }
 
 func create(fs vfs.FS, path string) (vfs.File, error) {

@@ -1,10 +1,12 @@
-// Package transfer copies a snapshot from one replica to another: first its
-// head, a file that describes it, and then the files that the head lists.
+// Package transfer copies a snapshot from one replica to another, and mends its files. A snapshot is a
+// head, which is a file that describes it, and the files that the head lists.
 //
-// The receiver asks for one chunk at a time, and so sets the pace. With each
-// request it sends a hash of the bytes that it already has there, and the source
-// sends only a chunk that differs. That one rule resumes a broken transfer, even
-// from another source or snapshot, and repairs a damaged copy in place.
+// A replica fetches no bytes that it already has. The head has a sum for each extent of a file. A file whose sums are those of the
+// replica's own is neither read nor copied, and an extent that is anywhere on its disk is taken from there. For any other bytes that
+// it has in the right place, the replica sends their hash, and the source sends only a chunk that differs. That resumes a broken
+// transfer, even from another source or snapshot. It also works for a head with no sums, at the cost of reading everything on both sides.
+//
+// A Mend needs no snapshot but the replica's own, and takes single extents from wherever they have the right sum.
 //
 // The caller carries the messages, which may be lost or repeated, and makes
 // every call on the loop that it configured.
@@ -12,10 +14,14 @@ package transfer
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"math"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
 )
+
+var le = binary.LittleEndian
 
 // maxChunk bounds what a request can make a source allocate.
 const maxChunk = 8 << 20
@@ -76,6 +82,20 @@ func decodeChunk(body []byte) (chunk, error) {
 	c := chunk{serial: in.Uint(), snapshot: in.Uint(), fileSize: int64(in.Below(1 << 62)), verdict: verdict(in.Below(uint64(verdicts)))}
 	c.data = in.Rest
 	return c, in.Err()
+}
+
+// Append encodes a part.
+func (p Part) Append(dst []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Bytes(dst, p.Name), uint64(p.Offset)), uint64(p.Size))
+}
+
+// DecodePart reads a part that lies within its folder, and fits a message.
+func DecodePart(in *wire.Reader) Part {
+	p := Part{Name: string(in.Bytes()), Offset: int64(in.Below(1 << 62)), Size: int64(in.Below(maxChunk + 1))}
+	if !Valid(disk.File{Name: p.Name}) {
+		in.Fail()
+	}
+	return p
 }
 
 func hash(data []byte) []byte {

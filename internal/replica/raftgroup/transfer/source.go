@@ -31,10 +31,9 @@ type Source struct {
 
 type session struct {
 	*Pinned
-	index uint64
-	used  bool
-	// seen sums as much of one file as has been served in order.
-	seen File
+	index   uint64
+	used    bool
+	checker checker
 }
 
 // NewSource makes a source that has nothing to serve yet.
@@ -76,10 +75,10 @@ func (s *Source) answer(peer network.Slot, a ask) (chunk, error) {
 	c := chunk{serial: a.serial, snapshot: at.index, fileSize: at.files[a.file].Size}
 	size := min(a.size, c.fileSize-a.offset)
 	s.buf = slices.Grow(s.buf[:0], int(size))[:size]
-	if err := readAt(at.handles[a.file], at.files[a.file].Name, s.buf, a.offset); err != nil {
+	if err := readAt(at.handles[a.file], at.paths[a.file], s.buf, a.offset); err != nil {
 		return gone, err
 	}
-	if err := at.check(at.files[a.file], a.offset, s.buf); err != nil {
+	if err := at.checker.add(&at.files[a.file], at.paths[a.file], a.offset, s.buf); err != nil {
 		return gone, err
 	}
 	if len(a.have) > 0 && bytes.Equal(a.have, hash(s.buf)) {
@@ -88,20 +87,6 @@ func (s *Source) answer(peer network.Slot, a ask) (chunk, error) {
 		c.data = s.buf
 	}
 	return c, nil
-}
-
-func (at *session) check(file File, offset int64, data []byte) error {
-	if offset == 0 {
-		at.seen = File{}
-		at.seen.Name = file.Name
-	}
-	if at.seen.Name != file.Name || at.seen.Size != offset {
-		return nil
-	}
-	if _, _ = at.seen.Write(data); at.seen.Size < file.Size {
-		return nil
-	}
-	return file.verify(at.seen)
 }
 
 func (s *Source) begin(peer network.Slot) error {

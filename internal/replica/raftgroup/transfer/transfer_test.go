@@ -23,12 +23,13 @@ const (
 
 // rig has a source in /from and a fetcher into /to.
 type rig struct {
-	tb      testing.TB
-	sim     *loop.Sim
-	fs      *vfs.MemFS
-	source  *Source
-	fetcher *Fetcher
-	content map[string][]byte
+	tb         testing.TB
+	sim        *loop.Sim
+	fs         *vfs.MemFS
+	source     *Source
+	fetcher    *Fetcher
+	content    map[string][]byte
+	files, own []File
 
 	sent, cutAfter int
 	done           bool
@@ -43,7 +44,7 @@ func newRig(tb testing.TB) *rig {
 	r.write("/from/empty", nil)
 	r.write("/from/sub/large", append(bytes.Clone(large), "appended since"...))
 	r.must(disk.WriteFile(r.fs, "/head", 1, []byte("head")))
-	files, err := Summarize(r.fs, "/from", []disk.File{{Name: "empty"}, {Name: "sub/large", Size: largeBytes}}, nil)
+	files, err := Summarize(r.fs, "/from", []disk.File{{Name: "empty"}, {Name: "sub/large", Size: largeBytes}}, nil, 0)
 	r.must(err)
 
 	process := r.sim.NewProcess()
@@ -51,7 +52,9 @@ func newRig(tb testing.TB) *rig {
 	r.source = NewSource(r.fs, l)
 	r.source.Publish(9, "/head", "/from", files)
 	r.fetcher = NewFetcher(Config{
-		FS: r.fs, Runtime: process, Loop: l, Head: "/offered", Dir: "/to", ChunkBytes: chunkBytes, Rate: rate,
+		FS: r.fs, Runtime: process, Loop: l, Head: "/offered", Dir: "/to", ChunkBytes: chunkBytes,
+		Own:  func() (string, []File) { return "/own", r.own },
+		Rest: func(_ time.Duration, bytes int) time.Duration { return time.Duration(bytes) * time.Second / rate },
 		Send: func(peer network.Slot, request []byte) {
 			if r.sent < r.cutAfter {
 				answer, err := r.source.Serve(0, nil, request)
@@ -155,7 +158,7 @@ func FuzzMessages(f *testing.F) {
 		}
 		r.cutAfter = 0
 		r.fetcher.Start(1)
-		r.fetcher.ask.serial = 1
+		r.fetcher.now.queue[0].serial = 1
 		r.fetcher.Deliver(1, msg)
 		if r.done && r.err == nil {
 			t.Fatal("one message completed a snapshot of three files")

@@ -42,6 +42,7 @@ func (s Span) End() int64 { return s.Offset + s.Size }
 // File is an open file of records.
 type File struct {
 	name    string
+	path    string
 	salt    uint32
 	file    vfs.File
 	flushed int64 // write-back has been started up to here
@@ -53,11 +54,12 @@ type File struct {
 
 // Create makes a file of size Start, replacing any of that name.
 func Create(fs vfs.FS, dir, name string) (*File, error) {
-	file, err := fs.Create(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+	path := fs.PathJoin(dir, name)
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{name: name, salt: disk.Sum([]byte(name)), file: file}
+	f := &File{name: name, path: path, salt: disk.Sum([]byte(name)), file: file}
 	b := f.Batch(0, nil)
 	b.Add([]byte{version})
 	if err := b.Write(); err != nil {
@@ -72,17 +74,17 @@ func Open(fs vfs.FS, dir, name string, size int64) (*File, error) {
 	info, err := fs.Stat(path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-		return nil, disk.Corruptf("%s is missing", path)
+		return nil, disk.CorruptFile(path, "is missing")
 	case err != nil:
 		return nil, err
 	case info.Size() < size:
-		return nil, disk.Corruptf("%s has %d of its %d bytes", path, info.Size(), size)
+		return nil, disk.CorruptFile(path, "has %d of its %d bytes", info.Size(), size)
 	}
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{name: name, salt: disk.Sum([]byte(name)), file: file, flushed: size}
+	f := &File{name: name, path: path, salt: disk.Sum([]byte(name)), file: file, flushed: size}
 	f.synced.Store(size)
 	first, err := f.Read(Span{Size: Start}, new([]byte))
 	if err == nil {
@@ -103,15 +105,15 @@ func (f *File) Close() error { return f.file.Close() }
 // Read gives a record's payload, which lies in *buf. It grows *buf as needed.
 func (f *File) Read(s Span, buf *[]byte) ([]byte, error) {
 	if s.Offset < 0 || s.Size < Overhead {
-		return nil, disk.Corruptf("%s has no record at %d", f.name, s.Offset)
+		return nil, disk.CorruptFile(f.path, "has no record at %d", s.Offset)
 	}
 	*buf = slices.Grow((*buf)[:0], int(s.Size))[:s.Size]
-	frame, err := disk.ReadSealed(f.file, f.name, *buf, s.Offset)
+	frame, err := disk.ReadSealed(f.file, f.path, *buf, s.Offset)
 	if err != nil {
 		return nil, fmt.Errorf("record at %d: %w", s.Offset, err)
 	}
 	if binary.LittleEndian.Uint64(frame) != f.header(s) {
-		return nil, disk.Corruptf("%s has a misplaced record at %d", f.name, s.Offset)
+		return nil, disk.CorruptFile(f.path, "has a misplaced record at %d", s.Offset)
 	}
 	return frame[headerSize:], nil
 }
@@ -125,7 +127,7 @@ func (f *File) Check(offset, limit int64, buf *[]byte) (int64, error) {
 	}
 	s := Span{offset, int64(binary.LittleEndian.Uint32(size[:]))}
 	if s.End() > limit {
-		return 0, disk.Corruptf("%s has an overlong record at %d", f.name, offset)
+		return 0, disk.CorruptFile(f.path, "has an overlong record at %d", offset)
 	}
 	_, err := f.Read(s, buf)
 	return s.End(), err

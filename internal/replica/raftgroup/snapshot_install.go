@@ -1,0 +1,62 @@
+package raftgroup
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+)
+
+// install switches to the snapshot that has been fetched, unless the replica no longer has a file that the fetch left out.
+// The new folder is made of hard links, so a crash at any point leaves both the old state and what was fetched. The load that
+// follows removes whichever is not needed.
+func (f folder) install() error {
+	own, err := f.readSnapshot(f.path(snapshotName))
+	if err != nil {
+		return err
+	}
+	s, err := f.readSnapshot(f.path(offeredName))
+	if err != nil {
+		return err
+	}
+	s.generation = own.generation + 1
+	// A fetch writes to the files under incomingName, so none of those may ever be a link to one in use.
+	fetched := f.path(linkedPrefix + strconv.FormatUint(s.generation, 10))
+	if err := f.fs.Rename(f.path(incomingName), fetched); err != nil {
+		return err
+	}
+	if err := disk.SyncDir(f.fs, f.dir); err != nil {
+		return err
+	}
+	err = transfer.Assemble(f.fs, f.state(s.generation), s.files, fetched, f.state(own.generation), own.files)
+	if errors.Is(err, transfer.ErrIncomplete) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return f.writeSnapshot(s)
+}
+
+// settleInstall drops the fetched files if they are installed as the given generation, and otherwise leaves them to the next fetch.
+// No other generation's folder may exist.
+func (f folder) settleInstall(generation uint64) error {
+	names, err := f.fs.List(f.dir)
+	slices.Sort(names)
+	for _, name := range names {
+		switch of, linked := strings.CutPrefix(name, linkedPrefix); {
+		case !linked:
+		case of == strconv.FormatUint(generation, 10) || f.has(incomingName):
+			err = errors.Join(err, f.fs.RemoveAll(f.path(offeredName)), f.fs.RemoveAll(f.path(name)))
+		default:
+			err = errors.Join(err, f.fs.Rename(f.path(name), f.path(incomingName)))
+		}
+	}
+	return err
+}
+
+func (f folder) dropIncoming() error {
+	return errors.Join(f.fs.RemoveAll(f.path(incomingName)), f.fs.RemoveAll(f.path(offeredName)))
+}
