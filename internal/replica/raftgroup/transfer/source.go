@@ -78,7 +78,7 @@ func (s *Source) answer(peer network.Slot, a ask) (chunk, error) {
 	if err := readAt(at.handles[a.file], at.paths[a.file], s.buf, a.offset); err != nil {
 		return gone, err
 	}
-	if err := at.checker.add(&at.files[a.file], at.paths[a.file], a.offset, s.buf); err != nil {
+	if err := at.check(a.file, a.offset, s.buf); err != nil {
 		return gone, err
 	}
 	if len(a.have) > 0 && bytes.Equal(a.have, hash(s.buf)) {
@@ -87,6 +87,19 @@ func (s *Source) answer(peer network.Slot, a ask) (chunk, error) {
 		c.data = s.buf
 	}
 	return c, nil
+}
+
+// check lets the source find its own damage. It reads an extent again at its end if the requests for it came out of order.
+func (at *session) check(file uint64, offset int64, data []byte) error {
+	f, path := &at.files[file], at.paths[file]
+	if err := at.checker.add(f, path, offset, data); err != nil {
+		return err
+	}
+	from, end := f.extentAt(offset)
+	if offset+int64(len(data)) != end || at.checker.file == f && at.checker.next == end {
+		return nil
+	}
+	return copyRange(checking(f, path, from), at.handles[file], path, from, end)
 }
 
 func (s *Source) begin(peer network.Slot) error {
