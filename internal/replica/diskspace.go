@@ -40,7 +40,7 @@ func (d *diskSpace) update(replicas status.Members, group *raftgroup.Status) {
 		switch raftgroup.Role(replica.Role) {
 		case status.RoleUnreachable:
 			continue
-		case raftgroup.RoleLeader, raftgroup.RoleFollower, raftgroup.RoleCandidate:
+		case raftgroup.RoleLeader, raftgroup.RoleFollower, raftgroup.RoleFetching, raftgroup.RoleCandidate:
 			votes = group.Counted.Has(slot)
 		case raftgroup.RoleLearner:
 			votes = group.Voters.Has(slot) // it has its vote a moment before it says so

@@ -115,32 +115,44 @@ func (m *Machine) files(dir string) (paths []string) {
 	return paths
 }
 
-// spoil flips a bit in one of a stopped replica's files, or cuts it short, and names it.
-func (m *Machine) spoil(truncate bool) string {
+// spoil flips a bit in one of a stopped replica's files, or cuts it short. It gives the file's path, and what it had.
+func (m *Machine) spoil(truncate bool) (path string, was []byte) {
 	w, paths := m.w, m.files(dataDir)
 	if len(paths) == 0 {
-		return ""
+		return "", nil
 	}
-	path := paths[w.rand.IntN(len(paths))]
-	f, err := m.disk.Open(path)
-	w.Must(err)
-	data, err := io.ReadAll(f)
-	w.Must(err)
-	w.Must(f.Close())
+	path = paths[w.rand.IntN(len(paths))]
+	was = m.contents(path)
+	data := bytes.Clone(was)
 	if at := w.rand.IntN(max(1, len(bytes.TrimRight(data, "\x00")))); truncate {
 		data = data[:at]
 	} else {
 		data[at] ^= 1 << w.rand.IntN(8)
 	}
 	w.Must(m.disk.Remove(path))
-	f, err = m.disk.Create(path, vfs.WriteCategoryUnspecified)
+	f, err := m.disk.Create(path, vfs.WriteCategoryUnspecified)
 	w.Must(err)
 	_, err = f.Write(data)
 	w.Must(err)
 	w.Must(f.Sync())
 	w.Must(f.Close())
 	m.disk = m.copyDisk() // makes the new name durable
-	return path
+	return path, was
+}
+
+func (m *Machine) contents(path string) []byte {
+	f, err := m.disk.Open(path)
+	m.w.Must(err)
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	m.w.Must(err)
+	return data
+}
+
+// has reports whether a file begins with some content.
+func (m *Machine) has(path string, content []byte) bool {
+	_, err := m.disk.Stat(path)
+	return err == nil && bytes.HasPrefix(m.contents(path), content)
 }
 
 // weather changes every link into or out of an outpost.

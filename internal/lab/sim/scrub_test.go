@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -49,15 +48,6 @@ func TestScrubFindsARecordInAnothersPlace(t *testing.T) {
 	})
 }
 
-func (m *Machine) contents(path string) []byte {
-	f, err := m.disk.Open(path)
-	m.w.Must(err)
-	defer f.Close()
-	data, err := io.ReadAll(f)
-	m.w.Must(err)
-	return data
-}
-
 func (m *Machine) overwriteStart(path string, data []byte) {
 	f, err := m.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	m.w.Must(err)
@@ -65,7 +55,7 @@ func (m *Machine) overwriteStart(path string, data []byte) {
 	m.w.Must(errors.Join(err, f.Close()))
 }
 
-// requireScrubFinds harms a follower's files of one kind, and requires it to be rebuilt.
+// requireScrubFinds harms a follower's files of one kind, and requires it to mend them or to be rebuilt.
 func requireScrubFinds(t *testing.T, kind string, harm func(victim *Machine, paths []string)) {
 	w := CalmWorld(t)
 	w.Watch()
@@ -83,8 +73,15 @@ func requireScrubFinds(t *testing.T, kind string, harm func(victim *Machine, pat
 	sizes := victim.sizes("")
 	paths := slices.DeleteFunc(victim.files(dataDir), func(path string) bool { return !strings.Contains(path, kind) || sizes[path] == 0 })
 	w.Require(len(paths) > 0, "there is no such file among %v", victim.files(dataDir))
+	good := victim.contents(paths[0])
 	harm(victim, paths)
-	w.Await(5*time.Second, "the rebuild", func() bool { return victim.Replica.Group().Status().ID > id })
+	w.Require(!victim.has(paths[0], good), "%s is not damaged", paths[0])
+	w.Await(5*time.Second, "the repair", func() bool {
+		if strings.Contains(paths[0], "/state-0/") {
+			return victim.has(paths[0], good) && victim.raftID() == id
+		}
+		return victim.raftID() > id
+	})
 	w.payEverywhere()
 	w.Finish()
 }

@@ -31,6 +31,9 @@ type harm struct {
 	id     uint64
 	latent bool
 	commit uint64
+	// If the only harm is to one file, it is over too once that file has been mended.
+	path string
+	was  []byte
 }
 
 // RunStorm makes one of the extra faults, if there are any, before each of its own.
@@ -137,7 +140,7 @@ func (s *Storm) forgive() {
 		if s.machine(m.Home, m.Slot) != m {
 			delete(s.harmed, m)
 		} else if m.votes() {
-			if now := m.Replica.Group().Status(); now.Applied > h.commit+50 && (!h.latent || now.ID != h.id) {
+			if now := m.Replica.Group().Status(); now.Applied > h.commit+50 && (!h.latent || now.ID != h.id || h.path != "" && m.has(h.path, h.was)) {
 				delete(s.harmed, m)
 			}
 		}

@@ -66,9 +66,15 @@ func (s *Storm) diskFaults(m *Machine) []Fault {
 		}
 	}
 	spoil := func(truncate bool) func() {
+		_, harmedBefore := s.harmed[m]
 		return hurt(true, func() {
-			if path := m.spoil(truncate); *narrate {
+			path, was := m.spoil(truncate)
+			if *narrate {
 				fmt.Println("spoiled", path)
+			}
+			if h := s.harmed[m]; !harmedBefore {
+				h.path, h.was = path, was
+				s.harmed[m] = h
 			}
 		})
 	}

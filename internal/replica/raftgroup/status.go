@@ -23,6 +23,8 @@ const (
 	RoleLeader    Role = "leader"
 	RoleFollower  Role = "follower"
 	RoleCandidate Role = "candidate"
+	// RoleFetching has its vote, but is too far behind for the leader's log, and is fetching a snapshot.
+	RoleFetching Role = "fetching"
 	// RoleLearner has rejoined, and is catching up.
 	RoleLearner Role = "learner"
 	// RoleWaiting is starting, or doesn't yet know its disk to be current.
@@ -135,6 +137,8 @@ func (r *replica) role() Role {
 		return RoleLeader
 	case r.isLearner():
 		return RoleLearner
+	case r.fetching:
+		return RoleFetching
 	case r.soft.RaftState == raft.StateFollower:
 		return RoleFollower
 	}

@@ -19,7 +19,7 @@ import (
 // Member is one of the outpost's replicas, as it last described itself. Heartbeats carry it as JSON, which other releases read.
 type Member struct {
 	Slot network.Slot
-	// Role is leader, follower, candidate, learner, waiting, rejoining or unreachable.
+	// Role is leader, follower, candidate, fetching, learner, waiting, rejoining or unreachable.
 	Role string
 	// Why says what a replica that doesn't vote is waiting for, and what an operator can do.
 	Why                    string

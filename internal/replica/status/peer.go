@@ -59,6 +59,9 @@ func (o *Peer) Encode() []byte {
 	}
 	buf = wire.Uint(wire.Uint(buf, o.Leader+1), len(o.Roles))
 	for _, role := range o.Roles {
+		if role == "fetching" { // it has no code that the previous release reads
+			role = "waiting"
+		}
 		buf = wire.Uint(buf, max(slices.Index(roles, role), 0))
 	}
 	alarms := 0
