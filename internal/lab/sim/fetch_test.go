@@ -156,7 +156,7 @@ func TestDamageCostsOnlyItsExtent(t *testing.T) {
 			m.flipBit(path, size/2)
 			return w.extentBytes()
 		},
-		"found by a retry": func(w *aged, m *Machine, path string, size int64) int64 {
+		"found by a retry": func(w *aged, m *Machine, path string, _ int64) int64 {
 			m.flipBit(path, 20)
 			w.Submit(w.batches[0])
 			return w.extentBytes()

@@ -45,6 +45,11 @@ type unmended struct{ error }
 
 func (u unmended) Unwrap() error { return u.error }
 
+// cannotMend keeps only the words of why, so that the replica still treats the error as damage.
+func cannotMend(damage, why error) error {
+	return unmended{fmt.Errorf("%w, and can't be mended: %s", damage, why.Error())}
+}
+
 var errNoSums = errors.New("the snapshot has no sums for its extents")
 
 // within gives a path's name in a folder, or "".
@@ -68,7 +73,7 @@ func (m *mender) closeAndMend(cause error) bool {
 		done := func(err error) {
 			g.post(func() {
 				if m.closedFor = ""; err != nil {
-					g.fail(unmended{fmt.Errorf("%w, and can't be mended: %v", cause, err)})
+					g.fail(cannotMend(cause, err))
 				} else {
 					g.reopen(func() error { return nil })
 				}
@@ -108,7 +113,7 @@ func (r *replica) mendInUse(cause error, otherwise func(error)) {
 		switch {
 		case !wanted():
 		case err != nil:
-			otherwise(unmended{fmt.Errorf("%w, and can't be mended: %v", cause, err)})
+			otherwise(cannotMend(cause, err))
 		case lost:
 			r.post(func() { g.reopen(func() error { return nil }) })
 		case mended == 0:

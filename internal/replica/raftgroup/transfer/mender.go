@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -128,7 +129,7 @@ func ReadPart(fs vfs.FS, dir string, p Part, dst []byte) []byte {
 		return dst
 	}
 	defer f.Close()
-	whole := append(dst, make([]byte, p.Size)...)
+	whole := slices.Grow(dst, int(p.Size))[:len(dst)+int(p.Size)]
 	if readAt(f, p.Name, whole[len(dst):], p.Offset) != nil {
 		return dst
 	}

@@ -36,7 +36,10 @@ type rig struct {
 	err            error
 }
 
-func newRig(tb testing.TB) *rig {
+// newRig has a snapshot with no Extents, as before format 7.
+func newRig(tb testing.TB) *rig { return newRigOf(tb, 0) }
+
+func newRigOf(tb testing.TB, extentBytes int64) *rig {
 	r := &rig{tb: tb, sim: loop.NewSim(1), fs: vfs.NewCrashableMem(), cutAfter: 1 << 30}
 	large := make([]byte, largeBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(large)
@@ -44,8 +47,9 @@ func newRig(tb testing.TB) *rig {
 	r.write("/from/empty", nil)
 	r.write("/from/sub/large", append(bytes.Clone(large), "appended since"...))
 	r.must(disk.WriteFile(r.fs, "/head", 1, []byte("head")))
-	files, err := Summarize(r.fs, "/from", []disk.File{{Name: "empty"}, {Name: "sub/large", Size: largeBytes}}, nil, 0)
+	files, err := Summarize(r.fs, "/from", []disk.File{{Name: "empty"}, {Name: "sub/large", Size: largeBytes}}, nil, extentBytes)
 	r.must(err)
+	r.files = files
 
 	process := r.sim.NewProcess()
 	l := process.NewLoop("files")
