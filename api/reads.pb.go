@@ -641,7 +641,7 @@ type GetPaymentResponse struct {
 	ExpectedSpendableAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=expected_spendable_at,json=expectedSpendableAt,proto3" json:"expected_spendable_at,omitempty"`
 	// Whether the payee's home, if that is another outpost, has announced that the payee can spend it before it is final there.
 	ClearedAtPayee bool `protobuf:"varint,22,opt,name=cleared_at_payee,json=clearedAtPayee,proto3" json:"cleared_at_payee,omitempty"`
-	// For a hold, at its home: "open", "captured", "released" or "expired", and the entry that ended it.
+	// For a hold, at its home: "open", "captured", "released" or "expired", and the entry that ended it. The payee's home sets both once that entry has arrived.
 	HoldState string `protobuf:"bytes,40,opt,name=hold_state,json=holdState,proto3" json:"hold_state,omitempty"`
 	EndedBy   string `protobuf:"bytes,41,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
 	// For a payment, at its payee's home: how much of it has been refunded.
@@ -1008,7 +1008,7 @@ type Balance struct {
 	// Set in place of forward_to if a restore has lost that account, and its number has been opened anew.
 	// The account is closed, and keeps its money until it is closed again.
 	ForwardLost bool `protobuf:"varint,44,opt,name=forward_lost,json=forwardLost,proto3" json:"forward_lost,omitempty"`
-	// Its daily limit, if it has one, and what counts against that so far today. Known only at the account's home.
+	// Its daily limit, if it has one and is not closed, and what counts against that so far today. Known only at the account's home.
 	PerDayMinor    *int64 `protobuf:"varint,42,opt,name=per_day_minor,json=perDayMinor,proto3,oneof" json:"per_day_minor,omitempty"`
 	PaidTodayMinor int64  `protobuf:"varint,43,opt,name=paid_today_minor,json=paidTodayMinor,proto3" json:"paid_today_minor,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1188,11 +1188,11 @@ type GetStatementRequest struct {
 	// The last page's next_page. It carries the period, and is refused for another
 	// period, account, outpost or network.
 	Page string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
-	// List only the payments to the account that are "incoming", in the order in which they will
-	// become final, up to the limit. Only its home lists them. It takes no period, and there is no next page.
-	// With `unreleased`, the other dated payments that wait follow them.
+	// List only the payments to the account that are "incoming", the first to fall due first, up to the limit.
+	// Only its home lists them. It takes no period, and there is no next page.
+	// With `unreleased`, the dated payments that wait are among them, by their release times.
 	Incoming bool `protobuf:"varint,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
-	// List only the latest payments to the account from other outposts that can be spent, newest first by stamp. The rest is as for `incoming`.
+	// List only the dated payments and those from other outposts that the account can spend, the last to become spendable first. The rest is as for `incoming`.
 	Arrivals bool `protobuf:"varint,7,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// Also list the dated payments to the account that wait for their release. The entries add up to the balance only with them.
 	Unreleased    bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`

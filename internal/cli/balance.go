@@ -124,7 +124,7 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 		fmt.Fprintf(w, "All payments to it up to %s have cleared.\n", words.Time(r.ClearedThrough))
 	}
 	if r.PerDay != nil {
-		fmt.Fprintf(w, "It can pay %s a day, and has used %s of that today.\n", words.Amount(*r.PerDay), words.Amount(*r.PaidToday))
+		fmt.Fprintf(w, "Its limit is %s a day, and it has used %s of that today.\n", words.Amount(*r.PerDay), words.Amount(*r.PaidToday))
 	}
 	switch {
 	case r.ForwardTo != "":

@@ -68,7 +68,7 @@ type paymentReport struct {
 	SpendableBy time.Time    `json:"spendable_by,omitzero"`
 	Blackouts   []planReport `json:"planned_blackouts,omitempty"`
 	terms
-	// HoldState and EndedBy are known at a hold's home, and Refunded at a payment's payee's.
+	// HoldState and EndedBy are known at a hold's home, and at its payee's once it has ended. Refunded is known at a payment's payee's.
 	HoldState string `json:"hold_state,omitempty"`
 	EndedBy   string `json:"ended_by,omitempty"`
 	Refunded  int64  `json:"refunded_minor,string,omitempty"`

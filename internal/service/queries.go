@@ -39,7 +39,7 @@ func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*a
 		Account: in.Account, Name: b.Name, FinalMinor: int64(b.Final), Frozen: b.Frozen, ForwardLost: b.HeirLost,
 		PendingInMinor: b.PendingIn.String(), PendingOutMinor: b.PendingOut.String(), FinalPosition: uint64(b.FinalPosition),
 	}
-	if b.Allowance.Limited {
+	if b.Allowance.Limited && b.ClosedInto.None() && !b.HeirLost {
 		out.PerDayMinor, out.PaidTodayMinor = new(int64(b.Allowance.PerDay)), int64(b.Allowance.Paid)
 	}
 	if out.ForwardTo = s.net().FormatAccount(b.ClosedInto); b.AtHome {

@@ -89,7 +89,7 @@ func only(id entry.Account) entry.AccountRanges {
 	return entry.RangesOf(entry.AccountRange{First: id.Number(), Last: id.Number()})
 }
 
-// credits requires that each credit that waits for its date or is from another outpost is either incoming or an arrival, and that the balance has every arrival that is not final.
+// credits requires that each credit that is dated or from another outpost is either incoming or an arrival, and that the balance has every arrival that is not final.
 func (x *examination) credits(id entry.Account, m *readModel, ahead entry.Amount) {
 	incoming, err := x.l.Incoming(id, math.MaxInt, true)
 	x.must(err)
@@ -99,7 +99,7 @@ func (x *examination) credits(id entry.Account, m *readModel, ahead entry.Amount
 		x.Require(r.State == ledger.StateIncoming || r.Unreleased, "%v lists %+v as incoming", x.at, r)
 	}
 	for _, r := range arrivals.Rows {
-		if r.State == ledger.StateSpendable {
+		if r.State == ledger.StateSpendable && r.Outpost != m.home {
 			ahead -= r.Amount
 		}
 		if r.State < ledger.StateSpendable || r.Unreleased || ahead < 0 {
@@ -109,7 +109,7 @@ func (x *examination) credits(id entry.Account, m *readModel, ahead entry.Amount
 	both := slices.Concat(incoming.Rows, arrivals.Rows)
 	slices.SortFunc(both, func(a, b ledger.Row) int { return byStamp(&a, &b) })
 	x.same("the lists of credits", both, m.where(func(r *ledger.Row) bool {
-		return r.To == id && r.Kind < entry.Hold && (r.Outpost != m.home || m.unreleased(r))
+		return r.To == id && r.Kind < entry.Hold && (r.Outpost != m.home || r.Dated())
 	}).rows)
 }
 

@@ -2,11 +2,12 @@ package query
 
 import (
 	"cmp"
-
 	"errors"
+	"iter"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/holding"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // Named gives the entry that a request names, or the zero Entry, and whether its payee here can spend it. The caller holds the lock.
@@ -43,26 +44,34 @@ func (qs *Queries) SequelsOf(id entry.ID) (Sequels, error) {
 	return Sequels{last, found.Amount}, errors.Join(err, rowErr)
 }
 
-// KnownSequels is SequelsOf if this outpost knows them, and else nil. Every outpost knows how a hold ended once the hold's home has left.
+// KnownSequels is SequelsOf if this outpost knows them, and else nil. The payee's home knows how a hold ended once that
+// entry has arrived, and every outpost does once the hold's home has left.
 func (qs *Queries) KnownSequels(row *Row) (*Sequels, error) {
 	switch {
 	case row.Kind == entry.Hold && row.Outpost == qs.Home, row.Kind == entry.Payment && !row.To.None() && row.To.Home() == qs.Home:
 		found, err := qs.SequelsOf(row.ID())
 		return &found, err
-	case row.Kind == entry.Hold && qs.Summary().Roster.Left.Has(row.Outpost):
+	case row.Kind == entry.Hold && (row.To.Home() == qs.Home || qs.Summary().Roster.Left.Has(row.Outpost)):
 		return qs.current().endOf(row)
 	}
 	return nil, nil
 }
 
-// endOf searches its payer's later entries for the end of another outpost's hold, since only a hold's home has an index of those.
+// endOf searches for the end of another outpost's hold, since only a hold's home has an index of those. The end names both
+// accounts, so it reads their later entries in turn, and stops with the account that has fewer.
 func (m moment) endOf(hold *Row) (*Sequels, error) {
-	for later, err := range m.view.Postings(hold.Outpost, hold.From, entry.Range{First: hold.Number + 1, Last: m.view.Count(hold.Outpost)}, false) {
-		if err != nil {
+	later := entry.Range{First: hold.Number + 1, Last: m.view.Count(hold.Outpost)}
+	ofPayee, stop := iter.Pull2(m.view.Postings(hold.Outpost, hold.To, later, false))
+	defer stop()
+	for ofPayer, err := range m.view.Postings(hold.Outpost, hold.From, later, false) {
+		other, otherErr, more := ofPayee()
+		if err := cmp.Or(err, otherErr); err != nil || !more {
 			return nil, err
 		}
-		if later.Entry.Extras.Fields().Other == hold.ID() {
-			return &Sequels{m.row(hold.Outpost, later.Number, later.Entry), later.Entry.Amount}, nil
+		for _, found := range []streamstore.Posting{ofPayer, other} {
+			if found.Entry.Extras.Fields().Other == hold.ID() {
+				return &Sequels{m.row(hold.Outpost, found.Number, found.Entry), found.Entry.Amount}, nil
+			}
 		}
 	}
 	return nil, nil

@@ -12,7 +12,7 @@ import (
 
 func TestTheOthersKnowHowALeaversHoldsEnded(t *testing.T) {
 	all, customer, shop := NewFoundedOutposts(t), Account(Mars, 1), Account(Earth, 1)
-	earth, mars := all[Earth], all[Mars]
+	bystander, mars := all[Ceres], all[Mars]
 	var holds [3]entry.ID
 	for i := range holds {
 		holds[i] = mars.Request(ledger.Request{Kind: entry.Hold, From: customer, To: shop, Amount: entry.Amount(50 + i), Release: ledger.ReleaseAfter(7 * Day)}).ID(Mars)
@@ -21,7 +21,7 @@ func TestTheOthersKnowHowALeaversHoldsEnded(t *testing.T) {
 	mars.Request(ledger.Request{Kind: request.Capture, From: customer, To: shop, Amount: 20, Of: &holds[0]})
 	endings := func() (text string) {
 		for _, id := range holds {
-			end, err := earth.KnownSequels(new(earth.Row(Mars, id.Number)))
+			end, err := bystander.KnownSequels(new(bystander.Row(Mars, id.Number)))
 			if Must(t, err); end == nil {
 				text += "unknown; "
 			} else {

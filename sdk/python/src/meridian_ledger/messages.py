@@ -154,7 +154,7 @@ class Balance:
     """Set in place of forward_to if a restore has lost that account, and its number has been opened anew.
     The account is closed, and keeps its money until it is closed again."""
     per_day_minor: int | None = None
-    """Its daily limit, if it has one, and what counts against that so far today. Known only at the account's home."""
+    """Its daily limit, if it has one and is not closed, and what counts against that so far today. Known only at the account's home."""
     paid_today_minor: int = 0
 
 
@@ -566,7 +566,7 @@ class GetPaymentResponse:
     cleared_at_payee: bool = False
     """Whether the payee's home, if that is another outpost, has announced that the payee can spend it before it is final there."""
     hold_state: str = ""
-    """For a hold, at its home: "open", "captured", "released" or "expired", and the entry that ended it."""
+    """For a hold, at its home: "open", "captured", "released" or "expired", and the entry that ended it. The payee's home sets both once that entry has arrived."""
     ended_by: str = ""
     refunded_minor: int | None = None
     """For a payment, at its payee's home: how much of it has been refunded."""
@@ -594,11 +594,11 @@ class GetStatementRequest:
     """The last page's next_page. It carries the period, and is refused for another
     period, account, outpost or network."""
     incoming: bool = False
-    """List only the payments to the account that are "incoming", in the order in which they will
-    become final, up to the limit. Only its home lists them. It takes no period, and there is no next page.
-    With `unreleased`, the other dated payments that wait follow them."""
+    """List only the payments to the account that are "incoming", the first to fall due first, up to the limit.
+    Only its home lists them. It takes no period, and there is no next page.
+    With `unreleased`, the dated payments that wait are among them, by their release times."""
     arrivals: bool = False
-    """List only the latest payments to the account from other outposts that can be spent, newest first by stamp. The rest is as for `incoming`."""
+    """List only the dated payments and those from other outposts that the account can spend, the last to become spendable first. The rest is as for `incoming`."""
     unreleased: bool = False
     """Also list the dated payments to the account that wait for their release. The entries add up to the balance only with them."""
 
