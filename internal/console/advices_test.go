@@ -56,14 +56,14 @@ func TestEveryoneSeesWhatHasClearedAhead(t *testing.T) {
 	}
 	payer.submit("#pay", "to", "earth-1:1", "amount", "12.50")
 	payer.await("#paid", "Accepted.")
-	payer.lacks("The payee can spend it.")
+	payer.lacks("It has reached the payee's account.")
 	payee.lacks("cleared ahead")
 	labtest.Fault(t, l, "restore", "earth-1", "")
 
 	payee.await("#balance", "1,012.50available to spend now")
 	payee.await("#balance", "12.50 of it is not final yet")
 	payee.await("#statement", "12.50 from other outposts has cleared ahead")
-	payer.await("#paid", "The payee can spend it.")
+	payer.await("#paid", "It has reached the payee's account.")
 	payee.submit("#pay", "to", "earth-1:2", "amount", "1010")
 	payee.await("#balance", "2.50 of it is not final yet")
 
@@ -101,5 +101,5 @@ func TestHoldersSeeACreditClearOnArrivalWhileAnOutpostIsDark(t *testing.T) {
 	payer.await("#pay", "Pay")
 	payer.submit("#pay", "to", "earth-1:1", "amount", "12.50")
 	payee.await("#balance", "12.50 of it is not final yet")
-	payer.await("#paid", "The payee can spend it.")
+	payer.await("#paid", "It has reached the payee's account.")
 }

@@ -107,7 +107,10 @@ func TestAPaymentsIdOpensItWhereverItIs(t *testing.T) {
 		h.click("#paid .link")
 		h.await("#statement .details", "Amount0.50")
 	}
+	h.click("#statement [aria-expanded=true]") // an open entry would stay in the list
 	h.sell(60)
+	h.until(`!document.querySelector("#statement").textContent.includes("To earth-1:99")`)
+	h.click("#paid .link")
 	h.await("#statement .unlisted", "Amount0.50")
 	h.fitsPhones()
 	h.click("#statement .unlisted .link")

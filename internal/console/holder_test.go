@@ -32,9 +32,9 @@ func TestAPayerIsNotToldThatMoneyHasArrivedWhileOnlyTheWayThereIsDark(t *testing
 	h := signIn(t, l, "earth-1:1")
 	labtest.Fault(t, l, "blackout", "earth-1>earth-2", "")
 	h.submit("#pay", "to", "earth-2:2", "amount", "5")
-	h.await("#paid", "earth-2 has not yet confirmed that the payee can spend it.")
+	h.await("#paid", "earth-2 has not yet confirmed that it has reached the payee's account.")
 	labtest.Fault(t, l, "restore", "earth-1>earth-2", "")
-	h.await("#paid", "The payee can spend it.")
+	h.await("#paid", "It has reached the payee's account.")
 }
 
 func TestAHolderSeesMoneyArrive(t *testing.T) {

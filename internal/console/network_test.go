@@ -81,7 +81,7 @@ func TestHoldersHearOfAConjunctionDaysAheadAndSeeWhenACreditCleared(t *testing.T
 	pay(t, l, &api.Payment{From: "luna:1", To: h.account, AmountMinor: 7_00})
 	h.await("#arrivals", "7.00 from luna:1")
 	h.click(`#statement [data-id^="luna-"]`)
-	h.await("#statement", "Spendable by")
+	h.await("#statement", "In the account by")
 }
 
 func TestNewsByADetourIsLateAndNotDark(t *testing.T) {

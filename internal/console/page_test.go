@@ -33,7 +33,12 @@ func newPage(t *testing.T, more ...chromedp.ExecAllocatorOption) *page {
 	}
 	allocator, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)
-	messages, done := chromedp.Console(ctx), make(chan struct{})
+	t.Cleanup(closeBrowser)
+	return watched(t, ctx, closeTab)
+}
+
+func watched(t *testing.T, tab context.Context, closeTab func()) *page {
+	messages, done := chromedp.Console(tab), make(chan struct{})
 	go func() {
 		defer close(done)
 		for m, err := range messages {
@@ -44,10 +49,9 @@ func newPage(t *testing.T, more ...chromedp.ExecAllocatorOption) *page {
 	}()
 	t.Cleanup(func() {
 		closeTab()
-		closeBrowser()
 		<-done
 	})
-	return &page{t, ctx}
+	return &page{t, tab}
 }
 
 func (p *page) do(steps ...chromedp.Action[chromedp.Void]) {
@@ -109,6 +113,12 @@ func (p *page) newTab() *page {
 	ctx, closeTab := chromedp.NewContext(p.ctx)
 	p.t.Cleanup(closeTab)
 	return &page{p.t, ctx}
+}
+
+// newTabFor opens a tab for a subtest, which spares it a browser of its own.
+func (p *page) newTabFor(t *testing.T) *page {
+	ctx, closeTab := chromedp.NewContext(p.ctx)
+	return watched(t, ctx, closeTab)
 }
 
 // eval gives the value of a script as text.

@@ -7,12 +7,13 @@
 //
 // An attempt is {payment, key, others}. It has a key only while a request under that key may have
 // been saved. others holds the ids of like payments that the payer has said are not this one.
+// It is marked shared if the key was also sent with other terms, so that the key's refusal may not be its own.
 //
 // A verdict is the attempt with a stage, and what that stage needs:
 //   paid       id, replayed
 //   refused    why
 //   unsent     why: the outpost turned it away, and had no like payment just before
-//   unchecked  why: nothing was sent, and the outpost could not say whether another page has paid it
+//   unchecked  why: it moved no money, and the outpost has yet to say whether another page has paid it
 //   duplicate  matches: entries with the same payee and amount, newest first, those of others included
 //   doubt      why, and turnedAway if that is the outpost's own reason
 
@@ -21,7 +22,7 @@ import { homeOf } from "./words.js";
 
 /**
  * @typedef {{from: string, to: string, amount_minor: string, memo: string, payee_name: string, release_at?: string, refund_of?: string}} Payment
- * @typedef {{payment?: Payment, key?: string, others?: string[]}} Attempt
+ * @typedef {{payment?: Payment, key?: string, others?: string[], shared?: boolean}} Attempt
  * @typedef {Attempt & {stage?: string, id?: string, replayed?: boolean, why?: string, turnedAway?: boolean, matches?: any[]}} Verdict
  */
 
@@ -38,7 +39,7 @@ function keyOf(session, { to, amount_minor }, n) {
 // The search of a busy account can use up the token's share. To start again would only use it up again.
 const SHARE_WAITS = 3, LONGEST_SHARE_WAIT_SECONDS = 30;
 
-async function patiently(session, ...call) {
+export async function patiently(session, ...call) {
   for (let waits = 0; ; waits++) {
     try {
       return await session.call(...call);
@@ -56,6 +57,9 @@ export const answerTo = async (session, payer, key) => (await answersTo(session,
 export const sameMoney = (a, b) => a.from === b.from && a.to === b.to && a.amount_minor === b.amount_minor;
 
 export const sameTerms = (a, b) => ["memo", "release_at", "refund_of"].every((name) => (a[name] ?? "") === (b[name] ?? ""));
+
+// An entry doesn't keep the name that its payee was checked against, but a refusal depends on it.
+export const sameRequest = (a, b) => sameTerms(a, b) && (a.payee_name ?? "") === (b.payee_name ?? "");
 
 // callOf gives the name and the request of the call that makes a payment.
 function callOf({ release_at = undefined, refund_of = undefined, ...plain }) {
@@ -119,46 +123,48 @@ export async function check(session, { payment, others }, spent = 0) {
 // review finds out what became of an attempt in doubt, and sends nothing. It gives undefined if
 // the payment has not been saved so far.
 /** @param {import("./session.js").Session} session @param {Attempt} attempt @returns {Promise<Verdict | undefined>} */
-export async function review(session, { payment, others, key }) {
+export async function review(session, { payment, others, key, shared }) {
   const { outcome, reason, entry } = await answerTo(session, payment.from, key);
   if (entry && sameTerms(entry, payment)) return { payment, stage: "paid", id: entry.id, replayed: true };
   // The key went to the same payment on other terms, which another page sent.
   if (entry) return question(session, { payment, others }, [entry]);
   const matches = await matchesOf(session, payment);
-  if (anyNew(matches, others)) return { payment, others, key: outcome ? undefined : key, stage: "duplicate", matches };
-  return outcome ? { payment, stage: "refused", why: explain({ reason }) } : undefined;
+  if (anyNew(matches, others)) return { payment, others, key: outcome ? undefined : key, shared, stage: "duplicate", matches };
+  if (!outcome) return undefined;
+  return shared ? { payment, others, stage: "unchecked", why: "An earlier attempt was refused." } : { payment, stage: "refused", why: explain({ reason }) };
 }
 
 // anyway is the attempt that follows a verdict, once the payer has said that none of its matches is this payment.
 /** @param {Verdict} verdict */
-export const anyway = ({ payment, key, others, matches = [] }) => ({ payment, key, others: [...others, ...matches.map((e) => e.id)] });
+export const anyway = ({ payment, key, others, shared, matches = [] }) => ({ payment, key, shared, others: [...others, ...matches.map((e) => e.id)] });
 
 // send always gives a verdict. Before a request leaves it calls sending(attempt), which must store it.
 // A new key is taken from those after the one numbered spent.
 export async function send(session, attempt, sending, spent = 0) {
   const { payment, others } = attempt;
   let { key } = attempt, inDoubt = Boolean(key);
-  const ask = async (ids) => question(session, { payment, others, key: inDoubt ? key : undefined },
+  const shared = inDoubt && attempt.shared, afresh = () => send(session, { payment, others }, sending, numberOf(key));
+  const ask = async (ids) => question(session, { payment, others, shared, key: inDoubt ? key : undefined },
     await Promise.all(ids.map(async (id) => (await patiently(session, "GetPayment", { id, unreleased: true })).entry)));
   const pay = (more) => patiently(session, ...callOf({ ...payment, key, ...more }), (failure) => { inDoubt ||= failure.doubtful; });
   // The key turns out to have an answer, which is not this payment's acceptance.
-  const taken = async () => {
-    const verdict = await review(session, { payment, others, key });
+  const taken = async (byAnother) => {
+    const verdict = await review(session, { payment, others, key, shared: byAnother });
     // After a restore, a look-up doesn't show every old refusal. Its key is spent all the same.
-    if (!verdict) return send(session, { payment, others }, sending, numberOf(key));
+    if (!verdict || verdict.stage === "unchecked") return afresh();
     // Another page has just used the key, and this payment may be meant as a second one.
     return verdict.stage === "paid" && !inDoubt ? ask([verdict.id]) : verdict;
   };
   try {
     if (inDoubt) {
       const verdict = await review(session, attempt);
-      if (verdict) return verdict;
+      if (verdict) return verdict.stage === "unchecked" ? await afresh() : verdict;
     } else {
       const next = await check(session, attempt, spent);
       if (next.matches) return { payment, others, stage: "duplicate", matches: next.matches };
       key = next.key;
     }
-    sending({ payment, others, key });
+    sending({ payment, others, key, shared });
     let answer;
     try {
       answer = await pay().catch((failure) => {
@@ -166,16 +172,16 @@ export async function send(session, attempt, sending, spent = 0) {
         return pay({ allow_duplicate: true });
       });
     } catch (failure) {
-      if (failure.reason === "key_reused") return await taken();
+      if (failure.reason === "key_reused") return await taken(true);
       if (failure.reason === "possible_duplicate") return await ask(failure.matches.map(({ id }) => id));
       throw failure;
     }
     // A replay may answer the browser's own second copy of the request, so it is no sign of another payment.
     if (answer.outcome === "accepted") return { payment, stage: "paid", id: answer.id, replayed: answer.replayed };
-    return answer.replayed ? await taken() : { payment, stage: "refused", why: explain(answer) };
+    return answer.replayed ? await taken(false) : { payment, stage: "refused", why: explain(answer) };
   } catch (failure) {
     // Even a clear error, such as an expired token, says nothing of the requests before it.
     const why = explain(failure);
-    return inDoubt ? { payment, others, key, stage: "doubt", why, turnedAway: Boolean(failure.reason) } : { payment, others, stage: key ? "unsent" : "unchecked", why };
+    return inDoubt ? { payment, others, key, shared, stage: "doubt", why, turnedAway: Boolean(failure.reason) } : { payment, others, stage: key ? "unsent" : "unchecked", why };
   }
 }

@@ -1,13 +1,20 @@
-// The payments in doubt that the form no longer holds: those that were set aside, and those of the
+// The payments in doubt that the form no longer holds: those that were set aside, refunds, and those of the
 // owner's other tabs. Each is followed for as long as it is shown, since a restore can take an answer back.
 
-import { answersTo, review, sameMoney, sameTerms } from "./attempt.js";
+import { answersTo, review, sameMoney, sameRequest, sameTerms } from "./attempt.js";
 import { foreign, html, note } from "./dom.js";
 import { link, paymentWords } from "./entry.js";
 import { explain } from "./problems.js";
 
 // Payments of the same money share a key, so only their terms tell them apart.
 export const sameAttempt = (a, b) => a.key === b.key && a.payment.from === b.payment.from && sameTerms(a.payment, b.payment);
+
+// What each kind is called once it is settled, and its headline until then.
+const NAMES = {
+  setAside: ["What you set aside", "Set aside, and still not known."],
+  otherTab: ["What you sent from another tab", "Sent from another tab, and still not known."],
+  refund: ["Your refund", "A refund is not known to be done."],
+};
 
 export class Doubts {
   #session;
@@ -24,14 +31,21 @@ export class Doubts {
     return this.list.filter((d) => !d.answer && !d.like);
   }
 
-  add({ payment, key, others = [] }, otherTab = false) {
-    if (!this.list.some((d) => sameAttempt(d, { payment, key }))) this.list.push({ payment, key, others, otherTab });
+  add({ payment, key, others = [], shared = false }, otherTab = false) {
+    const known = this.list.find((d) => sameAttempt(d, { payment, key }));
+    if (known) known.shared ||= shared || !sameRequest(known.payment, payment);
+    else this.list.push({ payment, key, others, shared, otherTab });
+  }
+
+  remove(attempt) {
+    this.list = this.list.filter((d) => !sameAttempt(d, attempt));
   }
 
   // take hands over the doubt that a payment would repeat, if there is one, so that it is sent with that key.
   // One with another memo or date stays listed, since the payer may mean both.
   take(payment) {
     const doubt = this.open.find((d) => sameMoney(d.payment, payment));
+    if (doubt) doubt.shared ||= !sameRequest(doubt.payment, payment);
     this.list = this.open.filter((d) => !doubt || !sameAttempt(d, { payment, key: doubt.key }));
     return doubt;
   }
@@ -50,17 +64,19 @@ export class Doubts {
 
   // describe offers to send an open one again, unless resend is undefined.
   describe(resend) {
-    return this.list.map(({ payment, key, answer, like, otherTab }) => {
+    return this.list.map((doubt) => {
+      const { payment, key, answer, like, otherTab, shared } = doubt;
       const terms = [payment.memo, payment.release_at && `dated ${payment.release_at}`].filter(Boolean).join(", ");
-      const what = [paymentWords(payment), terms && [" (", foreign(terms), ")"]], which = otherTab ? "What you sent from another tab" : "What you set aside";
+      const what = [paymentWords(payment), terms && [" (", foreign(terms), ")"]];
+      const [which, unknown] = NAMES[payment.refund_of ? "refund" : otherTab ? "otherTab" : "setAside"];
       if (answer?.entry && !sameTerms(answer.entry, payment)) {
         return note("warn", `${which} was not paid as you wrote it.`, "The payment of ", what, " gave way to one with another memo or date: ", link(answer.entry.id), ". If you meant both, pay it again.");
       }
       if (answer?.entry) return note("good", `${which} was paid.`, what, " is saved as ", link(answer.entry.id), ".");
-      if (answer) return note("", `${which} was refused.`, what, `: ${explain(answer)} No money moved.`);
+      if (answer) return note("", `${which} was refused.`, what, shared ? "." : `: ${explain(answer)}`, " No money moved.");
       if (like) return note("warn", `${which} seems to have been paid.`, "The outpost lost some records in a restore, but it has a payment of ", what, ": ", link(like), ".");
-      return note("warn", `${otherTab ? "Sent from another tab" : "Set aside"}, and still not known.`, "The payment of ", what, " may or may not go through. This page keeps checking. ",
-        resend && html("button", { class: "link resend", "data-key": `${payment.from} ${key} ${terms}`, click: () => resend(payment) }, "Send it again"));
+      return note("warn", unknown, !payment.refund_of && "The payment of ", what, " may or may not go through. This page keeps checking. ",
+        resend && html("button", { class: "link resend", "data-key": `${payment.from} ${key} ${terms}`, click: () => resend(doubt) }, "Send it again"));
     });
   }
 }

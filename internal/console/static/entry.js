@@ -1,7 +1,7 @@
 // Describes one entry: what it was, how far it has come, and when its money can be spent.
 
 import { facts, foreign, html, tag } from "./dom.js";
-import { amount, count, date, homeOf, instant, list, moment, span, upTo } from "./words.js";
+import { amount, count, date, homeOf, instant, list, moment, sentence, span, upTo } from "./words.js";
 
 const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen", rename: "Name changed", release: "Dated payments released", cover: "In place of a lost payment" };
 
@@ -56,29 +56,35 @@ export function progress(entry, account, status) {
 // With one of these alarms an outpost makes nothing final until people have acted.
 const REPAIRS = ["fork", "recovering", "awaiting_restore", "upgrade_needed"];
 
+// A page knows whether its holder's account is frozen, and not whether any other is. So it says of a payee only that money reaches them.
+export const FOR_YOU = { will: "You should be able to spend it", when: "you can spend it", has: "you can spend it" };
+const FOR_PAYEE = { will: "It should reach the payee's account", when: "it will reach the payee's account", has: "it has reached the payee's account" };
+
 // whenSpendable words one of the estimates in an answer of GetPayment, which has no time if that is not known.
-export function whenSpendable({ entry, silent, clock }, time, who, status) {
+export function whenSpendable({ entry, silent, clock }, time, words, status) {
+  const here = status.outposts.find((o) => o.name === status.location.outpost), there = status.outposts.find((o) => o.name === homeOf(entry.to));
   if (time) {
     const left = instant(time) - instant(clock);
-    if (left < 0) return `${who} should be able to spend it by now. Word from ${homeOf(entry.to)} is on its way.`;
-    return `${who} should be able to spend it ${left < 60 ? "shortly" : `in about ${span(left)}, around ${date(time)} UTC`}.`;
+    if (left < 0) return `${words.will} by now. Word from ${there.name} is on its way.`;
+    return `${words.will} ${left < 60 ? "shortly" : `in about ${span(left)}, around ${date(time)} UTC`}.`;
   }
-  const unknown = `It is not known when ${who.toLowerCase()} can spend it, since`;
+  const unknown = `It is not known when ${words.when}, since`;
   if (silent.length) return `${unknown} ${list(silent)} ${silent.length > 1 ? "are" : "is"} out of contact.`;
-  const there = status.outposts.find((o) => o.name === homeOf(entry.to));
   if (there.alarms.some((a) => REPAIRS.includes(a.kind))) return `${unknown} ${there.name} is waiting for repairs.`;
-  return there.name === status.location.outpost ? `${unknown} word from another outpost is late.` : `${there.name} has not yet confirmed that ${who.toLowerCase()} can spend it.`;
+  return there === here ? `${unknown} word from another outpost is late.` : `${there.name} has not yet confirmed that ${words.has}.`;
 }
 
-// outlook says when a payment's payee can spend it, as far as this outpost can tell.
+// outlook says when a payment reaches its payee's account, as far as this outpost can tell.
 export function outlook(found, status) {
-  const { entry, state } = found;
+  const { entry, state } = found, reached = sentence(FOR_PAYEE.has), by = (time) => whenSpendable(found, time, FOR_PAYEE, status);
   if (entry.kind !== "payment") return "";
-  if (entry.release_at && (entry.unreleased || found.expected_spendable_at)) return whenSpendable(found, found.expected_spendable_at, "The payee", status);
-  if (found.final_at_payee || found.cleared_at_payee) return "The payee can spend it.";
-  if (homeOf(entry.to) !== status.location.outpost) return whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at_payee, "The payee", status);
-  return state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "The payee", status) : "The payee can spend it.";
+  if (entry.release_at && (entry.unreleased || found.expected_spendable_at)) return by(found.expected_spendable_at);
+  if (found.final_at_payee || found.cleared_at_payee) return reached;
+  if (homeOf(entry.to) !== status.location.outpost) return by(found.expected_spendable_at ?? found.expected_final_at_payee);
+  return state === "incoming" ? by(found.expected_spendable_at ?? found.expected_final_at) : reached;
 }
+
+export const isClosed = (balance) => Boolean(balance.forward_to || balance.forward_lost);
 
 // whyUnspendable gives the reason, if an account's holder can't spend what it is paid.
 export function whyUnspendable({ forward_to, forward_lost, frozen }) {
@@ -96,14 +102,14 @@ export function details(found, status, named, balance) {
       ["From", named(entry.from)],
       ["To", named(entry.to)],
       ["Amount", money(entry.kind === "hold" ? entry.held_minor : entry.amount_minor)],
-      ["The hold is", found.hold_state && [found.hold_state, found.ended_by && [", as ", named(found.ended_by)]]],
-      ["Expires", entry.kind === "hold" && `${moment(entry.expires_at)} UTC`],
+      ["The hold is", entry.kind === "hold" && [found.hold_state || "not known to have ended", found.ended_by && [", as ", named(found.ended_by)]]],
+      ["Expires", entry.kind === "hold" && !found.ended_by && `${moment(entry.expires_at)} UTC`],
       ["Ends the hold", named(entry.hold)],
       ["Refund of", named(entry.refund_of)],
       ["Refunded so far", BigInt(found.refunded_minor ?? 0) > 0n && money(found.refunded_minor)],
       ["Accepted", `${moment(entry.accepted_at)} UTC${orLater(entry)}`],
       ["Due", entry.release_at && `${moment(entry.release_at)} UTC`],
-      ["Spendable by", entry.spendable_by && `${moment(new Date(Math.ceil(instant(entry.spendable_by)) * 1000).toISOString())} UTC`],
+      ["In the account by", entry.spendable_by && `${moment(new Date(Math.ceil(instant(entry.spendable_by)) * 1000).toISOString())} UTC`],
       ["Position", entry.position !== "0" && count(entry.position)],
       ["Should be final here", state !== "final" && (found.expected_final_at ? `${moment(found.expected_final_at)} UTC` : "not known")],
       ["Memo", entry.memo && foreign(entry.memo)],

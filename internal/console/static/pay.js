@@ -8,6 +8,7 @@ import { link, outlook, paymentWords } from "./entry.js";
 import { poll } from "./poll.js";
 import { explain } from "./problems.js";
 import { confirmation, counted, listed } from "./repeats.js";
+import { refundAgain } from "./sale.js";
 import { paymentStore } from "./tab.js";
 import { homeOf, parseAccount, parseAmount, plainAmount } from "./words.js";
 
@@ -75,13 +76,24 @@ export class PayForm {
 
   // #inDoubt lists every attempt of this tab that may be paid without its having heard.
   #inDoubt() {
-    const { stage, payment, key, others } = this.#state;
-    return [...this.#doubts.open, ...(key && stage !== "sending" ? [{ payment, key, others }] : [])];
+    const { stage, payment, key, others, shared } = this.#state;
+    return [...this.#doubts.open, ...(key && stage !== "sending" ? [{ payment, key, others, shared }] : [])];
   }
 
   // #hearOf takes in the doubts of the owner's other tabs.
   #hearOf(attempts) {
     for (const attempt of attempts) if (!sameAttempt(attempt, this.#state)) this.#doubts.add(attempt, true);
+    this.#save();
+  }
+
+  // remember follows a refund from before it is sent until forget is called, so that no closed dialog or reload hides it.
+  remember(attempt) {
+    this.#doubts.add(attempt);
+    this.#save();
+  }
+
+  forget(attempt) {
+    this.#doubts.remove(attempt);
     this.#save();
   }
 
@@ -215,7 +227,9 @@ export class PayForm {
   // These read the state when they run, since refresh keeps a button from one state to the next.
   #sendAnyway = () => this.#send(anyway(this.#state));
 
-  #resend = (payment) => {
+  #resend = (doubt) => {
+    const { payment } = doubt;
+    if (payment.refund_of) return refundAgain({ session: this.#session, reminders: this, changed: this.#onPaid }, doubt);
     this.#fill(payment);
     this.#pay(payment);
     this.#reveal();

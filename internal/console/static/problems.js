@@ -3,14 +3,12 @@
 import { sentence, span } from "./words.js";
 
 const REASONS = {
-  insufficient_funds: "The account has too little available. Incoming money counts only once it can be spent.",
   unknown_payee: "No such account is known here, so check its number. A new account at another outpost takes a while to be known.",
   payee_in_doubt: "The payee's outpost is being repaired, so that account can't be confirmed yet. Try again later.",
   unknown_account: "There is no such account to pay from.",
   payee_name_mismatch: "That account belongs to someone with another name. Check the number and the name.",
   release_in_past: "The time from which the payee can spend it has passed. Choose a later one, in UTC, or none.",
   release_too_far: "A payment can be dated up to five years ahead.",
-  frozen: "The account is frozen. An operator can unfreeze it.",
   invalid_memo: "A memo or a name can have up to 140 characters.",
   no_majority: "Too few of the outpost's servers are working, so it can't take payments or show accounts for now.",
   overloaded: "The outpost is very busy.",
@@ -25,9 +23,19 @@ const REASONS = {
   token_revoked: "The token has been withdrawn. Ask an operator for a new one.",
 };
 
+// What these reasons say of the account that pays.
+const OF_THE_PAYER = {
+  frozen: "is frozen. An operator can unfreeze it.",
+  account_closed: "is closed.",
+  insufficient_funds: "has too little available. Incoming money counts only once it can be spent.",
+  daily_limit: "would pass its daily limit, which starts afresh at midnight UTC.",
+};
+
 // explain takes a Failure, a refusal or any Error. Other reasons already have plain messages.
-/** @param {{reason?: string, message?: string, retryAfter?: number, keyMayBeLost?: boolean}} problem */
-export function explain({ reason, message, retryAfter, keyMayBeLost }) {
+// payer is needed where the account that pays may not be the one that the reader has in mind.
+/** @param {{reason?: string, message?: string, retryAfter?: number, keyMayBeLost?: boolean}} problem @param {string} [payer] */
+export function explain({ reason, message, retryAfter, keyMayBeLost }, payer) {
+  if (OF_THE_PAYER[reason]) return `The account ${payer ? `${payer} ` : ""}${OF_THE_PAYER[reason]}`;
   if (reason === "rate_limited") {
     return `This token has been used too much in a short time. It has room again ${retryAfter > 0 ? `in ${span(Math.ceil(retryAfter))}` : "in a moment"}.`;
   }

@@ -3,19 +3,25 @@
 
 import { anyway, send } from "./attempt.js";
 import { html, note, show } from "./dom.js";
+import { isClosed } from "./entry.js";
 import { explain } from "./problems.js";
 import { confirmation, counted, listed } from "./repeats.js";
 import { amount, homeOf, parseAmount, plainAmount } from "./words.js";
 
+/**
+ * What a dialog needs of its page. changed() asks for the page to be brought up to date.
+ * @typedef {{session: import("./session.js").Session, reminders: import("./pay.js").PayForm, changed: () => void}} Desk
+ */
+
 // endHold gives a verdict like those of attempt.js. A hold ends once, so no question is needed.
 // Every page works out the same keys, and passes over those that were refused before.
-async function endHold(session, method, id, payment) {
+async function endHold(session, method, { id, from }, payment) {
   const { amount_minor } = payment;
   try {
     for (let n = 1; ; n++) {
       const answer = await session.call(method, { id, amount_minor, key: `console-hold${id.slice(session.home.length)}-${amount_minor ?? 0}-${n}` });
       if (answer.outcome === "accepted") return { payment, stage: "paid", id: answer.id };
-      if (!answer.replayed) return { payment, stage: "refused", why: explain(answer) };
+      if (!answer.replayed) return { payment, stage: "refused", why: explain(answer, from) };
     }
   } catch (failure) {
     return { payment, stage: "doubt", why: explain(failure) };
@@ -29,7 +35,9 @@ const REFUND = { method: "Refund", verb: "Refund", past: "Refunded" };
 const refundOf = ({ id, from, to, memo }) => ({ from: to, to: from, memo, refund_of: id });
 
 // ask opens the dialog of one action on an entry. most is its largest amount, if it has one.
-function ask(session, action, entry, most, changed) {
+// It gives the function that sends an attempt.
+/** @param {Desk} desk */
+function ask({ session, reminders, changed }, action, entry, most) {
   const { method, verb, past } = action, { id } = entry;
   const input = most && html("input", { name: "amount", value: plainAmount(most), inputmode: "decimal", required: "" });
   const go = html("button", { class: "primary" }, verb), status = html("div", { role: "status" });
@@ -62,9 +70,19 @@ function ask(session, action, entry, most, changed) {
     if (input) input.readOnly = go.disabled || state.stage === "doubt";
     show(status, describe());
   };
+  // A hold that has not ended stays among the open ones, so only a refund needs a reminder.
+  const refund = async (next) => {
+    const sent = next.key ? [next] : [];
+    const verdict = await send(session, next, (leaving) => {
+      sent.push(leaving);
+      reminders.remember(leaving);
+    });
+    if (dialog.open) for (const settled of sent.filter(({ key }) => key !== verdict.key)) reminders.forget(settled);
+    return verdict;
+  };
   const attempt = async (next) => {
     enter({ stage: "sending" });
-    enter(await (action === REFUND ? send(session, next, () => {}) : endHold(session, method, id, next.payment)));
+    enter(await (action === REFUND ? refund(next) : endHold(session, method, entry, next.payment)));
     changed();
   };
   const submit = (event) => {
@@ -83,16 +101,26 @@ function ask(session, action, entry, most, changed) {
     status);
   document.getElementById("page").append(dialog);
   dialog.showModal();
+  return attempt;
 }
 
-// offer gives the buttons that go with an answer of GetPayment. changed() asks for the page to be brought up to date.
-export function offer(session, { entry, state, hold_state, refunded_minor }, changed) {
+// refundAgain sends a refund that is in doubt, as it was.
+/** @param {Desk} desk */
+export function refundAgain(desk, { payment, key, others, shared }) {
+  const { refund_of: id, from: to, to: from, memo, amount_minor } = payment;
+  ask(desk, REFUND, { id, from, to, memo }, amount_minor)({ payment, key, others, shared });
+}
+
+// offer gives the buttons that go with an answer of GetPayment, for the account that has this balance.
+/** @param {Desk} desk */
+export function offer(desk, { entry, state, hold_state, refunded_minor }, balance) {
+  const { session } = desk;
   const payee = entry.to === session.claims.sub;
   const button = (action, most) => html("button",
-    { "data-do": action.method, "data-on": `${entry.id} ${most}`, click: () => ask(session, action, entry, most, changed) }, `${action.verb}…`);
+    { "data-do": action.method, "data-on": `${entry.id} ${most}`, click: () => ask(desk, action, entry, most) }, `${action.verb}…`);
   if (session.claims.ro) return undefined;
   // A payee at another outpost can't capture, so its customer does.
   if (hold_state === "open") return html("p", {}, (payee || homeOf(entry.to) !== session.home) && button(CAPTURE, entry.held_minor), " ", button(RELEASE));
   const left = BigInt(entry.amount_minor) - BigInt(refunded_minor ?? entry.amount_minor);
-  return left > 0n && payee && entry.from !== entry.to && !entry.refund_of && state !== "incoming" && !entry.unreleased && html("p", {}, button(REFUND, String(left)));
+  return left > 0n && payee && !isClosed(balance) && entry.from !== entry.to && !entry.refund_of && state !== "incoming" && !entry.unreleased && html("p", {}, button(REFUND, String(left)));
 }
