@@ -132,7 +132,7 @@ func TestWhatAHolderIsToldOfAnAccount(t *testing.T) {
 		h.lacks("Expires")
 	})
 
-	as("earth-1:22", "a payment doesn't get the refusal of one with another name", func(t *testing.T, h holder) {
+	as("earth-1:22", "a payment doesn't get the refusal of one with another name", func(_ *testing.T, h holder) {
 		for _, resent := range []bool{false, true} {
 			h.intercept("window.cut = false")
 			h.until("window.cut === false")
@@ -208,7 +208,7 @@ func TestWhatAHolderIsToldOfAnAccount(t *testing.T) {
 		h.fitsPhones()
 	})
 
-	as("earth-1:28", "a planned blackout has a notice while its last news still arrives", func(t *testing.T, h holder) {
+	as("earth-1:28", "a planned blackout has a notice while its last news still arrives", func(_ *testing.T, h holder) {
 		h.rewriteStatus(fmt.Sprintf(`const at = (ms) => new Date(Date.parse(status.clock) + ms).toISOString();
 			status.outposts[1].plans = [{ start: at(-60000), end: at(%d) }]`, 24*time.Hour/time.Millisecond))
 		h.await("#delays", "earth-2 is out of contact until ")

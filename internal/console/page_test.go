@@ -34,10 +34,10 @@ func newPage(t *testing.T, more ...chromedp.ExecAllocatorOption) *page {
 	allocator, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	t.Cleanup(closeBrowser)
-	return watched(t, ctx, closeTab)
+	return watched(ctx, t, closeTab)
 }
 
-func watched(t *testing.T, tab context.Context, closeTab func()) *page {
+func watched(tab context.Context, t *testing.T, closeTab func()) *page {
 	messages, done := chromedp.Console(tab), make(chan struct{})
 	go func() {
 		defer close(done)
@@ -118,7 +118,7 @@ func (p *page) newTab() *page {
 // newTabFor opens a tab for a subtest, which spares it a browser of its own.
 func (p *page) newTabFor(t *testing.T) *page {
 	ctx, closeTab := chromedp.NewContext(p.ctx)
-	return watched(t, ctx, closeTab)
+	return watched(ctx, t, closeTab)
 }
 
 // eval gives the value of a script as text.

@@ -52,7 +52,7 @@ func TestHiddenDatedPaymentsTakeNoRoomAmongTheIncoming(t *testing.T) {
 	}
 	plain := rig.Must(payer.Pay(ctx, &api.Payment{Key: "k", From: "earth-1:1", To: "earth-2:1", AmountMinor: 7}))(t).Id
 	rig.Must(payee.GetPayment(ctx, &api.GetPaymentRequest{Id: plain, WaitFor: api.StateIncoming}))(t)
-	for unreleased, want := range map[bool]string{false: "[7] 3", true: "[5 5] 0"} {
+	for unreleased, want := range map[bool]string{false: "[7] 3", true: "[7 5] 0"} {
 		page := rig.Must(payee.GetStatement(ctx, &api.GetStatementRequest{Account: "earth-2:1", Incoming: true, Unreleased: unreleased, Limit: 2}))(t)
 		equal(t, "what is listed and left out", fmt.Sprint(amounts(page.Entries), " ", page.UnreleasedLeftOut), want)
 	}

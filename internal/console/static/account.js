@@ -60,12 +60,12 @@ export class Account {
     const find = (event) => {
       event.preventDefault();
       const text = field.value.trim(), id = idIn(text, session.outposts);
-      if (id) return this.goTo(id);
       this.#open = undefined;
-      this.#ask({ period: this.#view.period, text: text || undefined });
+      this.#ask({ period: this.#view.period, text: (!id && text) || undefined });
+      if (id) this.goTo(id);
     };
     const emptied = () => !field.value && this.#view.text && this.#ask({ period: this.#view.period });
-    const field = html("input", { name: "text", type: "search", "aria-label": "Id, memo, account or amount", placeholder: "Id, memo, account or amount", autocapitalize: "off", input: emptied });
+    const field = html("input", { name: "text", type: "search", "aria-label": "Id, memo, account or amount", placeholder: "Id, memo or amount", autocapitalize: "off", input: emptied });
     show(place,
       html("div", { class: "heading" }, html("h2", {}, "Statement"),
         html("select", { "aria-label": "Period", change: choose }, ["Latest", ...months.map((m) => m.name)].map((text) => html("option", {}, text)))),

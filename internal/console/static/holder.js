@@ -93,7 +93,8 @@ function balanceCard(balance, incoming) {
 
 function incomingCard(balance, { payments, sum, atLeast }, status, showMore) {
   const estimate = (found) => {
-    if (!found.state) return undefined;
+    const onTime = instant(found.expected_spendable_at) - instant(found.entry.release_at) < 60;
+    if (!found.state || onTime) return undefined;
     if (found.entry.unreleased) return whenSpendable(found, found.expected_spendable_at, FOR_YOU, status);
     return found.state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, FOR_YOU, status) : "You can spend it now.";
   };

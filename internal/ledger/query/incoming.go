@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/dating"
@@ -93,7 +94,7 @@ func (qs *Queries) Arrivals(id entry.Account, limit int) (Page, error) {
 	if err != nil {
 		return page, err
 	}
-	rows, err := at.filedTo(id, entry.Reach{}, at.released, limit, func(a, b calendar.Record) int { return byFiledDue(b, a) })
+	rows, err := at.lastReleased(id, limit)
 	if err != nil {
 		return page, err
 	}
@@ -124,6 +125,19 @@ func (qs *Queries) Arrivals(id entry.Account, limit int) (Page, error) {
 		page.Rows[i].SpendableBy = 0 // only the caller has a clock that is late enough to promise one
 	}
 	return page, nil
+}
+
+// lastReleased gives the dated payments to an account whose times came last. It looks ever further back, so that an account's old ones are not read.
+func (m moment) lastReleased(id entry.Account, limit int) (rows []Row, err error) {
+	const widening = 32
+	newestFirst := func(a, b calendar.Record) int { return byFiledDue(b, a) }
+	for back, from := time.Hour, m.released; from != (entry.Reach{}) && len(rows) < limit && err == nil; back *= widening {
+		if from.Time, from.Last = m.released.Time.Add(-back), entry.AnyStamp; back > 10*365*24*time.Hour {
+			from = entry.Reach{}
+		}
+		rows, err = m.filedTo(id, from, m.released, limit, newestFirst)
+	}
+	return rows, err
 }
 
 func byFiledDue(a, b calendar.Record) int {
