@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
 )
 
 func (w *World) openUnchecked(home entry.Outpost) entry.Account {
@@ -94,12 +95,15 @@ func TestASurvivorPaysNoAccountThatIsAboutToBeCut(t *testing.T) {
 		w.inject(Near, 0, datagram)
 	}
 	w.Await(200*ms, "the opening to arrive", func() bool { return l.Summary().View.Count(Far) == opening })
-	doomed := w.payUnchecked(Near, &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Near), payee, 5)}})
-	w.Require(doomed.Reason == ledger.UnknownPayee, "a payment to an account that is lost got %+v", doomed)
+	payment := &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Near), payee, 5)}}
+	doomed := w.payUnchecked(Near, payment)
+	w.Require(doomed.Reason == request.PayeeInDoubt, "a payment to an account that is about to be lost got %+v", doomed)
 	w.Wait(w.Pay(w.RichAccount(Near), w.RichAccount(Far), 5))
 
 	w.Heal()
 	w.count[Far] = w.recovered(Far).Recovered
 	w.Require(w.count[Far] < opening, "the opening was kept")
 	w.requireOneLedger()
+	doomed = w.payUnchecked(Near, payment)
+	w.Require(doomed.Reason == ledger.UnknownPayee, "a payment to an account that is lost got %+v", doomed)
 }
