@@ -498,7 +498,7 @@ type FirstAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "accepted" or "refused".
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// Set if it was accepted. For an atomic batch, this is the payer's first row, or else the batch's.
+	// Set if it was accepted. For an atomic batch, this is the payer's first row, or else the batch's. A row that was paid before the batch counts only if all that payer's were.
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Set if it was refused.
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -574,7 +574,8 @@ type PayBatchRequest struct {
 	// then invalid, as "payer_changed", if this outpost has paid its reference to the same payee from any account. Holders' tokens are left out of this.
 	RunKeys bool `protobuf:"varint,6,opt,name=run_keys,json=runKeys,proto3" json:"run_keys,omitempty"`
 	// For an atomic batch that pays again what a restore has lost: 8 bytes for each payment, big-endian. They are XORed into the fingerprint that its key
-	// records, so that the key replays the lost request, with its payee_name and its wait. Holders' and banks' tokens are left out of this.
+	// records, so that the key replays the lost request, with its payee_name and its wait. With a holder's or a bank's token, the key replays
+	// that request only if the payment has its payee, amount and memo, and is released no later.
 	FingerprintMasks []byte `protobuf:"bytes,7,opt,name=fingerprint_masks,json=fingerprintMasks,proto3" json:"fingerprint_masks,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -77,9 +77,7 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 	who := callerOf(ctx)
 	who.chargeRows(len(*rows.all))
 	batch := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, AnyPayer: who.Role != token.Holder, RunKeys: in.GetRunKeys() && who.sharesReferences(), Atomic: in.GetAtomic(), Key: in.GetKey(), Requests: make([]ledger.Request, len(*rows.all))}
-	if who.Operates() || who.Role == token.Gateway { // or a payer could have a cent pass for the payment that a gateway is about to send
-		batch.Masks = in.GetFingerprintMasks()
-	}
+	batch.Masks = in.GetFingerprintMasks()
 	if in.GetIncarnation() != "" {
 		life, err := strconv.ParseUint(in.GetIncarnation(), 16, 64)
 		if err != nil {

@@ -20,7 +20,15 @@ On real processes, `cli.TestASheetOfLostPaymentsLeavesAnAtomicBatchToItsSender` 
 
 **Cost.** One field of a batch, and one flag in format 6. A sheet that is written or paid before the outpost is in format 6 behaves as before.
 
-## What is left
+## Holders and banks
 
-The mask of a holder's or a bank's token is ignored, for the reason above. If such a token pays the sheet, the sender's retry still gets `key_reused`, whose message names the payment. Nothing is paid twice.
-Taking those masks would let a cent pass for a whole order, which is worse, so it was not tried. `payrun.TestKnownIssueALostRowThatAHolderPaysNoLongerMatchesItsRequest` shows it with a holder's token, beside a gateway's that works.
+Their masks were ignored, so the sender's retry still got `key_reused`.
+
+**Fix,** by a model. A mask can't be checked when it comes, since nobody has the name that it stands for. It can be checked when the retry comes, which has the name.
+From format 7 such a key records the row's own fingerprint, and an annex has the masked one. A request that matches the annex replays the row only if it has the row's payee, amount and memo, and asks for no earlier release.
+So neither a cent nor a payment dated years ahead passes for an order. The annex is read only on the way to `key_reused`.
+
+**Tests.** `payrun.TestALostRowMatchesItsRequestWhoeverPaysIt` was the marked test. `keying.TestAHoldersMaskCountsOnlyForARowThatPaysTheWholeRequest` has the forged masks.
+
+**What is left.** A look-up shows the row's own fingerprint. So if a second restore loses the row that a holder paid again, the next sheet has no mask, and the retry gets `key_reused`. Nothing is paid twice.
+Carrying the claim into that sheet would be wrong: an operator who paid it would turn an unchecked claim into a believed one.

@@ -12,8 +12,14 @@ A tester, which was a model, found this on real processes. Release e175e0c4 has 
 
 **Cost.** Senders must send such batches again themselves. That includes a single payment that a later atomic batch repeated as its first row. No format changes.
 
-## What is left
+## A batch's only new row
 
-A batch's key points at each payer's first row, even if that row was paid before. If the batch adds just one new row behind it, that entry has neither `More` nor the batch's key, so the sheet still lists it. Cancelling the row's own key stops it.
+A batch's key pointed at each payer's first row, even if that row was paid before. If the batch added just one new row behind it, that entry had neither `More` nor the batch's key, so the sheet still listed it.
+After a restore that dropped the new row, the key also still named the old one, so cancelling the batch answered that it was paid.
 
-This was found by reading, and `query.TestKnownIssueTheOnlyNewRowOfABatchLooksLikeASinglePayment` shows it. A fix would change what a batch records. None has been tried.
+**Fix,** by a model. From format 7 the key names the payer's first row that the batch itself paid. The key is then dropped with that row, and `KeysAfter` finds it there.
+A separate record for such rows would have kept a look-up's `id` as it was, but would have left the wrong answer to the cancellation.
+
+**Tests.** `query.TestTheOnlyNewRowOfABatchIsGivenWithItsBatch` was the marked test. `query.TestABatchWhoseNewRowsWereDroppedCanBeCancelledOrSentAgain` has the cancellation.
+
+**What is left.** A batch that was accepted in format 6 keeps its record. Cancel its rows' keys too.

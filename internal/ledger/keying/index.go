@@ -104,10 +104,17 @@ func (ix *Index) Find(key *keys.Key) (keys.Record, bool, error) { return ix.Find
 
 // Replay answers rows whose key has a record.
 func (ix *Index) Replay(bank entry.Bank, key *keys.Key, record keys.Record, fields uint64, rows []request.Logged) (request.Answer, error) {
-	switch {
-	case record.Fields != fields && !ix.cancelled(record):
-		return ix.Reused(rows[0].Scope(), key, record)
-	case record.Code != 0:
+	if record.Fields != fields && !ix.cancelled(record) {
+		if ofBatch := fields != rows[0].Fields; ofBatch {
+			return ix.Reused(rows[0].Scope(), key, record)
+		}
+		if claimed, err := ix.isClaimed(key, record, &rows[0]); err != nil {
+			return request.Answer{}, err
+		} else if !claimed {
+			return ix.Reused(rows[0].Scope(), key, record)
+		}
+	}
+	if record.Code != 0 {
 		return ix.replayRefusal(bank, record, rows)
 	}
 	return request.Answer{Outcome: request.Accepted, Replayed: true, Number: entry.Number(record.Number)}, nil

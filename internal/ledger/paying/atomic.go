@@ -139,6 +139,7 @@ func (ba *Applier) decide(b *request.LoggedBatch, answers []request.Answer) requ
 			answers[i] = request.Answer{Outcome: request.Accepted, Number: ba.accept(&o.Request, entry.Extra{More: i < last}.Pack())}
 			if b.RowKeys {
 				ba.Keys.Record(&b.Keys[i], o.Fields, b.Rows[i:i+1], &answers[i])
+				ba.Keys.RecordClaim(&b.Keys[i], o)
 				ba.useReference(b, i, &answers[i])
 			}
 		}

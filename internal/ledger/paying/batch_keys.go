@@ -1,6 +1,9 @@
 package paying
 
 import (
+	"cmp"
+	"slices"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/keying"
@@ -164,17 +167,34 @@ func (ba *Applier) formerUse(former keys.Record) (request.Answer, error) {
 	return request.Answer{}, nil
 }
 
-// recordKey records a batch's verdict. Each payer of an accepted batch gets its own first row.
+// recordKey records a batch's verdict. Each payer of an accepted batch gets an entry of its own.
 func (ba *Applier) recordKey(b *request.LoggedBatch, verdict request.Answer, answers []request.Answer) {
 	k := &ba.scratch.keys
+	made := ba.firstMade(b, verdict, answers)
+	verdict.Number = cmp.Or(made[b.Rows[0].From], verdict.Number)
 	ba.Keys.Record(&b.Key, b.Fields, b.Rows, &verdict)
 	if verdict.Outcome == request.Refused && b.RowKeys && ba.Format.Get() >= formats.V4 {
 		ba.Keys.RecordAnswered(b, answers)
 	}
 	for i, row := range k.rows {
 		if verdict.Outcome == request.Accepted {
-			verdict.Number = answers[row].Number
+			verdict.Number = cmp.Or(made[b.Rows[row].From], answers[row].Number)
 		}
 		ba.Keys.Record(&k.unused[i], b.Fields, b.Rows, &verdict)
 	}
+}
+
+// firstMade gives each payer's first new entry, if an accepted batch repeats rows that were paid before. From Format7 on the key
+// names that entry and not the payer's first row, since nothing else would tie a batch's only new entry to the batch.
+func (ba *Applier) firstMade(b *request.LoggedBatch, verdict request.Answer, answers []request.Answer) map[entry.Account]entry.Number {
+	if verdict.Outcome != request.Accepted || !b.RowKeys || ba.Format.Get() < formats.V7 || !slices.ContainsFunc(answers, func(a request.Answer) bool { return a.Replayed }) {
+		return nil
+	}
+	made := map[entry.Account]entry.Number{}
+	for i, a := range slices.Backward(answers) {
+		if !a.Replayed {
+			made[b.Rows[i].From] = a.Number
+		}
+	}
+	return made
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -64,7 +63,7 @@ func TestAKeyIsGivenWhateverFollowsItsPayment(t *testing.T) {
 	row.Release = ledger.ReleaseAt(o.Clock.Add(Day))
 	for _, c := range [][2]string{{"a", "b"}, {"d", "c"}} { // and these had a payee's name
 		row.Key = c[0]
-		want[o.Submit(&ledger.Batch{Atomic: true, Key: c[1], Requests: []ledger.Request{row}, Masks: []byte("any mask")})[0].Number] = row.Key
+		want[o.Submit(&ledger.Batch{Atomic: true, AnyPayer: true, Key: c[1], Requests: []ledger.Request{row}, Masks: []byte("any mask")})[0].Number] = row.Key
 		row.Release = 0
 	}
 	if got, _, err := o.KeysAfter(t.Context(), AccountsEach); err != nil || !maps.Equal(got, want) {
@@ -81,7 +80,7 @@ func TestABatchOfOneRowIsGivenBesideItsRowsKey(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTheOnlyNewRowOfABatchLooksLikeASinglePayment(t *testing.T) {
+func TestTheOnlyNewRowOfABatchIsGivenWithItsBatch(t *testing.T) {
 	o, paid, added := NewOutpost(t, Earth), RowFrom(1, 5), RowFrom(1, 6)
 	paid.Key, added.Key = "line-1", "line-2"
 	shared := o.Request(paid).Number
@@ -89,5 +88,26 @@ func TestKnownIssueTheOnlyNewRowOfABatchLooksLikeASinglePayment(t *testing.T) {
 	Want(t, "the new row", answer.Outcome, ledger.Accepted)
 	own, batches, err := o.KeysAfter(t.Context(), shared)
 	Must(t, err)
-	knowntest.ExpectFailure(t, own[answer.Number] == "" || len(batches[answer.Number]) > 0, "it gives %v and %v", own, batches)
+	if own[answer.Number] != added.Key || !slices.Equal(batches[answer.Number], []string{"order-7"}) {
+		t.Errorf("it gives %v and %v", own, batches)
+	}
+}
+
+func TestABatchWhoseNewRowsWereDroppedCanBeCancelledOrSentAgain(t *testing.T) {
+	o, paid, added, others := NewFoundedOutposts(t)[Earth], RowFrom(1, 5), RowFrom(1, 6), RowFrom(2, 7)
+	paid.Key, added.Key, others.Key = "line-1", "line-2", "line-3"
+	o.Request(paid)
+	shared := o.Request(others).Number
+	resent := &ledger.Batch{Atomic: true, AnyPayer: true, Key: "order-7", Requests: []ledger.Request{paid, others, added}}
+	Want(t, "the new row", o.Submit(resent)[2].Number, shared+1)
+	added.Key = "line-4"
+	cancelled := &ledger.Batch{Atomic: true, Key: "order-8", Requests: []ledger.Request{paid, added}}
+	o.Submit(cancelled)
+	Must(t, o.Hooks().Rewind(uint64(len(o.Log)), []entry.Number{shared, closing.Uncut, closing.Uncut}))
+
+	Want(t, "the cancellation", o.Request(ledger.Request{Kind: request.Cancel, From: paid.From, Key: cancelled.Key}).Reason, request.Cancelled)
+	Want(t, "the cancelled batch's new row", o.Submit(cancelled)[1].Outcome, ledger.Refused)
+	for _, replayed := range []bool{false, true} {
+		Want(t, "the other batch's new row", o.Submit(resent)[2], ledger.Answer{Outcome: ledger.Accepted, Replayed: replayed, Number: shared + 1})
+	}
 }

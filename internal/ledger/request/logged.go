@@ -16,7 +16,9 @@ import (
 // Logged is a request as read from the log.
 type Logged struct {
 	Request
-	Fields  uint64
+	Fields uint64
+	// Claim is the masked fingerprint of a row whose sender is not believed, or 0.
+	Claim   uint64
 	verdict verdict
 	// keyAt is where the row's key begins in its batch's text.
 	keyAt int
@@ -147,8 +149,12 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		b.readVerdicts(r)
 	}
 	for i := 0; flags&masksFlag != 0 && i < count; i++ {
-		if mask := r.Fixed(MaskSize); mask != nil {
-			b.Rows[i].Fields ^= binary.BigEndian.Uint64(mask)
+		switch o, mask := &b.Rows[i], r.Fixed(MaskSize); {
+		case mask == nil:
+		case format < formats.V7 || masksAreBelieved(flags):
+			o.Fields ^= binary.BigEndian.Uint64(mask)
+		default:
+			o.Claim = o.Fields ^ binary.BigEndian.Uint64(mask)
 		}
 	}
 	if flags&allowedFlag != 0 && r.Err() == nil {

@@ -157,11 +157,17 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	}
 }
 
+// masksAreBelieved reports whether a batch with these flags is an operator's or a gateway's.
+func masksAreBelieved(flags byte) bool { return flags&(anyPayerFlag|bankFlag) == anyPayerFlag }
+
 // append appends the batch as a command of that format has it.
 func (p *Proposal) append(buf []byte, format formats.Format) []byte {
 	flagsAt := len(buf) + p.flagsAt
 	buf = append(buf, p.encoded...)
 	buf[flagsAt] |= p.laterFlags & batchFlags(format)
+	if format < formats.V7 && !masksAreBelieved(buf[flagsAt]) { // which would believe them
+		buf[flagsAt] &^= masksFlag
+	}
 	if buf = p.appendVerdicts(buf); buf[flagsAt]&masksFlag != 0 {
 		buf = append(buf, p.masks...)
 	}

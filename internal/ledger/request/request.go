@@ -59,7 +59,7 @@ type Batch struct {
 	// RunKeys says that the keys are those of a sheet's run. From Format5 on, an outpost pays each of its references to a payee from only one account.
 	RunKeys bool
 	// Masks is empty, or has MaskSize bytes for each row of an atomic batch that pays again what a restore has lost. From Format6 on they
-	// turn the row's fingerprint into that of the lost request, whose payee's name and wait no copy has.
+	// turn the row's fingerprint into that of the lost request, whose payee's name and wait no copy has. A holder's or a bank's need Format7.
 	Masks []byte
 	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
 	Prompt bool

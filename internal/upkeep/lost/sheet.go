@@ -57,7 +57,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			err = errors.Join(err, os.Remove(path))
 		}
 	}()
-	reader, takesMasks := old.KeyReader(), status.Outposts[r.Home].ReadsFormat >= uint32(ledger.Format6)
+	reader := old.KeyReader()
 	s = &Sheet{File: path, Why: map[string]string{}}
 	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key", "release_at"}) // out keeps the error
 	for first, continued := shared+1, false; ; {
@@ -91,13 +91,11 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			if at := row.ReleaseAt().UTC(); at.After(status.Clock.AsTime()) {
 				again.Release, release = ledger.ReleaseAt(row.ReleaseAt()), at.Format(time.RFC3339Nano)
 			}
-			if takesMasks {
-				first, err := reader.Find(row.From, keys[row.Number])
-				if err != nil {
-					return s, err
-				}
-				cell = sheet.WithMask(cell, first.Fingerprint^again.Fingerprint())
+			sent, err := reader.Find(row.From, keys[row.Number])
+			if err != nil {
+				return s, err
 			}
+			cell = sheet.WithMask(cell, sent.Fingerprint^again.Fingerprint())
 			_ = out.Write([]string{sheet.LostPrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), cell, release})
 		}
 		first += entry.Number(len(rows))

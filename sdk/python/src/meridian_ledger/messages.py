@@ -460,7 +460,7 @@ class FirstAnswer:
     outcome: str = ""
     """"accepted" or "refused"."""
     id: str = ""
-    """Set if it was accepted. For an atomic batch, this is the payer's first row, or else the batch's."""
+    """Set if it was accepted. For an atomic batch, this is the payer's first row, or else the batch's. A row that was paid before the batch counts only if all that payer's were."""
     reason: str = ""
     """Set if it was refused."""
 
@@ -1155,7 +1155,8 @@ class PayBatchRequest:
     then invalid, as "payer_changed", if this outpost has paid its reference to the same payee from any account. Holders' tokens are left out of this."""
     fingerprint_masks: bytes = b""
     """For an atomic batch that pays again what a restore has lost: 8 bytes for each payment, big-endian. They are XORed into the fingerprint that its key
-    records, so that the key replays the lost request, with its payee_name and its wait. Holders' and banks' tokens are left out of this."""
+    records, so that the key replays the lost request, with its payee_name and its wait. With a holder's or a bank's token, the key replays
+    that request only if the payment has its payee, amount and memo, and is released no later."""
 
 
 @dataclass(kw_only=True, slots=True)
