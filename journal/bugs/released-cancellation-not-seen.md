@@ -9,3 +9,5 @@
 **What was done.** The changelog has the step: delete such rows, or cancel their keys again once the outpost is upgraded. The tester showed that the second works.
 
 **Test.** `payrun.TestKnownIssueTheFifthReleaseKeptNoCancellationOfARefusedRow` logs the cancellation as that release did, with its one key. It does not run the old program.
+
+**Since then.** It concerns only that release, so it stands in the changelog's upgrade steps alone. The test is deleted, and commit 09e19816 has it.
