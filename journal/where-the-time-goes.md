@@ -1,0 +1,70 @@
+# Where the time goes
+
+A model wrote this entry. Add a table here after each big change to the catch-up.
+
+## The question
+
+Where does the time of the brief's conjunction go, with a machine for each replica? For each phase, when have half, 90% and all of the machines finished, and what were they doing until then?
+
+One machine can't say. The run needs 105 GB of disk, where it has under 80, and 15 replicas that share 32 cores and one disk would measure each other.
+The smallest test bed is a machine for each replica, one for the emulator, and one for the load and the checker.
+
+## The method
+
+This is one run of `bench conjunction` with 09e19816, at the brief's full size: 483,840,000 payments in the dark, five outposts of three replicas, and no vaults. **It verified.**
+Each of the 17 machines had 8 virtual AMD EPYC cores, on shared hosts about 2 ms apart. At 60x a wall second is a mission minute, so one number gives both.
+
+Twice a second, each machine recorded its kernel's counters of CPU, disk and network, and its replica's metrics. The replicas of Mars and earth-1 were also profiled throughout.
+*Computing* is the replica's share of the machine's cores. *Sending* is all other CPU, which was the network's tunnels and the recorder. *Disk* is the time that cores waited for it, and *withheld* is what the host kept.
+With 15 machines, half is the 8th and 90% is the 14th.
+
+## The table, for 09e19816
+
+| Phase | Limit | Half | 90% | Last | Computing; sending; disk; withheld; idle, up to the 90% | The idle waited for |
+|---|---|---|---|---|---|---|
+| The dark payments are acknowledged | Not a goal: it is 150 times the peak | | | 134 | 30; 5; 0.4; 3; 61% | Commits in turn. Earth-1's apply loop was 60% busy |
+| The lit outposts hold each other's payments | 158 | 155 | 360 | 361 | After minute 134: 13; 4; 0.5; 6; 77% | Ceres's link |
+| The link returns, and Mars can spend its credits | 22 | | | 23.0 | | Light |
+| **The link returns, and the backlog is final** | **143** | **74** | **166** | **166** | 18; 5; 0.6; 7; 70% | Mars's link |
+
+- The catch-up took **1.16 times its limit**. That is 22 minutes of light, and 121 for 416 million entries of 4.19 bytes at 2 Mbit/s, with IP headers and 2% loss.
+- The second limit is the first phase and 24 minutes of light. Ceres's 387 million entries need 112 minutes of its link, which fits within the first phase.
+- No outpost's disks were busy for over 15% of a phase, and no kernel dropped a datagram for lack of room.
+
+| One request, ms | Limit | Typical | Slowest 1% | Slowest |
+|---|---|---|---|---|
+| A payment in the catch-up | About 5: a trip from the client, a trip between replicas and a sync | 6.8 | 43 | 569 |
+| A balance at full backlog | About 4: two trips | | 17 | |
+| A statement at full backlog | The same | | 31 | |
+
+A new payment showed at Mars 26 mission seconds after light could have brought it, and the slowest 1% after **261 s**, where the limit is 60. A new credit could be spent after 41 s and **358 s**, where the limit is 180.
+
+## Why the last were last
+
+**There is no long tail between machines.** An outpost's replicas finished within a second of each other, except that one at earth-2 was 7 late and one at Ceres 4.
+Luna was done after 69 minutes, the Earth stations after 74, Ceres after 97, and Mars after 166. Mars has more to receive: 416 million entries, against the 73 million that it sends.
+
+| Minutes after the return | Entries that Mars took in, millions | Its leader computed | What it waited for |
+|---|---|---|---|
+| 0 to 22 | 0 | 19% | Light |
+| 22 to 45 | 0 | 24% | A whole group. Shards came at the full rate, but the sender was still blind, and spread them over many groups |
+| 45 to 89 | 9 | 27% | A hole, for just one round trip |
+| 89 to 116 | 218 | 60% | Its own CPU, at 8 million entries a wall second. Taking in, making final and snapshots were over half of its profile |
+| 116 to 166 | 189 | 38% | The link |
+
+The link was 99% busy from the return to the end, but for three minutes at half its rate when the first reports came. Mars had worked off its wait by minute 116, so **its CPU cost the total nothing, and the 23 minutes over the limit are bytes on the link.**
+The link carried 1.21 bytes for each coded byte, where the limit has 1.04. Framing and repair take about 5% in the link's simulation. We did not count the rest by cause.
+
+One fault was not planned. The host withheld 40% of the CPU of earth-1's leader as it began to make the backlog final, and it handed over as sick at minute 50. Mars later reported 22% loss for a moment from before that.
+We infer that those two made the hole, and the late new payments. The run of e6b2dca took 1.12 times the limit.
+
+**Ceres was the long tail of the dark phase, at 2.3 times its limit.** Its link was lit, and its backlog grew as fast as the link could carry it. Ceres then held 60 to 67 million entries from minute 107 to minute 227, while that link was about 60% busy.
+In all, the link carried 3.7 GB for 1.6 GB of entries. The sender saw one burst of 14% loss, and Ceres changed its leader once, near the end of that standstill. We did not trace the cause.
+At the brief's peak this link is under 1% busy. But a relay that passes on a backlog as it arrives has the same growing backlog, so the link's simulation should get this case.
+
+## What follows
+
+- With 60,000 accounts the machines mostly wait for the link, so what pays is how senders coordinate: no shard should be useless, and a hole should not hold up what lies behind it.
+- Taking in groups behind a hole would not have shortened this run. It would have spread Mars's 27 busiest minutes over the 67 in which it took in next to nothing, and it matters once Mars is slower than its link, as with millions of accounts.
+- While the replica on the slow host made the backlog final, a command waited 15 to 60 ms there to be applied, against under 1 afterwards. We did not record when the slowest payments came.
+- The harder size has no table yet.
