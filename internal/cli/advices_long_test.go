@@ -23,12 +23,7 @@ func TestThisReleaseAdvisesThePreviousOne(t *testing.T) {
 }
 
 func spendWagesBehindABacklog(t *testing.T, upgraded ...string) {
-	t.Run("fourth", func(t *testing.T) { spendWagesBeside(t, labtest.FourthRelease, upgraded) })
-	t.Run("sixth", func(t *testing.T) { spendWagesBeside(t, labtest.PreviousRelease, upgraded) })
-}
-
-func spendWagesBeside(t *testing.T, release func(testing.TB) string, upgraded []string) {
-	u := &upgrade{operator: newOperator(t), old: release(t), new: labtest.Binary(t), entries: 3}
+	u := &upgrade{operator: newOperator(t), old: labtest.PreviousRelease(t), new: labtest.Binary(t), entries: 3}
 	u.write("network.toml", strings.Replace(threeOutposts, "2 Mbit/s", "8 kbit/s", 1))
 	u.write("accounts.csv", "account,name,balance\nearth:1,Depot,900000000.00\nmars:1,Miner,0\nceres:1,Mine,0\n")
 	u.install(u.old)

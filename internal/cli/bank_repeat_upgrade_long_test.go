@@ -19,7 +19,7 @@ func repeatACharter(t *testing.T, upgradeFirst, movesToken bool) *upgrade {
 	const issue = "token issue --role bank --at mars --accounts 100-199 --timeout 2m --deposit-limit "
 	u.run(issue+"1000.00 --key charter", 0, "")
 	if upgradeFirst {
-		u.upgradeAll("earth", "mars")
+		u.upgradeStopped()
 	}
 	u.run("fault stop mars", 0, "")
 	restore := u.command("backup restore --from-peers --replica mars/1 --yes")
@@ -35,7 +35,7 @@ func repeatACharter(t *testing.T, upgradeFirst, movesToken bool) *upgrade {
 	u.run("fault restart mars", 0, "")
 	u.awaitText("balance mars:1 --timeout 2s", "900.00")
 	if !upgradeFirst {
-		u.upgradeAll("earth", "mars")
+		u.upgradeStopped()
 	}
 	u.run(issue+"0 --key cut", 0, "")
 	u.run(issue+"1000.00 --key charter --out bank.token", 0, "")

@@ -217,7 +217,6 @@ func TestCappedCatchUp(t *testing.T) {
 		}},
 		{name: "no receiver and leader killed", midway: (*capped).killMarsLeader},
 		{name: "previous release and a replica down", release: labtest.PreviousRelease, before: (*capped).killMarsLeader},
-		{name: "fourth release and a replica down", release: labtest.FourthRelease, before: (*capped).killMarsLeader},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			o, program := newOperator(t), labtest.Binary(t)

@@ -16,7 +16,7 @@ import (
 
 // The last release's guide has a till count each id whose change_minor is above 0, whatever its state.
 func TestTheLastReleasesTillTakesNoDatedMoneyForPaid(t *testing.T) {
-	old, o := labtest.FourthRelease(t), newRunbook(t)
+	old, o := labtest.PreviousRelease(t), newRunbook(t)
 	ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer stop()
 	o.run("token issue --account mars:1 --read-only --out shop.token", 0, "")

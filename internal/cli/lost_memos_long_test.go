@@ -93,7 +93,7 @@ func TestUpgradeAndRestoreBringAForkedNewcomerBack(t *testing.T) {
 	id := u.pay(payment)
 	u.awaitText("status", "juno's history differs")
 
-	u.upgradeAll("earth", "mars", "vesta", "juno")
+	u.upgradeStopped()
 	u.awaitText("status", "restore juno from its own data")
 	u.run("fault stop juno", 0, "")
 	u.run("backup restore --from-vault --keep-tokens --replica juno/1 --yes", 0, "")
@@ -116,19 +116,16 @@ func TestUpgradeEndsARestoreThatLostMemos(t *testing.T) {
 	u.runInstalled("fault restart mars")
 	u.awaitText("status", "gathering the entries of vesta")
 
-	u.install(u.new)
-	u.run("fault stop mars", 0, "")
-	u.run("fault restart mars", 0, "")
+	u.upgradeStopped()
 	u.awaitNameAtMars("mars:1", "Byron")
 	u.run("pay mars:1 vesta:1 12.00 --wait final", 0, "")
-	u.upgradeAll("earth", "vesta") // they may have lost that name too
 	u.run("verify", 0, "")
 	if log := u.log("mars/1"); !strings.Contains(log, "that was missed") || !strings.Contains(log, "lost their new names") {
 		t.Error("the fifth release had done no damage")
 	}
 }
 
-func TestRollingUpgradeEndsAMissedJoinAndLeave(t *testing.T) {
+func TestUpgradeEndsAMissedJoinAndLeave(t *testing.T) {
 	const leaver = "ceres-mining-and-smelting-works1"
 	u := onTheFifthRelease(t, fmt.Sprintf("[[outpost]]\nname = \"earth\"\nreplicas = 1\n[[outpost]]\nname = \"mars\"\n[[outpost]]\nname = %q\nreplicas = 1\n", leaver)+
 		linkFromEarth("mars")+linkFromEarth(leaver))
@@ -141,9 +138,6 @@ func TestRollingUpgradeEndsAMissedJoinAndLeave(t *testing.T) {
 	u.awaitText("outpost list", "every outpost must report its join")
 	u.runInstalled(retire)
 
-	// Replicas of the two releases must lose this name alike.
-	u.restartOn(u.new, "mars/1")
-	u.restartOn(u.new, "mars/2")
 	u.run("account rename earth:2 "+longHolderName, 0, "")
 	u.awaitNameAtMars("earth:2", "")
 	u.run("pay mars:1 earth:2 1.00 --wait final", 0, "")
@@ -152,7 +146,7 @@ func TestRollingUpgradeEndsAMissedJoinAndLeave(t *testing.T) {
 		u.awaitText("verify", finding)
 	}
 
-	u.upgradeAll("earth", "mars", leaver, longOutpostName)
+	u.upgradeStopped()
 	u.run(addLine(longOutpostName)+" --wait --timeout 5m", 0, "is a member")
 	u.run(retire+" --wait --timeout 5m", 0, "has retired")
 	u.awaitNameAtMars("earth:2", longHolderName)

@@ -24,7 +24,7 @@ import (
 )
 
 type nodeCommand struct {
-	AllUpgraded bool `env:"MERIDIAN_ALL_UPGRADED" help:"Your word that no outpost runs a release from before format 4 any more, as after the whole network was stopped."`
+	AllUpgraded bool `env:"MERIDIAN_ALL_UPGRADED" help:"Your word that no outpost runs a release from before format 6 any more, as after the whole network was stopped."`
 	childFlags
 }
 

@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
-// The operator skips the fourth release, and upgrades one replica at a time.
+// The operator skips three releases, and upgrades one outpost at a time.
 func TestTheThirdReleaseIsMetWithTheStepToTake(t *testing.T) {
 	u := newUpgrade(t, labtest.Release(t, "3c9c54b"))
 	u.pay("mars:1 earth:1 1.00 --key before --wait final")
@@ -29,11 +29,8 @@ func TestTheThirdReleaseIsMetWithTheStepToTake(t *testing.T) {
 		})
 	}
 
-	restart("mars/2")
-	awaitStatus("replica 1 is ignored: it runs a release from before format 4, which can't run beside this one; restart it on this release")
-
 	restart("mars")
-	awaitStatus("upgrade_needed: finality waits for earth, ceres, where a release from before format 4 runs")
+	awaitStatus("upgrade_needed: finality waits for earth, ceres, where a release from before format 6 runs")
 	u.pay("mars:1 earth:1 2.00 --key meanwhile")
 
 	restart("earth")

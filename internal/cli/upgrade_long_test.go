@@ -94,6 +94,9 @@ func (u *upgrade) restartOn(program, replica string) {
 	u.run("fault stop "+replica, 0, "")
 	u.run("fault restart "+replica, 0, "")
 	u.awaitVoters()
+	for _, r := range u.lab().ReplicasAt(mars) { // a replica votes before it has replayed its log, and serves only afterwards
+		u.awaitCaughtUp(r)
+	}
 }
 
 // upgradeAll follows the changelog's steps, and waits for each outpost to move to the newest format.
@@ -103,6 +106,13 @@ func (u *upgrade) upgradeAll(outposts ...string) {
 		u.run("replica restart "+name, 0, "Restarted")
 		labtest.Await(u.t, name+" to move to the newest format", func() bool { return u.inNewestFormat(name + "/1") })
 	}
+}
+
+// upgradeStopped follows the changelog's steps for a release that can't run beside this one.
+func (u *upgrade) upgradeStopped() {
+	u.runInstalled("down")
+	u.install(u.new)
+	u.runInstalled("up --detach")
 }
 
 func (u *upgrade) log(replica string) string {
@@ -263,17 +273,8 @@ func (w *cursorWalk) aroundMars() {
 	}
 }
 
-// fromEachRelease runs a test on a network of the fourth release, and on one of the fifth.
-func fromEachRelease(t *testing.T, test func(t *testing.T, u *upgrade, from ledger.Format)) {
-	t.Run("fourth", func(t *testing.T) { test(t, newUpgrade(t, labtest.FourthRelease(t)), ledger.Format4) })
-	t.Run("sixth", func(t *testing.T) { test(t, newUpgrade(t, labtest.PreviousRelease(t)), ledger.Format6) })
-}
-
 func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {
-	fromEachRelease(t, upgradeWithMarsDark)
-}
-
-func upgradeWithMarsDark(t *testing.T, u *upgrade, from ledger.Format) {
+	u := newUpgrade(t, labtest.PreviousRelease(t))
 	walk := u.newCursorWalk(9)
 	was := u.leaveMarks()
 	u.payUntilSnapshot("mars/1")
@@ -287,12 +288,8 @@ func upgradeWithMarsDark(t *testing.T, u *upgrade, from ledger.Format) {
 		sheet = append(sheet, fmt.Sprintf("mars:%d,Settler,0.00", 1000+number))
 	}
 	u.write("settlers.csv", strings.Join(sheet, "\n")+"\n")
-	if from < ledger.Format5 {
-		u.run("account open --file settlers.csv", 2, "release lacks this call")
-	} else {
-		u.run("account open --file settlers.csv", 0, "")
-		u.entries += len(sheet) - 1
-	}
+	u.run("account open --file settlers.csv", 0, "")
+	u.entries += len(sheet) - 1
 
 	// Until the last replica is upgraded, the old program reads all that the new one writes.
 	u.restartOn(u.new, "mars/1")
@@ -343,11 +340,12 @@ func upgradeWithMarsDark(t *testing.T, u *upgrade, from ledger.Format) {
 	u.requireAgreement()
 }
 
-func TestANetworkThatThePreviousReleaseStoppedOpensWithTheSameHashes(t *testing.T) {
-	fromEachRelease(t, upgradeWhileStopped)
+func TestANetworkThatAReleaseStoppedOpensWithTheSameHashes(t *testing.T) {
+	t.Run("fourth", func(t *testing.T) { upgradeWhileStopped(newUpgrade(t, labtest.FourthRelease(t))) })
+	t.Run("sixth", func(t *testing.T) { upgradeWhileStopped(newUpgrade(t, labtest.PreviousRelease(t))) })
 }
 
-func upgradeWhileStopped(_ *testing.T, u *upgrade, _ ledger.Format) {
+func upgradeWhileStopped(u *upgrade) {
 	u.payUntilSnapshot("mars/1")
 	was := u.leaveMarks()
 	u.run("fault blackout mars", 0, "")
@@ -367,28 +365,23 @@ func upgradeWhileStopped(_ *testing.T, u *upgrade, _ ledger.Format) {
 func TestAnOutpostIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
 	for name, upgraded := range map[string][]string{"among old ones": {"mars"}, "among new ones": {"earth", "ceres"}} {
 		t.Run(name, func(t *testing.T) {
-			fromEachRelease(t, func(_ *testing.T, u *upgrade, from ledger.Format) {
-				if u.upgradeAll(upgraded...); upgraded[0] != "mars" {
-					u.install(u.old)
-				}
-				u.runInstalled("backup create monday --replica mars/leader")
-				u.pay("mars:1 earth:1 20.00 --key after")
-				u.awaitHealth(u.entries)
-				if from < ledger.Format5 {
-					u.restoreMarsAsInstalled()
-				} else {
-					u.restoreMarsAsInstalled("--discard vault") // so that the payment must come back from the other release
-				}
-				u.payOnceRecovered("restored")
-				u.awaitHealth(u.entries)
-				u.install(u.new)
-				for _, name := range outpostNames {
-					u.run("replica restart "+name, 0, "Restarted")
-				}
-				u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
-				u.awaitNewestFormat()
-				u.requireAgreement()
-			})
+			u := newUpgrade(t, labtest.PreviousRelease(t))
+			if u.upgradeAll(upgraded...); upgraded[0] != "mars" {
+				u.install(u.old)
+			}
+			u.runInstalled("backup create monday --replica mars/leader")
+			u.pay("mars:1 earth:1 20.00 --key after")
+			u.awaitHealth(u.entries)
+			u.restoreMarsAsInstalled("--discard vault") // so that the payment must come back from the other release
+			u.payOnceRecovered("restored")
+			u.awaitHealth(u.entries)
+			u.install(u.new)
+			for _, name := range outpostNames {
+				u.run("replica restart "+name, 0, "Restarted")
+			}
+			u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
+			u.awaitNewestFormat()
+			u.requireAgreement()
 		})
 	}
 }

@@ -69,7 +69,7 @@ func TestAProductionOutpostIsGivenAVault(t *testing.T) {
 	o.run("account freeze mars:1 --json", 0, `"vault":"stored"`)
 }
 
-func TestUpGivesVaultsToANetworkThatThePreviousReleaseMade(t *testing.T) {
+func TestUpGivesVaultsToANetworkThatTheFourthReleaseMade(t *testing.T) {
 	u := newUpgrade(t, labtest.FourthRelease(t))
 	u.payUntilSnapshot("mars/2")
 	u.runInstalled("down")
@@ -77,29 +77,5 @@ func TestUpGivesVaultsToANetworkThatThePreviousReleaseMade(t *testing.T) {
 	for _, outpost := range outpostNames {
 		u.awaitVault(outpost)
 	}
-	u.run("account freeze mars:1 --json", 0, `"vault":"stored"`)
-}
-
-// The previous release refuses a network file that names a vault, so each replica gets the new file as it is upgraded.
-func TestAnOutpostBeginsToShipWhenItsRollingUpgradeEnds(t *testing.T) {
-	u := newUpgrade(t, labtest.FourthRelease(t))
-	u.pay("mars:1 earth:1 5.00")
-	n := u.lab().Network.Clone()
-	n.Outposts[mars].Vault = "mars-vault"
-	for i, replica := range []string{"mars/1", "mars/2", "mars/3"} {
-		u.run("fault stop "+replica, 0, "")
-		u.check(folder.WriteNetwork(u.folder(replica), n))
-		if i == 0 {
-			u.run("vault create --dir "+u.folder(replica), 0, "Made the vault")
-		}
-		if shipped, _ := filepath.Glob(filepath.Join(u.dir, ".meridian", "mars-vault", "mars.*")); len(shipped) > 0 {
-			t.Fatal("it ships while a replica runs the previous release")
-		}
-		u.install(labtest.Binary(t))
-		u.run("fault restart "+replica, 0, "")
-		u.awaitVoters()
-		u.pay("mars:1 earth:1 1.00")
-	}
-	u.awaitVault("mars")
 	u.run("account freeze mars:1 --json", 0, `"vault":"stored"`)
 }

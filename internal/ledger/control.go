@@ -186,8 +186,5 @@ func (l *Ledger) logControl(c *command, refusal error) {
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 	body, err := json.Marshal(c)
-	if err == nil && checkControl(format, body) != nil {
-		return nil, ErrOldFormat
-	}
 	return append(formats.Header(format, formats.ControlCommand, reading, len(body)), body...), err
 }

@@ -57,7 +57,7 @@ func readCommand(m streams.Membership, data []byte, space *request.BatchSpace) (
 		}
 		c.step, err = intake.ReadStep(c.body, c.format, m.Outposts)
 	case formats.ControlCommand:
-		c.control, err = readControl(c.body, c.format)
+		c.control, err = readControl(c.body)
 	case formats.TailCommand:
 	default:
 		err = formats.Unknown("the kind %d", c.kind)
@@ -65,10 +65,7 @@ func readCommand(m streams.Membership, data []byte, space *request.BatchSpace) (
 	return c, err
 }
 
-func readControl(body []byte, format Format) (*Control, error) {
-	if err := checkControl(format, body); err != nil {
-		return nil, err
-	}
+func readControl(body []byte) (*Control, error) {
 	c := new(Control)
 	return c, decodeStrictly(body, c)
 }

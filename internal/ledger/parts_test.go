@@ -81,13 +81,6 @@ func TestAnUnknownPartOrCommandNeedsAnUpgradeAndChangesNothing(t *testing.T) {
 	o.Crash() // the log has neither, and must give the same digest
 }
 
-func TestACommandThatThePreviousReleaseCantReadWaitsForFormat5(t *testing.T) {
-	for _, c := range []ledger.Control{{Part: counterPart.Command(addToCounter{1})}, {Restore: &ledger.Restore{From: &ledger.Standing{}}}} {
-		_, err := c.Command(ledger.Format4, GenesisTime)
-		Want(t, "the error", err, ledger.ErrOldFormat)
-	}
-}
-
 func TestANewNetworkIsInFormat5FromItsGenesis(t *testing.T) {
 	o := NewOutpost(t, Earth)
 	Want(t, "an older network", o.Summary().EveryOutpostReads(ledger.Format5), false)

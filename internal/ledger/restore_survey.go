@@ -87,7 +87,7 @@ func (s *Survey) Command(data []byte) (Surveyed, error) {
 	if err != nil || c.kind != formats.ControlCommand {
 		return Surveyed{Requested: c.kind == formats.BatchesCommand}, err
 	}
-	control, err := readControl(c.body, c.format)
+	control, err := readControl(c.body)
 	if err != nil {
 		return Surveyed{}, err
 	}

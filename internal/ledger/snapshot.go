@@ -85,7 +85,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	if l.format.Get() < formats.Floor { // an old log is being replayed, and the next new command raises the format
 		return
 	}
-	if l.work < l.snapshotWork() || !l.saving.CompareAndSwap(false, true) {
+	if l.work < l.config.Options.SnapshotWork || !l.saving.CompareAndSwap(false, true) {
 		return
 	}
 	l.work = 0
@@ -142,11 +142,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if err := cmp.Or(partsErr, totalsErr, err); err != nil {
 			return err
 		}
-		rest := wire.Concat(wire.StreamOf(saved.tokens).WithLength(), totals.WithLength(), accounts)
-		if format >= Format5 {
-			rest = wire.Concat(parts.WithLength(), rest)
-		}
-		snapshot.Rest = rest.Write
+		snapshot.Rest = wire.Concat(parts.WithLength(), wire.StreamOf(saved.tokens).WithLength(), totals.WithLength(), accounts).Write
 		l.config.OnSnapshot(snapshot, func(err error) {
 			thawParts()
 			drafts.Close()

@@ -9,33 +9,15 @@ import (
 
 // The accounts end a snapshot's state. Up to format 4 they are all there. From format 5 on they are in files, and the state has their manifest.
 
-// snapshotWork is the work after which a snapshot is due.
-func (l *Ledger) snapshotWork() int {
-	if l.format.Get() < Format5 { // it rewrites every account, so the more there are, the rarer it is
-		return l.config.Options.SnapshotWork + 4*l.accounts.Len()
-	}
-	return l.config.Options.SnapshotWork
-}
-
 // finalWork is what making some entries final counts for. With millions of accounts it counts for less, since a catch-up
 // would otherwise save most rows every second. A restart in a catch-up then takes a few seconds longer.
 func (l *Ledger) finalWork(entries int) int {
-	if l.format.Get() < Format5 {
-		return entries
-	}
 	return entries / min(1+l.accounts.Len()>>22, 4)
 }
 
 // freezeAccounts needs the lock. encode adds the accounts' files to a snapshot, gives the end of its state, and runs
 // beside later commands. thaw must follow, once the snapshot has been written or given up.
 func (l *Ledger) freezeAccounts() (encode func(*Snapshot) (wire.Stream, error), thaw func()) {
-	if l.format.Get() < Format5 {
-		all := l.accounts.Copy()
-		return func(*Snapshot) (wire.Stream, error) {
-			data, err := all.Append(make([]byte, 0, all.EncodedSize()))
-			return wire.StreamOf(data), err
-		}, func() {}
-	}
 	changed := l.accountFiles.Checkpoint()
 	return func(s *Snapshot) (wire.Stream, error) {
 		manifest, files, err := changed.Save()

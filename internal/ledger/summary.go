@@ -19,7 +19,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	}
 	s.UnclaimedCount, s.Unclaimed = l.unclaimed.Advance(l.restorer)
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.Refuted, l.streams.CommonFormat
-	s.Accounts, s.NameBytes, s.Summary = l.accounts.Len(), l.accounts.NameBytes(), l.adviser.Summary()
+	s.Accounts, s.Summary = l.accounts.Len(), l.adviser.Summary()
 	s.HeldAtPromise = st.HeldAtPromise
 	s.Revoked, s.Tallies, s.AwaitsRuling = st.Revoked, st.RevokedAt, st.AwaitsRuling()
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts

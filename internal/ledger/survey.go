@@ -122,7 +122,7 @@ func (g *GenesisCheck) Command(data []byte) error {
 	}
 	switch c.kind {
 	case formats.ControlCommand:
-		control, err := readControl(c.body, c.format)
+		control, err := readControl(c.body)
 		g.restored = g.restored || err == nil && control.Restore != nil && control.Restore.Life == 0
 		return err
 	case formats.StepCommand, formats.DeliveryCommand:

@@ -101,9 +101,7 @@ func (l *Links) report(h *Holdings, now time.Duration) *report {
 	for _, held := range l.held {
 		r.held = append(r.held, held.Coarsen(maxReportRanges))
 	}
-	if h.Format5 {
-		r.tally = tallyOf(r, l.held)
-	}
+	r.tally = tallyOf(r, l.held)
 	for _, in := range l.in {
 		if in != nil {
 			state := in.inboundState(now)

@@ -33,8 +33,6 @@ type Holdings struct {
 	Recovering bool   // the outpost wants its own stream back
 	Status     []byte // opaque, a few hundred bytes, flooded with reports
 	Cursor     []byte // the last committed result of Links.Cursor
-	// Format5 means that every outpost reads that format, and so the records that it has added.
-	Format5 bool
 	// Contacts is the outpost's contact plan, or nil. It is only a hint.
 	Contacts *contacts.Plan
 	// Advices has the chunks of each credit advice that the outpost stands by (R15).

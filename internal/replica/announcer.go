@@ -76,8 +76,8 @@ func (a *announcer) publish(s *ledger.Summary) {
 	}
 	holdings := &link.Holdings{
 		Streams: s.View, Watermarks: a.watermarks(s), Seq: s.Index, Status: a.status, Cursor: s.LinkCursor,
-		Incarnations: a.incarnations(s), Withheld: withheld(s), Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
-		Format5: s.EveryOutpostReads(ledger.Format5), Network: a.shown,
+		Incarnations: a.incarnations(s), Withheld: a.withheld(s), Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
+		Network: a.shown,
 	}
 	if a.shown != nil && len(s.Usable) != len(a.shown.Outposts) { // the replica is replaying its log, and has yet to come to the last join
 		holdings = nil
@@ -118,8 +118,7 @@ func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
 		return nil
 	}
 	home := a.home
-	inDoubt := s.Doubts.Lasts(home) && s.EveryOutpostReads(ledger.Format5)
-	watermarks := []link.StreamWatermark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading, InDoubt: inDoubt}}
+	watermarks := []link.StreamWatermark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading, InDoubt: s.Doubts.Lasts(home)}}
 	if s.Promise.Time != 0 {
 		watermarks = append(watermarks, link.StreamWatermark{Stream: home, Watermark: s.Promise, Clock: s.Reading, Promise: true})
 	}
@@ -158,8 +157,8 @@ func (a *announcer) incarnations(s *ledger.Summary) link.Incarnations {
 }
 
 // withheld tells the links which streams not to send yet.
-func withheld(s *ledger.Summary) []bool {
-	if !s.EveryOutpostReads(oldestFormat) {
+func (a *announcer) withheld(s *ledger.Summary) []bool {
+	if !s.EveryOutpostReads(a.oldest) {
 		return slices.Repeat([]bool{true}, len(s.Usable))
 	}
 	return s.Unchecked

@@ -47,7 +47,7 @@ func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary
 	step.Behind = own.Behind // until there is news of them
 	if v := b.latest.Load(); v != nil && v.lastClosing == step.LastClosing {
 		step.Behind, step.Seconded = b.nearest(v.behind|own.Behind&^v.heard), v.seconded
-		if step.Behind != 0 && own.EveryOutpostReads(ledger.Format5) {
+		if step.Behind != 0 {
 			step.Confirmed = v.confirmed
 		}
 	}
@@ -130,11 +130,7 @@ func farBehind(own *ledger.Summary, to entry.Outpost, held []entry.Number, onThe
 		}
 		overdue += max(count, held[s]) - held[s]
 	}
-	least := own.Accounts / len(held)
-	if own.EveryOutpostReads(ledger.Format5) { // it then lists only the accounts that were paid
-		least = min(least, worthAdvising)
-	}
-	return overdue > entry.Number(least), nil
+	return overdue > entry.Number(min(own.Accounts/len(held), worthAdvising)), nil
 }
 
 // nearest keeps those of the outposts that are behind which this one reaches through no others but

@@ -121,7 +121,7 @@ func (c *closer) idle(own *ledger.Summary) bool {
 
 // hear takes in a peer's status.
 func (c *closer) hear(heard link.PeerStatus, n *status.Peer) {
-	least := oldestFormat
+	least := c.oldest
 	if l := c.state.ledger.Load(); l != nil {
 		least = max(least, l.Summary().CommonFormat)
 	}
@@ -171,7 +171,7 @@ func (c *closer) move() {
 	peers, ranks, moving := slices.Clone(c.peers), slices.Clone(c.ranks), c.moving
 	c.mu.Unlock()
 	s := l.Summary()
-	if moving || len(peers) != len(s.Usable) || !c.state.leading.Load() || l.Format() < oldestFormat {
+	if moving || len(peers) != len(s.Usable) || !c.state.leading.Load() || l.Format() < c.oldest {
 		return
 	}
 	if s.Recovering && len(forgotten(c.recalled, &s.Roster)) > 0 {

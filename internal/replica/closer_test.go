@@ -43,15 +43,15 @@ func TestAnOutpostThatIsRestoredWithAnEarlierReleaseIsNamed(t *testing.T) {
 		reads        byte
 		restored, is bool
 	}{
-		"with an outdated release":  {3, true, true},
-		"with the previous release": {4, true, false},
-		"a report from before it":   {3, false, false},
+		"with an outdated release":  {5, true, true},
+		"with the previous release": {6, true, false},
+		"a report from before it":   {5, false, false},
 	} {
-		closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1)}, state: new(state)})
+		closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1), oldest: ledger.Format6}, state: new(state)})
 		closer.wake = func() {}
 		closer.state.leading.Store(true)
 		closer.hear(link.PeerStatus{From: 1}, &status.Peer{Outpost: status.Outpost{ReadsFormat: c.reads}, Answer: closing.Answer{State: closing.State{Recovering: c.restored}}})
-		a, raised := closer.Alarm(&ledger.Summary{Format: ledger.Format4, CommonFormat: ledger.Format4})
+		a, raised := closer.Alarm(&ledger.Summary{Format: ledger.Format6, CommonFormat: ledger.Format6})
 		if raised != c.is || raised && (!strings.Contains(a.Detail, closer.net.Name(1)) || !strings.Contains(a.Detail, "upgrade")) {
 			t.Errorf("%s: the alarm is %+v", name, a)
 		}

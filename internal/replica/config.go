@@ -51,7 +51,7 @@ type Config struct {
 	// OnGivenUp, if set, is told of the entries that another outpost's restore drops here. It must not wait.
 	OnGivenUp func(restoring.GivenUp)
 
-	// AllUpgraded is an operator's word that no outpost runs a release from before format 4, whatever it last reported.
+	// AllUpgraded is an operator's word that no outpost runs a release from before format 6, whatever it last reported.
 	AllUpgraded bool
 
 	Transport raftgroup.Transport
@@ -88,10 +88,12 @@ type Options struct {
 	StepLimit int
 	// ReadsFormat is the newest format that this replica says it reads. With a lower one, the simulator stands in for the previous release.
 	ReadsFormat ledger.Format
-	Ledger      ledger.Options
-	Group       raftgroup.Options
-	Link        link.Options
-	Vault       vault.Options
+	// OldestFormat lets the simulator make the state that a still earlier release left, to test its upgrade.
+	OldestFormat ledger.Format
+	Ledger       ledger.Options
+	Group        raftgroup.Options
+	Link         link.Options
+	Vault        vault.Options
 	// Memory is the budget that every part takes its share from.
 	Memory *memory.Budget
 }

@@ -120,7 +120,7 @@ func (d *dismisser) dismiss() {
 			lacked = append(lacked, fresh)
 		}
 	}
-	if lacked != nil && s.Format >= ledger.Format6 { // if it fails, the next round brings it up again
+	if lacked != nil { // if it fails, the next round brings it up again
 		d.commit(ledger.Control{Roster: &roster.Command{Keep: lacked}}, func(error) {})
 	}
 	d.sendOnce(all, waysFrom(d.home, now))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -10,12 +11,12 @@ import (
 )
 
 // oldestFormat is that of the previous release, the only one that may run beside this one. Older data is raised to it unasked.
-const oldestFormat = ledger.Format4
+func (o *Options) oldestFormat() ledger.Format { return cmp.Or(o.OldestFormat, ledger.Format6) }
 
 // peerFormats works out from their reports which format the other outposts read.
 //
-// While one of them may be below oldestFormat, this outpost waits. It takes payments and exchanges reports. But it takes in no
-// entries, and sends no groups, which that peer might misread. It also stays in oldestFormat, so that it can go back to the previous release.
+// While one of them may be below that of the previous release, this outpost waits. It takes payments and exchanges reports. But it takes in no
+// entries, and sends no groups, which that peer might misread. It also stays in that format.
 type peerFormats struct {
 	place
 	// allUpgraded is Config.AllUpgraded.
@@ -28,8 +29,9 @@ func (f *peerFormats) reads(s *ledger.Summary) []ledger.Format {
 	reads := make([]ledger.Format, len(s.Usable))
 	for o := range reads {
 		// An outpost that was never heard has reported no older format, so a network that starts in the dark doesn't wait.
-		if s.EveryOutpostReads(oldestFormat) || f.neverHeard(s, entry.Outpost(o)) {
-			reads[o] = oldestFormat
+		// Nor does a newcomer, which may lack the last report of an outpost that is dark.
+		if s.EveryOutpostReads(f.oldest) || f.neverHeard(s, entry.Outpost(o)) || int(f.home) >= s.Roster.Founders() && s.Roster.Changed() {
+			reads[o] = f.oldest
 		}
 	}
 	for _, heard := range f.reports() {
@@ -39,7 +41,7 @@ func (f *peerFormats) reads(s *ledger.Summary) []ledger.Format {
 	}
 	for o := range reads {
 		if f.allUpgraded { // even a report may be from before the upgrade, since it can be on its way for long
-			reads[o] = max(reads[o], oldestFormat)
+			reads[o] = max(reads[o], f.oldest)
 		}
 	}
 	reads[f.home] = ledger.NewestFormat
@@ -62,26 +64,23 @@ func (f *peerFormats) common(s *ledger.Summary) ledger.Format {
 
 // Alarm names the outposts that run a release which is too old, or else those that are awaited. It gives "" if there are none.
 func (f *peerFormats) Alarm(s *ledger.Summary) string {
-	if f.net.Format != 0 { // no older release can read its network file
+	if f.net.Format >= int(f.oldest) { // no older release can have run in it
 		return ""
 	}
 	var outdated, awaited []string
 	for o, reads := range f.reads(s) {
 		if name := f.Network().Name(entry.Outpost(o)); reads == 0 {
 			awaited = append(awaited, name)
-		} else if reads < oldestFormat {
+		} else if reads < f.oldest {
 			outdated = append(outdated, name)
 		}
 	}
 	switch {
-	case outdated != nil && s.EveryOutpostReads(oldestFormat):
-		return fmt.Sprintf("finality waits for %s, where a release from before format 4 runs; restart every replica there on this release", strings.Join(outdated, ", "))
 	case outdated != nil:
-		return fmt.Sprintf("finality waits for %s, where a release from before format 4 runs; upgrade every replica there, "+
-			"or go back to the fourth release (6cd1a65) here until that is done", strings.Join(outdated, ", "))
+		return fmt.Sprintf("finality waits for %s, where a release from before format %d runs; restart every replica there on this release", strings.Join(outdated, ", "), f.oldest)
 	case awaited != nil:
-		return fmt.Sprintf("finality waits until %s can be heard, since not every outpost had reported format 4; "+
-			"if no older release runs anywhere, restart the replicas here with `meridian node --all-upgraded`", strings.Join(awaited, ", "))
+		return fmt.Sprintf("finality waits until %s can be heard, since not every outpost had reported format %d; "+
+			"if no older release runs anywhere, restart the replicas here with `meridian node --all-upgraded`", strings.Join(awaited, ", "), f.oldest)
 	}
 	return ""
 }

@@ -151,5 +151,5 @@ func (g *gossip) readFormat() ledger.Format {
 	for slot := range g.groupStatus().Members.With(g.slot).All() {
 		format = min(format, ledger.Format(g.latest[slot].ReadsFormat))
 	}
-	return max(format, oldestFormat)
+	return max(format, g.oldest)
 }

@@ -18,10 +18,8 @@ const (
 	memoryGoal, memoryCeiling = 416 << 20, memory.ForParts + memory.ForRuntime + memory.ForGarbage
 	// With the least memory, loans are called back while the runtime is ceilingSlack past that ceiling, since the gaps that calls leave in the heap count too.
 	ceilingSlack = 8 << 20
-	// Before format 5 a snapshot holds all accounts in memory, which may take snapshotBytes more for each, and nameCopies of its name.
-	snapshotBytes, nameCopies = 244, 2
 	// The budget has room for so many. Any more are added to the budget and the ceiling.
-	promisedAccounts, promisedNameBytes = 600_000, 600_000 * 40
+	promisedAccounts = 600_000
 )
 
 // growthPercent is twice Go's default, since each collection shows in the slowest acknowledgements.
@@ -74,12 +72,7 @@ func beyondPromise(s *ledger.Summary) int64 {
 }
 
 func accountsBeyondPromise(s *ledger.Summary) int64 {
-	more := s.Accounts - promisedAccounts
-	bytes := more * int(memory.Accounts.Least)
-	if s.Format < ledger.Format5 {
-		bytes += more*snapshotBytes + (s.NameBytes-promisedNameBytes)*nameCopies
-	}
-	return int64(max(bytes, 0))
+	return int64(max(s.Accounts-promisedAccounts, 0)) * memory.Accounts.Least
 }
 
 // measureHeap gives the heap that the last collection found live, the stacks, and all that counts against the collector's limit.

@@ -3,7 +3,6 @@ package replica
 import (
 	"testing"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -19,25 +18,18 @@ func TestNoFloodRaisesTheCollectorsLimitPastTheCeiling(t *testing.T) {
 	}
 }
 
-func TestLongNamesAreNotTakenFromTheCallersBudget(t *testing.T) {
-	const longest = entry.MaxMemoBytes
-	extra := func(accounts, nameBytes int) int64 {
-		return beyondPromise(&ledger.Summary{Accounts: accounts, NameBytes: accounts * nameBytes})
-	}
-	if got := extra(600_000, 40) + extra(166_000, longest); got != 0 {
+func TestOnlyAccountsBeyondThePromiseRaiseTheBudget(t *testing.T) {
+	if got := beyondPromise(&ledger.Summary{Accounts: 600_000}); got != 0 {
 		t.Errorf("accounts that the promise covers add %d bytes", got)
 	}
-	if got := beyondPromise(&ledger.Summary{Format: ledger.Format5, Accounts: 20_000_000, NameBytes: 20_000_000 * longest}); got > 1536<<20 {
-		t.Errorf("with their names on disk, 20 million accounts add %d MiB", got>>20)
-	}
-	if got, names := extra(600_000, longest), int64(600_000*(longest-40)); got != 2*names {
-		t.Errorf("%d MiB more of names, and their snapshot, add %d to the budget", names>>20, got>>20)
+	if got := beyondPromise(&ledger.Summary{Accounts: 20_000_000}); got == 0 || got > 1536<<20 {
+		t.Errorf("20 million accounts add %d MiB", got>>20)
 	}
 }
 
 func TestMillionsOfLimitsAreNotTakenFromTheCallersBudget(t *testing.T) {
 	for rows, want := range map[int64]int64{8 << 20: 0, 108 << 20: 100 << 20} {
-		if got := beyondPromise(&ledger.Summary{Format: ledger.Format5, TermsBytes: rows}); got != want {
+		if got := beyondPromise(&ledger.Summary{TermsBytes: rows}); got != want {
 			t.Errorf("%d MiB of rows add %d to the budget", rows>>20, got>>20)
 		}
 	}

@@ -55,7 +55,7 @@ func (k *keyKeeper) keep(now time.Duration, members status.Members, commit func(
 	}
 	k.store(v)
 	k.share(v, members)
-	if k.state.leading.Load() && k.state.format() >= ledger.Format5 && committed.Sum() != v.Sum && !k.committing.Swap(true) {
+	if k.state.leading.Load() && committed.Sum() != v.Sum && !k.committing.Swap(true) {
 		commit(ledger.Control{Part: cards.Part.Command(cards.State{Known: v.Known})}, func(error) { k.committing.Store(false) })
 	}
 }

@@ -18,6 +18,8 @@ type place struct {
 	atlas *atlas
 	home  entry.Outpost
 	slot  network.Slot
+	// oldest is the oldest format that it writes, and that another outpost may be in.
+	oldest ledger.Format
 }
 
 // neverHeard reports whether nothing of an outpost's stream has come since the genesis.
@@ -33,14 +35,15 @@ type state struct {
 	// ledger is nil while the Raft group replaces it.
 	ledger  atomic.Pointer[ledger.Ledger]
 	leading atomic.Bool
+	floor   ledger.Format
 }
 
 // format is the format in which to write a command. A stale answer is harmless, since the ledger reads older formats.
 func (s *state) format() ledger.Format {
 	if l := s.ledger.Load(); l != nil {
-		return max(l.Format(), oldestFormat)
+		return max(l.Format(), s.floor)
 	}
-	return oldestFormat
+	return s.floor
 }
 
 // proposeFunc is raftgroup.Group.Propose.

@@ -152,7 +152,7 @@ func (s *stepper) stepIfDue(riding bool) {
 	step := s.gather(l, now)
 	s.last = now
 	format := s.state.format()
-	if step.CommonFormat >= oldestFormat { // a step in a newer format raises the outpost's
+	if step.CommonFormat >= s.oldest { // a step in a newer format raises the outpost's
 		format = max(format, s.readFormat())
 	}
 	inDoubt := s.clock.inDoubt()
@@ -162,7 +162,7 @@ func (s *stepper) stepIfDue(riding bool) {
 // deliver proposes some of the backlog for the next step, while that step has to wait.
 func (s *stepper) deliver(l *ledger.Ledger) {
 	full := s.delivered.entries >= deliveredLimit(s.limit, l.Summary().Accounts) || s.delivered.bytes >= maxDelivered
-	if full || s.delivering || !l.Summary().EveryOutpostReads(oldestFormat) || s.space() == raftgroup.SpaceCritical {
+	if full || s.delivering || !l.Summary().EveryOutpostReads(s.oldest) || s.space() == raftgroup.SpaceCritical {
 		return
 	}
 	if _, err := s.mayPropose(); err != nil {
@@ -218,7 +218,7 @@ func deliveredLimit(most, accounts int) int {
 func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	summary := l.Summary()
 	room, common := stepBytes, s.commonFormat(summary)
-	if s.space() == raftgroup.SpaceCritical || common < oldestFormat {
+	if s.space() == raftgroup.SpaceCritical || common < s.oldest {
 		room = 0
 	}
 	s.hasWork.Store(false)
@@ -227,7 +227,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		take, limit = s.links.TakeLive, deliveredLimit(s.limit, summary.Accounts)
 	}
 	in := take(room)
-	if common < oldestFormat { // the links offer them again
+	if common < s.oldest { // the links offer them again
 		in.Watermarks, in.Advices = nil, nil
 	}
 	step := &ledger.Step{Limit: limit, FileLead: s.Network().Outposts[s.home].Lead, LastClosing: in.LastClosing, CommonFormat: common}

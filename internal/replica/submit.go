@@ -26,8 +26,6 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 		done(ledger.Receipt{}, err)
 	case proposal.Size() == 0:
 		r.answerByReading(proposal.Receipt, done)
-	case proposal.NeedsV5() && r.format() < ledger.Format5:
-		r.submitIfUpgraded(proposal, b.Prompt, isUrgent(b), done)
 	default:
 		r.submit(proposal, b.Prompt, isUrgent(b), done)
 	}
@@ -39,18 +37,6 @@ func (r *Replica) submit(p *ledger.Proposal, prompt, urgent bool, done func(ledg
 	} else {
 		r.retries.submit(p, prompt, done)
 	}
-}
-
-// submitIfUpgraded keeps a batch out of a log that a replica of the previous release may be reading.
-// It reads first, since a new leader may not have applied the format's rise yet.
-func (r *Replica) submitIfUpgraded(p *ledger.Proposal, prompt, urgent bool, done func(ledger.Receipt, error)) {
-	r.ReadAsync(func(l *ledger.Ledger, err error) {
-		if err == nil && l.Format() >= ledger.Format5 {
-			r.submit(p, prompt, urgent, done)
-		} else {
-			done(ledger.Receipt{}, cmp.Or(err, ledger.ErrNotUpgraded))
-		}
-	})
 }
 
 // answerByReading completes the receipt of a batch that has nothing for the log. Its final

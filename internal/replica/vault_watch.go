@@ -67,9 +67,7 @@ func (v *vaultWatch) Alarm(members status.Members, lag *time.Duration, hasMajori
 	if waiting := waitingForVault(members); waiting != "" {
 		return waiting
 	}
-	l := v.state.ledger.Load()
-	tooEarly := l != nil && l.Format() < ledger.Format5
-	if !tooEarly && (!hasMajority || lag == nil || *lag < vaultBehind) {
+	if !hasMajority || lag == nil || *lag < vaultBehind {
 		v.behindSince.Store(nil)
 	} else {
 		v.behindSince.CompareAndSwap(nil, new(v.now()))
@@ -100,8 +98,6 @@ func (v *vaultWatch) Alarm(members status.Members, lag *time.Duration, hasMajori
 		return fmt.Sprintf("the vault is damaged, and is being mended: it has lost log entry %d", lost)
 	case since == nil || v.now() < *since+vaultBehindFor:
 		return ""
-	case tooEarly:
-		return "the vault gets nothing until the outpost is in format 5; finish the upgrade, and replace any replica that is down for good"
 	case !s.Whole():
 		return fmt.Sprintf("the vault lacks the last %v, until it has been sent a snapshot", lag.Round(time.Second))
 	}

@@ -10,7 +10,7 @@ import (
 // PreviousRelease builds the program that wrote format 6, the only one that may run beside this one.
 func PreviousRelease(t testing.TB) string { return Release(t, "09e19816") }
 
-// FourthRelease builds the program that wrote format 4, for the tests of what must wait for format 5.
+// FourthRelease builds the program that wrote format 4, for the tests of data and folders that it left.
 func FourthRelease(t testing.TB) string { return Release(t, "6cd1a65") }
 
 // Release builds a commit from this checkout's git history.

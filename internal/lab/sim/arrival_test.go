@@ -27,7 +27,7 @@ func arrivalWorld(t *testing.T) *World { return CalmWorld(t).onArrival() }
 func format5World(t *testing.T) *World {
 	t.Parallel()
 	w := NewWorld(t, loop.NewSim(1), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
-	w.Net.Format, w.Options.ReadsFormat = int(ledger.Format5), ledger.Format5
+	w.Net.Format, w.Options.ReadsFormat, w.Options.OldestFormat = int(ledger.Format5), ledger.Format5, ledger.Format5
 	w.begin().Options.ReadsFormat = ledger.NewestFormat
 	return w
 }

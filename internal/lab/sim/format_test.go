@@ -36,7 +36,7 @@ func TestTheCommonFormatWaitsForEveryOutpostAndOutlastsRestarts(t *testing.T) {
 		leader, _, _ := w.Roles(Near)
 		return w.inspect(leader).Summary().CommonFormat
 	}
-	w.Require(common() == ledger.Format4, "with an outpost that was never heard, the common format is %d", common())
+	w.Require(common() == ledger.Format6, "with an outpost that was never heard, the common format is %d", common())
 	w.Blackout(Far, false)
 	w.Require(common() == ledger.NewestFormat, "the common format did not rise")
 	w.Blackout(Far, true)
@@ -104,32 +104,11 @@ func TestOldDataWaitsForItsPeersUnlessAnOperatorSaysThatAllAreUpgraded(t *testin
 	}
 
 	s, alarm := restart()
-	w.Require(s.Format == ledger.Format4 && s.CommonFormat == ledger.Format3, "it is in format %d, and takes the network to read %d", s.Format, s.CommonFormat)
+	w.Require(s.Format == ledger.Format6 && s.CommonFormat == ledger.Format3, "it is in format %d, and takes the network to read %d", s.Format, s.CommonFormat)
 	w.Require(strings.Contains(alarm, w.Net.Name(Near+1)) && strings.Contains(alarm, "--all-upgraded"), "its alarm is %q", alarm)
 
 	for _, w.allUpgraded = range []bool{true, false} { // the word is needed once
 		s, alarm = restart()
-		w.Require(s.Format == ledger.NewestFormat && s.CommonFormat == ledger.Format4 && alarm == "", "it is in format %d of %d, with the alarm %q", s.Format, s.CommonFormat, alarm)
+		w.Require(s.Format == ledger.NewestFormat && s.CommonFormat == ledger.Format6 && alarm == "", "it is in format %d of %d, with the alarm %q", s.Format, s.CommonFormat, alarm)
 	}
-}
-
-// A dead replica or an older peer can hold the format back for long, and no vault is filled before format 5.
-func TestAVaultThatWaitsForTheFormatIsAnAlarm(t *testing.T) {
-	w, m := storedByTheThirdRelease(t)
-	w.AddVaults()
-	alarmAfterRestart := func() string {
-		m.Kill()
-		m.Start()
-		w.Sim.Run(15 * time.Second)
-		alarms := m.Own().Alarms
-		if i := slices.IndexFunc(alarms, func(a status.Alarm) bool { return a.Kind == status.AlarmVault }); i >= 0 {
-			return alarms[i].Detail
-		}
-		return ""
-	}
-	alarm := alarmAfterRestart()
-	w.Require(strings.Contains(alarm, "format 5"), "in format 4, the alarm is %q", alarm)
-	w.allUpgraded = true
-	alarm = alarmAfterRestart()
-	w.Require(alarm == "", "in format 5, the alarm is %q", alarm)
 }

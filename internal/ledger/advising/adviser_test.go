@@ -398,7 +398,7 @@ func TestCreditsFromBeforeFormat3AreCountedOnce(t *testing.T) {
 		Converge(all)
 	}
 	for _, o := range all {
-		o.Writes = ledger.Format4
+		o.Writes = ledger.Format6
 		advise(o, 0)
 		o.Crash()
 		o.UntilSnapshot()

@@ -30,8 +30,8 @@ const (
 	V7
 	// Newest is the newest that this release reads.
 	Newest = V7
-	// Floor is the oldest that it writes. Earlier formats are only read and replayed.
-	Floor = V4
+	// Floor is the oldest in which it can write a command or a snapshot. Earlier formats are only read and replayed.
+	Floor = V5
 )
 
 // Read checks the version byte of a command or a snapshot.

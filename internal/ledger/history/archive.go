@@ -158,7 +158,7 @@ func (a *Archive) Files(tip Tip) []disk.File {
 		{Name: disk.Rewritten(pointsFile, a.rewinds), Size: points},
 		{Name: disk.Rewritten(balancesFile, a.rewinds), Size: tip.Balances.Offset + tip.Balances.Size},
 	}
-	if tip.SamplePages > 0 { // a replica of the previous release must get no such file
+	if tip.SamplePages > 0 { // an archive from before format 5 has no such file
 		files = append(files, a.samplesUpTo(tip))
 	}
 	return files

@@ -18,7 +18,7 @@ func TestARetryNeverPaysTwiceHoweverLate(t *testing.T) {
 		repeat(lost, ledger.Request{From: Account(Mars, 3), To: Account(Mars, 3), Amount: 1}, ledger.MaxBatch)
 		o := restoredFrom(lost)
 		o.Tick(3650 * Day)
-		o.Writes = ledger.Format4
+		o.Writes = ledger.Format6
 		o.Tick(0)
 		wantMatches(o, rent(), paid)
 		o.Crash()

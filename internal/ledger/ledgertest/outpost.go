@@ -153,7 +153,7 @@ func (o *Outpost) Submit(batches ...*ledger.Batch) (answers []ledger.Answer) {
 	o.T.Helper()
 	var all, proposed ledger.Proposals
 	for _, b := range batches {
-		p, err := ledger.Prepare(b, o.Self)
+		p, err := ledger.Prepare(oldtest.Batch(o.Writes, b), o.Self)
 		Must(o.T, err)
 		o.JudgeNames(p)
 		p.Done = func() { Must(o.T, p.Err) }

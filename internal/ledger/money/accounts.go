@@ -103,9 +103,6 @@ func (as *Accounts) CountOpen() int {
 	return as.open
 }
 
-// NameBytes is about the length of all names.
-func (as *Accounts) NameBytes() int { return as.names.Checkpoint().Bytes() }
-
 // Known gives an account whose opening is held, or nil.
 func (as *Accounts) Known(id entry.Account) *Account {
 	if a := as.table.Find(id); a != nil && a.Opened != 0 {
@@ -170,7 +167,7 @@ func (as *Accounts) ReadFinal(ids []entry.Account, into []entry.Amount) {
 	as.table.read(ids, func(i int, a *Account) { into[i] = a.Final })
 }
 
-// Copy is the accounts at one moment, for one Append. Later changes leave it alone.
+// Copy is some accounts at one moment, for one checkpoint. Later changes leave it alone.
 type Copy struct {
 	ids     []entry.Account
 	rows    iter.Seq2[int, *Account]
@@ -179,14 +176,8 @@ type Copy struct {
 	advised advisedCopy
 }
 
-// Copy takes next to no time, however many accounts there are. The caller must exclude all others
+// copy takes next to no time, however many accounts there are. The caller must exclude all others
 // meanwhile, and must use the result. That needs no lock.
-func (as *Accounts) Copy() Copy {
-	all := table.NewBits(as.Len())
-	all.SetRange(0, as.Len())
-	return as.copy(all)
-}
-
 func (as *Accounts) copy(rows table.Bits) Copy {
 	as.Finish()
 	as.Hash() // now no row changes without an Edit, so the rows can be read without the lock
@@ -196,7 +187,7 @@ func (as *Accounts) copy(rows table.Bits) Copy {
 	}
 }
 
-// OpenBalances lists the final balance that every known account has now, on the terms of Copy.
+// OpenBalances lists the final balance that every known account has now, on the terms of Folder.Checkpoint.
 // The result takes the given lock now and then, which must exclude changes.
 func (as *Accounts) OpenBalances(lock sync.Locker) iter.Seq2[entry.Account, entry.Amount] {
 	as.Finish()

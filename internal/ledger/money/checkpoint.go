@@ -102,7 +102,8 @@ type Checkpoint struct {
 	unshown hashes
 }
 
-// Checkpoint has the terms of Accounts.Copy. Each must have been saved before the next is made.
+// Checkpoint takes next to no time. The caller must exclude all others meanwhile, and must use the result, which needs no lock.
+// Each must have been saved before the next is made.
 func (f *Folder) Checkpoint() Checkpoint {
 	as := f.accounts
 	as.collect()

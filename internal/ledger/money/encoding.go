@@ -3,7 +3,6 @@ package money
 import (
 	"io"
 	"maps"
-	"slices"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/disk"
@@ -12,44 +11,13 @@ import (
 	"meridian.example/meridian/internal/storage/spill"
 )
 
-// Up to format 4, a snapshot's state has all the accounts and their names. It is still written in that
-// format, since a replica of the previous release may fetch it.
-
-// EncodedSize estimates the bytes that Append adds.
-func (c Copy) EncodedSize() int { return c.names.Bytes() + 20*len(c.ids) }
-
-// Append encodes the credits and then the accounts, without their Totals. It fails if one is damaged.
-func (c Copy) Append(buf []byte) ([]byte, error) {
-	defer c.advised.rows.Close()
-	var previous previousRow
-	start, credits := len(buf), wire.Uint(make([]byte, 0, 4*len(c.ids)), len(c.ids))
-	for row, a := range c.rows {
-		id := c.ids[row]
-		if err := c.high.verify(id, a); err != nil {
-			return nil, err
-		}
-		s := c.high.sums(id, a)
-		credits = appendTotal(credits, s.credits)
-		buf = wire.Int(wire.Int(buf, int64(id)-int64(previous.id)), a.Opened-previous.opened)
-		buf = wire.Bool(wire.Int(wire.Int(buf, a.Final), a.Available-a.Final), a.Frozen)
-		if buf = appendTotal(appendTotal(buf, s.in), s.out); a.Opened != 0 {
-			name, err := c.names.Get(uint64(a.Opened), a.name)
-			if err != nil {
-				return nil, err
-			}
-			buf = wire.Bytes(buf, name)
-		}
-		previous.id, previous.opened = id, a.Opened
-	}
-	credits, err := wire.Append(credits, c.advised.write)
-	return slices.Insert(buf, start, wire.Bytes(nil, credits)...), err
-}
+// Up to format 4, a snapshot's state has all the accounts and their names.
 
 func appendTotal(buf []byte, t entry.Total) []byte { return wire.Uint(wire.Uint(buf, t.Hi), t.Lo) }
 
 func readTotal(r *wire.Reader) entry.Total { return entry.Total{Hi: r.Uint(), Lo: r.Uint()} }
 
-// Read adds the accounts that Append wrote, up to the end of r. credits is what it wrote before them, or nil before format 3.
+// Read adds the accounts of such a state, up to the end of r. credits is what comes before them, or nil before format 3.
 func (as *Accounts) Read(r *wire.Reader, credits []byte, founders int) {
 	var p previousRow
 	var credited uint64

@@ -28,12 +28,8 @@ func TestDamageInMemoryIsNotEncoded(t *testing.T) {
 		as.setSums(1, as.change(1), sums{credits: entry.Total{Hi: 1, Lo: 5}})
 		as.Hash()
 		flip(as)
-		_, whole := as.Copy().Append(nil)
-		_, _, changed := saveWhole(folder.Checkpoint())
-		for _, err := range []error{whole, changed} {
-			if errors.Is(err, disk.ErrCorrupt) != (name != "nothing") {
-				t.Errorf("damage to %s was encoded with %v", name, err)
-			}
+		if _, _, err := saveWhole(folder.Checkpoint()); errors.Is(err, disk.ErrCorrupt) != (name != "nothing") {
+			t.Errorf("damage to %s was encoded with %v", name, err)
 		}
 	}
 }

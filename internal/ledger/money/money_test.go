@@ -1,11 +1,9 @@
 package money_test
 
 import (
-	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 )
@@ -90,46 +88,4 @@ func TestDroppingEntriesRestoresTheAccounts(t *testing.T) {
 	if as.Drop(0, &money.Dropped{Flows: flows(lost)}); as.Hash() != before {
 		t.Errorf("after the drop, the payer is %+v and the payee %+v", as.Known(payer), as.Known(payee))
 	}
-}
-
-func TestAccountsSurviveEncoding(t *testing.T) {
-	as, read := newAccounts(), money.New(0)
-	book(as, payment(payer, remote, 60))
-	data, err := as.Copy().Append(nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if readAll(read, data); read.Hash() != as.Hash() || read.Name(read.Known(remote)) != "C" {
-		t.Error("the accounts that were read differ")
-	}
-}
-
-func TestACopyIsLeftAloneByLaterChanges(t *testing.T) {
-	const count = 100
-	as, read := money.New(0), money.New(0)
-	name := func(n uint32) string { return strings.Repeat("é", int(n*n%400)) }
-	open := func(n uint32) {
-		book(as, entry.Entry{Kind: entry.Open, Stamp: entry.Stamp(n), To: entry.NewAccount(0, n), Amount: 5, Memo: name(n)})
-	}
-	for n := range uint32(count) {
-		open(n + 1)
-	}
-	want, copied := as.Hash(), as.Copy()
-	open(count + 1)
-	book(as, payment(entry.NewAccount(0, 1), entry.NewAccount(0, count), 3))
-	as.Hash()
-	data, err := copied.Append(nil)
-	if readAll(read, data); err != nil || read.Hash() != want {
-		t.Fatalf("the copy has changed: %v", err)
-	}
-	for n := uint32(1); n <= count; n++ {
-		if got := read.Name(read.Known(entry.NewAccount(0, n))); got != name(n) {
-			t.Errorf("account %d is named %q", n, got)
-		}
-	}
-}
-
-func readAll(as *money.Accounts, data []byte) {
-	r := &wire.Reader{Rest: data}
-	as.Read(r, r.Bytes(), 2)
 }

@@ -1,4 +1,4 @@
-// Package oldtest rewrites commands as the releases of formats 1 to 3 wrote them, for the tests
+// Package oldtest rewrites commands as the releases of formats 1 to 4 wrote them, for the tests
 // of what replays old logs. The product writes none of those formats.
 package oldtest
 
@@ -10,14 +10,27 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
-// Command gives a command of format 4 in an earlier format, without what that format lacks.
+// Batch gives a batch without the marks that a format lacks, and that Command can't take out.
+func Batch(to formats.Format, b *request.Batch) *request.Batch {
+	old := *b
+	if old.RunKeys = b.RunKeys && to >= formats.V5; to < formats.V6 {
+		old.Masks = nil
+	}
+	return &old
+}
+
+// Command gives a command of format 5 in an earlier format, without what that format lacks.
 // It leaves any other command as it is, and panics on one that is malformed.
 func Command(to formats.Format, command []byte) []byte {
-	if to >= formats.V4 || formats.Format(command[0]) != formats.V4 {
+	if to >= formats.V5 || formats.Format(command[0]) != formats.V5 {
 		return command
+	}
+	if to == formats.V4 {
+		return append([]byte{byte(to)}, command[1:]...)
 	}
 	r := wire.Reader{Rest: command[2:]}
 	kind, reading := command[1], entry.Time(r.Int())

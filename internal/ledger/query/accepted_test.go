@@ -143,7 +143,7 @@ func TestWithNoClocksAQuietStreamIsCoveredOnceNoPromiseCouldReachSoFar(t *testin
 }
 
 func TestAFinalPeriodStaysFinal(t *testing.T) {
-	all, at := quietUnderAPromise(t, ledger.Format4)
+	all, at := quietUnderAPromise(t, ledger.NewestFormat)
 	e, m := all[Earth], all[Mars]
 	Want(t, "at first", coverage(e, at), "[] true")
 	e.Crash()

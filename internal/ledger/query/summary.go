@@ -50,8 +50,8 @@ type Summary struct {
 	Plans        []order.Plan
 	// Contacts is the newest contact plan that the outpost has, or nil.
 	Contacts *contacts.Plan
-	// Accounts counts the accounts of all outposts, and NameBytes is the length of all their names.
-	Accounts, NameBytes int
+	// Accounts counts the accounts of all outposts.
+	Accounts int
 	// TermsBytes is the memory of the held sums, and of the closed and limited accounts.
 	TermsBytes int64
 	advising.Summary

@@ -25,10 +25,6 @@ type Proposal struct {
 	// flagsAt is where encoded has its flags. allowed lists the encoded rows that allow a duplicate.
 	flagsAt int
 	allowed []int
-	// laterFlags are those that the batch has only in a format that knows them.
-	laterFlags byte
-	// needsV5 says that a row has a release time or is not Plain, which no format before V5 can carry.
-	needsV5 bool
 	// named lists the encoded rows that have a payee name.
 	named []namedPayee
 	masks []byte
@@ -69,9 +65,6 @@ func Prepare(b *Batch, home entry.Outpost) (*Proposal, error) {
 
 // Size is the proposal's bytes in the log. It is 0 if every row is answered already.
 func (p *Proposal) Size() int { return len(p.encoded) }
-
-// NeedsV5 reports whether its command would raise the outpost's format to V5, which halts every replica of the previous release.
-func (p *Proposal) NeedsV5() bool { return p.needsV5 || p.encoded[p.flagsAt]&bankFlag != 0 }
 
 // Flags of an encoded batch.
 const (
@@ -133,7 +126,6 @@ func (p *Proposal) encode(b *Batch, valid int) {
 			if flags&rowKeysFlag != 0 {
 				buf = keys.AppendText(buf, r.Key)
 			}
-			p.needsV5 = p.needsV5 || r.Release != 0 || !r.Plain()
 			if r.AllowDuplicate {
 				p.allowed = append(p.allowed, row)
 			}
@@ -146,15 +138,16 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	if b.Atomic {
 		buf = keys.AppendText(buf, b.Key)
 	}
-	if p.encoded = buf; b.Atomic && b.AnyPayer {
-		p.laterFlags |= anyPayerFlag
+	if b.Atomic && b.AnyPayer {
+		buf[p.flagsAt] |= anyPayerFlag
 	}
 	if b.RunKeys {
-		p.laterFlags |= runKeysFlag
+		buf[p.flagsAt] |= runKeysFlag
 	}
 	if p.masks = slices.Clone(b.Masks); len(p.masks) > 0 {
-		p.laterFlags |= masksFlag
+		buf[p.flagsAt] |= masksFlag
 	}
+	p.encoded = buf
 }
 
 // masksAreBelieved reports whether a batch with these flags is an operator's or a gateway's.
@@ -164,7 +157,6 @@ func masksAreBelieved(flags byte) bool { return flags&(anyPayerFlag|bankFlag) ==
 func (p *Proposal) append(buf []byte, format formats.Format) []byte {
 	flagsAt := len(buf) + p.flagsAt
 	buf = append(buf, p.encoded...)
-	buf[flagsAt] |= p.laterFlags & batchFlags(format)
 	if format < formats.V7 && !masksAreBelieved(buf[flagsAt]) { // which would believe them
 		buf[flagsAt] &^= masksFlag
 	}
@@ -239,13 +231,11 @@ func (ps Proposals) Fail(err error) {
 func (ps Proposals) Command(format formats.Format, reading entry.Time) []byte {
 	size := 0
 	for _, p := range ps {
-		if size += p.Size(); p.NeedsV5() {
-			format = max(format, formats.V5)
-		}
+		size += p.Size()
 	}
 	buf := formats.Header(format, formats.BatchesCommand, reading, size)
 	for _, p := range ps {
-		buf = p.append(buf, max(format, formats.Floor))
+		buf = p.append(buf, format)
 	}
 	return buf
 }

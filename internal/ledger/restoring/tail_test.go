@@ -35,7 +35,7 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 			e, o := NewOutpost(t, Earth), NewOutpost(t, Mars)
 			format := ledger.Format2
 			if c.snapshot {
-				format = ledger.Format4
+				format = ledger.Format5
 			}
 			e.Writes, o.Writes = format, format
 			e.Pay(Account(Earth, 1), Account(Mars, 2), OpeningBalance)

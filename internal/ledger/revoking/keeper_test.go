@@ -69,6 +69,7 @@ func TestUsedLinksAndRevocationsMakeRoomOnceTheyHaveExpired(t *testing.T) {
 	Want(t, "with only the wall clocks ahead", issue(7, now.Add(200*Day), Day) != nil, true)
 	e.Tick(2 * Day)
 	Must(t, issue(7, e.Clock.UTC(), Day))
+	e.Writes = ledger.NewestFormat
 	e.UntilSnapshot()
 	e.Crash()
 	Want(t, "the floor", e.TokenFloor(), entry.TimeOf(now.Add(2*Day)))

@@ -50,7 +50,7 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 	o.ReadsFormat = byte(r.OldestFormat)
 	for _, replica := range replicas.All() {
 		for len(o.Roles) < int(replica.Slot) {
-			o.Roles = append(o.Roles, roleOfVacancy(s))
+			o.Roles = append(o.Roles, status.RoleRemoved)
 		}
 		o.Roles = append(o.Roles, replica.Role)
 		if expires := replica.CertsExpire; !expires.IsZero() && (o.CertsExpire.IsZero() || expires.Before(o.CertsExpire)) {
@@ -153,14 +153,6 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 		}
 	}
 	return o
-}
-
-// roleOfVacancy is the role to announce for a slot that has no replica. The previous release can't read roleRemoved.
-func roleOfVacancy(s *ledger.Summary) string {
-	if s != nil && s.EveryOutpostReads(ledger.Format5) {
-		return status.RoleRemoved
-	}
-	return status.RoleUnreachable
 }
 
 // Forecast is what to expect of the links at now.
