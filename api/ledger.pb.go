@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/roster.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xc2 \n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/roster.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\x8b!\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
@@ -85,7 +85,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"AddOutpost\x12\x1e.meridian.v1.AddOutpostRequest\x1a\x13.meridian.v1.Roster\x12C\n" +
 	"\vMoveOutpost\x12\x1f.meridian.v1.MoveOutpostRequest\x1a\x13.meridian.v1.Roster\x12G\n" +
-	"\rRetireOutpost\x12!.meridian.v1.RetireOutpostRequest\x1a\x13.meridian.v1.Roster\x12?\n" +
+	"\rRetireOutpost\x12!.meridian.v1.RetireOutpostRequest\x1a\x13.meridian.v1.Roster\x12G\n" +
+	"\rExcuseOutpost\x12!.meridian.v1.ExcuseOutpostRequest\x1a\x13.meridian.v1.Roster\x12?\n" +
 	"\n" +
 	"RotateKeys\x12\x1e.meridian.v1.RotateKeysRequest\x1a\x11.meridian.v1.Keys\x12A\n" +
 	"\vSetReplicas\x12\x1f.meridian.v1.SetReplicasRequest\x1a\x11.meridian.v1.Done\x12D\n" +
@@ -141,41 +142,42 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*AddOutpostRequest)(nil),        // 45: meridian.v1.AddOutpostRequest
 	(*MoveOutpostRequest)(nil),       // 46: meridian.v1.MoveOutpostRequest
 	(*RetireOutpostRequest)(nil),     // 47: meridian.v1.RetireOutpostRequest
-	(*RotateKeysRequest)(nil),        // 48: meridian.v1.RotateKeysRequest
-	(*SetReplicasRequest)(nil),       // 49: meridian.v1.SetReplicasRequest
-	(*GetStatusRequest)(nil),         // 50: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 51: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 52: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 53: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 54: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 55: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 56: meridian.v1.FoundPayments
-	(*HoldList)(nil),                 // 57: meridian.v1.HoldList
-	(*CancelPaymentResponse)(nil),    // 58: meridian.v1.CancelPaymentResponse
-	(*Balance)(nil),                  // 59: meridian.v1.Balance
-	(*Statement)(nil),                // 60: meridian.v1.Statement
-	(*AccountList)(nil),              // 61: meridian.v1.AccountList
-	(*Books)(nil),                    // 62: meridian.v1.Books
-	(*AccountFeedPage)(nil),          // 63: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 64: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 65: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 66: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 67: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 68: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 69: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 70: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 71: meridian.v1.Done
-	(*SignInResponse)(nil),           // 72: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 73: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 74: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 75: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 76: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 77: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 78: meridian.v1.AcceptClockResponse
-	(*Roster)(nil),                   // 79: meridian.v1.Roster
-	(*Keys)(nil),                     // 80: meridian.v1.Keys
-	(*Status)(nil),                   // 81: meridian.v1.Status
-	(*Location)(nil),                 // 82: meridian.v1.Location
+	(*ExcuseOutpostRequest)(nil),     // 48: meridian.v1.ExcuseOutpostRequest
+	(*RotateKeysRequest)(nil),        // 49: meridian.v1.RotateKeysRequest
+	(*SetReplicasRequest)(nil),       // 50: meridian.v1.SetReplicasRequest
+	(*GetStatusRequest)(nil),         // 51: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 52: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 53: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 54: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 55: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 56: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 57: meridian.v1.FoundPayments
+	(*HoldList)(nil),                 // 58: meridian.v1.HoldList
+	(*CancelPaymentResponse)(nil),    // 59: meridian.v1.CancelPaymentResponse
+	(*Balance)(nil),                  // 60: meridian.v1.Balance
+	(*Statement)(nil),                // 61: meridian.v1.Statement
+	(*AccountList)(nil),              // 62: meridian.v1.AccountList
+	(*Books)(nil),                    // 63: meridian.v1.Books
+	(*AccountFeedPage)(nil),          // 64: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 65: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 66: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 67: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 68: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 69: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 70: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 71: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 72: meridian.v1.Done
+	(*SignInResponse)(nil),           // 73: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 74: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 75: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 76: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 77: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 78: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 79: meridian.v1.AcceptClockResponse
+	(*Roster)(nil),                   // 80: meridian.v1.Roster
+	(*Keys)(nil),                     // 81: meridian.v1.Keys
+	(*Status)(nil),                   // 82: meridian.v1.Status
+	(*Location)(nil),                 // 83: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -231,69 +233,71 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	45, // 50: meridian.v1.Ledger.AddOutpost:input_type -> meridian.v1.AddOutpostRequest
 	46, // 51: meridian.v1.Ledger.MoveOutpost:input_type -> meridian.v1.MoveOutpostRequest
 	47, // 52: meridian.v1.Ledger.RetireOutpost:input_type -> meridian.v1.RetireOutpostRequest
-	48, // 53: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
-	49, // 54: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
-	50, // 55: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	51, // 56: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	52, // 57: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	53, // 58: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	52, // 59: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	53, // 60: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	54, // 61: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	55, // 62: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	56, // 63: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	52, // 64: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
-	52, // 65: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
-	52, // 66: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
-	57, // 67: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
-	52, // 68: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
-	58, // 69: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
-	59, // 70: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	60, // 71: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	61, // 72: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
-	62, // 73: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
-	63, // 74: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	63, // 75: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	64, // 76: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	64, // 77: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	65, // 78: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	66, // 79: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	52, // 80: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	67, // 81: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	52, // 82: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	52, // 83: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	52, // 84: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	52, // 85: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	52, // 86: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
-	52, // 87: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
-	52, // 88: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
-	68, // 89: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	69, // 90: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	70, // 91: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	71, // 92: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	72, // 93: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	73, // 94: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	74, // 95: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	71, // 96: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	75, // 97: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	75, // 98: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	71, // 99: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	76, // 100: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	71, // 101: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	77, // 102: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	77, // 103: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	78, // 104: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	71, // 105: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	79, // 106: meridian.v1.Ledger.GetRoster:output_type -> meridian.v1.Roster
-	79, // 107: meridian.v1.Ledger.AddOutpost:output_type -> meridian.v1.Roster
-	79, // 108: meridian.v1.Ledger.MoveOutpost:output_type -> meridian.v1.Roster
-	79, // 109: meridian.v1.Ledger.RetireOutpost:output_type -> meridian.v1.Roster
-	80, // 110: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
-	71, // 111: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
-	81, // 112: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	82, // 113: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	57, // [57:114] is the sub-list for method output_type
-	0,  // [0:57] is the sub-list for method input_type
+	48, // 53: meridian.v1.Ledger.ExcuseOutpost:input_type -> meridian.v1.ExcuseOutpostRequest
+	49, // 54: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
+	50, // 55: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
+	51, // 56: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	52, // 57: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	53, // 58: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	54, // 59: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	53, // 60: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	54, // 61: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	55, // 62: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	56, // 63: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	57, // 64: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	53, // 65: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
+	53, // 66: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
+	53, // 67: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
+	58, // 68: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
+	53, // 69: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
+	59, // 70: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
+	60, // 71: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	61, // 72: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	62, // 73: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
+	63, // 74: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
+	64, // 75: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	64, // 76: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	65, // 77: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	65, // 78: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	66, // 79: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	67, // 80: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	53, // 81: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	68, // 82: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	53, // 83: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	53, // 84: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	53, // 85: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	53, // 86: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	53, // 87: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
+	53, // 88: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
+	53, // 89: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
+	69, // 90: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	70, // 91: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	71, // 92: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	72, // 93: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	73, // 94: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	74, // 95: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	75, // 96: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	72, // 97: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	76, // 98: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	76, // 99: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	72, // 100: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	77, // 101: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	72, // 102: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	78, // 103: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	78, // 104: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	79, // 105: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	72, // 106: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	80, // 107: meridian.v1.Ledger.GetRoster:output_type -> meridian.v1.Roster
+	80, // 108: meridian.v1.Ledger.AddOutpost:output_type -> meridian.v1.Roster
+	80, // 109: meridian.v1.Ledger.MoveOutpost:output_type -> meridian.v1.Roster
+	80, // 110: meridian.v1.Ledger.RetireOutpost:output_type -> meridian.v1.Roster
+	80, // 111: meridian.v1.Ledger.ExcuseOutpost:output_type -> meridian.v1.Roster
+	81, // 112: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
+	72, // 113: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
+	82, // 114: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	83, // 115: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	58, // [58:116] is the sub-list for method output_type
+	0,  // [0:58] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

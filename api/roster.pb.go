@@ -425,6 +425,51 @@ func (x *RetireOutpostRequest) GetWithdraw() string {
 	return ""
 }
 
+type ExcuseOutpostRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The outpost that the alarm `recovering` names. Any payments that only it holds are lost.
+	Outpost       string `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcuseOutpostRequest) Reset() {
+	*x = ExcuseOutpostRequest{}
+	mi := &file_meridian_v1_roster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcuseOutpostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcuseOutpostRequest) ProtoMessage() {}
+
+func (x *ExcuseOutpostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_roster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcuseOutpostRequest.ProtoReflect.Descriptor instead.
+func (*ExcuseOutpostRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_roster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExcuseOutpostRequest) GetOutpost() string {
+	if x != nil {
+		return x.Outpost
+	}
+	return ""
+}
+
 // Where one replica listens, each as host:port.
 type Site_Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -438,7 +483,7 @@ type Site_Replica struct {
 
 func (x *Site_Replica) Reset() {
 	*x = Site_Replica{}
-	mi := &file_meridian_v1_roster_proto_msgTypes[7]
+	mi := &file_meridian_v1_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +495,7 @@ func (x *Site_Replica) String() string {
 func (*Site_Replica) ProtoMessage() {}
 
 func (x *Site_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_roster_proto_msgTypes[7]
+	mi := &file_meridian_v1_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +557,7 @@ type Site_Link struct {
 
 func (x *Site_Link) Reset() {
 	*x = Site_Link{}
-	mi := &file_meridian_v1_roster_proto_msgTypes[8]
+	mi := &file_meridian_v1_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +569,7 @@ func (x *Site_Link) String() string {
 func (*Site_Link) ProtoMessage() {}
 
 func (x *Site_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_roster_proto_msgTypes[8]
+	mi := &file_meridian_v1_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +651,7 @@ type Roster_Member struct {
 
 func (x *Roster_Member) Reset() {
 	*x = Roster_Member{}
-	mi := &file_meridian_v1_roster_proto_msgTypes[9]
+	mi := &file_meridian_v1_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +663,7 @@ func (x *Roster_Member) String() string {
 func (*Roster_Member) ProtoMessage() {}
 
 func (x *Roster_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_roster_proto_msgTypes[9]
+	mi := &file_meridian_v1_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +743,9 @@ const file_meridian_v1_roster_proto_rawDesc = "" +
 	"\x14RetireOutpostRequest\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18\x01 \x01(\tR\tforwardTo\x12\x1a\n" +
-	"\bwithdraw\x18\x02 \x01(\tR\bwithdrawB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\bwithdraw\x18\x02 \x01(\tR\bwithdraw\"0\n" +
+	"\x14ExcuseOutpostRequest\x12\x18\n" +
+	"\aoutpost\x18\x01 \x01(\tR\aoutpostB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_roster_proto_rawDescOnce sync.Once
@@ -712,7 +759,7 @@ func file_meridian_v1_roster_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_roster_proto_rawDescData
 }
 
-var file_meridian_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_meridian_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meridian_v1_roster_proto_goTypes = []any{
 	(*Site)(nil),                 // 0: meridian.v1.Site
 	(*Membership)(nil),           // 1: meridian.v1.Membership
@@ -721,19 +768,20 @@ var file_meridian_v1_roster_proto_goTypes = []any{
 	(*AddOutpostRequest)(nil),    // 4: meridian.v1.AddOutpostRequest
 	(*MoveOutpostRequest)(nil),   // 5: meridian.v1.MoveOutpostRequest
 	(*RetireOutpostRequest)(nil), // 6: meridian.v1.RetireOutpostRequest
-	(*Site_Replica)(nil),         // 7: meridian.v1.Site.Replica
-	(*Site_Link)(nil),            // 8: meridian.v1.Site.Link
-	(*Roster_Member)(nil),        // 9: meridian.v1.Roster.Member
-	(*durationpb.Duration)(nil),  // 10: google.protobuf.Duration
+	(*ExcuseOutpostRequest)(nil), // 7: meridian.v1.ExcuseOutpostRequest
+	(*Site_Replica)(nil),         // 8: meridian.v1.Site.Replica
+	(*Site_Link)(nil),            // 9: meridian.v1.Site.Link
+	(*Roster_Member)(nil),        // 10: meridian.v1.Roster.Member
+	(*durationpb.Duration)(nil),  // 11: google.protobuf.Duration
 }
 var file_meridian_v1_roster_proto_depIdxs = []int32{
-	7,  // 0: meridian.v1.Site.replicas:type_name -> meridian.v1.Site.Replica
-	8,  // 1: meridian.v1.Site.links:type_name -> meridian.v1.Site.Link
-	9,  // 2: meridian.v1.Roster.members:type_name -> meridian.v1.Roster.Member
+	8,  // 0: meridian.v1.Site.replicas:type_name -> meridian.v1.Site.Replica
+	9,  // 1: meridian.v1.Site.links:type_name -> meridian.v1.Site.Link
+	10, // 2: meridian.v1.Roster.members:type_name -> meridian.v1.Roster.Member
 	0,  // 3: meridian.v1.AddOutpostRequest.site:type_name -> meridian.v1.Site
 	0,  // 4: meridian.v1.MoveOutpostRequest.site:type_name -> meridian.v1.Site
-	10, // 5: meridian.v1.Site.Link.delay:type_name -> google.protobuf.Duration
-	10, // 6: meridian.v1.Site.Link.jitter:type_name -> google.protobuf.Duration
+	11, // 5: meridian.v1.Site.Link.delay:type_name -> google.protobuf.Duration
+	11, // 6: meridian.v1.Site.Link.jitter:type_name -> google.protobuf.Duration
 	0,  // 7: meridian.v1.Roster.Member.site:type_name -> meridian.v1.Site
 	1,  // 8: meridian.v1.Roster.Member.membership:type_name -> meridian.v1.Membership
 	9,  // [9:9] is the sub-list for method output_type
@@ -754,7 +802,7 @@ func file_meridian_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_roster_proto_rawDesc), len(file_meridian_v1_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

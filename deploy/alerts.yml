@@ -134,6 +134,12 @@ groups:
         annotations:
           summary: "A replica of {{ $labels.outpost }} has set aside data that may have payments which the others lack"
 
+      - alert: MeridianEntriesGivenUp
+        expr: max by (outpost) (meridian_alarm{kind="given_up"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "A replica of {{ $labels.outpost }} lists acknowledged payments that another outpost's restore has dropped"
+
       - alert: MeridianVault
         expr: max by (outpost) (meridian_alarm{kind="vault"}) == 1
         for: 1m

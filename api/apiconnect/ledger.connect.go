@@ -130,6 +130,8 @@ const (
 	LedgerMoveOutpostProcedure = "/meridian.v1.Ledger/MoveOutpost"
 	// LedgerRetireOutpostProcedure is the procedure name of the Ledger's RetireOutpost RPC.
 	LedgerRetireOutpostProcedure = "/meridian.v1.Ledger/RetireOutpost"
+	// LedgerExcuseOutpostProcedure is the procedure name of the Ledger's ExcuseOutpost RPC.
+	LedgerExcuseOutpostProcedure = "/meridian.v1.Ledger/ExcuseOutpost"
 	// LedgerRotateKeysProcedure is the procedure name of the Ledger's RotateKeys RPC.
 	LedgerRotateKeysProcedure = "/meridian.v1.Ledger/RotateKeys"
 	// LedgerSetReplicasProcedure is the procedure name of the Ledger's SetReplicas RPC.
@@ -529,6 +531,13 @@ var (
 			Procedure:  LedgerRetireOutpostProcedure,
 		}
 	})
+	ledgerExcuseOutpostSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ExcuseOutpost"),
+			Procedure:  LedgerExcuseOutpostProcedure,
+		}
+	})
 	ledgerRotateKeysSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -674,6 +683,8 @@ type LedgerClient interface {
 	MoveOutpost(context.Context, *api.MoveOutpostRequest) (*api.Roster, error)
 	// RetireOutpost has an outpost leave for good. A repeat changes nothing.
 	RetireOutpost(context.Context, *api.RetireOutpostRequest) (*api.Roster, error)
+	// ExcuseOutpost has this outpost's restore go on without a joining or retiring outpost that doesn't answer. A repeat changes nothing.
+	ExcuseOutpost(context.Context, *api.ExcuseOutpostRequest) (*api.Roster, error)
 	// RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing.
 	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
 	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
@@ -844,6 +855,8 @@ type LedgerHandler interface {
 	MoveOutpost(context.Context, *api.MoveOutpostRequest) (*api.Roster, error)
 	// RetireOutpost has an outpost leave for good. A repeat changes nothing.
 	RetireOutpost(context.Context, *api.RetireOutpostRequest) (*api.Roster, error)
+	// ExcuseOutpost has this outpost's restore go on without a joining or retiring outpost that doesn't answer. A repeat changes nothing.
+	ExcuseOutpost(context.Context, *api.ExcuseOutpostRequest) (*api.Roster, error)
 	// RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing.
 	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
 	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
@@ -912,6 +925,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerAddOutpostSpec(), Handler: adapter.addOutpost},
 		connect.Method{Spec: ledgerMoveOutpostSpec(), Handler: adapter.moveOutpost},
 		connect.Method{Spec: ledgerRetireOutpostSpec(), Handler: adapter.retireOutpost},
+		connect.Method{Spec: ledgerExcuseOutpostSpec(), Handler: adapter.excuseOutpost},
 		connect.Method{Spec: ledgerRotateKeysSpec(), Handler: adapter.rotateKeys},
 		connect.Method{Spec: ledgerSetReplicasSpec(), Handler: adapter.setReplicas},
 		connect.Method{Spec: ledgerGetStatusSpec(), Handler: adapter.getStatus},
@@ -1162,6 +1176,10 @@ func (UnimplementedLedgerHandler) MoveOutpost(context.Context, *api.MoveOutpostR
 
 func (UnimplementedLedgerHandler) RetireOutpost(context.Context, *api.RetireOutpostRequest) (*api.Roster, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.RetireOutpost is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ExcuseOutpost(context.Context, *api.ExcuseOutpostRequest) (*api.Roster, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ExcuseOutpost is not implemented")
 }
 
 func (UnimplementedLedgerHandler) RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error) {
@@ -1603,6 +1621,14 @@ func (c *ledgerClient) MoveOutpost(ctx context.Context, req *api.MoveOutpostRequ
 func (c *ledgerClient) RetireOutpost(ctx context.Context, req *api.RetireOutpostRequest) (*api.Roster, error) {
 	var res api.Roster
 	if err := c.client.CallUnary(ctx, ledgerRetireOutpostSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ExcuseOutpost(ctx context.Context, req *api.ExcuseOutpostRequest) (*api.Roster, error) {
+	var res api.Roster
+	if err := c.client.CallUnary(ctx, ledgerExcuseOutpostSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2264,6 +2290,18 @@ func (h ledgerHandler) retireOutpost(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	res, err := h.svc.RetireOutpost(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) excuseOutpost(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ExcuseOutpostRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ExcuseOutpost(ctx, &req)
 	if err != nil {
 		return err
 	}

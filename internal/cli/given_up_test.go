@@ -44,6 +44,7 @@ func TestPaymentsThatAPeerHeldBehindAGapComeOutAsASheet(t *testing.T) {
 		sheets, _ = filepath.Glob(o.path(".meridian/earth-*/given-up-mars-*.csv"))
 		return len(sheets) == 3
 	})
+	o.awaitOutput("status", 0, "ALARM at earth: given_up")
 	text, err := os.ReadFile(sheets[0])
 	o.check(err)
 	o.run("pay --run again --file "+sheets[0], 1, `the column "status"`)
@@ -52,4 +53,8 @@ func TestPaymentsThatAPeerHeldBehindAGapComeOutAsASheet(t *testing.T) {
 	o.write("approved.csv", fmt.Sprintf("%s\n%sapproved\n", heading, rent))
 	o.run("pay --run again --file approved.csv --json --timeout 2m", 0, `"new":1,`)
 	o.run("statement mars:1 --json", 0, `"memo":"=Rent`)
+	for _, path := range sheets {
+		o.check(os.Remove(path))
+	}
+	labtest.Await(t, "the alarm to end", func() bool { return !strings.Contains(string(o.run("status", 0, "")), "given_up") })
 }

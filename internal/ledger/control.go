@@ -186,5 +186,8 @@ func (l *Ledger) logControl(c *command, refusal error) {
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 	body, err := json.Marshal(c)
+	if format < Format7 && c.Roster != nil && c.Roster.Excuse != nil {
+		return nil, ErrOldFormat
+	}
 	return append(formats.Header(format, formats.ControlCommand, reading, len(body)), body...), err
 }

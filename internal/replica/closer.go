@@ -185,7 +185,7 @@ func (c *closer) move() {
 	leader := closing.Leader{
 		Home: c.home, Closings: s.Closings, Rank: s.Rank, Peers: peers,
 		Streams: s.View, Unchecked: s.Unchecked, HeldAtPromise: s.HeldAtPromise, Refuted: s.Refuted, Random: c.random, Wall: c.wall(),
-		Room: s.Room, Rehearse: l.Rehearse, TailAfter: l.TailAfter, AwaitsRuling: s.AwaitsRuling,
+		Room: s.Room, Rehearse: l.Rehearse, TailAfter: l.TailAfter, AwaitsRuling: s.AwaitsRuling, Excused: s.Excused | s.Roster.Retired(),
 	}
 	for stream := range entry.Outpost(len(peers)) {
 		leader.Starts = append(leader.Starts, s.Roster.Start(stream))
@@ -241,6 +241,7 @@ var awaited = map[closing.Reason]string{
 	closing.Unanswered:   "step 1 of 3, waiting for an answer from %s",
 	closing.Checking:     "step 2 of 3, waiting for %s to compare its backup with the other copies; see its alarm",
 	closing.Gathering:    "step 2 of 3, gathering the entries of %s",
+	closing.Unasked:      "step 2 of 3, waiting for any entries that only %s holds, which is joining or retiring",
 	closing.Unaccepted:   "step 3 of 3, waiting for %s to accept where the lost entries begin",
 	closing.Diverged:     "stopped, since the copy here has been through other restores than the one at %s" + chooseASide,
 	closing.Contradicted: "stopped, since the copy here and the one at %s hold different entries of %s's stream" + chooseASide,
@@ -295,7 +296,13 @@ func (c *closer) wayOut(s *ledger.Summary) (advice string) {
 	c.mu.Lock()
 	wait := c.wait
 	c.mu.Unlock()
-	if wait.Reason != closing.Unheard || !c.state.leading.Load() {
+	switch {
+	case !c.state.leading.Load():
+		return ""
+	case wait.Reason == closing.Unasked:
+		return fmt.Sprintf("; start %s, or wait for its links; if it will never answer, give up those entries with `meridian outpost excuse %[1]s --at %s`",
+			c.Network().Name(wait.Outposts[0]), c.Network().Name(c.home))
+	case wait.Reason != closing.Unheard:
 		return ""
 	}
 	sponsor, _ := s.Roster.Sponsor()

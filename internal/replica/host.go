@@ -84,6 +84,7 @@ func (h *host) Describe(s *status.Member) {
 		s.StartTrouble = (*err).Error()
 	}
 	s.ReceiverSilent, s.CPU = h.socket.ReceiverSilent(), h.cpu.read()
+	s.GivenUp = folder.FirstGivenUpSheet(h.folder.Dir)
 	if self, err := procfs.Self(); err == nil { // on Linux only
 		if memory, err := self.Statm(); err == nil {
 			s.RSSBytes = int64(memory.Resident) * int64(os.Getpagesize())

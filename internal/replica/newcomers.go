@@ -10,18 +10,18 @@ import (
 	"meridian.example/meridian/internal/ledger/roster"
 )
 
-// newcomers remembers, outside the replica's data, which outposts have joined (R22). An outpost that is restored
-// from before a join would otherwise go on without the newcomer, unless an older outpost survived to tell it.
+// newcomers remembers, outside the replica's data, which outposts have been added (R22). An outpost that is restored
+// from before that would otherwise go on without the newcomer, unless an older outpost survived to tell it.
 // It remembers moves too, since a restored outpost would otherwise call a destroyed site for ever.
 type newcomers struct {
 	save func([]roster.Site) error
 	log  *slog.Logger
-	// saved has a site for each slot after the founders', up to the last that has joined, and then those of the founders that have moved.
+	// saved has a site for each slot after the founders', and then those of the founders that have moved.
 	// It belongs to the apply loop.
 	saved []roster.Site
 }
 
-// follow must see a roster before the links do, since a newcomer serves once its join has been reported.
+// follow must see a roster before the links do, since a newcomer copies entries as soon as it has a link.
 // It carries on if the folder can't be written, as the outpost's other replicas and its vault remember too.
 func (n *newcomers) follow(s *ledger.Summary) {
 	r := &s.Roster
@@ -29,11 +29,8 @@ func (n *newcomers) follow(s *ledger.Summary) {
 		return
 	}
 	joined, moved := splitSaved(n.saved)
-	first, end, changed := r.Founders(), len(r.Members), false
-	for r.Vacant.Has(entry.Outpost(end - 1)) {
-		end--
-	}
-	for i := range end - first {
+	first, changed := r.Founders(), false
+	for i := range len(r.Members) - first {
 		switch site := r.Site(entry.Outpost(first + i)); {
 		case i == len(joined):
 			joined, changed = append(joined, site), true
@@ -43,8 +40,7 @@ func (n *newcomers) follow(s *ledger.Summary) {
 	}
 	for _, site := range r.Sites {
 		asNew := func(old roster.Site) bool { return old.Slot == site.Slot && old.Edition >= site.Edition }
-		// The fifth release takes every saved site for a newcomer's.
-		if s.Format >= ledger.Format6 && int(site.Slot) < first && site.Edition != network.Retired && !slices.ContainsFunc(moved, asNew) {
+		if int(site.Slot) < first && site.Edition != network.Retired && !slices.ContainsFunc(moved, asNew) {
 			moved, changed = append(slices.DeleteFunc(moved, func(old roster.Site) bool { return old.Slot == site.Slot }), site), true
 		}
 	}

@@ -23,15 +23,12 @@ func TestAFolderRemembersTheMovesThatABackupLacks(t *testing.T) {
 		moves[i].Edition, moves[i].Receiver = 5, "elsewhere"
 		now.Adopt(moves[i])
 	}
-	startAndFollow := func(r roster.Roster, format ledger.Format) {
+	startAndFollow := func(r roster.Roster) {
 		n := &newcomers{saved: c.Newcomers, save: func(sites []roster.Site) error { c.Newcomers = sites; return nil }}
-		n.follow(&ledger.Summary{Roster: r, Format: format})
+		n.follow(&ledger.Summary{Roster: r})
 	}
-	if startAndFollow(now, ledger.Format5); !reflect.DeepEqual(c.Newcomers, moves[:1]) {
-		t.Errorf("the fifth release would misread %+v", c.Newcomers)
-	}
-	startAndFollow(now, ledger.Format6)
-	startAndFollow(backup, ledger.Format6)
+	startAndFollow(now)
+	startAndFollow(backup)
 	if got := forgotten(c.recalled(), &backup); !reflect.DeepEqual(got, moves) {
 		t.Errorf("the restored outpost adopts %+v, want %+v", got, moves)
 	}

@@ -86,12 +86,32 @@ func (g *registrar) hear(heard link.PeerStatus) {
 	if err != nil || mayBeLost(own, heard.From, &peer) || json.Unmarshal(news.Sites, &sites) != nil {
 		return
 	}
-	if own.Recovering { // a leaver that still answers may have the last copy of any stream, so its link stays open
+	if own.Answer.Frozen() || g.hasLastCopy(&peer, own) { // a restore asks only the outposts that still have links
 		sites = slices.DeleteFunc(sites, func(s roster.Site) bool { return s.Slot == heard.From && s.Edition == network.Retired })
 	}
 	if slices.ContainsFunc(sites, func(s roster.Site) bool { return own.Roster.Lacks(&s) }) {
 		g.propose(&roster.Command{Adopt: sites})
 	}
+}
+
+// hasLastCopy reports whether a peer holds entries that this outpost lacks, and whose home is silent and may be destroyed.
+func (g *registrar) hasLastCopy(peer *status.Peer, own *ledger.Summary) bool {
+	quiet := g.quiet()
+	for s := range entry.Outpost(min(len(peer.Held), len(own.Usable))) {
+		if s != g.home && peer.Held[s] > own.View.Count(s) && quiet[s] > outlook.HeardWithin {
+			return true
+		}
+	}
+	return false
+}
+
+// quiet gives, by slot, how long ago each outpost's last report came.
+func (g *registrar) quiet() []time.Duration {
+	quiet := slices.Repeat([]time.Duration{network.Unreachable}, entry.MaxOutposts)
+	for _, heard := range g.reports() {
+		quiet[heard.Peer.From] = heard.Quiet
+	}
+	return quiet
 }
 
 // mayBeLost reports whether a status may come from a life that has ended. A sponsor's next life would know nothing of a slot that it gave out.
@@ -134,17 +154,17 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 
 // nextForOthers lets a newcomer in, or closes the links of an outpost that has left.
 func (g *registrar) nextForOthers(p *outlook.RosterProgress) *roster.Command {
-	r := &p.Roster
-	quiet := slices.Repeat([]time.Duration{network.Unreachable}, entry.MaxOutposts)
+	r, quiet := &p.Roster, g.quiet()
 	var frozen entry.Outposts
 	for _, heard := range g.reports() {
-		quiet[heard.Peer.From] = heard.Quiet
 		if peer, err := g.readStatus(heard.Peer.Data, len(p.Statuses)); err == nil && staysFrozen(p.Closings, heard.Peer.From, &peer.Answer) {
 			frozen |= 1 << heard.Peer.From
 		}
 	}
+	// A leaver's silence counts only up to the frontier. While a destroyed outpost holds that still, the leaver may have the last copy of its entries.
+	lag := max(p.Reading.Sub(entry.Time(p.Frontier)), 0)
 	for o := range (r.Left &^ r.Retired()).All() {
-		if (o == g.home || quiet[o] > leaverSilence || frozen.Has(o)) && p.Unfinished(o) == 0 {
+		if (o == g.home || quiet[o]-lag > leaverSilence || frozen.Has(o)) && p.Unfinished(o) == 0 {
 			site := r.Site(o)
 			site.Edition = network.Retired
 			return &roster.Command{Adopt: []roster.Site{site}}

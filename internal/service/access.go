@@ -116,6 +116,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerGetRosterProcedure:         operator,
 	apiconnect.LedgerAddOutpostProcedure:        operator,
 	apiconnect.LedgerMoveOutpostProcedure:       operator,
+	apiconnect.LedgerExcuseOutpostProcedure:     operator,
 	apiconnect.LedgerRetireOutpostProcedure:     operator,
 	apiconnect.LedgerRotateKeysProcedure:        operator,
 	apiconnect.LedgerSetReplicasProcedure:       operator,

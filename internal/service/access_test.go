@@ -151,6 +151,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"GetRoster":         {operators, `{}`},
 		"AddOutpost":        {operators, `{}`},
 		"MoveOutpost":       {operators, `{}`},
+		"ExcuseOutpost":     {operators, `{}`},
 		"RetireOutpost":     {operators, `{}`},
 		"SetReplicas":       {operators, `{}`},
 		"Vouch":             {operators, `{}`},
@@ -158,7 +159,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"Locate":            {everyone, `{}`},
 	}
 	// These are sent empty, since they would change the network under the other calls.
-	onceAllowed := map[protoreflect.Name]string{"AddOutpost": api.ReasonMalformed, "MoveOutpost": api.ReasonMalformed, "RetireOutpost": api.ReasonMalformed}
+	onceAllowed := map[protoreflect.Name]string{"AddOutpost": api.ReasonMalformed, "MoveOutpost": api.ReasonMalformed, "RetireOutpost": api.ReasonMalformed, "ExcuseOutpost": api.ReasonMalformed}
 	// A read makes sure that the replica has applied the revocation.
 	rig.Must(n.Client(0, 1, client.Config{Pinned: true}).GetHash(rig.Context(t), &api.GetHashRequest{}))(t)
 	c := grpcClient(t, n.Address(0, 1))

@@ -60,6 +60,17 @@ func (s *service) RetireOutpost(ctx context.Context, in *api.RetireOutpostReques
 	return s.changeRoster(ctx, apiconnect.LedgerRetireOutpostProcedure, in, command)
 }
 
+func (s *service) ExcuseOutpost(ctx context.Context, in *api.ExcuseOutpostRequest) (*api.Roster, error) {
+	if _, err := s.node.Inspect(ctx); err != nil {
+		return nil, err
+	}
+	bystander, err := s.net().Outpost(in.Outpost)
+	if err != nil {
+		return nil, malformed("%v", err)
+	}
+	return s.changeRoster(ctx, apiconnect.LedgerExcuseOutpostProcedure, in, roster.Command{Excuse: &bystander})
+}
+
 // readSite refuses a site with which the network would be unsound.
 func (s *service) readSite(ctx context.Context, in *api.Site) (*roster.Site, error) {
 	if in.GetEdition() != 0 || len(in.GetReplicas()) == 0 || (in.Incarnation == 0) != (in.Card == "") {

@@ -1,6 +1,6 @@
-# A restore drops what only a joining outpost holds
+# A restore dropped what only a joining outpost holds
 
-**Found by** a tester, which is a model, on real processes at b76f38c9. The fifth release has it too. It is open, and is the newcomer's twin of [seed 27010910](seed-27010910.md).
+**Found by** a tester, which is a model, on real processes at b76f38c9. The fifth release has it too. It is [fixed](../bystanders.md), and is the newcomer's twin of [seed 27010910](seed-27010910.md).
 
 **How it showed.** Mars could not send to Earth. Vesta was added beside Mars, and copied three payments that Mars had acknowledged. Mars lost its disks and its vault, and was restored from an older backup. The restore ended without Vesta, and the three ids answered `lost`. Vesta was either dark, or lit but much farther away than Earth. If it had joined first, all were kept.
 
@@ -16,4 +16,6 @@ The change was not kept. It broke two of the five other tests of joins that were
 
 This does not show that no fix exists. The attempt was not run with the newcomer lit again, against the random simulations, or on real processes.
 
-**Test.** `sim.TestKnownIssueARestoreDropsWhatOnlyAJoiningOutpostHolds` keeps the newcomer dark through the restore, so it doesn't depend on timing.
+**Fix.** The newcomer stays out of the quorum, and [the closer asks it all the same](../bystanders.md), until it answers or an operator excuses it. A `given-up` sheet now raises an alarm.
+
+**Test.** `sim.TestARestoreKeepsWhatOnlyABystanderHolds` keeps the newcomer dark until the restore waits for it, so it doesn't depend on timing.

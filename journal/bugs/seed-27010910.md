@@ -1,6 +1,6 @@
-# A restore drops what only a retiring outpost holds
+# A restore dropped what only a retiring outpost holds
 
-**Found by** `scripts/fresh-seeds.sh 27010900` at 97f4dd51. Of its over 2,000 runs only seed 27010910 of `TestRandomJoinsAndLeavesWithRestores` failed. It is open, and was not shown on real processes.
+**Found by** `scripts/fresh-seeds.sh 27010900` at 97f4dd51. Of its over 2,000 runs only seed 27010910 of `TestRandomJoinsAndLeavesWithRestores` failed. It was not shown on real processes, and is [fixed](../bystanders.md).
 
 **What fails.** Every outpost is lost at once, with no vaults. Earth-2 has no backup either. Earth-1's last disk holds 811 of its entries, and that of an outpost which is about to retire holds 817. The closing cuts the stream at 811. The leaver, which was restored too, then logs that it drops the other six.
 
@@ -21,6 +21,8 @@ Both attempts were run against scripted restores in which the leaver is lit, dar
 
 The second is the way to a fix, but it changes who is in the closing's quorum, and the failures above were not traced. It also makes a restore from a slightly older copy wait for a leaver that has been switched off since, until an operator brings that back.
 
-**Test.** `sim.TestKnownIssueARestoreDropsWhatOnlyARetiredOutpostHolds` keeps the leaver dark through the restore, so it doesn't depend on timing. The seed still fails:
+**Fix.** The leaver stays out of the quorum, and [the closer asks it all the same](../bystanders.md). The first attempt was nearer than it looked: a restored leaver never checked its backup, and so sent none of it.
+
+**Test.** `sim.TestARestoreKeepsWhatOnlyABystanderHolds` keeps the leaver dark until the restore waits for it, so it doesn't depend on timing. The seed was run so:
 
     go test -tags long ./internal/lab/sim -run TestRandomJoinsAndLeavesWithRestores -first-seed 27010910 -seeds 1

@@ -14,6 +14,7 @@ const ALARMS = {
   diverged: "Its replicas disagree, so it takes no payments.",
   upgrade_needed: "It has been sent data that only a newer release can read.",
   covered: "It has covered credits that were lost in a restore, and that debt is not settled.",
+  given_up: "It has a list of payments that another outpost lost in a disaster, which an operator must go through.",
   set_aside: "One of its machines has kept old data, which may have payments that the others lack.",
   unforwarded: "It holds money in a closed account that it can't forward.",
   unclaimed: "It holds money in an account whose opening was lost in a restore.",

@@ -47,6 +47,8 @@ type lossStorm struct {
 	scanned map[*check.Life]scan
 	// recorded is datagrams to replay.
 	recorded map[network.LinkID][][]byte
+	// retired has the outposts whose links another has closed.
+	retired entry.Outposts
 }
 
 // site is what the run knows of one outpost.
@@ -80,6 +82,8 @@ type lostOutpost struct {
 	ended time.Duration
 	// with has the outposts that were lost before this one was restored, and so take part in its closing with a later life.
 	with []*lostOutpost
+	// bystanders lasts until the outpost serves again.
+	bystanders []bystanderCopy
 }
 
 type backup struct {
@@ -226,6 +230,7 @@ func (s *lossStorm) observe() {
 		if site.known == nil || now.Index > site.known.Index {
 			site.known = now
 		}
+		s.retired |= now.Roster.Retired() &^ (1 << m.Home)
 		for stream := range entry.Outpost(now.View.Streams()) {
 			s.users.lives[m].Holds(stream, now.View.Count(stream))
 		}
@@ -269,6 +274,7 @@ func (s *lossStorm) serves(m *Machine, closings closing.Closings) {
 	site, branch := s.sites[m.Home], branchOf(closings)
 	if !site.open {
 		site.began = s.Sim.Now()
+		s.countBystanders(m.Home)
 	}
 	site.closings, site.open = closings, true
 	for i, c := range slices.Backward(closings) {
@@ -279,9 +285,32 @@ func (s *lossStorm) serves(m *Machine, closings closing.Closings) {
 	}
 }
 
-// leftOut reports whether a closing may go on without the outpost, which then keeps nothing safe (R22).
+// leftOut reports whether a closing may give the outpost no vote (R22).
 func (site *site) leftOut(home entry.Outpost) bool {
 	return site.known != nil && (site.known.Roster.Left | site.known.Roster.Vacant).Has(home)
+}
+
+// bystanderCopy is what an outpost that is left out held of a lost stream.
+type bystanderCopy struct {
+	at     entry.Outpost
+	holder *check.Life
+	held   []entry.Range
+}
+
+// hasSlotEverywhere reports whether every founder has heard of an outpost, so that no restore can overlook it.
+func (s *lossStorm) hasSlotEverywhere(o entry.Outpost) bool {
+	return !slices.ContainsFunc(s.sites[:s.Net.Founders()], func(site *site) bool { return site.known == nil || len(site.known.Usable) <= int(o) })
+}
+
+// countBystanders follows the end of an outpost's restore, which must have kept what every bystander held, unless that one has retired.
+func (s *lossStorm) countBystanders(home entry.Outpost) {
+	for _, lost := range s.lostOutposts {
+		for ; lost.home == home && len(lost.bystanders) > 0; lost.bystanders = lost.bystanders[1:] {
+			if c := lost.bystanders[0]; !s.retired.Has(c.at) {
+				lost.life.HeldBy(c.holder, c.held...)
+			}
+		}
+	}
 }
 
 // shared is how much of a lost outpost's stream another state holds under the same ids.
@@ -407,6 +436,8 @@ func (s *lossStorm) lose(m *Machine) {
 		if other != site && !other.leftOut(entry.Outpost(peer)) {
 			copies = append(copies, check.Copy{Holder: s.users.evidence.Life(entry.Outpost(peer)), Count: site.shared(home, other.known)})
 			lost.life.HeldBy(s.users.evidence.Life(entry.Outpost(peer)), site.heldIn(home, other.known)...)
+		} else if at := entry.Outpost(peer); other != site && s.hasSlotEverywhere(at) {
+			lost.bystanders = append(lost.bystanders, bystanderCopy{at, s.users.evidence.Life(at), site.heldIn(home, other.known)})
 		}
 		if other.lost != nil {
 			lost.with, other.lost.with = append(lost.with, other.lost), append(other.lost.with, lost)

@@ -150,6 +150,7 @@ func TestALaterCopyBringsBackNoEntryOfALostJoin(t *testing.T) {
 	w.trade()
 	w.forgetTheJoin()
 	w.comeBack(Far, w.after[Far])
+	w.excuse(Third, Far)
 	w.requireOneHistory(Near, Far)
 }
 
@@ -163,6 +164,7 @@ func TestATailPaysAnOutpostWhoseJoinIsLost(t *testing.T) {
 	disk := w.salvageLastDisk(last)
 	w.forgetTheJoin()
 	w.comeBack(Far, disk)
+	w.excuse(Third, Far)
 	w.awaitServing(Far)
 	w.comeBack(Third, nil)
 	w.requireOneHistory(Near, Far, Third)

@@ -151,11 +151,16 @@ func TestOnlyTheSponsorGivesOutASlot(t *testing.T) {
 	w.Require(len(r.Members) == 4 && r.Site(newcomer).Edition == first.Edition, "the roster has become %+v", r)
 }
 
-func TestANewcomerThatNeverStartsHoldsNobodyUp(t *testing.T) {
+func TestANewcomerThatNeverStartsHoldsUpOnlyARestore(t *testing.T) {
 	w := ringWorld(t, 3, 1)
 	w.Must(w.seat(Near, newcomer))
 	w.awaitRosterAt(Far, "the slot to be known", func(r *roster.Roster) bool { return r.Vacant.Has(newcomer) })
-	w.restoreFromPeers(Far)
+	w.requireFinality(Far)
+	w.destroy(Far)
+	w.beginRestore(Far, nil, ledger.Restore{})
+	w.excuse(newcomer, Far)
+	w.awaitServing(Far)
+	w.Checker.Closings = w.summaryAt(Far).Closings
 	w.requireFinality(Far)
 	coverage, err := w.inspect(w.Outposts[Far][0]).Coverage(w.missionTime().Add(-2 * lightTime))
 	w.Require(err == nil && coverage.Awaited == nil, "a past period awaits %v, with %v", coverage.Awaited, err)

@@ -7,6 +7,7 @@
 // the closer, opens a Ballot. Every outpost promises it, stops making entries final, and answers
 // with what it holds. The closer gathers the lost streams, and proposes a Cut for each. An outpost
 // accepts once it holds the entries that are kept. When all have accepted, the closing is decided.
+// An outpost that is joining or leaving has no vote, but is asked for its entries too (bystanders.go).
 // model/ has the same protocol for Spin.
 //
 // A life is one run of an outpost from a restore on, and becomes an incarnation when a closing

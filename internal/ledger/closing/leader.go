@@ -60,6 +60,8 @@ type Leader struct {
 	TailAfter func(*Closing) ([]entry.Entry, error)
 	// Starts is by stream, or nil: the first watermark of an outpost that has joined.
 	Starts []entry.Stamp
+	// Excused has the outposts that need not be asked for entries: those that have retired, and those that an operator has given up.
+	Excused entry.Outposts
 
 	// absent has the outposts that the move which is being chosen leaves out.
 	absent entry.Outposts
@@ -76,6 +78,7 @@ const (
 	Unanswered                   // they have not promised the ballot
 	Checking                     // they are comparing their backups with the other copies
 	Gathering                    // entries of their streams are on their way here
+	Unasked                      // they are bystanders, and may hold entries that are not here yet
 	Unaccepted                   // they have not accepted the proposal
 
 	// Only an operator can end these.
@@ -139,9 +142,6 @@ func (l *Leader) next() (*Move, Wait, error) {
 	}
 	call := l.highestCall()
 	highest, named := call.Ballot, call.Lives[l.Home]
-	if l.gone().Has(l.Home) && (highest == Ballot{} || highest.Absent.Has(l.Home)) {
-		return nil, Wait{}, nil
-	}
 	if named != 0 && !self.Recovering {
 		return &Move{Superseded: true}, Wait{}, nil
 	}
@@ -151,6 +151,10 @@ func (l *Leader) next() (*Move, Wait, error) {
 	}
 	if move, err := l.checkBackup(); move != nil || err != nil {
 		return move, Wait{}, err
+	}
+	// A restored leaver needs no new life. It has come this far so that it is heard as a bystander, and sends its copies.
+	if l.gone().Has(l.Home) && (highest == Ballot{} || highest.Absent.Has(l.Home)) {
+		return nil, Wait{}, nil
 	}
 	// An outpost that has gone may have no links left, so a ballot that waits for it may never end.
 	if gone := l.gone(); self.Recovering && (named != self.Life || !gone.Has(l.Home) && gone&^highest.Absent != 0) {
@@ -254,11 +258,13 @@ func (l *Leader) highestRank() (highest uint64) {
 }
 
 // rankAt is the highest rank under which p has heard of this outpost, or 0.
-func (l *Leader) rankAt(p *Peer) uint64 {
-	if p == nil || int(l.Home) >= len(p.Ranks) {
+func (l *Leader) rankAt(p *Peer) uint64 { return p.rankOf(l.Home) }
+
+func (p *Peer) rankOf(o entry.Outpost) uint64 {
+	if p == nil || int(o) >= len(p.Ranks) {
 		return 0
 	}
-	return p.Ranks[l.Home]
+	return p.Ranks[o]
 }
 
 // awaitUpgrades holds a ballot back until every outpost is known to run a release that understands

@@ -2,7 +2,6 @@ package closing
 
 import (
 	"math"
-	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -31,6 +30,9 @@ func (l *Leader) propose() (*Move, Wait, error) {
 		if l.unchecked(s) || l.Streams.Count(s) < l.seen(s) {
 			return nil, Wait{Reason: Gathering, Outposts: []entry.Outpost{s}}, nil
 		}
+	}
+	if wait := l.awaitBystanders(); wait.Reason != 0 {
+		return nil, wait, nil
 	}
 	if wait, err := l.awaitMissedJoins(); wait.Reason != 0 || err != nil {
 		return nil, wait, err
@@ -96,9 +98,7 @@ func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
 		return l.unchecked(s) || count < l.seen(s)
 	}
 	for _, p := range l.participants() {
-		if p.Holds != nil && slices.ContainsFunc(p.Holds[s], func(r entry.Range) bool {
-			return r.First <= count+1 && count < r.Last || home.Tail.Bridges(count, r.First)
-		}) {
+		if p.continues(s, count, home.Tail) {
 			return true
 		}
 	}

@@ -38,6 +38,8 @@ func (c *Clerk) Apply(command *roster.Command) error {
 	}
 	switch {
 	case command.Adopt != nil || command.Keep != nil:
+	case command.Excuse != nil:
+		return c.excuse(*command.Excuse)
 	case c.Streams.CommonFormat < formats.V5:
 		return errors.New("the roster can change only once every outpost runs this release, and this one has yet to hear that they all do")
 	case command.Move != nil: // a closing may be waiting for just this
@@ -99,6 +101,18 @@ func (c *Clerk) withdraw(newcomer entry.Outpost) error {
 	site := c.Roster.Site(newcomer)
 	site.Edition, site.Withdrawn = network.Retired, true
 	c.Roster.Adopt(site)
+	return nil
+}
+
+// excuse records an operator's word that the restore is not to wait for a bystander.
+func (c *Clerk) excuse(bystander entry.Outpost) error {
+	switch r := c.Roster; {
+	case !c.Recovery.Recovering():
+		return errors.New("no restore of this outpost is waiting")
+	case bystander == c.Home || !(r.Vacant | r.Left).Has(bystander):
+		return errors.New("only an outpost that has yet to join, or has written its last entry, can be excused; a restore waits for every other")
+	}
+	c.Recovery.Excused |= 1 << bystander
 	return nil
 }
 

@@ -74,6 +74,8 @@ type Summary struct {
 	// HeldAtPromise and AwaitsRuling are as in closing.Leader.
 	HeldAtPromise []entry.Number
 	AwaitsRuling  bool
+	// Excused has the bystanders that an operator has told this outpost's restore to go on without.
+	Excused entry.Outposts
 	// Refuted has a bit for each stream whose latest piece contradicted the entries that are held.
 	Refuted uint64
 	// V1Restores is by stream, or nil. Restorations are this outpost's own, oldest first.

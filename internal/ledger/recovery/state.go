@@ -48,6 +48,8 @@ type LifeState struct {
 	Rank uint64 `json:",omitempty"`
 	// From is that of the Restore.
 	From *Standing `json:",omitempty"`
+	// Excused has the bystanders that an operator has told this restore to go on without, from Format7 on.
+	Excused entry.Outposts `json:",omitempty"`
 	// Pinned is the frontier at which finality stopped, while Closing is frozen.
 	Pinned entry.Stamp `json:",omitempty"`
 	// HeldAtPromise is the length of each stream at a recovering outpost's last promise, from Format4 on.

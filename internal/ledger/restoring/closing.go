@@ -134,7 +134,7 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		}
 	}
 	if s.Closing.Opens(c, rc.Home) {
-		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
+		s.Shown, s.Unchecked, s.Doubts, s.Excused = max(c.Shown, 1), nil, 0, 0
 		s.Summing = c.OnArrival&(1<<rc.Home) != 0
 		if rc.Format.Get() >= formats.V6 { // only a restore that waits is compared by it, and every step hashes it
 			s.From = nil

@@ -10,6 +10,8 @@ type Command struct {
 	Withdraw *entry.Outpost `json:",omitempty"`
 	Move     *Site          `json:",omitempty"`
 	Leave    entry.Account  `json:",omitempty"`
+	// Excuse, from format 7 on, has this outpost's restore go on without the entries at one that is joining or leaving.
+	Excuse *entry.Outpost `json:",omitempty"`
 
 	// The rest are the leader's verdicts on what it has heard (R13). Adopt has sites from other outposts.
 	Adopt []Site `json:",omitempty"`

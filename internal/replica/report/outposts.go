@@ -148,6 +148,10 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 			alarm(status.AlarmSetAside, "the outpost went on without the disk of replica %d, which may have had payments that the others lack; "+
 				"run `meridian backup compare %s` on its machine, and then remove that folder", replica.Slot+1, replica.SetAside)
 		}
+		if replica.GivenUp != "" {
+			alarm(status.AlarmGivenUp, "a restore dropped entries that had been acknowledged, and replica %d lists them in %s; "+
+				"pay again what their senders still want (docs/restore.md, \"Paying again what was given up\"), and then remove that file", replica.Slot+1, replica.GivenUp)
+		}
 		if replica.CertTrouble != "" {
 			alarm(status.AlarmCertificates, "replica %d has a certificate file that can't be used: %s", replica.Slot+1, replica.CertTrouble)
 		}

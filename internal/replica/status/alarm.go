@@ -26,10 +26,11 @@ const (
 	AlarmVault        AlarmKind = "vault"
 	AlarmUnforwarded  AlarmKind = "unforwarded"
 	AlarmSetAside     AlarmKind = "set_aside"
+	AlarmGivenUp      AlarmKind = "given_up"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

@@ -40,6 +40,8 @@ type Member struct {
 	StartTrouble string `json:",omitempty"`
 	// SetAside is the folder of any data that it has moved aside, since the others could not show that they have it all.
 	SetAside string `json:",omitempty"`
+	// GivenUp is the first of any sheets in its folder that list entries which another outpost's restore has dropped.
+	GivenUp string `json:",omitempty"`
 	// Unreached has a bit for each replica that this one hears, and whose API it can't connect to.
 	Unreached uint64 `json:",omitempty"`
 	// ReceiverSilent says that the outpost has a receiver, and that this replica doesn't hear it.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger/restoring"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet"
 )
 
@@ -27,6 +27,9 @@ type GivenUpSheets struct {
 	log     *slog.Logger
 	writing sync.RWMutex // each sheet that is under way has a read lock
 }
+
+// errNoRows means that only the outpost's own bookkeeping was dropped. A sheet would raise an alarm with nothing to do.
+var errNoRows = errors.New("no entry was a client's")
 
 // A sheet takes at most one part in diskShare of the disk's free space.
 const diskShare = 10
@@ -42,7 +45,7 @@ func (s *GivenUpSheets) Begin(g restoring.GivenUp) {
 	for i, name := range g.Names {
 		n.Outposts[i].Name = name
 	}
-	path := filepath.Join(s.dir, "given-up-"+n.FormatID(g.Closings.Name(g.Stream, g.Kept+1))+".csv")
+	path := folder.GivenUpSheet(s.dir, n.FormatID(g.Closings.Name(g.Stream, g.Kept+1)))
 	if !s.writing.TryRLock() { // the replica is stopping
 		return
 	}
@@ -51,7 +54,9 @@ func (s *GivenUpSheets) Begin(g restoring.GivenUp) {
 		if _, err := os.Stat(path); err == nil { // the log is being replayed
 			return
 		}
-		if leftOut, err := s.save(path, n, &g); err != nil {
+		if leftOut, err := s.save(path, n, &g); errors.Is(err, errNoRows) {
+			return
+		} else if err != nil {
 			s.log.Error("the entries that a restore has given up could not be written", "file", path, "err", err)
 		} else {
 			s.log.Warn("a restore has given up entries that this outpost held", "file", path, "left_out", leftOut)
@@ -108,7 +113,10 @@ func writeGivenUp(out io.Writer, n *network.Network, g *restoring.GivenUp, room 
 	if leftOut += unread; leftOut > 0 && failure == nil {
 		_, failure = fmt.Fprintf(out, ",,,,,,up to %d more entries could not be decoded or had no room\n", leftOut)
 	}
-	return leftOut, errors.Join(err, failure)
+	if err = errors.Join(err, failure); err == nil && line == nil && leftOut == 0 {
+		return 0, errNoRows
+	}
+	return leftOut, err
 }
 
 func givenUpStatus(e *entry.Entry, whyNotPlain string, remade bool) string {

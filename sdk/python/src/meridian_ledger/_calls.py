@@ -224,6 +224,10 @@ class Calls(ABC):
         """RetireOutpost has an outpost leave for good. A repeat changes nothing."""
         return self._call("RetireOutpost", "write", request, m.Roster)
 
+    def excuse_outpost(self, request: m.ExcuseOutpostRequest) -> m.Roster:
+        """ExcuseOutpost has this outpost's restore go on without a joining or retiring outpost that doesn't answer. A repeat changes nothing."""
+        return self._call("ExcuseOutpost", "write", request, m.Roster)
+
     def rotate_keys(self, request: m.RotateKeysRequest) -> m.Keys:
         """RotateKeys gives new keys to the replica that takes the call. It needs no majority, and a repeat changes nothing."""
         return self._call("RotateKeys", "write", request, m.Keys)

@@ -420,6 +420,12 @@ class Entry:
 
 
 @dataclass(kw_only=True, slots=True)
+class ExcuseOutpostRequest:
+    outpost: str = ""
+    """The outpost that the alarm `recovering` names. Any payments that only it holds are lost."""
+
+
+@dataclass(kw_only=True, slots=True)
 class Favor:
     """Favor keeps one outpost finalizing through the others' planned gaps. Each of them leads by its delay to
     that outpost, and promises to stamp nothing until its next contact. Their own payments wait for that."""
@@ -1119,7 +1125,7 @@ class OutpostStatusAdvice:
 @dataclass(kw_only=True, slots=True)
 class OutpostStatusAlarm:
     kind: str = ""
-    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "set_aside", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
+    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
     detail: str = ""
     """Known only at the outpost itself, and given only to operators and auditors."""
 

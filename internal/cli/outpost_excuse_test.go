@@ -1,0 +1,36 @@
+package cli_test
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/longtest"
+)
+
+// Vesta is added, and stops before it has joined. Mars's vault has an opening that Earth has not heard of.
+func TestARestoreWaitsForANewcomerUntilAnOperatorExcusesIt(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("account deposit earth:1 100 --timeout 2m", 0, "")
+	o.run("fault blackout mars", 0, "")
+	o.run("account open mars:2 --name Bakery --timeout 2m", 0, "")
+	o.run("account freeze mars:1 --timeout 2m", 0, "") // it returns once the vault has all
+	o.run("outpost add vesta --link earth --delay 20m --rate 2Mbit/s", 0, "")
+	o.run("fault kill vesta", 0, "")
+	o.destroyMars()
+	o.run("backup restore --from-vault --replica mars/1 --yes", 0, "")
+	o.bringMarsBack()
+	o.awaitOutput("status", 0, "meridian outpost excuse vesta --at mars")
+
+	const pay = "pay earth:1 mars:2 5.00 --key bread --timeout "
+	o.write("sheet.csv", "reference,from,to,amount,memo\na,earth:1,mars:2,1.00,Cake\nb,earth:1,mars:1,2.00,Seeds\n")
+	o.run("pay earth:1 mars:3 5.00 --key no-such-account --timeout 2s", exitUnsettled, "being restored")
+	o.run(pay+"2s", exitUnsettled, "being restored")
+	o.run("pay --file sheet.csv --run lunch --json --timeout 10s", exitUnsettled, `"new":1,`)
+	o.run("outpost excuse earth --at mars --yes", 1, "a restore waits for every other")
+	o.run("outpost excuse vesta --at earth --yes", 1, "no restore of this outpost")
+	o.run("outpost excuse vesta --at mars --yes", 0, "no longer asks vesta")
+	o.run(pay+"2m", 0, "")
+	o.run("pay --file sheet.csv --run lunch --json --timeout 2m", 0, `"new":1,`)
+	o.run("pay earth:1 mars:3 5.00 --key no-such-account --timeout 2m", 1, "unknown_payee")
+	o.run("balance mars:2 --timeout 2m", 0, "Bakery")
+}
