@@ -1,9 +1,13 @@
 package cli_test
 
 import (
+	"net/http"
 	"testing"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/labtest"
 )
 
 // Vesta is added, and stops before it has joined. Mars's vault has an opening that Earth has not heard of.
@@ -20,6 +24,9 @@ func TestARestoreWaitsForANewcomerUntilAnOperatorExcusesIt(t *testing.T) {
 	o.run("backup restore --from-vault --replica mars/1 --yes", 0, "")
 	o.bringMarsBack()
 	o.awaitOutput("status", 0, "meridian outpost excuse vesta --at mars")
+	if code := o.readiness(1); code != http.StatusServiceUnavailable {
+		t.Errorf("during the restore, /readyz gives %d", code)
+	}
 
 	const pay = "pay earth:1 mars:2 5.00 --key bread --timeout "
 	o.write("sheet.csv", "reference,from,to,amount,memo\na,earth:1,mars:2,1.00,Cake\nb,earth:1,mars:1,2.00,Seeds\n")
@@ -33,4 +40,16 @@ func TestARestoreWaitsForANewcomerUntilAnOperatorExcusesIt(t *testing.T) {
 	o.run("pay --file sheet.csv --run lunch --json --timeout 2m", 0, `"new":1,`)
 	o.run("pay earth:1 mars:3 5.00 --key no-such-account --timeout 2m", 1, "unknown_payee")
 	o.run("balance mars:2 --timeout 2m", 0, "Bakery")
+	labtest.Await(t, "mars to be ready", func() bool { return o.readiness(1) == http.StatusOK })
+	o.run("status", 0, "No entry is known to be lost")
+}
+
+// readiness is the status of /readyz at an outpost's first replica.
+func (o *operator) readiness(home entry.Outpost) int {
+	request, err := http.NewRequestWithContext(o.t.Context(), http.MethodGet, network.Origin(o.lab().Replica(home, 0).API)+"/readyz", nil)
+	o.check(err)
+	response, err := http.DefaultClient.Do(request)
+	o.check(err)
+	defer response.Body.Close()
+	return response.StatusCode
 }

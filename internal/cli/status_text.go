@@ -163,6 +163,7 @@ func describeDisk(r *api.ReplicaStatus) string {
 	return fmt.Sprintf("its disk reaches %s, final position %d and log entry %d", words.Time(r.AppliedAt.AsTime()), r.FinalPosition, r.Commit)
 }
 
+// describe never says that nothing was lost, since an entry that no copy has leaves no trace.
 func (r restorationReport) describe(outpost string) string {
 	text := fmt.Sprintf("%s recovered from a backup on %s.", outpost, r.EndedAt.Format(time.DateOnly))
 	if k := r.KeysLost; k != nil {
@@ -170,15 +171,15 @@ func (r restorationReport) describe(outpost string) string {
 	} else if r.KeysUnknown {
 		text += " Which keys it lost then is no longer known."
 	}
-	anything := "Anything"
+	anything, more := "Anything", ""
 	if m := r.Remade; m != nil {
 		text += fmt.Sprintf(" Its entries %d to %d were the newest on its last disk, and are kept with their keys under new ids.", m.First, m.Last)
-		anything = "Anything else"
+		anything, more = "Anything else", " others"
+	}
+	if r.Lost.AtLeast == 0 {
+		return text + fmt.Sprintf(" No entry is known to be lost. If it had acknowledged any%s after entry %d, no copy has them.", more, r.Lost.First-1)
 	}
 	text += fmt.Sprintf(" %s that it had acknowledged after entry %d is lost", anything, r.Lost.First-1)
-	if r.Lost.AtLeast == 0 {
-		return text + "; how much is unknown."
-	}
 	return text + fmt.Sprintf(": at least %d entries, and perhaps more. Any that another outpost held are listed in its replicas' folders, as given-up-%s-*.csv.", r.Lost.AtLeast, outpost)
 }
 

@@ -166,17 +166,23 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 
 func writeRestore(w io.Writer, r *audit.Restore) {
 	const shown = 10
-	keyless := fmt.Sprint(r.Keyless)
-	if r.KeysUnknown {
-		keyless = "an unknown number"
+	cost := "No entry is known to be lost, though one that reached no copy would leave no trace."
+	if r.LostAtLeast > 0 {
+		cost = fmt.Sprintf("It lost at least %d entries.", r.LostAtLeast)
 	}
-	fmt.Fprintf(w, "\n%s was restored on %s. It lost at least %d entries, and the keys of %s more.\n", r.Outpost, r.EndedAt.Format(time.DateOnly), r.LostAtLeast, keyless)
+	if r.KeysUnknown {
+		cost += " An unknown number of entries came back without their keys."
+	} else if r.Keyless > 0 {
+		cost += fmt.Sprintf(" %d entries came back without their keys.", r.Keyless)
+	}
+	fmt.Fprintf(w, "\n%s was restored on %s. %s\n", r.Outpost, r.EndedAt.Format(time.DateOnly), cost)
 	if r.Remade > 0 {
 		fmt.Fprintf(w, "It kept %d entries of its last disk under new ids, with their keys.\n", r.Remade)
 	}
 	switch {
 	case r.KeysUnknown:
 		fmt.Fprintln(w, "So nothing can tell whether a later entry repeats one of those.")
+	case r.Keyless == 0:
 	case r.PossibleDuplicates == 0:
 		fmt.Fprintln(w, "No later entry in its final history repeats one of those.")
 	default:

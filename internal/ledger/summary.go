@@ -20,7 +20,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.UnclaimedCount, s.Unclaimed = l.unclaimed.Advance(l.restorer)
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.Refuted, l.streams.CommonFormat
 	s.Accounts, s.Summary = l.accounts.Len(), l.adviser.Summary()
-	s.HeldAtPromise, s.Excused = st.HeldAtPromise, st.Excused
+	s.HeldAtPromise, s.Excused, s.Unguarded = st.HeldAtPromise, st.Excused, l.keys.Unguarded()
 	s.Revoked, s.Tallies, s.AwaitsRuling = st.Revoked, st.RevokedAt, st.AwaitsRuling()
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts
 	s.Credit, s.TermsBytes = *l.clearer.State, l.own.Holds.Bytes()+l.own.Manager.Bytes()

@@ -326,6 +326,9 @@ func (c *closer) Alarm(s *ledger.Summary) (status.Alarm, bool) {
 		return status.Alarm{Kind: status.AlarmRecovering, Detail: "restored, so payments and reads are turned away" + c.progress() + c.wayOut(s)}, true
 	case s.CatchingUp:
 		return status.Alarm{Kind: status.AlarmRecovering, Detail: "restored, so payments and reads are turned away until its final history is as long as it was"}, true
+	case s.Unguarded > 0 && !s.Halted:
+		detail := fmt.Sprintf("restored, so payments are turned away while it indexes the entries that lost their keys; at most %d are left", s.Unguarded)
+		return status.Alarm{Kind: status.AlarmRecovering, Detail: detail}, true
 	case s.Answer.HasPromised() && !s.Halted:
 		var lost []string
 		for o, life := range s.Answer.Promised.Lives {

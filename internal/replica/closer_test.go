@@ -77,3 +77,13 @@ func TestTheAlarmSaysWhyAMoveWasNotCommitted(t *testing.T) {
 		t.Errorf("the alarm is %+v", a)
 	}
 }
+
+func TestTheRecoveringAlarmLastsUntilTheGuardsAreBuilt(t *testing.T) {
+	closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1)}})
+	if a, raised := closer.Alarm(&ledger.Summary{Fit: true, Unguarded: 70_000}); !raised || a.Kind != status.AlarmRecovering || !strings.Contains(a.Detail, "70000") {
+		t.Errorf("with entries left to guard, the alarm is %+v", a)
+	}
+	if a, raised := closer.Alarm(&ledger.Summary{Fit: true}); raised {
+		t.Errorf("with none, the alarm is %+v", a)
+	}
+}

@@ -55,6 +55,18 @@ func (r *Replica) answerByReading(receipt ledger.Receipt, done func(ledger.Recei
 // TakesPayments says why SubmitAsync would now turn away even a freeze, if it would.
 func (r *Replica) TakesPayments() error { return r.admit(true) }
 
+// CheckServes says why the outpost answers payments with "halted", if it does. Any replica can tell.
+func (r *Replica) CheckServes() error {
+	switch l := r.ledger.Load(); {
+	case l == nil:
+	case !l.Summary().Serves():
+		return ErrHalted
+	case l.Summary().Unguarded > 0:
+		return ledger.ErrGuarding
+	}
+	return nil
+}
+
 // admit says why a batch must be turned away, if it must.
 func (r *Replica) admit(urgent bool) error {
 	switch {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -24,13 +25,13 @@ const (
 // notReady says why this replica can't answer calls, or is "" if it can.
 func (s *service) notReady() string {
 	why := s.outOfMajority()
-	if err := s.node.CheckDisks(); why == "" && err != nil {
+	if err := cmp.Or(s.node.CheckDisks(), s.node.CheckServes()); why == "" && err != nil {
 		return err.Error()
 	}
 	return why
 }
 
-// InMajorityHeader is on a refusal of /readyz if the replica is part of a majority, and only its vault keeps it from serving.
+// InMajorityHeader is on a refusal of /readyz if the replica is part of a majority, and only its vault or its ledger keeps it from serving.
 const InMajorityHeader = "Meridian-In-Majority"
 
 // outOfMajority says why this replica doesn't work as part of a majority, or is "" if it does.

@@ -25,7 +25,8 @@ func (healthyNode) Standing() raftgroup.Status {
 	return raftgroup.Status{HasMajority: true, Role: raftgroup.RoleLeader}
 }
 
-func (healthyNode) CheckDisks() error { return nil }
+func (healthyNode) CheckDisks() error  { return nil }
+func (healthyNode) CheckServes() error { return nil }
 
 func (n healthyNode) Blocked() string {
 	if n.stuck.Load() {

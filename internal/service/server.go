@@ -55,6 +55,7 @@ type Node interface {
 	AcceptClock(context.Context, ledger.Control) (entry.Time, error)
 	Vouch(_ context.Context, discardVault bool) error
 	CheckDisks() error
+	CheckServes() error
 	AwaitVault(context.Context) string
 	Read(context.Context) (*ledger.Ledger, error)
 	Inspect(context.Context) (*ledger.Ledger, error)

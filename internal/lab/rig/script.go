@@ -77,6 +77,7 @@ func (n *scripted) Inspect(context.Context) (*ledger.Ledger, error) { return nil
 func (n *scripted) Read(ctx context.Context) (*ledger.Ledger, error) { return n.Inspect(ctx) }
 
 func (n *scripted) CheckDisks() error                 { return nil }
+func (n *scripted) CheckServes() error                { return nil }
 func (n *scripted) AwaitVault(context.Context) string { return "" }
 
 func (n *scripted) TokenTime() time.Time { return time.Now().Add(n.script.Ahead) }

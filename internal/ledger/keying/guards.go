@@ -38,6 +38,14 @@ func (ix *Index) CompleteGuards(to formats.Format) {
 // GuardsDue reports whether BuildGuards has work to do.
 func (ix *Index) GuardsDue() bool { return ix.Keyless.Next != 0 && !ix.Recovery.Recovering() }
 
+// Unguarded is the most entries that BuildGuards has left to read. Payments are turned away until it is 0.
+func (ix *Index) Unguarded() (count entry.Number) {
+	for _, r := range rangesUpTo(ix.Keyless.Ranges, ix.Keyless.Next) {
+		count += r.Last - r.First + 1
+	}
+	return count
+}
+
 // BuildGuards guards the next entries, if any are due. It needs the lock.
 func (ix *Index) BuildGuards() error {
 	k := &ix.Keyless

@@ -48,6 +48,8 @@ func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
 	o.Commit((&ledger.Step{Limit: 700}).Command(o.Writes, o.Clock), nil)
 	undone, _ := o.Behind()
 	Want(t, "another step is due", undone, true)
+	left := o.Summary().Unguarded
+	Want(t, "whether the summary shows the progress", count/2 < left && left <= count-1<<16, true)
 	o.Crash()
 	o.Commit(ledger.Proposals{p}.Command(o.Writes, o.Clock), ledger.Proposals{p})
 	Want(t, "an early retry", errors.Is(p.Err, ledger.ErrGuarding), true)
@@ -57,6 +59,8 @@ func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
 			Want(t, "a retry", answer, duplicateOf(entry.Number(AccountsEach+1+i+j)))
 		}
 	}
+	o.Tick(0)
+	Want(t, "the entries that are left", o.Summary().Unguarded, 0)
 	found, err := o.Matches(&rows[count-1])
 	Must(t, err)
 	Want(t, "a look-up", found.Newest[0].ID, entry.ID{Stream: Mars, Number: AccountsEach + count})

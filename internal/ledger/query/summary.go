@@ -69,6 +69,8 @@ type Summary struct {
 	// Recovering lasts from a restore until its closing, and CatchingUp from then until the outpost serves again.
 	Recovering, CatchingUp bool
 	Rank                   uint64
+	// Unguarded is the most entries that have lost their keys, and must be indexed before the outpost takes payments.
+	Unguarded entry.Number
 	// Unchecked is by stream, or nil: the peers have yet to confirm what the backup has of it.
 	Unchecked []bool
 	// HeldAtPromise and AwaitsRuling are as in closing.Leader.
