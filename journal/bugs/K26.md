@@ -9,7 +9,7 @@ A model [listed what the budget doesn't guarantee](../one-budget.md#what-is-not-
 | What a connection keeps | [Counted or dropped](K28.md) |
 | Loans come back late, and a queue may pass its limit by a batch | Unchanged. No run with a million accounts and no flood passed the bound |
 | Rows for holds, closings and limits | Unchanged, and not run. Beyond 8 MiB they are added to the budget, on top of the 76 bytes of their accounts |
-| A restore's work | Open, as follows |
+| A restore's work | Now reserved, as follows |
 
 ## A restore's work
 
@@ -20,4 +20,9 @@ We moved the rehearsal's accounts into a `spill` table with 4 MiB, as was done f
 But payments touch accounts at random, so most of them read and wrote a page. With 600,000 accounts, 300,000 payments took 8.6 to 9.7 s, against 0.12 to 0.14 (three runs each, on a very busy machine).
 Finality stands still everywhere during a rehearsal, which may have a whole backlog to play. So that was not kept. A share of 16 MiB would only move the slowdown to larger networks, and would not bound the covers.
 
-**Test.** `history.TestKnownIssueARehearsalTakesMemoryForEveryAccount`.
+**Fix.** A fourth model left the rehearsal as it is, and gave it the part `rehearsal`. A restored outpost holds 56 bytes for each account from its first step, which is a round trip before any rehearsal.
+The other parts have given their loans back by then, so nothing has to wait. Beyond 32 MiB it is added to the budget, like the accounts themselves, unless `memory` is set.
+Covers can't be known ahead, so each is counted as it is found, at 360 bytes. That figure is worked out from the copies that the closer makes, and was not measured. No real replica's heap was watched through a restore.
+
+**Tests.** The known issue's test asked for under 1 MiB with no share. `history.TestARehearsalKeepsToWhatIsReservedForEachAccount` replaces it, and compares the heap with the reserve, for scattered numbers too.
+`restoring.TestARestoreReservesItsRehearsalsMemoryFromItsFirstStep` follows the share through a restore.

@@ -82,7 +82,10 @@ var (
 	Deliveries = declare(Part{Name: "deliveries", Least: 20 * MiB})
 	// Tallies are the past balances of many accounts, between two pages of a list. Smaller ones take more passes over the entries.
 	Tallies = declare(Part{Name: "tallies", Least: 1 * MiB, Most: 16 * MiB, Rank: Idle})
-	Tokens  = declare(Part{Name: "tokens", Least: 16 * MiB})
+	// Rehearsal is held only by an outpost that is being restored, for its accounts and its covers. Nothing is refused, since
+	// finality waits for it. Its most has room for 600,000 accounts.
+	Rehearsal = declare(Part{Name: "rehearsal", Most: 32 * MiB, Rank: Urgent})
+	Tokens    = declare(Part{Name: "tokens", Least: 16 * MiB})
 )
 
 const mostSummed = 600_000

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/storage/block"
@@ -41,7 +42,16 @@ type Rehearsal struct {
 	OnArrival uint64
 	// Releaser is needed if any payment is dated.
 	Releaser Releaser
+	// Covers, if set, is raised to the memory that the shortfalls and their covers will take. The caller gives that back.
+	Covers *memory.Share
 }
+
+const (
+	// RehearsalBytesPerAccount is a row, its place in a list, and the index of scattered numbers.
+	RehearsalBytesPerAccount = 56
+	// bytesPerCover is a shortfall of 48 bytes and an entry of 72. The closer has up to three copies of each as it lays them out.
+	bytesPerCover = 3 * (48 + 72)
+)
 
 // Play lists the shortfalls, those of each outpost in order. It goes forward from a point, at which the accounts have those balances.
 func (r Rehearsal) Play(streams Streams, from Point, balances iter.Seq2[entry.Account, entry.Amount]) ([]Shortfall, error) {
@@ -110,6 +120,9 @@ func (p *play) apply(e *entry.Entry, stream entry.Outpost, inTail int) {
 			s.tooLate = max(s.By-(e.Stamp-order.RoomForCovers), 0)
 		}
 		if i := payer.short - 1; i < 0 || p.Hosts.Of(&p.short[i]) != p.Hosts.Of(&s) || p.short[i].InTail == 0 && inTail != 0 {
+			if needed := int64(len(p.short)+1) * bytesPerCover; p.Covers != nil && needed > p.Covers.Held() {
+				p.Covers.Hold(needed)
+			}
 			p.short = append(p.short, s)
 			payer.short = len(p.short)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
@@ -55,6 +56,7 @@ type Outpost struct {
 	process      *loop.Process
 	Keys         int
 	Founded      ledger.Format
+	Memory       *memory.Budget // from the next start
 	joined       []roster.Member
 }
 
@@ -93,7 +95,7 @@ func (o *Outpost) Start() {
 		FS: o.FS, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.Self, Genesis: GenesisTime, Openings: network.Listed(openings), Founded: o.Founded, Joined: o.joined,
 		Loops: ledger.NewLoops(o.process), Runtime: o.process, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
-			SnapshotWork: 3000, BacklogSpan: 20, Dated: dating.Options{PerStep: 7, Calendar: calendar.Options{InMemory: 16}},
+			Memory: o.Memory, SnapshotWork: 3000, BacklogSpan: 20, Dated: dating.Options{PerStep: 7, Calendar: calendar.Options{InMemory: 16}},
 			TokenBytes: 64, Keys: keys.Options{MemtableKeys: 256}, History: history.Options{PointEvery: 64, BalancesEvery: 128, SampleEvery: 32},
 		},
 		OnReady:    func() {},
