@@ -222,9 +222,19 @@ func (l *Leader) taughtBy(p *Peer) *Closing {
 	return nil
 }
 
+// highestCall ignores the ballots of outposts that have gone, since those may have no links left. But a ballot that
+// waits for such an outpost can end only through that outpost, so its later ballots then count.
 func (l *Leader) highestCall() Call {
+	gone := l.gone() &^ (1 << l.Home)
+	highest := l.highestCallWithout(gone)
+	if highest.Round == 0 {
+		return highest
+	}
+	return l.highestCallWithout(gone & highest.Absent)
+}
+
+func (l *Leader) highestCallWithout(ignored entry.Outposts) Call {
 	highest := Call{Lives: make([]entry.Incarnation, len(l.Peers))}
-	ignored := l.gone() &^ (1 << l.Home)
 	for o, p := range l.Peers {
 		if !ignored.Has(entry.Outpost(o)) && l.sameClosings(p) && p.Promised.Above(highest.Ballot) {
 			highest = p.Promised

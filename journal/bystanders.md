@@ -1,0 +1,48 @@
+# A restore asks the outposts that have no vote
+
+A model wrote this.
+
+## The problem
+
+A closing leaves out an outpost whose join nobody holds, or whose last entry is final. Both copy every stream, so either could hold the only copy of an acknowledged payment, and the restore dropped it.
+That showed [in the simulator for a leaver](bugs/seed-27010910.md), and [on real processes for a newcomer](bugs/restore-drops-what-a-joining-outpost-holds.md).
+
+## The options
+
+| Option | Result |
+|---|---|
+| Give them a vote | Tried twice before. For leavers, 4 of about 110 seeds failed for new reasons. For newcomers, restores waited for ever for a slot that never ran |
+| Wait for the entries that a leaver has reported | Tried before. It kept nothing more, since an old report says nothing of the newest entries |
+| Let them take in no entries | Not built. It keeps the promise by having fewer copies, and they are relays |
+| Ask them, with no vote | Kept |
+
+The first attempts took two questions for one: who must agree, and who may hold entries. Only the second had the wrong answer.
+
+## The rule
+
+An outpost that a ballot leaves out, and that has not retired, is a **bystander**. The closer chooses no cut until each has reported since the loss, and until it has what each holds. A report is that new if it echoes the rank of every restored outpost.
+
+This only delays a proposal. No message changes, so a bystander may run the sixth release. A closer on that release asks nobody, as before.
+The wait runs beside the promises, so it adds no round trip. It costs the bystander's own round trip if that is the longest.
+
+A slot that never ran looks like a dark newcomer, so only an operator ends the wait, with `meridian outpost excuse`. That word is the closer's replicated state, and lasts for one restore.
+We didn't spread it with reports, since that takes a new message. If another restored outpost becomes the closer, its alarm asks again.
+
+## What else had to change
+
+| The copy was still lost if | Now |
+|---|---|
+| The leaver was restored too. It stopped before it had checked its backup, and so sent none of it | It checks its backup and raises its rank first |
+| The leaver stayed dark for an hour before the restore began, and the members closed its links | Its silence counts only up to the frontier, which a destroyed outpost holds still |
+| The leaver's word that it has retired overtook its entries | A member waits with that while it has promised a ballot, or while the leaver holds more of a silent outpost's stream. This one was found by reading, and has no test of its own |
+| The sponsor was lost before it wrote the join, and nobody else knew of the slot | A folder remembers a slot from the moment that it is given |
+
+## What is not asked
+
+An outpost that has retired has no links, and its machines may be gone. The members can also retire a leaver that was restored after its last entry, with no wait, since it can never serve again.
+A newcomer is overlooked if no outpost, folder or network file [knows of its slot](bugs/K1.md).
+
+## Checks
+
+`model/bystanders.pml` has the rule, and breaks without each of its four parts. The simulator's storms now count a bystander's copy as safe, unless it retires before the restore ends. No storm has an operator who excuses anybody, so each also shows that the wait ends by itself.
+RESULTS
