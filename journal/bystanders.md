@@ -45,4 +45,3 @@ A newcomer is overlooked if no outpost, folder or network file [knows of its slo
 ## Checks
 
 `model/bystanders.pml` has the rule, and breaks without each of its four parts. The simulator's storms now count a bystander's copy as safe, unless it retires before the restore ends. No storm has an operator who excuses anybody, so each also shows that the wait ends by itself.
-RESULTS

@@ -16,6 +16,7 @@ type outpostCommand struct {
 	Add    addOutpostCommand    `cmd:"" help:"Add an outpost to the running network."`
 	Retire retireOutpostCommand `cmd:"" help:"Have an outpost leave for good, with its money going to an account elsewhere."`
 	Move   moveOutpostCommand   `cmd:"" help:"Restore a destroyed outpost at a survivor's site."`
+	Excuse excuseOutpostCommand `cmd:"" help:"Let a restore go on without a joining or retiring outpost that never answers."`
 }
 
 // membershipIn takes outpost i's own word, unless another knows that it has retired.
