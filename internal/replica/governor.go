@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 const (
@@ -68,7 +69,11 @@ func (g *Governor) summary() *ledger.Summary {
 }
 
 func beyondPromise(s *ledger.Summary) int64 {
-	return accountsBeyondPromise(s) + max(s.TermsBytes-memory.Terms.Most, 0)
+	bytes := accountsBeyondPromise(s) + max(s.TermsBytes-memory.Terms.Most, 0)
+	if s.Recovering {
+		bytes += max(int64(s.Accounts)*history.RehearsalBytesPerAccount-memory.Rehearsal.Most, 0)
+	}
+	return bytes
 }
 
 func accountsBeyondPromise(s *ledger.Summary) int64 {
