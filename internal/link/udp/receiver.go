@@ -22,7 +22,7 @@ const (
 	silentAfter    = 10 * heartbeatEvery
 )
 
-// heartbeat begins what a receiver tells its replicas to show that it runs. The previous release also sends it alone.
+// heartbeat begins what a receiver tells its replicas to show that it runs.
 var heartbeat = []byte("\x01receiver")
 
 // heartbeatOf is a heartbeat that names the receiver's address in the network file, which address translation
@@ -33,7 +33,7 @@ func heartbeatOf(address string) []byte {
 
 func isHeartbeat(datagram []byte) bool {
 	rest, ok := bytes.CutPrefix(datagram, heartbeat)
-	return ok && (len(rest) == 0 || len(rest) == 8)
+	return ok && len(rest) == 8
 }
 
 // Receiver copies each datagram that reaches an outpost to all its replicas. It has no keys and

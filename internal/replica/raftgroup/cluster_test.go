@@ -209,10 +209,10 @@ func (c *cluster) tryStart(n *node) error {
 	}
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: n.file.listed.End(),
-		Listed:      func() (listed, removed network.SlotSet) { return n.file.listed, n.file.removed },
-		Upgraded:    func() bool { return !c.outdated },
-		SumsExtents: func() bool { return !c.unsummed },
-		Transport:   transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
+		Listed:             func() (listed, removed network.SlotSet) { return n.file.listed, n.file.removed },
+		FoundedBeforeLeaps: c.outdated,
+		SumsExtents:        func() bool { return !c.unsummed },
+		Transport:          transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
 		Space: c.space, Spare: func() int64 { return c.spareAt(n) },
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {

@@ -141,8 +141,10 @@ type Config struct {
 	// Forked, if set, reports whether the machine knows its log to be one side of a fork. The replica then neither
 	// overwrites another's data nor gives up its own. It must not block.
 	Forked func() bool
-	// Upgraded reports whether the previous release, which reads no Terms, can no longer run in the group. Nil means yes. It must not block.
+	// Upgraded is unused, and goes once its caller has dropped it.
 	Upgraded func() bool
+	// FoundedBeforeLeaps says that the network is from before format 5, so that the folder may be too.
+	FoundedBeforeLeaps bool
 	// SumsExtents reports whether every replica reads snapshots with transfer.Extents. Nil means yes. It must not block.
 	SumsExtents func() bool
 	// ReadVault, if set, must call done once, on any goroutine, with what the vault has of a lineage's file, if anything. It must not block.

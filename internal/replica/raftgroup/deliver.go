@@ -1,10 +1,6 @@
 package raftgroup
 
-import (
-	"errors"
-
-	"meridian.example/meridian/internal/base/network"
-)
+import "meridian.example/meridian/internal/base/network"
 
 // Deliver takes a message from the replica in slot from. It keeps msg, and never changes it. If the
 // Raft loop is idle the message is handled within the call, so the caller must hold no lock.
@@ -33,19 +29,9 @@ func (g *Group) Deliver(from network.Slot, msg []byte) {
 			err = g.receive(from, e)
 		}
 		if err != nil {
-			g.noteRefusal(from, err)
+			g.peers[from].refusal = err.Error()
 		}
 	})
-}
-
-// noteRefusal keeps for the status why a peer's message was refused. An outdated peer is logged too, since the
-// status may be out of reach while the outpost has no majority.
-func (g *Group) noteRefusal(from network.Slot, err error) {
-	p := &g.peers[from]
-	if errors.Is(err, errOutdated) && p.refusal != err.Error() {
-		g.log.Warn("a replica is ignored", "replica", from+1, "cause", err)
-	}
-	p.refusal = err.Error()
 }
 
 func (g *Group) receive(from network.Slot, e envelope) error {
@@ -65,7 +51,6 @@ func (g *Group) receive(from network.Slot, e envelope) error {
 		return g.mender.receive(from, e)
 	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
 		return nil
-	case e.kind == kindUnplacedRaft:
 	case e.kind == kindRaft:
 		return r.onPlacedMessage(from, e.body)
 	case e.kind == kindAskTerms:

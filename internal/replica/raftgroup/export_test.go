@@ -1,8 +1,5 @@
 package raftgroup
 
-// ActAsOutdated has a group that has just started show itself as a release before format 4.
-func (g *Group) ActAsOutdated() { g.run |= 2 }
-
 // IsRaftMessage tells Raft's own messages from heartbeats and the rest.
 func IsRaftMessage(msg []byte) bool {
 	e, _ := openEnvelope(msg)

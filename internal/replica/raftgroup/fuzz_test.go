@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
@@ -11,6 +12,18 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
+
+// A release before format 4 kept no placements, so its process may be an old copy that nothing can expose.
+func TestMessagesWithNoPlacementsAreRefused(t *testing.T) {
+	h := &hello{run: 4, members: founders(3)}
+	whole, members := h.append(nil), h.members.append(nil)
+	if _, err := decodeHello(whole[:bytes.Index(whole, members)+len(members)]); err == nil {
+		t.Error("a hello that ends with its members is taken")
+	}
+	if _, err := openEnvelope(newEnvelope(0, 7, 0)); err == nil {
+		t.Error("a message of kind 0 is taken")
+	}
+}
 
 // FuzzMessage checks that whatever decodes survives being encoded again.
 func FuzzMessage(f *testing.F) {

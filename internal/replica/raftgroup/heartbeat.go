@@ -1,8 +1,6 @@
 package raftgroup
 
 import (
-	"errors"
-
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/health"
@@ -19,14 +17,8 @@ const (
 	AboutEvery = 2 * health.Round
 )
 
-// newRun draws a multiple of 4, by which a process shows that it keeps placements.
+// newRun draws a multiple of 4, since the previous release ignores any other.
 func newRun(random uint64) uint64 { return random&^3 | 4 }
-
-// isOutdated reports whether a run is of a release before format 4. Such a process may be an old copy that nothing can expose, so it is ignored.
-func isOutdated(run uint64) bool { return run == 0 || run%4 != 0 }
-
-var errOutdated = errors.New("it runs a release from before format 4, which can't run beside this one; " +
-	"restart it on this release, or stop it if it is a machine that was left behind")
 
 // beat runs once a round.
 func (g *Group) beat() {

@@ -68,7 +68,7 @@ type hello struct {
 	carrying time.Duration
 	// probeTook is how long the receiver's probes take to come in.
 	probeTook time.Duration
-	// removed has the slots that its network file marks so. The previous release refuses a hello that has any.
+	// removed has the slots that its network file marks so. It is left out if there are none.
 	removed network.SlotSet
 }
 
@@ -102,11 +102,9 @@ func decodeHello(body []byte) (hello, error) {
 		*v = in.Uint()
 	}
 	h.standing, h.leading, h.members = standing(in.Below(uint64(standings))), in.Bool(), readMembers(&in)
-	if len(in.Rest) > 0 { // the previous release leaves the rest out until it has heard the receiver
-		h.informed, h.placements = in.Bool(), readPlacements(&in)
-		h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
-		h.probeTook, h.carrying = time.Duration(in.Int()), time.Duration(in.Int())
-	}
+	h.informed, h.placements = in.Bool(), readPlacements(&in)
+	h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
+	h.probeTook, h.carrying = time.Duration(in.Int()), time.Duration(in.Int())
 	if len(in.Rest) > 0 {
 		h.removed = network.SlotSet(in.Below(1 << network.MaxReplicas))
 	}
@@ -179,9 +177,7 @@ func (g *Group) helloTo(slot network.Slot) (h hello, lineage uint64, ok bool) {
 		if r.members().hasRemoved(h.id) { // no peer must wait for a longer log, since this replica can never lead
 			h.last = h.commit
 		}
-		if g.sharesTerms() {
-			_, h.removed = g.config.Listed()
-		}
+		_, h.removed = g.config.Listed()
 	case g.rejoin != nil && !g.hidesFrom(&p.hello):
 		h.echo, h.ticket = p.hello.run, g.rejoin.ticket
 		if len(p.hello.members) > 0 {
@@ -206,8 +202,6 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 	case h.run != p.hello.run && !g.isHeardBy(&h) && g.answers(from):
 		g.noteRival(from, h.run)
 		return nil
-	case isOutdated(h.run):
-		return errOutdated
 	case h.standing == standingEmpty:
 		h.members = nil
 	case len(h.members) == 0:

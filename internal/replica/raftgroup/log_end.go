@@ -13,7 +13,7 @@ import (
 )
 
 // logEndName is a second record of where the log ends, for when the log can't be read. It is never behind anything that
-// the replica has told a peer or a caller. Earlier releases don't keep it up, so it has statePrefix, for which they delete it as they start.
+// the replica has told a peer or a caller. It is no machine's folder, although it has statePrefix.
 const logEndName = statePrefix + "of-log"
 
 // logEnd is all that a peer with no witness needs to know of a disk.

@@ -46,7 +46,7 @@ type member struct {
 
 func (m member) changing() bool { return m.joining || m.leaving }
 
-// flags lists the bits of the stored form. The previous release knows only the first.
+// flags lists the bits of the stored form.
 func (m *member) flags() [4]*bool { return [...]*bool{&m.learner, &m.vacant, &m.joining, &m.leaving} }
 
 // members has one member for each slot. It is never changed in place.

@@ -12,9 +12,7 @@ const wireVersion = 1
 type kind byte
 
 const (
-	// kindUnplacedRaft is dropped. The previous release sends it in place of kindRaft until it has heard the receiver.
-	kindUnplacedRaft kind = iota
-	kindHello
+	kindHello kind = iota + 1
 	kindAbout
 	kindAsk
 	kindChunk
@@ -49,7 +47,9 @@ func openEnvelope(msg []byte) (envelope, error) {
 		return envelope{}, err
 	}
 	e := envelope{kind: kind(in.Below(uint64(kinds))), lineage: in.Uint()}
-	e.body = in.Rest
+	if e.body = in.Rest; e.kind < kindHello {
+		in.Fail()
+	}
 	return e, in.Err()
 }
 
@@ -59,7 +59,7 @@ func LaneOfLong(begun []byte) Lane {
 		return LaneControl
 	}
 	switch kind(begun[1]) {
-	case kindUnplacedRaft, kindRaft:
+	case kindRaft:
 		return LaneLog
 	case kindChunk, kindPart, kindForward:
 		return LaneBulk

@@ -188,7 +188,6 @@ func (f folder) readPlacements(lineage uint64) (witness.Placements, error) {
 	return readPlacements(&in), err
 }
 
-// writePlacements ends with a flag that has the previous release, after a step back, go on ignoring those before it.
 func (f folder) writePlacements(lineage uint64, kept witness.Placements) error {
-	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, wire.Bool(appendPlacements(wire.Uint(nil, lineage), kept), true))
+	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, appendPlacements(wire.Uint(nil, lineage), kept))
 }

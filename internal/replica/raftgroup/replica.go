@@ -289,9 +289,7 @@ func (r *replica) passesToRaft(m *pb.Message) bool {
 			return false
 		}
 		if m.GetTerm() >= r.state.Term && r.replacesUnproved(m) {
-			if r.knowsItsTip() {
-				r.g.startRejoin(errUnproved)
-			}
+			r.g.startRejoin(errUnproved)
 			return false
 		}
 		if m.GetType() == pb.MsgSnap {

@@ -100,5 +100,5 @@ func (r *replica) allAreLevel(replicas network.SlotSet) bool {
 			return false
 		}
 	}
-	return g.sharesTerms() && r.placements.kept == g.placement.known
+	return r.placements.kept == g.placement.known
 }

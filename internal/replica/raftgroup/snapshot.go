@@ -64,7 +64,7 @@ func (g *Group) SaveSnapshot(snap Snapshot, done func(error)) {
 		s := &stored{point: raftlog.Point{Index: snap.Index}, state: snap.State, rest: snap.Rest, generation: r.generation, members: r.configurations[0].members}
 		s.point.Term, _ = r.log.Term(snap.Index)
 		r.snapshot, r.terms = s.point, r.terms.through(r.log, snap.Index).from(g.leastCommit(snap.Index))
-		if r.termsStored = r.termsStored || g.sharesTerms(); r.termsStored {
+		if r.termsStored = !r.tip().outdated; r.termsStored { // the lack of an outline marks old data until its tip is decided
 			s.terms = r.terms
 		}
 		fetching := r.fetching

@@ -21,7 +21,7 @@ type stored struct {
 	// switches to a fetched snapshot and all its files at once.
 	generation uint64
 	members    members
-	// terms is nil in a snapshot that the previous release may have to read.
+	// terms is nil at genesis, and in data from before format 5.
 	terms Terms
 }
 

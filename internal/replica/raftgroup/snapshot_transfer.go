@@ -36,7 +36,7 @@ func (r *replica) onOffer(m *pb.Message) {
 	if m.GetTerm() >= r.state.Term {
 		r.leaderBase = m.GetIndex()
 	}
-	if r.fetching || r.g.forked() || !r.knowsItsTip() || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+	if r.fetching || r.g.forked() || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
 	r.fetching = true

@@ -14,13 +14,12 @@ import (
 type stake struct {
 	// lineage is nil if it can't be read.
 	lineage *uint64
-	// terms outlines what is committed. It is nil if that can't be read, if the peers can't compare it, or once they have shown it all.
+	// terms outlines what is committed. It is nil if that can't be read, or once they have shown it all.
 	terms Terms
 	// last is the end of the log.
 	last tip
-	// canAsk says that the peers give outlines, and shown is the newest that they have given.
-	canAsk bool
-	shown  Terms
+	// shown is the newest outline that the peers have given.
+	shown Terms
 }
 
 // committedTerms outlines all that the disk has and the replica knows to be committed.
@@ -32,15 +31,8 @@ func (r *replica) committedTerms() Terms {
 	return r.terms.through(r.log, commit)
 }
 
-// sharesTerms reports whether every replica is known to run a release that reads Terms.
-func (g *Group) sharesTerms() bool { return g.config.Upgraded == nil || g.config.Upgraded() }
-
 func (r *replica) stake() stake {
-	s := stake{lineage: new(r.identity.lineage), last: r.tip(), canAsk: r.termsStored || r.g.sharesTerms()}
-	if s.canAsk {
-		s.terms = r.committedTerms()
-	}
-	return s
+	return stake{lineage: new(r.identity.lineage), last: r.tip(), terms: r.committedTerms()}
 }
 
 // readStake gives as much as can still be read of a folder that won't open.
@@ -50,13 +42,12 @@ func (g *Group) readStake() stake {
 		return stake{}
 	}
 	// A log whose end can't be read may have gone on for ever.
-	s := stake{last: tip{Point: raftlog.Point{Index: math.MaxUint64}}, canAsk: g.sharesTerms()}
+	s := stake{last: tip{Point: raftlog.Point{Index: math.MaxUint64}}}
 	if lineage, err := LineageOf(f.fs, f.dir); err == nil {
 		s.lineage = &lineage
 	}
 	if snapshot, err := f.readSnapshot(f.path(snapshotName)); err == nil {
-		s.last.Term, s.canAsk = snapshot.point.Term, s.canAsk || snapshot.terms != nil
-		if s.canAsk && s.lineage != nil {
+		if s.last.Term = snapshot.point.Term; s.lineage != nil {
 			if s.terms, err = CommittedTerms(f.fs, f.dir); err != nil {
 				s.terms = snapshot.outline()
 			}
@@ -85,7 +76,7 @@ func (g *Group) judgeStake(peer network.Slot) (judged, keep bool) {
 		return true, false
 	}
 	keep = s.last.mayLose(p.hello.term, s.shown)
-	if s.terms != nil || keep && s.canAsk && (s.shown == nil || s.shown[len(s.shown)-1].Term < p.hello.commit.Term) {
+	if s.terms != nil || keep && (s.shown == nil || s.shown[len(s.shown)-1].Term < p.hello.commit.Term) {
 		g.config.Transport.Send(peer, LaneControl, newEnvelope(kindAskTerms, p.lineage, 0))
 		return false, false
 	}

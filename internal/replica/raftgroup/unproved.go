@@ -65,11 +65,8 @@ type tip struct {
 
 func (r *replica) tip() tip {
 	last := r.log.Last()
-	return tip{last, last == r.openedEnd && !r.termsStored && !r.g.sharesTerms()}
+	return tip{last, last == r.openedEnd && r.g.config.FoundedBeforeLeaps && !r.termsStored}
 }
-
-// knowsItsTip is false while the tip may seem outdated only because the log has yet to be replayed.
-func (r *replica) knowsItsTip() bool { return r.replayed() || !r.tip().outdated }
 
 // mayLose reports whether a log may have committed entries that the group lacks, given the group's term and what it has shown of its log.
 func (t tip) mayLose(term uint64, shown Terms) bool {

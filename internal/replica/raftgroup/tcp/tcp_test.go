@@ -149,7 +149,7 @@ func TestSendNeverWaitsForAFullSocketAndLosesNothing(t *testing.T) {
 
 func TestOnlyLongMessagesCountAsArriving(t *testing.T) {
 	a, b, _, _ := pair(t)
-	const entries, chunk = 0, 4 // their kinds
+	const entries, chunk = 9, 4 // their kinds
 	for lane, kind := range map[raftgroup.Lane]byte{raftgroup.LaneLog: entries, raftgroup.LaneBulk: chunk} {
 		reach(t, a, 1, b, lane, []byte{1, kind})
 		if b.Arriving(0, lane) != 0 {

@@ -43,8 +43,8 @@ func (p Placements) Merge(other Placements) Placements {
 type Record struct {
 	DiskState
 	Placements Placements
-	// Placed says that any later start of the replica elsewhere has drawn a placement. The previous release
-	// left it unset while its outpost was below format 4, and such a record only exposes an old disk.
+	// Placed says that any later start of the replica elsewhere has drawn a placement. A record
+	// without it, as is a rebuilt replica's first, only exposes an old disk to the next process.
 	Placed bool
 }
 
