@@ -32,7 +32,7 @@ func (g *Group) findApart() {
 		}
 		heard |= hears[slot]
 	}
-	heard &= uint64(g.seats().staying)
+	heard &= uint64(g.seats().Staying)
 	for slot := range g.peers {
 		p := &g.peers[slot]
 		if missed := heard &^ hears[slot] &^ (1 << slot); hears[slot] == 0 || missed != p.misses {

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 // An I/O error on a read may be a bad sector, which only a rebuild mends. It may also pass, or come from storage that
@@ -92,7 +93,7 @@ func (g *Group) reread(cause error, failures int) {
 func (g *Group) othersAreWell() bool {
 	var well uint64
 	for slot := range network.Slotted(g.peers) {
-		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.votes(slot) && !g.verdicts[slot].Has(health.Blocking) {
+		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == disktrust.Current && h.votes(slot) && !g.verdicts[slot].Has(health.Blocking) {
 			well |= 1 << slot
 		}
 	}
@@ -102,7 +103,7 @@ func (g *Group) othersAreWell() bool {
 // hidesFrom reports whether a rejoining replica must not tell a peer that it is empty. One that can't be read may yet hold
 // what the peer has forgotten, until its removal has been committed.
 func (g *Group) hidesFrom(h *hello) bool {
-	return UnreadableFile(g.rejoin.cause) != "" && h.standing == standingUnsure && h.members.at(g.config.Slot).ticket != g.rejoin.ticket
+	return UnreadableFile(g.rejoin.cause) != "" && h.standing == disktrust.Unsure && h.members.at(g.config.Slot).ticket != g.rejoin.ticket
 }
 
 // readable reports whether the disk gives all of a file without an I/O error.

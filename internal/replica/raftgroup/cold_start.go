@@ -15,8 +15,8 @@ func (r *replica) noteUnsure(slot network.Slot) {
 	if u.commit != r.state.Commit {
 		*u = unsurePeers{commit: r.state.Commit}
 	}
-	was := g.seats().mayDecide(u.slots)
-	if u.slots = u.slots.With(slot); !was && g.seats().mayDecide(u.slots) && r.members().durable() && g.config.OnColdStart != nil {
+	was := g.seats().MayDecide(u.slots)
+	if u.slots = u.slots.With(slot); !was && g.seats().MayDecide(u.slots) && r.members().durable() && g.config.OnColdStart != nil {
 		g.config.OnColdStart()
 	}
 }

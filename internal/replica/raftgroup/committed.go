@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 // Extent says what a replica holds.
@@ -54,7 +55,7 @@ func (g *Group) YieldTo(slot network.Slot) {
 		if r == nil || !r.leading() || !g.isUp(slot) || r.members().at(slot).learner || g.verdicts[slot].Blocked() {
 			return
 		}
-		if best := r.successor(); best >= 0 && g.space(slot) <= g.space(best) && g.peers[slot].hello.standing == standingCurrent {
+		if best := r.successor(); best >= 0 && g.space(slot) <= g.space(best) && g.peers[slot].hello.standing == disktrust.Current {
 			r.transferLeadership(slot)
 		}
 	})

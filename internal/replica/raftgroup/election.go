@@ -116,7 +116,7 @@ func (r *replica) onPeerDown(slot network.Slot) {
 // after the last leader's goes first.
 func (r *replica) forgetLeader() {
 	_ = r.node.ForgetLeader() // never fails
-	n := max(r.g.seats().all().End(), r.election.leader.Number())
+	n := max(r.g.seats().All().End(), r.election.leader.Number())
 	r.campaignSoon((int(r.g.config.Slot-r.election.leader) - 1 + n) % n)
 }
 

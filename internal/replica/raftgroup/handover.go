@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 // Leading may itself be what makes a replica sick, and then no hand-over helps. So after one, a replica that is not stuck
@@ -41,7 +42,7 @@ func (r *replica) successorWith(index uint64) network.Slot {
 	}
 	for slot, m := range network.Slotted(r.members()) {
 		h := &g.peers[slot].hello
-		if !g.isUp(slot) || m.learner || h.id != m.id || h.standing != standingCurrent || g.verdicts[slot].Blocked() || progress[slot].Match < index {
+		if !g.isUp(slot) || m.learner || h.id != m.id || h.standing != disktrust.Current || g.verdicts[slot].Blocked() || progress[slot].Match < index {
 			continue
 		}
 		if best < 0 || cmp.Or(

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -23,16 +24,6 @@ const (
 	fetchingTicks = int(30 * time.Second / tick)
 )
 
-// standing is what a replica knows of its own disk.
-type standing byte
-
-const (
-	standingEmpty   standing = iota // it has nothing that it trusts, and is rejoining
-	standingUnsure                  // its disk may be an old copy
-	standingCurrent                 // it has every vote and entry that it ever acknowledged
-	standings
-)
-
 // hello is the part of a heartbeat that shows how far the sender's disk has got.
 type hello struct {
 	// run is a random id of the sender's process, and serial counts its hellos.
@@ -40,7 +31,7 @@ type hello struct {
 	// echo repeats the receiver's run. It proves that this hello was made after the receiver's
 	// process started, and that it covers everything that the sender had received by then.
 	echo     uint64
-	standing standing
+	standing disktrust.Standing
 
 	id, term uint64
 	last     raftlog.Point // on disk
@@ -101,7 +92,7 @@ func decodeHello(body []byte) (hello, error) {
 	for _, v := range h.numbers() {
 		*v = in.Uint()
 	}
-	h.standing, h.leading, h.members = standing(in.Below(uint64(standings))), in.Bool(), readMembers(&in)
+	h.standing, h.leading, h.members = disktrust.Standing(in.Below(uint64(disktrust.Standings))), in.Bool(), readMembers(&in)
 	h.informed, h.placements = in.Bool(), readPlacements(&in)
 	h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
 	h.probeTook, h.carrying = time.Duration(in.Int()), time.Duration(in.Int())
@@ -166,9 +157,9 @@ func (g *Group) helloTo(slot network.Slot) (h hello, lineage uint64, ok bool) {
 	h = hello{run: g.run, serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults, carrying: g.figures.Carrying, probeTook: p.path.ProbeTook()}
 	switch r := g.replica; {
 	case r != nil:
-		h.standing = standingUnsure
+		h.standing = disktrust.Unsure
 		if g.trust.current {
-			h.standing = standingCurrent
+			h.standing = disktrust.Current
 		}
 		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
@@ -186,7 +177,7 @@ func (g *Group) helloTo(slot network.Slot) (h hello, lineage uint64, ok bool) {
 	case g.speaksFromRemains(p):
 		end := g.remains.end
 		lineage, h.id, h.term, h.last, h.placements = end.Lineage, end.ID, end.Term, end.last(), g.remains.placements
-		h.echo, h.standing, h.members = p.hello.run, standingUnsure, p.hello.members // it knows no later members
+		h.echo, h.standing, h.members = p.hello.run, disktrust.Unsure, p.hello.members // it knows no later members
 	default:
 		return h, 0, false
 	}
@@ -202,7 +193,7 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 	case h.run != p.hello.run && !g.isHeardBy(&h) && g.answers(from):
 		g.noteRival(from, h.run)
 		return nil
-	case h.standing == standingEmpty:
+	case h.standing == disktrust.Empty:
 		h.members = nil
 	case len(h.members) == 0:
 		return wire.ErrMalformed
@@ -236,13 +227,13 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 	case h.members.hasRemoved(r.identity.id) && !h.members[g.config.Slot].leaving: // only a peer whose file lists the slot says so
 		g.startRejoin(errors.New("this is the data of a replica that has been removed"))
 	case r.learnPlacements(h.placements):
-		if h.standing != standingCurrent && !h.informed {
+		if h.standing != disktrust.Current && !h.informed {
 			r.noteUnsure(from)
 		}
 		r.learnCommit(&h)
 		r.echo(from)
 		r.outdateOldCampaigns(from)
-		if h.standing == standingEmpty && r.leading() && g.ticks-p.since >= steadyTicks {
+		if h.standing == disktrust.Empty && r.leading() && g.ticks-p.since >= steadyTicks {
 			r.admit(from, &h)
 		}
 		if h.echo == g.run && !g.trust.current {

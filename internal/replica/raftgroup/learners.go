@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 // admit replaces a slot's member with the one that a rejoining peer asks to be, which is a learner if a voter can be spared.
@@ -71,7 +72,7 @@ func (r *replica) promote(slot network.Slot, progress tracker.Progress) {
 	took := now - at.began
 	near := took <= lagTicks || at.last > 0 && 2*took > at.last
 	*at = round{id: m.id, target: r.commits[0], began: now, last: took}
-	if near && p.hello.placements.Merge(r.placements.kept) == p.hello.placements && (!m.joining || r.allAreLevel(r.members().seats().all())) {
+	if near && p.hello.placements.Merge(r.placements.kept) == p.hello.placements && (!m.joining || r.allAreLevel(r.members().seats().All())) {
 		m.learner = false
 		r.proposeMember(m)
 	}
@@ -93,7 +94,7 @@ func (r *replica) seatTheAbsent() {
 			absent = absent.With(slot)
 		}
 	}
-	if absent != 0 && ms.seats().enough(present, 1) && r.allAreLevel(present) {
+	if absent != 0 && ms.seats().Enough(present, 1) && r.allAreLevel(present) {
 		r.proposeMember(member{id: ms[absent.End()-1].id + idStep})
 	}
 }
@@ -127,7 +128,7 @@ func (r *replica) feedLearners() {
 func (r *replica) learnCommit(h *hello) {
 	// This replica's term must not stay below the peer's, so that it never again follows a leader from before that commit.
 	// Two that have each leapt have different terms, and no vote evens those out while one takes the other for a learner.
-	if r.node == nil || r.soft.Lead != raft.None || r.writing || h.standing == standingEmpty || h.term != r.state.Term && !leapBetween(h.term, r.state.Term) {
+	if r.node == nil || r.soft.Lead != raft.None || r.writing || h.standing == disktrust.Empty || h.term != r.state.Term && !disktrust.LeapBetween(h.term, r.state.Term) {
 		return
 	}
 	known := h.commit

@@ -44,7 +44,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		saw.DiskState = r.diskState() // the disk may be a write or two ahead
 		err = c.Witness.Record(saw)
 	}
-	if r.keepsEnd = g.hasPeers() || stored.members.seats().all().Count() > 1; err == nil && r.keepsEnd {
+	if r.keepsEnd = g.hasPeers() || stored.members.seats().All().Count() > 1; err == nil && r.keepsEnd {
 		r.endFile, err = g.folder.openLogEnd(logEnd{r.diskState(), log.Last().Term})
 	}
 	if err != nil {

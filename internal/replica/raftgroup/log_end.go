@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -114,5 +115,5 @@ func (g *Group) recall() {
 
 // speaksFromRemains reports whether the next hello to a peer is made from them.
 func (g *Group) speaksFromRemains(p *peer) bool {
-	return g.unreadable != nil && g.remains != nil && p.hello.standing == standingUnsure && p.lineage == g.remains.end.Lineage
+	return g.unreadable != nil && g.remains != nil && p.hello.standing == disktrust.Unsure && p.lineage == g.remains.end.Lineage
 }

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -83,7 +84,7 @@ func (ms members) hasRemoved(id uint64) bool {
 }
 
 // plain reports whether no slot is vacant or changing.
-func (ms members) plain() bool { return ms.seats().staying == network.FirstSlots(len(ms)) }
+func (ms members) plain() bool { return ms.seats().Staying == network.FirstSlots(len(ms)) }
 
 func (ms members) with(m member) members {
 	for ms = slices.Clone(ms); len(ms) <= int(slotOf(m.id)); {
@@ -226,7 +227,7 @@ func (r *replica) applyMembers(e *pb.Entry) error {
 
 // noteSeats adds the latest members' seats to the placements.
 func (r *replica) noteSeats() {
-	last, known := r.configurations[len(r.configurations)-1], &r.g.placement.known[seatsPlace]
-	*known = max(*known, last.members.seats().placement(last.from))
+	last, known := r.configurations[len(r.configurations)-1], &r.g.placement.known[disktrust.SeatsPlace]
+	*known = max(*known, last.members.seats().Placement(last.from))
 	r.keepPlacements()
 }

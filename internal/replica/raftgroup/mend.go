@@ -158,7 +158,7 @@ func (m *mender) mend(r *replica, path string, donors []transfer.Donor, wanted f
 func (m *mender) donors(r *replica) []transfer.Donor {
 	g, lineage := m.g, r.identity.lineage
 	var up, down []transfer.Donor
-	for slot := range g.seats().all().All() {
+	for slot := range g.seats().All().All() {
 		donor := func(p transfer.Part, done func([]byte)) { m.ask(slot, lineage, p, done) }
 		if g.isPeer(slot) && g.isUp(slot) {
 			up = append(up, donor)

@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -48,7 +49,7 @@ func (r *replica) resumePlacement() {
 	p.known = p.known.Merge(r.placements.kept).Merge(r.saw.Placements)
 	r.keepPlacements()
 	// The snapshot is ahead of the placements after a restore, or if it was saved just before a crash.
-	if stored := p.known[seatsPlace]; (stored != 0 || !r.members().plain()) && seatsIn(stored) != r.members().seats() {
+	if stored := p.known[disktrust.SeatsPlace]; (stored != 0 || !r.members().plain()) && disktrust.SeatsIn(stored) != r.members().seats() {
 		r.noteSeats()
 	}
 	reopened := p.settled && p.own == r.saw.Placements[slot]
@@ -113,7 +114,7 @@ func (g *Group) witnessStands() bool {
 			backers = backers.With(slot)
 		}
 	}
-	return backers.Count() > 1 && g.seats().enough(backers, 1) || len(g.unheard()) == 0
+	return backers.Count() > 1 && g.seats().Enough(backers, 1) || len(g.unheard()) == 0
 }
 
 // placementIsKept reports whether the new placement is on the disk of every peer that can keep it, or of a majority
@@ -122,14 +123,14 @@ func (g *Group) placementIsKept() bool {
 	var all, current network.SlotSet
 	for slot := range network.Slotted(g.peers) {
 		h := &g.peers[slot].hello
-		if !g.trust.shown[slot].heard || h.placements[g.config.Slot] != g.placement.own && h.standing != standingEmpty {
+		if !g.trust.shown[slot].heard || h.placements[g.config.Slot] != g.placement.own && h.standing != disktrust.Empty {
 			continue
 		}
-		if all = all.With(slot); h.standing == standingCurrent {
+		if all = all.With(slot); h.standing == disktrust.Current {
 			current = current.With(slot)
 		}
 	}
-	return g.awaited()&^all == 0 || g.seats().enough(current, 1)
+	return g.awaited()&^all == 0 || g.seats().Enough(current, 1)
 }
 
 // inheritPlacements gives a rejoining replica what the group of that lineage knows. It reports false until it has
@@ -137,12 +138,12 @@ func (g *Group) placementIsKept() bool {
 func (g *Group) inheritPlacements(lineage uint64, ms members) bool {
 	known, heard := witness.Placements{}, network.SlotSet(0)
 	for slot := range network.Slotted(g.peers) {
-		if p := &g.peers[slot]; p.lineage == lineage && p.hello.echo == g.run && p.hello.standing == standingCurrent {
+		if p := &g.peers[slot]; p.lineage == lineage && p.hello.echo == g.run && p.hello.standing == disktrust.Current {
 			known = known.Merge(p.hello.placements)
 			heard = heard.With(slot)
 		}
 	}
-	if !ms.seats().enough(heard, 0) && (heard&ms.counted()).Count() < ms.voters() {
+	if !ms.seats().Enough(heard, 0) && (heard&ms.counted()).Count() < ms.voters() {
 		return false
 	}
 	g.placement = placement{known: known, settled: true}

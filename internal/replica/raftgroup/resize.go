@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 // The group gains or loses one replica at a time, when the network files of all its other replicas say so. That takes
@@ -20,10 +21,10 @@ import (
 // addMember begins to add the empty replica that asks for a vacant slot.
 func (r *replica) addMember(next member, h *hello) {
 	g, slot, s := r.g, slotOf(next.id), r.members().seats()
-	if listed, _ := g.config.Listed(); !listed.Has(slot) || s.changing != 0 || s.staying&^network.SlotSet(h.hears) != 0 || !r.allAreLevel(s.staying) {
+	if listed, _ := g.config.Listed(); !listed.Has(slot) || s.Changing != 0 || s.Staying&^network.SlotSet(h.hears) != 0 || !r.allAreLevel(s.Staying) {
 		return
 	}
-	for peer := range s.staying.Without(g.config.Slot).All() {
+	for peer := range s.Staying.Without(g.config.Slot).All() {
 		if !network.SlotSet(g.peers[peer].hello.hears).Has(slot) { // it listens only to those in its own file
 			return
 		}
@@ -36,10 +37,10 @@ func (r *replica) addMember(next member, h *hello) {
 func (r *replica) resize() {
 	ms := r.members()
 	s := ms.seats()
-	for slot := range s.all().All() {
-		m, others := ms[slot], s.staying.Without(slot)
+	for slot := range s.All().All() {
+		m, others := ms[slot], s.Staying.Without(slot)
 		switch {
-		case s.changing.Without(slot) != 0:
+		case s.Changing.Without(slot) != 0:
 			continue
 		case m.vacant || m.joining && !m.learner:
 			m.joining, m.leaving = false, false
@@ -95,7 +96,7 @@ func (r *replica) allAreLevel(replicas network.SlotSet) bool {
 	g, ms := r.g, r.members()
 	for slot := range replicas.Without(g.config.Slot).All() {
 		h := &g.peers[slot].hello
-		if !g.answers(slot) || h.standing != standingCurrent || h.id != ms[slot].id || ms[slot].learner && !ms[slot].joining ||
+		if !g.answers(slot) || h.standing != disktrust.Current || h.id != ms[slot].id || ms[slot].learner && !ms[slot].joining ||
 			!slices.Equal(h.members, ms) || h.placements != g.placement.known || h.applied < min(r.commits[lagTicks-1], g.applied.Load()) {
 			return false
 		}

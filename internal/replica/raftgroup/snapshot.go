@@ -75,7 +75,7 @@ func (g *Group) SaveSnapshot(snap Snapshot, done func(error)) {
 // leastCommit is the lowest of an index and those that the peers have last shown to be committed.
 func (g *Group) leastCommit(index uint64) uint64 {
 	for slot := range network.Slotted(g.peers) {
-		if g.isPeer(slot) && g.seats().all().Has(slot) {
+		if g.isPeer(slot) && g.seats().All().Has(slot) {
 			index = min(index, g.peers[slot].hello.commit.Index)
 		}
 	}
@@ -127,7 +127,7 @@ func (r *replica) compact(covered uint64) {
 		if (g.isUp(slot) || g.ticks < g.peers[slot].fetchingUntil) && !r.logPaused(slot) {
 			limit = g.config.Options.CatchUpBytes
 		}
-		if g.isPeer(slot) && g.seats().all().Has(slot) {
+		if g.isPeer(slot) && g.seats().All().Has(slot) {
 			index = min(index, r.log.Retain(g.peers[slot].hello.commit.Index, covered, limit))
 		}
 	}

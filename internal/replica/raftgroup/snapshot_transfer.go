@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
@@ -105,7 +106,7 @@ func (r *replica) rejoinIfDamaged() {
 	}
 	g, ready := r.g, 0
 	for slot := range network.Slotted(g.peers) {
-		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.votes(slot) && h.commit.Index >= r.snapshot.Index {
+		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == disktrust.Current && h.votes(slot) && h.commit.Index >= r.snapshot.Index {
 			ready++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 // Space is how much room a replica's disk has.
@@ -55,7 +56,7 @@ func (g *Group) seemsCurrent(slot network.Slot) bool {
 	case p.hello.run == 0:
 		return g.ticks < upTicks
 	}
-	return g.isUp(slot) && p.hello.standing == standingCurrent
+	return g.isUp(slot) && p.hello.standing == disktrust.Current
 }
 
 // logPaused reports whether the replica in slot takes no entries or snapshots for now.

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 // electionTicks is how long an election may last before it counts as a lost majority.
@@ -85,7 +86,7 @@ func (g *Group) hasMajority() bool {
 	}
 	up := 0
 	for slot, m := range network.Slotted(r.members()) {
-		if !m.learner && (slot == g.config.Slot || g.isUp(slot) && g.peers[slot].hello.standing != standingEmpty) {
+		if !m.learner && (slot == g.config.Slot || g.isUp(slot) && g.peers[slot].hello.standing != disktrust.Empty) {
 			up++
 		}
 	}
@@ -96,10 +97,10 @@ func (g *Group) cutOff() bool { return g.ticks-g.majorityAt > electionTicks }
 
 func (g *Group) publish() {
 	g.followSeats()
-	s := &Status{Role: RoleWaiting, Leader: -1, Extent: g.extent(), Members: g.seats().all(), Changing: g.seats().changing, Counted: g.Counted()}
+	s := &Status{Role: RoleWaiting, Leader: -1, Extent: g.extent(), Members: g.seats().All(), Changing: g.seats().Changing, Counted: g.Counted()}
 	if r := g.replica; r != nil {
 		// An operator stops a replica once it is no member. Until that is on disk, a reboot would wait for it.
-		s.Changing |= seatsIn(r.placements.kept[seatsPlace]).changing
+		s.Changing |= disktrust.SeatsIn(r.placements.kept[disktrust.SeatsPlace]).Changing
 		s.Members |= s.Changing
 		for slot, m := range network.Slotted(r.members()) {
 			if !m.learner {

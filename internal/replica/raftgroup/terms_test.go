@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
@@ -79,12 +80,12 @@ func TestAnOutlineKeepsWhatAnAbsentPeerNeeds(t *testing.T) {
 // Old disks went on from entry 3, and the fuller one has committed a fourth.
 func TestAShortOutlineProvesNothingAcrossALeap(t *testing.T) {
 	fuller, old := outlineOf(t, "1abc"), outlineOf(t, "1ab2d")
-	old[len(old)-1].Term += leapTerms
+	old[len(old)-1].Term += disktrust.LeapTerms
 	for range spareSpans + 1 {
 		old = append(old, Span{Term: old[len(old)-1].Term + 1, Last: old.end() + 10})
 	}
 	for name, short := range map[string]Terms{
-		"a snapshot from before format 5": termsAt(raftlog.Point{Term: 2 + leapTerms, Index: 5}),
+		"a snapshot from before format 5": termsAt(raftlog.Point{Term: 2 + disktrust.LeapTerms, Index: 5}),
 		"one long after a replacement":    old.from(old.end()),
 	} {
 		if !(tip{Point: raftlog.Point{Term: 1, Index: fuller.end()}}).mayLose(short[len(short)-1].Term, short) {
@@ -94,7 +95,7 @@ func TestAShortOutlineProvesNothingAcrossALeap(t *testing.T) {
 }
 
 func TestALogIsGivenUpIfTheGroupHasItOrAnElectionHasEndedIt(t *testing.T) {
-	const leapt = 3 + leapTerms
+	const leapt = 3 + disktrust.LeapTerms
 	for name, c := range map[string]struct {
 		shown Terms
 		kept  bool

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -109,7 +110,7 @@ func (g *Group) oldCampaignsLost() bool {
 	term, _ := g.floor()
 	backs := func(slot network.Slot) bool {
 		h := &g.peers[slot].hello
-		return h.echo == g.run && h.standing == standingCurrent && h.term == term && shown[slot].heard && h.votes(slot)
+		return h.echo == g.run && h.standing == disktrust.Current && h.term == term && shown[slot].heard && h.votes(slot)
 	}
 	for leader := range network.Slotted(g.peers) {
 		if !backs(leader) || !g.peers[leader].hello.leading {
@@ -121,7 +122,7 @@ func (g *Group) oldCampaignsLost() bool {
 				holders = holders.With(slot)
 			}
 		}
-		return g.seats().enough(holders, 1)
+		return g.seats().Enough(holders, 1)
 	}
 	return false
 }
@@ -131,7 +132,7 @@ func (g *Group) oldCampaignsLost() bool {
 // peer and one other. The entry must also come after the peer has seen the leader's log.
 func (r *replica) outdateOldCampaigns(slot network.Slot) {
 	p, n := &r.g.peers[slot], r.g.size()
-	if r.leading() && p.hello.standing == standingUnsure && n-2 > n/2 &&
+	if r.leading() && p.hello.standing == disktrust.Unsure && n-2 > n/2 &&
 		p.echo == p.hello.run && p.hello.echo == r.g.run && r.lastIndex == r.state.Commit {
 		_ = r.node.Propose(nil) // tried again at the next hello
 	}

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
@@ -21,11 +22,6 @@ import (
 // aside and rejoins. journal/outlines.md has the argument.
 
 const (
-	// leapTerms is the least that a leap skips. A random number of terms, up to as many again, keeps two leaps from one old disk apart.
-	leapTerms = 1 << 36
-	// nearTerms is more elections than a replica is likely to miss. One that does miss more only sets its data aside for nothing.
-	nearTerms = 1 << 16
-
 	// SetAsideName is the folder, inside the replica's own, of the data that it has moved aside. Further ones add "-2" and so on.
 	SetAsideName = "set-aside"
 	// settingAsideName is that folder until all the data is in it.
@@ -34,10 +30,10 @@ const (
 
 var errUnproved = errors.New("the other replicas went on without this disk, and can't show that they have all its entries")
 
-func leapBetween(a, b uint64) bool { return max(a, b)-min(a, b) > nearTerms }
-
 // leapFrom gives the term in which to go on without a peer's disk.
-func (g *Group) leapFrom(term uint64) uint64 { return term + leapTerms + g.run%leapTerms }
+func (g *Group) leapFrom(term uint64) uint64 {
+	return term + disktrust.LeapTerms + g.run%disktrust.LeapTerms
+}
 
 // lacksADisk reports whether this replica, which has no witness, is about to take part although a peer has shown no disk, and no leader stands in for that.
 func (g *Group) lacksADisk() (lacks bool) {
@@ -46,7 +42,7 @@ func (g *Group) lacksADisk() (lacks bool) {
 		if h.leading {
 			return false
 		}
-		lacks = lacks || g.trust.shown[slot].heard && h.standing == standingEmpty
+		lacks = lacks || g.trust.shown[slot].heard && h.standing == disktrust.Empty
 	}
 	return lacks
 }
@@ -71,8 +67,8 @@ func (r *replica) tip() tip {
 // mayLose reports whether a log may have committed entries that the group lacks, given the group's term and what it has shown of its log.
 func (t tip) mayLose(term uint64, shown Terms) bool {
 	// An ordinary election after the last entry has decided its fate.
-	followed := slices.ContainsFunc(shown, func(s Span) bool { return s.Term > t.Term && !leapBetween(s.Term, t.Term) })
-	return t.Index > 0 && (t.outdated || leapBetween(t.Term, term) && !followed) && !shown.has(t.Point)
+	followed := slices.ContainsFunc(shown, func(s Span) bool { return s.Term > t.Term && !disktrust.LeapBetween(s.Term, t.Term) })
+	return t.Index > 0 && (t.outdated || disktrust.LeapBetween(t.Term, term) && !followed) && !shown.has(t.Point)
 }
 
 // replacesUnproved reports whether an append would replace entries that may have been committed.

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 // Heartbeats are small and touch no disk, so they go on while nothing can be committed. The leader therefore watches its commits.
@@ -114,7 +115,7 @@ func (r *replica) followersStarve() bool {
 	g, starving := r.g, 0
 	for slot, m := range network.Slotted(r.members()) {
 		h := &g.peers[slot].hello
-		if g.isUp(slot) && !m.learner && h.id == m.id && h.standing == standingCurrent &&
+		if g.isUp(slot) && !m.learner && h.id == m.id && h.standing == disktrust.Current &&
 			!h.writing && !r.logPaused(slot) && h.last.Index >= r.log.Base().Index {
 			starving++
 		}
