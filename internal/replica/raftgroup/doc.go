@@ -3,7 +3,7 @@
 //
 // It guarantees that every replica applies the same entries in the same order, and that an entry
 // is applied only once a majority has it on disk. A replica votes only from a disk that is known
-// to be current (R10, in trust.go), so a wiped, damaged or rolled-back disk can't help to
+// to be current (R10, in package disktrust), so a wiped, damaged or rolled-back disk can't help to
 // overwrite a committed entry.
 //
 // Replicas have slots, which can be added and removed (resize.go). A replica whose disk can't be trusted gives up its

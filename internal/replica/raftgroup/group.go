@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
 const (
@@ -56,11 +57,9 @@ type Group struct {
 	remains      *remains // of the folder that is closed for it, once they have been read
 	mender       *mender
 	stake        stake
-	trust        trust
+	trust        *disktrust.Machine
 	unsure       unsurePeers
-	placement    placement
 	peers        []peer
-	run          uint64 // tells this process's hellos from those of earlier ones
 	hellos       uint64
 	ticks        int
 	leaderSeenAt int // the last tick at which there was a leader
@@ -98,7 +97,7 @@ func Start(c Config) (*Group, error) {
 		proposed: c.Options.Memory.Share(memory.Proposals), inbound: c.Options.Memory.Share(memory.Inbound), cached: cached,
 		raftLoop: c.Runtime.NewLoop(LoopName), logLoop: c.Runtime.NewLoop("raft-log"),
 		filesLoop: c.Runtime.NewLoop("raft-files"), spareLoop: c.Runtime.NewLoop("raft-spare"),
-		peers: make([]peer, network.MaxReplicas), run: newRun(c.Runtime.Uint64()),
+		peers: make([]peer, network.MaxReplicas), trust: disktrust.New(c.Slot, c.Runtime.Uint64),
 		figures: &health.Figures{}, verdicts: make([]health.Verdict, network.MaxReplicas), judge: health.NewJudge(network.MaxReplicas),
 	}
 	g.mender = &mender{g: g, awaited: map[uint64]func([]byte){}}

@@ -17,9 +17,6 @@ const (
 	AboutEvery = 2 * health.Round
 )
 
-// newRun draws a multiple of 4, since the previous release ignores any other.
-func newRun(random uint64) uint64 { return random&^3 | 4 }
-
 // beat runs once a round.
 func (g *Group) beat() {
 	now := g.config.Runtime.Now()
@@ -109,7 +106,7 @@ func (g *Group) onHeartbeat(from network.Slot, e envelope) error {
 		return err
 	}
 	figures.Faults, figures.Carrying = p.hello.faults, p.hello.carrying
-	if p.figures = figures; p.hello.echo == g.run {
+	if p.figures = figures; p.hello.echo == g.trust.Run() {
 		p.path.Hear(g.config.Runtime.Now(), timing)
 	}
 	return nil

@@ -28,8 +28,7 @@ const (
 type hello struct {
 	// run is a random id of the sender's process, and serial counts its hellos.
 	run, serial uint64
-	// echo repeats the receiver's run. It proves that this hello was made after the receiver's
-	// process started, and that it covers everything that the sender had received by then.
+	// echo repeats the receiver's run. See disktrust.Report.
 	echo     uint64
 	standing disktrust.Standing
 
@@ -130,12 +129,12 @@ func (g *Group) isUp(slot network.Slot) bool { return g.ticks < g.peers[slot].up
 
 // answers reports whether the slot's current run hears this process, as only the one at the slot's address can.
 func (g *Group) answers(slot network.Slot) bool {
-	return g.isUp(slot) && g.peers[slot].hello.echo == g.run
+	return g.isUp(slot) && g.peers[slot].hello.echo == g.trust.Run()
 }
 
 // isHeardBy reports whether a hello's sender still hears this process. One that has lost the slot's address goes on repeating the last run that it heard.
 func (g *Group) isHeardBy(h *hello) bool {
-	return h.echo == g.run && network.SlotSet(h.hears).Has(g.config.Slot)
+	return h.echo == g.trust.Run() && network.SlotSet(h.hears).Has(g.config.Slot)
 }
 
 // noteRival logs a second process of a slot once it has lasted, as on a machine that was replaced and has booted again.
@@ -154,16 +153,13 @@ func (g *Group) noteRival(slot network.Slot, run uint64) {
 func (g *Group) helloTo(slot network.Slot) (h hello, lineage uint64, ok bool) {
 	p := &g.peers[slot]
 	g.hellos++
-	h = hello{run: g.run, serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults, carrying: g.figures.Carrying, probeTook: p.path.ProbeTook()}
+	h = hello{run: g.trust.Run(), serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults, carrying: g.figures.Carrying, probeTook: p.path.ProbeTook()}
 	switch r := g.replica; {
 	case r != nil:
-		h.standing = disktrust.Unsure
-		if g.trust.current {
-			h.standing = disktrust.Current
-		}
+		h.standing = g.trust.Standing()
 		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
-		h.placements, h.informed = r.placements.kept, r.witnessed || g.placement.settled
+		h.placements, h.informed = r.placements.kept, g.trust.Informed()
 		h.writing, h.stalled = r.writing, r.watchdog.stalled
 		if r.members().hasRemoved(h.id) { // no peer must wait for a longer log, since this replica can never lead
 			h.last = h.commit
@@ -236,8 +232,7 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 		if h.standing == disktrust.Empty && r.leading() && g.ticks-p.since >= steadyTicks {
 			r.admit(from, &h)
 		}
-		if h.echo == g.run && !g.trust.current {
-			g.trust.shown.hear(from, &h)
+		if g.trust.Hear(from, h.report(from)) {
 			g.updateTrust()
 		}
 	}

@@ -40,7 +40,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 	if err == nil {
 		err = log.Continue(stored.point)
 	}
-	if err == nil && r.witnessed {
+	if err == nil && r.matchesWitness {
 		saw.DiskState = r.diskState() // the disk may be a write or two ahead
 		err = c.Witness.Record(saw)
 	}
@@ -59,7 +59,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 // begin puts a loaded replica to work.
 func (g *Group) begin(r *replica, snap *Snapshot) {
 	g.replica, g.rejoin = r, nil
-	r.resumePlacement()
+	r.resumeTrust()
 	dir, index := g.folder.state(r.generation), r.snapshot.Index
 	r.onMachine(func() error {
 		g.serving.Store(r)

@@ -87,7 +87,7 @@ type remains struct {
 
 // recall reads the remains, and adds to the disk the placements that peers wait for it to keep. The replica must be closed.
 func (g *Group) recall() {
-	peers, known := slices.Clone(g.peers), g.placement.known
+	peers, known := slices.Clone(g.peers), g.trust.Known()
 	g.filesLoop.Post(func() {
 		end, err := g.folder.readLogEnd()
 		if err != nil {

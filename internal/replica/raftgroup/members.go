@@ -10,7 +10,6 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -227,7 +226,7 @@ func (r *replica) applyMembers(e *pb.Entry) error {
 
 // noteSeats adds the latest members' seats to the placements.
 func (r *replica) noteSeats() {
-	last, known := r.configurations[len(r.configurations)-1], &r.g.placement.known[disktrust.SeatsPlace]
-	*known = max(*known, last.members.seats().Placement(last.from))
+	last := r.configurations[len(r.configurations)-1]
+	r.g.trust.NoteSeats(last.members.seats(), last.from)
 	r.keepPlacements()
 }

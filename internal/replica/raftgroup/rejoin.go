@@ -18,7 +18,8 @@ type rejoin struct {
 func (g *Group) startRejoin(cause error) {
 	g.log.Warn("rejoining the group", "cause", cause)
 	g.unreadable = nil
-	g.rejoin, g.trust, g.placement = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}, trust{}, placement{}
+	g.rejoin = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}
+	g.trust.GiveUp()
 	g.closeReplica(func() {})
 	g.sendHellos()
 }
@@ -36,7 +37,7 @@ func (g *Group) seekAdmission(from network.Slot, lineage uint64, ms members) {
 	g.rejoin.admitted, g.unreadable, g.stake = true, nil, stake{}
 	id := identity{lineage: lineage, id: ms[g.config.Slot].id, replicas: len(ms)}
 	g.log.Info("admitted as a learner", "id", id.id)
-	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.placement.known}
+	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.trust.Known()}
 	g.reopen(func() error {
 		if keep || g.folder.has(settingAsideName) {
 			g.log.Error("setting the data aside for `meridian backup compare`", "under", g.folder.dir, "cause", errUnproved)

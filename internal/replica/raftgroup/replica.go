@@ -32,9 +32,9 @@ const (
 type replica struct {
 	g        *Group
 	identity identity
-	// witnessed says that the disk is as the witness last saw it, and that no later placement is known.
-	witnessed bool
-	log       *raftlog.Log
+	// matchesWitness says that the disk was as the witness last saw it when the folder was opened.
+	matchesWitness bool
+	log            *raftlog.Log
 	// endFile is the open file of logEndName, if there is one. It belongs to the log's loop.
 	endFile  *disk.Companion
 	keepsEnd bool
@@ -249,7 +249,7 @@ func (r *replica) send(m *pb.Message) {
 			m.Commit = nil
 		}
 	}
-	r.g.config.Transport.Send(slotOf(m.GetTo()), lane, encodeRaft(r.identity.lineage, r.g.placement.own, m))
+	r.g.config.Transport.Send(slotOf(m.GetTo()), lane, encodeRaft(r.identity.lineage, r.g.trust.Own(), m))
 }
 
 // step gives Raft a message. It ignores the error, since Raft refuses only messages from removed
@@ -296,9 +296,9 @@ func (r *replica) passesToRaft(m *pb.Message) bool {
 			r.onOffer(m)
 		}
 	case pb.MsgVote, pb.MsgPreVote:
-		return r.g.mayVoteFor(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()})
+		return r.g.trust.MayVoteFor(r.g.awaited(), raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()})
 	case pb.MsgTimeoutNow:
-		return r.g.trust.current
+		return r.g.trust.Current()
 	case pb.MsgReadIndex:
 		return len(m.Entries) == 1 && r.leaderTerm != 0
 	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:

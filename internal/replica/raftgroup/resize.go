@@ -97,9 +97,9 @@ func (r *replica) allAreLevel(replicas network.SlotSet) bool {
 	for slot := range replicas.Without(g.config.Slot).All() {
 		h := &g.peers[slot].hello
 		if !g.answers(slot) || h.standing != disktrust.Current || h.id != ms[slot].id || ms[slot].learner && !ms[slot].joining ||
-			!slices.Equal(h.members, ms) || h.placements != g.placement.known || h.applied < min(r.commits[lagTicks-1], g.applied.Load()) {
+			!slices.Equal(h.members, ms) || h.placements != g.trust.Known() || h.applied < min(r.commits[lagTicks-1], g.applied.Load()) {
 			return false
 		}
 	}
-	return r.placements.kept == g.placement.known
+	return r.placements.kept == g.trust.Known()
 }

@@ -18,9 +18,9 @@ func (ms members) seats() (s disktrust.Seats) {
 
 // seats gives the newest that this replica knows. A group that has never changed its size has no such placement.
 func (g *Group) seats() disktrust.Seats {
-	switch placement := g.placement.known[disktrust.SeatsPlace]; {
-	case placement != 0:
-		return disktrust.SeatsIn(placement)
+	switch noted, ok := disktrust.SeatsIn(g.trust.Known()); {
+	case ok:
+		return noted
 	case g.replica != nil:
 		return g.replica.members().seats()
 	}

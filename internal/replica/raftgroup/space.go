@@ -52,7 +52,7 @@ func (g *Group) seemsCurrent(slot network.Slot) bool {
 	p := &g.peers[slot]
 	switch {
 	case slot == g.config.Slot:
-		return g.trust.current
+		return g.trust.Current()
 	case p.hello.run == 0:
 		return g.ticks < upTicks
 	}

@@ -100,7 +100,8 @@ func (g *Group) publish() {
 	s := &Status{Role: RoleWaiting, Leader: -1, Extent: g.extent(), Members: g.seats().All(), Changing: g.seats().Changing, Counted: g.Counted()}
 	if r := g.replica; r != nil {
 		// An operator stops a replica once it is no member. Until that is on disk, a reboot would wait for it.
-		s.Changing |= disktrust.SeatsIn(r.placements.kept[disktrust.SeatsPlace]).Changing
+		kept, _ := disktrust.SeatsIn(r.placements.kept)
+		s.Changing |= kept.Changing
 		s.Members |= s.Changing
 		for slot, m := range network.Slotted(r.members()) {
 			if !m.learner {
@@ -132,7 +133,7 @@ func (g *Group) publish() {
 
 func (r *replica) role() Role {
 	switch {
-	case !r.g.trust.current:
+	case !r.g.trust.Current():
 		return RoleWaiting
 	case r.leading():
 		return RoleLeader
@@ -165,11 +166,11 @@ func (g *Group) why(s *Status) string {
 		return "installing a snapshot"
 	case !s.Members.Has(g.config.Slot) || r.members().hasRemoved(r.identity.id): // it is never sent the entry that clears its mark
 		return "it has been removed from its outpost; stop it once `meridian replica remove` has finished"
-	case r.node == nil && r.witnessed:
+	case r.node == nil && g.trust.Witnessed():
 		return noMajority
 	case r.node == nil:
 		var awaited []string
-		for _, slot := range g.unheard() {
+		for slot := range g.trust.Unheard(g.awaited()).All() {
 			awaited = append(awaited, fmt.Sprint("replica ", slot+1)) // operators count from 1
 		}
 		return fmt.Sprintf("this disk is not known to be current, as after a reboot or a move, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
@@ -178,7 +179,7 @@ func (g *Group) why(s *Status) string {
 	case r.fetching:
 		done, total := r.fetcher.Progress()
 		return fmt.Sprintf("fetching a snapshot: %d of %d MiB", done>>20, total>>20)
-	case !g.trust.current:
+	case !g.trust.Current():
 		return "a peer has shown a longer log, so this replica waits to catch up with it; " + vouch
 	case !r.members().durable():
 		return "waiting for more replicas to join; start them with empty data folders"

@@ -16,10 +16,8 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
-// Raft lets a leader replace a follower's entries, because an elected leader has all that was ever committed. That fails
-// if the group has gone on without some replica's disk, and its own disks may be old. Such a group therefore leaps to a
-// distant term. Across a leap, a replica gives up only what the group shows that it has. Otherwise it moves its data
-// aside and rejoins. journal/outlines.md has the argument.
+// Across a leap of terms (disktrust/leap.go), a replica gives up only the entries that the group shows that it has.
+// Otherwise it moves its data aside and rejoins. journal/outlines.md has the argument.
 
 const (
 	// SetAsideName is the folder, inside the replica's own, of the data that it has moved aside. Further ones add "-2" and so on.
@@ -29,23 +27,6 @@ const (
 )
 
 var errUnproved = errors.New("the other replicas went on without this disk, and can't show that they have all its entries")
-
-// leapFrom gives the term in which to go on without a peer's disk.
-func (g *Group) leapFrom(term uint64) uint64 {
-	return term + disktrust.LeapTerms + g.run%disktrust.LeapTerms
-}
-
-// lacksADisk reports whether this replica, which has no witness, is about to take part although a peer has shown no disk, and no leader stands in for that.
-func (g *Group) lacksADisk() (lacks bool) {
-	for slot := range g.awaited().All() {
-		h := &g.peers[slot].hello
-		if h.leading {
-			return false
-		}
-		lacks = lacks || g.trust.shown[slot].heard && h.standing == disktrust.Empty
-	}
-	return lacks
-}
 
 // has reports whether the outlined log has an entry, and so all those before it.
 func (t Terms) has(p raftlog.Point) bool {

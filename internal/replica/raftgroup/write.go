@@ -68,8 +68,8 @@ func (r *replica) startWrite() {
 		return
 	}
 	seen := witness.Record{DiskState: after, Placements: placements, Placed: true}
-	seen.Placements[slot] = r.g.placement.own
-	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
+	seen.Placements[slot] = r.g.trust.Own()
+	witnessed, began := r.g.trust.Current() || r.g.trust.Witnessed(), r.g.config.Runtime.Now()
 	// A replica that was alone kept no second record of its log's end.
 	end, beginsEnd := logEnd{r.diskState(), r.log.Last().Term}, !r.keepsEnd && r.g.hasPeers()
 	r.writing, r.keepsEnd = true, r.keepsEnd || beginsEnd
@@ -105,7 +105,7 @@ func (r *replica) startWrite() {
 			}
 			r.writing, r.placements.kept, r.placements.unwritten = false, placements, unwritten
 			r.finishWrite(&w)
-			if !r.g.trust.current {
+			if !r.g.trust.Current() {
 				r.g.updateTrust()
 			}
 		}))

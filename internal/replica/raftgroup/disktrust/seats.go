@@ -16,17 +16,20 @@ type Seats struct {
 	Changing network.SlotSet
 }
 
-// SeatsPlace is that placement's slot, which no replica has.
-const SeatsPlace = witness.MaxSlots - 1
+// seatsPlace is that placement's slot, which no replica has.
+const seatsPlace = witness.MaxSlots - 1
 
-func (s Seats) Placement(index uint64) uint64 {
-	return index<<16 | uint64(s.Changing)<<8 | uint64(s.Staying)
+// SeatsIn gives the seats among some placements. A group that has never changed its size has none.
+func SeatsIn(p witness.Placements) (_ Seats, ok bool) {
+	return Seats{network.SlotSet(byte(p[seatsPlace])), network.SlotSet(byte(p[seatsPlace] >> 8))}, p[seatsPlace] != 0
 }
 
-func SeatsIn(placement uint64) Seats {
-	return Seats{network.SlotSet(byte(placement)), network.SlotSet(byte(placement >> 8))}
+// NoteSeats takes in the seats that the entry at an index has made.
+func (m *Machine) NoteSeats(s Seats, index uint64) {
+	m.known[seatsPlace] = max(m.known[seatsPlace], index<<16|uint64(s.Changing)<<8|uint64(s.Staying))
 }
 
+// All has every slot.
 func (s Seats) All() network.SlotSet { return s.Staying | s.Changing }
 
 // Enough reports whether some slots are half of the group, rounded down, and that many more. During
