@@ -74,3 +74,9 @@ Each was run against the named tests and 300 seeds.
 | Not checking the leader's record of the disk | the run panicked in Raft | |
 
 Random faults seldom line up three replicas as R10's case needs, so the named test carries that rule.
+
+## A state machine of its own
+
+The rules were methods of the group and the replica, and shared their fields with elections and writes. They are now package `disktrust`, which has no I/O and no clock, and whose tests are scripts.
+A model made the change. To show that nothing else changed, it hashed every message and its time in each simulated group of raftgroup's tests, with 300 random seeds, before and after.
+Of 777 groups, 775 had the same hash. The other two hold data from before format 5, whose code for running beside old releases was deleted at the same time.
