@@ -16,7 +16,7 @@ The first design was a table of rules. We wrote it in Promela, tried every order
 | The new placement settles on two peers | A copy of A1 starts in building B, and commits with that pair. B burns. The first A1 and A2 were cut off and know nothing of it, so they count as current and take over | The vault keeps the placement, in place of the fourth replica | `RECORD_THE_START` |
 | The vault shows no later claim, "as at a cold start" | Today that check only keeps a replica from serving, and a peer can waive it. An old copy of A1 still votes and acknowledges for the old pair | The replica itself asks, before it takes part in Raft | `NO_LATER_CLAIM` |
 | A replica that has heard every peer needs no vault | Both survivors' disks are put back after a takeover, beside the old pair | It asks the vault, unless the other replica of its building is current | `MATE_OR_VAULT` |
-| Three of four, in any group of four | The group has shrunk to three, and the old disk counts the removed replica | Only if no log that was shown has a change of size | `ONLY_AMONG_FOUR` |
+| Three of four, in any group of four | The group has shrunk to three, and the old disk counts the removed replica | Only if the logs that were shown end with four voters | `ONLY_AMONG_FOUR` |
 | The survivors meet each membership since the last committed entry | A2 is added to A1, B3 and B4, and A1 learns that this is committed. The leader B3 has yet to apply the change, and commits another entry with B4 alone | The membership before the last committed change counts too | `MEMBERS_BEFORE` |
 | Both survivors abort, and only before either has stored the membership | One survivor dies halfway. The other can never return, and the claim blocks the other side | One may abort alone, until it has voted in the new group | `ABORT_ALONE` |
 | A claim is voided | A claim that is still on its way lands after the abort. And an object never changes, so a voided key can't be used again | Records form a chain, and the void is written even if no claim is there | `VOID_EVEN_IF_ABSENT` |
@@ -83,7 +83,7 @@ With three of four, for a replica that has no unfinished attempt:
 
 1. Hear two peers whose disks are not empty. Leap from the highest term that they or this disk have, and draw a placement.
 2. Send both the term and the placement. Each peer syncs both, which deposes it if it leads, and only then shows its log. Forget what was shown in step 1.
-3. Go on once two peers that are not empty have done so, unless one of the three logs has the group at any size but four, or changing its size. They need not be current.
+3. Go on once two peers that are not empty have done so, unless the last change of members in one of the three logs leaves any number of voters but four, or a marked slot. They need not be current.
 4. Write a start record. With no vault, or one that refuses or is silent, wait for the fourth replica.
 5. Take part as today: spend the vote, vote only for a log that has reached those of step 2, and count as current once this log has.
 

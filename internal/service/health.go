@@ -40,6 +40,9 @@ func (s *service) outOfMajority() string {
 		return "this replica's " + stuck + " loop is stuck"
 	}
 	status := s.node.Standing()
+	if status.Removed {
+		return "this replica has been removed from its outpost"
+	}
 	if role := string(status.Role); !status.HasMajority || role != "leader" && role != "follower" {
 		return "this replica is not part of a majority; its role is " + role
 	}

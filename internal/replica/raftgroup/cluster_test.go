@@ -278,6 +278,11 @@ func (p port) Arriving(from network.Slot, lane raftgroup.Lane) uint64 {
 	return uint64(min(p.c.sim.Now(), p.from.from[from][lane].long))
 }
 
+func (p port) DelistedBy(slot network.Slot) bool {
+	peer := p.c.at(slot)
+	return peer.process != nil && !peer.file.listed.Has(p.from.slot) && !peer.group.Status().Members.Has(p.from.slot)
+}
+
 func (c *cluster) carry(from, to *node, delay time.Duration, arrive func(*raftgroup.Group)) {
 	if from.mute || to.deaf {
 		return

@@ -125,6 +125,17 @@ func TestARemovedReplicaSaysSo(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatWasRemovedWhileItWasDownSaysSo(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	z, gone := &resizing{faultRun: &faultRun{cluster: c}, file: c.nodes[0].file}, c.followers()[0]
+	c.kill(gone)
+	z.list(gone, networkFile{z.file.listed.Without(gone.slot), z.file.removed.With(gone.slot)})
+	c.await(time.Minute, "the removal", z.settle)
+	c.start(gone)
+	c.await(5*time.Second, "it to say so", func() bool { return strings.Contains(gone.group.Status().Why, "has been removed") })
+	c.converge()
+}
+
 // Its peers dial the new address, so the old process hears nothing. It goes on sending what it last knew.
 func TestAProcessThatStillRunsDoesNotBlockTheNextInItsSlot(t *testing.T) {
 	for _, removed := range []bool{true, false} {

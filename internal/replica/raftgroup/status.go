@@ -53,6 +53,8 @@ type Status struct {
 	Apart [maxReplicas]uint64
 	// Health is by slot, and read-only. It is empty until the replica has started.
 	Health []health.Verdict
+	// Removed says that the replica is no longer a member.
+	Removed bool
 	// LogPaused says that the replica takes no entries, for lack of space.
 	LogPaused bool
 	// ID is the Raft id, which changes when the replica rejoins.
@@ -121,6 +123,9 @@ func (g *Group) publish() {
 		g.majorityAt = g.ticks
 	}
 	s.CutOff, s.Health = g.cutOff(), g.verdicts
+	if s.Removed = g.isRemoved(s); s.Removed && !g.status.Load().Removed {
+		g.log.Warn("this replica serves nothing", "because", whyRemoved)
+	}
 	s.Why = g.why(s)
 	for slot := range network.Slotted(g.peers) {
 		s.Up[slot], s.Apart[slot] = slot == g.config.Slot || g.isUp(slot), g.apart(slot)
@@ -164,8 +169,8 @@ func (g *Group) why(s *Status) string {
 		return "mending " + g.mender.closedFor
 	case r == nil:
 		return "installing a snapshot"
-	case !s.Members.Has(g.config.Slot) || r.members().hasRemoved(r.identity.id): // it is never sent the entry that clears its mark
-		return "it has been removed from its outpost; stop it once `meridian replica remove` has finished"
+	case s.Removed:
+		return whyRemoved
 	case r.node == nil && g.trust.Witnessed():
 		return noMajority
 	case r.node == nil:

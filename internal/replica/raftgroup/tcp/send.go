@@ -27,6 +27,8 @@ type sender struct {
 	lane      raftgroup.Lane
 	wake      chan struct{}
 	socket    atomic.Pointer[net.TCPConn]
+	// unlisted says what the last keep-alive did, while there is a connection.
+	unlisted atomic.Bool
 	// share has the queue and the batch that is being written.
 	share *memory.Share
 	// ranOut is how long the last handshake was given, if that was too short. Only the lane's goroutine uses it.
@@ -80,6 +82,12 @@ func (s *sender) take(spent [][]byte) [][]byte {
 	s.share.Hold(s.queued)
 	s.queue, s.queued, s.idle = spent[:0], 0, nil
 	return batch
+}
+
+func (s *sender) hasAddress() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.address != ""
 }
 
 func (s *sender) moveTo(address string) {
@@ -146,7 +154,7 @@ func (s *sender) connect(ctx context.Context, address string) error {
 		return err
 	}
 	s.socket.Store(socket.TCPConn)
-	s.transport.running.Go(func() { fail(s.transport.awaitKeepAlives(secure)) })
+	s.transport.running.Go(func() { fail(s.awaitKeepAlives(secure)) })
 	return s.write(ctx, &writer{bufio.NewWriterSize(secure, bufferSize), socket})
 }
 
@@ -216,17 +224,20 @@ func (w *writer) sendNow(msg []byte) bool {
 
 // awaitKeepAlives stops counting them once the far end's certificate has ended. That leaves a true peer
 // time to hang up first, since it would take our hanging up for a crash.
-func (t *Transport) awaitKeepAlives(conn *tls.Conn) error {
+func (s *sender) awaitKeepAlives(conn *tls.Conn) error {
+	defer s.unlisted.Store(false)
 	buf := make([]byte, 16)
 	for heard := time.Now(); ; {
-		if !t.ended(conn) {
+		if !s.transport.ended(conn) {
 			heard = time.Now()
 		}
 		if err := conn.SetReadDeadline(heard.Add(deadAfter)); err != nil {
 			return err
 		}
-		if _, err := conn.Read(buf); err != nil {
+		n, err := conn.Read(buf)
+		if err != nil {
 			return err
 		}
+		s.unlisted.Store(buf[n-1] == unlisted)
 	}
 }

@@ -29,6 +29,8 @@ const (
 	// deadAfter dials again, because after a partition TCP's own retries take minutes.
 	keepAliveEvery = 500 * time.Millisecond
 	deadAfter      = 3 * time.Second
+	// A keep-alive is unlisted if the receiver has no address for the sender, and so can tell it nothing else.
+	alive, unlisted = 1, 2
 )
 
 // Credentials prove which slot each end holds. *folder.TLS has these methods.
@@ -106,6 +108,20 @@ func (t *Transport) SetAddresses(addresses []string) {
 			s.moveTo(address)
 		}
 	}
+}
+
+var _ raftgroup.Delister = (*Transport)(nil)
+
+// DelistedBy implements raftgroup.Delister.
+func (t *Transport) DelistedBy(peer network.Slot) bool {
+	return t.senders[peer][raftgroup.LaneControl].unlisted.Load()
+}
+
+func (t *Transport) keepAliveFor(peer network.Slot) byte {
+	if int(peer) < len(t.senders) && t.senders[peer] != nil && t.senders[peer][raftgroup.LaneControl].hasAddress() {
+		return alive
+	}
+	return unlisted
 }
 
 // Isolate emulates a partition, by silently dropping what comes in or goes out.

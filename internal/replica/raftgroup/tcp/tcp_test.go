@@ -161,3 +161,18 @@ func TestOnlyLongMessagesCountAsArriving(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaLearnsThatAPeerHasNoAddressForIt(t *testing.T) {
+	a, b, _, addresses := pair(t)
+	for _, address := range []string{"", addresses[1]} {
+		a.SetAddresses([]string{addresses[0], address})
+		for end := time.Now().Add(time.Minute); b.DelistedBy(0) != (address == ""); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("it was not told that its address is %q", address)
+			}
+		}
+	}
+	if a.DelistedBy(1) {
+		t.Error("the peer was told so too")
+	}
+}

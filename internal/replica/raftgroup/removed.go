@@ -1,0 +1,33 @@
+package raftgroup
+
+import "meridian.example/meridian/internal/base/network"
+
+// Delister is a Transport that learns when a peer's network file no longer has this replica. Such a peer sends it
+// no messages, so a replica that was removed while it was down would otherwise wait for ever and not know why.
+type Delister interface {
+	// DelistedBy must not block.
+	DelistedBy(peer network.Slot) bool
+}
+
+// whyRemoved is Status.Why for a replica that is no longer a member.
+const whyRemoved = "it has been removed from its outpost; stop it once `meridian replica remove` has finished"
+
+// isRemoved reports whether the replica's own log or a peer says that it is no longer a member. A peer's word changes
+// only what the replica says, and counts for nothing while it has a leader.
+func (g *Group) isRemoved(s *Status) bool {
+	r := g.replica
+	if r == nil {
+		return false
+	}
+	if !s.Members.Has(g.config.Slot) || r.members().hasRemoved(r.identity.id) { // it is never sent the entry that clears its mark
+		return true
+	}
+	if transport, ok := g.config.Transport.(Delister); ok && s.Leader < 0 {
+		for slot := range s.Members.Without(g.config.Slot).All() {
+			if transport.DelistedBy(slot) {
+				return true
+			}
+		}
+	}
+	return false
+}
