@@ -16,8 +16,8 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/node"
 	"meridian.example/meridian/internal/service"
 	"meridian.example/meridian/internal/service/rpc"
 	"meridian.example/meridian/internal/upkeep/lost"
@@ -47,52 +47,52 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 }
 
 func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stderr *logqueue.Queue) error {
-	governor := &replica.Governor{Limit: local.Network.Outposts[local.Home].Memory}
+	governor := &node.Governor{Limit: local.Network.Outposts[local.Home].Memory}
 	go governor.Govern(ctx)
 	go rpc.ExpectConnections(16 << 10)
 	givenUp := lost.NewGivenUpSheets(local.Dir, log)
-	node, err := replica.Open(local, version(), log, givenUp.Begin)
+	running, err := node.Open(local, version(), log, givenUp.Begin)
 	if err != nil {
 		return err
 	}
-	if governor.Follow(node); governor.Lacks() > 0 {
+	if governor.Follow(running); governor.Lacks() > 0 {
 		log.Warn("the accounts need more memory than the network file allows; raise the outpost's memory", "lacking_mib", governor.Lacks()>>20+1)
 	}
-	node.Watch("stderr", stderr)
+	running.Watch("stderr", stderr)
 	// Listening starts only once the replica is open, so that an early client is refused and tries another replica.
 	listener, err := net.Listen("tcp", network.ListenAddress(local.Self().API))
 	if err != nil {
-		return errors.Join(fmt.Errorf("listen for clients: %w", err), node.Close())
+		return errors.Join(fmt.Errorf("listen for clients: %w", err), running.Close())
 	}
 	// The server outlasts ctx, so that it can forward calls while the replica hands over leadership.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	served, moves := make(chan error, 1), make(chan *network.Network)
-	go followAddresses(serving, local, node, moves, log)
+	go followAddresses(serving, local, running, moves, log)
 	go func() {
 		served <- service.Serve(serving, service.Config{
-			Replica: local, Node: node, Log: log, Version: version(), Listener: listener, Moves: moves,
-			Memory:  node.Memory(),
+			Replica: local, Node: running, Log: log, Version: version(), Listener: listener, Moves: moves,
+			Memory:  running.Memory(),
 			Console: console.New(local, switchboard(local), log),
 		})
 	}()
 	if local.Network.Emulator != nil {
-		go followFaults(serving, local, node, log)
+		go followFaults(serving, local, running, log)
 	}
 	log.Info("started", "api", local.Self().API, "network", local.Network.ID, "version", version(), "pid", os.Getpid())
 	select {
-	case err := <-node.Done():
+	case err := <-running.Done():
 		// Nothing is closed: after a failed write, only the disk as it stands can be trusted.
 		return fmt.Errorf("%s has halted: %w", local.Name(), err)
 	case err = <-served:
 	case <-ctx.Done():
-		node.HandOver()
+		running.HandOver()
 		stopServing()
 		err = <-served
 	}
 	defer log.Info("stopped")
 	givenUp.Finish()
-	return errors.Join(err, node.Close())
+	return errors.Join(err, running.Close())
 }
 
 // switchboard gives the console its fault buttons, which only an emulated network has.
@@ -107,13 +107,13 @@ func switchboard(local *folder.Replica) console.Switchboard {
 const rereadEvery = time.Second
 
 // followAddresses passes the network file to the running replica, and to moves, whenever the file changes.
-func followAddresses(ctx context.Context, local *folder.Replica, node *replica.Node, moves chan<- *network.Network, log *slog.Logger) {
+func followAddresses(ctx context.Context, local *folder.Replica, running *node.Node, moves chan<- *network.Network, log *slog.Logger) {
 	current, complaint := local.Network, ""
 	for rpc.Pause(ctx, rereadEvery) {
 		next, err := local.RereadNetwork()
 		changed := err == nil && !reflect.DeepEqual(next, current)
 		if changed {
-			err = node.SetAddresses(next)
+			err = running.SetAddresses(next)
 		}
 		if err != nil {
 			if err.Error() != complaint {
@@ -136,14 +136,14 @@ func followAddresses(ctx context.Context, local *folder.Replica, node *replica.N
 }
 
 // followFaults applies the emulated faults that are listed in the replica's folder, now and on every SIGUSR1.
-func followFaults(ctx context.Context, local *folder.Replica, node *replica.Node, log *slog.Logger) {
+func followFaults(ctx context.Context, local *folder.Replica, running *node.Node, log *slog.Logger) {
 	changed := make(chan os.Signal, 1)
 	signal.Notify(changed, syscall.SIGUSR1)
 	defer signal.Stop(changed)
 	for {
 		faults, err := local.Faults()
 		if err == nil {
-			node.SetFaults(faults)
+			running.SetFaults(faults)
 			err = folder.ConfirmFaults(local.Dir, faults)
 		}
 		if err != nil {

@@ -45,7 +45,9 @@ func (p place) Network() *network.Network {
 // Addresses is Network with the addresses that the network file has now.
 func (p place) Addresses() *network.Network { return p.atlas.addresses.Load() }
 
-// setFile takes up the addresses of a network file that has changed.
+// FollowFile takes up the addresses of a network file that has changed.
+func (r *Replica) FollowFile(file *network.Network) { r.atlas.setFile(file) }
+
 func (a *atlas) setFile(file *network.Network) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

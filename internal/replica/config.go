@@ -73,7 +73,9 @@ type Config struct {
 	Log *slog.Logger
 	// OnFatal is called when the replica can't go on. The process should exit.
 	OnFatal func(error)
-	Options Options
+	// OnGiveUp, if set, is told every health.Round whether calls that wait for this replica should be sent to another.
+	OnGiveUp func(bool)
+	Options  Options
 }
 
 // DefaultLowDisk is the LowDisk of every replica outside the simulator.

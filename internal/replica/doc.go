@@ -2,9 +2,8 @@
 // links and its clock. Start is the wiring diagram.
 //
 // A Replica is the logic alone. It has no goroutine, socket or clock of its own,
-// and answers through callbacks, so the simulator runs it unchanged. A Node is a
-// Replica running in a real process. It adds the threads, sockets and disks, and
-// blocking calls for the API.
+// and answers through callbacks, so the simulator runs it unchanged. Package node
+// runs it in a real process.
 //
 // A write is answered only when a majority of the outpost's replicas has it on
 // disk and has reached the same state by applying it (R8, R13). The links send

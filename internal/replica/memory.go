@@ -2,15 +2,8 @@ package replica
 
 import (
 	"meridian.example/meridian/internal/base/memory"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/vault"
 )
-
-// Memory is the budget that the replica's parts share with its callers.
-func (n *Node) Memory() *memory.Budget { return n.memory }
-
-// surplusOf is how much of a memory setting is above the default.
-func surplusOf(setting int64) int64 { return max(setting-network.LeastMemory, 0) }
 
 // shareMemory hands the budget to each part.
 func (c *Config) shareMemory() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -17,14 +18,13 @@ import (
 	"meridian.example/meridian/internal/replica/report"
 )
 
-// Replica is the logic of one member of an outpost, which runs in a Node or in the simulator.
+// Replica is the logic of one member of an outpost, which runs in a node.Node or in the simulator.
 // Its methods are safe for concurrent use, and their callbacks must not block.
 type Replica struct {
 	place
 	state
-	onFatal func(error)
-	// givingUp is on while calls that wait for this replica should be sent to another.
-	givingUp *latch
+	onFatal  func(error)
+	onGiveUp func(bool)
 	monitor  *health.Monitor
 
 	group      groupRef
@@ -72,6 +72,29 @@ func (r *Replica) Now() entry.Time { return r.time.Now() }
 
 // Wall is the machine's wall clock in mission time, corrected if the rest of the outpost disagrees. It takes no lock.
 func (r *Replica) Wall() entry.Time { return r.time.wall() }
+
+// TokenTime is the time by which tokens expire. It takes no lock.
+func (r *Replica) TokenTime() time.Time {
+	now := r.time.wall()
+	if r.time.alone() { // TokenDisputed has the caller try again
+		now = 0
+	}
+	return max(now, r.TokenFloor()).UTC()
+}
+
+// TokenDisputed reports whether a token that TokenTime lets through may have expired, since the machines disagree on the time or have yet to be heard.
+func (r *Replica) TokenDisputed(expires time.Time) bool { return r.time.disputed(expires) }
+
+// AwaitWall blocks briefly until Wall rests on a majority's clocks.
+func (r *Replica) AwaitWall(ctx context.Context) error { return r.time.awaitMajority(ctx) }
+
+// Summary is the ledger's, confirmed or not. It is nil while the ledger is being replaced.
+func (r *Replica) Summary() *ledger.Summary {
+	if l := r.ledger.Load(); l != nil {
+		return l.Summary()
+	}
+	return nil
+}
 
 // ReadAsync gives the ledger once it holds all that the outpost had
 // acknowledged when the call was made (R8). What is read from it needs ConfirmAsync.
@@ -176,6 +199,14 @@ func (r *Replica) TokenLife() entry.Incarnation {
 	return 0
 }
 
+// TokenFloor is Ledger.TokenFloor, as far as this replica has applied its log.
+func (r *Replica) TokenFloor() entry.Time {
+	if l := r.ledger.Load(); l != nil {
+		return l.TokenFloor()
+	}
+	return 0
+}
+
 // AdminLife is Ledger.AdminLife, as far as this replica has applied its log.
 func (r *Replica) AdminLife() entry.Incarnation {
 	if l := r.ledger.Load(); l != nil {
@@ -205,6 +236,18 @@ func (r *Replica) Check(err error) error {
 		r.Group().ReadFailed(err, false)
 	}
 	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+}
+
+// StopLinks ends all sending. It is the first step of a stop, while the loops still run.
+func (r *Replica) StopLinks() { r.links.Stop() }
+
+// CloseLedger is the last step of a stop, once the loops and the Raft group have stopped.
+func (r *Replica) CloseLedger() (err error) {
+	if l := r.ledger.Swap(nil); l != nil {
+		err = l.Close()
+	}
+	r.watches.WakeAll()
+	return err
 }
 
 // fail rebuilds the replica if its data is damaged or stays unreadable, and ends it otherwise.

@@ -65,7 +65,9 @@ func (r *Replica) releaseCallers() {
 	g, stuck := r.group.Status(), r.Blocked()
 	// A stuck leader that is still the leader has no better peer. But only the Raft loop can tell that it still is.
 	giveUp := stuck != "" && (g.Role != raftgroup.RoleLeader || stuck == raftgroup.LoopName)
-	r.givingUp.set(giveUp)
+	if r.onGiveUp != nil {
+		r.onGiveUp(giveUp)
+	}
 	if giveUp || g.CutOff || g.LogPaused {
 		r.watches.WakeAll() // the ledger will not change
 	}

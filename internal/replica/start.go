@@ -21,16 +21,14 @@ import (
 const scrubEvery = time.Second
 
 // Start starts a replica on its data folder. It gives each part all that the part may use.
-func Start(c Config) (*Replica, error) { return start(c, newLatch()) }
-
-func start(c Config, givingUp *latch) (*Replica, error) {
+func Start(c Config) (*Replica, error) {
 	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, DefaultLowDisk)
 	c.Options.Ledger.Keys.Reserve = reserveOf(c.Options.LowDisk)
 	c.shareMemory()
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, atlas: newAtlas(&c), home: c.Home, slot: c.Slot, oldest: c.Options.oldestFormat()}
 	// The stepper and the reporter are filled in last, but the parts that they use must be able to call them.
-	r := &Replica{place: here, state: state{floor: here.oldest}, onFatal: c.OnFatal, givingUp: givingUp, stepper: new(stepper), reporter: new(report.Reporter), monitor: health.NewMonitor(c.Runtime)}
+	r := &Replica{place: here, state: state{floor: here.oldest}, onFatal: c.OnFatal, onGiveUp: c.OnGiveUp, stepper: new(stepper), reporter: new(report.Reporter), monitor: health.NewMonitor(c.Runtime)}
 	state, group, now := &r.state, &r.group, c.Runtime.Now
 	group.listed, _ = c.listed()
 

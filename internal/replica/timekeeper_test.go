@@ -10,7 +10,6 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/doubts"
-	"meridian.example/meridian/internal/replica/folder"
 )
 
 type fixedHost struct {
@@ -99,13 +98,12 @@ func TestAReadWaitsForTheMajoritysTime(t *testing.T) {
 		keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
 		keeper.reach(noon)
 		keeper.heard(0, host.wall)
-		n := &Node{Replica: &Replica{time: keeper}, givingUp: newLatch()}
-		caughtUp := func(done func(*ledger.Ledger, error)) { done(nil, nil) }
-		if _, err := n.readBy(t.Context(), caughtUp); !errors.Is(err, ErrNoMajority) {
+		r := &Replica{time: keeper}
+		if err := r.AwaitWall(t.Context()); !errors.Is(err, ErrNoMajority) {
 			t.Errorf("with only its own clock heard, a read ends with %v", err)
 		}
 		time.AfterFunc(wallLasts/2, func() { keeper.heard(1, host.wall) })
-		if _, err := n.readBy(t.Context(), caughtUp); err != nil || keeper.wall() != host.wall {
+		if err := r.AwaitWall(t.Context()); err != nil || keeper.wall() != host.wall {
 			t.Errorf("after a read, tokens are judged %v behind the time: %v", host.wall.Sub(keeper.wall()), err)
 		}
 	})
@@ -167,7 +165,7 @@ func TestATokenIsDisputedWhileTheClockIsInDoubtAndTheMachinesDisagree(t *testing
 func TestAnEmptyReplicasOwnClockExpiresNoToken(t *testing.T) {
 	fast, expires := &fixedHost{wall: noon.Add(1000 * time.Hour), uptime: time.Minute}, noon.Add(time.Hour).UTC()
 	keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, fast, nil, nil)
-	n := &Node{Replica: &Replica{time: keeper}, host: &host{folder: new(folder.Replica)}}
+	n := &Replica{time: keeper}
 	keeper.heard(0, fast.wall)
 	if n.TokenTime().After(expires) || !n.TokenDisputed(expires) || n.TokenDisputed(fast.wall.Add(time.Hour).UTC()) {
 		t.Errorf("alone, it judges tokens at %v, and disputes this one: %t", n.TokenTime(), n.TokenDisputed(expires))

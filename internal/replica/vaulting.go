@@ -112,6 +112,9 @@ func (v *vaulting) doubt() {
 	}
 }
 
+// HasVault reports whether the network file names a vault for the outpost.
+func (r *Replica) HasVault() bool { return r.vault.keeper != nil }
+
 // CheckDisks says why the replica serves nothing, if its disks are older than its vault, or may be.
 func (r *Replica) CheckDisks() error { return r.vault.check() }
 

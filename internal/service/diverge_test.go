@@ -16,15 +16,16 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/node"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service"
 )
 
 // richLeader starts real replicas, and gives account 1 an extra 1,000 in the leader's memory.
-func richLeader(t *testing.T) (n *rig.Network, nodes []*replica.Node, leader network.Slot) {
+func richLeader(t *testing.T) (n *rig.Network, nodes []*node.Node, leader network.Slot) {
 	t.Parallel()
 	n = rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node {
-		nodes = append(nodes, rig.Real(t, r).(*replica.Node))
+		nodes = append(nodes, rig.Real(t, r).(*node.Node))
 		return nodes[r.Slot]
 	}})
 	for ctx := rig.Context(t); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {

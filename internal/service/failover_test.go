@@ -8,17 +8,17 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/node"
 	"meridian.example/meridian/internal/service"
 )
 
 func TestATokensShareOutlastsAFailover(t *testing.T) {
 	t.Parallel()
 	const burst = 1000 // which takes as many seconds to earn again
-	var nodes []*replica.Node
+	var nodes []*node.Node
 	n := rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node {
-		nodes = append(nodes, rig.Real(t, r).(*replica.Node))
+		nodes = append(nodes, rig.Real(t, r).(*node.Node))
 		return nodes[len(nodes)-1]
 	}})
 	ctx := rig.Context(t)

@@ -37,15 +37,15 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/node"
 	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// Node is the replica that the server speaks for. *replica.Node documents the methods.
+// Node is the replica that the server speaks for. *node.Node documents the methods.
 type Node interface {
 	Network() *network.Network
 	Addresses() *network.Network
@@ -79,7 +79,7 @@ type Node interface {
 	Status() *api.Status
 }
 
-var _ Node = (*replica.Node)(nil)
+var _ Node = (*node.Node)(nil)
 
 // Config is what Serve needs. Replica and Node are required.
 type Config struct {

@@ -17,8 +17,8 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/node"
 	"meridian.example/meridian/internal/service"
 )
 
@@ -86,7 +86,7 @@ func Start(t testing.TB, o Options) *Network {
 
 // Real is for Options.Node: the production node, on a real disk.
 func Real(t testing.TB, r *folder.Replica) service.Node {
-	n := Must(replica.Open(r, "test", slog.New(slog.DiscardHandler), nil))(t)
+	n := Must(node.Open(r, "test", slog.New(slog.DiscardHandler), nil))(t)
 	t.Cleanup(func() {
 		if err := n.Close(); err != nil {
 			t.Error(err)

@@ -1,4 +1,6 @@
-package replica
+// Package node runs a replica.Replica in a real process. It adds the threads, sockets and disks, the faults that an
+// emulated network acts out, the process's memory setting, and blocking calls for the API.
+package node
 
 import (
 	"context"
@@ -17,9 +19,9 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/restoring"
 	"meridian.example/meridian/internal/link/udp"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp"
@@ -29,7 +31,7 @@ import (
 // Node is a Replica running in a real process. It owns the threads, sockets and
 // disks that the Replica is given, and turns its callbacks into blocking calls.
 type Node struct {
-	*Replica
+	*replica.Replica
 	host      *host
 	runtime   *loop.Real
 	transport *tcp.Transport
@@ -40,11 +42,11 @@ type Node struct {
 	failure chan error
 	// stopVault ends the calls to the vault, which may hang.
 	stopVault func()
-	// givingUp is the Replica's, which can halt before Start has returned it. It is fixed once the replica answers no more.
+	// givingUp is on while calls that wait for this replica should be sent to another. It is fixed once the replica answers no more.
 	givingUp *latch
 }
 
-// Open starts the replica that f describes. Config describes onGivenUp, which may be nil.
+// Open starts the replica that f describes. replica.Config describes onGivenUp, which may be nil.
 func Open(f *folder.Replica, version string, log *slog.Logger, onGivenUp func(restoring.GivenUp)) (_ *Node, err error) {
 	n := &Node{runtime: loop.NewReal(), failure: make(chan error, 1), givingUp: newLatch()}
 	n.memory = memory.New(surplusOf(f.Network.Outposts[f.Home].Memory))
@@ -86,12 +88,12 @@ func Open(f *folder.Replica, version string, log *slog.Logger, onGivenUp func(re
 	if err != nil {
 		log.Warn("the folder's list of outposts that have joined is damaged, and will be made again from the ledger", "err", err)
 	}
-	n.Replica, err = start(Config{
+	n.Replica, err = replica.Start(replica.Config{
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir, Newcomers: joined, SaveNewcomers: f.SaveNewcomers, OnGivenUp: onGivenUp,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, Keys: f.Keys, SaveKeys: f.SaveKnown, AllUpgraded: f.AllUpgraded,
 		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, SendTo: socket.Beside(), Addresses: socket.Addresses, OnAddresses: socket.SetAddresses,
-		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, Options: Options{Memory: n.memory},
-	}, n.givingUp)
+		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, OnGiveUp: n.givingUp.set, Options: replica.Options{Memory: n.memory},
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -133,14 +135,14 @@ func (n *Node) SetAddresses(moved *network.Network) error {
 	if err := moved.CheckSlotsOf(n.host.socket.Addresses()); err != nil {
 		return err
 	}
-	n.atlas.setFile(moved)
+	n.FollowFile(moved)
 	n.dialMembers()
 	return nil
 }
 
 // dialMembers stops calling a removed replica only once it has left, since its vote may be needed for that.
 func (n *Node) dialMembers() {
-	own := n.host.socket.Addresses().Outposts[n.home]
+	own := n.host.socket.Addresses().Outposts[n.host.folder.Home]
 	addresses := raftAddresses(own.Replicas)
 	for slot := range (own.Removed() &^ n.Standing().Members).All() {
 		addresses[slot] = ""
@@ -174,6 +176,9 @@ func (n *Node) halt(err error) {
 	n.givingUp.fix()
 }
 
+// Memory is the budget that the replica's parts share with its callers.
+func (n *Node) Memory() *memory.Budget { return n.memory }
+
 // Done gives the error that halted the replica. The process should then exit.
 func (n *Node) Done() <-chan error { return n.failure }
 
@@ -183,24 +188,17 @@ func (n *Node) SetFaults(f folder.Faults) {
 	n.transport.Isolate(f.IsolateIn, f.IsolateOut)
 }
 
-// TokenTime is the time by which tokens expire.
+// TokenTime is the Replica's, except that an emulated network's tokens expire in real time, whatever its clocks show.
 func (n *Node) TokenTime() time.Time {
-	now := n.time.wall()
-	if n.time.alone() { // TokenDisputed has the caller try again
-		now = 0
+	if n.host.folder.Anchor.Wall.IsZero() {
+		return n.Replica.TokenTime()
 	}
-	if !n.host.folder.Anchor.Wall.IsZero() {
-		now = entry.TimeOf(time.Now()) // an emulated network's tokens expire in real time, whatever its clocks show
-	}
-	if l := n.ledger.Load(); l != nil {
-		now = max(now, l.TokenFloor())
-	}
-	return now.UTC()
+	return max(entry.TimeOf(time.Now()), n.TokenFloor()).UTC()
 }
 
-// TokenDisputed reports whether a token that TokenTime lets through may have expired, since the machines disagree on the time or have yet to be heard.
+// TokenDisputed is the Replica's, with the same exception.
 func (n *Node) TokenDisputed(expires time.Time) bool {
-	return n.host.folder.Anchor.Wall.IsZero() && n.time.disputed(expires)
+	return n.host.folder.Anchor.Wall.IsZero() && n.Replica.TokenDisputed(expires)
 }
 
 // HandOver hands over leadership, if this replica has it, ahead of a planned stop.
@@ -213,17 +211,12 @@ func (n *Node) HandOver() {
 // Close hands over leadership and stops.
 func (n *Node) Close() error {
 	n.HandOver()
-	n.links.Stop()
+	n.StopLinks()
 	n.stopVault()
 	n.runtime.Stop()
 	n.Group().Stop()
 	n.givingUp.fix()
-	var err error
-	if l := n.ledger.Swap(nil); l != nil {
-		err = l.Close()
-	}
-	n.watches.WakeAll()
-	return errors.Join(err, n.release())
+	return errors.Join(n.CloseLedger(), n.release())
 }
 
 func (n *Node) release() (err error) {
@@ -231,103 +224,4 @@ func (n *Node) release() (err error) {
 		err = errors.Join(err, resource.Close())
 	}
 	return err
-}
-
-// await makes a call and blocks until its callback runs. If ctx ends, or the
-// replica stops or gives up first, it returns the error given as unsettled.
-func await[T any](ctx context.Context, n *Node, unsettled error, call func(done func(T, error))) (T, error) {
-	type result struct {
-		value T
-		err   error
-	}
-	var zero T
-	givenUp := n.givingUp.raised()
-	select {
-	case <-givenUp:
-		return zero, unsettled
-	default:
-	}
-	results := make(chan result, 1)
-	call(func(value T, err error) { results <- result{value, err} })
-	select {
-	case r := <-results:
-		return r.value, r.err
-	case <-ctx.Done():
-		return zero, errors.Join(unsettled, ctx.Err())
-	case <-givenUp:
-		return zero, unsettled
-	}
-}
-
-func awaitError(ctx context.Context, n *Node, call func(done func(error))) error {
-	_, err := await(ctx, n, ErrUnknown, func(done func(struct{}, error)) {
-		call(func(err error) { done(struct{}{}, err) })
-	})
-	return err
-}
-
-// Submit is SubmitAsync, blocking.
-func (n *Node) Submit(ctx context.Context, b *ledger.Batch) (ledger.Receipt, error) {
-	return await(ctx, n, ErrUnknown, func(done func(ledger.Receipt, error)) { n.SubmitAsync(b, done) })
-}
-
-// Read is ReadAsync, blocking.
-func (n *Node) Read(ctx context.Context) (*ledger.Ledger, error) {
-	return n.readBy(ctx, n.ReadAsync)
-}
-
-// Inspect is InspectAsync, blocking.
-func (n *Node) Inspect(ctx context.Context) (*ledger.Ledger, error) {
-	return n.readBy(ctx, n.InspectAsync)
-}
-
-// readBy also waits until TokenTime can be trusted, since the caller will judge a token by both.
-func (n *Node) readBy(ctx context.Context, barrier func(done func(*ledger.Ledger, error))) (*ledger.Ledger, error) {
-	l, err := await(ctx, n, ErrUnavailable, barrier)
-	if err == nil {
-		err = n.time.awaitMajority(ctx)
-	}
-	return l, err
-}
-
-// Confirm is ConfirmAsync, blocking.
-func (n *Node) Confirm(ctx context.Context, l *ledger.Ledger) error {
-	_, err := await(ctx, n, ErrUnavailable, func(done func(struct{}, error)) {
-		n.ConfirmAsync(l, func(err error) { done(struct{}{}, err) })
-	})
-	return err
-}
-
-// Control is ControlAsync, blocking.
-func (n *Node) Control(ctx context.Context, c ledger.Control) error {
-	return awaitError(ctx, n, func(done func(error)) { n.ControlAsync(c, done) })
-}
-
-// Vouch is how an operator declares that this replica's disk is current (R10).
-// Unlike other calls it outwaits a stuck loop, since no other replica could take it.
-func (n *Node) Vouch(ctx context.Context, discardVault bool) error {
-	result := make(chan error, 1)
-	n.VouchAsync(discardVault, func(err error) { result <- err })
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return errors.Join(ErrUnknown, ctx.Err())
-	}
-}
-
-// AwaitVault is AwaitVaultAsync, blocking. It gives api.VaultStored, api.VaultPending, or "" if the outpost has no vault.
-func (n *Node) AwaitVault(ctx context.Context) string {
-	if n.vault.keeper == nil {
-		return ""
-	}
-	if stored, _ := await(ctx, n, ErrUnknown, func(done func(bool, error)) { n.AwaitVaultAsync(func(stored bool) { done(stored, nil) }) }); stored {
-		return api.VaultStored
-	}
-	return api.VaultPending
-}
-
-// AcceptClock is AcceptClockAsync, blocking.
-func (n *Node) AcceptClock(ctx context.Context, by ledger.Control) (entry.Time, error) {
-	return await(ctx, n, ErrUnknown, func(done func(entry.Time, error)) { n.AcceptClockAsync(by, done) })
 }

@@ -1,4 +1,4 @@
-package replica
+package node
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/history"
 )
@@ -61,8 +62,8 @@ func (g *Governor) Lacks() int64 { return max(beyondPromise(g.summary())-g.extra
 
 func (g *Governor) summary() *ledger.Summary {
 	if n := g.node.Load(); n != nil {
-		if l := n.ledger.Load(); l != nil {
-			return l.Summary()
+		if s := n.Summary(); s != nil {
+			return s
 		}
 	}
 	return new(ledger.Summary)
@@ -137,3 +138,6 @@ func memoryLimit(live, ceiling int64) int64 {
 	}
 	return limit
 }
+
+// surplusOf is how much of a memory setting is above the default.
+func surplusOf(setting int64) int64 { return max(setting-network.LeastMemory, 0) }

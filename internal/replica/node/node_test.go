@@ -1,4 +1,4 @@
-package replica_test
+package node_test
 
 import (
 	"context"
@@ -9,15 +9,18 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/node"
 	"meridian.example/meridian/internal/service"
 )
 
 func TestACopyOfAFolderDoesNotStartBesideItsOriginal(t *testing.T) {
 	run := func(dir string) error {
-		n, err := replica.Open(rig.Must(folder.Load(dir))(t), "test", slog.New(slog.DiscardHandler), nil)
+		n, err := node.Open(rig.Must(folder.Load(dir))(t), "test", slog.New(slog.DiscardHandler), nil)
 		if err != nil {
 			return err
 		}
@@ -43,9 +46,9 @@ func TestACopyOfAFolderDoesNotStartBesideItsOriginal(t *testing.T) {
 }
 
 func TestAVouchOutwaitsALoopThatSendsOtherCallersAway(t *testing.T) {
-	var n *replica.Node
+	var n *node.Node
 	rig.Start(t, rig.Options{Replicas: 1, Node: func(_ testing.TB, r *folder.Replica) service.Node {
-		n = rig.Must(replica.Open(r, "test", slog.New(slog.DiscardHandler), nil))(t)
+		n = rig.Must(node.Open(r, "test", slog.New(slog.DiscardHandler), nil))(t)
 		return nil
 	}})
 	ctx := rig.Context(t)
@@ -74,5 +77,21 @@ func TestAVouchOutwaitsALoopThatSendsOtherCallersAway(t *testing.T) {
 	time.AfterFunc(100*time.Millisecond, release)
 	if err := n.Vouch(ctx, false); err != nil {
 		t.Errorf("the vouch got %v", err)
+	}
+}
+
+// The caller of a read judges a token by the majority's time.
+func TestAReadFailsWhileOnlyOneClockIsHeard(t *testing.T) {
+	longtest.Slow(t)
+	var alone *node.Node
+	rig.Start(t, rig.Options{Replicas: 3, Node: func(t testing.TB, r *folder.Replica) service.Node {
+		if r.Slot == 0 {
+			alone = rig.Real(t, r).(*node.Node)
+		}
+		return nil
+	}})
+	caughtUp := func(done func(*ledger.Ledger, error)) { done(nil, nil) }
+	if _, err := node.ReadBy(alone, rig.Context(t), caughtUp); !errors.Is(err, replica.ErrNoMajority) {
+		t.Errorf("the read ends with %v", err)
 	}
 }

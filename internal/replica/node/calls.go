@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+// await makes a call and blocks until its callback runs. If ctx ends, or the
+// replica stops or gives up first, it returns the error given as unsettled.
+func await[T any](ctx context.Context, n *Node, unsettled error, call func(done func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	var zero T
+	givenUp := n.givingUp.raised()
+	select {
+	case <-givenUp:
+		return zero, unsettled
+	default:
+	}
+	results := make(chan result, 1)
+	call(func(value T, err error) { results <- result{value, err} })
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return zero, errors.Join(unsettled, ctx.Err())
+	case <-givenUp:
+		return zero, unsettled
+	}
+}
+
+func awaitError(ctx context.Context, n *Node, call func(done func(error))) error {
+	_, err := await(ctx, n, replica.ErrUnknown, func(done func(struct{}, error)) {
+		call(func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// Submit is SubmitAsync, blocking.
+func (n *Node) Submit(ctx context.Context, b *ledger.Batch) (ledger.Receipt, error) {
+	return await(ctx, n, replica.ErrUnknown, func(done func(ledger.Receipt, error)) { n.SubmitAsync(b, done) })
+}
+
+// Read is ReadAsync, blocking.
+func (n *Node) Read(ctx context.Context) (*ledger.Ledger, error) {
+	return n.readBy(ctx, n.ReadAsync)
+}
+
+// Inspect is InspectAsync, blocking.
+func (n *Node) Inspect(ctx context.Context) (*ledger.Ledger, error) {
+	return n.readBy(ctx, n.InspectAsync)
+}
+
+// readBy also waits until TokenTime can be trusted, since the caller will judge a token by both.
+func (n *Node) readBy(ctx context.Context, barrier func(done func(*ledger.Ledger, error))) (*ledger.Ledger, error) {
+	l, err := await(ctx, n, replica.ErrUnavailable, barrier)
+	if err == nil {
+		err = n.AwaitWall(ctx)
+	}
+	return l, err
+}
+
+// Confirm is ConfirmAsync, blocking.
+func (n *Node) Confirm(ctx context.Context, l *ledger.Ledger) error {
+	_, err := await(ctx, n, replica.ErrUnavailable, func(done func(struct{}, error)) {
+		n.ConfirmAsync(l, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// Control is ControlAsync, blocking.
+func (n *Node) Control(ctx context.Context, c ledger.Control) error {
+	return awaitError(ctx, n, func(done func(error)) { n.ControlAsync(c, done) })
+}
+
+// Vouch is how an operator declares that this replica's disk is current (R10).
+// Unlike other calls it outwaits a stuck loop, since no other replica could take it.
+func (n *Node) Vouch(ctx context.Context, discardVault bool) error {
+	result := make(chan error, 1)
+	n.VouchAsync(discardVault, func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return errors.Join(replica.ErrUnknown, ctx.Err())
+	}
+}
+
+// AwaitVault is AwaitVaultAsync, blocking. It gives api.VaultStored, api.VaultPending, or "" if the outpost has no vault.
+func (n *Node) AwaitVault(ctx context.Context) string {
+	if !n.HasVault() {
+		return ""
+	}
+	if stored, _ := await(ctx, n, replica.ErrUnknown, func(done func(bool, error)) { n.AwaitVaultAsync(func(stored bool) { done(stored, nil) }) }); stored {
+		return api.VaultStored
+	}
+	return api.VaultPending
+}
+
+// AcceptClock is AcceptClockAsync, blocking.
+func (n *Node) AcceptClock(ctx context.Context, by ledger.Control) (entry.Time, error) {
+	return await(ctx, n, replica.ErrUnknown, func(done func(entry.Time, error)) { n.AcceptClockAsync(by, done) })
+}

@@ -1,0 +1,4 @@
+package node
+
+// ReadBy is a read with a barrier of the test's own.
+var ReadBy = (*Node).readBy
