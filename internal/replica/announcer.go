@@ -21,19 +21,19 @@ const statusEvery = idleStepEvery
 // announcer gives the links what this outpost tells the others: its streams, its watermarks and its status.
 type announcer struct {
 	place
-	leading func() bool
-	now     func() time.Duration
-	// describe and answer give the two parts of the outpost's status.
-	describe func(*ledger.Summary) status.Outpost
-	answer   func(*ledger.Summary) closing.Answer
-	// heardOfRestore reports whether some peer has had a part in a restore.
-	heardOfRestore func() bool
-	// sites gives those of the roster that a neighbour lacks. onNetwork is called when the holdings bring another network.
-	sites     func(*roster.Roster) []roster.Site
-	onNetwork func()
+	state    *state
+	now      func() time.Duration
+	reporter interface {
+		Own(*ledger.Summary) status.Outpost
+	}
+	closer    announcedCloser
+	registrar interface {
+		lacked(*roster.Roster) []roster.Site
+	}
+	links interface{ FollowNetwork() }
+	reads readChecker
 	// onFrozen is called for each summary in which finality waits for a closing.
 	onFrozen func()
-	check    func(error) error
 
 	latest   atomic.Pointer[ledger.Summary]
 	holdings atomic.Pointer[link.Holdings]
@@ -47,6 +47,12 @@ type announcer struct {
 
 	mu      sync.Mutex
 	waiting []awaitedSummary
+}
+
+// announcedCloser is what the announcer needs of the closer.
+type announcedCloser interface {
+	answer(*ledger.Summary) closing.Answer
+	heardOfRestore() bool
 }
 
 // awaitedSummary is a task to run once a summary has been published with at least this index.
@@ -69,7 +75,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 		a.shown = net
 	}
 	a.latest.Store(s)
-	if now := a.now(); !a.leading() {
+	if now := a.now(); !a.state.leading.Load() {
 		a.status = nil
 	} else if a.status == nil || changed || now-a.statusAt >= a.net.Wall(statusEvery) || len(s.Closings) != len(a.statusOf.Closings) || s.Revoked != a.statusOf.Revoked {
 		a.status, a.statusAt, a.statusOf = a.encodeStatus(s), now, s
@@ -83,7 +89,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 		holdings = nil
 	}
 	if a.holdings.Store(holdings); changed {
-		a.onNetwork()
+		a.links.FollowNetwork()
 	}
 	if s.Answer.Frozen() {
 		a.onFrozen()
@@ -132,10 +138,10 @@ func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
 
 // encodeStatus gives the outpost's status, or nil if its streams can't be read.
 func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
-	own := status.Peer{Outpost: a.describe(s), Answer: a.answer(s), Revoked: s.Revoked}
+	own := status.Peer{Outpost: a.reporter.Own(s), Answer: a.closer.answer(s), Revoked: s.Revoked}
 	for stream, count := range own.Held {
 		chain, err := status.ChainOf(s.View, entry.Outpost(stream), count)
-		if a.check(err) != nil {
+		if a.reads.Check(err) != nil {
 			return nil
 		}
 		own.Chains = append(own.Chains, chain)
@@ -143,7 +149,7 @@ func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 	if !s.Roster.Changed() {
 		return own.Encode()
 	}
-	news := status.NewsOf(s, a.sites(&s.Roster))
+	news := status.NewsOf(s, a.registrar.lacked(&s.Roster))
 	return append(news.Append(nil), own.Encode()...)
 }
 
@@ -152,7 +158,7 @@ func (a *announcer) incarnations(s *ledger.Summary) link.Incarnations {
 	// After a restore in format 1, the previous release takes no payload that has no label.
 	restored := s.Answer.HasPromised() || len(s.V1Restores) > 0
 	// A newcomer or a leaver may be left out of every ballot, and yet be the restored outpost's only source of entries.
-	restored = restored || s.Answer.Roster.Aside && a.heardOfRestore()
+	restored = restored || s.Answer.Roster.Aside && a.closer.heardOfRestore()
 	return link.Incarnations{Closings: s.Closings, Restored: restored, Recovering: s.Answer.Recovering}
 }
 

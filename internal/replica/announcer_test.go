@@ -8,7 +8,7 @@ import (
 )
 
 func TestATaskWaitsForItsSummaryToBePublished(t *testing.T) {
-	a := &announcer{leading: func() bool { return false }, now: func() time.Duration { return 0 }}
+	a := &announcer{state: new(state), now: func() time.Duration { return 0 }}
 	runs := 0
 	a.afterPublishing(2, func() { runs++ })
 	for index, want := range []int{0, 0, 1, 1} {

@@ -24,10 +24,10 @@ type auditor struct {
 	loop   loop.Loop
 	now    func() time.Duration
 	closer closingListener
-	// onStatus sees each status, even one that can't be read yet.
-	onStatus func(link.PeerStatus)
-	commit   func(ledger.Control, func(error))
-	check    func(error) error
+	// registrar sees each status, even one that can't be read yet.
+	registrar interface{ hear(link.PeerStatus) }
+	control   committer
+	reads     readChecker
 
 	// claims is by outpost, and is used only on loop.
 	claims []claim
@@ -71,7 +71,7 @@ func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
 		}
 		for _, heard := range statuses {
 			a.closer.hearRank(heard)
-			a.onStatus(heard)
+			a.registrar.hear(heard)
 			peer, err := a.readStatus(heard.Data, len(a.claims))
 			if errors.Is(err, status.ErrWiderRoster) {
 				a.closer.hearEchoes(&peer.Answer)
@@ -82,10 +82,10 @@ func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
 			}
 			a.closer.hear(heard, &peer)
 			if fork := a.compare(l, heard, &peer); fork != nil && isNewFork(fork, l.Summary()) {
-				a.commit(ledger.Control{Fork: fork}, func(error) {}) // if it fails, the next status brings it up again
+				a.control.commit(ledger.Control{Fork: fork}, func(error) {}) // if it fails, the next status brings it up again
 			}
 			if peer.Revoked.Adds(l.Summary().RevokedAt(heard.From)) {
-				a.commit(ledger.Control{Revocations: &ledger.HeardRevocations{Outpost: heard.From, Tally: peer.Revoked}}, func(error) {})
+				a.control.commit(ledger.Control{Revocations: &ledger.HeardRevocations{Outpost: heard.From, Tally: peer.Revoked}}, func(error) {})
 			}
 		}
 	})
@@ -129,7 +129,7 @@ func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.P
 		return nil
 	}
 	pending.nextAt = now + auditEvery*time.Duration(1+len(a.claims)/auditsAtOnce)
-	if chain, err := status.ChainOf(own.View, a.home, peer.Held[a.home]); a.check(err) == nil && chain != peer.Chains[a.home] {
+	if chain, err := status.ChainOf(own.View, a.home, peer.Held[a.home]); a.reads.Check(err) == nil && chain != peer.Chains[a.home] {
 		return &ledger.Fork{Own: true, Why: name + " holds other entries of this outpost's stream than it does itself, so its disks are from the past"}
 	}
 	position := pending.position
@@ -137,7 +137,7 @@ func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.P
 		return nil
 	}
 	pending.position = 0
-	if hash, _, err := l.HashAt(position); a.check(err) != nil || hash == pending.hash {
+	if hash, _, err := l.HashAt(position); a.reads.Check(err) != nil || hash == pending.hash {
 		return nil
 	}
 	return &ledger.Fork{Why: fmt.Sprintf("%s's history differs from this one by position %d", name, position)}

@@ -29,8 +29,8 @@ const worthAdvising = 12_000
 type backlogs struct {
 	place
 	state *state
-	links func() link.Status
-	check func(error) error
+	links linkReports
+	reads readChecker
 
 	latest atomic.Pointer[backlogView]
 }
@@ -64,7 +64,7 @@ func (b *backlogs) look() {
 	if l == nil {
 		return
 	}
-	own, links := l.Summary(), b.links()
+	own, links := l.Summary(), b.links.Status()
 	if len(own.Usable) != len(links.Network.Outposts) { // the roster is growing
 		return
 	}
@@ -81,7 +81,7 @@ func (b *backlogs) look() {
 			}
 			v.confirmed[from] = max(peer.Cleared, peer.FinalThrough, 1)
 			if held := peer.Held[b.home]; held > v.seconded && held <= own.View.Count(b.home) {
-				if chain, err := status.ChainOf(own.View, b.home, held); b.check(err) == nil && chain == peer.Chains[b.home] {
+				if chain, err := status.ChainOf(own.View, b.home, held); b.reads.Check(err) == nil && chain == peer.Chains[b.home] {
 					v.seconded = held
 				}
 			}
@@ -91,13 +91,13 @@ func (b *backlogs) look() {
 		if heard.Age < back+reportSlack {
 			onTheirWay = min(links.Network.LightTime(b.home, from), network.MaxDelay) + back
 		}
-		if far, err := farBehind(own, from, heard.Held, onTheirWay); b.check(err) == nil && far {
+		if far, err := farBehind(own, from, heard.Held, onTheirWay); b.reads.Check(err) == nil && far {
 			v.behind |= 1 << from
 		}
 	}
 	for o := range entry.Outpost(len(own.Usable)) {
 		if o != b.home && v.heard&(1<<o) == 0 && !own.Roster.Vacant.Has(o) && b.neverHeard(own, o) {
-			if far, err := b.darkSinceGenesis(own, o, links.Network); b.check(err) == nil && far {
+			if far, err := b.darkSinceGenesis(own, o, links.Network); b.reads.Check(err) == nil && far {
 				v.behind |= 1 << o
 			}
 		}

@@ -17,12 +17,16 @@ type controller struct {
 	slot    network.Slot
 	state   *state
 	digests confirmer
-	// reading is the outpost's clock, or 0 if that is unknown.
-	reading func() entry.Time
-	leader  func() network.Slot
-	propose proposeFunc
-	// guard says why nothing may be proposed, if the vault shows that the disks may be old (R20).
-	guard func() error
+	clock   interface{ reading() entry.Time }
+	group   controlGroup
+	// vault says why nothing may be proposed, if it shows that the disks may be old (R20).
+	vault interface{ check() error }
+}
+
+// controlGroup is what the controller needs of the Raft group.
+type controlGroup interface {
+	leader() network.Slot
+	proposeUrgent(command []byte, tag any, failed func(error))
 }
 
 // confirmer is what the controller needs of digests.
@@ -34,15 +38,15 @@ type confirmer interface {
 // mayPropose gives the clock reading for a command, if this replica is the leader.
 func (c *controller) mayPropose() (entry.Time, error) {
 	if !c.state.leading.Load() {
-		if leader := c.leader(); leader >= 0 && leader != c.slot {
+		if leader := c.group.leader(); leader >= 0 && leader != c.slot {
 			return 0, ErrNotLeader
 		}
 		return 0, ErrNoMajority
 	}
-	if err := cmp.Or(c.guard(), c.digests.stalled()); err != nil {
+	if err := cmp.Or(c.vault.check(), c.digests.stalled()); err != nil {
 		return 0, err
 	}
-	if now := c.reading(); now != 0 {
+	if now := c.clock.reading(); now != 0 {
 		return now, nil
 	}
 	return 0, ErrNoMajority
@@ -78,7 +82,7 @@ func (c *controller) proposeControl(control ledger.Control, done func(error)) {
 		done(err)
 		return
 	}
-	c.propose(command, func(answer error) { c.confirmOutcome(answer, done) }, done)
+	c.group.proposeUrgent(command, func(answer error) { c.confirmOutcome(answer, done) }, done)
 }
 
 // unapplied lists the outcomes of a proposal that this replica has not applied.

@@ -35,17 +35,11 @@ var (
 // those that ask, which a follower does when one of its callers is waiting.
 type digests struct {
 	place
-	leading func() bool
-	log     *slog.Logger
-	leader  func() network.Slot
-	sendTo  func(slot network.Slot, report []byte)
-	// rebuild discards this replica's state, and copies the majority's.
-	rebuild func(cause error)
-	// onMayStep is called when mayStep becomes true.
-	onMayStep func()
-	members   func() network.SlotSet
-	// onQuickest is told agreement.Tracker.Quickest after each report.
-	onQuickest func(slots uint32)
+	state *state
+	log   *slog.Logger
+	group digestGroup
+	// stepper is woken when mayStep becomes true.
+	stepper interface{ wake() }
 
 	// compared is the members as of the last call of compare.
 	compared network.SlotSet
@@ -66,6 +60,16 @@ type digests struct {
 	outvoted bool
 }
 
+// digestGroup is what digests needs of the Raft group.
+type digestGroup interface {
+	counted() network.SlotSet
+	leader() network.Slot
+	sendDigest(to network.Slot, report []byte)
+	setQuickest(slots uint32)
+	// rebuild discards this replica's state, and copies the majority's.
+	rebuild(cause error)
+}
+
 type waiter struct {
 	index uint64
 	// A patient waiter keeps waiting through a stall, where others get an error.
@@ -78,7 +82,7 @@ func (d *digests) follow(l *ledger.Ledger) {
 	d.mu.Lock()
 	abandoned := d.waiters
 	d.ledger, d.tracker, d.waiters = l, agreement.New(network.MaxReplicas), nil
-	d.tracker.SetMembers(d.members(), d.slot)
+	d.tracker.SetMembers(d.group.counted(), d.slot)
 	d.ready, d.asked, d.idle, d.progress, d.outvoted = 0, 0, 0, 0, false
 	d.stall.Store(nil)
 	d.mu.Unlock()
@@ -162,7 +166,7 @@ func (d *digests) hear(slot network.Slot, data []byte) {
 	}
 	d.update(func() {
 		d.tracker.Hear(slot, report)
-		d.onQuickest(d.tracker.Quickest())
+		d.group.setQuickest(d.tracker.Quickest())
 	})
 }
 
@@ -176,7 +180,7 @@ func (d *digests) update(change func()) {
 	// A peer's report can free the next step, and so can this replica's reaching the index that it reported.
 	step := d.ledger.Summary().Index
 	held := !d.tracker.Ready(step)
-	d.tracker.SetMembers(d.members(), d.slot)
+	d.tracker.SetMembers(d.group.counted(), d.slot)
 	change()
 	freed := held && d.tracker.Ready(step)
 	for slot := range network.Slot(network.MaxReplicas) {
@@ -194,12 +198,12 @@ func (d *digests) update(change func()) {
 	if !d.outvoted && d.tracker.Outvoted() {
 		d.outvoted = true
 		d.log.Error("replicas disagree, so this one rebuilds", "agreed_up_to", confirmed, "applied", d.tracker.Latest())
-		d.rebuild(errOutvoted)
+		d.group.rebuild(errOutvoted)
 	}
 	d.mu.Unlock()
 	finish(released, nil)
 	if freed {
-		d.onMayStep()
+		d.stepper.wake()
 	}
 }
 
@@ -215,7 +219,7 @@ func (d *digests) take(due func(waiter) bool) (taken []waiter) {
 }
 
 func (d *digests) tellLeader() {
-	if leader := d.leader(); leader >= 0 && leader != d.slot {
+	if leader := d.group.leader(); leader >= 0 && leader != d.slot {
 		report := d.tracker.Report()
 		if report.Asks = len(d.waiters) > 0; report.Asks {
 			d.asked = report.Latest.Index
@@ -229,12 +233,12 @@ func (d *digests) send(slot network.Slot, report agreement.Report) {
 		d.ready = step
 	}
 	report.Ready = d.ready
-	d.sendTo(slot, report.Append(make([]byte, 0, 48)))
+	d.group.sendDigest(slot, report.Append(make([]byte, 0, 48)))
 }
 
 // compare runs every compareEvery.
 func (d *digests) compare() {
-	if members := d.members(); members != d.compared { // fewer replicas may now be enough
+	if members := d.group.counted(); members != d.compared { // fewer replicas may now be enough
 		d.compared = members
 		d.update(func() {})
 	}
@@ -252,7 +256,7 @@ func (d *digests) askAll() []waiter {
 		return nil
 	}
 	unconfirmed := t.Confirmed() < t.Latest()
-	if !unconfirmed && (!d.leading() || t.Ready(d.ledger.Summary().Index)) {
+	if !unconfirmed && (!d.state.leading.Load() || t.Ready(d.ledger.Summary().Index)) {
 		d.idle = 0
 		return nil
 	}

@@ -13,6 +13,15 @@ import (
 	"meridian.example/meridian/internal/replica/agreement"
 )
 
+type wakeFlag bool
+
+func (w *wakeFlag) wake() { *w = true }
+
+// emptyGroup is a Raft group with no replicas behind it.
+type emptyGroup struct{ groupRef }
+
+func (*emptyGroup) setQuickest(uint32) {}
+
 // An idle leader has no timer running while it waits for a majority, so a lost wake-up stops its watermark for good.
 func TestTheStepperIsWokenByAReportThatCameEarly(t *testing.T) {
 	sim, net := loop.NewSim(1), network.Scaled(1, 3)
@@ -30,19 +39,19 @@ func TestTheStepperIsWokenByAReportThatCameEarly(t *testing.T) {
 		t.Fatal(err)
 	}
 	sim.Run(time.Millisecond)
-	woken := false
-	d := &digests{place: place{net: net}, members: net.Outposts[0].Listed, onMayStep: func() { woken = true }, onQuickest: func(uint32) {}}
+	var woken wakeFlag
+	d := &digests{place: place{net: net}, group: &emptyGroup{groupRef{listed: net.Outposts[0].Listed()}}, stepper: &woken}
 	d.follow(l)
 	d.applied(step, false)
 
 	// One follower confirms the step, and is still at its work. The other has ended it, and is a command ahead.
 	d.hear(1, agreement.Report{Latest: step}.Append(nil))
 	d.hear(2, agreement.Report{Latest: next, Ready: step.Index}.Append(nil))
-	if d.mayStep(l.Summary()) || woken {
+	if d.mayStep(l.Summary()) || bool(woken) {
 		t.Fatal("a report counted before the leader could compare its digest")
 	}
 	d.applied(next, false)
-	if free := d.mayStep(l.Summary()); !free || !woken {
+	if free := d.mayStep(l.Summary()); !free || !bool(woken) {
 		t.Fatalf("once the leader had caught up, the next step was free: %v, and the stepper was woken: %v", free, woken)
 	}
 }

@@ -47,10 +47,10 @@ func (d dismissal) sign(networkID string, secret keyring.Secret) []byte {
 // dismisser sends dismissals, and halts this outpost if it is the one that has been replaced.
 type dismisser struct {
 	place
-	state  *state
-	keys   *keyring.Ring
-	send   func(address string, datagram []byte)
-	commit func(ledger.Control, func(error))
+	state   *state
+	keys    *keyring.Ring
+	send    func(address string, datagram []byte)
+	control committer
 
 	// ways has where each link from here has led, by the network file or since this process started. It belongs to the caller of dismiss.
 	ways []way
@@ -121,7 +121,7 @@ func (d *dismisser) dismiss() {
 		}
 	}
 	if lacked != nil { // if it fails, the next round brings it up again
-		d.commit(ledger.Control{Roster: &roster.Command{Keep: lacked}}, func(error) {})
+		d.control.commit(ledger.Control{Roster: &roster.Command{Keep: lacked}}, func(error) {})
 	}
 	d.sendOnce(all, waysFrom(d.home, now))
 }
@@ -155,6 +155,6 @@ func (d *dismisser) hear(datagram []byte) {
 	replaced := heard.Root == s.Answer.Root && heard.Closings > uint64(len(s.Closings)) && heard.Current != s.Closings.Current(d.home)
 	if replaced && !s.Halted && !s.Recovering && !s.Answer.Roster.Aside && slices.ContainsFunc(d.keys.View().Link(n.Name(entry.Outpost(heard.From))).Opening, signed) {
 		// If it fails, the next dismissal brings it up again.
-		d.commit(ledger.Control{Move: &closing.Move{Missed: int(heard.Closings), LastClosing: s.Closings.ID()}}, func(error) {})
+		d.control.commit(ledger.Control{Move: &closing.Move{Missed: int(heard.Closings), LastClosing: s.Closings.ID()}}, func(error) {})
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/clock"
@@ -19,21 +21,21 @@ import (
 // gossip is what the outpost's replicas say of themselves in their heartbeats, such as their wall clocks and their free disk.
 type gossip struct {
 	place
-	state       *state
-	host        Host
-	reads       ledger.Format
-	now         func() time.Duration
-	log         *slog.Logger
-	groupStatus func() raftgroup.Status
-	vote        func() clock.Vote
-	hearing     func() status.Hearing
-	standstill  func() status.Standstill
-	vault       func() vault.Report
-	keys        func() status.KeyReport
-	setAside    func() string
-	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
-	onReplica  func(*status.Member)
-	onReplicas func(status.Members, *raftgroup.Status)
+	state    *state
+	host     Host
+	reads    ledger.Format
+	now      func() time.Duration
+	log      *slog.Logger
+	group    gossipGroup
+	clock    gossipClock
+	reporter gossipReporter
+	space    interface {
+		update(status.Members, *raftgroup.Status)
+	}
+	vault interface{ report() vault.Report }
+	keys  interface{ report() status.KeyReport }
+	fs    vfs.FS
+	dir   string
 
 	// surveyed is the part of this replica's description that takes I/O to find out.
 	surveyed  atomic.Pointer[status.Member]
@@ -42,6 +44,25 @@ type gossip struct {
 
 	mu     sync.Mutex
 	latest []status.Member
+}
+
+// gossipGroup is what gossip needs of the Raft group.
+type gossipGroup interface {
+	Status() raftgroup.Status
+	counted() network.SlotSet
+}
+
+// gossipClock is what gossip needs of the timekeeper.
+type gossipClock interface {
+	vote() clock.Vote
+	heardOf(*status.Member, network.SlotSet)
+}
+
+// gossipReporter is what the replicas' Reporters pool.
+type gossipReporter interface {
+	TellHearing() status.Hearing
+	Standstill() status.Standstill
+	HeardOf(*status.Member)
 }
 
 // newGossip completes g, whose dependencies are set.
@@ -54,7 +75,7 @@ func newGossip(g *gossip) *gossip {
 
 // survey looks at the machine and the ledger's files, and may block.
 func (g *gossip) survey() *status.Member {
-	s := &status.Member{Slot: g.slot, ReadsFormat: byte(cmp.Or(g.reads, ledger.NewestFormat)), SetAside: g.setAside()}
+	s := &status.Member{Slot: g.slot, ReadsFormat: byte(cmp.Or(g.reads, ledger.NewestFormat)), SetAside: raftgroup.SetAside(g.fs, g.dir)}
 	if l := g.state.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
 		g.growth.observe(size{s.HistoryBytes + s.KeyBytes, l.Summary().Reading, g.net.Mission(g.now())})
@@ -68,14 +89,14 @@ func (g *gossip) survey() *status.Member {
 
 // Self describes this replica, and never blocks.
 func (g *gossip) Self() status.Member {
-	s, raft := *g.surveyed.Load(), g.groupStatus()
+	s, raft := *g.surveyed.Load(), g.group.Status()
 	s.Role, s.Why, s.Term, s.Commit, s.Applied = string(raft.Role), raft.Why, raft.Term, raft.Commit, raft.Applied
 	if l := g.state.ledger.Load(); l != nil {
 		summary := l.Summary()
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
-	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.vote(), g.hearing(), g.unreached.Load()
-	s.Standstill, s.Vault, s.Keys, s.LogPaused = g.standstill(), g.vault(), g.keys(), raft.LogPaused
+	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.clock.vote(), g.reporter.TellHearing(), g.unreached.Load()
+	s.Standstill, s.Vault, s.Keys, s.LogPaused = g.reporter.Standstill(), g.vault.report(), g.keys.report(), raft.LogPaused
 	return s
 }
 
@@ -95,17 +116,18 @@ func (g *gossip) hear(slot network.Slot, data []byte) {
 }
 
 func (g *gossip) record(s status.Member) {
-	g.onReplica(&s)
+	g.clock.heardOf(&s, g.group.counted())
+	g.reporter.HeardOf(&s)
 	s.WallAhead = s.Wall.Sub(g.host.Wall())
 	g.mu.Lock()
 	g.latest[s.Slot] = s
 	g.mu.Unlock()
-	g.onReplicas(g.All(), new(g.groupStatus()))
+	g.space.update(g.All(), new(g.group.Status()))
 }
 
 // All describes the outpost's replicas, and this one in any case.
 func (g *gossip) All() status.Members {
-	raft := g.groupStatus()
+	raft := g.group.Status()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return network.ForSlots(raft.Members.With(g.slot), func(slot network.Slot) status.Member {
@@ -148,7 +170,7 @@ func (g *gossip) readFormat() ledger.Format {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	format := ledger.NewestFormat
-	for slot := range g.groupStatus().Members.With(g.slot).All() {
+	for slot := range g.group.Status().Members.With(g.slot).All() {
 		format = min(format, ledger.Format(g.latest[slot].ReadsFormat))
 	}
 	return max(format, g.oldest)

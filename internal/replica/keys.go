@@ -39,7 +39,7 @@ func (r *Replica) Keys() *keyring.Ring { return r.keys.ring }
 func (k *keyKeeper) report() status.KeyReport { return *k.told.Load() }
 
 // keep runs on one loop, as often as the replicas describe themselves.
-func (k *keyKeeper) keep(now time.Duration, members status.Members, commit func(ledger.Control, func(error))) {
+func (k *keyKeeper) keep(now time.Duration, members status.Members, control committer) {
 	var committed keyring.Known
 	if l := k.state.ledger.Load(); l != nil {
 		cards.Part.Read(l, func(s *cards.State) { committed = s.Known }) // a command replaces the value, and never changes it
@@ -56,7 +56,7 @@ func (k *keyKeeper) keep(now time.Duration, members status.Members, commit func(
 	k.store(v)
 	k.share(v, members)
 	if k.state.leading.Load() && committed.Sum() != v.Sum && !k.committing.Swap(true) {
-		commit(ledger.Control{Part: cards.Part.Command(cards.State{Known: v.Known})}, func(error) { k.committing.Store(false) })
+		control.commit(ledger.Control{Part: cards.Part.Command(cards.State{Known: v.Known})}, func(error) { k.committing.Store(false) })
 	}
 }
 

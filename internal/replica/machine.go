@@ -22,17 +22,19 @@ type machine struct {
 	// config opens the ledger, once Open has added the folder and its callbacks.
 	config ledger.Config
 
-	clock        committedClock
-	digests      digestTracker
-	announcer    publisher
-	vault        vaultTracker
-	saveSnapshot func(raftgroup.Snapshot, func(error))
-	onGivenUp    func(restoring.GivenUp)
-	// onUnpublished is called when the leader has entries for a step to publish.
-	onUnpublished          func()
-	wakeStepper, onApplied func()
-	// setSending starts or stops the leader's work in the links and the stepper.
-	setSending func(on bool)
+	clock     committedClock
+	digests   digestTracker
+	announcer publisher
+	vault     vaultTracker
+	stepper   drivenStepper
+	monitor   interface{ Applied() }
+	group     interface {
+		saveSnapshot(raftgroup.Snapshot, func(error))
+	}
+	onGivenUp func(restoring.GivenUp)
+	links     interface{ SetLeading(bool) }
+	backlogs  interface{ look() }
+	chores    loop.Loop
 
 	// publishing is the summary that waits to be confirmed, if any.
 	publishing *ledger.Summary
@@ -62,6 +64,13 @@ type vaultTracker interface {
 	check() error
 }
 
+// drivenStepper is what the machine needs of the stepper.
+type drivenStepper interface {
+	wake()
+	onWork()
+	setLeading(bool)
+}
+
 // publisher is what the machine needs of the announcer.
 type publisher interface {
 	summary() *ledger.Summary
@@ -78,11 +87,11 @@ func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
 	config.Dir, config.Watches = dir, &m.state.watches
 	config.OnReady = func() {
 		m.digests.stepEnded()
-		m.wakeStepper()
+		m.stepper.wake()
 	}
 	// A snapshot waits to be confirmed. If a wrong state were copied to a replica that joins, it could become the majority's.
 	config.OnSnapshot = func(s ledger.Snapshot, done func(error)) {
-		m.onceConfirmed(l, s.Index, func() { m.saveSnapshot(raftgroup.Snapshot(s), done) })
+		m.onceConfirmed(l, s.Index, func() { m.group.saveSnapshot(raftgroup.Snapshot(s), done) })
 	}
 	l, err := ledger.Open(config, (*ledger.Snapshot)(snapshot))
 	if err != nil {
@@ -147,13 +156,13 @@ func (m *machine) Apply(entries []raftgroup.Committed) error {
 			abandon(entries[i:])
 			return err
 		}
-		m.onApplied()
+		m.monitor.Applied()
 		m.vault.follow(l, false)
 		m.publish(l)
 		m.recordDigest(l, len(entries)-i <= reportLast)
 	}
 	if m.state.leading.Load() && l.Unpublished() {
-		m.onUnpublished()
+		m.stepper.onWork()
 	}
 	return nil
 }
@@ -188,7 +197,7 @@ func (m *machine) publish(l *ledger.Ledger) {
 		m.announcer.publish(s)
 		m.publish(l)
 		m.updateSending()
-		m.wakeStepper()
+		m.stepper.wake()
 	})
 }
 
@@ -211,7 +220,9 @@ func (m *machine) updateSending() {
 
 func (m *machine) send(on bool) {
 	m.sending = on
-	m.setSending(on)
+	m.links.SetLeading(on)
+	m.chores.Post(m.backlogs.look) // a process that has just started has not looked since it heard any report
+	m.stepper.setLeading(on)
 }
 
 func (m *machine) Layout(file string) disk.Layout { return m.config.Layout(file) }

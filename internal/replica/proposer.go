@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -40,13 +39,12 @@ const (
 // proposer gathers batches into commands.
 type proposer struct {
 	// loop sends the commands, and chores resubmits a batch whose verdicts went stale.
-	loop, chores           loop.Loop
-	now                    func() time.Duration
-	state                  *state
-	inDoubt                func() bool
-	mayPropose             func() (entry.Time, error)
-	propose, proposeUrgent proposeFunc
-	confirmOutcome         func(outcome error, done func(error))
+	loop, chores loop.Loop
+	now          func() time.Duration
+	state        *state
+	clock        interface{ inDoubt() bool }
+	control      proposalControl
+	group        proposalGroup
 
 	flush func()
 	// rows and batches count what is queued or in flight.
@@ -67,6 +65,18 @@ type proposer struct {
 	riding bool
 	// commitTime is how long a command takes, smoothed.
 	commitTime time.Duration
+}
+
+// proposalControl is what the proposer needs of the controller.
+type proposalControl interface {
+	proposalGate
+	confirmOutcome(outcome error, done func(error))
+}
+
+// proposalGroup is what the proposer needs of the Raft group.
+type proposalGroup interface {
+	propose(command []byte, tag any, failed func(error))
+	proposeUrgent(command []byte, tag any, failed func(error))
 }
 
 // newProposer completes p, whose dependencies are set.
@@ -104,9 +114,9 @@ func (p *proposer) submit(proposal *ledger.Proposal, prompt, urgent bool, done f
 			done(ledger.Receipt{}, err)
 		}
 	}
-	proposal.Err, proposal.Done = nil, func() { p.confirmOutcome(proposal.Err, answer) }
+	proposal.Err, proposal.Done = nil, func() { p.control.confirmOutcome(proposal.Err, answer) }
 	if urgent {
-		p.loop.Post(func() { p.command(ledger.Proposals{proposal}, p.proposeUrgent) })
+		p.loop.Post(func() { p.command(ledger.Proposals{proposal}, p.group.proposeUrgent) })
 		return
 	}
 	p.mu.Lock()
@@ -192,7 +202,7 @@ func (p *proposer) send() {
 			}
 			done()
 		}
-		p.command(proposals, p.propose)
+		p.command(proposals, p.group.propose)
 	}
 	p.mu.Lock()
 	rider, riding := p.rider, p.riding
@@ -217,8 +227,8 @@ func (p *proposer) ride(f func()) bool {
 }
 
 func (p *proposer) command(proposals ledger.Proposals, propose proposeFunc) {
-	inDoubt := p.inDoubt()
-	now, err := p.mayPropose()
+	inDoubt := p.clock.inDoubt()
+	now, err := p.control.mayPropose()
 	if err != nil {
 		proposals.Fail(err)
 		return

@@ -31,9 +31,9 @@ type registrar struct {
 	place
 	state    *state
 	recalled []roster.Site
-	reports  func() []link.OutpostStatus
-	statuses func() []status.Outpost
-	commit   func(ledger.Control, func(error))
+	links    linkReports
+	reporter interface{ Newest() []status.Outpost }
+	control  committer
 
 	committing atomic.Bool
 }
@@ -47,7 +47,7 @@ func (g *registrar) lacked(r *roster.Roster) (sites []roster.Site) {
 			neighbours |= 1 << l.To
 		}
 	}
-	for _, heard := range g.reports() {
+	for _, heard := range g.links.Status().Outposts {
 		reported |= 1 << heard.Peer.From
 		news := status.ReadRosterNews(&wire.Reader{Rest: heard.Peer.Data}, g.net.Founders())
 		// Each neighbour has its own share, or a dark one would hold up the rest.
@@ -108,7 +108,7 @@ func (g *registrar) hasLastCopy(peer *status.Peer, own *ledger.Summary) bool {
 // quiet gives, by slot, how long ago each outpost's last report came.
 func (g *registrar) quiet() []time.Duration {
 	quiet := slices.Repeat([]time.Duration{network.Unreachable}, entry.MaxOutposts)
-	for _, heard := range g.reports() {
+	for _, heard := range g.links.Status().Outposts {
 		quiet[heard.Peer.From] = heard.Quiet
 	}
 	return quiet
@@ -125,7 +125,7 @@ func mayBeLost(own *ledger.Summary, from entry.Outpost, peer *status.Peer) bool 
 // propose drops a command that fails, since the next report brings it up again.
 func (g *registrar) propose(c *roster.Command) {
 	if c != nil && !g.committing.Swap(true) {
-		g.commit(ledger.Control{Roster: c}, func(error) { g.committing.Store(false) })
+		g.control.commit(ledger.Control{Roster: c}, func(error) { g.committing.Store(false) })
 	}
 }
 
@@ -137,7 +137,7 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 	if r.Vacant|r.Leaving == r.Retired() && r.Stage != roster.Knocking || s.Answer.Frozen() {
 		return nil
 	}
-	p := outlook.RosterProgress{Net: g.Network().UpTo(len(r.Members)), Home: g.home, Summary: s, Statuses: g.statuses()}
+	p := outlook.RosterProgress{Net: g.Network().UpTo(len(r.Members)), Home: g.home, Summary: s, Statuses: g.reporter.Newest()}
 	if len(p.Net.Outposts) != len(r.Members) || len(p.Statuses) != len(r.Members) {
 		return nil
 	}
@@ -156,7 +156,7 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 func (g *registrar) nextForOthers(p *outlook.RosterProgress) *roster.Command {
 	r, quiet := &p.Roster, g.quiet()
 	var frozen entry.Outposts
-	for _, heard := range g.reports() {
+	for _, heard := range g.links.Status().Outposts {
 		if peer, err := g.readStatus(heard.Peer.Data, len(p.Statuses)); err == nil && staysFrozen(p.Closings, heard.Peer.From, &peer.Answer) {
 			frozen |= 1 << heard.Peer.From
 		}

@@ -11,7 +11,6 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -28,7 +27,7 @@ type Replica struct {
 	monitor  *health.Monitor
 
 	group      groupRef
-	links      *link.Links
+	links      linksRef
 	proposer   *proposer
 	retries    *retries
 	stepper    *stepper

@@ -35,7 +35,7 @@ func (r *Replica) Roster() (*api.Roster, error) {
 func (r *Replica) connectReporter() {
 	r.reporter.Config = report.Config{
 		File: r.net, Atlas: r.place, Home: r.home, Slot: r.slot, OldestFormat: r.oldest,
-		Ledger: reportedLedger{&r.state, r.announcer}, Links: r.links, Members: r.gossip, Clock: r.time, Disks: r.space, Vault: &r.vault.watch,
+		Ledger: reportedLedger{&r.state, r.announcer}, Links: &r.links, Members: r.gossip, Clock: r.time, Disks: r.space, Vault: &r.vault.watch,
 		Group: &r.group, Monitor: r.monitor, Digests: r.digests, Keys: r.keys, Formats: r.formats, Contacts: &contactsWatch{place: r.place}, Restores: r.closer,
 	}
 }
@@ -49,12 +49,6 @@ type reportedLedger struct {
 func (l reportedLedger) Current() *ledger.Ledger    { return l.state.ledger.Load() }
 func (l reportedLedger) Announced() *ledger.Summary { return l.announcer.summary() }
 func (l reportedLedger) Leading() bool              { return l.state.leading.Load() }
-
-// heardOf takes in a replica's description, this one's included.
-func (r *Replica) heardOf(s *status.Member) {
-	r.time.heardOf(s, r.group.counted())
-	r.reporter.HeardOf(s)
-}
 
 // DescribeSite stays until the commands call package report themselves.
 var DescribeSite = report.DescribeSite

@@ -17,8 +17,9 @@ const (
 // otherwise fills its log with copies that nobody waits for, and answers each one later than its caller's patience.
 type retries struct {
 	proposer *proposer
-	// answer completes a receipt that is not from the log.
-	answer func(ledger.Receipt, func(ledger.Receipt, error))
+	replica  interface {
+		answerByReading(ledger.Receipt, func(ledger.Receipt, error))
+	}
 
 	mu       sync.Mutex
 	underWay map[uint64]*firstAttempt
@@ -70,7 +71,7 @@ func (r *retries) finish(sum uint64, receipt ledger.Receipt, err error) {
 		case err != nil:
 			done(ledger.Receipt{}, err)
 		case known:
-			r.answer(replay, done)
+			r.replica.answerByReading(replay, done)
 		case i == len(first.waiting)-1:
 			r.proposer.chores.Post(first.submitLast)
 		default:

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/status"
 )
@@ -93,3 +94,22 @@ func (g *groupRef) saveSnapshot(s raftgroup.Snapshot, done func(error)) {
 func (p place) readStatus(data []byte, slots int) (status.Peer, error) {
 	return status.ReadPeer(data, p.net.Founders(), slots)
 }
+
+// linksRef stands for the links in the same way. They start before the group, and nothing calls them until then.
+type linksRef struct{ *link.Links }
+
+// linkReports is the links, as the source of the other outposts' reports.
+type linkReports interface{ Status() link.Status }
+
+// committer is the controller, for a part that commits control commands.
+type committer interface {
+	commit(ledger.Control, func(error))
+}
+
+// proposalGate is the controller, for a part that proposes its own commands.
+type proposalGate interface {
+	mayPropose() (entry.Time, error)
+}
+
+// readChecker is the Replica, which must see the error of every read from disk.
+type readChecker interface{ Check(error) error }

@@ -29,7 +29,7 @@ func Start(c Config) (*Replica, error) {
 	here := place{net: c.Network, atlas: newAtlas(&c), home: c.Home, slot: c.Slot, oldest: c.Options.oldestFormat()}
 	// The stepper and the reporter are filled in last, but the parts that they use must be able to call them.
 	r := &Replica{place: here, state: state{floor: here.oldest}, onFatal: c.OnFatal, onGiveUp: c.OnGiveUp, stepper: new(stepper), reporter: new(report.Reporter), monitor: health.NewMonitor(c.Runtime)}
-	state, group, now := &r.state, &r.group, c.Runtime.Now
+	state, group, links, now := &r.state, &r.group, &r.links, c.Runtime.Now
 	group.listed, _ = c.listed()
 
 	// Proposals have a loop to themselves, so that nothing slow delays them.
@@ -40,55 +40,38 @@ func Start(c Config) (*Replica, error) {
 	r.Watch("chores", chores)
 	r.Watch("ingest", loops.Ingest)
 	r.Watch("final", loops.Final)
-	wakeStepper := loop.Trigger(proposing, r.stepper.step)
 
-	r.vault = &vaulting{place: here, state: state, group: group, now: now}
 	r.time = newTimekeeper(here, c.Host, c.FS, c.Log)
+	r.vault = &vaulting{place: here, state: state, group: group, now: now, clock: r.time}
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.keys = newKeyKeeper(&keyKeeper{place: here, state: state, ring: c.Keys, save: c.SaveKeys, log: c.Log})
 	r.gossip = newGossip(&gossip{
-		reads: c.Options.ReadsFormat, place: here, state: state, host: c.Host, now: now, log: c.Log, setAside: func() string { return raftgroup.SetAside(c.FS, c.Dir) },
-		groupStatus: group.Status, vote: r.time.vote, hearing: r.reporter.TellHearing, standstill: r.reporter.Standstill, vault: r.vault.watch.report, keys: r.keys.report, onReplica: r.heardOf, onReplicas: r.space.update,
+		reads: c.Options.ReadsFormat, place: here, state: state, host: c.Host, now: now, log: c.Log, fs: c.FS, dir: c.Dir,
+		group: group, clock: r.time, reporter: r.reporter, space: r.space, vault: &r.vault.watch, keys: r.keys,
 	})
 	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}
-	r.digests = &digests{
-		place: here, leading: state.leading.Load, log: c.Log,
-		members: group.counted, leader: group.leader, sendTo: group.sendDigest, rebuild: group.rebuild, onMayStep: wakeStepper, onQuickest: group.setQuickest,
-	}
-	r.controller = &controller{
-		slot: c.Slot, state: state, digests: r.digests, reading: r.time.reading,
-		leader: group.leader, propose: group.proposeUrgent, guard: r.vault.check,
-	}
-	r.proposer = newProposer(&proposer{
-		loop: proposing, chores: chores, now: now, state: state,
-		inDoubt: r.time.inDoubt, mayPropose: r.controller.mayPropose, propose: group.propose, proposeUrgent: group.proposeUrgent, confirmOutcome: r.controller.confirmOutcome,
-	})
-	r.retries = &retries{proposer: r.proposer, answer: r.answerByReading, underWay: map[uint64]*firstAttempt{}}
+	r.digests = &digests{place: here, state: state, log: c.Log, group: group, stepper: r.stepper}
+	r.controller = &controller{slot: c.Slot, state: state, digests: r.digests, clock: r.time, group: group, vault: r.vault}
+	r.proposer = newProposer(&proposer{loop: proposing, chores: chores, now: now, state: state, clock: r.time, control: r.controller, group: group})
+	r.retries = &retries{proposer: r.proposer, replica: r, underWay: map[uint64]*firstAttempt{}}
 	r.closer = newCloser(closings, &closer{
 		place: here, state: state, random: c.Runtime.Uint64, wall: r.time.wall,
 		recalled: c.recalled(), commit: r.controller.commit, check: r.Check,
 	})
-	r.dismisser = &dismisser{place: here, state: state, keys: c.Keys, send: c.SendTo, commit: r.controller.commit}
-	registrar := &registrar{place: here, state: state, recalled: c.recalled(), reports: r.formats.reports, statuses: r.reporter.Newest, commit: r.controller.commit}
+	r.dismisser = &dismisser{place: here, state: state, keys: c.Keys, send: c.SendTo, control: r.controller}
+	registrar := &registrar{place: here, state: state, recalled: c.recalled(), links: links, reporter: r.reporter, control: r.controller}
 	r.announcer = &announcer{
-		shown: here.Network(), sites: registrar.lacked, onNetwork: func() { r.links.FollowNetwork() },
-		place: here, leading: state.leading.Load, now: now,
-		describe: r.reporter.Own, answer: r.closer.answer, heardOfRestore: r.closer.heardOfRestore, onFrozen: r.closer.wake, check: r.Check,
+		place: here, state: state, now: now, shown: here.Network(),
+		reporter: r.reporter, closer: r.closer, registrar: registrar, links: links, reads: r, onFrozen: r.closer.wake,
 	}
-	auditor := newAuditor(&auditor{
-		place: here, state: state, loop: chores, now: now,
-		closer: r.closer, onStatus: registrar.hear, commit: r.controller.commit, check: r.Check,
-	})
-	backlogs := &backlogs{
-		place: here, state: state, links: func() link.Status { return r.links.Status() }, check: r.Check,
-	}
+	auditor := newAuditor(&auditor{place: here, state: state, loop: chores, now: now, closer: r.closer, registrar: registrar, control: r.controller, reads: r})
+	backlogs := &backlogs{place: here, state: state, links: links, reads: r}
 	*r.stepper = stepper{
-		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,
-		clock: r.time, outposts: r.reporter.Newest, forecast: r.reporter.Forecast, space: r.space.ofOutpost, readFormat: r.gossip.readFormat, commonFormat: r.formats.common,
-		announced: r.announcer.summary, busy: r.proposer.busy, ride: r.proposer.ride, audit: auditor.audit, advise: backlogs.fill,
-		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
+		place: here, state: state, loop: proposing, trigger: loop.Trigger(proposing, r.stepper.step), now: now, limit: c.Options.StepLimit,
+		links: links, clock: r.time, reporter: r.reporter, proposer: r.proposer, control: r.controller, space: r.space, gossip: r.gossip, formats: r.formats,
+		announcer: r.announcer, digests: r.digests, auditor: auditor, backlogs: backlogs, group: group,
 	}
-	r.links = link.Start(link.Config{
+	links.Links = link.Start(link.Config{
 		Runtime: r.monitor.Watching(health.Background), Network: here.Network(), Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.Now,
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
 		Addresses: c.Addresses, Send: r.vault.muffle(c.SendDatagram), Muffled: r.vault.muffled, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
@@ -96,7 +79,6 @@ func Start(c Config) (*Replica, error) {
 		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) },
 		Log:           c.Log, Options: c.Options.Link,
 	})
-	r.stepper.links = r.links
 	r.connectReporter()
 
 	// The group may call the machine at once, so the apply loop is paused until the parts can reach the group.
@@ -110,14 +92,10 @@ func Start(c Config) (*Replica, error) {
 			Founded: ledger.Format(c.Network.Format), Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
 		clock: r.time, digests: r.digests, announcer: r.announcer, vault: r.vault,
-		saveSnapshot: group.saveSnapshot, onApplied: r.monitor.Applied, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
-		setSending: func(on bool) {
-			r.links.SetLeading(on)
-			chores.Post(backlogs.look) // a process that has just started has not looked since it heard any report
-			r.stepper.setLeading(on)
-		},
+		group: group, monitor: r.monitor, stepper: r.stepper, links: links, backlogs: backlogs, chores: chores,
 	}
-	r.vault.connect(&c, chores, *r.controller, r.time, r.gossip.All, func() { apply.Post(machine.updateSending) })
+	r.vault.gossip = r.gossip
+	r.vault.connect(&c, chores, *r.controller, func() { apply.Post(machine.updateSending) })
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: len(c.Network.Outposts[c.Home].Replicas), Listed: c.listed,
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica, Spare: func() int64 { return r.space.spareAt(c.Slot) },
@@ -135,10 +113,10 @@ func Start(c Config) (*Replica, error) {
 	apply.resume()
 	r.vault.start()
 
-	watch := linkWatch{place: here, links: r.links, at: now()}
+	watch := linkWatch{place: here, links: links.Links, at: now()}
 	loop.Every(chores, raftgroup.AboutEvery, func() {
 		self := r.gossip.survey()
-		r.keys.keep(now(), r.gossip.All(), r.controller.commit)
+		r.keys.keep(now(), r.gossip.All(), r.controller)
 		registrar.attend()
 		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults|r.reachFault())
 		r.reporter.WatchFinality(c.Network.Mission(raftgroup.AboutEvery))

@@ -37,32 +37,36 @@ const stepRetry = 5 * time.Millisecond
 type stepper struct {
 	place
 	state *state
-	// loop runs the stepper, and wake posts a call of step to it.
-	loop loop.Loop
-	wake func()
-	now  func() time.Duration
+	// loop runs the stepper, and trigger posts a call of step to it.
+	loop    loop.Loop
+	trigger func()
+	now     func() time.Duration
 	// limit is the highest ledger.Step.Limit to propose.
 	limit int
 
 	links    inbox
 	clock    stepClock
-	outposts func() []status.Outpost
-	forecast func(now entry.Time) contacts.Forecast
-	space    func() raftgroup.Space
-	// readFormat is the newest format that every replica reads.
-	readFormat func() ledger.Format
-	// commonFormat is the newest that every outpost reads.
-	commonFormat func(*ledger.Summary) ledger.Format
-	// announced is the last summary that the links were given.
-	announced func() *ledger.Summary
-	// busy reports whether clients' batches are under way.
-	busy       func() bool
-	ride       func(func()) bool
-	audit      func(statuses, outranked []link.PeerStatus)
-	advise     func(*ledger.Step, *link.Inbound, *ledger.Summary)
-	mayStep    func(last *ledger.Summary) bool
-	mayPropose func() (entry.Time, error)
-	propose    proposeFunc
+	reporter stepReporter
+	proposer stepProposer
+	control  proposalGate
+	space    interface{ ofOutpost() raftgroup.Space }
+	gossip   interface{ readFormat() ledger.Format }
+	formats  interface {
+		common(*ledger.Summary) ledger.Format
+	}
+	announcer interface{ summary() *ledger.Summary }
+	digests   interface {
+		mayStep(last *ledger.Summary) bool
+	}
+	auditor interface {
+		audit(statuses, outranked []link.PeerStatus)
+	}
+	backlogs interface {
+		fill(*ledger.Step, *link.Inbound, *ledger.Summary)
+	}
+	group interface {
+		propose(command []byte, tag any, failed func(error))
+	}
 
 	// hasWork says that the links, or the outpost's own stream, have something for the next step.
 	hasWork atomic.Bool
@@ -96,6 +100,21 @@ type stepClock interface {
 	confirm(outposts func() []status.Outpost)
 }
 
+// stepReporter is what the stepper needs of the Reporter.
+type stepReporter interface {
+	Newest() []status.Outpost
+	Forecast(now entry.Time) contacts.Forecast
+}
+
+// stepProposer is what the stepper needs of the proposer.
+type stepProposer interface {
+	busy() bool
+	ride(func()) bool
+}
+
+// wake has the stepper look whether a step is due. It may be called from any loop.
+func (s *stepper) wake() { s.trigger() }
+
 // onWork says that there is something for the next step. It may be called from any loop.
 func (s *stepper) onWork() {
 	if !s.hasWork.Swap(true) {
@@ -118,7 +137,7 @@ func (s *stepper) pause(l *ledger.Ledger) time.Duration {
 	switch {
 	case undone || s.full || s.delivered.bytes > stepBytes/2:
 		return 0
-	case result || s.busy() || s.delivered.bytes > 0:
+	case result || s.proposer.busy() || s.delivered.bytes > 0:
 		return min(busyStepEvery, idle)
 	case s.hasWork.Load():
 		return min(workStepEvery, idle)
@@ -134,7 +153,7 @@ func (s *stepper) stepIfDue(riding bool) {
 	if !s.leading || s.inFlight || l == nil {
 		return
 	}
-	if last := l.Summary(); !l.Ready() || last != s.announced() || !s.mayStep(last) {
+	if last := l.Summary(); !l.Ready() || last != s.announcer.summary() || !s.digests.mayStep(last) {
 		s.deliver(l)
 		return
 	}
@@ -142,10 +161,10 @@ func (s *stepper) stepIfDue(riding bool) {
 	if pause := s.pause(l); s.last+pause > now {
 		s.wakeAt(s.last+pause, now)
 		return
-	} else if pause > 0 && !riding && s.ride(func() { s.stepIfDue(true) }) {
+	} else if pause > 0 && !riding && s.proposer.ride(func() { s.stepIfDue(true) }) {
 		return
 	}
-	if _, err := s.mayPropose(); err != nil {
+	if _, err := s.control.mayPropose(); err != nil {
 		s.wakeAt(now+stepRetry, now)
 		return
 	}
@@ -153,7 +172,7 @@ func (s *stepper) stepIfDue(riding bool) {
 	s.last = now
 	format := s.state.format()
 	if step.CommonFormat >= s.oldest { // a step in a newer format raises the outpost's
-		format = max(format, s.readFormat())
+		format = max(format, s.gossip.readFormat())
 	}
 	inDoubt := s.clock.inDoubt()
 	s.send(ledger.WithDoubt(step.Command(format, s.clock.reading()), inDoubt), &s.inFlight)
@@ -162,10 +181,10 @@ func (s *stepper) stepIfDue(riding bool) {
 // deliver proposes some of the backlog for the next step, while that step has to wait.
 func (s *stepper) deliver(l *ledger.Ledger) {
 	full := s.delivered.entries >= deliveredLimit(s.limit, l.Summary().Accounts) || s.delivered.bytes >= maxDelivered
-	if full || s.delivering || !l.Summary().EveryOutpostReads(s.oldest) || s.space() == raftgroup.SpaceCritical {
+	if full || s.delivering || !l.Summary().EveryOutpostReads(s.oldest) || s.space.ofOutpost() == raftgroup.SpaceCritical {
 		return
 	}
-	if _, err := s.mayPropose(); err != nil {
+	if _, err := s.control.mayPropose(); err != nil {
 		return
 	}
 	in := s.links.TakeBacklog(stepBytes)
@@ -195,7 +214,7 @@ func (s *stepper) send(command []byte, underWay *bool) {
 			s.step()
 		})
 	}
-	s.propose(command, ended, ended)
+	s.group.propose(command, ended, ended)
 }
 
 func (s *stepper) wakeAt(due, now time.Duration) {
@@ -217,8 +236,8 @@ func deliveredLimit(most, accounts int) int {
 // gather builds a step from what the links have brought.
 func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	summary := l.Summary()
-	room, common := stepBytes, s.commonFormat(summary)
-	if s.space() == raftgroup.SpaceCritical || common < s.oldest {
+	room, common := stepBytes, s.formats.common(summary)
+	if s.space.ofOutpost() == raftgroup.SpaceCritical || common < s.oldest {
 		room = 0
 	}
 	s.hasWork.Store(false)
@@ -251,10 +270,10 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		}
 		step.Watermarks = append(step.Watermarks, heard)
 	}
-	s.clock.confirm(s.outposts)
-	step.PlannedLead, step.Promise = followFavor(s.forecast(s.clock.reading()), s.Network(), s.home, summary)
-	s.advise(step, &in, summary)
-	s.audit(in.Statuses, in.Outranked)
+	s.clock.confirm(s.reporter.Newest)
+	step.PlannedLead, step.Promise = followFavor(s.reporter.Forecast(s.clock.reading()), s.Network(), s.home, summary)
+	s.backlogs.fill(step, &in, summary)
+	s.auditor.audit(in.Statuses, in.Outranked)
 	if now-s.cursorAt >= s.net.Wall(cursorEvery) {
 		s.cursorAt = now
 		if cursor := s.links.Cursor(); !bytes.Equal(cursor, summary.LinkCursor) {

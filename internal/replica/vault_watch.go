@@ -142,7 +142,7 @@ func (v *vaultWatch) yieldIfCutOff() {
 	if own.Reaches || own.Lag == nil || *own.Lag < vaultYieldAt || v.now() < v.yieldedAt+v.yieldPause {
 		return
 	}
-	if able := v.members().Where(func(m status.Member) bool { return m.Role == string(raftgroup.RoleFollower) && m.Vault.Reaches }); able != 0 {
+	if able := v.gossip.All().Where(func(m status.Member) bool { return m.Role == string(raftgroup.RoleFollower) && m.Vault.Reaches }); able != 0 {
 		// The successor may be sick and hand leadership back, so this tries ever less often.
 		v.yieldedAt, v.yieldPause = v.now(), min(max(2*v.yieldPause, vaultYieldAt), time.Hour)
 		v.group.Load().YieldTo(able.First())

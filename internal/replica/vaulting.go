@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -26,12 +27,15 @@ type vaulting struct {
 	state *state
 	group *groupRef
 	now   func() time.Duration
-	// clock is the outpost's, and wall the one that dates a closing.
-	clock, wall func() entry.Time
-	// commit is a controller's that the guard doesn't hold back.
-	commit  func(ledger.Control, func(error))
-	members func() status.Members
-	hold    func() (*raftgroup.HeldSnapshot, error)
+	clock interface {
+		Now() entry.Time
+		wall() entry.Time
+	}
+	// control is a controller that check doesn't hold back.
+	control committer
+	gossip  interface{ All() status.Members }
+	fs      vfs.FS
+	dir     string
 	// onChange is called when check may give another answer.
 	onChange func()
 
@@ -43,10 +47,9 @@ type vaulting struct {
 }
 
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
-func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, times *timekeeper, members func() status.Members, onChange func()) {
-	control.guard = func() error { return nil }
-	v.commit, v.clock, v.wall, v.members, v.onChange = control.commit, times.Now, times.wall, members, onChange
-	v.hold = func() (*raftgroup.HeldSnapshot, error) { return raftgroup.HoldSnapshot(c.FS, c.Dir) }
+func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onChange func()) {
+	control.vault = unguarded{}
+	v.control, v.fs, v.dir, v.onChange = &control, c.FS, c.Dir, onChange
 	v.watch.vaulting, v.watch.required, v.watch.timers = v, c.NeedsVault, timers
 	v.shipped.Store(new(shipping.State))
 	if c.Vault != nil {
@@ -56,6 +59,11 @@ func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, time
 		})
 	}
 }
+
+// unguarded lets the keeper commit the verdict that the other parts wait for.
+type unguarded struct{}
+
+func (unguarded) check() error { return nil }
 
 func (v *vaulting) start() {
 	if v.keeper != nil {
@@ -180,14 +188,14 @@ func (v *vaulting) View() vault.View {
 		}
 	}
 	if s.Recovering {
-		view.Restores, view.RestoredAt = view.Restores+1, v.wall()
+		view.Restores, view.RestoredAt = view.Restores+1, v.clock.wall()
 	}
 	return view
 }
 
 // Lacks implements vault.Replica.
 func (v *vaulting) Lacks() time.Duration {
-	return v.net.Wall(max(v.clock().Sub(max(v.shipped.Load().WholeAt, entry.TimeOf(v.net.Genesis))), 0))
+	return v.net.Wall(max(v.clock.Now().Sub(max(v.shipped.Load().WholeAt, entry.TimeOf(v.net.Genesis))), 0))
 }
 
 // Barrier implements vault.Replica.
@@ -195,9 +203,9 @@ func (v *vaulting) Barrier(done func(error)) { v.group.Load().Read(done) }
 
 // Commit implements vault.Replica. A halt is a fork too, which is how a restore and the other parts know it.
 func (v *vaulting) Commit(c shipping.Command, done func(error)) {
-	v.commit(ledger.Control{Part: shipping.Part.Command(c)}, func(err error) {
+	v.control.commit(ledger.Control{Part: shipping.Part.Command(c)}, func(err error) {
 		if l := v.state.ledger.Load(); err == nil && l != nil && c.Halt != "" {
-			v.commit(ledger.Control{Fork: &ledger.Fork{Own: true, Why: c.Halt, LastClosing: l.Summary().Closings.ID()}}, done)
+			v.control.commit(ledger.Control{Fork: &ledger.Fork{Own: true, Why: c.Halt, LastClosing: l.Summary().Closings.ID()}}, done)
 			return
 		}
 		done(err)
@@ -210,11 +218,13 @@ func (v *vaulting) FetchCommitted(first, last uint64, maxBytes int64, done func(
 }
 
 // HoldSnapshot implements vault.Replica.
-func (v *vaulting) HoldSnapshot() (*raftgroup.HeldSnapshot, error) { return v.hold() }
+func (v *vaulting) HoldSnapshot() (*raftgroup.HeldSnapshot, error) {
+	return raftgroup.HoldSnapshot(v.fs, v.dir)
+}
 
 // Reports implements vault.Replica.
 func (v *vaulting) Reports() network.BySlot[vault.Report] {
-	members := v.members()
+	members := v.gossip.All()
 	return network.ForSlots(members.Slots(), func(slot network.Slot) vault.Report { return members.At(slot).Vault })
 }
 
