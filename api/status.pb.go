@@ -77,7 +77,7 @@ type Location struct {
 	Emulated bool    `protobuf:"varint,7,opt,name=emulated,proto3" json:"emulated,omitempty"`
 	// The currency's decimals: with 2, an amount of 1250 minor units is 12.50.
 	Decimals uint32 `protobuf:"varint,8,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	// The currency's code in ISO 4217, such as EUR. It is empty if the network has not named one, or while outposts disagree.
+	// The currency's code in ISO 4217, such as EUR. It is empty if the network has not named one.
 	Currency string `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
 	// When the network was founded. An entry with this date is in doubt, unless it is an opening balance.
 	Genesis *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=genesis,proto3" json:"genesis,omitempty"`
@@ -1586,7 +1586,7 @@ func (x *OutpostStatus_Stream) GetOverdue() *durationpb.Duration {
 
 type OutpostStatus_Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled".
+	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Known only at the outpost itself, and given only to operators and auditors.
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`

@@ -128,6 +128,12 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} holds money in a closed account that it can't forward"
 
+      - alert: MeridianCurrency
+        expr: max by (outpost) (meridian_alarm{kind="currency"}) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} lacks the currency that another outpost has named"
+
       - alert: MeridianDataSetAside
         expr: max by (outpost) (meridian_alarm{kind="set_aside"}) == 1
         labels: {severity: page}

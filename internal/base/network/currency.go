@@ -48,7 +48,7 @@ func (c Currency) Code() string { return cmp.Or(string(c), NoCurrency) }
 // Refuse says why amounts that are marked with another code or sign can't be taken. It reads on from "the amount is".
 func (c Currency) Refuse(other string) error {
 	if c == "" {
-		return fmt.Errorf("in %s, and the network has not named its currency; an operator does that once, with `meridian currency CODE`", other)
+		return fmt.Errorf("in %s, and the network has not named its currency; an operator does that once, with `meridian currency CODE`, or with --currency when making the network", other)
 	}
 	return fmt.Errorf("in %s and not in %s, the network's currency; the ledger converts nothing", other, c)
 }

@@ -110,6 +110,7 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 			alarm(status.AlarmUnclaimed, "a restore lost the opening of an account that had been paid; find the holder, and pay the money on from %s", strings.Join(names, ", "))
 		}
 	}
+	r.addCurrency(&o, s)
 	if r.Digests.Disputed() {
 		alarm(status.AlarmDiverged, "the replicas have come to different states and no majority agrees, so payments and reads are turned away; start any that are down, and restart the others one at a time")
 	}

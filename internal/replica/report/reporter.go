@@ -23,9 +23,12 @@ import (
 type Config struct {
 	// File is the network at the start, and Atlas has its outposts and links as they are now.
 	File  *network.Network
-	Atlas interface{ Network() *network.Network }
-	Home  entry.Outpost
-	Slot  network.Slot
+	Atlas interface {
+		Network() *network.Network
+		Addresses() *network.Network
+	}
+	Home entry.Outpost
+	Slot network.Slot
 	// OldestFormat is the format of the previous release.
 	OldestFormat ledger.Format
 

@@ -12,7 +12,8 @@ import (
 
 type fixedAtlas struct{ net *network.Network }
 
-func (a fixedAtlas) Network() *network.Network { return a.net }
+func (a fixedAtlas) Network() *network.Network   { return a.net }
+func (a fixedAtlas) Addresses() *network.Network { return a.net }
 
 func TestAReplicaThatWaitsForItsVaultIsNotCalledUnheard(t *testing.T) {
 	net := network.Scaled(3, 3)

@@ -27,10 +27,11 @@ const (
 	AlarmUnforwarded  AlarmKind = "unforwarded"
 	AlarmSetAside     AlarmKind = "set_aside"
 	AlarmGivenUp      AlarmKind = "given_up"
+	AlarmCurrency     AlarmKind = "currency"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp, AlarmCurrency}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

@@ -53,6 +53,8 @@ type Outpost struct {
 	// DiskDays is the mission days until the fullest disk fills, or -1 if it isn't growing.
 	DiskDays    float64
 	CertsExpire time.Time
+	// Currency is empty until the outpost has one, and every outpost reads format 7.
+	Currency network.Currency
 	// ReadsFormat is the newest link format that all its replicas are known to read.
 	ReadsFormat byte
 	// VaultLag is the wall age of the oldest command that its vault lacks, or nil if it ships to none. It doesn't cross links.

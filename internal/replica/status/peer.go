@@ -18,6 +18,8 @@ import (
 const (
 	// A status has the least version that holds it. The second adds a closing.Answer, the third Cleared, the fourth FinalThrough, and the fifth OnArrival.
 	statusVersion, closingStatusVersion, advisedStatusVersion, finalStatusVersion, arrivedStatusVersion = 1, 2, 3, 4, 5
+	// withCurrency is added to the version if the three letters of a currency follow it.
+	withCurrency, currencyLetters = 0x40, 3
 	// statusPlans is how many of the nearest plans a status carries.
 	statusPlans = 3
 )
@@ -49,7 +51,7 @@ func ChainOf(view *streamstore.View, s entry.Outpost, count entry.Number) (Chain
 
 // Encode gives the status without any RosterNews.
 func (o *Peer) Encode() []byte {
-	buf := wire.Int([]byte{statusVersion}, o.Clock)
+	buf := wire.Int(append([]byte{statusVersion}, o.Currency...), o.Clock)
 	since := func(t entry.Time) { buf = wire.Int(buf, o.Clock.Sub(t)) }
 	buf = append(wire.Uint(buf, o.FinalPosition), o.FinalHash[:]...)
 	buf = wire.Uint(buf, o.HeldBackBy)
@@ -97,7 +99,25 @@ func (o *Peer) Encode() []byte {
 		buf[0] = max(buf[0], closingStatusVersion)
 		buf = o.Answer.Append(buf)
 	}
+	if o.Currency != "" {
+		buf[0] |= withCurrency
+	}
 	return buf
+}
+
+func readVersion(r *wire.Reader) (version byte, _ network.Currency) {
+	if version = r.Byte(); version&withCurrency == 0 {
+		return version, ""
+	}
+	return version &^ withCurrency, network.Currency(r.Fixed(currencyLetters))
+}
+
+// CurrencyOf reads only the currency of another outpost's encoded status.
+func CurrencyOf(status []byte, founders int) network.Currency {
+	r := wire.Reader{Rest: status}
+	ReadRosterNews(&r, founders)
+	_, currency := readVersion(&r)
+	return currency
 }
 
 // Entrance reads from another outpost's encoded status where datagrams can reach it.
@@ -114,11 +134,11 @@ func Entrance(status []byte, founders int) link.Entrance {
 // DecodePeer is the reverse of Encode, for a roster of so many outposts.
 func DecodePeer(data []byte, outposts int) (Peer, error) {
 	r := wire.Reader{Rest: data}
-	version := r.Byte()
+	version, currency := readVersion(&r)
 	if err := disk.CheckVersion("an outpost's status", version, arrivedStatusVersion); err != nil && (version < statusVersion || version > arrivedStatusVersion) {
 		return Peer{}, err
 	}
-	o := Peer{Outpost: Outpost{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, Chains: make([]ChainPrefix, outposts)}
+	o := Peer{Outpost: Outpost{Heard: true, Currency: currency, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, Chains: make([]ChainPrefix, outposts)}
 	since := func() entry.Time { return o.Clock - entry.Time(r.Int()) }
 	copy(o.FinalHash[:], r.Fixed(len(o.FinalHash)))
 	o.HeldBackBy = entry.Outpost(r.Below(uint64(outposts)))

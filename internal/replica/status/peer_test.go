@@ -56,7 +56,9 @@ func TestPeerStatusRoundTrip(t *testing.T) {
 	pinned.Frontier, pinned.FinalThrough = entry.Stamp(noon)-7, entry.Stamp(noon)-9
 	pinned.Revoked = token.Tally{Life: 5}.With(77)
 	finalOnly.Cleared, finalOnly.FinalThrough = 0, finalOnly.Frontier
-	for status, version := range map[*Peer]byte{&sampleStatus: 2, &advised: 3, &advisedOnly: 3, &pinned: 4, &finalOnly: 4} {
+	named := pinned
+	named.Currency = "EUR"
+	for status, version := range map[*Peer]byte{&named: 4 | withCurrency, &sampleStatus: 2, &advised: 3, &advisedOnly: 3, &pinned: 4, &finalOnly: 4} {
 		data := status.Encode()
 		if got, err := DecodePeer(data, 2); err != nil || data[0] != version || !reflect.DeepEqual(&got, status) {
 			t.Errorf("version %d gave %+v, %v", data[0], got, err)

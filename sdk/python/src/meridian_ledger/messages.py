@@ -908,7 +908,7 @@ class Location:
     decimals: int = 0
     """The currency's decimals: with 2, an amount of 1250 minor units is 12.50."""
     currency: str = ""
-    """The currency's code in ISO 4217, such as EUR. It is empty if the network has not named one, or while outposts disagree."""
+    """The currency's code in ISO 4217, such as EUR. It is empty if the network has not named one."""
     genesis: Timestamp | None = None
     """When the network was founded. An entry with this date is in doubt, unless it is an opening balance."""
     crowded: bool = False
@@ -1125,7 +1125,7 @@ class OutpostStatusAdvice:
 @dataclass(kw_only=True, slots=True)
 class OutpostStatusAlarm:
     kind: str = ""
-    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
+    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
     detail: str = ""
     """Known only at the outpost itself, and given only to operators and auditors."""
 
