@@ -208,6 +208,9 @@ func (l *Ledger) finalize(s *Summary, next *Step, tip history.Tip) (history.Step
 	}
 	limit, further := next.FinalLimits(s.Format)
 	step, err := l.streams.Finalizer.Advance(s.View, reached, limit, further)
+	if err == nil {
+		order.MustExtend(tip.Stamp, step.Tip.Stamp, s.Frontier)
+	}
 	if step.More || step.Fault != "" {
 		reached = step.Tip.Stamp - 1
 	}

@@ -12,13 +12,13 @@ func (as *Accounts) Pend(e *entry.Entry) { as.move(e.From, e.To, 0, e.Amount) }
 func (as *Accounts) Book(e *entry.Entry) { as.book(e, 0) }
 
 // PendAndBook does both for a new entry, and finds each of its accounts only once.
-func (as *Accounts) PendAndBook(e *entry.Entry) { as.book(e, e.Amount) }
+func (as *Accounts) PendAndBook(e *entry.Entry) { as.mustHavePaid(e, as.book(e, e.Amount)) }
 
-func (as *Accounts) book(e *entry.Entry, pending entry.Amount) {
+func (as *Accounts) book(e *entry.Entry, pending entry.Amount) (payer *Account) {
 	if as.cleared.oldest != 0 {
 		as.noteReliance(e.From, e.Amount)
 	}
-	as.move(e.From, e.To, e.Amount, pending)
+	payer = as.move(e.From, e.To, e.Amount, pending)
 	switch e.Kind {
 	case entry.Open:
 		as.Open(e)
@@ -33,6 +33,7 @@ func (as *Accounts) book(e *entry.Entry, pending entry.Amount) {
 	case entry.Freeze, entry.Unfreeze:
 		as.change(e.From).Frozen = e.Kind == entry.Freeze
 	}
+	return payer
 }
 
 func (as *Accounts) settleCovers(amount entry.Amount) {
@@ -54,10 +55,12 @@ func Settlement(withdrawal *entry.Entry) entry.Amount {
 // this outpost can spend the credit at once, since whatever spends it is later in the same stream.
 func (as *Accounts) Spend(from, to entry.Account, amount entry.Amount) { as.move(from, to, amount, 0) }
 
-func (as *Accounts) move(from, to entry.Account, amount, pending entry.Amount) {
+// move gives the payer's row, or nil if there is no payer.
+func (as *Accounts) move(from, to entry.Account, amount, pending entry.Amount) (payer *Account) {
 	carry := entry.Total{Hi: 1}
 	if !from.None() {
 		a := as.change(from)
+		payer = a
 		a.Available -= amount
 		if a.low.out += uint64(pending); a.low.out < uint64(pending) {
 			as.addPending(from, entry.Total{}, carry)
@@ -72,4 +75,5 @@ func (as *Accounts) move(from, to entry.Account, amount, pending entry.Amount) {
 			as.addPending(to, carry, entry.Total{})
 		}
 	}
+	return payer
 }

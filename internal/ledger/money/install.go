@@ -186,6 +186,9 @@ func (as *Accounts) post(r *run, own bool, advised []entry.Total) (change hashes
 			s := as.high.sums(id, a)
 			before := a.hashes(id, &s)
 			damage := a.check - a.checkOf(before)
+			if final && damage == 0 { // damage is one replica's, which the others find
+				as.mustSettle(a, &s, f)
+			}
 			if final {
 				s.in, s.out, a.Final = s.in.Minus(f.In), s.out.Minus(f.Out), a.Final+f.Net()
 			} else {

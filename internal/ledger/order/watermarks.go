@@ -70,6 +70,7 @@ func (h Heard) With(w entry.Watermark) Heard {
 		}
 		list = slices.Delete(list, least, least+1)
 	}
+	mustRise(list)
 	h.Waiting = list
 	return h
 }

@@ -57,6 +57,9 @@ func (own *OwnStream) Append(r *request.Request, extras entry.Extras) (*entry.En
 	own.unflushed = slices.Grow(own.unflushed, 1)[:n+1]
 	e := &own.unflushed[n] // filled in place, which spares a stalling copy
 	e.Stamp, e.AcceptedAt = own.Stamps.NextStamp(), own.Stamps.Reading
+	if own.Format.Get() >= formats.V7 { // older logs must replay to the answers that they gave
+		own.Stamps.MustFollow(e.Stamp, own.Streams.Tip.Stamp)
+	}
 	e.Kind, e.From, e.To, e.Amount, e.Memo, e.Extras = r.Kind, r.From, r.To, r.Amount, r.Memo, extras
 	if e.Kind == entry.Open && e.To.None() {
 		e.To = own.Recovery.NumberAccount(own.Accounts)
