@@ -42,8 +42,9 @@
 // docs/architecture.md defines the design's words, and docs/formats/rules.md lists the rules that comments cite as
 // R1, R2 and so on.
 //
-// Five more words have one meaning each in the ledger. A cover is the entry that stands in for a lost credit. A tail
+// Seven more words have one meaning each in the ledger. A cover is the entry that stands in for a lost credit. A tail
 // is the end of a last disk's log, which may not have been committed. A lineage is an outpost's Raft log between two
-// restores. A plan is a planned conjunction, and a group is a link's unit of repair. "Contact plan" and "Raft group"
+// restores. A closing is the outposts' agreement on a restore, whereas an account ends with a closure.
+// A plan is a planned conjunction, and a group is a link's unit of repair. "Contact plan" and "Raft group"
 // are always written in full.
 package internal

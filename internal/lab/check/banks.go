@@ -48,7 +48,7 @@ func (b *Bank) Sent(key string, f Fields) {
 	}
 }
 
-// Managed takes the answer to a freeze, an unfreeze or a closing, which the bank or else an operator has sent. An account's calls must not overlap.
+// Managed takes the answer to a freeze, an unfreeze or a closure, which the bank or else an operator has sent. An account's calls must not overlap.
 func (b *Bank) Managed(account entry.Account, kind entry.Kind, byBank bool, a Answer) {
 	barred := byBank && kind != entry.Freeze && b.locked[account]
 	if barred != (a.Reason == "frozen_by_operator") {

@@ -64,7 +64,7 @@ func (r *replay) unasked(e *record) bool {
 	return e.kind == entry.Unfreeze && string(e.memo) == entry.ForwardingMemo || e.kind == entry.Payment && e.extras.Fields().Other == entry.ID{}
 }
 
-// forwards reports whether an entry pays a closed account's money to the account that its closing names. A capture or a refund never does.
+// forwards reports whether an entry pays a closed account's money to the account that its closure names. A capture or a refund never does.
 func (r *replay) forwards(e *record) bool {
 	return e.kind == entry.Payment && e.extras.Fields().Other == entry.ID{} && !e.to.None() && e.to == r.closedInto(e.from)
 }

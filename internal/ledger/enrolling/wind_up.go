@@ -76,7 +76,7 @@ func (c *Clerk) empty(id, into entry.Account) (bool, error) {
 	return true, c.Forward(id)
 }
 
-// payeeOf follows an account's closings until they leave this outpost. It gives the heir unless they end at an account that can be paid.
+// payeeOf follows an account's closures until they leave this outpost. It gives the heir unless they end at an account that can be paid.
 func (c *Clerk) payeeOf(id, heir entry.Account) (entry.Account, error) {
 	// No account is closed into one that is closed already, so there is no circle within an outpost.
 	for next := c.Own.Manager.ClosedInto(id); !next.None() && c.Format.Get() >= formats.V6; next = c.Own.Manager.ClosedInto(id) {

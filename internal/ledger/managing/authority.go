@@ -8,7 +8,7 @@ import (
 )
 
 // An operator can undo whatever a bank has set on an account, and a bank nothing that an operator has (R25).
-// A freeze, a limit or a closing is the bank's if its entry has the mark OfBank, and otherwise an operator's.
+// A freeze, a limit or a closure is the bank's if its entry has the mark OfBank, and otherwise an operator's.
 
 // AdmitForBank gives the reason, if any, why a bank may not make an entry. Otherwise it marks the entry, if that is the bank's to undo.
 func (m *Manager) AdmitForBank(e *entry.Entry) request.Reason {
@@ -17,7 +17,7 @@ func (m *Manager) AdmitForBank(e *entry.Entry) request.Reason {
 	switch ceiling := m.operatorsLimit(e.From); {
 	case e.Kind == entry.Freeze: // on top of an operator's, it must not make the account the bank's to unfreeze
 		x.OfBank = !frozen
-	case frozen && (e.Kind == entry.Unfreeze || e.Kind == entry.Close): // a closing pays the money on
+	case frozen && (e.Kind == entry.Unfreeze || e.Kind == entry.Close): // a closure pays the money on
 		return request.FrozenByOperator
 	case !guarded:
 	case e.Kind == entry.Close && (ceiling != lifted || m.closedByOperator(e.From)),

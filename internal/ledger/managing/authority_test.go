@@ -106,9 +106,9 @@ func TestARewindBringsBackWhoHasSetWhat(t *testing.T) {
 	limit := func(perDay entry.Amount, byBank bool) change {
 		return change{ledger.Request{Kind: entry.Limit, Amount: perDay}, byBank}
 	}
-	closing := ledger.Request{Kind: entry.Close, To: neighbour}
+	closure := ledger.Request{Kind: entry.Close, To: neighbour}
 	b := newBranch(t)
-	for _, kept := range [][]change{nil, {limit(50, false)}, {limit(5, true)}, {limit(50, false), limit(5, true), limit(7, true)}, {{closing, true}}, {{closing, false}}} {
+	for _, kept := range [][]change{nil, {limit(50, false)}, {limit(5, true)}, {limit(50, false), limit(5, true), limit(7, true)}, {{closure, true}}, {{closure, false}}} {
 		for _, dropped := range everyChange() {
 			id, model := b.open(), new(orders)
 			for _, c := range kept {
@@ -120,7 +120,7 @@ func TestARewindBringsBackWhoHasSetWhat(t *testing.T) {
 			b.send(id, dropped)
 			b.Tick(time.Second)
 			Must(t, b.Hooks().Rewind(uint64(len(b.Log)), keep))
-			for _, c := range []change{limit(51, true), limit(50, true), {closing, true}} {
+			for _, c := range []change{limit(51, true), limit(50, true), {closure, true}} {
 				Want(t, fmt.Sprint(c, " after ", kept, " without ", dropped), b.send(id, c), model.answer(c))
 			}
 		}
@@ -145,7 +145,7 @@ func TestABanksClosingKeepsNoOperatorFromFreezing(t *testing.T) {
 	b := newBranch(t)
 	id := b.open()
 	hold := b.Request(ledger.Request{Kind: entry.Hold, From: id, To: neighbour, Amount: 10, Release: ledger.ReleaseAfter(Day)}).ID(Mars)
-	Want(t, "the bank's closing", b.send(id, change{ledger.Request{Kind: entry.Close, To: neighbour}, true}), 0)
+	Want(t, "the bank's closure", b.send(id, change{ledger.Request{Kind: entry.Close, To: neighbour}, true}), 0)
 	Want(t, "the operator's freeze", b.send(id, change{ledger.Request{Kind: entry.Freeze}, false}), 0)
 	Want(t, "the capture", b.Request(ledger.Request{Kind: request.Capture, From: id, To: neighbour, Amount: 10, Of: &hold}).Reason, request.Frozen)
 }

@@ -48,11 +48,11 @@ func (m *Manager) Refuse(e *entry.Entry, tried entry.Amount, now entry.Time) req
 	// A hold is a promise to its payee, so it can still end once its payer is closed. A freeze stops its capture, so that can still be set and lifted.
 	closed := func(id entry.Account) bool { return !m.ClosedInto(id).None() }
 	freezes := e.Kind == entry.Freeze || e.Kind == entry.Unfreeze && closed(e.From) && m.Accounts.Known(e.From).Frozen
-	outlivesClosing := e.Reserves() < 0 || e.Kind == entry.Close || e.Kind == entry.Rename || freezes && *m.Common >= formats.V6
+	outlivesClosure := e.Reserves() < 0 || e.Kind == entry.Close || e.Kind == entry.Rename || freezes && *m.Common >= formats.V6
 	switch a, pays := m.AllowanceOf(e.From, now), e.Amount+e.Reserves(); {
 	case e.Kind == entry.Open && m.Standing.Leaving.Has(m.Home):
 		return request.OutpostLeaving
-	case m.Standing.Left.Has(m.Home), closed(e.From) && !outlivesClosing, closed(e.To) && e.Kind == entry.Deposit:
+	case m.Standing.Left.Has(m.Home), closed(e.From) && !outlivesClosure, closed(e.To) && e.Kind == entry.Deposit:
 		return request.AccountClosed
 	case !m.Receives(e.To) && e.Kind != entry.Void && e.Kind != entry.Open:
 		return request.PayeeClosed

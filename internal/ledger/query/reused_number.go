@@ -2,10 +2,10 @@ package query
 
 import "meridian.example/meridian/internal/base/entry"
 
-// Another outpost's hold or closing can outlast its payee's opening, which a restore has lost. It pays nobody who has that
+// Another outpost's hold or closure can outlast its payee's opening, which a restore has lost. It pays nobody who has that
 // number next, so reads about the new account leave it out too. It stays in the history, and in reads about its payer.
 
-// NamesLostPayee reports whether a row is a hold, its release or a closing for an account whose number has been opened anew.
+// NamesLostPayee reports whether a row is a hold, its release or a closure for an account whose number has been opened anew.
 func (qs *Queries) NamesLostPayee(row *Row) bool {
 	return qs.namesLostPayee(new(qs.current()), row.Outpost, row.Number, &row.Entry)
 }
