@@ -14,27 +14,8 @@ func (l *Ledger) raiseFormat(to Format) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.format.Get() < Format2 {
-		l.keys.AdoptKeyless()
-		l.restorer.RestartV1Restore()
-	}
-	l.keys.CompleteGuards(to)
-	if l.format.Get() < Format3 && to >= Format3 {
-		l.adviser.CountAgain()
-	}
-	if l.format.Get() < Format5 && to >= Format5 {
-		if err := l.foundRoster(); err != nil {
-			return err
-		}
-	}
-	begins6 := l.format.Get() < Format6 && to >= Format6
-	if begins6 {
-		if err := l.mendLostMemos(); err != nil {
-			return err
-		}
-	}
-	if l.format.Set(to); begins6 {
-		l.recovery.LeaveLostNumbers(l.accounts, l.own.Banks.Reserved())
+	if err := l.migrate(to); err != nil {
+		return err
 	}
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil

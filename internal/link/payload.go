@@ -20,7 +20,7 @@ const (
 	tagPiece
 	tagWatermark
 	tagReport
-	tagStage // skipped; the previous release sends it where an outpost was restored in format 1
+	tagStage // skipped, so that the report of an outdated release can be read and its outpost named
 	tagIncarnation
 	_
 	tagMeasurements

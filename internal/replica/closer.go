@@ -126,7 +126,7 @@ func (c *closer) hear(heard link.PeerStatus, n *status.Peer) {
 		least = max(least, l.Summary().CommonFormat)
 	}
 	peer := &closing.Peer{Answer: n.Answer, Outdated: ledger.Format(n.ReadsFormat) < least}
-	peer.Stamping, peer.Reads5 = entry.Stamp(n.Clock.Add(n.Lead)), ledger.Format(n.ReadsFormat) >= ledger.Format5
+	peer.Stamping = entry.Stamp(n.Clock.Add(n.Lead))
 	holds := entry.Fit(heard.Holds, len(n.Held))
 	for s, count := range n.Held {
 		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.Chains[s][:]})
@@ -177,7 +177,7 @@ func (c *closer) move() {
 	if s.Recovering && len(forgotten(c.recalled, &s.Roster)) > 0 {
 		return
 	}
-	peers[c.home] = &closing.Peer{Answer: s.Answer, Reads5: s.Format >= ledger.Format5, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}
+	peers[c.home] = &closing.Peer{Answer: s.Answer, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}
 	peers[c.home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
 		peers[c.home].Holds = append(peers[c.home].Holds, s.View.Ahead(stream))

@@ -78,7 +78,7 @@ func (ad *Adviser) accepts(h *advice.Header) bool {
 func (ad *Adviser) clear(c advice.Chunk, credits []advice.Credit) {
 	coverage := ad.Accounts.Coverage()
 	if ad.Format.Get() < formats.V5 {
-		if c.Base == 0 { // the previous release can't read any other
+		if c.Base == 0 { // format 4 passed over any other
 			ad.Accounts.Clear(c.Header, credits)
 			*coverage = coverage.With(c, 0)
 		}
@@ -154,12 +154,6 @@ func (ad *Adviser) Install(s *Summed, reached entry.Stamp) {
 	if short, by := ad.Accounts.Confirm(reached); by != nil {
 		ad.Recovery.RaiseFork(fmt.Sprintf("%s advised more credits for account %s:%d than the final history has", ad.Names[by.Author], ad.Names[ad.Home], short.Number()))
 	}
-}
-
-// CountAgain starts the final credits afresh. No advice may be in force.
-func (ad *Adviser) CountAgain() {
-	ad.Accounts.ForgetCredits()
-	ad.Recount = NewRecount(ad.Streams.Tip.Point)
 }
 
 // Summary is what the ledger's Summary says of credit advices (R15).

@@ -76,10 +76,8 @@ func (cut Cut) fitness(s *history.Shortfall) (score int) {
 // It counts credits by their dates too, beyond all that is final anywhere, from where each outpost rehearses. Only
 // a debit from before format 5 can be dated before a credit that it spent, and no restore may stop for such a one.
 func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
-	if l.await(Outdated, func(_ entry.Outpost, p *Peer) bool { return !p.Reads5 }).Reason == 0 {
-		for _, p := range l.participants() {
-			c.ByDate = max(c.ByDate, p.Frontier, 1)
-		}
+	for _, p := range l.participants() {
+		c.ByDate = max(c.ByDate, p.Frontier, 1)
 	}
 	move, wait, err := l.coverAsRehearsed(c)
 	if wait.Reason == Unfunded && c.ByDate != 0 {

@@ -130,7 +130,7 @@ func (d *disaster) close(t *testing.T, waiting []entry.Outpost) (still []entry.O
 	}
 	l.TailAfter = func(*Closing) ([]entry.Entry, error) { return d.tails[l.Home], nil }
 	for s := range entry.Outpost(len(before)) {
-		l.Peers, c.Needs = append(l.Peers, &Peer{Reads5: true, Answer: Answer{Final: make([]entry.Number, len(before))}}), append(c.Needs, Prefix{Count: before.Count(s)})
+		l.Peers, c.Needs = append(l.Peers, &Peer{Answer: Answer{Final: make([]entry.Number, len(before))}}), append(c.Needs, Prefix{Count: before.Count(s)})
 		if l.HeldAtPromise = append(l.HeldAtPromise, before.Count(s)); slices.Contains(waiting, s) {
 			l.Peers[s].State, l.Peers[s].Roster.Vacant = State{Life: 1, Recovering: true}, d.vacant
 			for _, e := range d.tails[s] {

@@ -14,7 +14,7 @@ func TestKnownIssueTheCoverOfAnOldDebitIsDatedAfterIt(t *testing.T) {
 	l := promised(mars)
 	l.Rehearse = short(debit)
 	for _, p := range l.Peers {
-		p.Reads5, p.Clocks[mars] = true, 45
+		p.Clocks[mars] = 45
 	}
 	c := propose(t, l)
 	move, wait, err := l.learn(&c)

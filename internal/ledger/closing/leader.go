@@ -23,8 +23,6 @@ type Peer struct {
 	Answer
 	// Outdated means that it may not read all of a closing, since it runs an older release than the network has moved to.
 	Outdated bool
-	// Reads5 means that it reads format 5.
-	Reads5 bool
 	// Stamping is its clock plus its lead, which is where it stamps unless it has made a promise.
 	Stamping entry.Stamp
 	// Prefixes and Holds are by stream: what it holds without a gap, and all that it holds.

@@ -91,9 +91,6 @@ func TestEveryCoverFindsRoomBesideATail(t *testing.T) {
 func TestATailLeavesTheCoversToAStreamThatCanDateThemInTime(t *testing.T) {
 	for _, ceresLast := range []entry.Number{5, 9} {
 		l := promised(mars)
-		for _, p := range l.Peers {
-			p.Reads5 = true
-		}
 		l.Peers[ceres].Recovering, l.Streams = true, counts{5, 5, ceresLast}
 		l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), By: 999, Spent: 40})
 		c := &Closing{Cuts: []Cut{{Stream: mars, Count: 5, Remade: 1, Dated: 45}, {Stream: ceres, Count: ceresLast, Dated: 30}}}

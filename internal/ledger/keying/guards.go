@@ -15,26 +15,6 @@ func (ix *Index) CameBack(first entry.Number, count int) {
 	}
 }
 
-// AdoptKeyless notes the entries that came back under Format1, which had no guards.
-func (ix *Index) AdoptKeyless() {
-	s := ix.Recovery
-	for _, r := range s.Restorations {
-		ix.Keyless.Add(r.Backup, r.Recovered)
-	}
-	if ix.Recovery.Recovering() {
-		ix.Keyless.Add(s.KeysUpTo, ix.Streams.OwnCount())
-	}
-}
-
-// CompleteGuards adds the guards that the current format lacks and a later one has. It keeps
-// their generation, since a new one would put refusals in doubt.
-func (ix *Index) CompleteGuards(to formats.Format) {
-	if from := ix.Format.Get(); from < formats.V4 && to >= formats.V4 || (from < formats.V3 && to >= formats.V3 || from < formats.V5 && to >= formats.V5) && ix.Guarding() {
-		ix.Keyless.restart()
-		ix.nextRanks = nil
-	}
-}
-
 // GuardsDue reports whether BuildGuards has work to do.
 func (ix *Index) GuardsDue() bool { return ix.Keyless.Next != 0 && !ix.Recovery.Recovering() }
 

@@ -15,12 +15,6 @@ func singleSpaced(s string) string { return strings.Join(strings.Fields(s), " ")
 // Fold gives text in one letter case and one Unicode composition.
 func Fold(s string) string { return cases.Fold().String(norm.NFC.String(s)) }
 
-// sameNameInFormat1 compares names as the release that wrote version 1 commands did: whatever their letter case,
-// spacing or composition, by the tables of Unicode 15.0. Later commands carry the leader's verdict (R13).
-func sameNameInFormat1(a, b string) bool {
-	return a == b || foldAsUnicode15(singleSpaced(a)) == foldAsUnicode15(singleSpaced(b))
-}
-
 var unicode15 = sync.OnceValue(func() *unicode.RangeTable { return rangetable.Assigned("15.0.0") })
 
 // foldAsUnicode15 leaves alone the characters that Unicode 15.0 didn't have, as

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/token"
 )
 
 // A signed token outlives the disks, but its revocation and its account may not.
@@ -62,18 +61,6 @@ func (ts *Table) Drop(ids []ID) {
 		_, found := slices.BinarySearch(ids, r.id())
 		return found
 	})
-}
-
-// EndAllAsFormat2 is what a restore did in place of DropAll. It is only for replaying the logs of
-// format 2, since it spares any token that has the admin folder's label.
-func (ts *Table) EndAllAsFormat2() {
-	// Holders' tokens are dropped, because they are many and a revoked record stays for ever.
-	ts.dropHolders(func(entry.Account) bool { return true })
-	for t := range ts.After(0) {
-		if !t.Revoked && t.Label != token.AdminLabel {
-			ts.Revoke(t.ID)
-		}
-	}
 }
 
 // EndHoldersOf ends the tokens of accounts whose openings are dropped, since
