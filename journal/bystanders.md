@@ -34,7 +34,7 @@ We didn't spread it with reports, since that takes a new message. If another res
 |---|---|
 | The leaver was restored too. It stopped before it had checked its backup, and so sent none of it | It checks its backup and raises its rank first |
 | The leaver stayed dark for an hour before the restore began, and the members closed its links | Its silence counts only up to the frontier, which a destroyed outpost holds still |
-| The leaver's word that it has retired overtook its entries | A member waits with that while it has promised a ballot, or while the leaver holds more of a silent outpost's stream. This one was found by reading, and has no test of its own |
+| The leaver's word that it has retired overtook its entries | A member waits with that while it has promised a ballot, or while the leaver holds more of a silent outpost's stream. We found this one by reading, and a test then showed it |
 | The sponsor was lost before it wrote the join, and nobody else knew of the slot | A folder remembers a slot from the moment that it is given |
 
 ## What is not asked

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"crypto/sha512"
+	"fmt"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/roster"
 )
@@ -13,7 +16,10 @@ import (
 // A loneCopy destroys an outpost whose newest payment only Third holds, and leaves Third dark. It gives that outpost and the payment's number.
 type loneCopy func(t *testing.T) (w *World, lost entry.Outpost, paid entry.Number)
 
-func onlyALeaverHolds(t *testing.T) (*World, entry.Outpost, entry.Number) {
+func onlyALeaverHolds(t *testing.T) (*World, entry.Outpost, entry.Number) { return leaverHolds(t, 0) }
+
+// leaverHolds puts so many other payments before that one.
+func leaverHolds(t *testing.T, backlog int) (*World, entry.Outpost, entry.Number) {
 	w := ringWorld(t, 3, 0)
 	w.Retire(Third, w.RichAccount(Near))
 	w.awaitRosterAt(Near, "the last entry", func(r *roster.Roster) bool { return r.Left.Has(Third) })
@@ -22,6 +28,13 @@ func onlyALeaverHolds(t *testing.T) (*World, entry.Outpost, entry.Number) {
 	w.Await(time.Minute, "the last entry to be final", func() bool { return w.summaryAt(Near).Answer.Roster.Gone.Has(Third) })
 
 	w.Blackout(Near, true)
+	if backlog > 0 {
+		b := w.Bulk(Far, backlog)
+		for i := range b.Requests { // these can't be compressed
+			b.Requests[i].Memo = fmt.Sprintf("%x", sha512.Sum512(fmt.Append(nil, i)))
+		}
+		w.payUnchecked(Far, b)
+	}
 	paid := w.payUnchecked(Far, w.fromFar(31)).Number
 	w.Await(time.Minute, "the payment to reach the leaver", func() bool { return w.heldAt(Third, Far) >= paid })
 	w.destroy(Far)
@@ -107,4 +120,19 @@ func TestOnlyAnOperatorGivesUpABystander(t *testing.T) {
 		w.restore(lost, nil, ledger.Restore{})
 		w.requireStopped(lost, "meridian outpost excuse")
 	})
+}
+
+// The leaver retires on a report that Far sent before it was destroyed. Its word of that reaches Near before the backlog does.
+func TestALeaversWordThatItHasRetiredDoesNotOvertakeALastCopy(t *testing.T) {
+	longtest.Slow(t)
+	w, lost, paid := leaverHolds(t, 10_000)
+	w.links[network.LinkID{From: Third, To: Near}].Weather.Loss = 0.6
+	w.darkenLink(Near, Third, false)
+	w.awaitRosterAt(Third, "the leaver to retire", func(r *roster.Roster) bool { return r.Retired().Has(Third) })
+	w.pass(10 * time.Minute)
+	w.darkenLink(Third, Near, false)
+	w.awaitRosterAt(Near, "its links to be closed", func(r *roster.Roster) bool { return r.Retired().Has(Third) })
+	w.restore(lost, nil, ledger.Restore{})
+	kept := w.recovered(lost).Recovered
+	w.Require(kept >= paid, "the restore kept %d entries, and the leaver holds %d", kept, paid)
 }
