@@ -141,8 +141,6 @@ type Config struct {
 	// Forked, if set, reports whether the machine knows its log to be one side of a fork. The replica then neither
 	// overwrites another's data nor gives up its own. It must not block.
 	Forked func() bool
-	// Upgraded is unused, and goes once its caller has dropped it.
-	Upgraded func() bool
 	// FoundedBeforeLeaps says that the network is from before format 5, so that the folder may be too.
 	FoundedBeforeLeaps bool
 	// SumsExtents reports whether every replica reads snapshots with transfer.Extents. Nil means yes. It must not block.
