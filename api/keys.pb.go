@@ -79,8 +79,10 @@ type Keys struct {
 	WaitingFor []string `protobuf:"bytes,4,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// How many datagrams no key has opened since this replica started. They were damaged, forged or sealed under an ended key.
 	RefusedDatagrams uint64 `protobuf:"varint,5,opt,name=refused_datagrams,json=refusedDatagrams,proto3" json:"refused_datagrams,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The newest signed card of each outpost that is known to have changed its keys. A card holds no secret.
+	Cards         []string `protobuf:"bytes,6,rep,name=cards,proto3" json:"cards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Keys) Reset() {
@@ -148,13 +150,20 @@ func (x *Keys) GetRefusedDatagrams() uint64 {
 	return 0
 }
 
+func (x *Keys) GetCards() []string {
+	if x != nil {
+		return x.Cards
+	}
+	return nil
+}
+
 var File_meridian_v1_keys_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_keys_proto_rawDesc = "" +
 	"\n" +
 	"\x16meridian/v1/keys.proto\x12\vmeridian.v1\"/\n" +
 	"\x11RotateKeysRequest\x12\x1a\n" +
-	"\bdelivery\x18\x01 \x01(\fR\bdelivery\"\xad\x01\n" +
+	"\bdelivery\x18\x01 \x01(\fR\bdelivery\"\xc3\x01\n" +
 	"\x04Keys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -163,7 +172,8 @@ const file_meridian_v1_keys_proto_rawDesc = "" +
 	"\roldest_tokens\x18\x03 \x01(\rR\foldestTokens\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
 	"waitingFor\x12+\n" +
-	"\x11refused_datagrams\x18\x05 \x01(\x04R\x10refusedDatagramsB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\x11refused_datagrams\x18\x05 \x01(\x04R\x10refusedDatagrams\x12\x14\n" +
+	"\x05cards\x18\x06 \x03(\tR\x05cardsB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_keys_proto_rawDescOnce sync.Once

@@ -89,6 +89,15 @@ func (m *Keys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Cards) > 0 {
+		for iNdEx := len(m.Cards) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Cards[iNdEx])
+			copy(dAtA[i:], m.Cards[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cards[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.RefusedDatagrams != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedDatagrams))
 		i--
@@ -158,6 +167,12 @@ func (m *Keys) SizeVT() (n int) {
 	}
 	if m.RefusedDatagrams != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusedDatagrams))
+	}
+	if len(m.Cards) > 0 {
+		for _, s := range m.Cards {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -386,6 +401,42 @@ func (m *Keys) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cards", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Cards = append(m.Cards, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

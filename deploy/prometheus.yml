@@ -7,7 +7,7 @@ scrape_configs:
     scheme: https
     honor_labels: true # the metrics have the label "outpost" too
     tls_config:
-      ca_file: ca.crt # from any of the network's folders
+      ca_file: mars.ca.crt # from the admin folder
     static_configs:
       - targets: ["m1.example.net:7400", "m2.example.net:7400", "m3.example.net:7400"]
         labels: {outpost: mars}

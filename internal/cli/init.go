@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 )
@@ -117,13 +118,13 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 		fmt.Fprintf(w, "Made the network %s, with %s.\nMove each folder to its machine, and run there:\n\n", result.Network, result.summary())
 		rows := newTable(w)
 		if n.Emulator != nil {
-			fmt.Fprintf(rows, "  %s\tmeridian emulator --dir %s\n", n.Emulator.Control, shellQuote(result.Emulator))
+			fmt.Fprintf(rows, "  %s\tmeridian emulator --dir %s\n", n.Emulator.Control, words.ShellQuote(result.Emulator))
 		}
 		for _, r := range result.Replicas {
-			fmt.Fprintf(rows, "  %s\tmeridian node --dir %s\n", r.API, shellQuote(r.Dir))
+			fmt.Fprintf(rows, "  %s\tmeridian node --dir %s\n", r.API, words.ShellQuote(r.Dir))
 		}
 		for _, r := range result.Receivers {
-			fmt.Fprintf(rows, "  %s\tmeridian receiver %s --dir %s\n", r.Address, r.Outpost, shellQuote(r.Dir))
+			fmt.Fprintf(rows, "  %s\tmeridian receiver %s --dir %s\n", r.Address, r.Outpost, words.ShellQuote(r.Dir))
 		}
 		rows.Flush()
 		if len(without) > 0 {
@@ -132,6 +133,6 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 		if n.Emulator == nil {
 			fmt.Fprint(w, vaultAdvice(n))
 		}
-		fmt.Fprintf(w, "\nThe admin folder can make every secret of the network, so keep it safe and off those machines:\n\n  meridian status --dir %s\n", shellQuote(admin.Dir))
+		fmt.Fprintf(w, "\nThe admin folder can make every secret of the network, so keep it safe and off those machines:\n\n  meridian status --dir %s\n", words.ShellQuote(admin.Dir))
 	})
 }

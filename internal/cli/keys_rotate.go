@@ -19,7 +19,7 @@ type rotateCommand struct {
 func (*rotateCommand) Help() string {
 	return `Sends new keys to each of the outpost's replicas, with no restart. It needs no other outpost, so it works in a blackout. Each link drops its old key once the far end has heard, and 'meridian status' shows who has not. Tokens that the outpost has issued keep working until they expire.
 
-With --now every token ends, and the outpost refuses what is on its way to it, which is then sent again. A majority of its replicas is enough, and the others are shut out until they are given their new files by hand. The admin folder's ca.crt then lists the old certificates as ended, so give it to every client.
+With --now every token ends, and the outpost refuses what is on its way to it, which is then sent again. A majority of its replicas is enough, and the others are shut out until they are given their new files by hand. The outpost also gets a new root certificate, so give the admin folder's OUTPOST.ca.crt to every client.
 
 Examples:
 
@@ -44,7 +44,8 @@ func writeRotated(w io.Writer, r *keys.Rotated) {
 	fmt.Fprintf(w, "%s uses generation %d of its keys.\n", r.Outpost, r.Generation)
 	if r.OldestTokens == r.Generation {
 		fmt.Fprintln(w, "Its earlier keys and tokens have ended. The admin folder has a new token; issue new ones to everyone else.")
-		fmt.Fprintln(w, "Give the admin folder's ca.crt to every client and every other folder. Until then they trust the old certificates.")
+		writeClientCA(w, r.Outpost, r.ClientCA)
+		fmt.Fprintln(w, "Copy the admin folder's ca.crt into the outpost's other folders too.")
 	} else {
 		fmt.Fprintln(w, "The tokens that it has issued keep working until they expire.")
 	}
@@ -53,5 +54,12 @@ func writeRotated(w io.Writer, r *keys.Rotated) {
 	}
 	for _, name := range r.Missed {
 		fmt.Fprintf(w, "%s did not answer, and is shut out. Replace it, or run `meridian certs renew` and copy its new files to its machine.\n", name)
+	}
+}
+
+func writeClientCA(w io.Writer, outpost string, ca keys.ClientCA) {
+	fmt.Fprintf(w, "Have every client of %s trust %s, in place of any earlier file. Until then it trusts the old certificates.\n", outpost, ca.File)
+	if ca.NoRoot {
+		fmt.Fprintln(w, "This admin folder can't replace the outpost's root, so browsers and other plain TLS clients go on trusting them. Run `meridian keys export` again, and rotate with the new folder.")
 	}
 }

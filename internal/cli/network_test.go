@@ -283,6 +283,7 @@ func TestSeparateMachines(t *testing.T) {
 			o.awaitFinal("--dir laptop")
 			remote := "status --dir nowhere --token-file laptop/mars.token --api " + l.Replica(1, 0).API
 			o.awaitOutput(remote+" --ca laptop/ca.crt", 0, "leader")
+			o.awaitOutput(remote+" --ca laptop/mars.ca.crt", 0, "leader")
 			if mode == "emulated" {
 				o.run("fault loss mars 5 --dir laptop", 0, "earth>mars, mars>earth")
 				o.run("fault kill mars/1 --dir laptop", 1, "only link faults apply")

@@ -57,6 +57,7 @@ func writeSite(w io.Writer, r *sites.Result) {
 	if r.Restore != nil {
 		fmt.Fprintf(w, "Restored %s from %s. It serves once every outpost has agreed where its old stream ends.\n", r.Outpost, r.Restore.Source)
 		writeRestoredTokens(w, r.Restore.Tokens, r.Outpost)
+		writeMovedKeys(w, r.Outpost, r.Keys)
 		writeOldData(w, r.Restore)
 	} else {
 		fmt.Fprintln(w, describeMembership(r.Outpost, r.Standing))

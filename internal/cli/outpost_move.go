@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"time"
 
 	"meridian.example/meridian/internal/upkeep/admin"
@@ -23,7 +25,7 @@ type moveOutpostCommand struct {
 }
 
 func (*moveOutpostCommand) Help() string {
-	return `Gives the outpost one short link to a survivor in place of its old ones, writes its folders beside the admin folder, and restores it there. It keeps a link that is another outpost's only path. It first checks the copies, waits for anything that is still on its way from there, and refuses if the outpost is still heard or still writes to its vault. It uses the old vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
+	return `Gives the outpost one short link to a survivor in place of its old ones, writes its folders beside the admin folder, and restores it there with new keys. It keeps a link that is another outpost's only path. It first checks the copies, waits for anything that is still on its way from there, and refuses if the outpost is still heard or still writes to its vault. It uses the old vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
 
 Examples:
 	meridian outpost move ceres --beside earth-1
@@ -36,4 +38,16 @@ func (c *moveOutpostCommand) Run(ctx context.Context, env *Env) error {
 		Copies: c.Copies, Discard: c.Discard, Revoke: c.Revoke, KeepTokens: c.KeepTokens,
 	}
 	return env.changeSite(ctx, func(f *admin.Folder) (*sites.Result, error) { return move.Run(ctx, c.person(env), f) })
+}
+
+func writeMovedKeys(w io.Writer, outpost string, k *sites.MovedKeys) {
+	switch {
+	case k.Postponed:
+		fmt.Fprintf(w, "It keeps the old site's keys for now, since a neighbour on the previous release could not otherwise tell that site to stop. Once it serves, run `meridian keys rotate %s --now`.\n", outpost)
+	case k.Ended:
+		fmt.Fprintf(w, "Its earlier keys have ended, and it uses generation %d.\n", k.Generation)
+		writeClientCA(w, outpost, k.ClientCA)
+	default:
+		fmt.Fprintf(w, "It uses generation %d of its keys. If a disk of the old site may be in other hands, run `meridian keys rotate %s --now`, since that disk can copy the tokens that were kept.\n", k.Generation, outpost)
+	}
 }

@@ -42,6 +42,7 @@ func (c *addReplicaCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintf(w, "Wrote an empty %s in %s. Move that to the machine of %s, and run `meridian node` from it. It then joins by itself.\n", result.Replica, result.Dir, result.API)
 		}
 		adviseOnSize(w, result)
+		printOldData(w, result.OldData)
 	})
 	if err != nil {
 		return err

@@ -145,3 +145,21 @@ func TestAReplacementUndoesNoChangeThatIsMadeBesideIt(t *testing.T) {
 		t.Errorf("one of the changes is lost: %+v", now)
 	}
 }
+
+// A number is used again once all seven have been, and its folder may then have a removed replica's data.
+func TestAnAdditionNamesTheDataThatItSetsAside(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("fault stop earth/3", 0, "")
+	for _, to := range []string{"data", "data/set-aside"} {
+		o.check(os.CopyFS(o.path(".meridian/earth-4/"+to), os.DirFS(o.path(".meridian/earth-3/data"))))
+	}
+	o.run("fault restart earth/3", 0, "")
+	const add = "replica add earth --key fourth --timeout 2m"
+	said := string(o.run(add, 0, ""))
+	moved, err := filepath.Glob(o.path(".meridian/earth-4/data.old-*/set-aside"))
+	if err != nil || len(moved) != 1 || !strings.Contains(said, "meridian backup compare "+moved[0]) {
+		t.Fatalf("the data is in %q (%v), and the command says: %s", moved, err, said)
+	}
+	o.run(add+" --json", 0, `"to_compare":["`+moved[0])
+}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/term"
-
-	"meridian.example/meridian/internal/base/words"
 )
 
 const nothing = "-"
@@ -48,5 +46,3 @@ func isTerminal(stream any) bool {
 
 // newTable lines up cells that end in tabs, once it is flushed.
 func newTable(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
-
-var shellQuote = words.ShellQuote

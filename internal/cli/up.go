@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab"
 )
@@ -197,7 +198,7 @@ func curlExample(l *lab.Lab, openings network.Openings) string {
 	}
 	body, _ := json.Marshal(request) // plain strings can't fail
 	return fmt.Sprintf(`curl -sS http://%s%s -H "Authorization: Bearer $(cat %s)" -H 'Content-Type: application/json' -d '%s'`,
-		l.ReplicasAt(home)[0].API, procedure, shellQuote(l.Admin.TokenPath(home)), body)
+		l.ReplicasAt(home)[0].API, procedure, words.ShellQuote(l.Admin.TokenPath(home)), body)
 }
 
 func (r *upResult) write(w io.Writer, env *Env, detached bool) {

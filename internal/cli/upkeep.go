@@ -8,17 +8,17 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/upkeep/admin"
+	"meridian.example/meridian/internal/upkeep/members"
 )
 
 // This file has the helpers that the upkeep commands share.
 
-func printOldData(w io.Writer, aside string) {
-	if aside != "" {
-		fmt.Fprintf(w, "Its old data is in %s. Delete that once the outpost is well.\n", aside)
+func printOldData(w io.Writer, old members.OldData) {
+	if old.Aside != "" {
+		fmt.Fprintf(w, "Its old data is in %s. Delete that once the outpost is well.\n", old.Aside)
 	}
-	for _, earlier := range folder.SetAsideIn(aside) {
+	for _, earlier := range old.ToCompare {
 		fmt.Fprintf(w, "First run `meridian backup compare %s`, since that may have payments that the outpost lacks.\n", words.ShellQuote(earlier))
 	}
 }

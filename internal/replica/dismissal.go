@@ -113,7 +113,7 @@ func (d *dismisser) dismiss() {
 	for _, w := range old {
 		fresh := roster.Dismissal{To: w.to, Address: w.address, Current: s.Closings.Current(w.to)}
 		notice := dismissal{dismissalVersion, byte(d.home), byte(w.to), uint64(len(s.Closings)), s.Answer.Root, fresh.Current}
-		for _, secret := range d.keys.View().Link(now.Name(w.to)).Sealing {
+		for _, secret := range d.keys.View().SealingToOldSites(now.Name(w.to)) {
 			fresh.Datagrams = append(fresh.Datagrams, notice.sign(d.net.ID, secret))
 		}
 		if all = append(all, fresh); fresh.Datagrams != nil && s.Roster.LacksDismissal(&fresh) {

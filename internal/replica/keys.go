@@ -106,6 +106,12 @@ func (k *keyKeeper) Describe(refused uint64) *api.Keys {
 			out.WaitingFor = append(out.WaitingFor, name)
 		}
 	}
+	for _, name := range k.Network().Names() {
+		if card := v.Known[name].Newest(); card.Generation > 0 {
+			text, _ := card.MarshalText() // it never fails
+			out.Cards = append(out.Cards, string(text))
+		}
+	}
 	return out
 }
 

@@ -49,6 +49,3 @@ type reportedLedger struct {
 func (l reportedLedger) Current() *ledger.Ledger    { return l.state.ledger.Load() }
 func (l reportedLedger) Announced() *ledger.Summary { return l.announcer.summary() }
 func (l reportedLedger) Leading() bool              { return l.state.leading.Load() }
-
-// DescribeSite stays until the commands call package report themselves.
-var DescribeSite = report.DescribeSite

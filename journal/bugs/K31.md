@@ -12,14 +12,16 @@ The rotation adds a line to the admin folder's `ca.crt`, which names the outpost
 
 A revocation list would need every serial number, which no folder keeps. An outpost's own admin folder also could not sign one for certificates that the network's folder made.
 
-Still open: browsers and other TLS libraries don't read the line. A plain rotation still lets an old disk copy the tokens on record, since keeping tokens is its purpose. Link keys have no forward secrecy, and an admin folder's own keys can't change; both would be new features.
+Browsers and other TLS libraries don't read the line. That was fixed later, by [a root for each outpost](../roots-and-moved-keys.md), with `folder.TestAPlainTLSClientRefusesAnEndedCertificate`.
 
-Only the first has a line in the known issues, since the other three break no promise. The manual says that a plain rotation [leaves tokens copyable](../../docs/formats/rotation.md#tokens-and-certificates), and sends you to `--now` after a theft.
+Three limits remain. A plain rotation still lets an old disk copy the tokens on record, since keeping tokens is its purpose. Link keys have no forward secrecy, and an admin folder's own keys can't change; both would be new features.
+
+None has a line in the known issues, since they break no promise. The manual says that a plain rotation [leaves tokens copyable](../../docs/formats/rotation.md#tokens-and-certificates), and sends you to `--now` after a theft.
 It says that an admin folder's keys [can't be changed](../../docs/operations.md#change-keys). It doesn't claim that recorded datagrams stay secret from whoever later takes a disk, which has the history anyway. No fix was tried for these three.
 
 ## Test
 
-`cli.TestAStolenDiskGetsNoCallOnceItsKeysHaveEnded` fails without the fix. The Python and TypeScript packages each have such a test. `folder.TestKnownIssueAPlainTLSClientTrustsAnEndedCertificate` shows what is left.
+`cli.TestAStolenDiskGetsNoCallOnceItsKeysHaveEnded` fails without the fix. The Python and TypeScript packages each have such a test.
 
 ## Cost
 

@@ -19,6 +19,10 @@ The comparison that the restore prescribes then said that nothing was missing, s
 
 **Test.** The case `move` of the second test. It was marked as a known issue, and failed, before.
 
-## What is left
+## `replica add`, and JSON
 
-By reading, `replica replace --json` names only the outer folder, and `replica add` names none. Nothing is deleted.
+**Found by** a model, by reading, and then shown on real processes. `replica add` set aside the data in a folder whose number it used again, and named none of it. `replica replace --json` named only the outer folder.
+
+**Fix.** Both commands look at the folder and name what is there, as `old_data` and `to_compare`. So a command that is run again names it too.
+
+**Test.** `cli.TestAnAdditionNamesTheDataThatItSetsAside` fails without the fix.

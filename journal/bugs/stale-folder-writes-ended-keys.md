@@ -12,6 +12,6 @@ Also, a folder that was cut off between noting a rotation and amending `ca.crt` 
 
 **Cost.** Each of those commands, and `replica remove`, takes up to 3 s longer if a replica is out of reach. `keys export` needs an admin folder that it can lock.
 
-**What is left.** With no replica to ask, as in `outpost move` or after the loss of every machine, a folder still writes the newest keys that it knows of.
-`folder.TestKnownIssueAMovedOutpostGetsKeysThatAnotherAdminFolderEnded` shows that. It differs from [K32](K32.md), which is about a neighbour's keys.
-A survivor that had a link to the moved outpost holds its newest card, but a status gives only the survivor's own generations. A new field could fix that case, and has not been tried.
+**With no replica to ask.** `outpost move` went on writing the newest keys that its folder knew of. It now [ends with new keys](../roots-and-moved-keys.md), and a status gives the cards that a replica has heard.
+So `replica replace` and `keys export` go by the other outposts in reach when none of the outpost's own replicas answers. If none of those has heard either, they still write the newest keys that the folder knows of, as in [K32](K32.md).
+`cli.TestAMoveBringsBackNoKeyThatAnotherAdminFolderEnded` fails without the fix.

@@ -1,7 +1,9 @@
 package keyring
 
 import (
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"encoding/json"
 	"errors"
 )
@@ -56,6 +58,16 @@ func tokenKey(secret Secret, g Generation) Secret {
 		return secret
 	}
 	return secret.derive("tokens")
+}
+
+// RootKey is the key of the root certificate that the outpost has from when its generations before oldest are ended.
+func (a *Admin) RootKey(oldest Generation) *ecdsa.PrivateKey {
+	for try := 0; ; try++ { // one number in 2^32 is too large for the curve
+		number := a.Key.derive("root %d, try %d", oldest, try)
+		if key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), number[:]); err == nil {
+			return key
+		}
+	}
 }
 
 // Card announces generation g, and ends those before oldest.

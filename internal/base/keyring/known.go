@@ -24,6 +24,21 @@ type Peer struct {
 	Needs Generation `json:",omitempty"`
 	// Accepts is the oldest of our generations that it last said it accepts.
 	Accepts Generation `json:",omitempty"`
+	// Former has the last few cards that were dropped. They open nothing, and are in no sum and no message.
+	Former []Card `json:"-"`
+}
+
+// formerCards covers a move, and a few rotations or repeats of it before its restore is agreed.
+const formerCards = 6
+
+// WithFormer is k as a replica keeps it for its own next start. Merging that drops the former cards again, and so remembers them.
+func (k Known) WithFormer() Known {
+	all := Known{}
+	for name, p := range k {
+		p.Cards, p.Former = slices.Concat(p.Former, p.Cards), nil
+		all[name] = p
+	}
+	return all
 }
 
 // Sum is the same for two values only if they are equal. It is 0 for an empty one.
@@ -62,6 +77,7 @@ func (p Peer) with(c Card) Peer {
 func (p Peer) endedBefore(g Generation) Peer {
 	p.Oldest = max(p.Oldest, min(g, p.Newest().Generation))
 	for len(p.Cards) > 0 && p.Cards[0].Generation < p.Oldest {
+		p.Former = append(slices.Clip(p.Former[max(len(p.Former)+1-formerCards, 0):]), p.Cards[0])
 		p.Cards = p.Cards[1:]
 	}
 	return p

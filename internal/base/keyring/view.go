@@ -100,9 +100,30 @@ func (v *View) Link(far string) *LinkKeys {
 	return keys
 }
 
+// SealingToOldSites gives a key for each generation that an outpost has lately used, ended or not. A move ends the keys of the site that it leaves.
+// They must seal nothing that a thief may not read.
+func (v *View) SealingToOldSites(far string) (keys []Secret) {
+	p := v.peer(far)
+	ever, generations := Peer{Cards: slices.Concat(p.Former, p.Cards)}, []Generation{0}
+	for _, c := range ever.Cards {
+		generations = append(generations, c.Generation)
+	}
+	slices.Sort(generations)
+	for _, theirs := range slices.Compact(generations) {
+		if pair, ok := v.pairWith(ever, far, min(v.sendingTo(p), v.Held), theirs); ok {
+			keys = append(keys, pair.To)
+		}
+	}
+	return keys
+}
+
 // pair gives the link keys that two generations make, unless one has ended or is unknown.
 func (v *View) pair(far string, own, theirs Generation) (_ LinkSecrets, ok bool) {
-	s, p := &v.secrets, v.peer(far)
+	return v.pairWith(v.peer(far), far, own, theirs)
+}
+
+func (v *View) pairWith(p Peer, far string, own, theirs Generation) (_ LinkSecrets, ok bool) {
+	s := &v.secrets
 	if own < v.Oldest || own > v.Held || theirs < p.Oldest {
 		return LinkSecrets{}, false
 	}

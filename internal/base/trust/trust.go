@@ -1,7 +1,7 @@
 // Package trust reads and amends a network's ca.crt, which says which certificates a caller may believe.
 //
 // The file has the authority in PEM. Behind that it has a line for each time that an outpost has ended its keys after a theft.
-// Readers of PEM pass over those lines, so they work with the file, but go on trusting the ended certificates.
+// Readers of PEM pass over those lines, so they should be given an outpost's own root, which a theft replaces.
 package trust
 
 import (

@@ -80,7 +80,7 @@ func (a *Admin) EmulatorToken() string {
 	return hex.EncodeToString(k[:])
 }
 
-// CAPath is the file with the certificate that clients must trust.
+// CAPath is the file with the network's authority, by which the folder knows every outpost's replicas.
 func (a *Admin) CAPath() string { return filepath.Join(a.Dir, CAFile) }
 
 // CA reads that certificate.
@@ -200,8 +200,11 @@ func (a *Admin) RenewCertificate(dir string, home entry.Outpost, slot network.Sl
 	if err := a.makeFolder(dir); err != nil {
 		return err
 	}
-	o := a.Network.Outposts[home]
-	return a.writeCertificate(dir, peerName(o.Name, slot), o.Replicas[slot].API, grant.Card.Generation)
+	cert, err := a.replicaCertificate(home, slot, grant.Card.Generation, grant.InUse.Oldest)
+	if err != nil {
+		return err
+	}
+	return a.writeCertificate(dir, cert)
 }
 
 // WriteEmulator writes or rewrites the emulator's folder.
@@ -213,7 +216,11 @@ func (a *Admin) WriteEmulator(dir string) error {
 	if err := a.writeFolder(dir, secrets, []string{NetworkFile}); err != nil {
 		return err
 	}
-	return a.writeCertificate(dir, emulatorName, a.Network.Emulator.Control, 0)
+	cert, err := a.certificate(emulatorName, a.Network.Emulator.Control, 0)
+	if err != nil {
+		return err
+	}
+	return a.writeCertificate(dir, cert)
 }
 
 // makeFolder makes a folder if there is none. One that root makes belongs to the admin folder's owner.

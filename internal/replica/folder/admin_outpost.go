@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
@@ -14,7 +13,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/base/trust"
 )
 
 // outpostSecrets is all that the upkeep of one outpost needs. It opens nothing at another outpost but the links between the two.
@@ -113,7 +111,7 @@ func (a *Admin) Export(dir string, home entry.Outpost) error {
 	if err := a.writeFolder(own.Dir, adminSecrets{MadeFor: a.madeFor, Named: a.named, Only: own.only}, a.sharedFiles()); err != nil {
 		return err
 	}
-	if err := errors.Join(a.delegate(own.Dir, own.only.Outpost), own.noteRotation(home, last), own.RenewTokenFor(home, old.Life)); err != nil {
+	if err := errors.Join(a.delegate(own.Dir, home, last.Oldest), own.noteRotation(home, last), own.WriteClientCA(home), own.RenewTokenFor(home, old.Life)); err != nil {
 		return err
 	}
 	if err := os.Rename(own.Dir, dir); err != nil {
@@ -122,32 +120,23 @@ func (a *Admin) Export(dir string, home entry.Outpost) error {
 	return syncDir(filepath.Dir(dir))
 }
 
-// delegate puts in a folder an authority whose certificates only one outpost's replicas accept.
-func (a *Admin) delegate(dir, outpost string) error {
+// delegate puts in a folder an authority whose certificates only one outpost's replicas accept, and the endorsements of that outpost's roots.
+func (a *Admin) delegate(dir string, home entry.Outpost, oldest keyring.Generation) error {
+	if err := a.widen(); err != nil {
+		return err
+	}
 	root, err := a.authority()
 	if err != nil {
 		return err
 	}
-	// Releases before format 5 allowed no authority beneath the network's. Signed again with the same key, it still vouches for all that it did.
-	if root.Leaf.MaxPathLenZero {
-		wider := *root.Leaf
-		wider.MaxPathLen, wider.MaxPathLenZero, wider.SerialNumber = 1, false, nil
-		der, err := x509.CreateCertificate(rand.Reader, &wider, &wider, wider.PublicKey, root.PrivateKey)
-		if err != nil {
-			return err
-		}
-		if err := a.amendCA(func(text []byte) []byte { return trust.WithAuthority(text, encodeCertificate(der)) }); err != nil {
-			return err
-		}
-	}
 	cert, key, err := issue(&x509.Certificate{
-		Subject: pkix.Name{CommonName: authorityName(outpost)},
+		Subject: pkix.Name{CommonName: authorityName(a.Network.Name(home))},
 		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}, time.Until(root.Leaf.NotAfter), root)
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.share(dir, CAFile), writeOwn(filepath.Join(dir, authorityFile), slices.Concat(cert, key)))
+	return errors.Join(a.share(dir, CAFile), writeOwn(filepath.Join(dir, authorityFile), slices.Concat(cert, key)), a.storeEndorsements(dir, home, oldest))
 }
 
 // ClientsNeedNewCA reports whether the network was founded with a CAFile that accepts no certificate from an outpost's own admin folder.

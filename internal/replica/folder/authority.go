@@ -9,13 +9,16 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"iter"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/trust"
 )
 
@@ -72,7 +75,44 @@ func (a *Admin) amendCA(change func(text []byte) []byte) error {
 	return writeOwn(a.CAPath(), change(text))
 }
 
-// authorityName is that of an outpost's own authority.
+// widen lets the authority of a network from before format 5 have another beneath it. Signed again with the same key, it still vouches for all that it did.
+func (a *Admin) widen() error {
+	if a.only != nil || a.widened() {
+		return nil
+	}
+	root, err := a.authority()
+	if err != nil {
+		return err
+	}
+	wider := *root.Leaf
+	wider.MaxPathLen, wider.MaxPathLenZero, wider.SerialNumber = 1, false, nil
+	der, err := x509.CreateCertificate(rand.Reader, &wider, &wider, wider.PublicKey, root.PrivateKey)
+	if err != nil {
+		return err
+	}
+	return a.amendCA(func(text []byte) []byte { return trust.WithAuthority(text, encodeCertificate(der)) })
+}
+
+func (a *Admin) widened() bool {
+	text, _ := os.ReadFile(a.CAPath()) // whoever goes on to use the file reports it
+	for cert := range certificatesIn(text) {
+		return !cert.MaxPathLenZero
+	}
+	return false
+}
+
+// certificatesIn passes over whatever else the text has.
+func certificatesIn(text []byte) iter.Seq[*x509.Certificate] {
+	return func(yield func(*x509.Certificate) bool) {
+		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+			if cert, err := x509.ParseCertificate(block.Bytes); err == nil && !yield(cert) {
+				return
+			}
+		}
+	}
+}
+
+// authorityName is that of an outpost's roots, and of its own admin folder's authority.
 func authorityName(outpost string) string { return "Meridian outpost " + outpost }
 
 // generationOf is that of the keys that a certificate was made with.
@@ -94,24 +134,43 @@ func encodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
-// writeCertificate puts a new certificate, and the CA's, in a folder.
-func (a *Admin) writeCertificate(dir, name, address string, g keyring.Generation) error {
-	cert, err := a.certificate(name, address, g)
-	if err != nil {
-		return err
-	}
+// writeCertificate puts a certificate, and the CA's, in a folder.
+func (a *Admin) writeCertificate(dir string, cert []byte) error {
 	if err := a.share(dir, CAFile); err != nil {
 		return err
 	}
 	return writeOwn(filepath.Join(dir, CertFile), cert)
 }
 
-// certificate makes the content of a CertFile. It is good for the name and for the host of the address.
+// replicaCertificate makes the content of a replica's CertFile, of generation g and under the root of oldest.
+func (a *Admin) replicaCertificate(home entry.Outpost, slot network.Slot, g, oldest keyring.Generation) ([]byte, error) {
+	root, err := a.root(home, oldest)
+	if err != nil {
+		return nil, err
+	}
+	o := a.Network.Outposts[home]
+	if root == nil {
+		return a.certificate(peerName(o.Name, slot), o.Replicas[slot].API, g)
+	}
+	cert, key, err := issue(leafTemplate(peerName(o.Name, slot), o.Replicas[slot].API, g), CertificateLife, &root.Certificate)
+	return slices.Concat(cert, root.endorsement, key), err
+}
+
+// certificate makes the content of a CertFile with the folder's own authority.
 func (a *Admin) certificate(name, address string, g keyring.Generation) ([]byte, error) {
 	authority, err := a.authority()
 	if err != nil {
 		return nil, err
 	}
+	cert, key, err := issue(leafTemplate(name, address, g), CertificateLife, authority)
+	if a.only != nil {
+		cert = append(cert, encodeCertificate(authority.Leaf.Raw)...)
+	}
+	return slices.Concat(cert, key), err
+}
+
+// leafTemplate is good for the name and for the host of the address.
+func leafTemplate(name, address string, g keyring.Generation) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -125,9 +184,5 @@ func (a *Admin) certificate(name, address string, g keyring.Generation) ([]byte,
 	} else {
 		template.DNSNames = append(template.DNSNames, host)
 	}
-	cert, key, err := issue(template, CertificateLife, authority)
-	if a.only != nil {
-		cert = append(cert, encodeCertificate(authority.Leaf.Raw)...)
-	}
-	return slices.Concat(cert, key), err
+	return template
 }

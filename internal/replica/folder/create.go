@@ -103,6 +103,9 @@ func (a *Admin) found(openings []network.Opening) error {
 		return err
 	}
 	var formats errgroup.Group
+	for _, home := range a.Held() {
+		formats.Go(func() error { return a.WriteClientCA(home) })
+	}
 	for home, slot := range n.Slots() {
 		formats.Go(func() error { return a.format(home, slot) })
 	}

@@ -132,7 +132,7 @@ func TestMutualTLSIsScopedToTheOutpost(t *testing.T) {
 
 func (a *Admin) certificateFor(t *testing.T, r *Replica, address string) []byte {
 	dir := t.TempDir()
-	if err := a.writeCertificate(dir, r.TLS.name, address, 0); err != nil {
+	if err := a.writeCertificate(dir, must(a.certificate(r.TLS.name, address, 0))); err != nil {
 		t.Fatal(err)
 	}
 	return must(os.ReadFile(filepath.Join(dir, CertFile)))

@@ -51,7 +51,9 @@ func (r *Replica) openRing() (err error) {
 }
 
 // SaveKnown keeps what the replica has learned of keys, for its next start.
-func (r *Replica) SaveKnown(known keyring.Known) error { return r.saveJSON(knownFile, known) }
+func (r *Replica) SaveKnown(known keyring.Known) error {
+	return r.saveJSON(knownFile, known.WithFormer())
+}
 
 // delivery is what an admin folder sends to one replica in a rotation.
 type delivery struct {
@@ -98,7 +100,7 @@ func (r *Replica) open(signed keyring.Signed) (d delivery, _ error) {
 	if !signed.By(d.Grant.Card) {
 		return d, errors.New("its signature is wrong")
 	}
-	cert, err := r.TLS.vet(d.Certificate)
+	cert, err := r.TLS.vet(d.Certificate, d.Grant.Card.Oldest)
 	if err != nil {
 		return d, err
 	}

@@ -18,6 +18,8 @@ type Rotated struct {
 	Offered keyring.Generation `toml:"offered,omitempty"`
 	// Key is the one that the operator gave the command, if any.
 	Key string `toml:"key,omitempty"`
+	// Moving says that a move chose the generation, and has not finished.
+	Moving bool `toml:"moving,omitempty"`
 }
 
 // rotatedPath names a file for each outpost, so that two can be rotated at once.
@@ -97,14 +99,18 @@ func (a *Admin) Rotation(home entry.Outpost, next Rotated) (*Rotation, error) {
 	if err != nil {
 		return nil, err
 	}
-	last.Offered = max(last.Offered, next.Generation)
+	if next.Oldest > last.Oldest {
+		if err := a.widen(); err != nil {
+			return nil, err
+		}
+	}
+	last.Offered, last.Moving = max(last.Offered, next.Generation), next.Moving
 	return &Rotation{next, a, home, keys, last}, a.noteRotation(home, last)
 }
 
 // For is what Replica.Install takes. It holds secrets.
 func (r *Rotation) For(slot network.Slot) (keyring.Signed, error) {
-	o := r.admin.Network.Outposts[r.home]
-	cert, err := r.admin.certificate(peerName(o.Name, slot), o.Replicas[slot].API, r.Generation)
+	cert, err := r.admin.replicaCertificate(r.home, slot, r.Generation, r.Oldest)
 	grant := r.keys.Grant(r.keys.Card(r.Generation, r.Oldest), r.keys.Card(r.inUse.Generation, r.inUse.Oldest))
 	return r.keys.Sign(delivery{*grant, cert}), err
 }
@@ -125,17 +131,55 @@ func (a *Admin) useKeys(home entry.Outpost, r Rotated) error {
 	if err := a.noteRotation(home, r); err != nil {
 		return err
 	}
-	return a.amendCA(func(text []byte) []byte { return trust.EndBefore(text, a.Network.Name(home), uint32(r.Oldest)) })
+	if err := a.amendCA(func(text []byte) []byte { return trust.EndBefore(text, a.Network.Name(home), uint32(r.Oldest)) }); err != nil {
+		return err
+	}
+	return a.WriteClientCA(home)
 }
 
 // FollowRotation has the folder use the keys that an outpost uses, if another admin folder has rotated them since this one last did.
-// It also finishes a change that was cut off between the folder's note and its CAFile.
+// It also finishes a change that was cut off between the folder's note and the files that clients trust.
 func (a *Admin) FollowRotation(home entry.Outpost, inUse, oldest keyring.Generation) error {
 	last, err := a.LastRotation(home)
 	if err != nil || inUse == 0 || inUse < last.Generation {
 		return err
 	}
-	return a.useKeys(home, Rotated{Generation: inUse, Oldest: max(oldest, last.Oldest), Offered: last.Offered, Key: last.Key})
+	return a.useKeys(home, Rotated{Generation: inUse, Oldest: max(oldest, last.Oldest), Offered: last.Offered, Key: last.Key, Moving: last.Moving && inUse == last.Generation})
+}
+
+// FollowCard is FollowRotation by a card, from wherever that has come. It passes over one that no admin key in the folder has signed.
+func (a *Admin) FollowCard(c keyring.Card) error {
+	for home := range entry.Outpost(len(a.Network.Outposts)) {
+		if a.Holds(home) && a.signerAt(home).Card(c.Generation, c.Oldest) == c {
+			return a.FollowRotation(home, c.Generation, c.Oldest)
+		}
+	}
+	return nil
+}
+
+// unheardRotations is how many rotations may have been made that no copy and no outpost in reach knows of, as in a blackout with no vault.
+// It can't be huge, since a delivery has room for the secrets of about 900 generations.
+const unheardRotations = 20
+
+// BeyondAnyLost gives a generation for an outpost that has no replica left to ask. No disk of it has that generation's secret,
+// even if another admin folder has made rotations that this one has not followed. held is the newest that a replica's folder is known to have.
+func (a *Admin) BeyondAnyLost(home entry.Outpost, held keyring.Generation) (Rotated, error) {
+	last, err := a.LastRotation(home)
+	next := Rotated{Generation: max(last.Generation, last.Offered, held) + 1, Oldest: last.Oldest, Moving: true}
+	if !last.Moving { // or else the run that was cut off has made the leap
+		next.Generation += unheardRotations
+	}
+	return next, err
+}
+
+// NoteMoved says that the outpost may run with the keys from BeyondAnyLost, and so be rotated again.
+func (a *Admin) NoteMoved(home entry.Outpost) error {
+	last, err := a.LastRotation(home)
+	if err != nil {
+		return err
+	}
+	last.Moving = false
+	return a.noteRotation(home, last)
 }
 
 // WriteKeys puts a replica's keys and a new certificate in a folder.

@@ -180,25 +180,6 @@ func TestKnownIssueARebuiltOutpostAcceptsKeysThatAnotherAdminFolderEnded(t *test
 	knowntest.ExpectFailure(t, !admin.rebuiltEarthAccepts(thief), "Earth accepts the stolen disk's keys until it hears from Mars")
 }
 
-func TestKnownIssueAMovedOutpostGetsKeysThatAnotherAdminFolderEnded(t *testing.T) {
-	admin := create(t)
-	mars := admin.load(network.Mars, 0)
-	thief := steal(t, admin.load(network.Mars, 2))
-	admin.export(t).rotate(t, Rotated{Generation: 1, Oldest: 1}, mars)
-	must(0, os.RemoveAll(mars.Dir))
-	must(0, admin.WriteReplica(mars.Dir, network.Mars, 0))
-	_, err := handshake(thief.TLS.PeerClient(0), admin.load(network.Mars, 0).TLS.PeerServer())
-	knowntest.ExpectFailure(t, err != nil, "Mars's new folder takes the stolen disk for a peer")
-}
-
-func TestKnownIssueAPlainTLSClientTrustsAnEndedCertificate(t *testing.T) {
-	admin := create(t)
-	thief := steal(t, admin.load(network.Mars, 0))
-	admin.rotate(t, Rotated{Generation: 1, Oldest: 1})
-	_, err := handshake(&tls.Config{RootCAs: must(admin.CA()), ServerName: "mars-1.example"}, thief.TLS.Server())
-	knowntest.ExpectFailure(t, err != nil, "a client that reads only the PEM of ca.crt accepts the stolen disk")
-}
-
 func TestAFolderThatWasCutOffAsItFollowedARotationEndsTheOldCertificates(t *testing.T) {
 	admin := create(t)
 	if err := errors.Join(admin.noteRotation(network.Mars, Rotated{Generation: 1, Oldest: 1}), admin.FollowRotation(network.Mars, 1, 1)); err != nil {
@@ -206,5 +187,67 @@ func TestAFolderThatWasCutOffAsItFollowedARotationEndsTheOldCertificates(t *test
 	}
 	if ca := string(must(os.ReadFile(admin.CAPath()))); !strings.Contains(ca, "Ended: mars before generation 1") {
 		t.Errorf("the folder still trusts the ended certificates:\n%s", ca)
+	}
+}
+
+func TestAFolderWithNoReplicaToAskGoesBeyondTheKeysThatAnotherEnded(t *testing.T) {
+	t.Parallel()
+	admin := create(t)
+	own, mars, third := admin.export(t), admin.load(network.Mars, 0), admin.load(network.Mars, 2)
+	own.rotate(t, Rotated{Generation: 3}, mars, third)
+	thief := steal(t, third)
+	own.rotate(t, Rotated{Generation: 4, Oldest: 4}, mars)
+	must(0, os.RemoveAll(mars.Dir))
+	admin.rotate(t, must(admin.BeyondAnyLost(network.Mars, 0)))
+	must(0, admin.WriteReplica(mars.Dir, network.Mars, 0))
+	if _, err := handshake(thief.TLS.PeerClient(0), admin.load(network.Mars, 0).TLS.PeerServer()); err == nil {
+		t.Error("Mars's new folder takes the stolen disk for a peer")
+	}
+}
+
+func TestAFolderFollowsOnlyACardThatItsOwnKeySigned(t *testing.T) {
+	admin := create(t)
+	genuine := admin.signerAt(network.Mars).Card(7, 5)
+	forged := genuine
+	forged.Generation = 1 << 30
+	must(0, errors.Join(admin.FollowCard(forged), admin.FollowCard(keyring.Card{}), admin.FollowCard(genuine)))
+	if mars, luna := must(admin.LastRotation(network.Mars)), must(admin.LastRotation(network.Luna)); mars != (Rotated{Generation: 7, Oldest: 5}) || luna != (Rotated{}) {
+		t.Errorf("Mars is at %+v, and Luna at %+v", mars, luna)
+	}
+}
+
+func TestANeighbourCanStillSealToASiteWhoseKeysAMoveEnded(t *testing.T) {
+	t.Parallel()
+	for _, before := range []keyring.Generation{0, 3} {
+		admin := create(t)
+		old, earth := admin.load(network.Mars, 0), admin.load(network.Earth1, 0)
+		if before > 0 {
+			admin.rotate(t, Rotated{Generation: before, Oldest: before}, old)
+		}
+		earth.Keys.Merge(old.Keys.View().Known)
+		earth.Keys.Introduce("mars", admin.signerAt(network.Mars).Card(30, 30))
+		must(0, earth.SaveKnown(earth.Keys.View().Known))
+		restarted, opens := must(Load(earth.Dir)).Keys.View(), old.Keys.View().Link("earth-1").Opening[0]
+		if !slices.Contains(restarted.SealingToOldSites("mars"), opens) {
+			t.Errorf("an old site at generation %d can check nothing", before)
+		}
+		if slices.Contains(restarted.Link("mars").Opening, old.Keys.View().Link("earth-1").Sealing[0]) || restarted.Sum != earth.Keys.View().Sum {
+			t.Errorf("the former card of generation %d has come back into use", before)
+		}
+	}
+}
+
+func TestOnlyAMoveThatWasCutOffIsRepeatedWithoutAnotherLeap(t *testing.T) {
+	admin := create(t)
+	move := func() keyring.Generation {
+		next := must(admin.BeyondAnyLost(network.Mars, 0))
+		admin.rotate(t, next)
+		must(0, admin.FollowCard(admin.signerAt(network.Mars).Card(next.Generation, 0)))
+		return next.Generation
+	}
+	first, repeated := move(), move()
+	must(0, admin.NoteMoved(network.Mars))
+	if later := move(); repeated != first+1 || later <= repeated+unheardRotations {
+		t.Errorf("the generations are %d, %d and %d", first, repeated, later)
 	}
 }

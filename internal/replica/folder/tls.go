@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -53,11 +52,9 @@ func loadRoots(path string) (*x509.CertPool, error) {
 	}
 	text, err := os.ReadFile(path)
 	roots := x509.NewCertPool()
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if root, err := x509.ParseCertificate(block.Bytes); err == nil {
-			root.MaxPathLen = 1
-			roots.AddCert(root)
-		}
+	for root := range certificatesIn(text) {
+		root.MaxPathLen = 1
+		roots.AddCert(root)
 	}
 	return roots, err
 }
@@ -101,7 +98,19 @@ func (t *TLS) admit(cert *tls.Certificate) error {
 	if err == nil && t.cert != nil && generationOf(leaf) < generationOf(t.cert.Leaf) {
 		err = t.checkGeneration(leaf)
 	}
+	if err == nil && t.cert != nil && generationOf(leaf) == generationOf(t.cert.Leaf) {
+		err = checkRootKept(t.cert.Leaf, leaf, 0)
+	}
 	return err
+}
+
+// checkRootKept refuses a certificate that the clients of the outpost's root would refuse, unless the generations before oldest are ending, and that root with them.
+func checkRootKept(inUse, next *x509.Certificate, oldest keyring.Generation) error {
+	root, had := rootOf(inUse)
+	if _, has := rootOf(next); had && !has && oldest <= root {
+		return errors.New("it is not signed by the outpost's root, so clients would refuse it; use this release, and run `meridian keys export` again if an earlier one wrote the admin folder")
+	}
+	return nil
 }
 
 func (t *TLS) verify(cert *tls.Certificate) error {
@@ -135,12 +144,12 @@ func (t *TLS) checkGeneration(leaf *x509.Certificate) error {
 }
 
 // vet reads a certificate that is to replace the one in the folder.
-func (t *TLS) vet(text []byte) (*tls.Certificate, error) {
+func (t *TLS) vet(text []byte, oldest keyring.Generation) (*tls.Certificate, error) {
 	cert, err := tls.X509KeyPair(text, text)
 	if err != nil {
 		return nil, err
 	}
-	return &cert, errors.Join(t.verify(&cert), t.checkHost(cert.Leaf))
+	return &cert, errors.Join(t.verify(&cert), t.checkHost(cert.Leaf), checkRootKept(t.certificate().Leaf, cert.Leaf, oldest))
 }
 
 func (t *TLS) checkHost(leaf *x509.Certificate) error {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,11 +44,27 @@ func (f *Folder) Ask(ctx context.Context, homes ...entry.Outpost) Answers {
 
 // FollowRotations tells the folder of the rotations that another has made. It would otherwise issue keys that have ended.
 func (f *Folder) FollowRotations(answers Answers) (err error) {
+	var followed []keyring.Card
 	for _, a := range answers {
 		keys := a.status.GetKeys()
 		err = errors.Join(err, f.Admin.FollowRotation(a.home, keyring.Generation(keys.GetGeneration()), keyring.Generation(keys.GetOldestTokens())))
+		for _, text := range keys.GetCards() {
+			var card keyring.Card
+			if card.UnmarshalText([]byte(text)) == nil && !slices.Contains(followed, card) {
+				followed, err = append(followed, card), errors.Join(err, f.Admin.FollowCard(card))
+			}
+		}
 	}
 	return err
+}
+
+// FollowKeys is FollowRotations for one outpost. If none of its replicas answers, it goes by what the other outposts in reach have heard.
+func (f *Folder) FollowKeys(ctx context.Context, home entry.Outpost) error {
+	answers := f.Ask(ctx, home)
+	if !slices.ContainsFunc(answers, func(a answer) bool { return a.status != nil }) {
+		answers = f.Ask(ctx, slices.DeleteFunc(f.Admin.Held(), func(o entry.Outpost) bool { return o == home })...)
+	}
+	return cmp.Or(ctx.Err(), f.FollowRotations(answers))
 }
 
 // CheckListed fails if an outpost has a replica that the network file lacks, which a renewal has passed over. A replica with no majority may be behind the file.

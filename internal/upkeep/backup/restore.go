@@ -50,15 +50,6 @@ func (c *Restore) Check() error {
 	return err
 }
 
-// Rehearse fails if Run would refuse the copies. It changes nothing.
-func (c *Restore) Rehearse(ctx context.Context, r *folder.Replica) error {
-	_, _, done, err := c.read(ctx, r)
-	if err == nil {
-		done()
-	}
-	return err
-}
-
 const restoreQuestion = `This starts %s again from %s.
 %sOf what it did after that, the entries that reached another outpost come back without their keys. The rest is lost.
 %s No outpost makes anything new final until all of them have agreed where the old stream ends.

@@ -19,7 +19,7 @@ type Exported struct {
 
 // Export writes an admin folder that has only one outpost's secrets.
 func Export(ctx context.Context, f *admin.Folder, home entry.Outpost, out string) (*Exported, error) {
-	if err := f.FollowRotations(f.Ask(ctx, home)); err != nil {
+	if err := f.FollowKeys(ctx, home); err != nil {
 		return nil, err
 	}
 	dir, err := filepath.Abs(out)

@@ -57,6 +57,11 @@ func Renew(ctx context.Context, f *admin.Folder) (*Renewed, error) {
 			return nil, err
 		}
 	}
+	for _, home := range l.Admin.Held() {
+		if err := l.Admin.WriteClientCA(home); err != nil {
+			return nil, err
+		}
+	}
 	if err := l.Admin.RenewTokens(); err != nil {
 		return nil, err
 	}

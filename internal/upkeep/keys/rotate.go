@@ -37,6 +37,19 @@ type Rotated struct {
 	// Missed lists the replicas that were not reached.
 	Missed   []string `json:"missed"`
 	Replayed bool     `json:"replayed"`
+	ClientCA
+}
+
+// ClientCA is what an outpost's clients must trust after a change of its keys.
+type ClientCA struct {
+	File string `json:"client_ca"`
+	// NoRoot says that the admin folder can't give the outpost a root of its own. Only Meridian's clients then refuse an ended certificate.
+	NoRoot bool `json:"no_root,omitempty"`
+}
+
+// ClientCAOf describes the admin folder's file.
+func ClientCAOf(a *folder.Admin, home entry.Outpost) ClientCA {
+	return ClientCA{a.ClientCAPath(home), !a.HasRoot(home)}
 }
 
 // Rotate is an order to give an outpost new keys.
@@ -75,6 +88,7 @@ func (c Rotate) Run(ctx context.Context, f *admin.Folder, home entry.Outpost) (*
 			result.WaitingFor = append([]string{}, h.keys.WaitingFor...)
 		}
 	}
+	result.ClientCA = ClientCAOf(l.Admin, home)
 	return result, nil
 }
 

@@ -47,7 +47,9 @@ func (c Add) Run(ctx context.Context, o *Outpost) (*Resized, error) {
 			return nil, err
 		}
 	}
-	return z.result(added, done), nil
+	result := z.result(added, done)
+	result.OldData = oldDataIn(folder.ReplicaDir(z.Dir(), z.Network, z.home, slot))
+	return result, nil
 }
 
 // NoteReported ends the last addition. Until then, an order with no key and no place is taken for a repeat of it.

@@ -29,7 +29,7 @@ func Open(ctx context.Context, l *lab.Lab, home entry.Outpost) (*Outpost, error)
 		return nil, err
 	}
 	if err = f.RequireNewestNetwork(); err == nil {
-		err = f.FollowRotations(f.Ask(ctx, home))
+		err = f.FollowKeys(ctx, home)
 	}
 	if err != nil {
 		f.Unlock()
@@ -57,4 +57,19 @@ func (p Place) addresses(was network.Replica) network.Replica {
 		return address
 	}
 	return network.Replica{API: cmp.Or(p.API, onHost(was.API)), Raft: cmp.Or(p.Raft, onHost(was.Raft)), Link: cmp.Or(p.Link, onHost(was.Link))}
+}
+
+// OldData is what a new replica's folder had before.
+type OldData struct {
+	Aside string `json:"old_data,omitempty"`
+	// ToCompare names the data that an earlier replica had set aside within it, which may have payments that the outpost lacks.
+	ToCompare []string `json:"to_compare,omitempty"`
+}
+
+// oldDataIn looks at the folder, so that a command which was cut off and is run again names the data too.
+func oldDataIn(dir string) (old OldData) {
+	for _, aside := range (&folder.Replica{Dir: dir, DataDir: filepath.Join(dir, folder.DataFolder)}).OldData() {
+		old.Aside, old.ToCompare = aside, append(old.ToCompare, folder.SetAsideIn(aside)...)
+	}
+	return old
 }

@@ -16,10 +16,10 @@ import (
 
 // Replaced is the outcome of a replacement.
 type Replaced struct {
-	Replica     string `json:"replica"`
-	API         string `json:"api"`
-	Dir         string `json:"dir"`
-	OldData     string `json:"old_data,omitempty"`
+	Replica string `json:"replica"`
+	API     string `json:"api"`
+	Dir     string `json:"dir"`
+	OldData
 	Moved       bool   `json:"moved"`
 	NetworkFile string `json:"network_file"`
 	Started     bool   `json:"started"`
@@ -46,9 +46,10 @@ func (o *Outpost) Replace(ctx context.Context, person operator.Person, name stri
 		Replica: old.Name, API: place.API, Moved: *place != was,
 		Dir: folder.ReplicaDir(l.Dir(), n, old.Home, old.Slot), NetworkFile: o.networkFile(),
 	}
-	if result.OldData, err = folder.SetDataAside(result.Dir); err != nil {
+	if _, err := folder.SetDataAside(result.Dir); err != nil {
 		return nil, err
 	}
+	result.OldData = oldDataIn(result.Dir)
 	if err := l.Admin.SetNetwork(n); err != nil {
 		return nil, err
 	}

@@ -125,11 +125,12 @@ type Resized struct {
 	Done        bool   `json:"done"`
 	Replicas    int    `json:"replicas"`
 	NetworkFile string `json:"network_file"`
+	OldData
 	// Supervised says that `up` runs the network, so that no file needs copying.
 	Supervised  bool `json:"-"`
 	HasReceiver bool `json:"-"`
 }
 
 func (z *resize) result(r lab.Replica, done bool) *Resized {
-	return &Resized{r.Name, r.API, r.Dir, done, z.settled.Count(), z.networkFile(), z.Supervised(), z.outpost().Receiver != ""}
+	return &Resized{r.Name, r.API, r.Dir, done, z.settled.Count(), z.networkFile(), OldData{}, z.Supervised(), z.outpost().Receiver != ""}
 }

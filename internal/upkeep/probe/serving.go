@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
@@ -43,11 +44,14 @@ func Serving(ctx context.Context, r *folder.Replica) (string, error) {
 }
 
 func askReady(ctx context.Context, r *folder.Replica, slot network.Slot) (bool, error) {
+	if err := hosts.Await(ctx, r.Peers()[slot].API); err != nil { // a slow name server must not pass for a silent replica
+		return false, err
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, network.Origin(r.Peers()[slot].API)+"/readyz", nil)
 	if err != nil {
 		return false, err
 	}
-	web := http.Client{Timeout: Timeout, Transport: &http.Transport{TLSClientConfig: r.TLS.PeerClient(slot), DisableKeepAlives: true}}
+	web := http.Client{Timeout: Timeout, Transport: &http.Transport{DialContext: hosts.DialContext, TLSClientConfig: r.TLS.PeerClient(slot), DisableKeepAlives: true}}
 	response, err := web.Do(request)
 	if err != nil {
 		return false, err

@@ -16,7 +16,6 @@ import (
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/upkeep/admin"
-	"meridian.example/meridian/internal/upkeep/backup"
 	"meridian.example/meridian/internal/upkeep/operator"
 )
 
@@ -61,7 +60,7 @@ func (c *Move) Run(ctx context.Context, person operator.Person, f *admin.Folder)
 		for _, l := range kept {
 			person.Notef("The new site must take over the link %s, since there is no other path.", n.FormatLink(l.ID()))
 		}
-		if result.Restore, err = c.move(ctx, person, a, n, home, beside); err != nil {
+		if err := c.move(ctx, person, a, n, home, beside, result); err != nil {
 			return nil, err
 		}
 		result.Folders = a.toCopy(home)
@@ -124,30 +123,35 @@ func hasSite(n, plan *network.Network, home entry.Outpost) bool {
 }
 
 // move asks, gives the outpost the site that n has for it, and restores it there.
-func (c *Move) move(ctx context.Context, person operator.Person, a *rosterAdmin, n *network.Network, home, beside entry.Outpost) (*backup.Report, error) {
+func (c *Move) move(ctx context.Context, person operator.Person, a *rosterAdmin, n *network.Network, home, beside entry.Outpost, result *Result) error {
 	data, err := c.findData(a, n, home)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := c.giveUpSite(ctx, person, data, beside); err != nil {
-		return nil, err
+	if err := c.giveUpSite(ctx, person, data, n, beside); err != nil {
+		return err
 	}
 	// The admin folder names the old vault until the restore is over, so that a move which is cut off reads it again.
 	n.Outposts[home].Vault = a.Network.Outposts[home].Vault
 	if err := a.publish(ctx, beside, n, home, func(at *client.Client, site *api.Site) (*api.Roster, error) {
 		return at.MoveOutpost(ctx, &api.MoveOutpostRequest{Site: site})
 	}); err != nil {
-		return nil, err
+		return err
 	}
-	report, err := data.restore(ctx, person)
+	if result.Keys, err = data.writeFolders(ctx); err == nil {
+		result.Restore, err = data.restore(ctx, person)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s has its new site, and its restore has failed, so run this again: %w", c.Name, err)
+		return fmt.Errorf("%s has its new site, and its restore has failed, so run this again: %w", c.Name, err)
 	}
-	return report, data.takeUpVault(ctx, c.Vault)
+	if err := data.takeUpVault(ctx, c.Vault); err != nil {
+		return err
+	}
+	return a.Admin.NoteMoved(home)
 }
 
 // giveUpSite asks, and returns once the copies are known to do for a restore, and the old links have nothing more to bring.
-func (c *Move) giveUpSite(ctx context.Context, person operator.Person, data *movedData, beside entry.Outpost) (err error) {
+func (c *Move) giveUpSite(ctx context.Context, person operator.Person, data *movedData, planned *network.Network, beside entry.Outpost) (err error) {
 	survivor, err := data.Client(beside)
 	if err != nil {
 		return err
@@ -158,6 +162,11 @@ func (c *Move) giveUpSite(ctx context.Context, person operator.Person, data *mov
 	if err != nil {
 		return err
 	}
+	status, err := survivor.GetStatus(ctx, &api.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	data.postponesKeys = !canDismiss(data.Network, planned, data.home, status)
 	source := "what the other outposts hold"
 	if data.readsVault() {
 		source = "its vault"

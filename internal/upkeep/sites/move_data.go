@@ -26,11 +26,15 @@ type movedData struct {
 	*rosterAdmin
 	home    entry.Outpost
 	command backup.Restore
+	// rehearsal is set by rehearse.
+	rehearsal backup.Rehearsal
+	// postponesKeys is as MovedKeys.Postponed.
+	postponesKeys bool
 }
 
 // findData also checks any new vault that n names. One that is there already may be a copy of the old, so it is read too.
 func (c *Move) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
-	d := &movedData{a, home, backup.Restore{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, AdminDir: a.Admin.Dir, Moved: true}}
+	d := &movedData{rosterAdmin: a, home: home, command: backup.Restore{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, AdminDir: a.Admin.Dir, Moved: true}}
 	if err := d.command.Check(); err != nil { // a mistyped flag must stop the move before it changes anything
 		return nil, err
 	}
@@ -108,14 +112,12 @@ func (d *movedData) rehearse(ctx context.Context) error {
 		return err
 	}
 	first.Network = d.Network // which the move will write there
-	return d.ofFirstReplica().Rehearse(ctx, first)
+	d.rehearsal, err = d.ofFirstReplica().Rehearse(ctx, first)
+	return err
 }
 
-// restore writes the folders, gives the first replica the best of all copies, and sets the others' data aside.
+// restore gives the first replica the best of all copies, and sets the others' data aside.
 func (d *movedData) restore(ctx context.Context, person operator.Person) (*backup.Report, error) {
-	if err := d.Admin.WriteOutpost(d.home); err != nil {
-		return nil, err
-	}
 	replicas := d.ReplicasAt(d.home)
 	first, err := folder.Load(replicas[0].Dir)
 	if err != nil {

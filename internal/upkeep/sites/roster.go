@@ -16,8 +16,8 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/report"
 	"meridian.example/meridian/internal/service/rpc"
 	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/backup"
@@ -44,6 +44,7 @@ type Result struct {
 	// Folders are those to copy to their machines and start, unless `up` runs the network.
 	Folders []string       `json:"folders,omitempty"`
 	Restore *backup.Report `json:"restore,omitempty"`
+	Keys    *MovedKeys     `json:"keys,omitempty"`
 }
 
 // rosterAdmin keeps an admin folder in step with the roster.
@@ -93,7 +94,7 @@ func (a *rosterAdmin) publish(ctx context.Context, at entry.Outpost, n *network.
 		return operator.Usagef("%w", err)
 	}
 	roster, err := a.call(at, func(c *client.Client) (*api.Roster, error) {
-		return call(c, replica.DescribeSite(n, a.Admin.SiteIn(n, home)))
+		return call(c, report.DescribeSite(n, a.Admin.SiteIn(n, home)))
 	})
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ export interface Config {
   /** Replicas of one outpost, as host:port or as URLs. One is enough. */
   addresses: string[];
   token: string;
-  /** The text of the network's ca.crt. */
+  /** The text of the outpost's root certificate, such as mars.ca.crt. */
   ca?: string;
   /** How long a call is repeated, beyond any time that it asks to wait. The default is 30 seconds. */
   timeoutMs?: number;

@@ -47,7 +47,7 @@ def _hold(request: Any) -> float:
 class Client(Calls):
     """A client of one outpost, which threads and forked processes can share. Each call returns its answer, or raises a MeridianError.
 
-    One address is enough, as host:port or a URL. `ca_file` is the network's ca.crt. A call is repeated for
+    One address is enough, as host:port or a URL. `ca_file` is the outpost's root certificate. A call is repeated for
     `timeout` seconds, beyond any time that it asks to wait. `pinned` keeps the client to the given addresses.
     """
 

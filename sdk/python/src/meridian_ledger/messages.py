@@ -732,6 +732,8 @@ class Keys:
     """The outposts that have a link to or from this one, and have yet to confirm that its earlier keys have ended."""
     refused_datagrams: int = 0
     """How many datagrams no key has opened since this replica started. They were damaged, forged or sealed under an ended key."""
+    cards: list[str] = field(default_factory=list)
+    """The newest signed card of each outpost that is known to have changed its keys. A card holds no secret."""
 
 
 @dataclass(kw_only=True, slots=True)
