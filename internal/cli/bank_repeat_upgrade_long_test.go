@@ -50,10 +50,10 @@ func TestARepeatResetsNoLimitAfterTheFifthReleasesRestore(t *testing.T) {
 	repeatACharter(t, false, false).run(depositAsTheBank, 1, "deposit_limit")
 }
 
-func TestKnownIssueARepeatResetsABanksLimitAfterTheFifthReleasesRestore(t *testing.T) {
+func TestLimitARepeatResetsABanksLimitAfterTheFifthReleasesRestore(t *testing.T) {
 	answer, err := repeatACharter(t, false, true).command(depositAsTheBank).CombinedOutput()
 	if err != nil && !strings.Contains(string(answer), "deposit_limit") {
 		t.Fatalf("the opening ended with %v: %s", err, answer)
 	}
-	knowntest.ExpectFailure(t, err != nil, "the deposit got: %s", answer)
+	knowntest.Limit(t, err == nil, "the deposit got: %s", answer)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // knownMisses are the cases that are expected to miss their limits, each with how many times its limit it may take.
-// docs/known-issues.md lists each kind. Most take minutes, so CI runs a quick one of each kind (known_issues_test.go).
+// docs/performance.md lists each kind. Most take minutes, so CI runs a quick one of each kind (known_issues_test.go).
 var knownMisses = map[string]float64{
 	"TestAnyLinkDeliversNearItsFloor/489":                    1.3,
 	"TestFullFlap/narrow/forward/lit=60,dark=30":             1.02,

@@ -59,7 +59,7 @@ func (n cutOff) Inspect(ctx context.Context) (*ledger.Ledger, error) {
 	return n.Node.Inspect(ctx)
 }
 
-func TestKnownIssueACutOffReplicaShowsItsStatusToARevokedToken(t *testing.T) {
+func TestLimitACutOffReplicaShowsItsStatusToARevokedToken(t *testing.T) {
 	t.Parallel()
 	cut := new(atomic.Bool)
 	n := rig.Start(t, rig.Options{Replicas: 1, Node: func(t testing.TB, r *folder.Replica) service.Node { return cutOff{rig.Real(t, r), cut} }})
@@ -68,6 +68,5 @@ func TestKnownIssueACutOffReplicaShowsItsStatusToARevokedToken(t *testing.T) {
 	rig.Must(operator.RevokeToken(ctx, &api.RevokeTokenRequest{Id: issued.Token.Id}))(t)
 	cut.Store(true)
 	_, err := n.Client(0, 0, client.Config{Token: issued.Secret, MaxAttempts: 1}).GetStatus(ctx, &api.GetStatusRequest{})
-	refused := client.Reason(err) == api.ReasonNoMajority || client.Reason(err) == api.ReasonTokenRevoked
-	knowntest.ExpectFailure(t, refused, "GetStatus with a revoked token gave the error %v", err)
+	knowntest.Limit(t, err == nil, "GetStatus with a revoked token gave the error %v", err)
 }

@@ -14,4 +14,4 @@ In the first they must serve at some time, so they do in the second.
 | Refuse until an operator lists the outposts | The network file is that list, and a restore waits for all that it names. A restore already refuses to go on without the vault, which has the join |
 | Merge the newcomer's entries later | They sort among entries that the founders have made final since |
 
-**Test.** `sim.TestKnownIssueFoundersThatAllForgetAJoinLoseTheNewcomersPayments`, which is expected to fail.
+**Test.** `sim.TestLimitFoundersThatAllForgetAJoinLoseTheNewcomersPayments`, which is expected to fail.

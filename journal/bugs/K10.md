@@ -12,4 +12,4 @@
 
 **What is left, and why no fix exists.** The operator may discard the vault, or there may be none. A dark outpost and a destroyed one then send the same to every other machine, which is nothing, for any length of time. So a program that moves the second also moves the first.
 Never moving would stop finality everywhere for good. Nor can the dark site's payments be merged afterwards: the new site may have spent the same money, and the others have made history final past their stamps. A lease would make the dark site stop first, but it must take payments through a conjunction.
-The old site halts when it is heard again, and `backup compare` lists its payments. `sim.TestKnownIssueARestoreOfAnOutpostThatIsOnlyDarkLosesItsPayments` shows the loss.
+The old site halts when it is heard again, and `backup compare` lists its payments. `sim.TestLimitARestoreOfAnOutpostThatIsOnlyDarkLosesItsPayments` shows the loss.

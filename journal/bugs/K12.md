@@ -28,4 +28,4 @@ Our first version judged earlier draws by today's accounts, and lasted for only 
 
 Two kinds of lost number can still be met, each with a chance of 1 in 56 million: one above ten million that was chosen far from any kept account, and one of a life that no outpost or vault remembers.
 Take a history with such an opening and one without. Everything that survives is the same in both, so the restore gives the same number in both, and the lost opening may have had just that one.
-`recovery.TestKnownIssueANumberThatNoCopyHintsAtCanBeGivenAgain` shows it.
+`recovery.TestLimitANumberThatNoCopyHintsAtCanBeGivenAgain` shows it.

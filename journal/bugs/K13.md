@@ -18,4 +18,4 @@ The guesses at dates and currencies under any heading are gone.
 ## A file that is cut at the end of a row
 
 This argument stands. The file is byte for byte a shorter sheet, so only a total for every sheet could refuse it. That was not built, since such a cut makes no wrong payment:
-each row that is left is paid as meant, the report counts them, and the whole file then pays the rest under the same run. `sheet.TestKnownIssueACutAtTheEndOfARowLooksWhole` shows it.
+each row that is left is paid as meant, the report counts them, and the whole file then pays the rest under the same run. `sheet.TestLimitACutAtTheEndOfARowLooksWhole` shows it.

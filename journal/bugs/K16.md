@@ -14,4 +14,4 @@ After a restore without its vault the payment was `lost`, and the final position
 
 If every outpost is lost, nothing can remember which periods were final either. A feed does say what was taken back, and a reading of the history ends with `history_changed`.
 
-**Test.** `query.TestKnownIssueARestoreTakesBackWhatAFeedGaveAsFinal`, which is expected to fail.
+**Test.** `query.TestLimitARestoreTakesBackWhatAFeedGaveAsFinal`, which is expected to fail.

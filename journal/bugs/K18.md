@@ -19,7 +19,7 @@ Refusing the payment would stop a dark outpost for the rest of a conjunction, or
 We let a clock that has lapsed follow its machines by any distance. Run A then had the right date. In run B the date was three hours ahead, with no mark.
 That is the worse mistake: dated payments are released early, and every other outpost's clock follows once the link is back. The change was dropped.
 
-`sim.TestKnownIssuePaymentsAreDatedEarlyAfterAPowerCutInTheDark` is run A, and `sim.TestMachinesThatComeBackFastDateNoPaymentAhead` is run B.
+`sim.TestLimitPaymentsAreDatedEarlyAfterAPowerCutInTheDark` is run A, and `sim.TestMachinesThatComeBackFastDateNoPaymentAhead` is run B.
 
 ## What was fixed
 

@@ -26,4 +26,4 @@ Two more refusals were weighed, and not built.
 | Every run with no folder, unless a flag calls it new | The flag would be in every script, so the wrong payment would stay |
 | A row if any payer at another outpost has lately paid the same payee, amount and memo | It can't see into the dark or past a holder's own account. It would stop every sheet of subscriptions, and the override turns the exact check off too |
 
-`payrun.TestKnownIssueAChangedPayerLooksLikeAnotherBusiness` shows what is left.
+`payrun.TestLimitAChangedPayerLooksLikeAnotherBusiness` shows what is left.

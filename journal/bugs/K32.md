@@ -15,7 +15,7 @@ So it can't refuse the thief without also refusing a sound neighbour that never 
 
 ## Test
 
-`folder.TestARebuiltOutpostRefusesItsNeighboursEndedKeys` fails without the fix. `TestKnownIssueARebuiltOutpostAcceptsKeysThatAnotherAdminFolderEnded` shows what is left.
+`folder.TestARebuiltOutpostRefusesItsNeighboursEndedKeys` fails without the fix. `TestLimitARebuiltOutpostAcceptsKeysThatAnotherAdminFolderEnded` shows what is left.
 
 ## Cost
 

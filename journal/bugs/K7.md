@@ -14,4 +14,4 @@ The only cure is to acknowledge later, once some other store has it. That change
 
 A caller that needs more can wait until the payment shows at another outpost. [Cancellations, freezes and revocations](K9.md) do wait for the vault.
 
-**Test.** `sim.TestKnownIssueAPaymentThatNoCopyHasIsLostWithTheDisks`, which is expected to fail.
+**Test.** `sim.TestLimitAPaymentThatNoCopyHasIsLostWithTheDisks`, which is expected to fail.

@@ -18,4 +18,4 @@ Refusing the restore would stop finality everywhere until an operator chose amon
 The other way is to spend no credit before its entry has arrived, which ends advices and costs Mars hours after each blackout. Even so, the payee's outpost can be lost with the payer's, after its spending has reached a third outpost that lacks the credit.
 Only waiting until every outpost holds a credit ends that. That is the round trip that the design rules out.
 
-**Test.** `sim.TestKnownIssueRestoresCreateMoneyForASpentCredit`, which is expected to fail.
+**Test.** `sim.TestLimitRestoresCreateMoneyForASpentCredit`, which is expected to fail.

@@ -6,9 +6,9 @@
 
 | What changes | What a caller can see | Marked test |
 |---|---|---|
-| A recent key's record | A look-up by key gives another entry, or none | `keys.TestKnownIssueALookUpGivesARecordThatChangedInMemory` |
-| An entry of a stream's last block, or of a cached one | Any read gives the changed entry | `streamstore.TestKnownIssueAReadGivesAnEntryThatChangedInMemory` |
-| A token's record | The replica takes a revoked token, or refuses a good one | `tokens.TestKnownIssueATokenThatChangedInMemoryIsBelieved` |
+| A recent key's record | A look-up by key gives another entry, or none | `keys.TestLimitALookUpGivesARecordThatChangedInMemory` |
+| An entry of a stream's last block, or of a cached one | Any read gives the changed entry | `streamstore.TestLimitAReadGivesAnEntryThatChangedInMemory` |
+| A token's record | The replica takes a revoked token, or refuses a good one | `tokens.TestLimitATokenThatChangedInMemoryIsBelieved` |
 
 **Fix.** None was coded. Each needs a check on the path of every payment: a field in each key's row, a hash of a block at each read of it, or the checksum of a whole bucket of tokens at each call.
 A check would also only shorten the time at risk, since a bit can flip after it. ECC memory removes the cause.

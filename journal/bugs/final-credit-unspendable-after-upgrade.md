@@ -13,7 +13,7 @@ By reading, an advice moves the committed clock up to its stamp, and a survivor'
 **Test.** `sim.TestACreditSpentBeforeItsStampClearsAgainAfterARestore` restores a bystander, the payer and the payee. Each case fails without the fix.
 
 **What is left.** The streams don't say which credits had cleared, so a restored outpost goes by the balances. No money is wrong either way, and both effects end at the credits' stamps.
-- If one account needs an early credit, every early credit that the outpost holds then clears, since each stream has one cursor. `sim.TestKnownIssueARestoreClearsEveryEarlyCreditIfOneWasSpent` shows it. Cursors by account were not tried.
-- If newer credits have made up the whole spent sum by then, the early credit waits for its stamp again. The account can spend all of its final balance, but that much less than before the restore. `sim.TestKnownIssueARestoreWithdrawsAnEarlyCreditThatNewerOnesMadeUpFor` shows it.
+- If one account needs an early credit, every early credit that the outpost holds then clears, since each stream has one cursor. `sim.TestLimitARestoreClearsEveryEarlyCreditIfOneWasSpent` shows it. Cursors by account were not tried.
+- If newer credits have made up the whole spent sum by then, the early credit waits for its stamp again. The account can spend all of its final balance, but that much less than before the restore. `sim.TestLimitARestoreWithdrawsAnEarlyCreditThatNewerOnesMadeUpFor` shows it.
 
 **Cost.** One flag in format 6's state. After a withdrawal, each step reads one more entry of a stream until the clearing has caught up.

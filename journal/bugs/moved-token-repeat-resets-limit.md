@@ -6,4 +6,4 @@
 
 **Not fixed.** The fifth release's restore dropped the sender from the ledger, so its id is left only in old copies of the data. Reading those was not tried.
 
-**Test.** `cli.TestKnownIssueARepeatResetsABanksLimitAfterTheFifthReleasesRestore`.
+**Test.** `cli.TestLimitARepeatResetsABanksLimitAfterTheFifthReleasesRestore`.

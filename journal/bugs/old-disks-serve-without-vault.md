@@ -23,4 +23,4 @@ A waiting outpost says so in the `vault` alarm and in each replica's `why`. `/re
 A restarted replica sends no datagram until it has a leader. No stored format changes.
 
 **What is left.** A vault lags, so it can't prove disks current. Old disks still serve if there is no vault, if it is as old as they are, or if they date from before the outpost first reached it and it is out of reach. [No fix exists](known-n18-old-disks.md#why-no-fix-exists-for-the-loss) for the first two. The third is the price of a first start that needs no vault.
-`sim.TestKnownIssueOldDisksServeIfTheVaultIsAsOld` shows the second.
+`sim.TestLimitOldDisksServeIfTheVaultIsAsOld` shows the second.

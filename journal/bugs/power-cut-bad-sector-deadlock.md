@@ -24,7 +24,7 @@ So every run is one that was possible before: a sound replica sends that hello a
 | The peer runs the third release | It reads the same hello |
 
 **What stays, and must.** If the unreadable log is longer than both of the others, they wait until it can be read, its folder is emptied or an operator vouches. Its last entries may be unacknowledged, or may be the second history's.
-The README lists that wait, with `TestKnownIssuePeersWaitForAnUnreadableLogThatIsLongerThanTheirs`.
+The README lists that wait, with `TestLimitPeersWaitForAnUnreadableLogThatIsLongerThanTheirs`.
 
 **What else was weighed.**
 

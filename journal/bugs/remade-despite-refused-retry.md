@@ -4,4 +4,4 @@
 
 **Why it can't be fixed.** Take a second run, in which the others stored that payment and it was acknowledged, but the last disk never recorded the commit. If no copy has anything later, the restore sees the same in both runs. Leaving the payment out would lose an acknowledged payment in the second.
 
-**Test.** `sim.TestKnownIssueALastDiskPaysARequestWhoseRetryWasRefused`.
+**Test.** `sim.TestLimitALastDiskPaysARequestWhoseRetryWasRefused`.

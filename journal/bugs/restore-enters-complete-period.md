@@ -10,7 +10,7 @@
 
 **What can't be fixed.** A period that was shown as final after every backup is known to nobody, like [the entries in it](known-n17-final-entries-lost.md). A slow clock can still date a payment there.
 Take one history in which every outpost dies just after its backup, and another in which they run quietly for 20 minutes first, and the new machines' clocks are 20 minutes slow. The restores see the same bits and the same clocks.
-`sim.TestKnownIssueAPaymentEntersAPeriodThatOnlyLostOutpostsKnewAsFinal` shows it. One survivor is enough to prevent it, also behind a relay that was lost too.
+`sim.TestLimitAPaymentEntersAPeriodThatOnlyLostOutpostsKnewAsFinal` shows it. One survivor is enough to prevent it, also behind a relay that was lost too.
 
 The random restores' checker makes no exception for this, and we left it so. It judges only reads that no lost entry preceded, and its clients leave no quiet spell after a backup. Over 4,000 seeds have not met the case. One that fails with
 "showed all before" has this bug only if every outpost was lost, and no backup knew of a clock as late as that period.

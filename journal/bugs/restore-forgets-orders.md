@@ -10,4 +10,4 @@ To refuse every key or freeze every account after a restore would give wrong ans
 
 With a vault, the clients call no cancellation, freeze or revocation done [until the vault has it](K9.md).
 
-**Test.** `sim.TestKnownIssueARestoreForgetsTheOrdersAndRefusalsThatNoCopyHas` shows all five, and is expected to fail.
+**Test.** `sim.TestLimitARestoreForgetsTheOrdersAndRefusalsThatNoCopyHas` shows all five, and is expected to fail.

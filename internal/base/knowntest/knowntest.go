@@ -1,5 +1,6 @@
-// Package knowntest marks the test of a known issue as expected to fail. The README lists the issues that
-// lose data or give a wrong answer, and docs/known-issues.md lists the others.
+// Package knowntest ties tests to the manual's lists of open bugs and of limits. The README has the bugs that lose data or give
+// a wrong answer, docs/performance.md the slow cases, and docs/known-issues.md the rest. docs/promises.md has the limits of
+// physics and of the fault model, and the changelog those of old data.
 package knowntest
 
 import "testing"
@@ -10,6 +11,14 @@ func ExpectFailure(t testing.TB, held bool, format string, args ...any) {
 	t.Helper()
 	t.Logf("known issue: "+format, args...)
 	if held {
-		t.Error("this is expected to fail; if it is fixed, remove the mark and its line in README.md or docs/known-issues.md")
+		t.Error("this is expected to fail; if it is fixed, remove the mark and its line in the manual")
+	}
+}
+
+// Limit requires that the system behaves as a limit in the manual says. The message tells what was seen instead.
+func Limit(t testing.TB, asStated bool, format string, args ...any) {
+	t.Helper()
+	if !asStated {
+		t.Errorf("the manual's limit is not what happens: "+format, args...)
 	}
 }

@@ -11,6 +11,15 @@ import (
 )
 
 func TestTheManualListsEveryKnownIssueAndNoOther(t *testing.T) {
+	requireListed(t, "TestKnownIssue", "README.md", "docs/known-issues.md", "docs/performance.md")
+}
+
+func TestTheManualListsEveryLimitAndNoOther(t *testing.T) {
+	requireListed(t, "TestLimit", "docs/promises.md", "CHANGELOG.md")
+}
+
+// requireListed compares the tests whose names begin with a prefix and those that some pages name.
+func requireListed(t *testing.T, prefix string, pages ...string) {
 	root := os.DirFS("../../..")
 	found := func(pattern *regexp.Regexp, path string, names map[string]bool) error {
 		text, err := fs.ReadFile(root, path)
@@ -20,12 +29,12 @@ func TestTheManualListsEveryKnownIssueAndNoOther(t *testing.T) {
 		return err
 	}
 	listed, marked := map[string]bool{}, map[string]bool{}
-	for _, page := range []string{"README.md", "docs/known-issues.md"} {
-		if err := found(regexp.MustCompile(`\.(TestKnownIssue\w+)`), page, listed); err != nil {
+	for _, page := range pages {
+		if err := found(regexp.MustCompile(`\.(`+prefix+`[A-Z]\w+)`), page, listed); err != nil {
 			t.Fatal(err)
 		}
 	}
-	test := regexp.MustCompile(`(?m)^func (TestKnownIssue\w+)`)
+	test := regexp.MustCompile(`(?m)^func (` + prefix + `[A-Z]\w+)`)
 	if err := fs.WalkDir(root, "internal", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err
@@ -36,7 +45,7 @@ func TestTheManualListsEveryKnownIssueAndNoOther(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(marked)) {
 		if !listed[name] {
-			t.Errorf("%s has no line in README.md (for lost data and wrong answers) or docs/known-issues.md", name)
+			t.Errorf("%s has no line in any of %v", name, pages)
 		}
 		delete(listed, name)
 	}

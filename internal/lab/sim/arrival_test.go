@@ -359,7 +359,7 @@ func TestACreditSpentBeforeItsStampClearsAgainAfterARestore(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARestoreClearsEveryEarlyCreditIfOneWasSpent(t *testing.T) {
+func TestLimitARestoreClearsEveryEarlyCreditIfOneWasSpent(t *testing.T) {
 	longtest.Slow(t)
 	w := format5World(t).onArrival()
 	w.promiseTogether(Near, Far)
@@ -374,10 +374,10 @@ func TestKnownIssueARestoreClearsEveryEarlyCreditIfOneWasSpent(t *testing.T) {
 	w.recovered(Far)
 	w.pass(time.Minute)
 	early := w.balanceOf(farEarner).Available
-	knowntest.ExpectFailure(t, early == 0, "%d can be spent before its stamp", early)
+	knowntest.Limit(t, early == wage, "%d can be spent before its stamp", early)
 }
 
-func TestKnownIssueARestoreWithdrawsAnEarlyCreditThatNewerOnesMadeUpFor(t *testing.T) {
+func TestLimitARestoreWithdrawsAnEarlyCreditThatNewerOnesMadeUpFor(t *testing.T) {
 	longtest.Slow(t)
 	w := format5World(t).onArrival()
 	w.promiseTogether(Near, Far)
@@ -393,7 +393,7 @@ func TestKnownIssueARestoreWithdrawsAnEarlyCreditThatNewerOnesMadeUpFor(t *testi
 	w.pass(time.Minute)
 	left := w.balanceOf(farEarner).Available
 	w.Require(left >= 20, "the earner can spend only %d", left)
-	knowntest.ExpectFailure(t, left == wage+20, "%d of %d can still be spent", left, wage+20)
+	knowntest.Limit(t, left == 20, "%d of %d can still be spent", left, wage+20)
 }
 
 // requireFirstServed waits for the very command with which far serves again, and requires what the earner then has.

@@ -149,7 +149,7 @@ func TestAVouchNeedsTheVaultsAnswerUnlessTheVaultIsGivenUp(t *testing.T) {
 }
 
 // No disk, vault or link has a trace of the first payment. journal/bugs/known-n18-old-disks.md shows that no program can tell this from a power cut.
-func TestKnownIssueOldDisksServeIfTheVaultIsAsOld(t *testing.T) {
+func TestLimitOldDisksServeIfTheVaultIsAsOld(t *testing.T) {
 	w := vaultWorld(t)
 	w.Blackout(Far, true)
 	w.SpoilVault(Far, VaultUnreachable)
@@ -160,5 +160,5 @@ func TestKnownIssueOldDisksServeIfTheVaultIsAsOld(t *testing.T) {
 	w.Revive(Far)
 	w.Sim.Run(2 * time.Second)
 	_, err := w.offer(Far, w.Bulk(Far, 1))
-	knowntest.ExpectFailure(t, err != nil, "the old disks serve without a payment that was acknowledged")
+	knowntest.Limit(t, err == nil, "the old disks don't serve: %v", err)
 }

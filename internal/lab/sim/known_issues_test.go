@@ -68,7 +68,7 @@ func TestKnownIssueLongStepsInACatchUpDelayANewCredit(t *testing.T) {
 }
 
 // The newcomer keeps its disks, so it should lose no payment.
-func TestKnownIssueFoundersThatAllForgetAJoinLoseTheNewcomersPayments(t *testing.T) {
+func TestLimitFoundersThatAllForgetAJoinLoseTheNewcomersPayments(t *testing.T) {
 	w := joinAThird(t)
 	w.trade()
 	made := w.summaryAt(Third).View.Count(Third)
@@ -79,5 +79,5 @@ func TestKnownIssueFoundersThatAllForgetAJoinLoseTheNewcomersPayments(t *testing
 	w.Heal()
 	w.Sim.Run(time.Minute)
 	kept := w.summaryAt(Near).View.Count(Third)
-	knowntest.ExpectFailure(t, kept >= made, "the history has %d of the newcomer's %d entries", kept, made)
+	knowntest.Limit(t, kept == 0, "the history has %d of the newcomer's %d entries", kept, made)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // journal/bugs/K7.md shows that no restore can keep it.
-func TestKnownIssueAPaymentThatNoCopyHasIsLostWithTheDisks(t *testing.T) {
+func TestLimitAPaymentThatNoCopyHasIsLostWithTheDisks(t *testing.T) {
 	longtest.Slow(t)
 	w := vaultedWorld(t)
 	w.Blackout(Far, true)
@@ -23,11 +23,11 @@ func TestKnownIssueAPaymentThatNoCopyHasIsLostWithTheDisks(t *testing.T) {
 	w.restoreFromVault(Far)
 	w.Blackout(Far, false)
 	w.awaitServing(Far)
-	knowntest.ExpectFailure(t, w.payUnchecked(Far, b).Replayed, "the payment is lost")
+	knowntest.Limit(t, !w.payUnchecked(Far, b).Replayed, "the payment was kept")
 }
 
 // The restore is made elsewhere, with no way to the vault. journal/bugs/K10.md shows that nothing tells this from a destroyed outpost.
-func TestKnownIssueARestoreOfAnOutpostThatIsOnlyDarkLosesItsPayments(t *testing.T) {
+func TestLimitARestoreOfAnOutpostThatIsOnlyDarkLosesItsPayments(t *testing.T) {
 	longtest.Slow(t)
 	w := vaultedWorld(t)
 	backup := w.backUp(Far)
@@ -40,11 +40,11 @@ func TestKnownIssueARestoreOfAnOutpostThatIsOnlyDarkLosesItsPayments(t *testing.
 	w.beginRestore(Far, backup, ledger.Restore{})
 	w.Blackout(Far, false)
 	w.awaitServing(Far)
-	knowntest.ExpectFailure(t, w.payUnchecked(Far, b).Replayed, "the payment is lost, though the old site's vault has it")
+	knowntest.Limit(t, !w.payUnchecked(Far, b).Replayed, "the payment was kept without the old site's vault")
 }
 
 // The deposed leader holds a payment whose retry the other two refuse. journal/bugs/remade-despite-refused-retry.md shows that nothing tells it from one that was acknowledged.
-func TestKnownIssueALastDiskPaysARequestWhoseRetryWasRefused(t *testing.T) {
+func TestLimitALastDiskPaysARequestWhoseRetryWasRefused(t *testing.T) {
 	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.opened = nil
@@ -60,11 +60,11 @@ func TestKnownIssueALastDiskPaysARequestWhoseRetryWasRefused(t *testing.T) {
 	w.rebuildFar(w.salvageLastDisk(deposed))
 	left := w.balanceOf(rent.Requests[0].From)
 	again := w.payUnchecked(Far, rent)
-	knowntest.ExpectFailure(t, again.Outcome != ledger.Accepted || !again.Replayed, "the restore made the refused payment, and left %+v", left)
+	knowntest.Limit(t, again.Outcome == ledger.Accepted && again.Replayed, "the request gets %+v, and the restore left %+v", again, left)
 }
 
 // Far does each thing in the dark, after its last backup. journal/bugs/restore-forgets-orders.md shows that no restore can know of it.
-func TestKnownIssueARestoreForgetsTheOrdersAndRefusalsThatNoCopyHas(t *testing.T) {
+func TestLimitARestoreForgetsTheOrdersAndRefusalsThatNoCopyHas(t *testing.T) {
 	longtest.Slow(t)
 	w := CalmWorld(t)
 	w.opened = nil
@@ -91,9 +91,9 @@ func TestKnownIssueARestoreForgetsTheOrdersAndRefusalsThatNoCopyHas(t *testing.T
 	w.Blackout(Far, false)
 	w.restore(Far, backup, ledger.Restore{KeepTokens: true})
 	w.awaitServing(Far)
-	knowntest.ExpectFailure(t, send(cancelled).Outcome != ledger.Accepted, "a cancelled key pays")
-	knowntest.ExpectFailure(t, send(refused).Outcome != ledger.Accepted, "a refused key pays")
-	knowntest.ExpectFailure(t, send(frozen).Outcome != ledger.Accepted, "a frozen account pays")
-	knowntest.ExpectFailure(t, !works(), "a revoked token works")
-	knowntest.ExpectFailure(t, !planned(), "a cancelled conjunction is planned")
+	knowntest.Limit(t, send(cancelled).Outcome == ledger.Accepted, "the cancelled key doesn't pay")
+	knowntest.Limit(t, send(refused).Outcome == ledger.Accepted, "the refused key doesn't pay")
+	knowntest.Limit(t, send(frozen).Outcome == ledger.Accepted, "the frozen account doesn't pay")
+	knowntest.Limit(t, works(), "the revoked token doesn't work")
+	knowntest.Limit(t, planned(), "the cancelled conjunction is not planned")
 }

@@ -62,8 +62,8 @@ func TestVaultsKeepNewPaymentsOutOfPeriodsThatOnlyLostOutpostsKnewAsFinal(t *tes
 }
 
 // journal/bugs/restore-enters-complete-period.md shows that no restore can know of that period.
-func TestKnownIssueAPaymentEntersAPeriodThatOnlyLostOutpostsKnewAsFinal(t *testing.T) {
+func TestLimitAPaymentEntersAPeriodThatOnlyLostOutpostsKnewAsFinal(t *testing.T) {
 	longtest.Slow(t)
 	after := CalmWorld(t).dateAfterLosing(Near, Far, Third)
-	knowntest.ExpectFailure(t, after > 0, "the payment is dated %v before the period's end", -after)
+	knowntest.Limit(t, after <= 0, "the payment is dated %v after the period's end", after)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // journal/bugs/K40.md shows why the restore must hear every outpost.
-func TestKnownIssueARestoreWaitsForADarkOutpost(t *testing.T) {
+func TestLimitARestoreWaitsForADarkOutpost(t *testing.T) {
 	longtest.Slow(t)
 	w := CalmWorld(t)
 	backup := w.backUp(Far)
@@ -19,7 +19,7 @@ func TestKnownIssueARestoreWaitsForADarkOutpost(t *testing.T) {
 	w.destroy(Far)
 	w.restore(Far, backup, ledger.Restore{})
 	w.Sim.Run(20 * time.Second)
-	knowntest.ExpectFailure(t, w.inspect(w.Leader(Far)).Serves(), "the restored outpost serves nothing")
+	knowntest.Limit(t, !w.inspect(w.Leader(Far)).Serves(), "the restored outpost serves before the dark one has answered")
 	w.Blackout(Third, false)
 	w.awaitServing(Far)
 }

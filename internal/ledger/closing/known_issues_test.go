@@ -9,7 +9,7 @@ import (
 )
 
 // Earth's slow clock dated a debit 40, as it could before format 5. Mars has lost the credit, and its clock had been heard at 45.
-func TestKnownIssueTheCoverOfAnOldDebitIsDatedAfterIt(t *testing.T) {
+func TestLimitTheCoverOfAnOldDebitIsDatedAfterIt(t *testing.T) {
 	debit := history.Shortfall{Account: entry.NewAccount(earth, 1), Amount: 5, By: 999, Spent: 40}
 	l := promised(mars)
 	l.Rehearse = short(debit)
@@ -22,7 +22,7 @@ func TestKnownIssueTheCoverOfAnOldDebitIsDatedAfterIt(t *testing.T) {
 		t.Fatal(move, wait, err)
 	}
 	dated := c.Cuts[0].Opening(nil, move.Covers)[0].AcceptedAt
-	knowntest.ExpectFailure(t, dated <= debit.Spent, "the cover is dated %d, so no balance is given from %d until then", dated, debit.Spent)
+	knowntest.Limit(t, dated > debit.Spent, "the cover is dated %d, and the debit %d", dated, debit.Spent)
 }
 
 // Both survivors have a lead of 5. Mars has none, and every clock is at 50.

@@ -78,12 +78,12 @@ func TestRetryOfALostKeyMovesNoMoney(t *testing.T) {
 }
 
 // It is byte for byte the retry of a payment that was first sent with that key. journal/bugs/K20.md has the argument.
-func TestKnownIssueANewPaymentLooksLikeOneThatLostItsKey(t *testing.T) {
+func TestLimitANewPaymentLooksLikeOneThatLostItsKey(t *testing.T) {
 	lost, march, april := NewOutpost(t, Mars), rent(), rent()
 	march.Key, april.Key = "march", "april"
 	lost.Request(march)
 	answer := restoredFrom(lost).Request(april)
-	knowntest.ExpectFailure(t, answer.Outcome == ledger.Accepted, "the next month's rent gets %v", answer.Reason)
+	knowntest.Limit(t, answer.Reason == ledger.PossibleDuplicate, "the next month's rent gets %+v", answer)
 }
 
 func TestAllowDuplicateIsNoPartOfAKey(t *testing.T) {
@@ -276,7 +276,7 @@ func TestARefusedBatchStaysRefusedThoughOneRowWasPaidAloneAndLostItsKey(t *testi
 }
 
 // Another branch may have paid the batch itself.
-func TestKnownIssueARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey(t *testing.T) {
+func TestLimitARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey(t *testing.T) {
 	row := rent()
 	row.Key, row.Amount = "a", OpeningBalance+1
 	batch := &ledger.Batch{Atomic: true, Key: "batch", Requests: []ledger.Request{row}}
@@ -290,7 +290,7 @@ func TestKnownIssueARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey(t *testing
 	Want(t, "the two have the same entries", reflect.DeepEqual(branch.Entries(1), lost.Entries(1)), true)
 	takeBack(o, lost)
 	retry := o.Receipt(batch).Batch
-	knowntest.ExpectFailure(t, retry.Outcome == ledger.Refused, "its retry gets %v", retry.Reason)
+	knowntest.Limit(t, retry.Outcome == ledger.Invalid, "its retry gets %+v", retry)
 }
 
 func TestARefusalAfterTheRestoreStands(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
-func TestKnownIssueARestoreTakesBackWhatAFeedGaveAsFinal(t *testing.T) {
+func TestLimitARestoreTakesBackWhatAFeedGaveAsFinal(t *testing.T) {
 	all := NewOutposts(t)
 	o := all[Mars]
 	Converge(all)
@@ -25,5 +25,5 @@ func TestKnownIssueARestoreTakesBackWhatAFeedGaveAsFinal(t *testing.T) {
 	o.CutMars(5, 0xa)
 	page, err = o.Feed(Account(Mars, 2), page.Next, 100)
 	Must(t, err)
-	knowntest.ExpectFailure(t, len(page.TakenBack) == 0, "it takes back %v", page.TakenBack)
+	knowntest.Limit(t, len(page.TakenBack) > 0, "the feed doesn't say that it has taken the payment back")
 }

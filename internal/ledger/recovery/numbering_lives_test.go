@@ -120,10 +120,10 @@ func TestNumbersLastForTwentyRestores(t *testing.T) {
 	}
 }
 
-func TestKnownIssueANumberThatNoCopyHintsAtCanBeGivenAgain(t *testing.T) {
+func TestLimitANumberThatNoCopyHintsAtCanBeGivenAgain(t *testing.T) {
 	given := firstNumber(restored(t, nil, 7))
 	lost := openAccount(NewOutpost(t, Mars), given)
-	knowntest.ExpectFailure(t, lost.Outcome != ledger.Accepted, "the life before could open %d by name", given)
+	knowntest.Limit(t, lost.Outcome == ledger.Accepted, "the life before could not open %d by name", given)
 }
 
 func TestATailsOpeningIsKeptWhereBanksHaveEveryPlace(t *testing.T) {

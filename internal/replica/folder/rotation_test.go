@@ -172,12 +172,12 @@ func TestARebuiltOutpostRefusesItsNeighboursEndedKeys(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARebuiltOutpostAcceptsKeysThatAnotherAdminFolderEnded(t *testing.T) {
+func TestLimitARebuiltOutpostAcceptsKeysThatAnotherAdminFolderEnded(t *testing.T) {
 	admin := create(t)
 	mars := admin.load(network.Mars, 0)
 	thief := steal(t, mars)
 	admin.export(t).rotate(t, Rotated{Generation: 1, Oldest: 1}, mars)
-	knowntest.ExpectFailure(t, !admin.rebuiltEarthAccepts(thief), "Earth accepts the stolen disk's keys until it hears from Mars")
+	knowntest.Limit(t, admin.rebuiltEarthAccepts(thief), "Earth refuses the stolen disk's keys before it hears from Mars")
 }
 
 func TestAFolderThatWasCutOffAsItFollowedARotationEndsTheOldCertificates(t *testing.T) {

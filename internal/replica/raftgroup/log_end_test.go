@@ -28,7 +28,7 @@ func TestRebootedPeersGoOnWithoutAnUnreadableLog(t *testing.T) {
 }
 
 // The entry was never acknowledged, but an old copy at a peer would look the same if it had been.
-func TestKnownIssuePeersWaitForAnUnreadableLogThatIsLongerThanTheirs(t *testing.T) {
+func TestLimitPeersWaitForAnUnreadableLogThatIsLongerThanTheirs(t *testing.T) {
 	c := startedCluster(t, 1, 3)
 	bad := c.leader()
 	bad.isolate(true)
@@ -38,7 +38,7 @@ func TestKnownIssuePeersWaitForAnUnreadableLogThatIsLongerThanTheirs(t *testing.
 	bad.isolate(false)
 	bad.badSector = slices.Max(c.segments(bad))
 	c.start(c.nodes...)
-	knowntest.ExpectFailure(t, c.sim.RunUntil(30*time.Second, func() bool { return c.leader() != nil }), "two sound replicas elect no leader")
+	knowntest.Limit(t, !c.sim.RunUntil(30*time.Second, func() bool { return c.leader() != nil }), "two replicas elect a leader without it")
 	for _, n := range c.nodes {
 		if n != bad {
 			c.vouch(n)

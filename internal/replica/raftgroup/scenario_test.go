@@ -280,11 +280,11 @@ func TestOwnSnapshotSparesTheOneJustFetched(t *testing.T) {
 }
 
 // journal/bugs/K39.md shows that the two can't tell this from a case in which going on loses payments.
-func TestKnownIssueARebootedMajorityWaitsForAMachineThatStaysDown(t *testing.T) {
+func TestLimitARebootedMajorityWaitsForAMachineThatStaysDown(t *testing.T) {
 	c := startedCluster(t, 1, 3)
 	c.cutPower(c.nodes...)
 	c.start(c.nodes[:2]...)
-	knowntest.ExpectFailure(t, c.sim.RunUntil(30*time.Second, func() bool { return c.leader() != nil }), "two sound replicas elect no leader")
+	knowntest.Limit(t, !c.sim.RunUntil(30*time.Second, func() bool { return c.leader() != nil }), "two replicas elect a leader without it")
 	c.start(c.nodes[2])
 	c.converge()
 }

@@ -111,15 +111,15 @@ func TestARunThatBeganElsewhereTakesNoNewPayer(t *testing.T) {
 }
 
 // Next month's wages, or tomorrow's allowance, are the very same input. journal/bugs/K14.md has the argument.
-func TestKnownIssueARenamedRunLooksLikeTheNextOne(t *testing.T) {
+func TestLimitARenamedRunLooksLikeTheNextOne(t *testing.T) {
 	d := newDesk(t)
 	d.dir = t.TempDir()
 	d.expect("new", "march", "r,a:1,a:9,1.00,Salary")
-	knowntest.ExpectFailure(t, d.pay("march again", "r,a:1,a:9,1.00,March salary") != "new", "with a new run name and a reworded memo, the row is paid again")
+	knowntest.Limit(t, d.pay("march again", "r,a:1,a:9,1.00,March salary") == "new", "with a new run name and a reworded memo, the row is not paid")
 }
 
 // Each second command is just what an unrelated business would send, which must be paid. journal/bugs/n15-changed-payer.md has the argument.
-func TestKnownIssueAChangedPayerLooksLikeAnotherBusiness(t *testing.T) {
+func TestLimitAChangedPayerLooksLikeAnotherBusiness(t *testing.T) {
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Outposts: 2, Replicas: 1, Node: rig.Real})
 	at := func(home entry.Outpost, claims token.Claims) *desk {
@@ -133,11 +133,11 @@ func TestKnownIssueAChangedPayerLooksLikeAnotherBusiness(t *testing.T) {
 		"another outpost":   at(1, gateway).pay("march", "r,b:1,a:9,1.00,Salary"),
 		"another payee too": at(0, gateway).pay("march", "r,a:3,a:8,1.00,Salary"),
 	} {
-		knowntest.ExpectFailure(t, got != "new", "with %s, the row is paid again", what)
+		knowntest.Limit(t, got == "new", "with %s, the row is %s", what, got)
 	}
 	d := at(0, gateway)
 	d.expectCancel("cancelled", d.keyOf("r", 0))
-	knowntest.ExpectFailure(t, d.pay("one", "r,a:2,a:9,2.00,Salary") != "new", "a row that was cancelled under another payer is paid")
+	knowntest.Limit(t, d.pay("one", "r,a:2,a:9,2.00,Salary") == "new", "a row that was cancelled under another payer is not paid")
 }
 
 // The previous release sent the same keys, and left the outpost no reference.

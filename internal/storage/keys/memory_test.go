@@ -54,12 +54,12 @@ func TestAMergeTakesNoSectionThatChangedInMemory(t *testing.T) {
 }
 
 // See journal/bugs/damage-in-memory-is-read.md.
-func TestKnownIssueALookUpGivesARecordThatChangedInMemory(t *testing.T) {
+func TestLimitALookUpGivesARecordThatChangedInMemory(t *testing.T) {
 	s, key, put := open(t, vfs.NewMem(), Options{}, nil), Make(1, "rent"), Record{Fields: 7, Number: 2}
 	expectAbsent(t, s.Get, key)
 	s.Put(&key, put)
 	expectPresent(t, s.Lookup, item{key: key, record: put})
 	s.active.rows[0].number ^= 1
 	got, _, err := s.Lookup(&key)
-	knowntest.ExpectFailure(t, err != nil || got == put, "the key of entry %d gave entry %d", put.Number, got.Number)
+	knowntest.Limit(t, err == nil && got != put, "the key of entry %d gave entry %d, and %v", put.Number, got.Number, err)
 }

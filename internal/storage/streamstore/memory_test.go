@@ -10,11 +10,11 @@ import (
 )
 
 // See journal/bugs/damage-in-memory-is-read.md.
-func TestKnownIssueAReadGivesAnEntryThatChangedInMemory(t *testing.T) {
+func TestLimitAReadGivesAnEntryThatChangedInMemory(t *testing.T) {
 	store := open(t, vfs.NewMem(), Options{Streams: 1}, nil)
 	paid := entry.Entry{Stamp: entry.Stamp(testStart), AcceptedAt: testStart, Amount: 500, From: entry.NewAccount(0, 1), To: entry.NewAccount(0, 2)}
 	store.Append(0, []entry.Entry{paid})
 	store.streams[0].now.Load().tail[0].Amount ^= 1
 	got, _, err := store.View().Get(0, 1)
-	knowntest.ExpectFailure(t, err != nil || got == paid, "a payment of %d was read as one of %d", paid.Amount, got.Amount)
+	knowntest.Limit(t, err == nil && got.Amount == paid.Amount^1, "a payment of %d was read as one of %d, with %v", paid.Amount, got.Amount, err)
 }
