@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -231,4 +232,49 @@ func TestRestoreDoesNotCarryTheHistoryPastAnOverdraft(t *testing.T) {
 	old.Step(ledger.Step{})
 	Want(t, "final position", old.FinalPosition(), openings)
 	Want(t, "stopped again", old.Summary().Fork != "", true)
+}
+
+// An outpost that a closing did without may have made more final than that closing allows for.
+func TestAnEntryThatSortsAmongTheFinalOnesIsAFork(t *testing.T) {
+	earth, final, late := afterAnEntryBelowTheTip(t, ledger.NewestFormat)
+	for range 2 {
+		Want(t, "the fork", earth.Summary().Fork, fmt.Sprintf("entry %d of stream 1 sorts before the end of the final history", late))
+		Want(t, "the final position", earth.Summary().Final.Position, final)
+		earth.Crash()
+	}
+}
+
+func TestALogOfFormat6ThatMergedSuchAnEntryStillReplays(t *testing.T) {
+	earth, final, _ := afterAnEntryBelowTheTip(t, ledger.Format6)
+	earth.Crash()
+	Want(t, "the final position", earth.Summary().Final.Position, final+1)
+}
+
+// afterAnEntryBelowTheTip gives Earth, its final position before that entry came, and the entry's number at Mars.
+func afterAnEntryBelowTheTip(t *testing.T, format ledger.Format) (*Outpost, entry.Position, entry.Number) {
+	all := NewOutposts(t)
+	earth, mars, ceres := all[Earth], all[Mars], all[Ceres]
+	earth.Writes = format
+	kept, floor := mars.Count(Mars), mars.Summary().Watermark.Time
+	mars.Pay(Account(Mars, 1), Account(Mars, 2), 1) // by the life that the closing opens
+	mars.Tick(time.Hour)
+	earth.Tick(time.Minute)
+	earth.Pay(Account(Earth, 1), Account(Earth, 2), 1)
+	ceres.Tick(time.Hour)
+	earth.Hear(ceres)
+	earth.Step(ledger.Step{Watermarks: []ledger.StreamWatermark{{Stream: Mars, Watermark: entry.Watermark{Count: kept, Time: mars.Summary().Watermark.Time}}}})
+	earth.Tick(time.Second)
+	earth.Tick(time.Second)
+	final := earth.Summary().Final
+	Want(t, "Earth's final entries", final.Counts[Earth], earth.Count(Earth))
+
+	cut := closing.Cut{Stream: Mars, Count: kept, Opens: 7, Floor: floor}
+	Must(t, earth.Control(ledger.Control{Move: &closing.Move{Learn: &closing.Closing{ID: 2, Cuts: []closing.Cut{cut}, Needs: make([]closing.Prefix, 3)}}}))
+	next := mars.Entries(kept + 1)
+	next.Watermarks, next.LastClosing = mars.Watermark().Watermarks, 2
+	earth.Step(next)
+	earth.Tick(time.Second)
+	earth.Tick(time.Second)
+	Want(t, "Mars's entries", earth.Count(Mars), kept+1)
+	return earth, final.Position, kept + 1
 }

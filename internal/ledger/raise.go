@@ -24,6 +24,7 @@ func (l *Ledger) raiseFormat(to Format) error {
 // followFormat tells the stores which formats they may read and write. No background work may be running.
 func (l *Ledger) followFormat() {
 	l.streams.Finalizer.PageBalances = l.format.Get() >= Format5
+	l.streams.Finalizer.ChecksOrder = l.format.Get() >= Format7
 	l.streams.Store.SetReadable(l.format.Get().Readable())
 	l.streams.Store.SetWritable(l.streams.CommonFormat.Blocks())
 	if l.format.Get() >= Format4 {

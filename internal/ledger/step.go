@@ -208,7 +208,7 @@ func (l *Ledger) finalize(s *Summary, next *Step, tip history.Tip) (history.Step
 	}
 	limit, further := next.FinalLimits(s.Format)
 	step, err := l.streams.Finalizer.Advance(s.View, reached, limit, further)
-	if err == nil {
+	if err == nil && s.Format >= Format7 { // older logs must replay to the answers that they gave
 		order.MustExtend(tip.Stamp, step.Tip.Stamp, s.Frontier)
 	}
 	if step.More || step.Fault != "" {

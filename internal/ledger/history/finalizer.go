@@ -45,6 +45,8 @@ const finalAtOnce = 256
 type Finalizer struct {
 	// PageBalances is set between steps, once the outpost is in format 5.
 	PageBalances bool
+	// ChecksOrder is set likewise from format 7 on. An entry that sorts before the tip is then a Fault.
+	ChecksOrder bool
 
 	archive *Archive
 	spare   Spare
@@ -105,6 +107,9 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, furthe
 	}
 	if err != nil {
 		return Step{}, err
+	}
+	if s, head := f.merge.next(); f.ChecksOrder && head < f.tip.Stamp && head <= frontier {
+		return Step{Tip: f.tip, Fault: fmt.Sprintf("entry %d of stream %d sorts before the end of the final history", f.tip.Counts[s]+1, s)}, nil
 	}
 	before, end := f.tip, f.tip.Position+entry.Position(limit)
 	var fault string
