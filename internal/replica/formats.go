@@ -34,13 +34,15 @@ func (f *peerFormats) reads(s *ledger.Summary) []ledger.Format {
 			reads[o] = f.oldest
 		}
 	}
+	// An outpost that has left may never report again. A copy from before that can't take in the last entry while it waits, so a peer's word counts too.
+	gone := s.Roster.Retired()
 	for _, heard := range f.reports() {
 		if peer, err := f.readStatus(heard.Peer.Data, len(reads)); err == nil && int(heard.Peer.From) < len(reads) {
-			reads[heard.Peer.From] = ledger.Format(peer.ReadsFormat)
+			reads[heard.Peer.From], gone = ledger.Format(peer.ReadsFormat), gone|peer.Answer.Roster.Gone
 		}
 	}
 	for o := range reads {
-		if f.allUpgraded { // even a report may be from before the upgrade, since it can be on its way for long
+		if f.allUpgraded || gone.Has(entry.Outpost(o)) { // even a report may be from before the upgrade, since it can be on its way for long
 			reads[o] = max(reads[o], f.oldest)
 		}
 	}

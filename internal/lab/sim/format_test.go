@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/status"
 )
@@ -111,4 +112,62 @@ func TestOldDataWaitsForItsPeersUnlessAnOperatorSaysThatAllAreUpgraded(t *testin
 		s, alarm = restart()
 		w.Require(s.Format == ledger.NewestFormat && s.CommonFormat == ledger.Format6 && alarm == "", "it is in format %d of %d, with the alarm %q", s.Format, s.CommonFormat, alarm)
 	}
+}
+
+// It will never report a newer format, and a backup from before its leave doesn't even hold its last entry.
+func TestNobodyWaitsForAnOutpostThatRetiredInFormat5(t *testing.T) {
+	longtest.Slow(t)
+	w := format5World(t)
+	backup := w.backUp(Far)
+	w.Retire(Third, w.RichAccount(Near))
+	w.Converge()
+	w.Stop(Third)
+	w.Options.OldestFormat = 0
+	for _, m := range slices.Concat(w.Outposts[Near], w.Outposts[Far]) {
+		m.Kill()
+		m.Start()
+		w.Sim.Run(3 * time.Second)
+	}
+	requireUpgraded := func(home entry.Outpost) {
+		w.requireFinality(home)
+		w.Require(!w.Leader(home).Alarmed(status.AlarmUpgrade), "the alarms are %v", w.Leader(home).Own().Alarms)
+		w.Require(w.summaryAt(home).EveryOutpostReads(ledger.NewestFormat), "the common format is %d", w.summaryAt(home).CommonFormat)
+	}
+	requireUpgraded(Near)
+	requireUpgraded(Far)
+	w.destroy(Far)
+	w.beginRestore(Far, backup, ledger.Restore{})
+	w.awaitServing(Far)
+	w.Checker.Closings = w.summaryAt(Far).Closings
+	requireUpgraded(Far)
+	w.Finish()
+}
+
+// The dark outpost's last report may never reach the newcomer.
+func TestANewcomerToAnOldNetworkDoesNotWaitForADarkOutpostsFormat(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	n := WithNewcomers(SmallNetwork(3, 1, func() time.Duration { return lightTime }), 1, func(entry.Outpost) network.Link {
+		return network.Link{To: Near, Delay: 2 * time.Second, Rate: 2_000_000}
+	})
+	n.Format = 0
+	w := NewWorld(t, loop.NewSim(1), n)
+	w.stopped = 1 << newcomer
+	w.Heal()
+	w.Settle(Far)
+	w.Converge()
+	w.Blackout(Far, true)
+	for _, home := range []entry.Outpost{Near, Third} { // they keep reports only in memory
+		w.Stop(home)
+	}
+	for _, home := range []entry.Outpost{Near, Third, newcomer} {
+		w.Restart(home)
+	}
+	w.Add(newcomer)
+	w.Await(time.Minute, "the newcomer to hold the dark outpost's entries", func() bool {
+		return w.Leader(newcomer) != nil && w.heldAt(newcomer, Far) == w.count[Far]
+	})
+	w.Require(!w.Leader(newcomer).Alarmed(status.AlarmUpgrade), "its alarms are %v", w.Leader(newcomer).Own().Alarms)
+	w.Blackout(Far, false)
+	w.finishLoad(w.Load(10))
 }
