@@ -29,6 +29,7 @@ Only naming needs a code that the library knows. A file with a withdrawn code mu
 
 It refuses a file that names any currency but `XXX`, even with `--currency`. That flag's help said that it checked the file, so a clerk could pass `JPY` in good faith.
 Taking the first file's currency for the network's would let any holder choose it.
+A reviewer, also a model, first meant to let the flag stand in for the code, and then kept the refusal: `USD` on a ledger of euros would still pay one for one. But `statement --currency` was refused too, which stopped nightly exports and protected nothing. It labels the statement again.
 
 ## Signs
 

@@ -32,7 +32,7 @@ type statementCommand struct {
 	Follow     bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
 	CursorFile *string      `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
 	Format     string       `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
-	Currency   currencyCode `placeholder:"CODE" help:"With camt053, go on only if this is the network's currency."`
+	Currency   currencyCode `placeholder:"CODE" help:"The code for camt053. It must be the network's currency, if that has been named."`
 	Limit      *uint32      `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
 	All        bool         `help:"Print every page."`
 	Page       string       `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`

@@ -30,8 +30,10 @@ func (c *statementCommand) checkCamt() error {
 
 // printCamt prints the statements of one account or all as one document.
 func (c *statementCommand) printCamt(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter, summary *statementSummary) error {
-	if err := c.Currency.expect(out.encoder.Network); err != nil {
-		return err
+	if n := out.encoder.Network; n.Currency != "" { // a statement moves no money, so without a code the flag may label it
+		if err := c.Currency.expect(n); err != nil {
+			return err
+		}
 	}
 	a := &allAccounts{statementCommand: c, env: env, outpost: outpost, out: out, summary: summary, bar: env.exportProgress()}
 	defer a.bar.clear()
@@ -67,7 +69,7 @@ func (a *allAccounts) camtOptions(ctx context.Context) (camt.Options, error) {
 	status, err := a.outpost.GetStatus(ctx, &api.GetStatusRequest{})
 	n, now := a.out.encoder.Network, status.GetClock().AsTime()
 	o := camt.Options{
-		Network: n.ID, Currency: n.Currency.Code(), Since: n.Genesis, Until: now.Add(time.Millisecond), Created: now,
+		Network: n.ID, Currency: cmp.Or(string(a.Currency), n.Currency.Code()), Since: n.Genesis, Until: now.Add(time.Millisecond), Created: now,
 		Final: a.summary.PeriodFinal != nil && *a.summary.PeriodFinal, Screen: isTerminal(a.env.Stdout),
 	}
 	if a.Since.bound != nil {
