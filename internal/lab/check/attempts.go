@@ -21,6 +21,8 @@ type Attempt struct {
 	Reference string
 	// Cancels says that it asked for no payment, but for the key to be cancelled.
 	Cancels bool
+	// Masked says that it came with the fingerprint of a request that it claims to pay again.
+	Masked bool
 	Fields
 	Answer
 	// First is what an answer of key_reused said of the key's first answer: its Number or its Reason.
@@ -87,7 +89,7 @@ func (a *Attempts) Add(t *Attempt) error {
 func (t *Attempt) appendTo(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Reference), t.Memo), t.Reason)
 	b = wire.Int(wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount), t.Release)
-	b = wire.Bool(wire.Int(wire.Uint(b, t.Kind), t.Held), t.Cancels)
+	b = wire.Bool(wire.Bool(wire.Int(wire.Uint(b, t.Kind), t.Held), t.Cancels), t.Masked)
 	b = wire.Int(wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor), t.Cleared)
 	b = wire.Bytes(wire.Uint(wire.Bytes(b, string(t.Arrived)), t.First.Number), t.First.Reason)
 	return wire.Bool(wire.Int(wire.Int(b, t.Called), t.Returned), t.Replayed)
@@ -97,7 +99,7 @@ func readAttempt(r *wire.Reader) (t Attempt) {
 	t.Key, t.Reference, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
 	t.From, t.To, t.Amount = entry.Account(r.Uint()), entry.Account(r.Uint()), entry.Amount(r.Int())
 	t.Release = entry.Time(r.Int())
-	t.Kind, t.Held, t.Cancels = entry.Kind(r.Uint()), entry.Amount(r.Int()), r.Bool()
+	t.Kind, t.Held, t.Cancels, t.Masked = entry.Kind(r.Uint()), entry.Amount(r.Int()), r.Bool(), r.Bool()
 	t.Number, t.Final, t.Floor = entry.Number(r.Uint()), entry.Position(r.Uint()), entry.Position(r.Uint())
 	t.Cleared, t.Arrived = entry.Stamp(r.Int()), Arrived(r.Bytes())
 	t.First.Number, t.First.Reason = entry.Number(r.Uint()), string(r.Bytes())
@@ -152,7 +154,7 @@ func (c *Checker) settle(attempts []Attempt) {
 		case t.Reason == reasonKeyReused, t.putOff(), t.Cancels:
 		case merged == nil:
 			merged = &t
-		case t.Fields != merged.Fields:
+		case !merged.standsFor(&t):
 			c.Fail(RuleRetry, "key %s was answered both for a %s and for a %s", t.Key, c.describe(merged.Fields), c.describe(t.Fields))
 		case t.Number != merged.Number || t.Reason != merged.Reason || !t.Replayed && !merged.Replayed:
 			c.Fail(RuleRetry, "key %s was %v, and also %v (replayed: %t)", t.Key, merged.Answer, t.Answer, t.Replayed)
@@ -171,7 +173,7 @@ func (c *Checker) settle(attempts []Attempt) {
 		case t.putOff() && (t.Replayed || merged != nil && merged.Returned < t.Called):
 			c.Fail(RuleRetry, "key %s got %s, which only a new request can", t.Key, t.Reason)
 		case t.Reason != reasonKeyReused:
-		case merged == nil || t.Fields == merged.Fields:
+		case merged == nil || merged.standsFor(&t):
 			c.Fail(RuleRetry, "key %s was said to be reused, but no other request was recorded under it", t.Key)
 		case t.First != Answer{} && (t.First.Number != merged.Number || t.First.Reason != merged.Reason):
 			c.Fail(RuleRetry, "key %s was %v, but its first answer was said to be %v", t.Key, merged.Answer, t.First)

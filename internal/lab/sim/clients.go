@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -31,6 +32,8 @@ type clients struct {
 	spentAhead, readAhead int
 	banks                 []*bankClient
 	longTexts             bool
+	// masked has the row that a holder has paid under a key, which a later request with other fields may replay.
+	masked map[string]check.Fields
 	datedLoad
 	shopLoad
 }
@@ -42,7 +45,7 @@ const (
 
 func (w *World) startClients() {
 	var err error
-	w.Checker.AnswersTellArrivals = true
+	w.Checker.AnswersTellArrivals, w.masked = true, map[string]check.Fields{}
 	w.attempts, err = w.Checker.NewAttempts(w.t.TempDir(), 0)
 	w.Must(err)
 	// A finished test keeps its cleanups, so this one lets go of the world, or a long run would fill memory.
@@ -136,10 +139,13 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 		}
 		if a.Outcome == ledger.Accepted && r.Kind != request.Cancel {
 			w.noteSale(r, a.ID(home))
-			w.accepted[home], w.count[home] = check.Receipt{Number: a.Number, Fields: fields}, max(w.count[home], a.Number)
+			if c.batch.Masks != nil {
+				w.masked[r.Key] = fields
+			}
+			w.accepted[home], w.count[home] = check.Receipt{Number: a.Number, Fields: cmp.Or(w.masked[r.Key], fields)}, max(w.count[home], a.Number)
 		}
 		if r.Kind == entry.Payment || !r.Plain() {
-			attempt := check.Attempt{Key: r.Key, Cancels: r.Kind == request.Cancel, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}
+			attempt := check.Attempt{Key: r.Key, Cancels: r.Kind == request.Cancel, Masked: c.batch.Masks != nil, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}
 			if c.batch.RunKeys {
 				attempt.Reference = r.Key[:len(r.Key)-8] // the rest counts the row's attempts
 			}
