@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/formats"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -90,6 +91,23 @@ func TestAHoldersMaskCountsOnlyForARowThatPaysTheWholeRequest(t *testing.T) {
 			Want(t, "another name", o.Request(first).Reason, ledger.KeyReused)
 		})
 	}
+}
+
+// The sheet of `backup compare` takes its masks from look-ups, which show no holder's claim.
+func TestKnownIssueARowThatIsLostAgainLosesAHoldersMask(t *testing.T) {
+	lostAgain, restored := NewFoundedOutposts(t)[Mars], NewFoundedOutposts(t)[Mars]
+	row := ledger.Request{Key: "lost", From: Account(Mars, 1), To: Account(Mars, 2), Amount: 5}
+	first := row
+	first.PayeeName = restored.BalanceOf(row.To).Name
+	paySheet := func(o *Outpost, fingerprint uint64) ledger.Answer {
+		return o.Submit(&ledger.Batch{Atomic: true, Key: "sheet", Requests: []ledger.Request{row}, Masks: binary.BigEndian.AppendUint64(nil, fingerprint^row.Fingerprint())})[0]
+	}
+	paySheet(lostAgain, first.Fingerprint())
+	shown, err := lostAgain.KeyReader().Find(row.From, row.Key)
+	Must(t, err)
+	paid, retry := paySheet(restored, shown.Fingerprint), restored.Request(first)
+	Want(t, "the entry that the retry names", retry.Number, paid.Number)
+	knowntest.ExpectFailure(t, retry.Replayed, "the retry gets %v", retry.Reason)
 }
 
 // dates gives the time that lies so long after now.

@@ -93,6 +93,26 @@ func TestTheOnlyNewRowOfABatchIsGivenWithItsBatch(t *testing.T) {
 	}
 }
 
+// So the changelog says to cancel the rows' keys too.
+func TestABatchOfFormat6StillNamesItsFirstRow(t *testing.T) {
+	o, paid, added := NewOutpost(t, Earth), RowFrom(1, 5), RowFrom(1, 6)
+	paid.Key, added.Key, o.Founded, o.Writes = "line-1", "line-2", ledger.Format6, ledger.Format6
+	o.Crash()
+	first := o.Request(paid).Number
+	batch := &ledger.Batch{Atomic: true, Key: "order-7", Requests: []ledger.Request{paid, added}}
+	o.Submit(batch)
+	o.Writes = ledger.NewestFormat
+	o.Tick(0)
+	o.Crash()
+	found, err := o.KeyReader().Find(paid.From, batch.Key)
+	Must(t, err)
+	Want(t, "the batch's entry", found.Row.Number, first)
+
+	Must(t, o.Hooks().Rewind(uint64(len(o.Log)), []entry.Number{first, closing.Uncut, closing.Uncut}))
+	Want(t, "the row's cancellation", o.Request(ledger.Request{Kind: request.Cancel, From: added.From, Key: added.Key}).Reason, request.Cancelled)
+	Want(t, "the row", o.Request(added).Outcome, ledger.Refused)
+}
+
 func TestABatchWhoseNewRowsWereDroppedCanBeCancelledOrSentAgain(t *testing.T) {
 	o, paid, added, others := NewFoundedOutposts(t)[Earth], RowFrom(1, 5), RowFrom(1, 6), RowFrom(2, 7)
 	paid.Key, added.Key, others.Key = "line-1", "line-2", "line-3"
