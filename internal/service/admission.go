@@ -1,13 +1,11 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"strings"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"meridian.example/meridian/api"
@@ -18,9 +16,8 @@ import (
 
 // admissionMux puts admission in front of every handler that Connect mounts.
 type admissionMux struct {
-	s     *service
-	mux   *http.ServeMux
-	calls *connect.Server
+	s   *service
+	mux *http.ServeMux
 }
 
 func (g admissionMux) Handle(pattern string, h http.Handler) {
@@ -33,9 +30,6 @@ func (g admissionMux) Handle(pattern string, h http.Handler) {
 	}
 	if a.class.reads() && !isLocal(pattern) {
 		h = g.s.relayIfPaused(h)
-	}
-	if pattern == apiconnect.LedgerPayProcedure {
-		h = g.s.direct(g.calls, pattern, h)
 	}
 	g.mux.Handle(pattern, g.s.withAdmission(pattern, a, h))
 }
@@ -64,45 +58,38 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	call := w.(exchange)
 	who := &caller{
 		began: time.Now(), request: r.Header, response: w.Header(), class: g.class, watching: g.watching, stops: g.stops,
-		shares: g.s.shares, connection: call.Connection(), call: call, headerBytes: headerBytes(r),
+		shares: g.s.shares, connection: call.Connection(), call: call, headerBytes: call.HeaderBytes(),
 	}
-	ctx := context.WithValue(r.Context(), callerKey{}, who)
-	problem := g.s.authenticate(r.Context(), r.Header, who)
-	if who.waiter, who.resumed = call.Kept().(*waiter); who.resumed {
-		who.progress, who.watching, problem = who.waiter.progress, true, cmp.Or(problem, who.waiter.ended.Load())
+	ctx := r.Context()
+	switch {
+	case g.ofLedger && g.class == classRead:
+		ctx, who.cancel, who.halfClosed = call.OutlastHalfClose()
+		defer who.cancel()
+	case g.class.reads():
+		ctx, who.cancel = context.WithCancel(ctx)
+		defer who.cancel()
 	}
+	problem := g.s.authenticate(ctx, r.Header, who)
+	ctx = context.WithValue(ctx, callerKey{}, who)
 	who.enter()
 	if call.Then(who.leave); problem == nil {
 		problem = g.admit(ctx, r, who)
 	}
-	metered := r.WithContext(ctx)
-	switch {
-	case who.resumed: // only its handler can end an answer that has begun
-		who.ended.CompareAndSwap(nil, problem)
-	case problem != nil:
+	if problem != nil {
 		g.s.metrics.failed(g.pattern, problem.Reason)
 		who.recordProblem(problem)
-		who.beforeRejection(r)
+		who.beforeRejection(ctx)
 		g.s.refuse(w, r, problem)
 		return
-	default:
-		call.Paced()
-		if meterBody(metered, who, g.pattern); g.looks {
-			g.s.auditUse(who, g.pattern)
-		}
 	}
-	if g.ofLedger && g.class != classStream {
-		call.SendWhole()
+	call.Paced()
+	metered := r.WithContext(ctx)
+	if meterBody(metered, who, g.pattern); g.looks {
+		g.s.auditUse(who, g.pattern)
 	}
-	if g.ofLedger && g.class == classRead {
-		call.FinishIfHalfClosed()
-	}
-	if g.next.ServeHTTP(w, metered); who.rejected {
-		who.beforeRejection(r) // the short answer has not left yet
-	}
-	if who.shrink(); !call.Parked() {
-		g.timer().Observe(time.Since(who.firstBegan()).Seconds())
-	}
+	g.next.ServeHTTP(w, metered)
+	who.shrink()
+	g.timer().Observe(time.Since(who.began).Seconds())
 }
 
 func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
@@ -137,22 +124,8 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 	if problem := who.awaitAdmission(ctx); problem != nil {
 		return problem
 	}
-	if !who.privileged() && who.mustYield(turnCallCost) {
-		who.queue(ctx, turnCallCost)
-	}
+	who.yield(ctx)
 	return who.ended.Load()
-}
-
-// headerBytes is the memory of a request's headers and path.
-func headerBytes(r *http.Request) int64 {
-	const field = 96
-	bytes := 2*len(r.RequestURI) + len(r.Host)
-	for name, values := range r.Header {
-		for _, value := range values {
-			bytes += field + len(name) + len(value)
-		}
-	}
-	return int64(bytes)
 }
 
 // withoutToken gives a handler that needs no token a slot. A short answer is sent even with none, so no caller can take another's room.
@@ -161,7 +134,7 @@ func (s *service) withoutToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		call, slot := w.(exchange), new(gate.Slot)
 		call.Connection().Ask()
-		if call.Then(slot.Release); slot.Take(s.shares.room.tokenless, callBytes+headerBytes(r)) {
+		if call.Then(slot.Release); slot.Take(s.shares.room.tokenless, callBytes+call.HeaderBytes()) {
 			call.Cover()
 		}
 		next.ServeHTTP(w, r)

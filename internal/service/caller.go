@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
@@ -21,20 +19,16 @@ type exchange interface {
 	Connection() *gate.Connection
 	Cover()
 	Paced()
-	SendWhole()
-	FinishIfHalfClosed()
-	HalfClosed() bool
+	OutlastHalfClose() (_ context.Context, _ context.CancelFunc, halfClosed <-chan struct{})
 	Then(func())
-	Park(kept any, wake func())
-	Parked() bool
-	Kept() any
-	Resume()
-	Cancel()
 	Interrupt(why error, patience time.Duration)
 	Waited() (_ time.Duration, now bool)
 	ForgetWaits()
 	Stalled() bool
 	Unread() int64
+	Discard()
+	HangUp()
+	HeaderBytes() int64
 }
 
 var _ exchange = (*front.Call)(nil)
@@ -91,18 +85,16 @@ type caller struct {
 	caughtUp bool
 	behind   *rpc.Problem
 
-	// rejected says that the call was turned away for its size or for lack of room.
-	rejected bool
-	// overloaded says that the room was lacking through no fault of the caller's.
+	// overloaded says that the call was turned away for lack of room, through no fault of the caller's.
 	overloaded bool
 	// ended is why the sweep has ended the call.
 	ended atomic.Pointer[rpc.Problem]
 
-	// A read that may wait has a waiter, which keeps its message and progress. resumed says that it has waited.
-	waiter   *waiter
-	message  proto.Message
-	progress any
-	resumed  bool
+	// cancel ends the context of a read, and halfClosed is closed once its caller may have left. Both may be nil.
+	cancel     context.CancelFunc
+	halfClosed <-chan struct{}
+	// waiter is set once a read may wait.
+	waiter *waiter
 }
 
 type callerKey struct{}
@@ -117,8 +109,14 @@ func (c *caller) privileged() bool { return c.class == classUrgent && c.Claims !
 
 // enter counts the call against its token, or against the anonymous share if it has none.
 func (c *caller) enter() {
+	c.join()
+	c.unwelcome = c.Claims != nil && !c.connection.Begin(c.use())
+}
+
+func (c *caller) join() {
 	ss, now := c.shares, uptime()
 	ss.mu.Lock()
+	defer ss.mu.Unlock()
 	c.share = ss.of(c.Claims)
 	c.indebted = c.share.work.owed(now) > allowanceBurst
 	ss.recent.record(c.share.id, now)
@@ -127,9 +125,7 @@ func (c *caller) enter() {
 	}
 	c.yielding = ss.yields(c.share, now)
 	c.share.calls[c] = struct{}{}
-	ss.mu.Unlock()
 	c.own.used, c.ownPage.used = &c.share.inProgress[c.class.kind()], &c.share.inProgress[kindPages]
-	c.unwelcome = c.Claims != nil && !c.connection.Begin(c.use())
 }
 
 func (c *caller) use() gate.Use {
@@ -144,18 +140,29 @@ func (c *caller) use() gate.Use {
 	return gate.Reading
 }
 
-func (c *caller) firstBegan() time.Time {
-	if c.resumed {
-		return c.waiter.began
-	}
-	return c.began
-}
-
-// leave gives back what the call has taken, once its answer has gone or it is parked.
-func (c *caller) leave() {
+// suspend gives back all that the call has of its token's share.
+func (c *caller) suspend() {
 	c.own.release()
 	c.slot.Release()
 	c.releasePage()
+	now := uptime()
+	c.shares.mu.Lock()
+	defer c.shares.mu.Unlock()
+	if c.spend(now); c.call.Stalled() {
+		c.share.trouble.stalled++
+	}
+	delete(c.share.calls, c)
+}
+
+// resume undoes suspend after a wait. The call's place in the lobby stands for its slot, and no heavy token yields to news.
+func (c *caller) resume() {
+	c.watching = true
+	c.join()
+}
+
+// leave gives back what the call has taken, once its answer has gone.
+func (c *caller) leave() {
+	c.suspend()
 	switch {
 	case c.Claims == nil:
 	case c.overloaded && c.waiter != nil: // a crowd that is turned away must displace its own connections, and not the payers'
@@ -163,18 +170,17 @@ func (c *caller) leave() {
 	default:
 		c.connection.End(c.share.limits.owner(c.ID))
 	}
-	now := uptime()
-	c.shares.mu.Lock()
-	if c.spend(now); c.call.Stalled() {
-		c.share.trouble.stalled++
-	}
-	delete(c.share.calls, c)
-	c.shares.mu.Unlock()
-	if c.call.Parked() {
-		c.waiter.sleep()
-	} else if c.waiter != nil {
+	if c.waiter != nil {
 		c.waiter.leave()
 	}
+}
+
+// whyEnded is why the sweep has ended the call, or nil.
+func (c *caller) whyEnded() error {
+	if why := c.ended.Load(); why != nil {
+		return why
+	}
+	return nil
 }
 
 func rateLimited(wait time.Duration, why string) *rpc.Problem {
@@ -196,8 +202,8 @@ func (c *caller) pause(ctx context.Context, d time.Duration) {
 // end records why the call must end, and reports whether that is the first reason recorded.
 // A write is not cancelled, since one that has been proposed must be waited for to know its outcome.
 func (c *caller) end(why *rpc.Problem) bool {
-	if c.class.reads() {
-		defer c.call.Cancel()
+	if c.cancel != nil {
+		defer c.cancel()
 	}
 	return c.ended.CompareAndSwap(nil, why)
 }

@@ -72,7 +72,7 @@ func (s *service) dateCredits(l *ledger.Queries, rows []ledger.Row) {
 // leastAlarm spaces out the runs of a feed that waits for the committed clock, which follows this replica's by a step.
 const leastAlarm = 100 * time.Millisecond
 
-// wakeAt has a waiting call run again at a release time, unless that is 0. Away from the payee's home, and at a leaver, a release changes no account, so nothing else would wake the call.
+// wakeAt has a waiting call look again at a release time, unless that is 0. Away from the payee's home, and at a leaver, a release changes no account, so nothing else would wake the call.
 func (s *service) wakeAt(ctx context.Context, release entry.Time) {
 	if w := callerOf(ctx).waiter; w != nil && release != 0 {
 		left := min(release.Sub(s.node.Now()), s.net().Mission(api.MaxWait))

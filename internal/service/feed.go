@@ -56,7 +56,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 		since.Position = 1 // position 0 is the very start, where no bound at all means now
 	}
 	var page ledger.Page
-	start := progressOf[string](ctx)
+	var start string
 	err := s.await(ctx, in.Wait.AsDuration(), &source.topic, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Queries) (_ ledger.Page, err error) {
 			if err := at.trusted(); err != nil {
@@ -66,7 +66,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				if at.place, err = source.start(l, since); err != nil {
 					return ledger.Page{}, err
 				}
-				*start = at.encode()
+				start = at.encode()
 			}
 			page, err := source.read(l, at.place, limit)
 			in.Cursor = cursor{label: at.label, place: page.Next}.encode()
@@ -79,7 +79,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 		return nil, s.aboutAccount(in.Account, err)
 	}
 	return &api.AccountFeedPage{
-		Entries: s.entries(page.Rows), Cursor: in.Cursor, StartCursor: *start, FinalPosition: uint64(page.FinalPosition),
+		Entries: s.entries(page.Rows), Cursor: in.Cursor, StartCursor: start, FinalPosition: uint64(page.FinalPosition),
 		TakenBack: each(page.TakenBack, func(id *entry.ID) *api.TakenBack {
 			return &api.TakenBack{Outpost: s.net().Name(id.Stream), Number: uint64(id.Number)}
 		}),
@@ -89,10 +89,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 // FollowAccount sends a first page at once, so that the caller has a cursor. After
 // that an empty page is a heartbeat.
 func (s *service) FollowAccount(ctx context.Context, in *api.AccountFeedRequest, stream apiconnect.LedgerFollowAccountServerStream) error {
-	if !callerOf(ctx).resumed {
-		in.Wait = nil
-	}
-	for !s.stopped() {
+	for in.Wait = nil; !s.stopped(); in.Wait = durationpb.New(api.MaxWait) {
 		page, err := s.GetAccountFeed(ctx, in)
 		if err != nil {
 			return err
@@ -100,7 +97,6 @@ func (s *service) FollowAccount(ctx context.Context, in *api.AccountFeedRequest,
 		if err := stream.Send(page); err != nil {
 			return err
 		}
-		*progressOf[string](ctx), in.Wait = "", durationpb.New(api.MaxWait)
 	}
 	return errStopping
 }
@@ -162,7 +158,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 }
 
 func (s *service) FollowHistory(ctx context.Context, in *api.HistoryRequest, stream apiconnect.LedgerFollowHistoryServerStream) error {
-	place := progressOf[rpc.HistoryPlace](ctx)
+	var place rpc.HistoryPlace
 	for in.Wait = durationpb.New(api.MaxWait); !s.stopped(); {
 		page, err := s.GetHistory(ctx, in)
 		if err != nil {

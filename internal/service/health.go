@@ -79,19 +79,21 @@ var errTooManyWatches = rpc.Problemf(api.ReasonOverloaded, "too many are watchin
 func (s *service) watching(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		call, slot, room := w.(exchange), new(gate.Slot), s.shares.room
-		if call.Then(slot.Release); !room.tokenless.Below(2.0/3) || !slot.Take(room.tokenless, callBytes+headerBytes(r)) {
+		if call.Then(slot.Release); !room.tokenless.Below(2.0/3) || !slot.Take(room.tokenless, callBytes+call.HeaderBytes()) {
 			s.refuse(w, r, errTooManyWatches)
 			return
 		}
 		call.Cover()
+		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), watchKey{}, true))
+		defer cancel()
 		go func() {
-			for rpc.Pause(r.Context(), healthWatchEvery) {
-				if room.tokenless.Over() && room.budget.Spare() < 0 {
-					call.Cancel()
+			for rpc.Pause(ctx, healthWatchEvery) {
+				if room.tokenless.Over() && room.budget.SpareForCallers() < 0 {
+					cancel()
 				}
 			}
 		}()
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), watchKey{}, true)))
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

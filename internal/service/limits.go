@@ -28,8 +28,8 @@ type limits struct {
 	scans           int
 	inLine          int64
 	idleConnections int
-	// waiting caps its places in the lobby, and resumed those of its reads that have been woken and are running.
-	waiting, resumed int
+	// waiting caps its places in the lobby, and awake those of its reads that have been woken and are running.
+	waiting, awake int
 	// A batch goes into the log in parts of so many rows, or bytes of memos and names.
 	partRows, partText int
 	// public says that all of the token's work is paced. For staff, only waste and long scans are.
@@ -51,7 +51,7 @@ var (
 	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
 	holderLimits = &limits{
 		inProgress: [kinds]int64{kindWrites: 12 << 20, kindReads: 3 << 20, kindPages: 8 << 20, kindUrgent: 32 * gate.Small},
-		light:      4 * gate.Small, scans: 1, inLine: 2, idleConnections: 128, waiting: 128, resumed: 2, partRows: api.BatchPart, partText: 32 << 10, public: true,
+		light:      4 * gate.Small, scans: 1, inLine: 2, idleConnections: 128, waiting: 128, awake: 2, partRows: api.BatchPart, partText: 32 << 10, public: true,
 	}
 	// Callers who have shown no good token have one share between them.
 	anonymousLimits = &limits{public: true}
@@ -63,7 +63,7 @@ func (r *room) staffLimits() *limits {
 		inProgress: [kinds]int64{
 			kindWrites: r.general.Most() * 3 / 4, kindReads: r.general.Most() / 2, kindPages: r.pages.Most() / 4, kindUrgent: 512 * gate.Small,
 		},
-		light: 16 * gate.Small, scans: maxScans - 2, inLine: 32, idleConnections: 2048, waiting: r.lobby.places * 2 / 3, resumed: 16, partRows: api.MaxBatch, partText: 512 << 10,
+		light: 16 * gate.Small, scans: maxScans - 2, inLine: 32, idleConnections: 2048, waiting: r.lobby.places * 2 / 3, awake: 16, partRows: api.MaxBatch, partText: 512 << 10,
 	}
 }
 

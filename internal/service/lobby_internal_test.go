@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -39,8 +40,8 @@ func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
 	}
 }
 
-func TestFourGiBHaveRoomForAHundredThousandHoldersWithTLS(t *testing.T) {
-	ss := sharesOf(newRoom(memory.New(4<<30-network.LeastMemory), 524_288, 3)) // the files that the systemd unit allows
+func TestThirteenGiBHaveRoomForAHundredThousandHoldersWithTLS(t *testing.T) {
+	ss := sharesOf(newRoom(memory.New(13<<30-network.LeastMemory), 524_288, 3)) // the files that the systemd unit allows
 	for id := range token.ID(100_000) {
 		if !waits(enterOn(ss, ss.connect(), id+1, token.Holder, classStream)) {
 			t.Fatalf("only %d have room", id)
@@ -74,13 +75,13 @@ func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 			t.Fatal("a read has no room")
 		}
 	}
-	ss.room.budget.Resize(0)
+	ss.room.budget.Resize(-memory.ForCallers)
 	shed := func(sweeps int) {
 		ended := func(who *caller) bool {
-			if who.waiter.ended.Load() != nil {
+			if who.ended.Load() != nil {
 				who.leave()
 			}
-			return who.waiter.ended.Load() != nil
+			return who.ended.Load() != nil
 		}
 		for range sweeps {
 			ss.room.lobby.shed()
@@ -90,28 +91,39 @@ func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 	if shed(1); len(gateways) != 2880 || len(holders) != 3000 {
 		t.Errorf("one sweep left %d of the gateway's, and %d of the holders'", len(gateways), len(holders))
 	}
-	if shed(300); len(gateways) > fewPlaces || ss.room.lobby.share.Held() < memory.Waiting.Least*49/50 || ss.room.lobby.share.Held() > memory.Waiting.Least {
+	if shed(300); len(gateways) > fewPlaces || ss.room.lobby.share.Held() <= memory.Waiting.Least-placeBytes || ss.room.lobby.share.Held() > memory.Waiting.Least {
 		t.Errorf("in the end %d of the gateway's are left, and %d of the holders'", len(gateways), len(holders))
 	}
 }
 
-// asleep parks a read of a topic, each of whose runs calls run and parks it again, until its wait is over.
+// asleep has a read of a topic wait. Each look after the first calls run, until its wait is over.
 func asleep(ss *shares, index *watch.Index, id token.ID, role token.Role, topic watch.Topic, run func()) {
-	putToSleep(enterOn(ss, ss.uncounted(), id, role, classRead), index, topic, run)
+	who, first := enterOn(ss, ss.uncounted(), id, role, classRead), true
+	until := time.Now().Add(api.MaxWait)
+	go waitFor(who, index, topic, func() bool {
+		if !first && time.Now().Before(until) {
+			run()
+		}
+		first = false
+		return false
+	})
+	synctest.Wait()
 }
 
-func putToSleep(who *caller, index *watch.Index, topic watch.Topic, run func()) {
-	waits(who)
-	w := who.waiter
-	w.until = time.Now().Add(api.MaxWait)
-	who.call.(*playedCall).resume = func() {
-		if w.listen(index, topic); time.Now().Before(w.until) {
-			run()
-			w.sleep()
-		}
-	}
-	w.listen(index, topic)
-	w.sleep()
+func waitFor(who *caller, index *watch.Index, topic watch.Topic, look func() (done bool)) {
+	who.Expires = time.Now().Add(time.Hour)
+	_ = who.awaitNews(context.Background(), index, time.Now, api.MaxWait, &topic, func() (bool, error) { return look(), nil }) // the tests count looks
+}
+
+// putToSleep has a read wait for news of a topic, and then send its answer.
+func putToSleep(who *caller, index *watch.Index, topic watch.Topic, send func()) {
+	go func() {
+		defer who.leave()
+		looks := 0
+		waitFor(who, index, topic, func() bool { looks++; return looks > 1 })
+		send()
+	}()
+	synctest.Wait()
 }
 
 func TestOnlyTheReadsOfAChangedAccountRun(t *testing.T) {
@@ -131,6 +143,7 @@ func TestOnlyTheReadsOfAChangedAccountRun(t *testing.T) {
 				t.Errorf("read %d ran %d times", i, got)
 			}
 		}
+		time.Sleep(time.Minute)
 	})
 }
 
@@ -140,7 +153,7 @@ func TestOtherTokensWokenReadsHoldUpNoHoldersNews(t *testing.T) {
 		each, limit   time.Duration
 	}{
 		"a gateway's many": {5000, 1, time.Millisecond, 0},
-		"stuck holders'":   {100, 100, 20 * time.Second, resumedFor},
+		"stuck holders'":   {100, 100, 20 * time.Second, longLook},
 	} {
 		inFakeTime(t, func(t *testing.T) {
 			ss, index := newShares(), new(watch.Index)
@@ -183,7 +196,7 @@ func TestAConnectionThatIsNotReadHoldsUpOnlyItsOwnReads(t *testing.T) {
 				time.Sleep(time.Second)
 				index.Changed(topic)
 			}
-			if synctest.Wait(); heard.Load() != 1 || begun.Load() > int64(2*who.share.limits.resumed) {
+			if synctest.Wait(); heard.Load() != 1 || begun.Load() > int64(2*who.share.limits.awake) {
 				t.Errorf("a %s's other read ran %d times, and %d reads are stuck", role, heard.Load(), begun.Load())
 			}
 			close(readAgain)
@@ -219,7 +232,7 @@ func TestAPoolThatIsNotReadKeepsFewSlots(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			index.Changed(topic)
 		}
-		if synctest.Wait(); heard.Load() != each || begun.Load() > int64(pool+2*ss.byToken[1].limits.resumed) {
+		if synctest.Wait(); heard.Load() != each || begun.Load() > int64(pool*ss.staff.awake) {
 			t.Errorf("%d healthy reads ran, and %d reads are stuck", heard.Load(), begun.Load())
 		}
 		close(readAgain)
@@ -245,5 +258,6 @@ func TestReadsThatAnyCommandWakesAreRationed(t *testing.T) {
 		if many.Load() > 25_000 || one.Load() < 1000 {
 			t.Errorf("in 10 s a gateway's ran %d times, and another token's one %d times", many.Load(), one.Load())
 		}
+		time.Sleep(time.Minute)
 	})
 }

@@ -125,7 +125,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		g.set("lane_use_ratio", laneHelp, float64(lane.Held())/float64(lane.Limit()), "lane", name)
 	}
 	if budget := s.shares.room.budget; budget != nil {
-		g.set("memory_spare_bytes", "What no part holds of the replica's budget of memory.", float64(budget.Spare()))
+		g.set("memory_spare_bytes", "What no part holds of the replica's budget of memory.", float64(budget.SpareForCallers()))
 		for _, part := range memory.Parts {
 			g.set("memory_held_bytes", "What a part holds of the replica's budget of memory.", float64(budget.HeldBy(part)), "part", part.Name)
 		}

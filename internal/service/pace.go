@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -127,10 +128,7 @@ func (c *caller) awaitAdmission(ctx context.Context) *rpc.Problem {
 // Turning it away would charge for its body again with each retry, which could keep it out for ever.
 func (c *caller) awaitTurn(ctx context.Context, m *meter, cost float64) error {
 	c.pause(ctx, c.shares.turn(c.share, m, cost, math.MaxInt64))
-	if why := c.ended.Load(); why != nil {
-		return why
-	}
-	return ctx.Err()
+	return cmp.Or(c.whyEnded(), ctx.Err())
 }
 
 // paceInflating charges staff for gzip as it is undone, and a useful call gets that back at its end.

@@ -1,12 +1,14 @@
 package service
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"meridian.example/meridian/api/apiconnect"
@@ -46,7 +48,7 @@ func TestARejectionIsHeldForHalfOfItsCallersWait(t *testing.T) {
 			who := enterAs(newShares(), 1, token.Holder)
 			who.began, who.request = time.Now(), http.Header{rpc.HeaderPatience: {patience}}
 			who.share.rejections.charge(uptime(), 100)
-			who.beforeRejection(&http.Request{ProtoMajor: 1})
+			who.beforeRejection(t.Context())
 			if held := time.Since(who.began); held != want {
 				t.Errorf("a caller that waits %q ms was held for %v", patience, held)
 			}
@@ -88,7 +90,7 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 			request.Header = http.Header{"Authorization": {"Bearer " + secret}, "Content-Type": {rpc.ContentType}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
 			s.withAdmission(pay, accessOf(pay), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				time.Sleep(c.atLeader)
-				callerOf(r.Context()).recordProblem(errBusy)
+				_ = recordFailures(func(context.Context, connect.Spec, connect.ServerStream) error { return errBusy })(r.Context(), connect.Spec{}, nil) // it is errBusy
 			})).ServeHTTP(answer, request)
 			if held := time.Since(start); held != patience/2 || answer.Header().Get("Retry-After") == "" {
 				t.Errorf("%s, a call ended after %v with %v", name, held, answer.Header())

@@ -3,8 +3,10 @@ package service
 import (
 	"context"
 	"errors"
+	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
@@ -72,6 +74,15 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 		return none, unlessUnread(l, ended)
 	}
 	return result, err
+}
+
+// await calls look until that is done or wait has passed, each time that the topic has changed.
+func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
+	if wait <= 0 {
+		_, err := look()
+		return err
+	}
+	return callerOf(ctx).awaitNews(ctx, s.node.Watches(), s.node.TokenTime, wait, topic, look)
 }
 
 // scan is read for work that may be long. Only a few run at once, and fewer for one token.

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"errors"
-	"io"
 	"math"
 	"net/http"
 	"strconv"
@@ -28,31 +27,34 @@ func recordFailures(next connect.ServerFunc) connect.ServerFunc {
 		if why := who.ended.Load(); why != nil && who.class.reads() { // a write says for itself whether it may have taken effect
 			err = why
 		}
-		if problem, ok := errors.AsType[*rpc.Problem](err); ok {
-			who.recordProblem(problem)
+		if problem, ok := errors.AsType[*rpc.Problem](err); ok && who.recordProblem(problem) {
+			who.beforeRejection(ctx)
 		}
 		return err
 	}
 }
 
 // recordProblem counts a call that is turned away for its size or for lack of room, and sets Retry-After for plain HTTP clients.
-func (c *caller) recordProblem(problem *rpc.Problem) {
+// It reports whether the problem is one of those.
+func (c *caller) recordProblem(problem *rpc.Problem) (rejected bool) {
 	switch problem.Reason {
 	case api.ReasonRateLimited, api.ReasonOverloaded:
 		c.response.Set("Retry-After", retrySeconds(problem))
 		fallthrough
 	case api.ReasonTooLarge:
-		c.rejected, c.overloaded = true, problem.Reason == api.ReasonOverloaded
+		c.overloaded = problem.Reason == api.ReasonOverloaded
 		if c.overloaded && problem != errStaffBusy {
-			return // the whole replica is full, which may be any token's doing
+			return true // the whole replica is full, which may be any token's doing
 		}
 		c.shares.mu.Lock()
 		defer c.shares.mu.Unlock()
 		c.share.trouble.turnedAway++
+		return true
 	}
+	return false
 }
 
-// refuse answers a call that reaches no handler. On HTTP/2 the body may find no window, so a header has the reason too.
+// refuse answers a call that reaches no handler. On HTTP/2 the body may be left out, so a header has the reason too.
 func (s *service) refuse(w http.ResponseWriter, r *http.Request, problem *rpc.Problem) {
 	w.Header().Set(rpc.HeaderReason, problem.Reason)
 	_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
@@ -65,7 +67,7 @@ func (s *service) refuse(w http.ResponseWriter, r *http.Request, problem *rpc.Pr
 // most clients read no answer until they have sent it all.
 // Staff are told of overload without delay, unless they are in debt or yielding to
 // others, because overload is how a busy gateway finds the outpost's speed.
-func (c *caller) beforeRejection(r *http.Request) {
+func (c *caller) beforeRejection(ctx context.Context) {
 	unread, wait := c.call.Unread(), time.Duration(0)
 	if unread < 0 {
 		unread = api.MaxBatchBytes
@@ -81,12 +83,12 @@ func (c *caller) beforeRejection(r *http.Request) {
 	c.shares.mu.Unlock()
 	hangsUp := c.unwelcome || !c.roomToRefuse() && wait > 0
 	if !hangsUp {
-		c.pause(r.Context(), c.mayHold(min(wait, maxHold)))
+		c.pause(ctx, c.mayHold(min(wait, maxHold)))
 	}
 	if hangsUp || wait > maxHold && unread > api.MaxRequestBytes {
-		c.response.Set("Connection", "close") // HTTP/2 ignores it, since its connection has other calls
+		c.call.HangUp()
 	} else if unread > 0 {
-		_, _ = io.Copy(io.Discard, r.Body) // if that fails, the connection is closed after the answer
+		c.call.Discard()
 	}
 }
 

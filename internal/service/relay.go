@@ -58,7 +58,7 @@ func (s *service) newRelay(address string, config *tls.Config) http.Handler {
 // for lack of space, so that every address of the outpost keeps working.
 func (s *service) relayIfPaused(local http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if who := callerOf(r.Context()); s.node.LogPaused() && !who.forwarded && !who.resumed {
+		if who := callerOf(r.Context()); s.node.LogPaused() && !who.forwarded {
 			if leader := s.node.Leader(); leader >= 0 {
 				s.relay(leader, w, r)
 				return
@@ -136,7 +136,9 @@ func (s *service) relay(leader network.Slot, w http.ResponseWriter, r *http.Requ
 		if !ok {
 			problem = malformed("the request can't be read: %v", err)
 		}
-		callerOf(r.Context()).recordProblem(problem)
+		if who := callerOf(r.Context()); who.recordProblem(problem) {
+			who.beforeRejection(r.Context())
+		}
 		_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
 		return
 	}

@@ -199,11 +199,11 @@ func newService(ctx context.Context, config Config) (*service, error) {
 }
 
 func (s *service) routes(console http.Handler) http.Handler {
-	calls := connect.NewServer(s.explain, recordFailures, resumable, s.forwardIfPaused)
+	calls := connect.NewServer(s.explain, recordFailures, s.forwardIfPaused)
 	apiconnect.RegisterLedgerHandler(calls, s)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()
-	connecthttp.Mount(admissionMux{s, mux, calls}, calls,
+	connecthttp.Mount(admissionMux{s, mux}, calls,
 		connecthttp.WithCodecs(rpc.Codecs(admitRows)...),
 		connecthttp.WithCompressMinBytes(gzipFrom),
 		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {

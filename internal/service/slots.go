@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/memory"
-	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -164,19 +163,10 @@ func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, by
 	ctx, cancel := context.WithTimeout(ctx, c.mayHold(maxLineWait-c.inLineFor))
 	defer cancel()
 	granted := slot.Await(ctx, lane, atOnce) || atOnce > lane.Limit() && slot.Await(ctx, lane, bytes) // the lane may have shrunk meanwhile
-	if !granted && gate.SlotFor(max(bytes, most)) > lane.Limit() && c.mayClaim(lane) {
-		granted = slot.Claim(ctx, lane, ample)
-	}
 	if c.inLineFor += time.Since(start); !granted {
 		return errOverloaded
 	}
 	return nil
-}
-
-// mayClaim reports whether the call may take back lent memory, which can end the waits of others. A request is as large as its sender
-// likes, so only a token that acts for every account may do that for one. A page is far smaller, and others' memos decide its size.
-func (c *caller) mayClaim(lane *gate.Lane) bool {
-	return !c.share.limits.public && (lane == c.shares.room.pages || c.Role == token.Gateway || c.Role == token.Operator)
 }
 
 func (c *caller) releasePage() {

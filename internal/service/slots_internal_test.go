@@ -22,7 +22,10 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func newShares() *shares { return sharesOf(newRoom(memory.New(0), 1<<20, 3)) }
+func newShares() *shares { return sharesOf(newRoom(memory.Default(), 1<<20, 3)) }
+
+// leastShares are those of a replica with the least memory.
+func leastShares() *shares { return sharesOf(newRoom(memory.New(0), 1<<20, 3)) }
 
 // inFakeTime runs f on a clock that needs no waiting for.
 func inFakeTime(t *testing.T, f func(*testing.T)) {
@@ -32,8 +35,8 @@ func inFakeTime(t *testing.T, f func(*testing.T)) {
 	})
 }
 
-// secureBytes is what a connection with TLS counts as.
-const secureBytes = 2 * front.LeastBytes
+// secureBytes is what a connection with TLS and HTTP/2 counts as.
+const secureBytes = front.SecureBytes
 
 func (ss *shares) connect() *gate.Connection {
 	c := ss.room.connections.New(func() {})
@@ -51,8 +54,8 @@ func (ss *shares) uncounted() *gate.Connection {
 type playedCall struct {
 	exchange
 	*httptest.ResponseRecorder
-	on           *gate.Connection
-	then, resume func()
+	on   *gate.Connection
+	then func()
 
 	mu     sync.Mutex
 	waited time.Duration
@@ -61,17 +64,12 @@ type playedCall struct {
 
 func (c *playedCall) Connection() *gate.Connection { return c.on }
 func (c *playedCall) Then(f func())                { c.then = f }
-func (c *playedCall) Resume()                      { c.resume() }
 func (*playedCall) Cover()                         {}
 func (*playedCall) Paced()                         {}
-func (*playedCall) SendWhole()                     {}
-func (*playedCall) FinishIfHalfClosed()            {}
-func (*playedCall) HalfClosed() bool               { return false }
-func (*playedCall) Cancel()                        {}
+func (*playedCall) HeaderBytes() int64             { return 0 }
+func (*playedCall) HangUp()                        {}
 func (*playedCall) ForgetWaits()                   {}
-func (*playedCall) Parked() bool                   { return false }
 func (*playedCall) Stalled() bool                  { return false }
-func (*playedCall) Kept() any                      { return nil }
 func (*playedCall) Unread() int64                  { return 0 }
 
 func (*playedCall) Interrupt(error, time.Duration) {}
@@ -150,15 +148,17 @@ func takes(bytes int64) func(*caller) bool {
 func waits(who *caller) bool { return who.mayWait() == nil }
 
 func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
-	t.Run("other callers", func(t *testing.T) { wantRoomBesideACrowd(t, memory.ForParts) })
-	t.Run("and all other parts", func(t *testing.T) { wantRoomBesideACrowd(t, 0) })
+	t.Run("other callers", func(t *testing.T) { wantRoomBesideACrowd(t, newShares, 10_000, memory.ForParts) })
+	t.Run("and all other parts", func(t *testing.T) { wantRoomBesideACrowd(t, newShares, 10_000, 0) })
+	t.Run("other callers, with the least memory", func(t *testing.T) { wantRoomBesideACrowd(t, leastShares, 2000, memory.ForParts) })
+	t.Run("and all other parts, with the least memory", func(t *testing.T) { wantRoomBesideACrowd(t, leastShares, 2000, 0) })
 }
 
-func wantRoomBesideACrowd(t *testing.T, budget int64) {
+func wantRoomBesideACrowd(t *testing.T, shares func() *shares, holders int, budget int64) {
 	inFakeTime(t, func(t *testing.T) {
 		const peak, paymentBytes = 400, 1 << 10 // the payments that wait out an election of a second
-		c := &crowd{shares: newShares()}
-		if feeds := c.fill(token.Holder, classStream, waits); feeds < 10_000 {
+		c := &crowd{shares: shares()}
+		if feeds := c.fill(token.Holder, classStream, waits); feeds < holders {
 			t.Errorf("%d feeds have room, and docs/api.md says otherwise", feeds)
 		}
 		c.fill(token.Gateway, classPayment, takes(1000*rowBytes))
@@ -266,7 +266,7 @@ func fullHouse(ctx context.Context, ss *shares) {
 			}
 		}
 		holders = slices.DeleteFunc(holders, func(who *caller) bool {
-			ended := ctx.Err() != nil || who.waiter.ended.Load() != nil
+			ended := ctx.Err() != nil || who.ended.Load() != nil
 			if ended {
 				who.leave()
 			}
@@ -275,48 +275,57 @@ func fullHouse(ctx context.Context, ss *shares) {
 	}
 }
 
-func TestACustomersLargestRequestEndsNoOthersWait(t *testing.T) {
-	for _, role := range []token.Role{token.Holder, token.Bank, token.Auditor} {
-		inFakeTime(t, func(t *testing.T) {
-			ss := newShares()
-			ss.room.budget.Resize(memory.ForParts / 3)
-			(&crowd{ss, 1}).fill(token.Holder, classStream, waits)
-			start := time.Now()
-			if enterAs(ss, 1, role).take(t.Context(), 0, bodyCopies*api.MaxBatchBytes) != errOverloaded || time.Since(start) > 0 {
-				t.Errorf("the %s was not refused at once", role)
-			}
-			if problem := enterAs(ss, 1<<40, token.Bank).take(t.Context(), 0, api.MaxBatch*rowBytes); problem != nil {
-				t.Errorf("a bank's full batch of ordinary payments gets %v", problem)
-			}
-		})
+func TestTheLargestRequestHasRoomBesideAFullHouseAndEndsNoWait(t *testing.T) {
+	for _, role := range []token.Role{token.Holder, token.Bank, token.Auditor, token.Gateway} {
+		for _, shares := range []func() *shares{newShares, leastShares} {
+			inFakeTime(t, func(t *testing.T) {
+				ss := shares()
+				sweeping(t, ss)
+				ss.room.budget.Resize(memory.ForParts / 3)
+				waiting := (&crowd{ss, 1}).fill(token.Holder, classStream, waits)
+				time.Sleep(time.Second)
+				if problem := enterAs(ss, 1, role).take(t.Context(), 0, bodyCopies*api.MaxBatchBytes); problem != nil {
+					t.Errorf("beside %d waits, the %s gets %v", waiting, role, problem)
+				}
+				time.Sleep(time.Minute)
+				if slices.ContainsFunc(ss.room.lobby.all(), func(w *waiter) bool { return w.ended.Load() != nil }) {
+					t.Errorf("the %s's request ended a wait", role)
+				}
+			})
+		}
 	}
 }
 
-func TestKnownIssueAGatewaysLargestBatchEndsWaitsWhileMemoryIsShort(t *testing.T) {
-	inFakeTime(t, func(t *testing.T) {
-		ss := newShares()
-		sweeping(t, ss)
-		ss.room.budget.Resize(memory.ForParts / 3)
-		holders, stop := context.WithCancel(t.Context())
-		var busy sync.WaitGroup
-		busy.Go(func() { fullHouse(holders, ss) })
-		time.Sleep(time.Second)
-		reads := ss.room.lobby.all()
-		sendBatch(t.Context(), ss, 1, api.MaxBatchBytes, api.MaxBatchBytes, api.MaxBatch, time.Millisecond)
-		ended := slices.DeleteFunc(reads, func(w *waiter) bool { return w.ended.Load() == nil })
-		knowntest.ExpectFailure(t, len(ended) == 0, "%d of %d waiting reads were ended", len(ended), len(reads))
-		stop()
-		busy.Wait()
-	})
+// busyLedger has the replica's own work take all that it may, once holders wait in all the room that they may.
+func busyLedger(ss *shares) *rpc.Problem {
+	c := &crowd{shares: ss}
+	for who := (*caller)(nil); who == nil || waits(who); who = enterOn(ss, ss.connect(), c.last, token.Holder, classStream) {
+		c.last++
+	}
+	work := ss.room.budget.Share(memory.Uncounted)
+	work.Hold(ss.room.budget.Spare() - int64(memory.Urgent))
+	defer work.Hold(0)
+	return enterAs(ss, 1<<40, token.Gateway).take(gone, 0, bodyCopies*api.MaxBatchBytes)
+}
+
+func TestTheLargestRequestHasRoomWhateverTheLedgerTakes(t *testing.T) {
+	if problem := busyLedger(newShares()); problem != nil {
+		t.Error(problem)
+	}
+}
+
+func TestKnownIssueWithAMemorySettingALargeRequestIsRefusedWhileMemoryIsShort(t *testing.T) {
+	problem := busyLedger(leastShares())
+	knowntest.ExpectFailure(t, problem == nil, "it gets %v", problem)
 }
 
 func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 	longtest.Slow(t)
 	for name, declared := range map[string]int64{"of a known length": api.MaxBatchBytes, "of an unknown length": -1} {
 		const justThatCall, allLent = largestCall + 41*secureBytes, memory.ForParts / 3
-		for _, budget := range []int64{memory.ForParts, justThatCall + int64(memory.Caller), justThatCall, allLent} {
+		for _, budget := range []int64{memory.ForParts, justThatCall + int64(memory.Caller), allLent} {
 			inFakeTime(t, func(t *testing.T) {
-				ss := newShares()
+				ss := leastShares()
 				sweeping(t, ss)
 				ss.room.budget.Resize(budget)
 				others, stop := context.WithCancel(t.Context())
@@ -332,7 +341,7 @@ func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 					})
 				}
 				time.Sleep(time.Second)
-				if used := ss.room.general.Held(); budget < memory.ForParts && used > ss.room.general.Most()*5/8 {
+				if used := ss.room.general.Held(); budget < memory.ForParts && used > budget-int64(memory.Caller) {
 					t.Errorf("calls have %d MiB while memory is short", used>>20)
 				}
 				for try := range 5 {

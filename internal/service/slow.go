@@ -34,7 +34,7 @@ func (c *caller) noteSlots() {
 // giveWay ends the largest slow call, if they keep too much while a call or the budget lacks room.
 func (ss *shares) giveWay() {
 	for _, lane := range []*gate.Lane{ss.room.general, ss.room.pages} {
-		if wanted, size := lane.Wanted(), lane.Limit(); wanted > 0 || lane.Over() && ss.room.budget.Spare() < 0 {
+		if wanted, size := lane.Wanted(), lane.Limit(); wanted > 0 || lane.Over() && ss.room.budget.SpareForCallers() < 0 {
 			ss.endSlowCall(max(size-max(wanted, size/2), 0))
 		}
 	}

@@ -70,9 +70,9 @@ func (s *service) sweep(ctx context.Context) {
 		if reads, _ := lobby.use(); reads > 0 && controlled.Swap(false) {
 			s.node.Watches().Add(&controls, watch.Controls)
 			for _, w := range lobby.all() {
-				if why := s.endOf(w.claims.ID, w.claims.Expires, wall); why != nil {
+				if why := s.endOf(w.ID, w.Expires, wall); why != nil {
 					w.end(why)
-				} else if s.tokens.Ended(w.claims) {
+				} else if s.tokens.Ended(w.Claims) {
 					w.end(errNotOnRecord)
 				}
 			}
@@ -83,7 +83,7 @@ func (s *service) sweep(ctx context.Context) {
 // giveBack frees the memory that others need, and lists the owners of the surplus connections that it closed.
 // over is how long the budget has lately been overdrawn. It runs down slowly, so a call that grows in steps waits for the caches only once.
 func (ss *shares) giveBack(over *time.Duration) (closed []uint64) {
-	if ss.giveWay(); ss.room.budget.Spare() >= 0 {
+	if ss.giveWay(); ss.room.budget.SpareForCallers() >= 0 {
 		*over = max(*over-sweepEvery, 0)
 	} else if *over = min(*over+sweepEvery, 2*shedAfter); *over > shedAfter {
 		ss.room.lobby.shed()

@@ -48,6 +48,13 @@ func (c *caller) mustYield(cost float64) bool {
 	return c.yielding
 }
 
+// yield holds a call back for its own turn, if its token must yield.
+func (c *caller) yield(ctx context.Context) {
+	if !c.privileged() && c.mustYield(turnCallCost) {
+		c.queue(ctx, turnCallCost)
+	}
+}
+
 // queue holds work until its token's earlier work has had its time.
 // That is a few seconds at most, since the token's memory bounds the work that can be waiting.
 func (c *caller) queue(ctx context.Context, cost float64) {

@@ -1,64 +1,162 @@
 package service
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"sync"
 	"time"
-
-	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// A read that must wait for news keeps no goroutine. Its handler returns, and is run again from the top once there may be news.
-// It then gets its request as it left it, so a handler notes its progress there, or else in progressOf.
-
-// answerMargin is kept from a caller's deadline, so that the answer arrives before it.
-const answerMargin = 50 * time.Millisecond
-
-var (
-	// errParked unwinds the handler of a call that waits. No caller sees it.
-	errParked   = errors.New("the call is waiting for news")
-	errStopping = rpc.Problemf(api.ReasonNoMajority, "this replica is stopping; go on at another")
+const (
+	// answerMargin is kept from a caller's deadline, so that the answer arrives before it.
+	answerMargin = 50 * time.Millisecond
+	// A read sleeps for at least minSleep, so that a busy account's news comes in pages.
+	minSleep = 5 * time.Millisecond
+	// One that any command wakes sleeps longer, the more there are. That keeps them all to 2,500 looks a second, and a holder's to a quarter of its allowance.
+	vagueSleep, holdersVagueSleep = 400 * time.Microsecond, time.Duration(4 * callCost * float64(time.Second))
+	// A look that takes over longLook is waiting for something, and leaves its turn to other tokens.
+	longLook = 100 * time.Millisecond
 )
 
-// await calls look. Unless that is done or has failed, or wait has passed, or the caller may have left, it parks the call until the topic changes,
-// and gives errParked. look may narrow the topic.
-func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
-	if wait <= 0 {
-		_, err := look()
-		return err
+var errStopping = rpc.Problemf(api.ReasonNoMajority, "this replica is stopping; go on at another")
+
+// waiter is a read that may wait for news.
+type waiter struct {
+	*caller
+	lobby  *lobby
+	limits *limits
+	news   chan struct{}
+	// alarm, if set, ends the next sleep even without news. awake says that it has a place in its line.
+	alarm time.Time
+	awake bool
+
+	// The rest is written under the lobby's lock.
+	party  *party
+	line   *line
+	places int
+	bytes  int64
+}
+
+func (c *caller) asWaiter() *waiter {
+	if c.waiter == nil {
+		c.waiter = &waiter{caller: c, lobby: c.shares.room.lobby, limits: c.share.limits, news: make(chan struct{}, 1)}
 	}
-	who := callerOf(ctx)
-	w := who.asWaiter()
-	if w.until.IsZero() {
-		w.until = time.Now().Add(min(wait, api.MaxWait))
+	return c.waiter
+}
+
+// mayWait finds the call a place in the lobby, which it keeps until it ends.
+func (c *caller) mayWait() *rpc.Problem {
+	const usualBody = 256 // a stream asks before its body is read
+	w := c.asWaiter()
+	return w.lobby.takePlaces(w, c.headerBytes+int64(max(c.bodyBytes, usualBody)))
+}
+
+// awaitNews calls look, and again whenever the topic has changed, until that is done or fails, or wait has passed, or the caller may have left.
+// look may narrow the topic. clock is the time that tokens expire by.
+func (c *caller) awaitNews(ctx context.Context, index *watch.Index, clock func() time.Time, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
+	w, until := c.asWaiter(), time.Now().Add(min(wait, api.MaxWait))
+	// A stream has no last answer to make time for. It would send empty pages, without a pause, until its deadline.
+	if deadline, ok := ctx.Deadline(); ok && c.class != classStream {
+		until = earlier(until, deadline.Add(-answerMargin))
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		// A stream has no last answer to make time for. It would send empty pages, without a pause, until its deadline.
-		if w.deadline = deadline; who.class != classStream {
-			w.until = earlier(w.until, deadline.Add(-answerMargin))
-		} else if !time.Now().Before(deadline) {
-			return context.DeadlineExceeded
+	changes := watch.Watch{Wake: w.wake}
+	defer index.Remove(&changes)
+	for slept := false; ; {
+		watched := *topic
+		select {
+		case <-w.news:
+		default:
 		}
-	}
-	for watched := ^*topic; watched != *topic; {
-		watched = *topic
-		w.listen(s.node.Watches(), watched) // first, so that no change is missed
-		if done, err := look(); done || err != nil || !time.Now().Before(w.until) || who.call.HalfClosed() {
-			w.until = time.Time{}
+		index.Add(&changes, watched) // first, so that no change is missed
+		done, err := w.look(ctx, slept, look)
+		if done || err != nil || !time.Now().Before(until) || isClosed(c.halfClosed) {
 			return err
 		}
+		if slept = watched == *topic; !slept {
+			continue
+		}
+		if problem := c.mayWait(); problem != nil {
+			return problem
+		}
+		// Every look checks the token.
+		expires := time.Now().Add(min(c.Expires.Sub(clock()), api.MaxWait))
+		if w.sleep(ctx, until, earlier(expires, w.alarm), watched == watch.Anything); ctx.Err() != nil {
+			return cmp.Or(c.whyEnded(), ctx.Err())
+		}
 	}
-	if problem := who.mayWait(); problem != nil {
-		return problem
+}
+
+func (w *waiter) wake() {
+	select {
+	case w.news <- struct{}{}:
+	default:
 	}
-	w.request, w.progress, w.expires = who.message, who.progress, time.Now().Add(min(who.Expires.Sub(s.node.TokenTime()), api.MaxWait))
-	who.call.Park(w, w.watch.Wake)
-	return errParked
+}
+
+// sleep keeps nothing of the token's share but its place in the lobby. Neither news nor the alarm ends it before its least time.
+func (w *waiter) sleep(ctx context.Context, until, alarm time.Time, vague bool) {
+	w.leaveLine()
+	w.suspend()
+	defer w.resume()
+	least := minSleep
+	if w.alarm = (time.Time{}); vague {
+		// Every token gets an equal part of the looks, so one with thousands of such reads slows only its own.
+		reads, parties := w.lobby.countVague(w.party, 1)
+		defer w.lobby.countVague(w.party, -1)
+		if least += time.Duration(reads*parties) * vagueSleep; w.limits.public {
+			least = max(least, time.Duration(reads)*holdersVagueSleep)
+		}
+	}
+	notBefore, timer := earlier(time.Now().Add(least), until), time.NewTimer(time.Until(earlier(until, alarm)))
+	defer timer.Stop()
+	sleep := func(news <-chan struct{}) {
+		select {
+		case <-news:
+		case <-timer.C:
+		case <-ctx.Done():
+		case <-w.halfClosed:
+		}
+	}
+	if sleep(w.news); time.Now().Before(notBefore) {
+		timer.Reset(time.Until(notBefore))
+		sleep(nil)
+	}
+	w.awake = acquire(ctx, w.line.awake)
+}
+
+// look runs f, in its turn if the read has just been woken.
+func (w *waiter) look(ctx context.Context, woken bool, f func() (bool, error)) (bool, error) {
+	if !woken {
+		return f()
+	}
+	if !acquire(ctx, w.party.looking) {
+		return false, ctx.Err()
+	}
+	defer func() { <-w.party.looking }()
+	if w.yield(ctx); !acquire(ctx, w.lobby.looking) {
+		return false, ctx.Err()
+	}
+	leaveTurn := sync.OnceFunc(func() { <-w.lobby.looking })
+	defer leaveTurn()
+	defer time.AfterFunc(longLook, leaveTurn).Stop()
+	return f()
+}
+
+func (w *waiter) leaveLine() {
+	if w.awake {
+		<-w.line.awake
+	}
+	w.awake = false
+}
+
+func (w *waiter) leave() {
+	if w.leaveLine(); w.party != nil {
+		w.lobby.leave(w)
+	}
 }
 
 func earlier(a, b time.Time) time.Time {
@@ -68,62 +166,11 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
-// progressOf gives a value that lasts through all runs of a call's handler.
-func progressOf[T any](ctx context.Context) *T {
-	who := callerOf(ctx)
-	if who.progress == nil {
-		who.progress = new(T)
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
 	}
-	return who.progress.(*T)
-}
-
-func (c *caller) asWaiter() *waiter {
-	if c.waiter == nil {
-		c.waiter = c.shares.room.lobby.newWaiter(c)
-	}
-	return c.waiter
-}
-
-// mayWait finds the call a place in the lobby, which it keeps until it ends.
-func (c *caller) mayWait() *rpc.Problem {
-	const usualBody = 256 // a stream asks before its body is read
-	return c.asWaiter().takePlaces(c.headerBytes + int64(max(c.bodyBytes, usualBody)))
-}
-
-// resumable keeps the request of a read, and gives it to the handler again after a wait.
-func resumable(next connect.ServerFunc) connect.ServerFunc {
-	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		who := callerOf(ctx)
-		if !who.class.reads() || spec.StreamType&connect.StreamTypeClient != 0 {
-			return next(ctx, spec, stream)
-		}
-		if who.resumed { // or else gRPC-Web would put an error among headers that have left already
-			_ = stream.SendHeaders() // the next write fails too
-		}
-		if why := who.ended.Load(); why != nil {
-			return why
-		}
-		if who.resumed && !who.waiter.deadline.IsZero() { // Connect has counted the timeout from now
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadline(ctx, who.waiter.deadline)
-			defer cancel()
-		}
-		if err := next(ctx, spec, keptStream{stream, who}); !errors.Is(err, errParked) {
-			return err
-		}
-		return nil
-	}
-}
-
-type keptStream struct {
-	connect.ServerStream
-	who *caller
-}
-
-func (k keptStream) Receive(message any) error {
-	if k.who.message = message.(proto.Message); !k.who.resumed {
-		return k.ServerStream.Receive(message)
-	}
-	proto.Merge(k.who.message, k.who.waiter.request)
-	return nil
 }

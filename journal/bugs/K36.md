@@ -1,5 +1,7 @@
 # A large batch ended other callers' waiting reads
 
+**Ended** when [the server moved to net/http](../net-http.md#memory). No request takes memory from waiting reads any more, and `admission.TestTheLargestRequestHasRoomBesideAFullHouseAndEndsNoWait` replaces the marked test below.
+
 This was a known issue, which a model found when [the budget was made](../one-budget.md#who-may-call-loans-back). While memory is short, a gateway's request of over 2 MiB takes memory back from waiting reads. A holder's or a bank's is refused, which is [K43](K43.md).
 
 **Cause.** The largest request needs 64 MiB, and waiting reads may borrow all but 12. At the promised size that should be rare: a real replica with 600,000 accounts and 9,900 holders on TLS had 92 MiB spare.

@@ -1,6 +1,9 @@
 # A flood with no token keeps new payers out
 
-**It is not fixed. Two attempts failed.** The manual promises that single payments always have room.
+**Partly ended** when [the server moved to net/http](../net-http.md). Slow headers hold no new connection back, and every busy connection takes turns, so the first and the last test of the table below are ordinary ones now.
+What is left is a flood that outnumbers the connections, or that keeps making handshakes (`front.TestKnownIssueACrowdThatKeepsShakingHandsSlowsOthers`). The rest of this page is from before that.
+
+**Two attempts had failed.** The manual promises that single payments always have room.
 
 A model that tested [K29](K29.md) and its neighbours saw 3,500 TLS connections with no token cut 4 of 5 payments, once, on a very busy machine.
 Another model repeated it on a real replica with a limit of 4,096 open files, which has room for 2,048 connections. Each of 3,500 callers asked for `/readyz` every 300 ms.

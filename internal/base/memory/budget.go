@@ -17,12 +17,13 @@ import (
 
 // Budget is the memory of one replica. A nil one gives every share its most, so a simulation depends on no other part's use.
 type Budget struct {
-	surplus    int64
-	size, used atomic.Int64
-	byPart     map[*Part]*atomic.Int64
+	surplus, forCallers int64
+	// ofCallers is the callers' part of used.
+	size, used, ofCallers atomic.Int64
+	byPart                map[*Part]*atomic.Int64
 }
 
-// New makes the budget of a replica whose memory setting is so many bytes above the default.
+// New makes the budget of a replica whose memory setting is so many bytes above the least.
 func New(surplus int64) *Budget {
 	b := &Budget{surplus: surplus, byPart: map[*Part]*atomic.Int64{}}
 	for _, p := range Parts {
@@ -32,7 +33,17 @@ func New(surplus int64) *Budget {
 	return b
 }
 
-// Resize changes what all parts may hold together.
+// Default makes the budget of a replica that has no memory setting, and so has ForCallers beyond the least.
+func Default() *Budget {
+	b := New(0)
+	b.forCallers = ForCallers
+	return b
+}
+
+// CallersExcess is what callers hold beyond their parts' least amounts.
+func (b *Budget) CallersExcess() int64 { return max(b.ofCallers.Load()-callersLeast, 0) }
+
+// Resize changes what all parts may hold together, apart from ForCallers.
 func (b *Budget) Resize(bytes int64) { b.size.Store(bytes) }
 
 // Used is what all parts hold.
@@ -41,12 +52,20 @@ func (b *Budget) Used() int64 { return b.used.Load() }
 // HeldBy is what all shares of a part hold.
 func (b *Budget) HeldBy(p *Part) int64 { return b.byPart[p].Load() }
 
-// Spare is what no part holds. It is negative while loans have yet to come back.
+// Spare is what no part holds, and any may borrow. It is negative while loans have yet to come back.
 func (b *Budget) Spare() int64 {
 	if b == nil {
 		return math.MaxInt64
 	}
-	return b.size.Load() - b.used.Load()
+	return b.size.Load() - b.used.Load() + min(b.CallersExcess(), b.forCallers)
+}
+
+// SpareForCallers is Spare with what is left of ForCallers.
+func (b *Budget) SpareForCallers() int64 {
+	if b == nil {
+		return math.MaxInt64
+	}
+	return b.size.Load() + b.forCallers - b.used.Load()
 }
 
 // Share is what one queue, cache or table holds. Its methods are safe for concurrent use.
@@ -62,15 +81,28 @@ type Share struct {
 // Share opens an empty share. It needs no closing: what it holds goes back once it is collected with its owner.
 func (b *Budget) Share(p *Part) *Share {
 	s := &Share{budget: b, part: p, most: max(p.Most, p.Least), held: new(atomic.Int64)}
+	above, forCallers := int64(0), int64(ForCallers)
 	if b != nil {
-		s.most, s.ofPart = s.most+b.surplus/MiB*p.PerGiB/1024, b.byPart[p]
-		runtime.AddCleanup(s, func(last *Share) { last.Hold(0) }, &Share{budget: b, held: s.held, ofPart: s.ofPart})
+		above, forCallers, s.ofPart = b.surplus, b.forCallers, b.byPart[p]
+		runtime.AddCleanup(s, func(last *Share) { last.Hold(0) }, &Share{budget: b, part: p, held: s.held, ofPart: s.ofPart})
 	}
+	if p == Connections || p == Waiting { // ForCallers is for more holders
+		above += forCallers
+	}
+	s.most += above / MiB * p.PerGiB / 1024
 	return s
 }
 
 // Most is the share's limit while the budget has plenty to spare.
 func (s *Share) Most() int64 { return s.most }
+
+// Spare is what the budget has to spare for the share's part.
+func (s *Share) Spare() int64 {
+	if s.part.ofCallers {
+		return s.budget.SpareForCallers()
+	}
+	return s.budget.Spare()
+}
 
 // Held is what the share holds.
 func (s *Share) Held() int64 { return s.held.Load() }
@@ -83,7 +115,7 @@ func (s *Share) Limit() int64 {
 }
 
 func (s *Share) limit() int64 {
-	loan := min(s.budget.Spare()-int64(s.part.Rank), s.most)
+	loan := min(s.Spare()-int64(s.part.Rank), s.most)
 	return min(max(s.Held()+loan, s.part.Least), s.most)
 }
 
@@ -98,30 +130,12 @@ func (s *Share) Take(bytes int64) bool {
 		return false
 	}
 	// Another share may have seen the same room.
-	if s.add(bytes) > s.part.Least && s.budget.Spare() < int64(s.part.Rank) {
+	if s.add(bytes) > s.part.Least && s.Spare() < int64(s.part.Rank) {
 		s.add(-bytes)
 		return false
 	}
 	return true
 }
-
-// Recall adds so many bytes beyond the share's limit, if caches and callers have borrowed that much, and reports whether it did.
-// They then give their loans back. The owner may allocate only once the share is Backed.
-func (s *Share) Recall(bytes int64) bool {
-	lacks := bytes - s.budget.Spare()
-	for _, p := range Parts {
-		if lacks > 0 && p != s.part && (p.Rank > Urgent || p == Connections) {
-			lacks -= max(s.budget.HeldBy(p)-p.Least, 0)
-		}
-	}
-	if lacks <= 0 {
-		s.Add(bytes)
-	}
-	return lacks <= 0
-}
-
-// Backed reports whether the budget has room for all that the share holds.
-func (s *Share) Backed() bool { return s.budget.Spare() >= 0 && s.Held() <= s.most }
 
 // Fit makes the share hold as much of what is wanted as its limit allows, and gives that amount.
 func (s *Share) Fit(wanted int64) int64 {
@@ -147,7 +161,9 @@ func (s *Share) Hold(bytes int64) {
 func (s *Share) add(bytes int64) int64 {
 	if s.budget != nil && bytes != 0 {
 		s.budget.used.Add(bytes)
-		s.ofPart.Add(bytes)
+		if s.ofPart.Add(bytes); s.part.ofCallers {
+			s.budget.ofCallers.Add(bytes)
+		}
 	}
 	return s.held.Add(bytes)
 }

@@ -3,7 +3,7 @@ package memory
 // MiB is the unit of the table below.
 const MiB = 1 << 20
 
-// The default memory of 512 MiB is divided so. journal/one-budget.md has the measurements behind every size in this file.
+// The least memory, which is 512 MiB, is divided so. journal/one-budget.md has the measurements behind every size in this file.
 const (
 	// ForParts is the budget.
 	ForParts = 392 * MiB
@@ -16,6 +16,10 @@ const (
 	// ForProgram is the program's file.
 	ForProgram = 32 * MiB
 )
+
+// ForCallers is what a replica with no memory setting has beyond those. Only callers may use it, so a replica that has few stays within the least.
+// It is what 10,000 waiting holders need over HTTP/2 with TLS (journal/net-http.md).
+const ForCallers = 1024 * MiB
 
 // Rank says who is lent memory first. Its value is how much of the budget a borrower must leave for the ranks above it.
 type Rank int64
@@ -51,9 +55,11 @@ type Part struct {
 	Each Each
 	// Least is never refused. A part with no Most borrows nothing, and keeps within its Least by a fixed bound in its own code.
 	Least, Most int64
-	// PerGiB is added to Most for each GiB of the memory setting above the default. It is zero where more would gain nothing.
+	// PerGiB is added to Most for each GiB of the memory setting above the least. It is zero where more would gain nothing.
 	PerGiB int64
 	Rank   Rank
+	// ofCallers says that the part may use ForCallers.
+	ofCallers bool
 }
 
 // Parts lists every part.
@@ -63,6 +69,9 @@ func declare(p Part) *Part {
 	Parts = append(Parts, &p)
 	return &p
 }
+
+// callersLeast is what callers hold within ForParts, before they use ForCallers.
+var callersLeast int64
 
 // The ledger's parts.
 var (
@@ -142,11 +151,11 @@ var (
 // The callers' parts. Most of any added memory goes to holders that wait, with their connections.
 var (
 	// Connections always has room for a few hundred idle ones, and for those of the calls that are never refused.
-	Connections = declare(Part{Name: "connections", Least: 20 * MiB, Most: 176 * MiB, PerGiB: 360 * MiB, Rank: Urgent})
-	Waiting     = declare(Part{Name: "waiting", Least: 1 * MiB, Most: 65 * MiB, PerGiB: 165 * MiB, Rank: Reader})
-	// Laggards are connections that wait for their callers before any call pays for that. Buffers only makes connections quicker.
-	Laggards = declare(Part{Name: "laggards", Least: 8 * MiB, Most: 48 * MiB, Rank: Caller})
-	Buffers  = declare(Part{Name: "buffers", Most: 16 * MiB, Rank: Caller})
+	Connections = declare(Part{Name: "connections", Least: 24 * MiB, Most: 224 * MiB, PerGiB: 800 * MiB, Rank: Urgent})
+	Waiting     = declare(Part{Name: "waiting", Least: 1 * MiB, Most: 76 * MiB, PerGiB: 250 * MiB, Rank: Reader})
+	// Arrivals is requests that have yet to be admitted, while the connections have no room for them. Buffers only makes connections quicker.
+	Arrivals = declare(Part{Name: "arrivals", Least: 4 * MiB})
+	Buffers  = declare(Part{Name: "buffers", Most: 32 * MiB, Rank: Caller})
 	// General takes any call, and always a full batch of ordinary payments.
 	General = declare(Part{Name: "general", Least: 8 * MiB, Most: 128 * MiB, PerGiB: 16 * MiB, Rank: Caller})
 	// Scans is pages as the ledger gives them, and Pages the same on their way to a caller. A full page of ordinary entries always fits.
@@ -160,6 +169,12 @@ var (
 	Tokenless = declare(Part{Name: "tokenless", Least: 3 * MiB, Most: 9 * MiB, Rank: Urgent})
 	Scrapes   = declare(Part{Name: "scrapes", Least: 1 * MiB, Most: 10 * MiB, Rank: Caller})
 )
+
+func init() {
+	for _, p := range []*Part{Connections, Waiting, Arrivals, Buffers, General, Scans, Pages, Payments, Reads, Commands, Tokenless, Scrapes} {
+		p.ofCallers, callersLeast = true, callersLeast+p.Least
+	}
+}
 
 // Uncounted is by how much the heap, as measured, exceeds what the other parts hold. So a part that nobody declared costs loans, and not the promise.
 var Uncounted = declare(Part{Name: "uncounted"})

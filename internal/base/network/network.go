@@ -57,7 +57,7 @@ type Outpost struct {
 	// Vault is where the outpost keeps a copy of all that it commits (R20): a folder, or s3://bucket/prefix.
 	// A relative folder is beside the replica's own.
 	Vault string
-	// Memory is each replica's bound in bytes, read as it starts. 0 stands for LeastMemory, plus what the accounts need beyond that.
+	// Memory is each replica's bound in bytes, read as it starts. 0 stands for LeastMemory, plus memory.ForCallers, plus what the accounts need beyond that.
 	Memory int64
 	// Incarnation is random for an outpost that has joined (R22), and 0 for a founder.
 	Incarnation entry.Incarnation

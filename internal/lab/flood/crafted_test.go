@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -17,8 +16,8 @@ import (
 
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/lab/flood/literal"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/service/literal"
 )
 
 // craftedFrames is what a caller will send on an HTTP/2 connection. A Buffer takes every write.
@@ -72,7 +71,7 @@ var crafts = []struct {
 		}
 		return chunkedFeed(secret, "", trailers.String())
 	}},
-	{"a dropped header", func(secret string) string { return chunkedFeed(secret, "Expect: "+filler+"\r\n", "") }},
+	{"a dropped header", func(secret string) string { return chunkedFeed(secret, "Trailer: "+filler+"\r\n", "") }},
 	{"a dropped field", func(secret string) string { return newCraftedFrames(secret).feed(1, "expect", filler).String() }},
 	{"a full table and a split field", func(secret string) string {
 		f, block := newCraftedFrames(secret).feed(1), new(bytes.Buffer)
@@ -92,15 +91,12 @@ var crafts = []struct {
 
 func TestACraftedConnectionTakesNoMoreThanItCountsAs(t *testing.T) {
 	const holders = 300
-	r := start(t, false, 0) // with TLS, a long record counts as more than any of these
-	counted := func() float64 {
-		return r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_memory_held_bytes.*"(?:connections|waiting|laggards)".* (\S+)$`))
-	}
+	r := start(t, false, usual) // with TLS, a long record counts as more than any of these
 	for _, craft := range crafts {
 		var leave context.CancelFunc
 		r.flooding, leave = context.WithCancel(t.Context())
 		labtest.Await(t, "earlier feeds to end", func() bool { return r.waiting() == 0 })
-		liveBefore, countedBefore := r.live(), counted()
+		liveBefore, countedBefore := r.live(), r.counted()
 		for i := range holders {
 			text := craft.text(r.mint(token.Holder))
 			r.connect("h2", func(conn net.Conn) { _, _ = io.WriteString(conn, text) }) // the count of feeds shows a failure
@@ -108,7 +104,7 @@ func TestACraftedConnectionTakesNoMoreThanItCountsAs(t *testing.T) {
 				labtest.Await(t, "the feeds to wait after "+craft.what, func() bool { return r.waiting() > i })
 			}
 		}
-		takes, counts := (r.live()-liveBefore)/(holders<<10), (counted()-countedBefore)/(holders<<10)
+		takes, counts := (r.live()-liveBefore)/(holders<<10), (r.counted()-countedBefore)/(holders<<10)
 		if t.Logf("after %s, a connection takes %.0f KiB and counts as %.0f", craft.what, takes, counts); takes > counts {
 			t.Error("that is too much")
 		}

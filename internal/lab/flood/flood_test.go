@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
@@ -83,19 +84,16 @@ func (r *target) waiting() int {
 	return int(r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_held_calls.* (\S+)$`)))
 }
 
-// defaultFeeds may wait at a replica with the default memory.
-const defaultFeeds = 10_000
-
 func TestEveryLaneFullAtOnceStaysWithinMemory(t *testing.T) {
-	withAndWithoutTLS(t, func(t *testing.T, r *target) {
+	everyWay(t, func(t *testing.T, r *target) {
 		rig.Must(r.client(token.Gateway).PayBatch(t.Context(), longMemos("earth-1:1", "earth-1:2")))(t)
-		r.bringHolders(defaultFeeds-100, 1, token.Auditor, `{"account":"earth-1:7"}`)
+		r.bringHolders(r.feeds-100, 1, token.Auditor, `{"account":"earth-1:7"}`)
 		for range 2 {
 			feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(`{"account":"earth-1:7"}`))
 			feeds.open = true
 			r.keepUp(feeds, 2500)
 		}
-		labtest.Await(t, "feeds to fill their lane", func() bool { return r.waiting() >= defaultFeeds })
+		labtest.Await(t, "feeds to fill their lane", func() bool { return r.waiting() >= r.feeds })
 
 		for _, h := range tokenlessHabits {
 			for range 6 {
@@ -129,9 +127,9 @@ func TestEveryLaneFullAtOnceStaysWithinMemory(t *testing.T) {
 			_, err := gateway.PayBatch(t.Context(), sheet)
 			return err == nil
 		})
-		r.wantPeakWithin(promisedMiB)
+		r.wantPeakWithinMemory()
 		live, spare := r.live(), r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_memory_spare_bytes.* (\S+)$`))
-		if t.Logf("%.0f MiB are live, %.0f of the budget are spare, and %d reads wait", live/memory.MiB, spare/memory.MiB, r.waiting()); live > memory.ForParts {
+		if t.Logf("%.0f MiB are live, %.0f of the budget are spare, and %d reads wait", live/memory.MiB, spare/memory.MiB, r.waiting()); int64(live) > memory.ForParts+r.mib<<20-network.LeastMemory {
 			t.Error("the heap has outgrown the budget")
 		}
 	})
@@ -148,15 +146,17 @@ func (r *target) live() (bytes float64) {
 	return bytes
 }
 
+// counted is what the replica's budget counts for connections and for the reads that wait.
+func (r *target) counted() float64 {
+	return r.numbers("/metrics", regexp.MustCompile(`(?m)^meridian_memory_held_bytes.*"(?:connections|waiting|arrivals|buffers)".* (\S+)$`))
+}
+
 // The sizes in service/lobby.go and service/front are measured ones, and a new release of Go or Connect can change them.
 func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 	const holders = 1000
-	withAndWithoutTLS(t, func(t *testing.T, r *target) {
-		for version, kib := range map[int]float64{1: 7 + 6, 2: 7 + 6} {
-			if r.tls != nil {
-				kib += 7
-			}
-			before := r.live()
+	withAndWithoutTLS(t, usual, func(t *testing.T, r *target) {
+		for version := 1; version <= 2; version++ {
+			before, countedBefore := r.live(), r.counted()
 			var leave context.CancelFunc
 			r.flooding, leave = context.WithCancel(t.Context())
 			for i := range holders {
@@ -171,10 +171,10 @@ func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 					labtest.Await(t, "the holders to wait", func() bool { return r.waiting() > i })
 				}
 			}
-			if each := (r.live() - before) / holders / 1024; each > kib {
+			if each, kib := (r.live()-before)/holders/1024, (r.counted()-countedBefore)/holders/1024; each > kib {
 				t.Errorf("over HTTP/%d each takes %.0f KiB, and counts as %.0f", version, each, kib)
 			} else {
-				t.Logf("over HTTP/%d each takes %.0f KiB", version, each)
+				t.Logf("over HTTP/%d each takes %.0f KiB, and counts as %.0f", version, each, kib)
 			}
 			leave()
 			labtest.Await(t, "the holders to leave", func() bool { return r.waiting() == 0 })
@@ -182,9 +182,23 @@ func TestAWaitingHolderTakesNoMoreThanItsSlots(t *testing.T) {
 	})
 }
 
+func TestAFeedOnAGatewaysConnectionTakesNoMoreThanItsPlace(t *testing.T) {
+	const feeds = 4000
+	r := start(t, false, usual)
+	before, countedBefore := r.live(), r.counted()
+	h := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))
+	h.open = true
+	r.keepUp(h, feeds)
+	labtest.Await(t, "the feeds to wait", func() bool { return r.waiting() == feeds })
+	each, kib := (r.live()-before)/feeds/1024, (r.counted()-countedBefore)/feeds/1024
+	if t.Logf("each takes %.0f KiB, and counts as %.0f", each, kib); each > kib {
+		t.Error("that is too much")
+	}
+}
+
 func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
-	const gateways, each = 25, 4000
-	r := start(t, false, 4<<30)
+	const gateways, each = 7, 4000
+	r := start(t, false, setting{memory: 4 << 30, mib: 2 << 10})
 	for i := range gateways {
 		feeds := r.bearing(token.Gateway, apiconnect.LedgerFollowAccountProcedure, streamType, enveloped(quietFeed))
 		feeds.open = true
@@ -192,5 +206,5 @@ func TestMoreMemoryHoldsMoreFeeds(t *testing.T) {
 		labtest.Await(t, "a gateway's feeds to wait", func() bool { return r.waiting() == (i+1)*each })
 	}
 	r.wantServed()
-	r.wantPeakWithin(2 << 10)
+	r.wantPeakWithinMemory()
 }

@@ -58,20 +58,22 @@ func (r *target) bringHolders(count, version int, role token.Role, query string)
 }
 
 // These are the figures of docs/api.md. The payment among the other calls is news to every holder.
-func TestAFullHouseOfHoldersIsKeptAndLeavesRoom(t *testing.T) {
+func TestAFullHouseOfHoldersIsKeptAndLeavesRoom(t *testing.T) { withEachSetting(t, wantAFullHouse) }
+
+func wantAFullHouse(t *testing.T, s setting) {
 	for _, c := range []struct {
 		version int
 		secure  bool
 	}{{1, false}, {1, true}, {2, false}, {2, true}} {
 		t.Run(fmt.Sprint("HTTP", c.version, " with TLS ", c.secure), func(t *testing.T) {
-			r := start(t, c.secure, 0)
-			h := r.bringHolders(defaultFeeds+1000, c.version, token.Holder, quietFeed)
+			r := start(t, c.secure, s)
+			h := r.bringHolders(usual.feeds+1000, c.version, token.Holder, quietFeed)
 			r.wantServed()
 			time.Sleep(2 * time.Second)
-			if t.Logf("%d wait", h.waiting.Load()); h.waiting.Load() < defaultFeeds {
-				t.Errorf("want %d", defaultFeeds)
+			if t.Logf("%d wait", h.waiting.Load()); h.waiting.Load() < int64(s.feeds) {
+				t.Errorf("want %d", s.feeds)
 			}
-			r.wantPeakWithin(promisedMiB)
+			r.wantPeakWithinMemory()
 		})
 	}
 }

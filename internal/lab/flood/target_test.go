@@ -30,6 +30,7 @@ import (
 
 // target is an outpost of one replica, in a process of its own.
 type target struct {
+	setting
 	admin   *folder.Admin
 	pid     int
 	t       *testing.T
@@ -40,16 +41,42 @@ type target struct {
 	callers  sync.WaitGroup
 }
 
-// withAndWithoutTLS runs a test against two targets, one after the other.
-func withAndWithoutTLS(t *testing.T, test func(*testing.T, *target)) {
-	t.Run("plain", func(t *testing.T) { test(t, start(t, false, 0)) })
-	t.Run("TLS", func(t *testing.T) { test(t, start(t, true, 0)) })
+// A setting is a replica's memory, with what the manual promises of it.
+type setting struct {
+	name string
+	// memory is 0 for the default.
+	memory, mib int64
+	// So many holders may wait, however they connect.
+	feeds int
 }
 
-func start(t *testing.T, secure bool, memory int64) *target {
+var (
+	usual = setting{"the default memory", 0, 1536, 10_000}
+	least = setting{"the least memory", network.LeastMemory, 512, 2000}
+)
+
+// withEachSetting runs a test with the least memory, and its twin with the default.
+func withEachSetting(t *testing.T, test func(*testing.T, setting)) {
+	for _, s := range []setting{least, usual} {
+		t.Run(s.name, func(t *testing.T) { test(t, s) })
+	}
+}
+
+// withAndWithoutTLS runs a test against two targets, one after the other.
+func withAndWithoutTLS(t *testing.T, s setting, test func(*testing.T, *target)) {
+	t.Run("plain", func(t *testing.T) { test(t, start(t, false, s)) })
+	t.Run("TLS", func(t *testing.T) { test(t, start(t, true, s)) })
+}
+
+// everyWay runs a test against four.
+func everyWay(t *testing.T, test func(*testing.T, *target)) {
+	withEachSetting(t, func(t *testing.T, s setting) { withAndWithoutTLS(t, s, test) })
+}
+
+func start(t *testing.T, secure bool, s setting) *target {
 	dir, plan := t.TempDir(), network.Scaled(1, 1)
 	plan.Speed = 1 // there is no emulator
-	plan.Outposts[0].Memory = memory
+	plan.Outposts[0].Memory = s.memory
 	address := &plan.Outposts[0].Replicas[0].API
 	if secure {
 		*address = lab.SecureLoopback
@@ -68,7 +95,7 @@ func start(t *testing.T, secure bool, memory int64) *target {
 			t.Logf("the end of its log:\n%s", log.Bytes()[max(log.Len()-2000, 0):])
 		}
 	})
-	r := &target{admin: admin, pid: node.Process.Pid, t: t, address: *address, flooding: t.Context()}
+	r := &target{setting: s, admin: admin, pid: node.Process.Pid, t: t, address: *address, flooding: t.Context()}
 	if secure {
 		r.tls = &tls.Config{RootCAs: rig.Must(admin.CA())(t)}
 	}
@@ -99,12 +126,12 @@ func (r *target) client(role token.Role) *client.Client {
 
 func (r *target) url(path string) string { return network.Origin(r.address) + path }
 
-// wantPeakWithin checks the most memory that the replica has had.
-func (r *target) wantPeakWithin(mib int64) {
+// wantPeakWithinMemory checks the most memory that the replica has had.
+func (r *target) wantPeakWithinMemory() {
 	r.t.Helper()
 	usage, alive := lab.UsageOf(r.pid)
-	if r.t.Logf("the replica's peak was %d MiB", usage.PeakRSS>>20); !alive || usage.PeakRSS>>20 > mib {
-		r.t.Errorf("the replica is alive: %v; it may have %d MiB", alive, mib)
+	if r.t.Logf("the replica's peak was %d MiB", usage.PeakRSS>>20); !alive || usage.PeakRSS>>20 > r.mib {
+		r.t.Errorf("the replica is alive: %v; it may have %d MiB", alive, r.mib)
 	}
 }
 

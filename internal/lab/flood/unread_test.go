@@ -20,8 +20,6 @@ import (
 	"meridian.example/meridian/internal/base/token"
 )
 
-const promisedMiB = 512
-
 // tokenlessHabits leave answers unread on every path that a caller with no token can reach.
 var tokenlessHabits = []habit{
 	{fields: get("/readyz")},
@@ -45,7 +43,7 @@ var tokenlessHabits = []habit{
 }
 
 func TestUnreadAnswersStayWithinMemory(t *testing.T) {
-	withAndWithoutTLS(t, func(_ *testing.T, r *target) {
+	everyWay(t, func(_ *testing.T, r *target) {
 		status := post(apiconnect.LedgerGetStatusProcedure, "application/proto", "authorization", "Bearer "+r.mint(token.Gateway))
 		for _, h := range append(tokenlessHabits, habit{fields: status}) {
 			for range 12 {
@@ -70,14 +68,14 @@ func TestUnreadAnswersStayWithinMemory(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			r.wantServed()
 		}
-		r.wantPeakWithin(promisedMiB)
+		r.wantPeakWithinMemory()
 	})
 }
 
 // A gateway that reads every answer must get every answer, however far the replica falls behind. Node's window is the smaller one.
 func TestNoHonestBurstIsLeftInDoubt(t *testing.T) {
 	const gateways, inProgress, rounds = 6, 4000, 2
-	withAndWithoutTLS(t, func(t *testing.T, r *target) {
+	everyWay(t, func(t *testing.T, r *target) {
 		var paid, refused atomic.Int64
 		var doubt atomic.Pointer[error]
 		var calls sync.WaitGroup
@@ -128,12 +126,16 @@ func TestNoHonestBurstIsLeftInDoubt(t *testing.T) {
 		if doubt.Load() != nil {
 			t.Errorf("%d calls have no answer, such as: %v", gateways*(inProgress*rounds+1)-paid.Load()-refused.Load(), *doubt.Load())
 		}
-		r.wantPeakWithin(promisedMiB)
+		r.wantPeakWithinMemory()
 	})
 }
 
 func TestStrangersThatKeepConnectingLeaveRoomForOthers(t *testing.T) {
-	r := start(t, false, 0)
+	withEachSetting(t, wantRoomBesideStrangers)
+}
+
+func wantRoomBesideStrangers(t *testing.T, s setting) {
+	r := start(t, false, s)
 	var again func(net.Conn)
 	again = func(conn net.Conn) {
 		_, _ = io.WriteString(conn, http2.ClientPreface+"\x00\x00\x00\x04\x00\x00\x00\x00\x00") // and empty settings
@@ -148,5 +150,5 @@ func TestStrangersThatKeepConnectingLeaveRoomForOthers(t *testing.T) {
 	began := time.Now()
 	r.wantServed()
 	t.Logf("11 calls on new connections took %v", time.Since(began))
-	r.wantPeakWithin(promisedMiB)
+	r.wantPeakWithinMemory()
 }

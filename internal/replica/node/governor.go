@@ -33,7 +33,7 @@ const governEvery = 100 * time.Millisecond
 
 // Governor holds a process that runs one replica to its memory setting. The zero value is ready for use.
 type Governor struct {
-	// Limit is the outpost's memory setting. All of it beyond the default is added to the budget and the ceiling.
+	// Limit is the outpost's memory setting. All of it beyond the least is added to the budget and the ceiling.
 	Limit int64
 
 	node atomic.Pointer[Node]
@@ -56,6 +56,14 @@ func (g *Governor) extra() int64 {
 }
 
 func (g *Governor) surplus() int64 { return surplusOf(g.Limit) }
+
+// forCallers is the room that only callers may use.
+func (g *Governor) forCallers() int64 {
+	if g.Limit > 0 {
+		return 0
+	}
+	return memory.ForCallers
+}
 
 // Lacks is how much more than the setting the accounts need.
 func (g *Governor) Lacks() int64 { return max(beyondPromise(g.summary())-g.extra(), 0) }
@@ -92,7 +100,7 @@ func measureHeap() (live, stacks, all int64) {
 
 // Govern tunes the garbage collector, and checks the budget against the heap, until ctx ends.
 //
-// Neither variable of Go's runtime is set by default, since these values keep the promised 512 MiB. GOMEMLIMIT
+// Neither variable of Go's runtime is set by default, since these values keep the promised bound. GOMEMLIMIT
 // leaves the collector alone, and suits a machine with less memory than that. GOGC replaces growthPercent: a lower one saves
 // memory at light load, and 800 gained nothing in acknowledgements (journal/wake-ups.md).
 func (g *Governor) Govern(ctx context.Context) {
@@ -100,14 +108,25 @@ func (g *Governor) Govern(ctx context.Context) {
 	if steer && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(growthPercent)
 	}
-	for {
-		live, stacks, all := measureHeap()
-		limit := max(memoryLimit(live, memoryCeiling+g.extra()), memoryGoal+g.surplus()/2)
-		if steer {
-			debug.SetMemoryLimit(limit)
+	for crowd := new(memory.Crowd); ; {
+		n := g.node.Load()
+		if n != nil {
+			crowd.Update(n.memory, g.forCallers()+g.surplus())
 		}
-		if n := g.node.Load(); n != nil {
-			g.count(n.memory, live+stacks, steer && g.surplus() == 0 && all > memoryCeiling+g.extra()+ceilingSlack)
+		live, stacks, all := measureHeap()
+		ceiling := memoryCeiling + g.extra()
+		// Callers get half as much again as they hold, for their garbage. Nothing else gets any of their room.
+		callers := min(crowd.Most*3/2, g.forCallers()+g.surplus())
+		others := max(memoryLimit(live+stacks-crowd.Most, ceiling), memoryGoal+g.surplus()/2)
+		if steer {
+			debug.SetMemoryLimit(max(others, min(others+callers, ceiling+g.forCallers())))
+		}
+		if callers = min(callers, g.forCallers()); n != nil {
+			heap := live + stacks - (crowd.Most - crowd.Held) // it may be from before they left
+			if steer && g.surplus() == 0 && all > ceiling+callers+ceilingSlack {
+				heap = max(heap, memory.ForParts+g.extra()+callers+ceilingSlack)
+			}
+			g.count(n.memory, heap)
 		}
 		select {
 		case <-ctx.Done():
@@ -118,14 +137,11 @@ func (g *Governor) Govern(ctx context.Context) {
 }
 
 // count brings the budget up to date with the accounts, and with the heap as it was measured.
-func (g *Governor) count(budget *memory.Budget, heap int64, pastCeiling bool) {
-	s, size := g.summary(), memory.ForParts+g.extra()
-	budget.Resize(size)
+func (g *Governor) count(budget *memory.Budget, heap int64) {
+	s := g.summary()
+	budget.Resize(memory.ForParts + g.extra())
 	g.accounts.Hold(int64(min(s.Accounts, promisedAccounts))*memory.Accounts.Least + accountsBeyondPromise(s))
 	g.terms.Hold(s.TermsBytes)
-	if pastCeiling {
-		heap = max(heap, size+ceilingSlack)
-	}
 	g.uncounted.Hold(max(heap-(budget.Used()-g.uncounted.Held()), 0))
 }
 
@@ -139,5 +155,12 @@ func memoryLimit(live, ceiling int64) int64 {
 	return limit
 }
 
-// surplusOf is how much of a memory setting is above the default.
+// surplusOf is how much of a memory setting is above the least.
 func surplusOf(setting int64) int64 { return max(setting-network.LeastMemory, 0) }
+
+func budgetFor(setting int64) *memory.Budget {
+	if setting == 0 {
+		return memory.Default()
+	}
+	return memory.New(surplusOf(setting))
+}

@@ -49,7 +49,7 @@ type Node struct {
 // Open starts the replica that f describes. replica.Config describes onGivenUp, which may be nil.
 func Open(f *folder.Replica, version string, log *slog.Logger, onGivenUp func(restoring.GivenUp)) (_ *Node, err error) {
 	n := &Node{runtime: loop.NewReal(), failure: make(chan error, 1), givingUp: newLatch()}
-	n.memory = memory.New(surplusOf(f.Network.Outposts[f.Home].Memory))
+	n.memory = budgetFor(f.Network.Outposts[f.Home].Memory)
 	stopping := make(chan struct{})
 	n.stopVault = sync.OnceFunc(func() { close(stopping) })
 	defer func() {

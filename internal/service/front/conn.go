@@ -1,263 +1,272 @@
 package front
 
 import (
-	"bufio"
-	"container/list"
+	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/panics"
 )
 
 const (
-	// A quiet connection takes quietBytes, and TLS adds tlsBytes, and grownTLSBytes more once it has had a large record. flood's tests measure them.
-	quietBytes, tlsBytes, grownTLSBytes = 7 << 10, 7 << 10, 80 << 10
-
-	// A connection keeps its buffer and its grown stack for warmFor after a request, since the next often follows at once.
-	warmFor, warmBytes = 100 * time.Millisecond, 16 << 10
-
-	// smallBuffer holds most requests, and largeBuffer the longest headers or frame.
-	smallBuffer, largeBuffer = 4 << 10, MaxHeaderBytes + 4<<10
+	// mostUncovered calls of an HTTP/2 connection may wait for admission at once. Beyond that it is not read.
+	mostUncovered = 8
+	// mostUnanswered frames that belong to no request are read while a write waits, since net/http queues an answer to each.
+	mostUnanswered = 64
+	// roomPoll is how soon a connection that is not being read finds room that another has freed.
+	roomPoll = 10 * time.Millisecond
 )
 
-// LeastBytes is the least that a connection counts as.
-const LeastBytes = quietBytes
+var (
+	errNoRoom = errors.New("there is no room for what the connection has sent")
+	errPanic  = errors.New("serving the connection panicked")
+)
 
-var readers = map[int]*sync.Pool{
-	smallBuffer: {New: func() any { return bufio.NewReaderSize(nil, smallBuffer) }},
-	largeBuffer: {New: func() any { return bufio.NewReaderSize(nil, largeBuffer) }},
-}
-
-// protocol is one version of HTTP on one connection.
-type protocol interface {
-	// next handles the request or frame that has begun to arrive, and reports whether this goroutine is to go on reading.
-	next() bool
-	// idleSince is when the last call ended, or now if one is in progress.
-	idleSince() time.Time
-	// hangUp ends the connection, from which nothing more can be read.
-	hangUp()
-	// retire closes the connection once its calls have ended.
-	retire()
-	// abort ends the calls of a connection that has been cut.
-	abort()
-}
-
-// conn is a caller's connection. One goroutine reads it at a time.
+// conn is a caller's connection as net/http sees it, which is after TLS.
 type conn struct {
-	server *Server
-	place  *gate.Connection
-	socket socket
-	stream net.Conn // the socket, or TLS over it
-	http1  http1
-	http2  atomic.Pointer[http2Conn]
-	// inLine is its place among those that wait for a handshake, and is guarded by their lock.
-	inLine *list.Element
+	net.Conn // the socket, or TLS over it
+	socket   socket
+	server   *Server
+	place    *gate.Connection
+	// shaking is TLS, until its handshake has been run by the first read.
+	shaking *tls.Conn
 	// paced says that its latest call was one that a token's share let in. Any other connection gives way after each request or frame.
 	paced atomic.Bool
-	// called says that it has begun a call.
-	called atomic.Bool
+	// spare keeps the connection from being cut at once when the server stops.
+	spare func()
+	// eased wakes a read that waits for room.
+	eased  chan struct{}
+	closed atomic.Bool
 
-	// in is nil while the connection is quiet. It reads early first, and then the stream.
-	in    *bufio.Reader
-	early []byte
-	first [1]byte
+	mu       sync.Mutex
+	tally    tally
+	grownTLS bool
+	// Beyond what it was opened with, it holds grown among the connections, arriving of the server's arrivals and ahead of its buffers.
+	grown, arriving, ahead int64
+	// unanswered counts the frames that belong to no request and have come during the write under way.
+	unanswered int
 }
 
-func (s *Server) open(accepted net.Conn) {
-	c, bytes := &conn{server: s}, int64(quietBytes)
-	c.socket.Conn, c.socket.owner, c.stream = accepted, c, &c.socket
-	c.http1.conn, c.http1.turn, c.http1.ended = c, make(chan struct{}, 1), time.Now()
-	if s.TLS != nil {
-		c.stream, bytes = tls.Server(&c.socket, s.TLS), bytes+tlsBytes
+func (s *Server) open(serving context.Context, accepted net.Conn) *conn {
+	c, bytes := &conn{server: s, eased: make(chan struct{}, 1)}, int64(LeastBytes)
+	if c.socket.Conn, c.Conn = accepted, &c.socket; s.TLS != nil {
+		c.shaking, bytes = tls.Server(&c.socket, s.TLS), bytes+tlsBytes
+		c.Conn, c.socket.grow = c.shaking, func() error { return c.growTLS(true) }
 	}
 	c.place = s.Connections.New(c.cut)
 	c.place.Open(bytes)
-	s.mu.Lock()
-	s.conns[c] = struct{}{}
-	s.mu.Unlock()
-	if s.TLS != nil {
-		s.handshakes.add(c)
-	} else {
-		go c.rest()
-	}
+	stop := context.AfterFunc(serving, c.cut) // net/http would wait for its first request
+	c.spare = sync.OnceFunc(func() { stop() })
+	return c
 }
 
-func (c *conn) protocol() protocol {
-	if h := c.http2.Load(); h != nil {
-		return h
+func (c *conn) growTLS(grown bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.grownTLS == grown {
+		return nil
 	}
-	return &c.http1
+	c.grownTLS = grown
+	return c.awaitRoom(nil)
 }
 
-// contain is deferred by each of the connection's goroutines, so that a panic ends only this connection.
-func (c *conn) contain() {
-	if failure := recover(); failure != nil {
-		panics.Judge(failure, c.server.Log)
+// Read returns only once there is room for what net/http will make of the bytes.
+func (c *conn) Read(p []byte) (n int, err error) {
+	defer c.contain(&err)
+	if c.shaking != nil {
+		if err := c.shakeHands(); err != nil {
+			c.cut() // net/http would try to answer
+			return 0, err
+		}
+	}
+	// Only reads change what mayRead goes by.
+	if n, err = c.Conn.Read(p[:c.tally.mayRead(len(p))]); n == 0 {
+		return 0, err
+	}
+	c.socket.sealed = 0
+	isFrame, lacking := c.receive(p[:n])
+	if lacking != nil {
 		c.cut()
+		return 0, lacking
 	}
-}
-
-// shakeHands begins with a place among the handshakes that are computing.
-func (c *conn) shakeHands() {
-	defer c.contain()
-	c.socket.awaitRest(time.Now().Add(headerTimeout))
-	c.socket.computing = true
-	err := func() error {
-		defer func() { c.socket.computing = false; <-c.server.handshakes.computing }()
-		return c.stream.(*tls.Conn).Handshake() //nolint:noctx // the socket's deadline ends it
-	}()
-	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-		_, _ = io.WriteString(&c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis address needs https://\n") // it is closed next
-	}
-	if c.socket.sealed = 0; err != nil {
-		c.hangUp()
-		return
-	}
-	go c.rest()
-}
-
-// rest waits for the caller's next byte with no buffer. It must start a goroutine, whose stack is still small.
-func (c *conn) rest() {
-	defer c.contain()
-	for {
-		deadline := c.protocol().idleSince().Add(IdleTimeout)
-		if !time.Now().Before(deadline) {
-			c.retire()
-			deadline = time.Now().Add(IdleTimeout)
-		}
-		c.socket.await(deadline)
-		if n, err := c.Read(c.first[:]); n > 0 {
-			break
-		} else if !timedOut(err) {
-			c.hangUp()
-			return
-		}
-	}
-	c.early = c.first[:]
-	c.serve()
-}
-
-func (c *conn) serve() {
-	defer c.contain()
-	for c.protocol().next() {
-		if !c.hasInput() && !c.stayWarm() {
-			c.release()
-			go c.rest()
-			return
-		}
-		if !c.paced.Load() {
-			c.giveWay()
-		}
-	}
-}
-
-// giveWay lets other goroutines run first, if there is room to keep the connection's buffer meanwhile. Go would let it
-// run for 10 ms at a time, and behind a few hundred such connections a handshake would wait seconds for each of its steps.
-func (c *conn) giveWay() {
-	bytes := int64(warmBytes + cap(c.early))
-	if c.in != nil {
-		bytes += int64(c.in.Size() - smallBuffer)
-	}
-	if c.server.givingWay.Take(bytes) {
-		runtime.Gosched()
-		c.server.givingWay.Add(-bytes)
-	}
-}
-
-// stayWarm waits a moment for more input, and reports whether that came. If the connection has ended, rest finds that too.
-func (c *conn) stayWarm() bool {
-	if !c.server.warm.Take(warmBytes) {
-		return false
-	}
-	defer c.server.warm.Add(-warmBytes)
-	c.socket.await(time.Now().Add(warmFor))
-	if c.in != nil && c.in.Size() > smallBuffer {
-		c.release()
-	}
-	_, err := c.peek(1)
-	return err == nil
-}
-
-func (c *conn) hasInput() bool { return len(c.early) > 0 || c.in != nil && c.in.Buffered() > 0 }
-
-// Read is for the buffer.
-func (c *conn) Read(p []byte) (int, error) {
-	if len(c.early) > 0 {
-		n := copy(p, c.early)
-		if c.early = c.early[n:]; len(c.early) == 0 {
-			c.early = nil
-		}
-		return n, nil
-	}
-	n, err := c.stream.Read(p)
-	if n > 0 {
-		c.socket.sealed = 0
+	if isFrame {
+		c.takeTurns()
 	}
 	return n, err
 }
 
-// peek waits for n bytes, and gives all that have come. Nothing is parsed before all of it is here, so a slow caller keeps only a buffer.
-func (c *conn) peek(n int) ([]byte, error) {
-	if size := smallBuffer; c.in == nil || n > c.in.Size() {
-		if n > smallBuffer {
-			size = largeBuffer
+func (c *conn) shakeHands() error {
+	secure := c.shaking
+	c.shaking = nil
+	if err := c.growTLS(true); err != nil {
+		return err
+	}
+	large := false
+	c.socket.grow = func() error { large = true; return nil }
+	err := c.socket.shakeHands(secure, c.server.handshakes)
+	c.socket.grow = func() error { return c.growTLS(true) }
+	return errors.Join(err, c.growTLS(large))
+}
+
+func (c *conn) receive(p []byte) (isFrame bool, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	frame := c.tally.received(p)
+	if frame == nil && c.tally.isHTTP2() {
+		return false, nil
+	}
+	return frame != nil, c.awaitRoom(frame)
+}
+
+// takeTurns lets other goroutines run first, unless a token's share bounds the connection's work. Go would let it run
+// for 10 ms at a time, and behind a few hundred such connections a handshake would wait seconds for each of its steps.
+func (c *conn) takeTurns() {
+	if !c.paced.Load() {
+		runtime.Gosched()
+	}
+}
+
+// awaitRoom waits until the connection may go on with a frame, or with nil may keep what it has read. The caller holds the lock.
+// Any other frame passes, since it may be what the calls in progress need to end.
+func (c *conn) awaitRoom(frame *http2.FrameHeader) error {
+	ofRequest := frame != nil && c.tally.isPartOfRequest(frame)
+	if frame != nil && !ofRequest && c.socket.writingSince.Load() != 0 {
+		c.unanswered++
+	}
+	var began time.Time
+	for {
+		switch own, ahead := c.settle(); {
+		case c.closed.Load():
+			return net.ErrClosed
+		case !own, c.unanswered > mostUnanswered:
+		case !ofRequest, frame.Type == http2.FrameData && (ahead || c.tally.unread <= ownUnread):
+			return nil
+		case frame.Type != http2.FrameData && (c.tally.uncovered() <= 1 || ahead && c.tally.uncovered() <= mostUncovered):
+			return nil
 		}
-		c.release()
-		c.in = readers[size].Get().(*bufio.Reader)
-		c.in.Reset(c)
+		if began.IsZero() {
+			began = time.Now()
+		} else if time.Since(began) > DownloadStall+uploadStall { // every call has had its time, and nothing else would notice the caller leave
+			return errNoRoom
+		}
+		c.mu.Unlock()
+		select {
+		case <-c.eased:
+		case <-time.After(roomPoll):
+		}
+		c.mu.Lock()
 	}
-	if _, err := c.in.Peek(n); err != nil {
-		return nil, err
-	}
-	return c.in.Peek(c.in.Buffered())
 }
 
-func (c *conn) release() {
-	if c.in == nil {
-		return
+// settle takes or gives back memory so that the connection holds what its tally needs, and reports which of the two needs are met.
+// To take one request at a time, it may displace an idle connection. It reads ahead only in memory that is spare.
+func (c *conn) settle() (hasOwn, hasAhead bool) {
+	own, ahead := c.tally.bytes()
+	if c.grownTLS {
+		own += grownTLSBytes
 	}
-	if unread, _ := c.in.Peek(c.in.Buffered()); len(unread) > 0 { // they are there already
-		c.early = slices.Concat(unread, c.early)
+	if c.closed.Load() {
+		own, ahead = 0, 0
 	}
-	c.in.Reset(nil)
-	readers[c.in.Size()].Put(c.in)
-	c.in = nil
+	switch more := own - c.grown - c.arriving; {
+	case more == 0:
+	case more < 0:
+		back := min(-more, c.arriving)
+		c.server.arrivals.Add(-back)
+		c.place.Grow(more + back)
+		c.arriving, c.grown = c.arriving-back, c.grown+more+back
+	case c.place.Grow(more):
+		c.grown += more
+	case c.server.arrivals.Take(more):
+		c.arriving += more
+	}
+	if more := ahead - c.ahead; more < 0 {
+		c.server.buffers.Add(more)
+		c.ahead = ahead
+	} else if more > 0 && c.server.buffers.Take(more) {
+		c.ahead = ahead
+	}
+	return own == c.grown+c.arriving, ahead == c.ahead
 }
 
-func (c *conn) hangUp() {
-	c.socket.await(longAgo)
-	c.protocol().hangUp()
+// update changes the tally, and lets a read that waits look again.
+func (c *conn) update(change func(*tally)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change(&c.tally)
+	c.settle()
+	c.ease()
 }
 
-func (c *conn) retire() { c.protocol().retire() }
+func (c *conn) ease() {
+	select {
+	case c.eased <- struct{}{}:
+	default:
+	}
+}
 
-// cut closes the connection without TLS's closing alert, which could block. It may be called many times.
+// look asks something of the tally.
+func (c *conn) look(at func(*tally) bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return at(&c.tally)
+}
+
+func (c *conn) Write(p []byte) (n int, err error) {
+	defer c.contain(&err)
+	if !c.look((*tally).isHTTP2) {
+		return c.Conn.Write(p)
+	}
+	c.update(func(t *tally) { t.sent(p) })
+	defer c.update(func(*tally) { c.unanswered = 0 })
+	return c.Conn.Write(p)
+}
+
+// contain ends the connection at a panic. net/http reads and writes HTTP/2 on goroutines that don't recover.
+func (c *conn) contain(err *error) {
+	if failure := recover(); failure != nil {
+		panics.Judge(failure, c.server.Log)
+		c.cut()
+		*err = errPanic
+	}
+}
+
+// SetWriteDeadline does nothing, since the socket goes by its caller's progress.
+func (*conn) SetWriteDeadline(time.Time) error { return nil }
+
+// CloseWrite lets the last answer arrive. Closing with input unread resets a connection, which can overtake that answer.
+func (c *conn) CloseWrite() (err error) {
+	for _, layer := range []net.Conn{c.Conn, c.socket.Conn} {
+		if half, ok := layer.(interface{ CloseWrite() error }); ok {
+			err = errors.Join(err, half.CloseWrite())
+		}
+	}
+	return err
+}
+
+// cut closes the connection without TLS's closing alert, which could block. It takes no lock of the connection's, so any other may call it.
 func (c *conn) cut() {
+	c.closed.Store(true)
 	c.socket.Close()
-	c.protocol().abort()
 	c.place.Closed()
-	c.server.handshakes.remove(c)
-	c.server.mu.Lock()
-	defer c.server.mu.Unlock()
-	delete(c.server.conns, c)
+	c.ease()
 }
 
-// closeGently lets the last answer arrive. Closing with input unread resets a connection, which can overtake that answer.
-func (c *conn) closeGently() {
-	const linger = 500 * time.Millisecond
-	type halfCloser interface{ CloseWrite() error }
-	for _, layer := range []net.Conn{c.stream, c.socket.Conn} {
-		if half, ok := layer.(halfCloser); ok {
-			_ = half.CloseWrite() // it is cut anyway
-		}
+func (c *conn) Close() error {
+	if secure, ok := c.Conn.(*tls.Conn); ok && !c.closed.Load() && c.socket.writingSince.Load() == 0 {
+		defer time.AfterFunc(time.Second, c.cut).Stop()
+		_ = secure.CloseWrite() // without the alert, OpenSSL takes an answer that ends with its connection as cut short
 	}
-	time.AfterFunc(linger, c.cut)
+	c.spare()
+	c.cut()
+	c.update(func(*tally) {})
+	return nil
 }

@@ -48,20 +48,20 @@ func (l pipes) dial(t *testing.T) net.Conn {
 func start(t *testing.T, listener net.Listener, secure *tls.Config, handle func(*Call, *http.Request)) {
 	s := &Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(w.(*Call), r) }),
-		TLS:     secure, Connections: gate.NewConnections(nil, 1<<20), Log: slog.New(slog.DiscardHandler),
+		TLS:     secure, Connections: gate.NewConnections(nil, 1<<14), Log: slog.New(slog.DiscardHandler),
 	}
 	served := make(chan error)
 	go func() { served <- s.Serve(t.Context(), listener, 0) }()
 	t.Cleanup(func() {
 		err := <-served
 		taken := func() int64 {
-			return s.lent.Held() + s.unread.Held() + s.warm.Held() + s.givingWay.Held() + s.blocked.Held() + s.Connections.Used()
+			return s.arrivals.Held() + s.buffers.Held() + s.Connections.Used()
 		}
 		for patience := time.Now().Add(time.Minute); taken() != 0 && time.Now().Before(patience); {
 			time.Sleep(time.Millisecond)
 		}
 		if err != nil || taken() != 0 {
-			t.Errorf("%v; %d bytes of streams, %d of bodies and %d of connections stay taken", err, s.lent.Held(), s.unread.Held(), s.Connections.Used())
+			t.Errorf("%v; %d bytes of arrivals, %d of buffers and %d of connections stay taken", err, s.arrivals.Held(), s.buffers.Held(), s.Connections.Used())
 		}
 	})
 }
@@ -149,35 +149,6 @@ func TestBodiesOfAnySizeComeBackWhole(t *testing.T) {
 	})
 }
 
-func TestAParkedCallGoesOnAndNoticesItsCallerLeave(t *testing.T) {
-	parked, woken := make(chan *Call), make(chan struct{}, 9)
-	inEveryProtocol(t, func(c *Call, r *http.Request) {
-		runs, _ := c.Kept().(int)
-		if r.Context().Err() != nil {
-			return
-		}
-		fmt.Fprint(c, runs)
-		c.Flush()
-		c.Park(runs+1, sync.OnceFunc(func() { woken <- struct{}{} }))
-		c.Then(func() { parked <- c })
-		fmt.Fprint(c, "discarded")
-	}, func(t *testing.T, client *http.Client, url string) {
-		response, err := client.Post(url, "text/plain", strings.NewReader("unread"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		go (<-parked).Resume()
-		go (<-parked).Resume()
-		call, got := <-parked, make([]byte, 3)
-		if _, err := io.ReadFull(response.Body, got); string(got) != "012" || len(woken) > 0 {
-			t.Errorf("got %q, %v, and it was woken %d times", got, err, len(woken))
-		}
-		response.Body.Close()
-		<-woken
-		call.Resume()
-	})
-}
-
 func TestARunningCallNoticesItsCallerLeave(t *testing.T) {
 	noticed := make(chan struct{})
 	inEveryProtocol(t, func(c *Call, r *http.Request) {
@@ -238,18 +209,18 @@ func TestHTTP1RequestsAsTheyAreWritten(t *testing.T) {
 		"pipelined":               {whole + "\r\n" + whole + post + "\r\n", "200 200 200"},
 		"the most headers":        {post + many[:3*99] + "\r\n" + whole, "200 200"},
 		"the longest headers":     {post + "a: " + strings.Repeat("b", MaxHeaderBytes-40) + "\r\n\r\n" + whole, "200 200"},
-		"too many headers":        {whole + post + many, "200 431 closed"},
-		"too long a header":       {post + strings.Repeat("a", MaxHeaderBytes), "431 closed"},
+		"too many headers":        {whole + post + many + "\r\n", "200 431 closed"},
+		"too long a header":       {post + strings.Repeat("a", 2*MaxHeaderBytes), "431 closed"},
 		"no host":                 {"GET / HTTP/1.1\r\n\r\n", "400 closed"},
 		"a space in a name":       {post + "Content-Length : 5\r\n\r\n" + whole, "400 closed"},
 		"two lengths":             {post + "Content-Length: 5\r\nContent-Length: 6\r\n\r\n" + whole, "400 closed"},
-		"an unknown coding":       {post + "Transfer-Encoding: gzip\r\n\r\n" + whole, "400 closed"},
+		"an unknown coding":       {post + "Transfer-Encoding: gzip\r\n\r\n" + whole, "501 closed"},
 		"a broken chunk":          {post + "Transfer-Encoding: chunked\r\n\r\nx\r\n" + whole, "400 closed"},
 		"HTTP/1.0":                {"GET / HTTP/1.0\r\n\r\n" + whole, "200 closed"},
 		"the last":                {post + "Connection: close\r\n\r\n" + whole, "200 closed"},
 		"headers that never end":  {whole + post, "200 closed"},
 		"a body that never ends":  {whole[:len(whole)-1], "400 closed"},
-		"HTTP/2 after a request":  {whole + "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "200 400 closed"},
+		"HTTP/2 after a request":  {whole + "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "200 200 closed"}, // it goes to the handler, and is the last
 		"nothing but blank lines": {strings.Repeat("\r\n", MaxHeaderBytes), "400 closed"},
 	} {
 		for _, inPieces := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.OneByteReader} {
@@ -259,8 +230,8 @@ func TestHTTP1RequestsAsTheyAreWritten(t *testing.T) {
 				go func() { _, _ = io.Copy(conn, inPieces(strings.NewReader(c.text))) }()
 				time.Sleep(2 * headerTimeout)
 				var got []string
-				for _, answer := range strings.Split(heard(), "HTTP/1.1 ")[1:] {
-					got = append(got, answer[:3])
+				for _, answer := range strings.Split(heard(), "HTTP/1.")[1:] {
+					got = append(got, answer[2:5])
 				}
 				if strings.HasSuffix(heard(), "(closed)") {
 					got = append(got, "closed")
@@ -302,24 +273,57 @@ func TestOnlyAConnectionWithNoCallTimesOut(t *testing.T) {
 	})
 }
 
-func TestTheOldestLaggardsMakeWayAtABoundedRate(t *testing.T) {
+func TestSlowHeadersOnNewConnectionsHoldUpNoOther(t *testing.T) {
+	const slow, stay = 1536, 2 * time.Second / 3
 	synctest.Test(t, func(t *testing.T) {
-		const extra = 10
-		listener, began := piped(t, echo), time.Now()
-		var all []func() string
-		for range maxLaggards + extra {
-			conn := listener.dial(t)
-			all = append(all, hear(conn))
-			fmt.Fprint(conn, post)
-			time.Sleep(lagAfter / 10)
+		listener := piped(t, func(*Call, *http.Request) {})
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := range time.Duration(slow) {
+			flood.Go(func() {
+				time.Sleep(i * stay / slow)
+				for range 2 {
+					conn := listener.dial(t)
+					fmt.Fprint(conn, "GET / HTTP/1.1\r\n")
+					time.Sleep(stay)
+					conn.Close()
+				}
+			})
 		}
-		if time.Sleep(lagAfter); time.Since(began) < safeLag {
-			t.Errorf("the first had only %v", time.Since(began))
+		time.Sleep(time.Second)
+		began, conn := time.Now(), listener.dial(t)
+		heard := hear(conn)
+		if fmt.Fprint(conn, post, "\r\n"); !strings.HasPrefix(heard(), "HTTP/1.1 200") || time.Since(began) > 0 {
+			t.Errorf("after %v, a new caller has heard %q", time.Since(began), heard())
 		}
-		for i, heard := range all {
-			if closed := heard() != ""; closed != (i < extra) {
-				t.Fatalf("connection %d is closed: %v", i, closed)
-			}
+	})
+}
+
+func TestSlowHandshakesHoldUpNoOther(t *testing.T) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	trusted := lender.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	synctest.Test(t, func(t *testing.T) {
+		listener := pipes{conns: make(chan net.Conn)}
+		start(t, listener, &tls.Config{Certificates: lender.TLS.Certificates, SessionTicketsDisabled: true}, func(*Call, *http.Request) {})
+		for range 800 {
+			fmt.Fprint(listener.dial(t), "\x16\x03\x01\x02\x00") // the start of a greeting
+		}
+		began, conn := time.Now(), tls.Client(listener.dial(t), &tls.Config{RootCAs: trusted, ServerName: "example.com"})
+		if err := conn.HandshakeContext(t.Context()); err != nil || time.Since(began) > 0 {
+			t.Errorf("after %v, a handshake ended with %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestPlainHTTPIsToldThatTheAddressNeedsTLS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := pipes{conns: make(chan net.Conn)}
+		start(t, listener, new(tls.Config), nil)
+		conn := listener.dial(t)
+		heard := hear(conn)
+		if fmt.Fprint(conn, post, "\r\n"); !strings.HasSuffix(heard(), "needs https://\n(closed)") {
+			t.Errorf("got %q", heard())
 		}
 	})
 }

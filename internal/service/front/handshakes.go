@@ -2,78 +2,46 @@ package front
 
 import (
 	"container/list"
-	"context"
-	"runtime"
 	"sync"
 )
 
-// handshakes starts TLS on new connections, and gives it a quarter of the cores at most, so that a crowd that connects at once leaves the rest for payments.
-//
-// It takes the newest and the oldest connection in turn. Whoever comes after a crowd then passes it, and nobody waits for ever.
-// A connection that waits here has no goroutine and no buffer.
+// handshakes has a place for each TLS handshake that is computing, so that a crowd that connects at once leaves cores for payments.
+// It takes the newest and the oldest that wait in turn. Whoever comes after a crowd then passes it, and nobody waits for ever.
 type handshakes struct {
-	// computing has a place for each handshake that is not waiting for its caller.
-	computing chan struct{}
-	arrived   chan struct{}
-
 	mu      sync.Mutex
-	waiting list.List // of *conn, the oldest first
+	free    int
+	waiting list.List // of chan struct{}, the oldest first
+	newest  bool
 }
 
-func newHandshakes() *handshakes {
-	return &handshakes{computing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), arrived: make(chan struct{}, 1)}
+// take waits for a place. A handshake that has done most of its work counts as the oldest.
+func (hs *handshakes) take(nearlyDone bool) {
+	hs.mu.Lock()
+	if hs.free > 0 {
+		hs.free--
+		hs.mu.Unlock()
+		return
+	}
+	granted := make(chan struct{})
+	if nearlyDone {
+		hs.waiting.PushFront(granted)
+	} else {
+		hs.waiting.PushBack(granted)
+	}
+	hs.mu.Unlock()
+	<-granted
 }
 
-func (hs *handshakes) add(c *conn) {
+func (hs *handshakes) release() {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	c.inLine = hs.waiting.PushBack(c)
-	select {
-	case hs.arrived <- struct{}{}:
-	default:
+	next := hs.waiting.Front()
+	if hs.newest = !hs.newest; hs.newest {
+		next = hs.waiting.Back()
 	}
-}
-
-func (hs *handshakes) remove(c *conn) {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	if c.inLine != nil {
-		hs.waiting.Remove(c.inLine)
+	if next == nil {
+		hs.free++
+		return
 	}
-}
-
-func (hs *handshakes) behind() bool {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	return hs.waiting.Len() > 0
-}
-
-func (hs *handshakes) next(newest bool) *conn {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	switch {
-	case hs.waiting.Len() == 0:
-		return nil
-	case newest:
-		return hs.waiting.Remove(hs.waiting.Back()).(*conn)
-	}
-	return hs.waiting.Remove(hs.waiting.Front()).(*conn)
-}
-
-// run starts handshakes until ctx ends. Each is a laggard from its start.
-func (hs *handshakes) run(ctx context.Context, laggards *laggards) {
-	for newest := true; ctx.Err() == nil; newest = !newest {
-		laggards.awaitPlace()
-		hs.computing <- struct{}{}
-		if c := hs.next(newest); c != nil {
-			c.socket.lag = laggards.add(c)
-			go c.shakeHands()
-			continue
-		}
-		<-hs.computing
-		select {
-		case <-hs.arrived:
-		case <-ctx.Done():
-		}
-	}
+	close(hs.waiting.Remove(next).(chan struct{}))
 }

@@ -1,29 +1,56 @@
 package front
 
 import (
-	"crypto/tls"
-	"net"
-	"net/http"
-	"net/http/httptest"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
+const handshakeTime, crowd = time.Millisecond / 2, 5000
+
+func (hs *handshakes) timeOne() time.Duration {
+	began := time.Now()
+	hs.take(false)
+	time.Sleep(handshakeTime)
+	hs.release()
+	return time.Since(began)
+}
+
 func TestACallerThatComesAfterACrowdWaitsForFewOfItsHandshakes(t *testing.T) {
-	lender := httptest.NewTLSServer(nil)
-	lender.Close()
 	synctest.Test(t, func(t *testing.T) {
-		listener, began := pipes{conns: make(chan net.Conn)}, time.Now()
-		t.Cleanup(func() { time.Sleep(safeLag) }) // for the server to stop
-		start(t, listener, &tls.Config{Certificates: lender.TLS.Certificates}, func(*Call, *http.Request) {})
-		for range 5 * maxLaggards {
-			listener.dial(t)
+		hs := &handshakes{free: 1}
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for range crowd {
+			callers.Go(func() { hs.timeOne() })
 		}
-		trusted := lender.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
-		err := tls.Client(listener.dial(t), &tls.Config{RootCAs: trusted, ServerName: "example.com"}).HandshakeContext(t.Context())
-		if took := time.Since(began); err != nil || took > safeLag/10 {
-			t.Errorf("its handshake took %v: %v", took, err)
+		synctest.Wait()
+		if took := hs.timeOne(); took > 3*handshakeTime {
+			t.Errorf("it took %v", took)
 		}
+	})
+}
+
+func TestKnownIssueACrowdThatKeepsShakingHandsSlowsOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hs, end := &handshakes{free: 1}, time.Now().Add(5*time.Second)
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for range crowd {
+			callers.Go(func() {
+				for time.Now().Before(end) {
+					hs.timeOne()
+				}
+			})
+		}
+		var longest time.Duration
+		for range 10 {
+			time.Sleep(handshakeTime * 3 / 2)
+			longest = max(longest, hs.timeOne())
+		}
+		knowntest.ExpectFailure(t, longest < time.Second, "a new caller waited %v", longest)
 	})
 }

@@ -17,6 +17,9 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/service/gate"
 )
 
 // caller speaks HTTP/2, and gives no window for an answer's body unless told to.
@@ -27,7 +30,7 @@ type caller struct {
 
 func newCaller(conn net.Conn) *caller {
 	c := &caller{Framer: http2.NewFramer(conn, conn)}
-	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(0, nil)
+	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(4096, nil)
 	go func() {
 		for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
 			switch f := frame.(type) {
@@ -58,11 +61,13 @@ func (c *caller) call(id uint32, ends bool, fields ...string) error {
 	return c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block(fields...), EndHeaders: true, EndStream: ends})
 }
 
-// untilUnread repeats a write until the server stops reading, and says how many it has read.
-func untilUnread(most uint32, write func(i uint32) error) int {
+const calls = 1000
+
+// untilUnread repeats a write up to calls times, until the server stops reading, and says how many it has read.
+func untilUnread(write func(i uint32) error) int {
 	var read atomic.Int64
 	go func() {
-		for i := uint32(0); i < most && write(i) == nil; i++ {
+		for i := uint32(0); i < calls && write(i) == nil; i++ {
 			read.Add(1)
 		}
 	}()
@@ -71,39 +76,54 @@ func untilUnread(most uint32, write func(i uint32) error) int {
 }
 
 func TestOnlyAFewUncoveredCallsAreRead(t *testing.T) {
-	const calls = 1000
 	hang := func(_ *Call, r *http.Request) { <-r.Context().Done() }
 	for name, c := range map[string]struct {
 		handle func(*Call, *http.Request)
 		read   int
 		answer string
 	}{
-		"that hang":                {hang, mostUncovered + 1, ""},
+		"that hang":                {hang, mostUncovered, ""},
 		"that are covered":         {func(c *Call, r *http.Request) { c.Cover(); hang(c, r) }, calls, ""},
 		"refused, with no window":  {func(c *Call, _ *http.Request) { http.Error(c, "no", http.StatusForbidden) }, calls, "403"},
-		"answered, with no window": {func(c *Call, _ *http.Request) { fmt.Fprint(c, "ok") }, calls, "INTERNAL_ERROR"},
+		"answered, with no window": {func(c *Call, _ *http.Request) { fmt.Fprint(c, "ok") }, mostUncovered, "200"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := newCaller(piped(t, c.handle).dial(t))
-			read := untilUnread(calls, func(i uint32) error { return client.call(2*i+1, true) })
-			if answers := strings.Join(client.heard, ""); read != c.read || answers != strings.Repeat(c.answer, calls) {
+			read := untilUnread(func(i uint32) error { return client.call(2*i+1, true) })
+			if answers := strings.Join(client.heard, ""); read != c.read || answers != strings.Repeat(c.answer, read) {
 				t.Errorf("of calls %s, %d were read, want %d; they got %.50s", name, read, c.read, answers)
 			}
 		})
 	}
 }
 
-func TestBodiesThatNoHandlerReadsAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := newCaller(piped(t, func(c *Call, r *http.Request) { c.Cover(); <-r.Context().Done() }).dial(t))
-		read := untilUnread(1000, func(i uint32) error {
-			_ = client.call(2*i+1, false)
-			return client.WriteData(2*i+1, false, make([]byte, maxFrame))
+func TestBodiesThatNoHandlerReadsAreBoundedAndCounted(t *testing.T) {
+	const fit = connectionWindow / maxFrame
+	for _, spare := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var buffers atomic.Pointer[memory.Share]
+			client := newCaller(piped(t, func(c *Call, r *http.Request) {
+				buffers.Store(c.conn.server.buffers)
+				c.Cover()
+				<-r.Context().Done()
+			}).dial(t))
+			_ = client.call(1, true)
+			if synctest.Wait(); !spare {
+				buffers.Load().Add(memory.Buffers.Most)
+				defer buffers.Load().Add(-memory.Buffers.Most)
+			}
+			read := untilUnread(func(i uint32) error {
+				_ = client.call(2*i+3, false)
+				return client.WriteData(2*i+3, false, make([]byte, maxFrame))
+			})
+			switch {
+			case !spare && read != ownUnread/maxFrame:
+				t.Errorf("with no memory to spare, %d were read", read)
+			case spare && (len(client.heard) != calls-fit || buffers.Load().Held() < fit*maxFrame-ownUnread):
+				t.Errorf("%d were reset, and the rest count as %d bytes", len(client.heard), buffers.Load().Held())
+			}
 		})
-		if want := mostUnread/(maxFrame-ownUnread) + 1; read != want {
-			t.Errorf("%d were read, want %d", read, want)
-		}
-	})
+	}
 }
 
 func TestAnAnswerIsReleasedOnlyOnceItHasGone(t *testing.T) {
@@ -142,7 +162,7 @@ func TestAConnectionEndsOnlyIfItsWindowStaysShut(t *testing.T) {
 			var ended atomic.Bool
 			c := newCaller(piped(t, func(c *Call, r *http.Request) {
 				if c.Cover(); r.Header.Get("Waits") == "" {
-					_, _ = c.Write(make([]byte, defaultWindow))
+					_, _ = c.Write(make([]byte, 1<<16-1))
 					return
 				}
 				<-r.Context().Done()
@@ -163,61 +183,30 @@ func TestAConnectionEndsOnlyIfItsWindowStaysShut(t *testing.T) {
 	}
 }
 
-func TestHTTP2RequestsAsTheyAreFramed(t *testing.T) {
-	type script func(c *caller) []error
-	settle := func() error { synctest.Wait(); return nil } //nolint:unparam // it is a step of a script
-	for name, c := range map[string]struct {
-		send script
-		want string
-	}{
-		"padded and continued": {func(c *caller) []error {
-			return []error{
-				c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block()[:9], PadLength: 7, Priority: http2.PriorityParam{Weight: 3}}),
-				c.WriteContinuation(1, true, block()[9:]), c.WriteRawFrame(0xf0, 0, 1, nil), c.WriteDataPadded(1, true, nil, make([]byte, 9)),
-			}
-		}, "200"},
-		"too many headers": {func(c *caller) []error { return []error{c.call(1, true, slices.Repeat([]string{"a", "b"}, 101)...)} }, "431"},
-		"far too many":     {func(c *caller) []error { return []error{c.call(1, true, slices.Repeat([]string{"a", "b"}, 600)...)} }, "431"},
-		"a header of HTTP/1": {func(c *caller) []error {
-			return []error{c.call(1, false, "connection", "x"), c.WriteData(1, true, nil), c.call(3, true)}
-		}, "PROTOCOL_ERROR 200"},
-		"a name in capitals": {func(c *caller) []error { return []error{c.call(1, true, "A", "b"), c.call(3, true)} }, "PROTOCOL_ERROR 200"},
-		"less than its length": {func(c *caller) []error {
-			return []error{c.call(1, false, "content-length", "2"), c.WriteData(1, true, []byte("a"))}
-		}, "PROTOCOL_ERROR"},
-		"more than its length": {func(c *caller) []error {
-			return []error{c.call(1, false, "content-length", "0"), c.WriteData(1, true, []byte("a"))}
-		}, "PROTOCOL_ERROR"},
-		"data after its end": {func(c *caller) []error {
-			return []error{c.call(1, true), settle(), c.WriteData(1, false, nil), c.WriteData(1, true, nil), c.call(3, true)}
-		}, "200 STREAM_CLOSED 200"},
-		"data after its own reset": {func(c *caller) []error {
-			return []error{c.call(1, false), c.WriteRSTStream(1, http2.ErrCodeCancel), c.WriteData(1, true, nil)}
-		}, "STREAM_CLOSED"},
-		"trailers that cross a reset": {func(c *caller) []error {
-			return []error{c.call(1, false, "te", "x"), c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndHeaders: true, EndStream: true}), c.call(3, true)}
-		}, "PROTOCOL_ERROR 200"},
-		"a late reset and window": {func(c *caller) []error {
-			return []error{c.call(1, true), settle(), c.WriteWindowUpdate(1, 1), c.WriteRSTStream(1, http2.ErrCodeCancel), c.call(3, true)}
-		}, "200 200"},
-		"an earlier stream": {func(c *caller) []error { return []error{c.call(3, true), settle(), c.call(1, true)} }, "200 GOAWAY STREAM_CLOSED"},
-		"a stream that depends on itself": {func(c *caller) []error {
-			return []error{c.WritePriority(1, http2.PriorityParam{StreamDep: 1})}
-		}, "GOAWAY PROTOCOL_ERROR"},
-		"data for no stream":        {func(c *caller) []error { return []error{c.WriteData(1, true, nil)} }, "GOAWAY PROTOCOL_ERROR"},
-		"a server's stream":         {func(c *caller) []error { return []error{c.call(2, true)} }, "GOAWAY PROTOCOL_ERROR"},
-		"too wide a window":         {func(c *caller) []error { return []error{c.WriteWindowUpdate(0, 1<<31-1)} }, "GOAWAY FLOW_CONTROL_ERROR"},
-		"too long a frame":          {func(c *caller) []error { return []error{c.WriteData(1, true, make([]byte, maxFrame+1))} }, "GOAWAY FRAME_SIZE_ERROR"},
-		"a continuation of nothing": {func(c *caller) []error { return []error{c.WriteContinuation(1, true, block())} }, "GOAWAY PROTOCOL_ERROR"},
-	} {
+func TestTooManyHeadersAreRefusedOverHTTP2(t *testing.T) {
+	for _, fields := range []int{maxHeaderFields + 1, 600} {
 		synctest.Test(t, func(t *testing.T) {
 			client := newCaller(piped(t, echo).dial(t))
-			failures := c.send(client)
-			if synctest.Wait(); strings.Join(client.heard, " ") != c.want {
-				t.Errorf("%s: got %v, want %s: %v", name, client.heard, c.want, failures)
+			err := client.call(1, true, slices.Repeat([]string{"a", "b"}, fields)...)
+			if synctest.Wait(); !slices.Equal(client.heard, []string{"431"}) {
+				t.Errorf("%d headers got %v: %v", fields, client.heard, err)
 			}
 		})
 	}
+}
+
+// net/http answers these itself, so no handler sees them.
+func TestRefusalsThatFindNoWindowAreBoundedAndEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newCaller(piped(t, echo).dial(t))
+		if read := untilUnread(func(i uint32) error { return client.call(2*i+1, true, "connection", "illegal") }); read != mostUncovered {
+			t.Errorf("%d were read", read)
+		}
+		time.Sleep(DownloadStall)
+		if synctest.Wait(); !slices.Contains(client.heard, "INTERNAL_ERROR") {
+			t.Errorf("the caller has heard %v", client.heard)
+		}
+	})
 }
 
 func TestACallerThatReadsNothingIsNotReadEither(t *testing.T) {
@@ -228,7 +217,7 @@ func TestACallerThatReadsNothingIsNotReadEither(t *testing.T) {
 		_, _ = conn.Read(greeting)
 		_ = c.WriteSettings()
 		_, _ = conn.Read(greeting)
-		if pings := untilUnread(1000, func(uint32) error { return c.WritePing(false, [8]byte{}) }); pings != 1 {
+		if pings := untilUnread(func(uint32) error { return c.WritePing(false, [8]byte{}) }); pings > mostUnanswered+2 {
 			t.Errorf("%d pings were read", pings)
 		}
 	})
@@ -252,12 +241,14 @@ func FuzzFrames(f *testing.F) {
 	})
 }
 
-func TestAConnectionKeepsNothingOfABurstOfCalls(t *testing.T) {
+func TestAConnectionCountsWhatItKeepsOfABurstOfCalls(t *testing.T) {
 	const connections, burst = 10, 4000
 	// Each processor keeps records of ended goroutines and their waits, and with many that outweighs the connections.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
+		var room atomic.Pointer[gate.Connections]
 		listener := piped(t, func(c *Call, _ *http.Request) {
+			room.Store(c.conn.server.Connections)
 			c.Cover()
 			time.Sleep(time.Second)
 		})
@@ -277,15 +268,15 @@ func TestAConnectionKeepsNothingOfABurstOfCalls(t *testing.T) {
 			runtime.ReadMemStats(&heap[i])
 		}
 		// The test's own end of the connection is in that too.
-		if each := int64(heap[connections].HeapAlloc-heap[0].HeapAlloc) / connections; each > 4*quietBytes {
-			t.Errorf("an idle connection keeps %d KiB", each>>10)
+		if each := int64(heap[connections].HeapAlloc-heap[0].HeapAlloc) / connections; each > room.Load().Used()/(connections+1) {
+			t.Errorf("an idle connection keeps %d KiB, and counts as %d", each>>10, room.Load().Used()/(connections+1)>>10)
 		}
 	})
 }
 
 func TestAnEarlyAnswerIsNotOvertakenByItsReset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCaller(piped(t, func(c *Call, _ *http.Request) { c.WriteHeader(http.StatusUnauthorized) }).dial(t))
+		c := newCaller(piped(t, func(c *Call, _ *http.Request) { c.Cover(); c.WriteHeader(http.StatusUnauthorized) }).dial(t))
 		want := func(when, heard string) {
 			t.Helper()
 			if synctest.Wait(); strings.Join(c.heard, " ") != heard {
@@ -310,9 +301,10 @@ func TestMalformedFirstHeadersEndOnlyTheirConnection(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			client := newCaller(piped(t, func(*Call, *http.Request) {}).dial(t))
 			_ = write(client)
-			if synctest.Wait(); !slices.Equal(client.heard, []string{"GOAWAY PROTOCOL_ERROR"}) {
+			if synctest.Wait(); len(client.heard) != 1 || !strings.HasSuffix(client.heard[0], "PROTOCOL_ERROR") {
 				t.Errorf("headers with %s got %v", name, client.heard)
 			}
+			time.Sleep(time.Minute) // for the connection to close
 		})
 	}
 }

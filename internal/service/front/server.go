@@ -1,11 +1,10 @@
-// Package front serves HTTP/1.1 and HTTP/2 in bounded memory, and lets a call wait with no goroutine.
+// Package front holds net/http's server to a bound on memory, and to deadlines for slow callers.
 //
-// Requests are parsed by net/http and by golang.org/x/net/http2's Framer, and go to an ordinary http.Handler, whose
-// ResponseWriter is a *Call. This package has only the loops around those, because net/http's keep 40 to 70 KiB
-// for a caller that waits, and keep answers where no handler can count them. journal/front.md has the figures.
+// net/http does all the parsing. It keeps memory for a request before any handler sees it, and for an answer after the handler
+// has returned, and it has no bound on either across connections. So each connection counts what net/http may be keeping for it,
+// and is not read while that has no room. journal/net-http.md has the figures.
 //
-// All memory has an owner. A quiet connection has a small goroutine and no buffer, and counts among the gate's Connections.
-// A call is the handler's from Cover until its answer has been written. The rest has shares of its own.
+// All memory has an owner. A call is the handler's from Call.Cover until it has returned. The rest is its connection's.
 package front
 
 import (
@@ -13,16 +12,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
-	"slices"
-	"sync"
-	"sync/atomic"
+	"runtime"
 	"time"
 
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/service/gate"
+	"meridian.example/meridian/internal/service/panics"
 )
 
 const (
@@ -36,76 +33,110 @@ const (
 	uploadStall = 10 * time.Second
 	// DownloadStall is the same for its caller to take more of the answer.
 	DownloadStall = 30 * time.Second
+
+	// maxStreams is above all the feeds and payments that a token's share allows, so that no call waits for a stream of its connection.
+	maxStreams = 1 << 17
+	// maxFrame is the least that HTTP/2 allows. net/http keeps a buffer for the largest frame that a connection has had.
+	maxFrame = 16 << 10
+	// A stream's window takes a full batch of ordinary payments in one round trip. The connection's is the most that net/http allows.
+	streamWindow, connectionWindow = 2 << 20, 4<<20 - 1
 )
 
 // Server serves one listener. Only TLS and Memory may be left out.
 type Server struct {
+	// Handler's http.ResponseWriter is a *Call.
 	Handler     http.Handler
 	TLS         *tls.Config
 	Connections *gate.Connections
 	Memory      *memory.Budget
 	Log         *slog.Logger
 
-	base       context.Context
-	stopping   atomic.Bool
-	laggards   laggards
-	handshakes *handshakes
-	// These are the memory of the connections that are warm or giving way, and what HTTP/2 connections have borrowed for calls and for bodies.
-	warm, givingWay, lent, unread *memory.Share
-	// blocked is the buffers of the HTTP/2 readers that wait for a call.
-	blocked *memory.Share
-
-	mu    sync.Mutex
-	conns map[*conn]struct{}
+	// arrivals is for requests that find no room among the connections, and buffers for what HTTP/2 connections read ahead.
+	arrivals, buffers *memory.Share
+	handshakes        *handshakes
 }
+
+type connKey struct{}
 
 // Serve serves until ctx ends, and then gives calls in progress some time to finish. Requests have ctx's values.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, grace time.Duration) error {
-	// httputil.ReverseProxy aborts a broken answer only if it sees a server. Otherwise it would pass it on as whole.
-	s.base = context.WithValue(context.WithoutCancel(ctx), http.ServerContextKey, new(http.Server))
-	s.conns, s.handshakes = map[*conn]struct{}{}, newHandshakes()
-	s.warm, s.givingWay = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
-	s.lent, s.unread = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Buffers)
-	s.blocked, s.laggards.share = s.Memory.Share(memory.Buffers), s.Memory.Share(memory.Laggards)
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	defer s.stop(grace)
-	go s.handshakes.run(ctx, &s.laggards)
-	for {
-		if s.TLS == nil {
-			s.laggards.awaitPlace()
-		}
-		for s.handshakes.behind() && s.Connections.Full(quietBytes+tlsBytes) && ctx.Err() == nil { // it would displace one that has not had its turn
-			time.Sleep(time.Millisecond)
-		}
-		switch socket, err := listener.Accept(); {
-		case err == nil:
-			s.open(socket)
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default:
-			s.Log.Warn("can't accept a caller's connection", "err", err)
-			time.Sleep(100 * time.Millisecond)
+	s.arrivals, s.buffers = s.Memory.Share(memory.Arrivals), s.Memory.Share(memory.Buffers)
+	s.handshakes = &handshakes{free: max(runtime.GOMAXPROCS(0)/4, 1)}
+	server := &http.Server{
+		Handler: http.HandlerFunc(s.serveCall), ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		// WriteTimeout is only for the refusals that net/http makes by itself over HTTP/2. A Call has deadlines of its own.
+		MaxHeaderBytes: MaxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: IdleTimeout, WriteTimeout: DownloadStall,
+		Protocols: new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrame, MaxEncoderHeaderTableSize: 256,
+			MaxReceiveBufferPerStream: streamWindow, MaxReceiveBufferPerConnection: connectionWindow,
+		},
+	}
+	// A conn undoes TLS itself, since it must see what it counts. So to net/http all HTTP/2 is unencrypted.
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+
+	stopped := make(chan struct{})
+	stop := func() {
+		defer close(stopped)
+		patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
+		defer cancel()
+		if server.Shutdown(patience) != nil {
+			server.Close()
 		}
 	}
+	keep := context.AfterFunc(ctx, stop)
+	err := server.Serve(counted{listener, s, ctx})
+	if keep() {
+		stop()
+	}
+	if <-stopped; errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
 }
 
-func (s *Server) stop(grace time.Duration) {
-	s.stopping.Store(true)
-	for _, c := range s.all() {
-		go c.retire()
-	}
-	for end := time.Now().Add(grace); len(s.all()) > 0 && time.Now().Before(end); {
-		time.Sleep(2 * time.Millisecond)
-	}
-	for _, c := range s.all() {
-		c.cut()
-	}
+// counted is a listener whose connections each have a place. While there is none, the next ones wait in the kernel's queue.
+type counted struct {
+	net.Listener
+	server  *Server
+	serving context.Context
 }
 
-func (s *Server) all() []*conn {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.conns))
+func (l counted) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.server.open(l.serving, accepted), nil
+}
+
+func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
+	call, request := newCall(w, r)
+	defer call.end()
+	defer func() {
+		if failure := recover(); failure != nil {
+			panics.Judge(failure, s.Log)
+			panic(http.ErrAbortHandler) // net/http then breaks the answer off
+		}
+	}()
+	fields, bytes := 0, len(r.RequestURI)+len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			fields, bytes = fields+1, bytes+len(name)+len(value)
+		}
+	}
+	if fields > maxHeaderFields || bytes > MaxHeaderBytes { // net/http allows a little more
+		call.HangUp()
+		call.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
+		return
+	}
+	const fieldBytes = 96
+	if call.headerBytes = int64(bytes + len(r.RequestURI) + fields*fieldBytes); r.Trailer != nil { // net/http will keep all the trailers that come
+		call.headerBytes += streamBytes
+	}
+	s.Handler.ServeHTTP(call, request)
+	call.finish()
 }

@@ -1,8 +1,9 @@
 package front
 
 import (
-	"container/list"
+	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync/atomic"
@@ -20,127 +21,70 @@ const (
 
 var (
 	errLongRecord = errors.New("the TLS message is too long")
-	errNoRoom     = errors.New("there is no room for the connection's buffers")
 	// longAgo is a deadline that has passed.
-	longAgo = time.Unix(1, 0)
+	longAgo      = time.Unix(1, 0)
+	processStart = time.Now().Add(-time.Second)
 )
+
+func uptime() int64 { return int64(time.Since(processStart)) }
+
+// since is the time that has passed since an uptime, or 0 if that is 0.
+func since(at *atomic.Int64) time.Duration {
+	if then := at.Load(); then != 0 {
+		return time.Duration(uptime() - then)
+	}
+	return 0
+}
 
 func timedOut(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
 
-// socket is a connection below TLS, where a wait that has timed out can go on. It sets all deadlines, and finds the laggards.
+// socket is a connection below TLS, where a write that has timed out can go on.
 type socket struct {
 	net.Conn
-	owner *conn
+	// heardAt is the uptime of the last byte to come, and writingSince that at which the write under way began, or 0.
+	heardAt, writingSince atomic.Int64
 
-	// These belong to whoever is reading. Reads must end by readBy. With midway, each must also end within uploadStall.
-	readBy time.Time
-	midway bool
-	// The reader counts as a laggard from lagsAt, and then has the place lag.
-	lagsAt time.Time
-	lag    *list.Element
-	// sealed is what TLS has read since it last gave anything, and grown says that its buffers count as large.
+	// The rest belongs to whoever is reading. grow, which is nil without TLS, counts its buffers as large.
+	grow func() error
+	// sealed is what TLS has read since it last gave anything.
 	sealed int
-	grown  bool
-	// computing says that the handshake has one of the server's places.
-	computing bool
-
-	// paid counts the covered calls that are running. Their slots pay for the connection's waits.
-	paid atomic.Int32
-	// interrupted ends the reading of an HTTP/1 body.
-	interrupted atomic.Bool
+	// computing is the server's places for handshakes, while this one has one of them.
+	computing *handshakes
+	// answered says that the handshake has answered the caller's greeting, which is most of its work.
+	answered bool
 }
 
-// await lets the next reads wait for something new until a deadline.
-func (s *socket) await(deadline time.Time) {
-	if s.readBy, s.midway = deadline, false; s.lag != nil {
-		s.owner.server.laggards.remove(s.lag)
-		s.lag = nil
-	}
-}
-
-// awaitRest lets the next reads wait for the rest of what has begun. It lasts until await is called.
-func (s *socket) awaitRest(deadline time.Time) {
-	if s.readBy = deadline; !s.midway {
-		s.midway, s.lagsAt = true, time.Time{}
-	}
-}
-
-func (s *socket) Read(p []byte) (n int, err error) {
-	if err := s.limitTLS(len(p)); err != nil {
-		return 0, err
-	}
-	defer s.pause()()
-	for {
-		deadline := s.nextDeadline()
-		_ = s.SetReadDeadline(deadline) // it fails only once the connection has closed, and then so does the read
-		if s.midway && s.interrupted.Load() {
-			return 0, os.ErrDeadlineExceeded
-		}
-		n, err = s.Conn.Read(p)
-		switch s.sealed += n; {
-		case !timedOut(err):
-			return n, err
-		case time.Now().Before(deadline): // an interruption
-		case deadline.Equal(s.lagsAt):
-			s.lag = s.owner.server.laggards.add(s.owner)
-		default:
-			return n, err
-		}
-	}
-}
-
-func (s *socket) nextDeadline() time.Time {
-	if !s.midway {
-		return s.readBy
-	}
-	now := time.Now()
-	if s.lag == nil && s.paid.Load() == 0 {
-		if s.lagsAt.IsZero() {
-			s.lagsAt = now.Add(lagAfter)
-		}
-		return s.lagsAt
-	}
-	return now.Add(min(s.readBy.Sub(now), uploadStall))
-}
-
-// limitTLS bounds and counts crypto/tls's buffers, of which so much is free for a read.
-func (s *socket) limitTLS(free int) error {
+func (s *socket) Read(p []byte) (int, error) {
 	switch {
-	case s.owner.server.TLS == nil:
+	case s.grow == nil:
 	case s.sealed > maxRecord:
-		return errLongRecord
-	case !s.grown && max(s.sealed, free) > smallRecord:
-		if s.grown = true; !s.owner.place.Grow(grownTLSBytes) {
-			return errNoRoom
+		return 0, errLongRecord
+	case max(s.sealed, len(p)) > smallRecord:
+		if err := s.grow(); err != nil {
+			return 0, err
 		}
 	}
-	return nil
-}
-
-// pause gives up the handshake's place while it waits for the caller.
-func (s *socket) pause() (resume func()) {
-	if !s.computing {
-		return func() {}
+	defer s.pause()()
+	n, err := s.Conn.Read(p)
+	if s.sealed += n; n > 0 {
+		s.heardAt.Store(uptime())
 	}
-	places := s.owner.server.handshakes.computing
-	<-places
-	return func() { places <- struct{}{} }
+	return n, err
 }
 
-func (s *socket) Write(p []byte) (int, error) {
-	written, err := s.writeWithin(p, lagAfter)
-	if !timedOut(err) {
-		return written, err
+// Write fails once the caller has taken less than downloadChunk in DownloadStall.
+func (s *socket) Write(p []byte) (written int, _ error) {
+	s.writingSince.Store(uptime())
+	defer s.writingSince.Store(0)
+	if s.computing != nil {
+		s.answered = true
 	}
 	defer s.pause()()
-	if laggards := &s.owner.server.laggards; s.paid.Load() == 0 {
-		defer laggards.remove(laggards.add(s.owner))
-	}
 	for {
 		n, err := s.writeWithin(p[written:], DownloadStall)
 		if timedOut(err) { // the kernel wakes a writer only once much of its buffer is free, but a new write takes any room
 			var more int
-			more, err = s.writeWithin(p[written+n:], lagAfter)
+			more, err = s.writeWithin(p[written+n:], 5*time.Millisecond)
 			n += more
 		}
 		if written += n; !timedOut(err) || n < downloadChunk {
@@ -152,4 +96,24 @@ func (s *socket) Write(p []byte) (int, error) {
 func (s *socket) writeWithin(p []byte, limit time.Duration) (int, error) {
 	_ = s.SetWriteDeadline(time.Now().Add(limit)) // it fails only once the connection has closed, and then so does the write
 	return s.Conn.Write(p)
+}
+
+// shakeHands runs TLS's handshake, which has one of some places except while it waits for the caller.
+func (s *socket) shakeHands(secure *tls.Conn, places *handshakes) error {
+	places.take(false)
+	s.computing = places
+	defer func() { s.computing, s.sealed = nil, 0; places.release() }()
+	err := secure.Handshake() //nolint:noctx // net/http's deadline for headers ends it
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = io.WriteString(s, "HTTP/1.0 400 Bad Request\r\n\r\nThis address needs https://\n") // it is closed next
+	}
+	return err
+}
+
+func (s *socket) pause() (resume func()) {
+	if s.computing == nil {
+		return func() {}
+	}
+	s.computing.release()
+	return func() { s.computing.take(s.answered) }
 }

@@ -15,8 +15,8 @@ const (
 	idleGrace = 2 * time.Second
 	// longIdle is longer than a crowd waits for its handshakes. A connection that is idle for so long gives its memory to calls.
 	longIdle = 10 * time.Second
-	// fewIdle connections may be idle however short memory is, so that a new caller always finds a place.
-	fewIdle = 400
+	// FewIdle connections may be idle however short memory is, so that a new caller always finds a place.
+	FewIdle = 400
 	// fewStrangers outlast youngFor, or a hundredth of a small room. Even at their largest they fit in what Locating leaves.
 	fewStrangers = 16
 )
@@ -45,8 +45,7 @@ type Owner struct {
 
 // Connections is the room for callers' connections. When it is full, a new one displaces one that is idle.
 type Connections struct {
-	budget *memory.Budget
-	share  *memory.Share
+	share *memory.Share
 	// Each connection counts as at least least of size, which keeps their number within the limit on open files.
 	size, least int64
 	// spared is how many connections with no token are kept however old they are.
@@ -63,7 +62,7 @@ type Connections struct {
 func NewConnections(budget *memory.Budget, count int) *Connections {
 	share := budget.Share(memory.Connections)
 	least := share.Most() / int64(count)
-	return &Connections{budget: budget, share: share, size: least * int64(count), least: least, spared: min(fewStrangers, count/100), keptBy: map[uint64]int{}}
+	return &Connections{share: share, size: least * int64(count), least: least, spared: min(fewStrangers, count/100), keptBy: map[uint64]int{}}
 }
 
 // Used is the memory of all connections.
@@ -71,7 +70,7 @@ func (cs *Connections) Used() int64 { return cs.share.Held() }
 
 // tooManyIdle reports whether the idle connections, with so many more, would have memory that the budget doesn't lend.
 func (cs *Connections) tooManyIdle(more int) bool {
-	return cs.strangers.Len()+cs.kept.Len()+cs.surplus.Len()+more > fewIdle && cs.budget.Spare() < int64(memory.Idle)
+	return cs.strangers.Len()+cs.kept.Len()+cs.surplus.Len()+more > FewIdle && cs.share.Spare() < int64(memory.Idle)
 }
 
 // Full reports whether a new connection of so many bytes would displace another.
@@ -200,7 +199,7 @@ func (cs *Connections) Trim() (owners []uint64) {
 		defer c.cut()
 		owners = append(owners, c.owner)
 	}
-	for c := cs.victim(); c != nil && cs.tooManyIdle(0) && (cs.budget.Spare() < 0 || time.Since(c.idleSince) >= longIdle); c = cs.victim() {
+	for c := cs.victim(); c != nil && cs.tooManyIdle(0) && (cs.share.Spare() < 0 || time.Since(c.idleSince) >= longIdle); c = cs.victim() {
 		c.drop()
 		defer c.cut()
 	}

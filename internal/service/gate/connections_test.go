@@ -129,15 +129,15 @@ func TestAmongEqualsTheLongestIdleIsClosed(t *testing.T) {
 
 func TestIdleConnectionsGiveTheirMemoryBack(t *testing.T) {
 	budget := memory.New(0)
-	h := &hall{Connections: NewConnections(budget, 10*fewIdle)}
-	for range 2 * fewIdle {
-		h.idleFor("", Owner{1, 2 * fewIdle})
+	h := &hall{Connections: NewConnections(budget, 10*FewIdle)}
+	for range 2 * FewIdle {
+		h.idleFor("", Owner{1, 2 * FewIdle})
 	}
 	budget.Resize(0)
-	if h.Trim(); h.Used() != fewIdle {
+	if h.Trim(); h.Used() != FewIdle {
 		t.Errorf("%d are open", h.Used())
 	}
-	if !h.open("new").Begin(Writing) || h.Used() != fewIdle {
+	if !h.open("new").Begin(Writing) || h.Used() != FewIdle {
 		t.Errorf("a new caller has no room, or makes it %d", h.Used())
 	}
 }

@@ -50,13 +50,11 @@ type Lane struct {
 	inLine, long, short atomic.Int64
 	// wanted is the largest slot that a call has lately lacked.
 	wanted atomic.Int64
-	// claim is held by the one slot that may take the lane past its limit.
-	claim chan struct{}
 }
 
 // NewLane makes a lane in which so many calls may wait.
 func NewLane(share *memory.Share, places int64) *Lane {
-	return &Lane{Share: share, places: places, claim: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
+	return &Lane{Share: share, places: places, freed: make(chan struct{}, 1)}
 }
 
 // Below reports whether less than a fraction of the lane is taken. A call that must leave room for others asks this first.
@@ -98,9 +96,8 @@ func (l *Lane) join() (first chan struct{}, leave func()) {
 
 // Slot is one call's part of a lane. The zero value is empty. One goroutine may use it at a time.
 type Slot struct {
-	lane   *Lane
-	bytes  int64
-	claims bool
+	lane  *Lane
+	bytes int64
 }
 
 // In reports whether the slot is in a lane.
@@ -171,42 +168,6 @@ func (s *Slot) Await(ctx context.Context, l *Lane, bytes int64) bool {
 	return false
 }
 
-// Claim is Await for a call that may be larger than the whole lane, because others have borrowed its memory. They might keep that for ever,
-// so it calls their loans back. Only one slot of a lane may do so at a time.
-func (s *Slot) Claim(ctx context.Context, l *Lane, bytes int64) (granted bool) {
-	if !s.claims || s.lane != l {
-		select {
-		case l.claim <- struct{}{}:
-		case <-ctx.Done():
-			return false
-		}
-		defer func() {
-			if !granted {
-				<-l.claim
-			}
-		}()
-	}
-	more := max(SlotFor(bytes)-s.heldIn(l), 0)
-	l.long.Add(bytes) // the calls in line make way
-	defer l.long.Add(-bytes)
-	l.inLine.Add(1)
-	defer l.inLine.Add(-1)
-	recalled := false
-	for ; ctx.Err() == nil; time.Sleep(linePoll) {
-		if recalled = recalled || l.Recall(more); recalled && l.Backed() {
-			s.grow(l, more)
-			s.claims = true
-			return true
-		} else if !recalled && l.Held() == s.heldIn(l) {
-			break
-		}
-	}
-	if recalled {
-		l.Add(-more)
-	}
-	return false
-}
-
 func (s *Slot) grow(l *Lane, more int64) {
 	if s.lane != l {
 		s.Release()
@@ -218,10 +179,7 @@ func (s *Slot) grow(l *Lane, more int64) {
 func (s *Slot) ShrinkTo(bytes int64) {
 	if spare := s.bytes - bytes; spare > 0 {
 		s.lane.Add(-spare)
-		if s.claims {
-			<-s.lane.claim
-		}
-		s.bytes, s.claims = bytes, false
+		s.bytes = bytes
 		select {
 		case s.lane.freed <- struct{}{}:
 		default:

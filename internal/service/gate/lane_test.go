@@ -96,39 +96,6 @@ func TestACallThatTheBudgetHasNoRoomForHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestAClaimIsGrantedOnlyOnceTheLoansAreBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const bytes = 32 * memory.MiB
-		budget := memory.New(0)
-		lane, cache := NewLane(budget.Share(memory.General), 1), budget.Share(memory.Blocks)
-		budget.Resize(cache.Fit(cache.Most()))
-		claim := func(s *Slot, bytes int64) (granted, waited bool) {
-			start := time.Now()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			return s.Claim(ctx, lane, bytes), time.Since(start) > 0
-		}
-		var first, second Slot
-		if granted, waited := claim(&first, 2*bytes); granted || waited {
-			t.Error("it called loans back that could not be enough")
-		}
-		if granted, _ := claim(&first, bytes); granted || lane.Held() != 0 {
-			t.Error("it has memory that a cache still holds")
-		}
-		time.AfterFunc(time.Second/2, func() { cache.Fit(cache.Held()) })
-		if granted, _ := claim(&first, bytes); !granted || budget.Spare() < 0 {
-			t.Error("it was refused, or overdrew the budget")
-		}
-		if granted, _ := claim(&second, Large); granted {
-			t.Error("two slots have claims")
-		}
-		first.Release()
-		if granted, _ := claim(&second, bytes); !granted {
-			t.Error("a claim has outlasted its slot")
-		}
-	})
-}
-
 func TestACallThatGrowsKeepsItsPlaceInLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lane := laneOf(32*Large, 2)

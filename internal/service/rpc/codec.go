@@ -88,19 +88,6 @@ func (c codec) UnmarshalRead(ctx context.Context, src io.Reader, msg any) error 
 	return c.decode(data, msg.(proto.Message))
 }
 
-// WriteBinary writes a message in binary protobuf.
-func WriteBinary(dst io.Writer, msg proto.Message) error {
-	return codec{append: appendBinary}.MarshalWrite(context.Background(), dst, msg)
-}
-
-// DecodeRequest reads a request that has no rows from binary protobuf. It keeps data.
-func DecodeRequest(data []byte, msg proto.Message) error {
-	if err := decodeBinary(data, msg); err != nil {
-		return Problemf(api.ReasonMalformed, "unmarshal message: %v", err)
-	}
-	return nil
-}
-
 // generated is what vtprotobuf adds to the API's messages.
 type generated interface {
 	SizeVT() int

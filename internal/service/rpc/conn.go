@@ -5,13 +5,15 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
+	"net/http"
 	"os"
 	"syscall"
 	"time"
 )
 
-// conn carries one call at a time, or else a multiplexer.
+// conn carries one call at a time over HTTP/1.1, on its caller's goroutine.
 type conn struct {
 	socket *socket
 	stream net.Conn // the socket, or TLS over it
@@ -20,7 +22,7 @@ type conn struct {
 }
 
 func newConn(tcp *net.TCPConn) *conn {
-	s := &socket{TCPConn: tcp}
+	s := &socket{TCPConn: tcp, mayRead: math.MaxInt}
 	return &conn{socket: s, stream: s, reader: bufio.NewReader(s)}
 }
 
@@ -60,7 +62,17 @@ func (c *conn) exchange(ctx context.Context, call *Call, request []byte) (r resp
 	if _, err := c.stream.Write(request); err != nil {
 		return c.earlyResponse(err)
 	}
-	return readResponse(c.reader)
+	return c.response()
+}
+
+func (c *conn) response() (response, error) {
+	c.socket.mayRead = maxResponseHeaders
+	answer, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // closing would read on; a connection with a body left is not used again
+	if err != nil {
+		return response{}, err
+	}
+	c.socket.mayRead = math.MaxInt
+	return readResponse(answer)
 }
 
 // earlyResponse looks for a refusal that came before the request was all sent,
@@ -68,7 +80,7 @@ func (c *conn) exchange(ctx context.Context, call *Call, request []byte) (r resp
 func (c *conn) earlyResponse(failure error) (response, error) {
 	c.socket.unwatch()
 	if c.socket.SetDeadline(time.Now().Add(promptly)) == nil {
-		if r, err := readResponse(c.reader); err == nil {
+		if r, err := c.response(); err == nil {
 			r.last = true
 			return r, nil
 		}
@@ -90,6 +102,8 @@ type socket struct {
 	stop func() bool // ends the watch on ctx, if there is one
 	// moved says that bytes have passed since the last check.
 	moved bool
+	// mayRead bounds a response's headers, which http.ReadResponse does not.
+	mayRead int
 }
 
 func (s *socket) arm() error {
@@ -131,18 +145,14 @@ func (s *socket) unwatch() {
 	s.ctx, s.call, s.stop = nil, nil, nil
 }
 
-// noteMoved leaves a multiplexer's socket alone, which has no call, and is read and written at once.
-func (s *socket) noteMoved(bytes int) {
-	if s.call != nil && bytes > 0 {
-		s.moved = true
-	}
-}
-
 func (s *socket) Read(p []byte) (int, error) {
+	if s.mayRead <= 0 {
+		return 0, errLongResponse
+	}
 	for {
 		n, err := s.TCPConn.Read(p)
 		if err == nil {
-			s.noteMoved(n)
+			s.moved, s.mayRead = true, s.mayRead-n
 			return n, nil
 		}
 		if err = s.resume(err); err != nil {
@@ -154,7 +164,7 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (written int, err error) {
 	for {
 		n, err := s.TCPConn.Write(p[written:])
-		s.noteMoved(n)
+		s.moved = s.moved || n > 0
 		if written += n; err == nil {
 			return written, nil
 		}

@@ -1,14 +1,11 @@
 package rpc
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httputil"
 	"strconv"
 	"time"
 
@@ -17,15 +14,14 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/service/literal"
 )
 
 // ContentType is that of Connect's unary calls in binary protobuf.
 const ContentType = "application/proto"
 
 const (
-	maxResponseBytes = 64 << 20 // above the largest page
-	maxHeaderLines   = 100
+	maxResponseBytes   = 64 << 20 // above the largest page
+	maxResponseHeaders = 64 << 10
 )
 
 // header is a line of a request. One with no value is left out.
@@ -63,108 +59,41 @@ func appendHTTP1(b []byte, to Endpoint, call *Call, size int) []byte {
 	return append(b, "\r\n\r\n"...)
 }
 
-// appendHTTP2 appends the same as a block of headers.
-func appendHTTP2(b []byte, to Endpoint, call *Call, size int) []byte {
-	scheme := "http"
-	if to.TLS {
-		scheme = "https"
-	}
-	b = literal.Append(literal.Append(b, ":method", http.MethodPost), ":scheme", scheme)
-	b = literal.Append(literal.Append(b, ":authority", to.Address), ":path", to.Prefix+call.Procedure)
-	for _, h := range call.headers(size) {
-		if h.value != "" {
-			b = literal.Append(b, h.name, h.value)
-		}
-	}
-	return b
-}
-
 // response is an HTTP response, with only the headers that matter here.
 type response struct {
-	status int
-	proto  bool // the body is binary protobuf
-	last   bool // the server will close the connection
-	leader string
-	body   []byte
+	status         int
+	proto          bool // the body is binary protobuf
+	last           bool // the server will close the connection
+	leader, reason string
+	body           []byte
 
 	retryAfter time.Duration
 }
 
-var errNotHTTP = errors.New("the response is not HTTP/1; is this a Meridian API address, as `meridian status` lists it?")
+var errLongResponse = errors.New("the response is longer than any of the API's")
 
-func readResponse(in *bufio.Reader) (r response, err error) {
-	line, err := in.ReadSlice('\n')
-	if err != nil {
-		return r, err
+func readResponse(from *http.Response) (r response, err error) {
+	seconds, _ := strconv.ParseUint(from.Header.Get("Retry-After"), 10, 16) // a date counts as no advice
+	r = response{
+		status: from.StatusCode, proto: from.Header.Get("Content-Type") == ContentType, last: from.Close,
+		leader: from.Header.Get(HeaderLeader), reason: from.Header.Get(HeaderReason), retryAfter: time.Duration(seconds) * time.Second,
 	}
-	version, status, _ := bytes.Cut(line, []byte(" "))
-	if r.last = string(version) == "HTTP/1.0"; !r.last && string(version) != "HTTP/1.1" || len(status) < 3 {
-		return r, errNotHTTP
-	}
-	if r.status, err = strconv.Atoi(string(status[:3])); err != nil {
-		return r, errNotHTTP
-	}
-	length, chunked := -1, false
-	err = readHeaders(in, func(name, value []byte) {
-		switch {
-		case isHeader(name, "Content-Length"):
-			if n, err := strconv.Atoi(string(value)); err == nil {
-				length = n
-			}
-		case isHeader(name, "Transfer-Encoding"):
-			chunked = true
-		default:
-			r.readHeader(name, value)
-		}
-	})
 	switch {
-	case err != nil:
-	case !chunked && length < 0 && r.status != http.StatusOK: // the body ends with the connection, and isn't needed
-		r.last = true
-	case chunked:
-		if r.body, err = readAll(io.LimitReader(httputil.NewChunkedReader(in), maxResponseBytes+1)); len(r.body) > maxResponseBytes {
-			err = errNotHTTP
-		} else if err == nil {
-			err = readHeaders(in, func(_, _ []byte) {}) // the trailer
+	case from.ContentLength > maxResponseBytes:
+		err = errLongResponse
+	case from.ContentLength >= 0:
+		r.body = make([]byte, from.ContentLength)
+		_, err = io.ReadFull(from.Body, r.body)
+	case from.ProtoMajor > 1 || len(from.TransferEncoding) > 0:
+		if r.body, err = readAll(io.LimitReader(from.Body, maxResponseBytes+1)); len(r.body) > maxResponseBytes {
+			err = errLongResponse
 		}
-	case length < 0 || length > maxResponseBytes:
-		err = errNotHTTP
-	default:
-		r.body = make([]byte, length)
-		_, err = io.ReadFull(in, r.body)
+	case r.status == http.StatusOK: // protobuf that is cut between two entries reads as a last page
+		err = errors.New("the response states no length, so it may have been cut short")
+	default: // the body ends with the connection, and isn't needed
+		r.last = true
 	}
 	return r, err
-}
-
-func isHeader(name []byte, header string) bool {
-	return len(name) == len(header) && bytes.EqualFold(name, []byte(header))
-}
-
-// readHeader takes in a header that is not about the body's length.
-func (r *response) readHeader(name, value []byte) {
-	switch {
-	case isHeader(name, "Content-Type"):
-		r.proto = string(value) == ContentType
-	case isHeader(name, "Connection"):
-		r.last = r.last || bytes.EqualFold(value, []byte("close"))
-	case isHeader(name, HeaderLeader):
-		r.leader = string(value)
-	case isHeader(name, "Retry-After"):
-		seconds, _ := strconv.ParseUint(string(value), 10, 16) // a date counts as no advice
-		r.retryAfter = time.Duration(seconds) * time.Second
-	}
-}
-
-func readHeaders(in *bufio.Reader, each func(name, value []byte)) error {
-	for range maxHeaderLines {
-		line, err := in.ReadSlice('\n')
-		if line = bytes.TrimSpace(line); err != nil || len(line) == 0 {
-			return err
-		}
-		name, value, _ := bytes.Cut(line, []byte(":"))
-		each(name, bytes.TrimSpace(value))
-	}
-	return errNotHTTP
 }
 
 // decode fills msg, or reads Connect's error. Whatever does not prove that the
@@ -175,6 +104,9 @@ func (r *response) decode(msg proto.Message) *Problem {
 			return Problemf(api.ReasonUnknown, "the response is malformed: %v", err)
 		}
 		return nil
+	}
+	if len(r.body) == 0 && r.reason != "" && r.status >= http.StatusBadRequest {
+		return &Problem{Reason: r.reason, Message: "the replica turned the call away", RetryAfter: r.retryAfter}
 	}
 	var wire struct {
 		Code    connect.Code

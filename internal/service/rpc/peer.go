@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -20,10 +21,10 @@ import (
 
 const (
 	maxConns = 1024 // to one replica; further calls wait for one
-	// Once shareFrom calls are in progress, payments share connections. A lone caller is answered sooner on its own.
+	// Once shareFrom handshakes are under way, payments share a connection.
 	// Once maxDials dials are under way, other calls wait for a connection that another has opened.
 	shareFrom, maxDials = 2, 32
-	// maxSharedBytes is far below the window of an HTTP/2 stream, so such a request never waits to be sent.
+	// maxSharedBytes keeps a request that must wait for room at the replica from holding up the others.
 	maxSharedBytes = 4 << 10
 	// DialTimeout is for TCP and TLS together, unless a call allows more.
 	DialTimeout = 2 * time.Second
@@ -38,17 +39,16 @@ const ReasonUntrusted = "untrusted"
 
 // Peer makes unary calls to one replica, once each. It is safe for concurrent use.
 //
-// It speaks the Connect protocol over HTTP/1.1 on the caller's goroutine. With
-// net/http's client, a call changes goroutine four times and costs twice the CPU.
-// Payments that are made at the same time go over HTTP/2, if the other end has that.
+// It speaks the Connect protocol over HTTP/1.1 on the caller's goroutine. With net/http's Transport, a call
+// changes goroutine four times, which shows in the time to an acknowledgement (journal/net-http.md).
 type Peer struct {
 	Endpoint
 	tls   *tls.Config // nil without TLS
 	slots chan struct{}
 	// dials has a place for each dial under way, and freed passes a connection to a call that waits for one.
-	dials  chan struct{}
-	freed  chan *conn
-	shared shared
+	dials   chan struct{}
+	freed   chan *conn
+	sharing sharing
 	// dialFor is DialTimeout, except in tests.
 	dialFor time.Duration
 
@@ -69,7 +69,6 @@ func NewPeer(to Endpoint, config *tls.Config) *Peer {
 			p.tls.ServerName, _, _ = net.SplitHostPort(to.Address)
 		}
 	}
-	p.shared.dial = p.dialShared
 	return p
 }
 
@@ -138,17 +137,15 @@ func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Prob
 	}
 	buf := getBuffer()
 	defer putBuffer(buf)
-	call.movedAt = time.Now()
 	var err error
-	if size <= maxSharedBytes && paysOnly(call) && p.crowded(call) {
-		if *buf, err = appendSized(appendHTTP2((*buf)[:0], p.Endpoint, call, size), message, size); err == nil {
-			if leader, problem, settled := p.doShared(ctx, call, (*buf)[:len(*buf)-size], (*buf)[len(*buf)-size:]); settled {
-				return leader, problem
-			}
-		}
-	}
 	if *buf, err = appendSized(appendHTTP1((*buf)[:0], p.Endpoint, call, size), message, size); err != nil {
 		return "", Problemf(api.ReasonMalformed, "%v", err)
+	}
+	if call.movedAt = time.Now(); size <= maxSharedBytes && paysOnly(call) && p.crowded() {
+		body := bytes.Clone((*buf)[len(*buf)-size:]) // net/http may still be reading it after an early answer
+		if leader, problem, settled := p.doShared(ctx, call, body); settled {
+			return leader, problem
+		}
 	}
 	c, err := p.acquire(ctx, call)
 	if err != nil {
@@ -163,38 +160,50 @@ func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Prob
 	return p.outcome(call, &r, err)
 }
 
-// crowded reports whether a payment should share a connection. A token that waits for room can hold up its connection,
-// so forwarded calls, which are of many tokens, share one only in place of waiting for handshakes (journal/failures-at-peak.md).
-func (p *Peer) crowded(call *Call) bool {
-	if call.Forwarded {
-		return p.tls != nil && (len(p.slots) == maxConns || len(p.dials) >= shareFrom && !p.hasIdle())
-	}
-	return len(p.slots) >= shareFrom || p.shared.calls.Load() > 0
+// crowded reports whether a payment would wait for a handshake. Only then does it share a connection, which a token that waits for room can hold up.
+func (p *Peer) crowded() bool {
+	return p.tls != nil && (len(p.slots) == maxConns || len(p.dials) >= shareFrom && !p.hasIdle())
 }
 
-// doShared makes a call on a shared connection. It reports false, having had no effect, if none can take the call.
-func (p *Peer) doShared(ctx context.Context, call *Call, headers, body []byte) (leader string, problem *Problem, settled bool) {
-	c, open := p.shared.join(max(p.dialFor, call.DialFor))
+// doShared makes a call on the shared connection. It reports false, having had no effect, if that can't take the call.
+func (p *Peer) doShared(ctx context.Context, call *Call, body []byte) (leader string, problem *Problem, settled bool) {
+	c := p.sharing.join(p.Address, p.tls, max(p.dialFor, call.DialFor))
 	if c == nil {
 		return "", nil, false
 	}
-	defer p.shared.leave(c)
-	if !open {
-		if err := p.awaitShared(ctx, call, c); err != nil {
-			return "", p.notReached(err), !errors.Is(err, errNoSharing)
+	var failure error
+	defer func() { p.sharing.leave(c, failure != nil && ctx.Err() == nil) }()
+	if err := p.awaitShared(ctx, call, c); err != nil {
+		if isClosed(c.dialed) {
+			failure = c.err
 		}
+		return "", p.notReached(err), !errors.Is(err, errNoSharing)
 	}
 	if call.stale() {
 		return "", NotSent, true
 	}
-	r, err := c.exchange(ctx, call, headers, body)
-	leader, problem = p.outcome(call, &r, err)
-	return leader, problem, !errors.Is(err, errNoSharing)
+	if failure = c.conn.Reserve(); failure != nil {
+		return "", nil, false
+	}
+	r, failure := c.exchange(ctx, p.Endpoint, call, body)
+	leader, problem = p.outcome(call, &r, failure)
+	return leader, problem, true
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }
 
 // awaitShared waits for a connection to open, unless the call can have one of its own first.
-func (p *Peer) awaitShared(ctx context.Context, call *Call, c *sharedConn) error {
-	if p.hasIdle() {
+func (p *Peer) awaitShared(ctx context.Context, call *Call, c *shared) error {
+	if isClosed(c.dialed) {
+		return c.err
+	} else if p.hasIdle() {
 		return errNoSharing
 	}
 	watched, stop := call.watch(ctx)
@@ -276,8 +285,8 @@ func (call *Call) watch(parent context.Context) (_ context.Context, stop func())
 	watched := *call
 	timer := time.AfterFunc(time.Until(call.nextCheck()), func() {
 		err := watched.ended(ctx)
-		for ; err == nil; err = watched.ended(ctx) {
-			Pause(ctx, time.Until(watched.nextCheck()))
+		for err == nil && Pause(ctx, time.Until(watched.nextCheck())) {
+			err = watched.ended(ctx)
 		}
 		cancel(err)
 	})
@@ -346,44 +355,19 @@ func (p *Peer) dial(ctx context.Context, call *Call) (*conn, error) {
 	}
 	ctx, cancel = context.WithTimeout(ctx, max(p.dialFor, call.DialFor))
 	defer cancel()
-	return p.dialWith(ctx, p.tls)
-}
-
-func (p *Peer) dialWith(ctx context.Context, config *tls.Config) (*conn, error) {
 	raw, err := hosts.DialContext(ctx, "tcp", p.Address)
 	if err != nil {
 		return nil, err
 	}
 	c := newConn(raw.(*net.TCPConn))
-	if config == nil {
+	if p.tls == nil {
 		return c, nil
 	}
-	if err := c.secure(ctx, config); err != nil {
+	if err := c.secure(ctx, p.tls); err != nil {
 		c.close()
 		return nil, err
 	}
 	return c, nil
-}
-
-func (p *Peer) dialShared(ctx context.Context, limit time.Duration) (*multiplexer, error) {
-	if err := hosts.Await(ctx, p.Address); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	config := p.tls.Clone()
-	if config != nil {
-		config.NextProtos = []string{"h2", "http/1.1"}
-	}
-	c, err := p.dialWith(ctx, config)
-	if err != nil {
-		return nil, err
-	}
-	if secured, ok := c.stream.(*tls.Conn); ok && secured.ConnectionState().NegotiatedProtocol != "h2" {
-		c.close()
-		return nil, errNoSharing
-	}
-	return multiplex(ctx, c)
 }
 
 func (p *Peer) take() *conn {
@@ -436,7 +420,6 @@ func (p *Peer) keep(c *conn) {
 func (p *Peer) DropIdle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.shared.retireAll(p.closed)
 	for _, c := range p.idle {
 		c.close()
 	}

@@ -28,11 +28,7 @@ var ErrTooManyTokens = Problemf(api.ReasonTooLarge, "a call issues at most %d to
 // listOf knows every request that has a list.
 func listOf(msg any) (_ list, has bool) {
 	switch msg.(type) {
-	case *api.PayBatchRequest:
-		return list{number: 1, mark: '{', most: api.MaxBatch}, true
-	case *api.PayDatedBatchRequest:
-		return list{number: 1, most: api.MaxBatch, tooMany: errTooManyRows}, true
-	case *api.OpenAccountsRequest:
+	case *api.PayBatchRequest, *api.PayDatedBatchRequest, *api.OpenAccountsRequest:
 		return list{number: 1, most: api.MaxBatch, tooMany: errTooManyRows}, true
 	case *api.IssueTokensRequest:
 		return list{number: 1, mark: ',', most: api.MaxBatch, tooMany: ErrTooManyTokens}, true

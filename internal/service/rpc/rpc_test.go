@@ -48,7 +48,7 @@ func TestOversizedBatchIsRefusedBeforeItIsBuilt(t *testing.T) {
 	for name, decode := range map[string]func(rows int, m proto.Message) error{
 		"binary": func(rows int, m proto.Message) error { return decodeBinary(bytes.Repeat([]byte{0x0a, 0}, rows), m) },
 		"json": func(rows int, m proto.Message) error {
-			return decodeJSON([]byte(`{"payments":[{}`+strings.Repeat(`,{"memo":"{"}`, rows-1)+`]}`), m)
+			return readJSON(`{"payments":[{}`+strings.Repeat(`,{"memo":"{"}`, rows-1)+`]}`, m)
 		},
 	} {
 		var full, over api.PayBatchRequest
@@ -65,7 +65,12 @@ func FuzzReadResponse(f *testing.F) {
 	f.Add([]byte("HTTP/1.1 200 OK\r\nContent-Type: application/proto\r\nContent-Length: 2\r\n\r\n\x0a\x00"))
 	f.Add([]byte("HTTP/1.1 503 No\r\nTransfer-Encoding: chunked\r\n\r\n16\r\n{\"code\":\"unavailable\"}\r\n0\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		r, err := readResponse(bufio.NewReader(bytes.NewReader(data)))
+		answer, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(data)), nil)
+		if err != nil {
+			return
+		}
+		defer answer.Body.Close()
+		r, err := readResponse(answer)
 		if err == nil && r.decode(&api.PayBatchResponse{}) == nil && r.status != http.StatusOK {
 			t.Fatalf("status %d was taken for an answer", r.status)
 		}

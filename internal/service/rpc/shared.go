@@ -1,123 +1,113 @@
 package rpc
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
-	"slices"
+	"io"
+	"net/http"
+	"net/url"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"meridian.example/meridian/internal/base/hosts"
 )
 
 // errNoSharing says that a call needs a connection of its own after all. It has had no effect.
 var errNoSharing = errors.New("the connection can't be shared")
 
-// One goroutine reads each connection at either end, so another is opened once all have usualCalls. Beyond mostCalls, a call takes one of its own.
-const maxShared, usualCalls, mostCalls = 8, 200, 256
-
-// shared is a Peer's HTTP/2 connections, which carry payments that are made at the same time. Each is still a request of its own,
-// but many share a system call, and none waits for a TLS handshake of its own (journal/shared-connections.md).
+// shared is an HTTP/2 connection for a burst of payments, which would otherwise each wait for a TLS handshake (journal/failures-at-peak.md).
+// It closes with its last call.
 type shared struct {
-	// dial fails with errNoSharing if the other end lacks HTTP/2.
-	dial func(context.Context, time.Duration) (*multiplexer, error)
-	// calls counts those of all the connections.
-	calls atomic.Int32
+	// conn or err is set once dialed is closed.
+	dialed chan struct{}
+	conn   *http.ClientConn
+	err    error
+	close  context.CancelFunc
+	// calls counts those that use it or wait for it, and is guarded by the lock of its sharing.
+	calls int
+}
 
-	mu    sync.Mutex
-	conns []*sharedConn // those that take calls
+// sharing is a Peer's shared connection, if it has one.
+type sharing struct {
+	mu      sync.Mutex
+	current *shared
 	// refusedAt is when the other end, such as a proxy, was last found to lack HTTP/2.
 	refusedAt time.Time
-	closed    bool
 }
 
-type sharedConn struct {
-	// The multiplexer or err is set once dialed is closed.
-	dialed chan struct{}
-	*multiplexer
-	err   error
-	close context.CancelFunc
-
-	// The rest is guarded by shared.mu. calls counts those that use it or wait for it.
-	calls   int
-	idleAt  time.Time
-	retired bool
-}
-
-// join gives a connection, and says whether that is open yet. It gives nil if there can be none. The caller must leave it.
-func (s *shared) join(dialFor time.Duration) (best *sharedConn, open bool) {
+// join gives the connection, which may not be open yet, or nil if there can be none. The caller must leave it.
+func (s *sharing) join(address string, config *tls.Config, dialFor time.Duration) *shared {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	opening := false
-	for _, c := range slices.Backward(s.conns) {
-		if c.multiplexer != nil && c.spent.Load() || c.calls == 0 && time.Since(c.idleAt) > maxIdle {
-			s.retire(c)
-		} else if opening = opening || c.multiplexer == nil; best == nil || c.burden() <= best.burden() {
-			best = c
-		}
-	}
-	wanted := best == nil || best.calls >= usualCalls && !opening || best.calls >= mostCalls
-	if wanted && len(s.conns) < maxShared && !s.closed && time.Since(s.refusedAt) > maxIdle {
+	if s.current == nil && time.Since(s.refusedAt) > maxIdle {
 		life, end := context.WithCancel(context.Background())
-		c := &sharedConn{dialed: make(chan struct{}), close: end, idleAt: time.Now()}
-		go s.open(life, c, dialFor)
-		if s.conns = append(s.conns, c); best == nil || best.calls >= mostCalls {
-			best = c
-		}
+		s.current = &shared{dialed: make(chan struct{}), close: end}
+		go s.open(life, s.current, address, config, dialFor)
 	}
-	if best == nil || best.calls >= mostCalls {
-		return nil, false
+	if s.current != nil {
+		s.current.calls++
 	}
-	best.calls++
-	s.calls.Add(1)
-	return best, best.multiplexer != nil
+	return s.current
 }
 
-// burden is the same for all open connections that have room, so that calls gather on the first.
-func (c *sharedConn) burden() int {
-	if c.multiplexer == nil {
-		return max(c.calls, mostCalls-1)
-	}
-	return max(c.calls, usualCalls-1)
-}
-
-func (s *shared) leave(c *sharedConn) {
+// leave follows a call. If that failed, later calls get another connection, since this one may have died unseen.
+func (s *sharing) leave(c *shared, failed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.calls.Add(-1)
 	if c.calls--; c.calls == 0 {
-		if c.idleAt = time.Now(); c.retired {
-			c.close()
-		}
-	}
-}
-
-// retire gives a connection no more calls, and has it closed after its last. The caller has the lock.
-func (s *shared) retire(c *sharedConn) {
-	s.conns = slices.DeleteFunc(s.conns, func(other *sharedConn) bool { return other == c })
-	if c.retired = true; c.calls == 0 {
 		c.close()
 	}
-}
-
-// retireAll retires every connection. With forGood, no new one is opened.
-func (s *shared) retireAll(forGood bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for s.closed = s.closed || forGood; len(s.conns) > 0; {
-		s.retire(s.conns[0])
+	if s.current == c && (c.calls == 0 || failed) {
+		s.current = nil
 	}
 }
 
-func (s *shared) open(life context.Context, c *sharedConn, dialFor time.Duration) {
+func (s *sharing) open(life context.Context, c *shared, address string, config *tls.Config, dialFor time.Duration) {
 	defer close(c.dialed)
-	m, err := s.dial(life, dialFor)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c.multiplexer, c.err = m, err; err == nil {
-		context.AfterFunc(life, m.conn.close)
+	if c.err = hosts.Await(life, address); c.err != nil {
 		return
 	}
-	if s.retire(c); errors.Is(err, errNoSharing) {
-		s.refusedAt = time.Now()
+	ctx, cancel := context.WithTimeout(life, dialFor)
+	defer cancel()
+	config, agreed := config.Clone(), ""
+	verify := config.VerifyConnection
+	config.NextProtos, config.VerifyConnection = []string{"h2", "http/1.1"}, func(state tls.ConnectionState) error {
+		if agreed = state.NegotiatedProtocol; verify != nil {
+			return verify(state)
+		}
+		return nil
 	}
+	transport := &http.Transport{DialContext: hosts.DialContext, TLSClientConfig: config, ForceAttemptHTTP2: true, DisableCompression: true, MaxResponseHeaderBytes: maxResponseHeaders}
+	if c.conn, c.err = transport.NewClientConn(ctx, "https", address); c.err != nil {
+		return
+	}
+	if context.AfterFunc(life, func() { c.conn.Close() }); agreed != "h2" {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		c.err, s.refusedAt = errNoSharing, time.Now()
+	}
+}
+
+// exchange sends a request and reads its response.
+func (c *shared) exchange(ctx context.Context, to Endpoint, call *Call, body []byte) (response, error) {
+	ctx, stop := call.watch(ctx)
+	defer stop()
+	request := &http.Request{
+		Method: http.MethodPost, URL: &url.URL{Scheme: "https", Host: to.Address, Path: to.Prefix + call.Procedure}, Header: http.Header{},
+		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
+	}
+	for _, h := range call.headers(len(body)) {
+		if h.value != "" {
+			request.Header.Set(h.name, h.value)
+		}
+	}
+	answer, err := c.conn.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		return response{}, cmp.Or(context.Cause(ctx), err)
+	}
+	defer answer.Body.Close()
+	return readResponse(answer)
 }
