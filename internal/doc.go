@@ -15,8 +15,8 @@
 //
 // Read these packages to find where:
 //
-//   - a connection is served, and a request is admitted: service/front and service
-//   - a feed waits, and is woken: service/lobby.go and base/watch
+//   - a connection is served, and a request is admitted: service/front and service/admission
+//   - a feed waits, and is woken: service/admission/wait.go and base/watch
 //   - a stamp is chosen, and the frontier is found: ledger/order
 //   - a batch is answered, and a key replays its first answer: ledger/paying and ledger/keying
 //   - a debit is authorized, and a credit becomes spendable: ledger/money

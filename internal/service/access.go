@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -20,48 +22,23 @@ import (
 type access struct {
 	allows func(*token.Claims) bool
 	needs  string // who that is, in words
-	class  class
-}
-
-type class uint8
-
-const (
-	classRead class = iota
-	classStream
-	classPayment // shed under overload
-	// classUrgent is small and never shed for the sake of payments: a flood must
-	// not hide the leader, or keep an operator from revoking the token behind it.
-	classUrgent
-)
-
-// reads reports whether the calls of a class change nothing.
-func (c class) reads() bool { return c == classRead || c == classStream }
-
-func (c class) kind() kind {
-	switch c {
-	case classPayment:
-		return kindWrites
-	case classUrgent:
-		return kindUrgent
-	default:
-		return kindReads
-	}
+	class  admission.Class
 }
 
 func anyone(*token.Claims) bool { return true }
 
 var (
-	linkBearer     = access{anyone, "", classPayment}
-	payer          = access{(*token.Claims).Pays, "a token that may pay", classPayment}
-	reader         = access{anyone, "", classRead}
-	readerStream   = access{anyone, "", classStream}
-	anyoneUrgent   = access{anyone, "", classUrgent}
-	auditor        = access{(*token.Claims).Audits, "an auditor's or operator's token", classRead}
-	auditorStream  = access{auditor.allows, auditor.needs, classStream}
-	operator       = access{(*token.Claims).Operates, "an operator's token", classUrgent}
-	operatorRead   = access{operator.allows, operator.needs, classRead}
-	manager        = access{(*token.Claims).Manages, "an operator's or bank's token", classUrgent}
-	managerPayment = access{manager.allows, manager.needs, classPayment}
+	linkBearer     = access{anyone, "", admission.Payment}
+	payer          = access{(*token.Claims).Pays, "a token that may pay", admission.Payment}
+	reader         = access{anyone, "", admission.Read}
+	readerStream   = access{anyone, "", admission.Stream}
+	anyoneUrgent   = access{anyone, "", admission.Urgent}
+	auditor        = access{(*token.Claims).Audits, "an auditor's or operator's token", admission.Read}
+	auditorStream  = access{auditor.allows, auditor.needs, admission.Stream}
+	operator       = access{(*token.Claims).Operates, "an operator's token", admission.Urgent}
+	operatorRead   = access{operator.allows, operator.needs, admission.Read}
+	manager        = access{(*token.Claims).Manages, "an operator's or bank's token", admission.Urgent}
+	managerPayment = access{manager.allows, manager.needs, admission.Payment}
 )
 
 var accessByProcedure = map[string]access{
@@ -163,44 +140,41 @@ func stops(pattern string) bool {
 	return pattern == apiconnect.LedgerFreezeProcedure || pattern == apiconnect.LedgerRevokeTokenProcedure
 }
 
-// authenticate checks a request's token, and says who bears it.
-func (s *service) authenticate(ctx context.Context, header http.Header, who *caller) (problem *rpc.Problem) {
+// authenticate checks a request's token, and notes how it was shown. watching says that the call asks about the replica.
+func (s *service) authenticate(ctx context.Context, header http.Header, who *bearer, watching bool) (*token.Claims, *rpc.Problem) {
 	who.early = !s.caughtUp.Load()
 	scheme, secret, _ := strings.Cut(header.Get("Authorization"), " ")
 	who.secret, who.forwarded = strings.TrimSpace(secret), header.Get(rpc.HeaderForwarded) != ""
 	if who.secret == "" || !strings.EqualFold(scheme, "Bearer") {
-		return rpc.Problemf(api.ReasonNoToken, `every call needs the header "Authorization: Bearer <token>"`)
+		return nil, rpc.Problemf(api.ReasonNoToken, `every call needs the header "Authorization: Bearer <token>"`)
 	}
-	who.Claims, problem = s.verify(who.secret, s.node)
+	claims, problem := s.verify(who.secret, s.node)
 	// Such a call is answered here, where a paused log hides revocations. With no leader to ask, it is still answered.
-	if problem == nil && who.watching && !who.Direct && s.node.LogPaused() {
+	if problem == nil && watching && !claims.Direct && s.node.LogPaused() {
 		if who.forwarded && s.node.Leader() != s.slot { // any caller can claim that, and the leader would not be asked
-			return errNoLeader
+			return claims, errNoLeader
 		}
 		if _, ended := s.verifyAtLeader(ctx, who); ended != nil && ended.Reason == api.ReasonTokenRevoked {
-			who.Claims = nil
-			return ended
+			return nil, ended
 		}
 	}
 	if problem != errEndedByRestore && problem != errNotOnRecord {
-		return problem
+		return claims, problem
 	}
 	// A token of a restore that this replica has yet to apply looks just like one that a restore has ended. Nor may it have a token's record yet.
 	if s.node.LogPaused() {
-		who.Claims, problem = s.verifyAtLeader(ctx, who)
-		return problem
+		return s.verifyAtLeader(ctx, who)
 	}
 	if _, err := s.node.Inspect(ctx); err != nil {
-		return errNoLeader
+		return nil, errNoLeader
 	}
-	who.Claims, problem = s.verify(who.secret, s.node)
-	return problem
+	return s.verify(who.secret, s.node)
 }
 
 var errTokenDisputed = rpc.Problemf(api.ReasonNoMajority, "the outpost's clock is in doubt, and its machines disagree on whether the token has expired; "+
 	"try again once an operator has set their clocks, or has started a replica that is down")
 
-var errRevoked = rpc.Problemf(api.ReasonTokenRevoked, "the token has been revoked; ask an operator for a new one")
+var errRevoked = admission.ErrRevoked
 
 // revocations knows which tokens have been ended. Both a Node and a ledger do.
 type revocations interface {
@@ -253,7 +227,7 @@ func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.
 
 // awaitCatchUp notes when the replica has applied all that was committed before it started.
 func (s *service) awaitCatchUp(ctx context.Context) {
-	for !s.caughtUp.Load() && rpc.Pause(ctx, sweepEvery) {
+	for !s.caughtUp.Load() && rpc.Pause(ctx, 50*time.Millisecond) {
 		_, err := s.node.Inspect(ctx)
 		s.caughtUp.Store(err == nil)
 	}

@@ -20,9 +20,11 @@ import (
 // useLogEvery keeps a console that polls from filling the log.
 const useLogEvery = time.Minute
 
+var processStart = time.Now()
+
 // uses is the calls that each operator's token has been logged for, since the time that they were last forgotten.
 type uses struct {
-	since  atomic.Int64 // the uptime
+	since  atomic.Int64 // from processStart
 	logged sync.Map
 }
 
@@ -32,7 +34,7 @@ type use struct {
 }
 
 func (us *uses) first(u use) bool {
-	now, since := seconds(uptime()), us.since.Load()
+	now, since := time.Since(processStart), us.since.Load()
 	if now-time.Duration(since) > useLogEvery && us.since.CompareAndSwap(since, int64(now)) {
 		us.logged.Clear()
 	}
@@ -49,7 +51,7 @@ func onlyLooks(pattern string, a access) bool {
 	case apiconnect.LedgerGetStatusProcedure, apiconnect.LedgerListConjunctionsProcedure, ConsoleSignedInPath:
 		return false
 	}
-	return a.class.reads()
+	return a.class.Reads()
 }
 
 // auditUse logs that an operator's token makes some call, about once a minute while it does.

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/banking"
+	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -114,7 +115,7 @@ func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims
 		if banks.Draft == nil || banks.Draft.Accounts != accounts {
 			return errBanksChanged
 		}
-		earlier, err := l.For(&scanWork{left: ctx.Err}).DepositsBefore(banks.Draft)
+		earlier, err := admission.Uncharged(ctx, l).DepositsBefore(banks.Draft)
 		if err != nil {
 			return s.node.Check(err)
 		}

@@ -28,7 +28,7 @@ type booksRequest interface {
 // readBooks gives a page of the books of the caller's accounts, and its next_page. It calls start for the first page's cursor.
 func (s *service) readBooks(ctx context.Context, in booksRequest, kind string, within ledger.Period, start func(*ledger.Queries) ([]byte, error)) (_ ledger.BooksPage, next string, _ error) {
 	accounts := callerOf(ctx).Accounts()
-	callerOf(ctx).sweeps = true
+	callerOf(ctx).ChargeAsSweep()
 	limit, limitErr := pageSize(in.GetLimit(), api.FeedPage, api.MaxPage)
 	asked := s.ofAccounts(kind, accounts)
 	asked.period = within

@@ -74,9 +74,9 @@ const leastAlarm = 100 * time.Millisecond
 
 // wakeAt has a waiting call look again at a release time, unless that is 0. Away from the payee's home, and at a leaver, a release changes no account, so nothing else would wake the call.
 func (s *service) wakeAt(ctx context.Context, release entry.Time) {
-	if w := callerOf(ctx).waiter; w != nil && release != 0 {
+	if who := callerOf(ctx); who.Waits() && release != 0 {
 		left := min(release.Sub(s.node.Now()), s.net().Mission(api.MaxWait))
-		w.alarm = time.Now().Add(max(s.net().Wall(left), leastAlarm))
+		who.WakeBy(time.Now().Add(max(s.net().Wall(left), leastAlarm)))
 	}
 }
 

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"net/http"
 	"strings"
 
 	"connectrpc.com/connect/v2"
@@ -46,14 +47,14 @@ var reasons = []struct {
 // explain gives every failed call a stable reason.
 func (s *service) explain(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		err := next(ctx, spec, stream)
+		err := callerOf(ctx).Conclude(ctx, next(ctx, spec, stream))
 		if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
 			return err
 		}
 		problem := s.problemOf(spec.Procedure, err)
 		s.metrics.failed(spec.Procedure, problem.Reason)
 		if problem.Reason == api.ReasonMalformed {
-			callerOf(ctx).waste.malformed = true
+			callerOf(ctx).ChargeAsMalformed()
 		}
 		return problem.Wire()
 	}
@@ -132,4 +133,10 @@ var advice = map[ledger.Reason]string{
 	ledger.InvalidAccount:    "an account is <outpost>:<number>",
 	ledger.PayerChanged:      "this run's reference has been paid from another account; if that was another payment, give the row a new reference",
 	ledger.InvalidBatch:      "another payment of the atomic batch is invalid",
+}
+
+// refuse answers a call that reaches no handler. On HTTP/2 the body may be left out, so a header has the reason too.
+func (s *service) refuse(w http.ResponseWriter, r *http.Request, problem *rpc.Problem) {
+	w.Header().Set(rpc.HeaderReason, problem.Reason)
+	_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
 }

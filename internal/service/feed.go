@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -30,7 +31,7 @@ func (s *service) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedS
 		return feedSource{}, malformed("give an account or all_accounts, and not both")
 	} else if who := callerOf(ctx); in.AllAccounts {
 		accounts := who.Accounts()
-		who.sweeps = true
+		who.ChargeAsSweep()
 		return feedSource{s.ofAccounts("feed", accounts), watch.Anything, (*ledger.Queries).FeedOfAllCursor, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
 			return l.FeedOfAll(accounts, cursor, limit)
 		}}, nil
@@ -98,7 +99,7 @@ func (s *service) FollowAccount(ctx context.Context, in *api.AccountFeedRequest,
 			return err
 		}
 	}
-	return errStopping
+	return admission.ErrStopping
 }
 
 // pageCompressor works on two pages at a time, which bounds its memory and CPU.
@@ -174,5 +175,5 @@ func (s *service) FollowHistory(ctx context.Context, in *api.HistoryRequest, str
 			in.Since = api.AtPosition(page.LastPosition + 1)
 		}
 	}
-	return errStopping
+	return admission.ErrStopping
 }

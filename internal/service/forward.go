@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -23,7 +24,7 @@ const (
 	forwardLimit = 15 * time.Second
 )
 
-var errNoLeader = rpc.Problemf(api.ReasonNoMajority, "this replica can reach no leader that has a majority; try again, or at another replica, with the same key")
+var errNoLeader = admission.ErrNoLeader
 
 // write runs local if this replica leads, and otherwise passes the request to the
 // leader under the caller's own token. A request is passed on only once, and is
@@ -59,7 +60,7 @@ func writeAs[Response any](ctx context.Context, s *service, procedure string, re
 			response := blank()
 			switch problem := s.forward(ctx, leader, procedure, request, any(response).(proto.Message)); {
 			case problem == nil:
-				who.response.Set(rpc.HeaderLeader, s.peer(leader).Address)
+				who.Header().Set(rpc.HeaderLeader, s.peer(leader).Address)
 				return response, nil
 			case problem.Reason == api.ReasonNotLeader, problem.Reason == api.ReasonNoMajority:
 			case problem.Reason == api.ReasonUnreachable && ctx.Err() != nil:
@@ -89,10 +90,10 @@ func mayTryAgain(err error) bool {
 
 func (s *service) forward(ctx context.Context, leader network.Slot, procedure string, request, response proto.Message) *rpc.Problem {
 	who := callerOf(ctx)
-	if !s.forwards.take(ctx, who.share, who.privileged(), who.mayHold(forwardLimit)) {
-		return who.share.limits.overShare()
+	if problem := who.AwaitForward(ctx, forwardLimit); problem != nil {
+		return problem
 	}
-	defer s.forwards.release(who.share)
+	defer who.EndForward()
 	if s.node.Leader() != leader {
 		return errNoLeader
 	}
@@ -101,7 +102,7 @@ func (s *service) forward(ctx context.Context, leader network.Slot, procedure st
 	var ledFor atomic.Int64 // how long into the call the target was last known to lead
 	_, problem := s.peer(leader).Do(ctx, &rpc.Call{
 		Procedure: procedure, Token: who.secret, Forwarded: true, Request: request, Response: response,
-		Deadline: start.Add(forwardLimit), FirstLeaves: who.leavesAt(), Patience: forwardCheck,
+		Deadline: start.Add(forwardLimit), FirstLeaves: who.LeavesAt(), Patience: forwardCheck,
 		// With no leader known, the old one may be handing over, or this replica may have missed its heartbeats.
 		Abandon: func() error {
 			if now := s.node.Leader(); now == leader {

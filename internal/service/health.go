@@ -12,7 +12,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
-	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -75,25 +74,13 @@ func (s *service) healthHandler() (path string, _ http.Handler) {
 
 var errTooManyWatches = rpc.Problemf(api.ReasonOverloaded, "too many are watching; call Check")
 
-// watching is withoutToken for a watch, which keeps its slot for long. So it leaves a third of the lane, and ends if the budget wants its loan back.
 func (s *service) watching(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		call, slot, room := w.(exchange), new(gate.Slot), s.shares.room
-		if call.Then(slot.Release); !room.tokenless.Below(2.0/3) || !slot.Take(room.tokenless, callBytes+call.HeaderBytes()) {
+		if ctx, room := s.shares.EnterWatch(w, r); room {
+			next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, watchKey{}, true)))
+		} else {
 			s.refuse(w, r, errTooManyWatches)
-			return
 		}
-		call.Cover()
-		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), watchKey{}, true))
-		defer cancel()
-		go func() {
-			for rpc.Pause(ctx, healthWatchEvery) {
-				if room.tokenless.Over() && room.budget.SpareForCallers() < 0 {
-					cancel()
-				}
-			}
-		}()
-		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

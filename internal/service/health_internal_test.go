@@ -10,9 +10,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/front"
 )
 
@@ -65,11 +67,11 @@ func (l pipes) dial(context.Context, string, string) (net.Conn, error) {
 
 func TestAHealthWatchOutlastsEveryTimeout(t *testing.T) {
 	for version := 1; version <= 2; version++ {
-		inFakeTime(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			stuck, listener := new(atomic.Bool), pipes{conns: make(chan net.Conn)}
-			s := &service{node: healthyNode{stuck: stuck}, shares: newShares()}
+			s := &service{node: healthyNode{stuck: stuck}, shares: admission.New(nil, 1<<20, 3)}
 			path, handler := s.healthHandler()
-			server := &front.Server{Handler: s.watching(handler), Connections: s.shares.room.connections, Log: slog.New(slog.DiscardHandler)}
+			server := &front.Server{Handler: s.watching(handler), Connections: s.shares.Connections(), Log: slog.New(slog.DiscardHandler)}
 			go func() { _ = server.Serve(t.Context(), listener, 0) }()
 			t.Cleanup(func() { time.Sleep(time.Minute) }) // for the server to stop
 

@@ -47,6 +47,14 @@ func (s *service) endedMeanwhile(c *token.Claims, known revocations) error {
 	return nil
 }
 
+// endedByRotation is the problem with a token whose keys have been ended, or nil.
+func (s *service) endedByRotation(c *token.Claims) *rpc.Problem {
+	if s.tokens.Ended(c) {
+		return errNotOnRecord
+	}
+	return nil
+}
+
 // hasEnded reports whether a record's token has been revoked, or ended with its keys or its issuer.
 func (s *service) hasEnded(t *ledger.Token) bool {
 	if oldest, inUse := s.tokens.Generations(); !t.IssuedHere() {

@@ -30,11 +30,11 @@ type metrics struct {
 	page      metricsPage
 }
 
-func newMetrics(s *service, version string) *metrics {
+func newMetrics(s *service, budget *memory.Budget, version string) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	ours := prometheus.WrapRegistererWith(prometheus.Labels{"outpost": s.net().Name(s.home)}, prometheus.WrapRegistererWithPrefix("meridian_", m.registry))
-	ours.MustRegister(statusCollector{s, version})
+	ours.MustRegister(statusCollector{s, budget, version})
 	auto := promauto.With(ours)
 	m.seconds = auto.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "call_seconds", Help: "Wall time of the calls that passed the gate.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
@@ -61,6 +61,7 @@ func (m *metrics) failed(pattern, reason string) {
 
 type statusCollector struct {
 	s       *service
+	budget  *memory.Budget
 	version string
 }
 
@@ -118,13 +119,13 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	}
 	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertificatesExpireAt.AsTime()).Seconds())
 	const laneHelp = "The part of a lane's memory that calls have taken."
-	held, places := s.shares.room.lobby.use()
+	held, use := s.shares.Waiting()
 	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(held))
-	g.set("lane_use_ratio", laneHelp, float64(places)/float64(s.shares.room.lobby.places), "lane", "waiting")
-	for name, lane := range s.shares.room.lanes() {
+	g.set("lane_use_ratio", laneHelp, use, "lane", "waiting")
+	for name, lane := range s.shares.Lanes() {
 		g.set("lane_use_ratio", laneHelp, float64(lane.Held())/float64(lane.Limit()), "lane", name)
 	}
-	if budget := s.shares.room.budget; budget != nil {
+	if budget := c.budget; budget != nil {
 		g.set("memory_spare_bytes", "What no part holds of the replica's budget of memory.", float64(budget.SpareForCallers()))
 		for _, part := range memory.Parts {
 			g.set("memory_held_bytes", "What a part holds of the replica's budget of memory.", float64(budget.HeldBy(part)), "part", part.Name)

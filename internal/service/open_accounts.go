@@ -25,7 +25,7 @@ func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest)
 	}
 	const procedure = apiconnect.LedgerOpenAccountsProcedure
 	who := callerOf(ctx)
-	who.chargeRows(len(in.Accounts))
+	who.ChargeRows(len(in.Accounts))
 	batch, flaws := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, Requests: make([]ledger.Request, len(in.Accounts))}, map[int]*rpc.Problem{}
 	for i, opening := range in.Accounts {
 		var problem *rpc.Problem
@@ -48,7 +48,7 @@ func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest)
 		}
 		return &api.OpenAccountsResponse{Answers: answers, FinalPosition: uint64(parts[len(parts)-1].FinalPosition)}, nil
 	})
-	who.waiveRecorded(response.GetAnswers()...)
+	who.WaiveRecorded(response.GetAnswers()...)
 	return response, err
 }
 

@@ -38,7 +38,7 @@ func (s *service) pay(ctx context.Context, procedure string, payment strictMessa
 	}
 	answer, err := s.submitOne(ctx, procedure, payment, request)
 	if err == nil {
-		callerOf(ctx).waiveRecorded(answer)
+		callerOf(ctx).WaiveRecorded(answer)
 	}
 	return answer, err
 }
@@ -75,7 +75,7 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 		return nil, malformed(`only an atomic batch has a key of its own; set "atomic", or give each payment a key`)
 	}
 	who := callerOf(ctx)
-	who.chargeRows(len(*rows.all))
+	who.ChargeRows(len(*rows.all))
 	batch := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, AnyPayer: who.Role != token.Holder, RunKeys: in.GetRunKeys() && who.sharesReferences(), Atomic: in.GetAtomic(), Key: in.GetKey(), Requests: make([]ledger.Request, len(*rows.all))}
 	batch.Masks = in.GetFingerprintMasks()
 	if in.GetIncarnation() != "" {
@@ -128,13 +128,13 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 			Outcome: outcomes[last.Batch.Outcome], Reason: last.Batch.Reason.String(), Replayed: last.Batch.Replayed,
 		}, nil
 	})
-	who.waiveRecorded(response.GetAnswers()...)
+	who.WaiveRecorded(response.GetAnswers()...)
 	return response, err
 }
 
 // batchAnswers converts the receipts of a batch's parts. The flaws, by row, say why some rows reached the ledger empty.
 func (s *service) batchAnswers(ctx context.Context, parts []ledger.Receipt, flaws map[int]*rpc.Problem) ([]*api.Answer, error) {
-	if err := callerOf(ctx).awaitRoomToExplain(ctx, parts); err != nil {
+	if err := callerOf(ctx).AwaitRoomToExplain(ctx, parts); err != nil {
 		return nil, err
 	}
 	answers := s.answers(parts[0])
@@ -172,6 +172,19 @@ func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
 		From: s.net().FormatAccount(r.From), To: s.net().FormatAccount(r.To), AmountMinor: int64(r.Amount),
 		Key: r.Key, Memo: r.Memo, PayeeName: r.PayeeName, AllowDuplicate: r.AllowDuplicate,
 	}
+}
+
+// submit settles a batch within its token's share. Only the leader can.
+func (s *service) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Receipt, error) {
+	// A restore ends tokens until the outpost serves again, so the order of these two matters.
+	if err := s.node.TakesPayments(); err != nil {
+		return nil, err
+	}
+	who := callerOf(ctx)
+	if err := s.endedMeanwhile(who.Claims, s.node); err != nil {
+		return nil, err
+	}
+	return who.Submit(ctx, s.node, batch)
 }
 
 // submitOne makes one request, for which "invalid" is the call's error.

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -37,14 +38,11 @@ func inspect[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, 
 
 func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) (*ledger.Ledger, error)) (*ledger.Ledger, error) {
 	who := callerOf(ctx)
-	if who.reads > 0 && who.share.limits.public { // admission charged for the first read
-		if err := who.awaitTurn(ctx, &who.share.work, callCost); err != nil {
-			return nil, err
-		}
+	if err := who.AwaitRead(ctx); err != nil {
+		return nil, err
 	}
-	who.reads++
 	l, err := barrier(ctx)
-	if errors.Is(err, replica.ErrNoMajority) && who.waiter != nil && s.node.LogPaused() { // it began to wait before that, so it wasn't relayed
+	if errors.Is(err, replica.ErrNoMajority) && who.Waits() && s.node.LogPaused() { // it began to wait before that, so it wasn't relayed
 		return nil, rpc.Problemf(api.ReasonDiskFull, "this replica has run short of disk space; ask again")
 	} else if err != nil {
 		return nil, err
@@ -82,7 +80,7 @@ func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.To
 		_, err := look()
 		return err
 	}
-	return callerOf(ctx).awaitNews(ctx, s.node.Watches(), s.node.TokenTime, wait, topic, look)
+	return callerOf(ctx).AwaitNews(ctx, s.node.Watches(), s.node.TokenTime, wait, topic, look)
 }
 
 // scan is read for work that may be long. Only a few run at once, and fewer for one token.
@@ -93,35 +91,16 @@ func scan[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, er
 // gated makes f wait for its turn and for a slot, and charges the token for its time and for its result. f's searches end with ctx.
 func gated[T any](ctx context.Context, f func(*ledger.Queries) (T, error)) func(*ledger.Ledger) (T, error) {
 	who := callerOf(ctx)
-	who.releasePage() // a stream has sent its last page
-	return func(l *ledger.Ledger) (none T, _ error) {
-		turn := scanTurn{caller: who}
-		defer turn.release()
-		if err := turn.await(ctx); err != nil {
-			return none, err
-		}
-		if problem := who.takePage(ctx, 0); problem != nil {
-			return none, problem
-		}
-		var result T
-		var err error
-		work := &scanWork{left: ctx.Err}
-		took := work.measure(func() { result, err = f(l.For(work)) })
-		rows, bytes := measurePage(result)
-		who.chargeScan(took, rows)
-		if problem := who.takePage(ctx, bytes); problem != nil {
-			return none, problem
+	who.ReleasePage() // a stream has sent its last page
+	return func(l *ledger.Ledger) (result T, err error) {
+		refused := who.Scan(ctx, l, func(q *ledger.Queries) (rows int, bytes int64) {
+			result, err = f(q)
+			return measurePage(result)
+		})
+		if refused != nil {
+			return *new(T), refused
 		}
 		return result, err
-	}
-}
-
-func acquire(ctx context.Context, slots chan<- struct{}) bool {
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -138,21 +117,21 @@ func measurePage(result any) (count int, bytes int64) {
 			text += len(page.Accounts[i].Name)
 		}
 		if rows = page.Rows; len(page.Accounts) > 0 {
-			return len(page.Accounts), int64(pageRowBytes*len(page.Accounts) + textCopies*text)
+			return len(page.Accounts), int64(admission.PageRowBytes*len(page.Accounts) + textCopies*text)
 		}
 	case ledger.HistoryPage:
 		rows, text = page.Rows, len(page.Packed)
 	case contactList:
-		return 0, int64(len(page.contacts)) * contactBytes
+		return 0, int64(len(page.contacts)) * admission.ContactBytes
 	case ledger.Settlement:
-		return 0, int64(len(page.Gross)*len(page.Gross)) * contactBytes
+		return 0, int64(len(page.Gross)*len(page.Gross)) * admission.ContactBytes
 	case *api.ListTokensResponse:
-		return 0, int64(len(page.GetTokens())) * pageRowBytes
+		return 0, int64(len(page.GetTokens())) * admission.PageRowBytes
 	case *api.LookUpKeysResponse:
-		return 0, int64(len(page.GetResults()))*pageRowBytes + textCopies*int64(page.SizeVT())
+		return 0, int64(len(page.GetResults()))*admission.PageRowBytes + textCopies*int64(page.SizeVT())
 	}
 	for i := range rows {
 		text += len(rows[i].Memo)
 	}
-	return len(rows), int64(pageRowBytes*len(rows) + textCopies*text)
+	return len(rows), int64(admission.PageRowBytes*len(rows) + textCopies*text)
 }

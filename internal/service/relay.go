@@ -72,7 +72,7 @@ func (s *service) relayIfPaused(local http.Handler) http.Handler {
 // They are forwarded and not relayed, since the caller must hear whether one that failed may have taken effect.
 func (s *service) forwardIfPaused(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		if who := callerOf(ctx); who.class.reads() || who.forwarded || !s.node.LogPaused() || s.node.Leader() == s.slot || isLocal(spec.Procedure) {
+		if who := callerOf(ctx); who.OnlyReads() || who.forwarded || !s.node.LogPaused() || s.node.Leader() == s.slot || isLocal(spec.Procedure) {
 			return next(ctx, spec, stream)
 		}
 		method := spec.Schema.(protoreflect.MethodDescriptor)
@@ -101,7 +101,7 @@ func (s *service) confirmToken(ctx context.Context) error {
 		_, err := s.ledgerFrom(ctx, s.node.Inspect)
 		return err
 	}
-	if _, problem := s.verifyAtLeader(ctx, callerOf(ctx)); problem != nil {
+	if _, problem := s.verifyAtLeader(ctx, &callerOf(ctx).bearer); problem != nil {
 		return problem
 	}
 	return nil
@@ -109,7 +109,7 @@ func (s *service) confirmToken(ctx context.Context) error {
 
 // verifyAtLeader has the leader judge a token, since a replica whose log is paused lacks the newest records.
 // It makes a small read that every token may make, and that needs a majority.
-func (s *service) verifyAtLeader(ctx context.Context, who *caller) (*token.Claims, *rpc.Problem) {
+func (s *service) verifyAtLeader(ctx context.Context, who *bearer) (*token.Claims, *rpc.Problem) {
 	leader := s.node.Leader()
 	claims, err := s.tokens.Verify(who.secret, s.node.TokenTime())
 	if err != nil || who.forwarded || leader < 0 || leader == s.slot {
@@ -136,9 +136,7 @@ func (s *service) relay(leader network.Slot, w http.ResponseWriter, r *http.Requ
 		if !ok {
 			problem = malformed("the request can't be read: %v", err)
 		}
-		if who := callerOf(r.Context()); who.recordProblem(problem) {
-			who.beforeRejection(r.Context())
-		}
+		callerOf(r.Context()).Reject(r.Context(), problem)
 		_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
 		return
 	}

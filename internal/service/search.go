@@ -29,9 +29,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		return nil, malformed("digests must be in rising order")
 	}
 	who := callerOf(ctx)
-	// Packed digests are next to free to decode, and the scan is charged for filtering by them.
-	who.cost -= float64(min(4*len(in.Digests), who.waste.bodyBytes)) * (bodyByteCost - discardedByteCost)
-	who.waste.neededBytes += digestTextBytes * len(in.Digests)
+	who.ChargeDigests(len(in.Digests))
 	search := ledger.Search{Stream: stream, Digests: in.Digests, Sees: who.Reads, Only: who.Account}
 	if in.Like != nil {
 		if err := s.searchLike(ctx, in.Like, &search); err != nil {

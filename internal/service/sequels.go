@@ -13,14 +13,6 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// Every replica looks up the entry that a capture, a release or a refund names, while all other payments wait. For an old
-// entry that takes as long as a thousand payments. So a token may have only this much of it in the log at once (journal/holds.md).
-const (
-	lookUpsInProgress = 2 * time.Millisecond
-	// leastLookUp allows for an entry that only this replica has read lately.
-	leastLookUp = lookUpsInProgress / 16
-)
-
 // namedEntry is the entry that a request names, and how long it took to find with its sequels.
 type namedEntry struct {
 	ledger.Row
@@ -72,10 +64,10 @@ func (s *service) refunded(ctx context.Context, in *api.RefundRequest) (namedEnt
 
 // submitSequel is submitStrictly for a request whose look-up took so long.
 func (s *service) submitSequel(ctx context.Context, procedure string, in proto.Message, took time.Duration, r ledger.Request) (*api.Answer, error) {
-	room, need := callerOf(ctx).share.lookUps, int64(min(max(took, leastLookUp), lookUpsInProgress))
-	if err := room.Acquire(ctx, need); err != nil {
+	done, err := callerOf(ctx).AwaitLookUp(ctx, took)
+	if err != nil {
 		return nil, err
 	}
-	defer room.Release(need)
+	defer done()
 	return s.submitStrictly(ctx, procedure, in, r)
 }

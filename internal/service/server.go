@@ -27,6 +27,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/grpcreflect/v2"
+	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
@@ -41,6 +42,7 @@ import (
 	"meridian.example/meridian/internal/replica/node"
 	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -127,8 +129,7 @@ type service struct {
 	caughtUp atomic.Bool // the replica has, since it started, applied all that was committed
 	// unreached says, by slot, whose API this replica can't connect to.
 	unreached [len(raftgroup.Status{}.Up)]atomic.Bool
-	shares    *shares
-	forwards  *forwards
+	shares    *admission.Shares
 	uses      uses
 	stopping  <-chan struct{}
 	// chartering is held while a bank's token is issued.
@@ -150,12 +151,12 @@ func Serve(ctx context.Context, config Config) error {
 			return fmt.Errorf("serving the API of %s: %w", r.Name(), err)
 		}
 	}
-	server := &front.Server{Handler: allowReplicaOrigins(s.routes(config.Console)), Connections: s.shares.room.connections, Memory: config.Memory, Log: s.log}
+	server := &front.Server{Handler: allowReplicaOrigins(s.routes(config.Console)), Connections: s.shares.Connections(), Memory: config.Memory, Log: s.log}
 	if !network.IsLoopback(r.Self().API) {
 		server.TLS = r.TLS.Server()
 		server.TLS.NextProtos = []string{"h2", "http/1.1"}
 	}
-	go s.sweep(ctx)
+	go s.shares.Sweep(ctx, s.node, s.endedByRotation, s.log)
 	go s.awaitCatchUp(ctx)
 	for slot := range network.Slot(network.MaxReplicas) {
 		if slot != r.Slot {
@@ -175,56 +176,61 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	room := newRoom(config.Memory, files, r.Outpost().Listed().Count())
 	s := &service{
 		node: config.Node, net: config.Node.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: token.NewAuthority(r.Network, r.Home, r.Keys), folder: r,
 		errors:   connecthttp.NewErrorWriter(),
-		shares:   sharesOf(room),
-		forwards: newForwards(room.forwards),
+		shares:   admission.New(config.Memory, files, r.Outpost().Listed().Count()),
 		stopping: ctx.Done(),
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}
-	if room.sockets < room.lobby.places {
-		s.log.Info("the limit on open files allows fewer connections than usual", "open_files", files, "connections", room.sockets)
+	if sockets, few := s.shares.Sockets(); few {
+		s.log.Info("the limit on open files allows fewer connections than usual", "open_files", files, "connections", sockets)
 	}
 	s.move(r.Network, r.TLS)
 	if config.Moves != nil {
 		go s.followMoves(ctx, config.Moves, r.TLS)
 	}
-	s.metrics = newMetrics(s, config.Version)
+	s.metrics = newMetrics(s, config.Memory, config.Version)
 	s.metrics.page.share = config.Memory.Share(memory.Scrapes)
 	return s, nil
 }
 
 func (s *service) routes(console http.Handler) http.Handler {
-	calls := connect.NewServer(s.explain, recordFailures, s.forwardIfPaused)
+	calls := connect.NewServer(s.explain, s.forwardIfPaused)
 	apiconnect.RegisterLedgerHandler(calls, s)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()
-	connecthttp.Mount(admissionMux{s, mux}, calls,
+	connecthttp.Mount(guardedMux{s, mux}, calls,
 		connecthttp.WithCodecs(rpc.Codecs(admitRows)...),
 		connecthttp.WithCompressMinBytes(gzipFrom),
 		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
 			return []connecthttp.Option{connecthttp.WithReadMaxBytes(rpc.MaxRequestBytes(spec.Procedure))}
 		}))
 
-	mux.Handle("GET /healthz", s.withoutToken(http.HandlerFunc(alive)))
-	mux.Handle("GET /readyz", s.withoutToken(http.HandlerFunc(s.ready)))
+	mux.Handle("GET /healthz", s.shares.WithoutToken(http.HandlerFunc(alive)))
+	mux.Handle("GET /readyz", s.shares.WithoutToken(http.HandlerFunc(s.ready)))
 	healthPath, health := s.healthHandler()
-	mux.Handle(healthPath, s.withoutToken(health))
+	mux.Handle(healthPath, s.shares.WithoutToken(health))
 	mux.Handle(healthPath+"Watch", s.watching(health))
-	mux.Handle("GET /metrics", s.withoutToken(s.metrics))
+	mux.Handle("GET /metrics", s.shares.WithoutToken(s.metrics))
 
-	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.withAdmission(pattern, operatorRead, h)) }
+	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.guarded(pattern, operatorRead, h)) }
 	forOperators("/debug/pprof/", s.confirmingToken(pprof.Index))
 	forOperators("/debug/pprof/profile", s.confirmingToken(pprof.Profile))
 	forOperators("/debug/pprof/trace", s.confirmingToken(pprof.Trace))
 	if console != nil {
 		forOperators(ConsoleOperatorPath, console)
-		mux.Handle(ConsoleSignedInPath, s.withAdmission(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
-		mux.Handle("/", s.withoutToken(console))
+		mux.Handle(ConsoleSignedInPath, s.guarded(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
+		mux.Handle("/", s.shares.WithoutToken(console))
 	}
 	return mux
+}
+
+// openFileLimit is that of this process, which Go has raised as far as it may. Tests replace it.
+var openFileLimit = func() (uint64, error) {
+	var limit unix.Rlimit
+	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return limit.Cur, err
 }

@@ -25,7 +25,7 @@ func (s *service) submitStrictly(ctx context.Context, procedure string, in proto
 	}
 	answer, err := s.submitOne(ctx, procedure, in, r)
 	if err == nil {
-		callerOf(ctx).waiveRecorded(answer)
+		callerOf(ctx).WaiveRecorded(answer)
 	}
 	return answer, err
 }

@@ -17,7 +17,7 @@ func (s *service) Locate(context.Context, *api.LocateRequest) (*api.Location, er
 func (s *service) location(term uint64) *api.Location {
 	out := &api.Location{
 		Network: s.net().ID, Outpost: s.net().Name(s.home), Term: term, Speed: s.net().Speed, Emulated: s.net().Emulator != nil, Decimals: api.Decimals,
-		Currency: string(s.node.Addresses().Currency), Genesis: timestamppb.New(s.net().Genesis), Crowded: s.shares.room.lobby.hasManyTokens(),
+		Currency: string(s.node.Addresses().Currency), Genesis: timestamppb.New(s.net().Genesis), Crowded: s.shares.Crowded(),
 		Outposts: each(s.node.Addresses().Outposts, func(o *network.Outpost) *api.Location_Site {
 			site := &api.Location_Site{Name: o.Name}
 			for slot := range o.Listed().All() {

@@ -1,11 +1,14 @@
-package service
+package admission
 
 import (
+	"context"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"meridian.example/meridian/internal/ledger"
 )
 
 // scanWork is the caller of one scan's searches.
@@ -13,6 +16,11 @@ type scanWork struct {
 	left func() error
 	// elsewhere is the processor time of its jobs on other threads, in nanoseconds.
 	elsewhere atomic.Int64
+}
+
+// Uncharged gives queries whose searches end with ctx, and that no token pays for.
+func Uncharged(ctx context.Context, l *ledger.Ledger) *ledger.Queries {
+	return l.For(&scanWork{left: ctx.Err})
 }
 
 // measure is cpuTimeOf, with the jobs that f has other threads do.

@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"maps"
@@ -134,7 +134,6 @@ func (l *lobby) all() []*waiter {
 	return slices.AppendSeq(make([]*waiter, 0, len(l.waiters)), maps.Keys(l.waiters))
 }
 
-// hasManyTokens reports whether the Go client's checks, of which each waiting token makes two a second, would be a load worth sparing.
 func (l *lobby) hasManyTokens() bool {
 	const many = 128
 	l.mu.Lock()

@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"context"
@@ -10,7 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
@@ -22,10 +26,10 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func newShares() *shares { return sharesOf(newRoom(memory.Default(), 1<<20, 3)) }
+func newShares() *Shares { return New(memory.Default(), 1<<20, 3) }
 
 // leastShares are those of a replica with the least memory.
-func leastShares() *shares { return sharesOf(newRoom(memory.New(0), 1<<20, 3)) }
+func leastShares() *Shares { return New(memory.New(0), 1<<20, 3) }
 
 // inFakeTime runs f on a clock that needs no waiting for.
 func inFakeTime(t *testing.T, f func(*testing.T)) {
@@ -38,13 +42,13 @@ func inFakeTime(t *testing.T, f func(*testing.T)) {
 // secureBytes is what a connection with TLS and HTTP/2 counts as.
 const secureBytes = front.SecureBytes
 
-func (ss *shares) connect() *gate.Connection {
+func (ss *Shares) connect() *gate.Connection {
 	c := ss.room.connections.New(func() {})
 	c.Open(secureBytes)
 	return c
 }
 
-func (ss *shares) uncounted() *gate.Connection {
+func (ss *Shares) uncounted() *gate.Connection {
 	c := ss.connect()
 	c.Closed()
 	return c
@@ -84,7 +88,7 @@ func (c *playedCall) Waited() (_ time.Duration, now bool) {
 }
 
 // awaitCaller has a played call wait for its caller until done is called.
-func (c *caller) awaitCaller() (done func()) {
+func (c *Caller) awaitCaller() (done func()) {
 	call := c.call.(*playedCall)
 	set := func(since time.Time) {
 		waited, _ := call.Waited()
@@ -97,18 +101,25 @@ func (c *caller) awaitCaller() (done func()) {
 }
 
 // enterAs starts a write on a connection that is not counted.
-func enterAs(ss *shares, id token.ID, role token.Role) *caller {
-	return enterOn(ss, ss.uncounted(), id, role, classPayment)
+func enterAs(ss *Shares, id token.ID, role token.Role) *Caller {
+	return enterOn(ss, ss.uncounted(), id, role, Payment)
 }
 
-func enterOn(ss *shares, on *gate.Connection, id token.ID, role token.Role, kind class) *caller {
-	who := &caller{Claims: &token.Claims{ID: id, Role: role}, shares: ss, class: kind, connection: on, call: new(playedCall), response: http.Header{}}
+func enterOn(ss *Shares, on *gate.Connection, id token.ID, role token.Role, kind Class) *Caller {
+	who := &Caller{Claims: &token.Claims{ID: id, Role: role}, shares: ss, class: kind, connection: on, call: new(playedCall), response: http.Header{}}
 	who.enter()
 	return who
 }
 
+func (ss *Shares) used() (bytes int64) {
+	for _, lane := range ss.Lanes() {
+		bytes += lane.Held()
+	}
+	return bytes
+}
+
 // sweeping gives memory back until the test ends.
-func sweeping(t *testing.T, ss *shares) {
+func sweeping(t *testing.T, ss *Shares) {
 	go func() {
 		for over := time.Duration(0); rpc.Pause(t.Context(), sweepEvery); {
 			ss.giveBack(&over)
@@ -118,7 +129,7 @@ func sweeping(t *testing.T, ss *shares) {
 
 // crowd makes calls that never end, each with a token and a connection of its own. None waits in line.
 type crowd struct {
-	*shares
+	*Shares
 	last token.ID
 }
 
@@ -129,10 +140,10 @@ var gone = func() context.Context {
 }()
 
 // fill makes 12,000 calls, and counts those that have room. The others leave, and keep their connections open.
-func (c *crowd) fill(role token.Role, kind class, hasRoom func(*caller) bool) (calls int) {
+func (c *crowd) fill(role token.Role, kind Class, hasRoom func(*Caller) bool) (calls int) {
 	for range 12_000 {
 		c.last++
-		if who := enterOn(c.shares, c.connect(), c.last, role, kind); !who.unwelcome && hasRoom(who) {
+		if who := enterOn(c.Shares, c.connect(), c.last, role, kind); !who.unwelcome && hasRoom(who) {
 			calls++
 		} else {
 			who.leave()
@@ -141,11 +152,11 @@ func (c *crowd) fill(role token.Role, kind class, hasRoom func(*caller) bool) (c
 	return calls
 }
 
-func takes(bytes int64) func(*caller) bool {
-	return func(who *caller) bool { return who.take(gone, bytes, bytes) == nil }
+func takes(bytes int64) func(*Caller) bool {
+	return func(who *Caller) bool { return who.take(gone, bytes, bytes) == nil }
 }
 
-func waits(who *caller) bool { return who.mayWait() == nil }
+func waits(who *Caller) bool { return who.mayWait() == nil }
 
 func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 	t.Run("other callers", func(t *testing.T) { wantRoomBesideACrowd(t, newShares, 10_000, memory.ForParts) })
@@ -154,26 +165,26 @@ func TestPaymentsFreezesAndRevocationsHaveRoomWhateverOthersTake(t *testing.T) {
 	t.Run("and all other parts, with the least memory", func(t *testing.T) { wantRoomBesideACrowd(t, leastShares, 2000, 0) })
 }
 
-func wantRoomBesideACrowd(t *testing.T, shares func() *shares, holders int, budget int64) {
+func wantRoomBesideACrowd(t *testing.T, shares func() *Shares, holders int, budget int64) {
 	inFakeTime(t, func(t *testing.T) {
 		const peak, paymentBytes = 400, 1 << 10 // the payments that wait out an election of a second
-		c := &crowd{shares: shares()}
-		if feeds := c.fill(token.Holder, classStream, waits); feeds < holders {
+		c := &crowd{Shares: shares()}
+		if feeds := c.fill(token.Holder, Stream, waits); feeds < holders {
 			t.Errorf("%d feeds have room, and docs/api.md says otherwise", feeds)
 		}
-		c.fill(token.Gateway, classPayment, takes(1000*rowBytes))
-		c.fill(token.Holder, classRead, func(who *caller) bool { return takes(0)(who) && who.takePage(gone, lightPage) == nil })
+		c.fill(token.Gateway, Payment, takes(1000*rowBytes))
+		c.fill(token.Holder, Read, func(who *Caller) bool { return takes(0)(who) && who.takePage(gone, lightPage) == nil })
 		c.room.budget.Resize(budget)
-		if paying := c.fill(token.Holder, classPayment, takes(paymentBytes)); paying < peak {
+		if paying := c.fill(token.Holder, Payment, takes(paymentBytes)); paying < peak {
 			t.Errorf("only %d payments have room", paying)
 		}
-		if c.fill(token.Holder, classUrgent, takes(0)) == 0 {
+		if c.fill(token.Holder, Urgent, takes(0)) == 0 {
 			t.Error("Locate has no room")
 		}
-		if c.fill(token.Operator, classUrgent, takes(0)) == 0 {
+		if c.fill(token.Operator, Urgent, takes(0)) == 0 {
 			t.Error("an operator's command has no room")
 		}
-		stop := enterOn(c.shares, c.connect(), 1<<40, token.Operator, classUrgent)
+		stop := enterOn(c.Shares, c.connect(), 1<<40, token.Operator, Urgent)
 		if stop.stops = true; stop.unwelcome || !takes(paymentBytes)(stop) {
 			t.Error("a freeze has no room")
 		}
@@ -184,7 +195,7 @@ func TestGatewaysBurstsGetThroughBesideAFullHouse(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		ss := newShares()
 		sweeping(t, ss)
-		(&crowd{ss, 6}).fill(token.Holder, classStream, waits)
+		(&crowd{ss, 6}).fill(token.Holder, Stream, waits)
 		time.Sleep(time.Second)
 		var calls sync.WaitGroup
 		for id := range token.ID(6) {
@@ -209,11 +220,11 @@ func TestGatewaysBurstsGetThroughBesideAFullHouse(t *testing.T) {
 func TestTwoTokensUnreadPagesKeepNoOtherWaiting(t *testing.T) {
 	ss := newShares()
 	for id, role := range []token.Role{token.Holder, token.Auditor} {
-		for enterOn(ss, ss.uncounted(), token.ID(id+1), role, classRead).takePage(gone, largestPage) == nil {
+		for enterOn(ss, ss.uncounted(), token.ID(id+1), role, Read).takePage(gone, largestPage) == nil {
 			continue
 		}
 	}
-	if problem := enterOn(ss, ss.uncounted(), 3, token.Holder, classRead).takePage(gone, api.MaxPage*pageRowBytes); problem != nil {
+	if problem := enterOn(ss, ss.uncounted(), 3, token.Holder, Read).takePage(gone, api.MaxPage*PageRowBytes); problem != nil {
 		t.Error(problem)
 	}
 }
@@ -231,7 +242,7 @@ func TestShortCallsOfHoldersLeaveRoomForBatches(t *testing.T) {
 }
 
 // sendBatch makes a call whose request arrives in parts some time apart, and that takes 20 ms to settle.
-func sendBatch(ctx context.Context, ss *shares, id token.ID, declared, bytes int64, rows int, apart time.Duration) bool {
+func sendBatch(ctx context.Context, ss *Shares, id token.ID, declared, bytes int64, rows int, apart time.Duration) bool {
 	who := enterAs(ss, id, token.Gateway)
 	defer who.leave()
 	if declared < 0 {
@@ -245,7 +256,7 @@ func sendBatch(ctx context.Context, ss *shares, id token.ID, declared, bytes int
 			return false
 		}
 	}
-	if admitRows(context.WithValue(ctx, callerKey{}, who), rows) != nil {
+	if who.AdmitRows(ctx, rows) != nil {
 		return false
 	}
 	time.Sleep(20 * time.Millisecond)
@@ -253,11 +264,11 @@ func sendBatch(ctx context.Context, ss *shares, id token.ID, declared, bytes int
 }
 
 // fullHouse has holders wait in all the memory that the budget lends. One whose wait is ended leaves, and others take any room at once.
-func fullHouse(ctx context.Context, ss *shares) {
-	var holders []*caller
+func fullHouse(ctx context.Context, ss *Shares) {
+	var holders []*Caller
 	for id := token.ID(1000); ctx.Err() == nil || len(holders) > 0; time.Sleep(sweepEvery / 2) {
 		for room := true; room; id++ {
-			who := enterOn(ss, ss.connect(), id, token.Holder, classStream)
+			who := enterOn(ss, ss.connect(), id, token.Holder, Stream)
 			if room = waits(who); room {
 				holders = append(holders, who)
 			} else {
@@ -265,7 +276,7 @@ func fullHouse(ctx context.Context, ss *shares) {
 				who.connection.Closed()
 			}
 		}
-		holders = slices.DeleteFunc(holders, func(who *caller) bool {
+		holders = slices.DeleteFunc(holders, func(who *Caller) bool {
 			ended := ctx.Err() != nil || who.ended.Load() != nil
 			if ended {
 				who.leave()
@@ -277,12 +288,12 @@ func fullHouse(ctx context.Context, ss *shares) {
 
 func TestTheLargestRequestHasRoomBesideAFullHouseAndEndsNoWait(t *testing.T) {
 	for _, role := range []token.Role{token.Holder, token.Bank, token.Auditor, token.Gateway} {
-		for _, shares := range []func() *shares{newShares, leastShares} {
+		for _, shares := range []func() *Shares{newShares, leastShares} {
 			inFakeTime(t, func(t *testing.T) {
 				ss := shares()
 				sweeping(t, ss)
 				ss.room.budget.Resize(memory.ForParts / 3)
-				waiting := (&crowd{ss, 1}).fill(token.Holder, classStream, waits)
+				waiting := (&crowd{ss, 1}).fill(token.Holder, Stream, waits)
 				time.Sleep(time.Second)
 				if problem := enterAs(ss, 1, role).take(t.Context(), 0, bodyCopies*api.MaxBatchBytes); problem != nil {
 					t.Errorf("beside %d waits, the %s gets %v", waiting, role, problem)
@@ -297,9 +308,9 @@ func TestTheLargestRequestHasRoomBesideAFullHouseAndEndsNoWait(t *testing.T) {
 }
 
 // busyLedger has the replica's own work take all that it may, once holders wait in all the room that they may.
-func busyLedger(ss *shares) *rpc.Problem {
-	c := &crowd{shares: ss}
-	for who := (*caller)(nil); who == nil || waits(who); who = enterOn(ss, ss.connect(), c.last, token.Holder, classStream) {
+func busyLedger(ss *Shares) *rpc.Problem {
+	c := &crowd{Shares: ss}
+	for who := (*Caller)(nil); who == nil || waits(who); who = enterOn(ss, ss.connect(), c.last, token.Holder, Stream) {
 		c.last++
 	}
 	work := ss.room.budget.Share(memory.Uncounted)
@@ -351,8 +362,8 @@ func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 					time.Sleep(77 * time.Millisecond)
 				}
 				stop()
-				if busy.Wait(); ss.room.used() != 0 {
-					t.Errorf("%d bytes stay taken", ss.room.used())
+				if busy.Wait(); ss.used() != 0 {
+					t.Errorf("%d bytes stay taken", ss.used())
 				}
 			})
 		}
@@ -407,12 +418,17 @@ func TestSlowUploadsDoNotDisplaceEachOther(t *testing.T) {
 }
 
 func TestEveryLegalCallFitsItsLane(t *testing.T) {
-	for procedure := range accessByProcedure {
+	ledger, err := protoregistry.GlobalFiles.FindDescriptorByName(apiconnect.LedgerName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for methods, i := ledger.(protoreflect.ServiceDescriptor).Methods(), 0; i < methods.Len(); i++ {
+		procedure := "/" + apiconnect.LedgerName + "/" + string(methods.Get(i).Name())
 		if bytes := gate.SlotFor(gate.Small + 2*front.MaxHeaderBytes + bodyCopies*int64(rpc.MaxRequestBytes(procedure))); bytes > largestCall {
 			t.Errorf("%s needs %d bytes", procedure, bytes)
 		}
 	}
-	if bytes := max(api.MaxBatch*explainedRowBytes, contacts.MaxContacts*contactBytes, api.MaxPage*(pageRowBytes+3*entry.MaxMemoBytes)); bytes > largestPage {
+	if bytes := max(api.MaxBatch*explainedRowBytes, contacts.MaxContacts*ContactBytes, api.MaxPage*(PageRowBytes+3*entry.MaxMemoBytes)); bytes > largestPage {
 		t.Errorf("a page needs %d bytes", bytes)
 	}
 }

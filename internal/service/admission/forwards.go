@@ -1,10 +1,12 @@
-package service
+package admission
 
 import (
 	"container/list"
 	"context"
 	"sync"
 	"time"
+
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // forwards shares out the connections to the leader, which holds a careless token's calls for up to a second each.
@@ -81,3 +83,14 @@ func (fs *forwards) tidy(sh *share, f *forwarder) {
 		delete(fs.byToken, sh)
 	}
 }
+
+// AwaitForward waits up to limit for a place among the calls that are on their way to the leader. EndForward must follow if it gets one.
+func (c *Caller) AwaitForward(ctx context.Context, limit time.Duration) *rpc.Problem {
+	if !c.shares.forwards.take(ctx, c.share, c.privileged(), c.mayHold(limit)) {
+		return c.share.limits.overShare()
+	}
+	return nil
+}
+
+// EndForward gives that place back.
+func (c *Caller) EndForward() { c.shares.forwards.release(c.share) }

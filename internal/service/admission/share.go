@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"sync"
@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/token"
 )
 
@@ -34,7 +35,7 @@ type share struct {
 	firstInQueue chan struct{}
 
 	// The rest is guarded by shares.mu.
-	calls                      map[*caller]struct{}
+	calls                      map[*Caller]struct{}
 	work, rejections, recorded meter
 	scanning                   meter // for staff, whose scans must not hold up their payments
 	// demand tells whether the token is heavy, which it then is until heavyUntil.
@@ -45,10 +46,11 @@ type share struct {
 	trouble  trouble
 }
 
-// shares is the use of this replica by every token that has called lately.
-type shares struct {
-	room  *room
-	staff *limits
+// Shares is the use of this replica by every token that has called lately.
+type Shares struct {
+	room     *room
+	staff    *limits
+	forwards *forwards
 
 	mu      sync.Mutex
 	byToken map[token.ID]*share
@@ -58,19 +60,21 @@ type shares struct {
 	yieldingUntil float64
 }
 
-func sharesOf(room *room) *shares {
-	return &shares{room: room, staff: room.staffLimits(), byToken: map[token.ID]*share{}}
+// New takes the callers' shares of a budget, and of a limit on open files, at one of so many replicas.
+func New(budget *memory.Budget, files uint64, replicas int) *Shares {
+	room := newRoom(budget, files, replicas)
+	return &Shares{room: room, forwards: newForwards(room.forwards), staff: room.staffLimits(), byToken: map[token.ID]*share{}}
 }
 
 // of finds or creates a token's share. With nil claims it gives the one that anonymous callers share. The caller holds the lock.
-func (ss *shares) of(claims *token.Claims) *share {
+func (ss *Shares) of(claims *token.Claims) *share {
 	var id token.ID
 	if claims != nil {
 		id = claims.ID
 	}
 	sh := ss.byToken[id]
 	if sh == nil {
-		sh = &share{id: id, limits: anonymousLimits, speed: 1, calls: map[*caller]struct{}{}}
+		sh = &share{id: id, limits: anonymousLimits, speed: 1, calls: map[*Caller]struct{}{}}
 		if claims != nil {
 			if sh.limits = ss.staff; claims.Role == token.Holder {
 				sh.limits = holderLimits
@@ -96,7 +100,7 @@ func (sh *share) unused(now float64) bool {
 }
 
 // owe raises the token's recorded answers to the ledger's count, which has what earlier leaders let in, and lacks the batches in progress.
-func (ss *shares) owe(sh *share, debt time.Duration) {
+func (ss *Shares) owe(sh *share, debt time.Duration) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	sh.recorded.paidAt = max(sh.recorded.paidAt, uptime()+debt.Seconds())
@@ -105,7 +109,7 @@ func (ss *shares) owe(sh *share, debt time.Duration) {
 // reserveAnswers takes n from the token's share of recorded answers, or says how long until it has that many.
 // A batch that is larger than the whole burst needs a full one, and leaves a debt.
 // So does one that has waited as long as it was told to, or smaller ones could take its room for ever.
-func (ss *shares) reserveAnswers(sh *share, n int) (wait time.Duration) {
+func (ss *Shares) reserveAnswers(sh *share, n int) (wait time.Duration) {
 	if sh.answers == (token.Share{}) {
 		return 0
 	}
@@ -132,7 +136,7 @@ func (ss *shares) reserveAnswers(sh *share, n int) (wait time.Duration) {
 }
 
 // settleAnswers gives back what was reserved and not recorded, and counts refusals for the log.
-func (ss *shares) settleAnswers(sh *share, unrecorded, refused int) {
+func (ss *Shares) settleAnswers(sh *share, unrecorded, refused int) {
 	if refused == 0 && (unrecorded == 0 || sh.answers == token.Share{}) {
 		return
 	}

@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"cmp"
@@ -29,8 +29,8 @@ func patienceOf(h http.Header) (_ time.Duration, given bool) {
 	return time.Duration(n) * unit, true
 }
 
-// leavesAt is when the caller will stop waiting, or zero if it has not said.
-func (c *caller) leavesAt() time.Time {
+// LeavesAt is when the caller will stop waiting, or zero if it has not said.
+func (c *Caller) LeavesAt() time.Time {
 	if patience, given := patienceOf(c.request); given {
 		return c.began.Add(patience)
 	}
@@ -38,7 +38,7 @@ func (c *caller) leavesAt() time.Time {
 }
 
 // mayHold cuts a hold short, so that it ends by the middle of the caller's wait.
-func (c *caller) mayHold(longest time.Duration) time.Duration {
+func (c *Caller) mayHold(longest time.Duration) time.Duration {
 	if patience, given := patienceOf(c.request); given {
 		return max(min(longest, patience/2-time.Since(c.began)), 0)
 	}

@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"context"
@@ -23,9 +23,10 @@ const (
 )
 
 var (
-	errOverloaded = &rpc.Problem{Reason: api.ReasonOverloaded, Message: "this replica has too much to do; try again shortly, with the same key"}
+	// ErrOverloaded is for a call that the replica has no room for.
+	ErrOverloaded = &rpc.Problem{Reason: api.ReasonOverloaded, Message: "this replica has too much to do; try again shortly, with the same key"}
 	// errStaffBusy reads the same to the caller, but is the token's own doing.
-	errStaffBusy = new(*errOverloaded)
+	errStaffBusy = new(*ErrOverloaded)
 	errBusy      = rateLimited(busyRetry, "this token has as many calls in progress as its share allows")
 )
 
@@ -67,7 +68,7 @@ func (l *limits) overShare() *rpc.Problem {
 
 // take finds room for a request that will need declared bytes, and needs arrived bytes so far.
 // The token is charged for the first, and a lane only for the second, so that a slow upload keeps nothing that it doesn't use.
-func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem {
+func (c *Caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem {
 	bytes, sh := callBytes+c.headerBytes+arrived, c.share
 	charged := gate.SlotFor(max(bytes, callBytes+declared))
 	if max(charged, c.own.bytes) > gate.Medium {
@@ -96,13 +97,13 @@ func (c *caller) take(ctx context.Context, declared, arrived int64) *rpc.Problem
 }
 
 // hasLongCalls reports whether the token has more in progress than short calls could explain. Its room will then not be free in a moment.
-func (c *caller) hasLongCalls() bool {
+func (c *Caller) hasLongCalls() bool {
 	c.shares.mu.Lock()
 	defer c.shares.mu.Unlock()
 	return c.own.used.Load() > int64(len(c.share.calls))*gate.Medium
 }
 
-func (c *caller) takeShort(bytes int64) *rpc.Problem {
+func (c *Caller) takeShort(bytes int64) *rpc.Problem {
 	kind, limits, room := c.class.kind(), c.share.limits, c.shares.room
 	if !c.own.raise(bytes, limits.inProgress[kind]) {
 		return limits.overShare()
@@ -116,7 +117,7 @@ func (c *caller) takeShort(bytes int64) *rpc.Problem {
 		reserve = room.payments
 	}
 	// Any token's Locate leaves room for an operator's commands, and those for Freeze and RevokeToken.
-	if c.class == classUrgent && (room.commands.Below(0.25) || c.privileged() && (c.stops || room.commands.Below(0.5))) {
+	if c.class == Urgent && (room.commands.Below(0.25) || c.privileged() && (c.stops || room.commands.Below(0.5))) {
 		reserve = room.commands
 	}
 	// A short call is never made to give way, so holders, who are many, leave half of the general lane.
@@ -125,12 +126,12 @@ func (c *caller) takeShort(bytes int64) *rpc.Problem {
 		return nil
 	}
 	room.general.Want(bytes)
-	return errOverloaded
+	return ErrOverloaded
 }
 
 // takePage finds room for a page until it has been sent, which a slow reader can make long.
 // Taking nothing first finds out whether the page is worth reading.
-func (c *caller) takePage(ctx context.Context, bytes int64) *rpc.Problem {
+func (c *Caller) takePage(ctx context.Context, bytes int64) *rpc.Problem {
 	limits, room := c.share.limits, c.shares.room
 	switch {
 	case !c.ownPage.raise(max(bytes, 1), limits.inProgress[kindPages]):
@@ -142,7 +143,7 @@ func (c *caller) takePage(ctx context.Context, bytes int64) *rpc.Problem {
 }
 
 // await takes a slot of so many bytes, for a call that may come to need most. If it must wait, it asks for twice as many, so that it waits only a few times.
-func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, bytes, most int64) *rpc.Problem {
+func (c *Caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, bytes, most int64) *rpc.Problem {
 	defer c.noteSlots()
 	if bytes > max(slot.Bytes(), gate.Medium) {
 		memory.AwaitCollector()
@@ -157,31 +158,44 @@ func (c *caller) await(ctx context.Context, slot *gate.Slot, lane *gate.Lane, by
 	}
 	defer c.share.inLine.Add(-1)
 	if c.share.inLine.Add(1) > c.share.limits.inLine {
-		return errOverloaded
+		return ErrOverloaded
 	}
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, c.mayHold(maxLineWait-c.inLineFor))
 	defer cancel()
 	granted := slot.Await(ctx, lane, atOnce) || atOnce > lane.Limit() && slot.Await(ctx, lane, bytes) // the lane may have shrunk meanwhile
 	if c.inLineFor += time.Since(start); !granted {
-		return errOverloaded
+		return ErrOverloaded
 	}
 	return nil
 }
 
-func (c *caller) releasePage() {
+// UnsentPages counts the bytes of the pages that the token's calls have yet to send.
+func (c *Caller) UnsentPages() *atomic.Int64 { return c.ownPage.used }
+
+// ReleasePage follows the sending of a page.
+func (c *Caller) ReleasePage() {
 	c.ownPage.release()
 	c.page.Release()
 	c.call.ForgetWaits() // a stream is slow or not by each page
 	c.noteSlots()
 }
 
-// shrink gives back all that a call needs no longer once its answer is short, or nearly all written.
-func (c *caller) shrink() {
+// Shrink gives back all that a call needs no longer once its answer is short, or nearly all written.
+func (c *Caller) Shrink() {
 	c.slot.ShrinkTo(gate.SlotFor(callBytes + c.headerBytes))
 	if c.own.bytes > c.slot.Bytes() {
 		c.own.used.Add(c.slot.Bytes() - c.own.bytes)
 		c.own.bytes = c.slot.Bytes()
 	}
-	c.releasePage()
+	c.ReleasePage()
+}
+
+func acquire(ctx context.Context, slots chan<- struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

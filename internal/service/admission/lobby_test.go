@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"context"
@@ -17,10 +17,10 @@ import (
 )
 
 func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
-	for name, connect := range map[string]func(*shares) *gate.Connection{"in the lobby": (*shares).uncounted, "among the connections": (*shares).connect} {
+	for name, connect := range map[string]func(*Shares) *gate.Connection{"in the lobby": (*Shares).uncounted, "among the connections": (*Shares).connect} {
 		ss := newShares()
 		begins := func(id token.ID) bool {
-			who := enterOn(ss, connect(ss), id, token.Holder, classStream)
+			who := enterOn(ss, connect(ss), id, token.Holder, Stream)
 			if !who.unwelcome && waits(who) {
 				return true
 			}
@@ -41,25 +41,25 @@ func TestAFewHoldersLeaveTheOthersRoomToWait(t *testing.T) {
 }
 
 func TestThirteenGiBHaveRoomForAHundredThousandHoldersWithTLS(t *testing.T) {
-	ss := sharesOf(newRoom(memory.New(13<<30-network.LeastMemory), 524_288, 3)) // the files that the systemd unit allows
+	ss := New(memory.New(13<<30-network.LeastMemory), 524_288, 3) // the files that the systemd unit allows
 	for id := range token.ID(100_000) {
-		if !waits(enterOn(ss, ss.connect(), id+1, token.Holder, classStream)) {
+		if !waits(enterOn(ss, ss.connect(), id+1, token.Holder, Stream)) {
 			t.Fatalf("only %d have room", id)
 		}
 	}
 }
 
 func TestNoNewcomerTakesThePlaceOfAHolderBetweenTwoCalls(t *testing.T) {
-	for _, connect := range []func(*shares) *gate.Connection{(*shares).uncounted, (*shares).connect} {
+	for _, connect := range []func(*Shares) *gate.Connection{(*Shares).uncounted, (*Shares).connect} {
 		ss := newShares()
 		own := connect(ss)
-		first := enterOn(ss, own, 1, token.Holder, classRead)
+		first := enterOn(ss, own, 1, token.Holder, Read)
 		waits(first)
 		first.leave()
-		for id := token.ID(2); waits(enterOn(ss, connect(ss), id, token.Holder, classRead)); id++ {
+		for id := token.ID(2); waits(enterOn(ss, connect(ss), id, token.Holder, Read)); id++ {
 			continue
 		}
-		if !waits(enterOn(ss, own, 1, token.Holder, classRead)) {
+		if !waits(enterOn(ss, own, 1, token.Holder, Read)) {
 			t.Error("it has lost its place")
 		}
 	}
@@ -67,17 +67,17 @@ func TestNoNewcomerTakesThePlaceOfAHolderBetweenTwoCalls(t *testing.T) {
 
 func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 	ss := newShares()
-	var gateways, holders []*caller
+	var gateways, holders []*Caller
 	for i := range token.ID(3000) {
-		gateways = append(gateways, enterOn(ss, ss.uncounted(), 1, token.Gateway, classStream))
-		holders = append(holders, enterOn(ss, ss.uncounted(), i+2, token.Holder, classStream))
+		gateways = append(gateways, enterOn(ss, ss.uncounted(), 1, token.Gateway, Stream))
+		holders = append(holders, enterOn(ss, ss.uncounted(), i+2, token.Holder, Stream))
 		if !waits(gateways[i]) || !waits(holders[i]) {
 			t.Fatal("a read has no room")
 		}
 	}
 	ss.room.budget.Resize(-memory.ForCallers)
 	shed := func(sweeps int) {
-		ended := func(who *caller) bool {
+		ended := func(who *Caller) bool {
 			if who.ended.Load() != nil {
 				who.leave()
 			}
@@ -97,8 +97,8 @@ func TestWaitingReadsAreEndedWhileMemoryIsFarOver(t *testing.T) {
 }
 
 // asleep has a read of a topic wait. Each look after the first calls run, until its wait is over.
-func asleep(ss *shares, index *watch.Index, id token.ID, role token.Role, topic watch.Topic, run func()) {
-	who, first := enterOn(ss, ss.uncounted(), id, role, classRead), true
+func asleep(ss *Shares, index *watch.Index, id token.ID, role token.Role, topic watch.Topic, run func()) {
+	who, first := enterOn(ss, ss.uncounted(), id, role, Read), true
 	until := time.Now().Add(api.MaxWait)
 	go waitFor(who, index, topic, func() bool {
 		if !first && time.Now().Before(until) {
@@ -110,13 +110,13 @@ func asleep(ss *shares, index *watch.Index, id token.ID, role token.Role, topic 
 	synctest.Wait()
 }
 
-func waitFor(who *caller, index *watch.Index, topic watch.Topic, look func() (done bool)) {
+func waitFor(who *Caller, index *watch.Index, topic watch.Topic, look func() (done bool)) {
 	who.Expires = time.Now().Add(time.Hour)
-	_ = who.awaitNews(context.Background(), index, time.Now, api.MaxWait, &topic, func() (bool, error) { return look(), nil }) // the tests count looks
+	_ = who.AwaitNews(context.Background(), index, time.Now, api.MaxWait, &topic, func() (bool, error) { return look(), nil }) // the tests count looks
 }
 
 // putToSleep has a read wait for news of a topic, and then send its answer.
-func putToSleep(who *caller, index *watch.Index, topic watch.Topic, send func()) {
+func putToSleep(who *Caller, index *watch.Index, topic watch.Topic, send func()) {
 	go func() {
 		defer who.leave()
 		looks := 0
@@ -181,9 +181,9 @@ func TestAConnectionThatIsNotReadHoldsUpOnlyItsOwnReads(t *testing.T) {
 			ss, index := newShares(), new(watch.Index)
 			paused, readAgain := ss.uncounted(), make(chan struct{})
 			var begun, heard atomic.Int64
-			var who *caller
+			var who *Caller
 			for range feeds {
-				feed := enterOn(ss, paused, 1, role, classRead)
+				feed := enterOn(ss, paused, 1, role, Read)
 				putToSleep(feed, index, 1, func() {
 					defer feed.awaitCaller()()
 					begun.Add(1)
@@ -216,7 +216,7 @@ func TestAPoolThatIsNotReadKeepsFewSlots(t *testing.T) {
 		for range pool {
 			paused := ss.uncounted()
 			for range each {
-				feed := enterOn(ss, paused, 1, token.Gateway, classRead)
+				feed := enterOn(ss, paused, 1, token.Gateway, Read)
 				putToSleep(feed, index, 1, func() {
 					defer feed.awaitCaller()()
 					begun.Add(1)
@@ -226,7 +226,7 @@ func TestAPoolThatIsNotReadKeepsFewSlots(t *testing.T) {
 		}
 		healthy := ss.uncounted()
 		for range each {
-			putToSleep(enterOn(ss, healthy, 1, token.Gateway, classRead), index, 2, func() { heard.Add(1) })
+			putToSleep(enterOn(ss, healthy, 1, token.Gateway, Read), index, 2, func() { heard.Add(1) })
 		}
 		for _, topic := range []watch.Topic{1, 2} {
 			time.Sleep(5 * time.Second)

@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"testing"
@@ -37,9 +37,9 @@ func TestSmallPaymentsDoNotStarveABatch(t *testing.T) {
 
 func TestOneOfSeveralGrowingBodiesFinishes(t *testing.T) {
 	ss := newShares()
-	growing := []*caller{enterAs(ss, 1, token.Holder), enterAs(ss, 1, token.Holder), enterAs(ss, 1, token.Holder)}
+	growing := []*Caller{enterAs(ss, 1, token.Holder), enterAs(ss, 1, token.Holder), enterAs(ss, 1, token.Holder)}
 	for size := int64(0); size <= api.MaxBatchBytes; size += 32 << 10 {
-		var left []*caller
+		var left []*Caller
 		for _, who := range growing {
 			if who.take(t.Context(), 0, bodyCopies*size) == nil {
 				left = append(left, who)
@@ -57,7 +57,7 @@ func TestUsefulWorkCostsStaffNothing(t *testing.T) {
 	for _, rowSize := range []int{40, rowTextBytes} {
 		who := enterAs(ss, 1, token.Gateway)
 		who.waste.bodyBytes = api.MaxBatch * rowSize
-		who.chargeRows(api.MaxBatch)
+		who.ChargeRows(api.MaxBatch)
 		who.chargeScan(time.Minute, api.MaxPage) // with the replica to itself
 		who.leave()
 	}

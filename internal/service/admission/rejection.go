@@ -1,42 +1,41 @@
-package service
+package admission
 
 import (
 	"context"
 	"errors"
 	"math"
-	"net/http"
 	"strconv"
 	"time"
-
-	"connectrpc.com/connect/v2"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// recordFailures passes the problems that a handler meets back to admission, which writes headers and delays rejections.
-func recordFailures(next connect.ServerFunc) connect.ServerFunc {
-	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		err := next(ctx, spec, stream)
-		who := callerOf(ctx)
-		if err == nil {
-			who.waste.neededBytes += api.MaxRequestBytes
-			return nil
-		}
-		if why := who.ended.Load(); why != nil && who.class.reads() { // a write says for itself whether it may have taken effect
-			err = why
-		}
-		if problem, ok := errors.AsType[*rpc.Problem](err); ok && who.recordProblem(problem) {
-			who.beforeRejection(ctx)
-		}
-		return err
+// Conclude follows a handler's work, and comes before its error is written. It gives the error that the caller should get.
+func (c *Caller) Conclude(ctx context.Context, err error) error {
+	if err == nil {
+		c.waste.neededBytes += api.MaxRequestBytes
+		return nil
 	}
+	if why := c.ended.Load(); why != nil && c.class.Reads() { // a write says for itself whether it may have taken effect
+		err = why
+	}
+	if problem, ok := errors.AsType[*rpc.Problem](err); ok && c.recordProblem(problem) {
+		c.beforeRejection(ctx)
+	}
+	return err
+}
+
+// Reject comes before the answer to a call that reaches no handler.
+func (c *Caller) Reject(ctx context.Context, problem *rpc.Problem) {
+	c.recordProblem(problem)
+	c.beforeRejection(ctx)
 }
 
 // recordProblem counts a call that is turned away for its size or for lack of room, and sets Retry-After for plain HTTP clients.
 // It reports whether the problem is one of those.
-func (c *caller) recordProblem(problem *rpc.Problem) (rejected bool) {
+func (c *Caller) recordProblem(problem *rpc.Problem) (rejected bool) {
 	switch problem.Reason {
 	case api.ReasonRateLimited, api.ReasonOverloaded:
 		c.response.Set("Retry-After", retrySeconds(problem))
@@ -54,12 +53,6 @@ func (c *caller) recordProblem(problem *rpc.Problem) (rejected bool) {
 	return false
 }
 
-// refuse answers a call that reaches no handler. On HTTP/2 the body may be left out, so a header has the reason too.
-func (s *service) refuse(w http.ResponseWriter, r *http.Request, problem *rpc.Problem) {
-	w.Header().Set(rpc.HeaderReason, problem.Reason)
-	_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
-}
-
 // beforeRejection runs before the answer to a call that is being turned away.
 //
 // It delays a caller that is turned away too often, since a client that retries at once
@@ -67,7 +60,7 @@ func (s *service) refuse(w http.ResponseWriter, r *http.Request, problem *rpc.Pr
 // most clients read no answer until they have sent it all.
 // Staff are told of overload without delay, unless they are in debt or yielding to
 // others, because overload is how a busy gateway finds the outpost's speed.
-func (c *caller) beforeRejection(ctx context.Context) {
+func (c *Caller) beforeRejection(ctx context.Context) {
 	unread, wait := c.call.Unread(), time.Duration(0)
 	if unread < 0 {
 		unread = api.MaxBatchBytes
@@ -93,9 +86,9 @@ func (c *caller) beforeRejection(ctx context.Context) {
 }
 
 // roomToRefuse gives up the memory of a request that is being turned away, and reports whether its answer has any.
-func (c *caller) roomToRefuse() bool {
+func (c *Caller) roomToRefuse() bool {
 	room, bytes := c.shares.room, callBytes+c.headerBytes
-	if c.shrink(); c.slot.Bytes() == 0 {
+	if c.Shrink(); c.slot.Bytes() == 0 {
 		c.own.used = &c.share.inProgress[kindRefusals]
 		inGeneral := room.general.Below(0.5) && c.own.raise(gate.SlotFor(bytes), maxRefusals)
 		if (!inGeneral || !c.slot.Take(room.general, bytes)) && !c.slot.Take(room.tokenless, bytes) {

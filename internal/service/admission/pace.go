@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"cmp"
@@ -86,14 +86,14 @@ func (sh *share) scanMeter() *meter {
 	return &sh.scanning
 }
 
-func (ss *shares) owes(m *meter) bool {
+func (ss *Shares) owes(m *meter) bool {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	return m.owed(uptime()) > 0
 }
 
 // turn says how long a piece of work must wait for one of a token's meters. Unless that is above limit, it charges the cost.
-func (ss *shares) turn(sh *share, m *meter, cost float64, limit time.Duration) time.Duration {
+func (ss *Shares) turn(sh *share, m *meter, cost float64, limit time.Duration) time.Duration {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	now := uptime()
@@ -106,7 +106,7 @@ func (ss *shares) turn(sh *share, m *meter, cost float64, limit time.Duration) t
 
 // awaitAdmission holds a new call until its token's earlier work is paid off, and fails if that would take too long.
 // This is the only place where pacing turns a call away, and it takes no account of the call's own size.
-func (c *caller) awaitAdmission(ctx context.Context) *rpc.Problem {
+func (c *Caller) awaitAdmission(ctx context.Context) *rpc.Problem {
 	sh := c.share
 	if !sh.limits.public && (!c.indebted || c.privileged()) {
 		return nil
@@ -126,14 +126,14 @@ func (c *caller) awaitAdmission(ctx context.Context) *rpc.Problem {
 
 // awaitTurn charges for more work of a call that has been let in, and holds it until earlier work is paid off.
 // Turning it away would charge for its body again with each retry, which could keep it out for ever.
-func (c *caller) awaitTurn(ctx context.Context, m *meter, cost float64) error {
+func (c *Caller) awaitTurn(ctx context.Context, m *meter, cost float64) error {
 	c.pause(ctx, c.shares.turn(c.share, m, cost, math.MaxInt64))
 	return cmp.Or(c.whyEnded(), ctx.Err())
 }
 
 // paceInflating charges staff for gzip as it is undone, and a useful call gets that back at its end.
 // Hundreds of small bodies may be let in together, and would otherwise take every core before the first was charged.
-func (c *caller) paceInflating(ctx context.Context, bytes int) error {
+func (c *Caller) paceInflating(ctx context.Context, bytes int) error {
 	w, sh := &c.waste, c.share
 	if w.inflatedBytes += bytes; sh.limits.public || w.inflatedBytes < inflateStep {
 		return nil
@@ -144,7 +144,7 @@ func (c *caller) paceInflating(ctx context.Context, bytes int) error {
 }
 
 // chargeScan charges for a scan that has run. Staff pay only for a long one, and only while others are calling.
-func (c *caller) chargeScan(took time.Duration, rows int) {
+func (c *Caller) chargeScan(took time.Duration, rows int) {
 	ss, sh, now := c.shares, c.share, uptime()
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
@@ -162,7 +162,7 @@ func (c *caller) chargeScan(took time.Duration, rows int) {
 }
 
 // spend charges the token for the call's work so far. The caller holds the lock.
-func (c *caller) spend(now float64) {
+func (c *Caller) spend(now float64) {
 	cost := c.cost
 	if !c.share.limits.public {
 		cost = c.waste.cost() - float64(c.waste.prepaidBytes)*bodyByteCost
@@ -172,4 +172,24 @@ func (c *caller) spend(now float64) {
 	}
 	c.share.work.charge(now, cost/c.share.speed)
 	c.cost, c.waste = 0, waste{}
+}
+
+// ChargeDigests corrects the charge for a search's body. Packed digests are next to free to decode, and the scan is charged for filtering by them.
+func (c *Caller) ChargeDigests(digests int) {
+	c.cost -= float64(min(4*digests, c.waste.bodyBytes)) * (bodyByteCost - discardedByteCost)
+	c.waste.neededBytes += digestTextBytes * digests
+}
+
+// ChargeAsMalformed counts all of the call's work as waste.
+func (c *Caller) ChargeAsMalformed() { c.waste.malformed = true }
+
+// ChargeAsSweep says that the call reads all of the token's accounts, which makes its rows cheaper.
+func (c *Caller) ChargeAsSweep() { c.sweeps = true }
+
+// AwaitRead comes before each of the call's reads of the ledger. Admission has charged a holder for the first.
+func (c *Caller) AwaitRead(ctx context.Context) error {
+	if c.reads++; c.reads > 1 && c.share.limits.public {
+		return c.awaitTurn(ctx, &c.share.work, callCost)
+	}
+	return nil
 }

@@ -1,9 +1,7 @@
-package service
+package admission
 
 import (
 	"math"
-
-	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/memory"
@@ -19,10 +17,10 @@ const (
 	bodyCopies = 4
 	// rowBytes is the least that a row of a request takes, with its answer.
 	rowBytes = 640
-	// pageRowBytes is a row of a page, as read, converted and encoded.
-	pageRowBytes = 1 << 10
-	// contactBytes is the same for a contact of a plan, or a flow of a settlement.
-	contactBytes = 640
+	// PageRowBytes is a row of a page, as read, converted and encoded.
+	PageRowBytes = 1 << 10
+	// ContactBytes is the same for a contact of a plan, or a flow of a settlement.
+	ContactBytes = 640
 
 	// largestCall and largestPage are the largest slots. The largest page is a whole contact plan.
 	largestCall = bodyCopies*api.MaxBatchBytes + 2*gate.Large
@@ -66,15 +64,27 @@ func newRoom(budget *memory.Budget, files uint64, replicas int) *room {
 	}
 }
 
-func (r *room) lanes() map[string]*gate.Lane {
+// Connections is the room for callers' connections.
+func (ss *Shares) Connections() *gate.Connections { return ss.room.connections }
+
+// Sockets is how many connections there may be, and whether the limit on open files makes that fewer than the reads that may wait.
+func (ss *Shares) Sockets() (_ int, few bool) {
+	return ss.room.sockets, ss.room.sockets < ss.room.lobby.places
+}
+
+// Waiting gives the number of reads that wait for news, and the part of their room that they have taken.
+func (ss *Shares) Waiting() (reads int, use float64) {
+	reads, places := ss.room.lobby.use()
+	return reads, float64(places) / float64(ss.room.lobby.places)
+}
+
+// Crowded reports whether the Go client's checks, of which each waiting token makes two a second, would be a load worth sparing.
+func (ss *Shares) Crowded() bool { return ss.room.lobby.hasManyTokens() }
+
+// Lanes lists the lanes by their names.
+func (ss *Shares) Lanes() map[string]*gate.Lane {
+	r := ss.room
 	return map[string]*gate.Lane{
 		"general": r.general, "scans": r.scans, "pages": r.pages, "payments": r.payments, "reads": r.reads, "commands": r.commands, "tokenless": r.tokenless,
 	}
-}
-
-// openFileLimit is that of this process, which Go has raised as far as it may. Tests replace it.
-var openFileLimit = func() (uint64, error) {
-	var limit unix.Rlimit
-	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	return limit.Cur, err
 }

@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -41,7 +42,7 @@ func notGzip(err error) error {
 	if err == nil || errors.Is(err, io.EOF) || errors.As(err, new(*rpc.Problem)) {
 		return err
 	}
-	return malformed("the request is not valid gzip: %v", err)
+	return rpc.Problemf(api.ReasonMalformed, "the request is not valid gzip: %v", err)
 }
 
 // In gRPC and Connect's streams, each message follows a byte of flags and four of length.
@@ -79,7 +80,7 @@ func (e *envelopeInflater) next() error {
 	e.message.Write(prefix[:])
 	n, err := e.message.ReadFrom(e.charged)
 	if err == nil && rest.N > 0 {
-		err = malformed("the request ends in the middle of a message")
+		err = rpc.Problemf(api.ReasonMalformed, "the request ends in the middle of a message")
 	}
 	if err != nil {
 		e.message = bytes.Buffer{}

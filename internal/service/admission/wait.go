@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"cmp"
@@ -22,11 +22,12 @@ const (
 	longLook = 100 * time.Millisecond
 )
 
-var errStopping = rpc.Problemf(api.ReasonNoMajority, "this replica is stopping; go on at another")
+// ErrStopping ends the reads that wait at a replica that stops.
+var ErrStopping = rpc.Problemf(api.ReasonNoMajority, "this replica is stopping; go on at another")
 
 // waiter is a read that may wait for news.
 type waiter struct {
-	*caller
+	*Caller
 	lobby  *lobby
 	limits *limits
 	news   chan struct{}
@@ -41,26 +42,26 @@ type waiter struct {
 	bytes  int64
 }
 
-func (c *caller) asWaiter() *waiter {
+func (c *Caller) asWaiter() *waiter {
 	if c.waiter == nil {
-		c.waiter = &waiter{caller: c, lobby: c.shares.room.lobby, limits: c.share.limits, news: make(chan struct{}, 1)}
+		c.waiter = &waiter{Caller: c, lobby: c.shares.room.lobby, limits: c.share.limits, news: make(chan struct{}, 1)}
 	}
 	return c.waiter
 }
 
 // mayWait finds the call a place in the lobby, which it keeps until it ends.
-func (c *caller) mayWait() *rpc.Problem {
+func (c *Caller) mayWait() *rpc.Problem {
 	const usualBody = 256 // a stream asks before its body is read
 	w := c.asWaiter()
 	return w.lobby.takePlaces(w, c.headerBytes+int64(max(c.bodyBytes, usualBody)))
 }
 
-// awaitNews calls look, and again whenever the topic has changed, until that is done or fails, or wait has passed, or the caller may have left.
+// AwaitNews calls look, and again whenever the topic has changed, until that is done or fails, or wait has passed, or the caller may have left.
 // look may narrow the topic. clock is the time that tokens expire by.
-func (c *caller) awaitNews(ctx context.Context, index *watch.Index, clock func() time.Time, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
+func (c *Caller) AwaitNews(ctx context.Context, index *watch.Index, clock func() time.Time, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
 	w, until := c.asWaiter(), time.Now().Add(min(wait, api.MaxWait))
 	// A stream has no last answer to make time for. It would send empty pages, without a pause, until its deadline.
-	if deadline, ok := ctx.Deadline(); ok && c.class != classStream {
+	if deadline, ok := ctx.Deadline(); ok && c.class != Stream {
 		until = earlier(until, deadline.Add(-answerMargin))
 	}
 	changes := watch.Watch{Wake: w.wake}
@@ -174,3 +175,9 @@ func isClosed(c <-chan struct{}) bool {
 		return false
 	}
 }
+
+// Waits reports whether the call is a stream, or has asked to wait for news.
+func (c *Caller) Waits() bool { return c.waiter != nil }
+
+// WakeBy ends the next sleep of a read that may wait, even if there is no news.
+func (c *Caller) WakeBy(at time.Time) { c.waiter.alarm = at }

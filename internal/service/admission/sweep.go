@@ -1,7 +1,8 @@
-package service
+package admission
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -35,15 +37,34 @@ type trouble struct {
 	nextLog, countUntil float64
 }
 
+// A sweep ends calls with these.
 var (
-	errExpired = rpc.Problemf(api.ReasonTokenExpired, "the token has expired; ask an operator for a new one")
-	errStalled = rateLimited(busyRetry, front.ErrStalled.Error())
+	ErrRevoked  = rpc.Problemf(api.ReasonTokenRevoked, "the token has been revoked; ask an operator for a new one")
+	ErrNoLeader = rpc.Problemf(api.ReasonNoMajority, "this replica can reach no leader that has a majority; try again, or at another replica, with the same key")
+	errExpired  = rpc.Problemf(api.ReasonTokenExpired, "the token has expired; ask an operator for a new one")
+	errStalled  = rateLimited(busyRetry, front.ErrStalled.Error())
 )
 
-// sweep ends the calls of tokens that have ended, gives back memory that others need, and forgets the shares that are not in use, until ctx ends.
-func (s *service) sweep(ctx context.Context) {
-	ss, lobby := s.shares, s.shares.room.lobby
-	defer lobby.close(errStopping)
+// Overseer is what a sweep asks of its replica.
+type Overseer interface {
+	TokenTime() time.Time
+	Revoked(ledger.TokenID) bool
+	Watches() *watch.Index
+	Standing() raftgroup.Status
+}
+
+// sweeper is the state of a Sweep.
+type sweeper struct {
+	shares *Shares
+	node   Overseer
+	log    *slog.Logger
+}
+
+// Sweep ends the calls of tokens that have ended, gives back memory that others need, and forgets the shares that are not in use, until ctx ends.
+// rotatedAway says why a rotation of keys has ended a token, if it has.
+func (ss *Shares) Sweep(ctx context.Context, node Overseer, rotatedAway func(*token.Claims) *rpc.Problem, log *slog.Logger) {
+	s, lobby := &sweeper{ss, node, log}, ss.room.lobby
+	defer lobby.close(ErrStopping)
 	var controlled atomic.Bool
 	controls := watch.Watch{Wake: func() { controlled.Store(true) }}
 	controls.Wake()
@@ -72,8 +93,8 @@ func (s *service) sweep(ctx context.Context) {
 			for _, w := range lobby.all() {
 				if why := s.endOf(w.ID, w.Expires, wall); why != nil {
 					w.end(why)
-				} else if s.tokens.Ended(w.Claims) {
-					w.end(errNotOnRecord)
+				} else if why := rotatedAway(w.Claims); why != nil {
+					w.end(why)
 				}
 			}
 		}
@@ -82,7 +103,7 @@ func (s *service) sweep(ctx context.Context) {
 
 // giveBack frees the memory that others need, and lists the owners of the surplus connections that it closed.
 // over is how long the budget has lately been overdrawn. It runs down slowly, so a call that grows in steps waits for the caches only once.
-func (ss *shares) giveBack(over *time.Duration) (closed []uint64) {
+func (ss *Shares) giveBack(over *time.Duration) (closed []uint64) {
 	if ss.giveWay(); ss.room.budget.SpareForCallers() >= 0 {
 		*over = max(*over-sweepEvery, 0)
 	} else if *over = min(*over+sweepEvery, 2*shedAfter); *over > shedAfter {
@@ -92,11 +113,11 @@ func (ss *shares) giveBack(over *time.Duration) (closed []uint64) {
 }
 
 // endOf says why a token has ended, if it has.
-func (s *service) endOf(id token.ID, expires, now time.Time) *rpc.Problem {
+func (s *sweeper) endOf(id token.ID, expires, now time.Time) *rpc.Problem {
 	switch {
 	case id == 0:
 	case s.node.Revoked(ledger.TokenID(id)):
-		return errRevoked
+		return ErrRevoked
 	case !now.Before(expires):
 		return errExpired
 	}
@@ -104,14 +125,14 @@ func (s *service) endOf(id token.ID, expires, now time.Time) *rpc.Problem {
 }
 
 // sweepShare ends the calls of a token that has ended. If the replica is alone, it ends the streams that are in line, which would not notice that.
-func (s *service) sweepShare(sh *share, ended *rpc.Problem, alone bool) (inLine bool) {
+func (s *sweeper) sweepShare(sh *share, ended *rpc.Problem, alone bool) (inLine bool) {
 	ss, now := s.shares, uptime()
 	ss.mu.Lock()
 	for c := range sh.calls {
 		if inLine = inLine || c.outwaits.Load(); ended != nil {
 			c.end(ended)
 		} else if alone && c.outwaits.Load() {
-			c.end(errNoLeader)
+			c.end(ErrNoLeader)
 		}
 		switch why := c.ended.Load(); why {
 		case nil:
@@ -132,7 +153,7 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem, alone bool) (inLine 
 	return inLine
 }
 
-func (s *service) logTrouble(id token.ID, t trouble) {
+func (s *sweeper) logTrouble(id token.ID, t trouble) {
 	name := id.String()
 	if id == 0 {
 		name = "none"

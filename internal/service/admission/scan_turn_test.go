@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"context"
@@ -15,14 +15,14 @@ import (
 )
 
 func TestAScanWaitsOnlySoLongBehindOthers(t *testing.T) {
-	for want, tokens := range map[error]token.ID{errBusy: 1, errOverloaded: 100} {
+	for want, tokens := range map[error]token.ID{errBusy: 1, ErrOverloaded: 100} {
 		inFakeTime(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
 			ss, start := newShares(), time.Now()
 			var err error
 			for id := token.ID(0); err == nil; id++ { // none of them ends
-				turn := scanTurn{caller: enterOn(ss, ss.uncounted(), 1+id%tokens, token.Holder, classRead)}
+				turn := scanTurn{Caller: enterOn(ss, ss.uncounted(), 1+id%tokens, token.Holder, Read)}
 				err = turn.await(ctx)
 			}
 			if waited := time.Since(start); !errors.Is(err, want) || waited != maxLineWait {
@@ -38,7 +38,7 @@ func TestAStreamOutwaitsOtherScans(t *testing.T) {
 			const scanTime = 10 * maxLineWait
 			ss, start := newShares(), time.Now()
 			for id := token.ID(0); time.Since(start) < scanTime; id++ {
-				turn := scanTurn{caller: enterOn(ss, ss.uncounted(), 1+id%tokens, token.Holder, classStream)}
+				turn := scanTurn{Caller: enterOn(ss, ss.uncounted(), 1+id%tokens, token.Holder, Stream)}
 				if err := turn.await(t.Context()); err != nil {
 					t.Fatalf("with %d tokens, a stream ended after %v: %v", tokens, time.Since(start), err)
 				}
@@ -57,7 +57,7 @@ func TestAReadPassesALongLineOfStreams(t *testing.T) {
 			defer scans.Wait()
 			for id := range token.ID(streams) {
 				scans.Go(func() {
-					turn := scanTurn{caller: enterOn(ss, ss.uncounted(), 1+id%tokens, token.Gateway, classStream)}
+					turn := scanTurn{Caller: enterOn(ss, ss.uncounted(), 1+id%tokens, token.Gateway, Stream)}
 					defer turn.release()
 					if err := turn.await(t.Context()); err != nil {
 						t.Errorf("a stream ended with %v", err)
@@ -66,7 +66,7 @@ func TestAReadPassesALongLineOfStreams(t *testing.T) {
 				})
 			}
 			time.Sleep(scanTime)
-			read, start := scanTurn{caller: enterOn(ss, ss.uncounted(), 1, token.Gateway, classRead)}, time.Now()
+			read, start := scanTurn{Caller: enterOn(ss, ss.uncounted(), 1, token.Gateway, Read)}, time.Now()
 			defer read.release()
 			if err := read.await(t.Context()); err != nil || time.Since(start) > 5*scanTime {
 				t.Errorf("beside the streams of %d tokens, a read got %v after %v", tokens, err, time.Since(start))
@@ -77,7 +77,7 @@ func TestAReadPassesALongLineOfStreams(t *testing.T) {
 
 // withMajority is a node that has a majority until lost is set, and has ended no token.
 type withMajority struct {
-	Node
+	Overseer
 	lost *atomic.Bool
 }
 
@@ -92,20 +92,20 @@ func TestAStreamInLineEndsASecondAfterItsReplicasMajority(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		lost := new(atomic.Bool)
-		s := &service{shares: newShares(), node: withMajority{lost: lost}}
-		go s.sweep(ctx)
-		stream := func() *caller {
-			turn := &scanTurn{caller: enterOn(s.shares, s.shares.uncounted(), 1, token.Holder, classStream)}
+		ss := newShares()
+		go ss.Sweep(ctx, withMajority{lost: lost}, nil, nil)
+		stream := func() *Caller {
+			turn := &scanTurn{Caller: enterOn(ss, ss.uncounted(), 1, token.Holder, Stream)}
 			go func() { _ = turn.await(ctx) }() // a played call is not cancelled
 			time.Sleep(time.Minute)
-			return turn.caller
+			return turn.Caller
 		}
 		scanning, inLine := stream(), stream()
 		lost.Store(true)
 		if time.Sleep(rpc.ElectionWait / 2); inLine.ended.Load() != nil {
 			t.Error("it did not outlast an election")
 		}
-		if time.Sleep(rpc.ElectionWait); inLine.ended.Load() != errNoLeader || scanning.ended.Load() != nil {
+		if time.Sleep(rpc.ElectionWait); inLine.ended.Load() != ErrNoLeader || scanning.ended.Load() != nil {
 			t.Errorf("it ended with %v, and one that had its turn with %v", inLine.ended.Load(), scanning.ended.Load())
 		}
 	})
@@ -127,10 +127,10 @@ func TestASweepLooksForAMajorityOnlyWhileAStreamIsInLine(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		looks := new(atomic.Int64)
-		s := &service{shares: newShares(), node: askedForMajority{looks: looks}}
-		go s.sweep(ctx)
+		ss := newShares()
+		go ss.Sweep(ctx, askedForMajority{looks: looks}, nil, nil)
 		for _, inLine := range []bool{false, true} { // the first stream has its turn at once
-			turn := &scanTurn{caller: enterOn(s.shares, s.shares.uncounted(), 1, token.Holder, classStream)}
+			turn := &scanTurn{Caller: enterOn(ss, ss.uncounted(), 1, token.Holder, Stream)}
 			go func() { _ = turn.await(ctx) }() // a played call is not cancelled
 			if time.Sleep(time.Minute); (looks.Load() > 0) != inLine {
 				t.Errorf("a stream is in line: %v, and the sweeps looked %d times", inLine, looks.Load())

@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"context"
@@ -28,12 +28,12 @@ const (
 )
 
 // yields reports whether a token's work is being spread out. The caller holds the lock.
-func (ss *shares) yields(sh *share, now float64) bool {
+func (ss *Shares) yields(sh *share, now float64) bool {
 	return now < sh.heavyUntil && ss.light.within(yieldSeconds, sh.id, now)
 }
 
 // mustYield counts work towards the token's demand, and reports whether the work must wait in its queue.
-func (c *caller) mustYield(cost float64) bool {
+func (c *Caller) mustYield(cost float64) bool {
 	const most = heavyBurst / heavyPart
 	ss, sh, now := c.shares, c.share, uptime()
 	ss.mu.Lock()
@@ -49,7 +49,7 @@ func (c *caller) mustYield(cost float64) bool {
 }
 
 // yield holds a call back for its own turn, if its token must yield.
-func (c *caller) yield(ctx context.Context) {
+func (c *Caller) yield(ctx context.Context) {
 	if !c.privileged() && c.mustYield(turnCallCost) {
 		c.queue(ctx, turnCallCost)
 	}
@@ -57,7 +57,7 @@ func (c *caller) yield(ctx context.Context) {
 
 // queue holds work until its token's earlier work has had its time.
 // That is a few seconds at most, since the token's memory bounds the work that can be waiting.
-func (c *caller) queue(ctx context.Context, cost float64) {
+func (c *Caller) queue(ctx context.Context, cost float64) {
 	sh := c.share
 	// Only the first in the queue watches the time. If each had a timer, all that fell due during a stall would go together.
 	if !acquire(ctx, sh.firstInQueue) {

@@ -1,22 +1,14 @@
-package service
+package admission
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
-
 	"meridian.example/meridian/api/apiconnect"
-	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/keyring/keyringtest"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
-	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -35,7 +27,7 @@ func TestAHoldEndsByTheMiddleOfTheCallersWait(t *testing.T) {
 		{rpc.HeaderPatience, "0", 0},
 		{"Other", "1", 2 * time.Hour},
 	} {
-		who := &caller{began: time.Now(), request: http.Header{c.header: {c.value}}}
+		who := &Caller{began: time.Now(), request: http.Header{c.header: {c.value}}}
 		if got := who.mayHold(2 * time.Hour); got > c.want || got < c.want-time.Minute {
 			t.Errorf("with %s: %s, a hold of %v, want %v", c.header, c.value, got, c.want)
 		}
@@ -56,15 +48,6 @@ func TestARejectionIsHeldForHalfOfItsCallersWait(t *testing.T) {
 	})
 }
 
-// lenient takes every token and every payment.
-type lenient struct{ alone }
-
-func (lenient) TokenTime() time.Time                                  { return time.Now() }
-func (lenient) TokenDisputed(time.Time) bool                          { return false }
-func (lenient) Revoked(ledger.TokenID) bool                           { return false }
-func (lenient) EndedByRestore(ledger.TokenID, entry.Incarnation) bool { return false }
-func (lenient) Overloaded() bool                                      { return false }
-
 // The token has had too many rejections, so each is held. What a call has already waited counts towards that.
 func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 	const patience = 900 * time.Millisecond // under the longest hold
@@ -75,23 +58,20 @@ func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
 		"with a turn that comes too late":   {turn: patience * 2 / 3},
 	} {
 		inFakeTime(t, func(t *testing.T) {
-			s := &service{shares: newShares(), node: lenient{}, net: fixed(network.Scaled(1, 1)), errors: connecthttp.NewErrorWriter()}
-			s.metrics = newMetrics(s, "")
-			s.tokens = token.NewAuthority(s.net(), 0, keyringtest.Ring(s.net(), 0, nil))
-			secret, claims, err := s.tokens.Issue(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Expires: time.Now().Add(time.Hour)})
-			if err != nil {
-				t.Fatal(err)
-			}
-			s.shares.of(&claims).rejections.charge(uptime(), 100)
-			s.shares.of(&claims).work.charge(uptime(), allowanceBurst+c.turn.Seconds())
+			ss, claims := newShares(), &token.Claims{ID: 1, Role: token.Holder}
+			ss.of(claims).rejections.charge(uptime(), 100)
+			ss.of(claims).work.charge(uptime(), allowanceBurst+c.turn.Seconds())
 
 			const pay = apiconnect.LedgerPayProcedure
-			request, answer, start := httptest.NewRequestWithContext(t.Context(), http.MethodPost, pay, nil), &playedCall{ResponseRecorder: httptest.NewRecorder(), on: s.shares.connect()}, time.Now()
-			request.Header = http.Header{"Authorization": {"Bearer " + secret}, "Content-Type": {rpc.ContentType}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
-			s.withAdmission(pay, accessOf(pay), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			request, answer, start := httptest.NewRequestWithContext(t.Context(), http.MethodPost, pay, nil), &playedCall{ResponseRecorder: httptest.NewRecorder(), on: ss.connect()}, time.Now()
+			request.Header.Set(rpc.HeaderPatience, fmt.Sprint(patience.Milliseconds()))
+			ctx, who := ss.Enter(answer, request, Terms{Class: Payment}, claims, start)
+			if problem := who.Admit(request, pay); problem != nil {
+				who.Reject(ctx, problem)
+			} else {
 				time.Sleep(c.atLeader)
-				_ = recordFailures(func(context.Context, connect.Spec, connect.ServerStream) error { return errBusy })(r.Context(), connect.Spec{}, nil) // it is errBusy
-			})).ServeHTTP(answer, request)
+				_ = who.Conclude(ctx, errBusy) // it gives that back
+			}
 			if held := time.Since(start); held != patience/2 || answer.Header().Get("Retry-After") == "" {
 				t.Errorf("%s, a call ended after %v with %v", name, held, answer.Header())
 			}

@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"time"
@@ -14,13 +14,13 @@ const slowAfter = 2 * time.Second
 
 var errGaveWay = rateLimited(busyRetry, "the call was slow to send its request or to read its response, and others needed its memory")
 
-func (c *caller) slow() bool {
+func (c *Caller) slow() bool {
 	waited, _ := c.call.Waited()
 	return waited > slowAfter
 }
 
 // noteSlots tells the sweep how much the call has of the lanes in which slow calls give way.
-func (c *caller) noteSlots() {
+func (c *Caller) noteSlots() {
 	var bytes int64
 	if c.own.bytes > gate.Medium && c.slot.In(c.shares.room.general) {
 		bytes = c.slot.Bytes()
@@ -32,7 +32,7 @@ func (c *caller) noteSlots() {
 }
 
 // giveWay ends the largest slow call, if they keep too much while a call or the budget lacks room.
-func (ss *shares) giveWay() {
+func (ss *Shares) giveWay() {
 	for _, lane := range []*gate.Lane{ss.room.general, ss.room.pages} {
 		if wanted, size := lane.Wanted(), lane.Limit(); wanted > 0 || lane.Over() && ss.room.budget.SpareForCallers() < 0 {
 			ss.endSlowCall(max(size-max(wanted, size/2), 0))
@@ -40,8 +40,8 @@ func (ss *shares) giveWay() {
 	}
 }
 
-func (ss *shares) endSlowCall(mayKeep int64) {
-	var largest *caller
+func (ss *Shares) endSlowCall(mayKeep int64) {
+	var largest *Caller
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	for _, sh := range ss.byToken {

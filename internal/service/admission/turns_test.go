@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"sync"
@@ -9,14 +9,14 @@ import (
 	"meridian.example/meridian/internal/base/token"
 )
 
-func takeTurn(t *testing.T, who *caller) {
+func takeTurn(t *testing.T, who *Caller) {
 	if who.mustYield(turnCallCost) {
 		who.queue(t.Context(), turnCallCost)
 	}
 }
 
 // flood makes calls of a gateway's token, a hundred at a time, that each take a millisecond. It gives how many it made in a second.
-func flood(t *testing.T, ss *shares, id token.ID) (made int) {
+func flood(t *testing.T, ss *Shares, id token.ID) (made int) {
 	var mu sync.Mutex
 	var callers sync.WaitGroup
 	from := time.Now().Add(time.Second) // by when it has settled
@@ -41,10 +41,10 @@ func flood(t *testing.T, ss *shares, id token.ID) (made int) {
 }
 
 // trickle makes a holder's call every 10 ms for two seconds, none of which may wait.
-func trickle(t *testing.T, ss *shares, watching bool) {
+func trickle(t *testing.T, ss *Shares, watching bool) {
 	for range 200 {
 		start := time.Now()
-		who := &caller{Claims: &token.Claims{ID: 2, Role: token.Holder}, shares: ss, watching: watching, connection: ss.uncounted(), call: new(playedCall)}
+		who := &Caller{Claims: &token.Claims{ID: 2, Role: token.Holder}, shares: ss, watching: watching, connection: ss.uncounted(), call: new(playedCall)}
 		who.enter()
 		takeTurn(t, who)
 		who.leave()
@@ -59,14 +59,14 @@ func TestAHeavyTokenYieldsOnlyToLightOnes(t *testing.T) {
 	t.Parallel()
 	const fullSpeed, yielding = 100_000, int(1 / turnCallCost)
 	for name, c := range map[string]struct {
-		beside func(*testing.T, *shares)
+		beside func(*testing.T, *Shares)
 		want   int
 	}{
-		"alone":           {func(*testing.T, *shares) {}, fullSpeed},
-		"a holder":        {func(t *testing.T, ss *shares) { trickle(t, ss, false) }, yielding},
-		"a monitor":       {func(t *testing.T, ss *shares) { trickle(t, ss, true) }, fullSpeed},
-		"one stray call":  {func(_ *testing.T, ss *shares) { enterAs(ss, 2, token.Holder).leave() }, fullSpeed},
-		"another gateway": {func(t *testing.T, ss *shares) { flood(t, ss, 2) }, fullSpeed},
+		"alone":           {func(*testing.T, *Shares) {}, fullSpeed},
+		"a holder":        {func(t *testing.T, ss *Shares) { trickle(t, ss, false) }, yielding},
+		"a monitor":       {func(t *testing.T, ss *Shares) { trickle(t, ss, true) }, fullSpeed},
+		"one stray call":  {func(_ *testing.T, ss *Shares) { enterAs(ss, 2, token.Holder).leave() }, fullSpeed},
+		"another gateway": {func(t *testing.T, ss *Shares) { flood(t, ss, 2) }, fullSpeed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -85,7 +85,7 @@ func TestAHeavyTokenYieldsOnlyToLightOnes(t *testing.T) {
 
 func TestOnlyATokensOwnExcessIsItsTrouble(t *testing.T) {
 	who := enterAs(newShares(), 1, token.Gateway)
-	who.recordProblem(errOverloaded)
+	who.recordProblem(ErrOverloaded)
 	if who.share.trouble.metLimit() {
 		t.Error("a token is blamed for a replica that others have filled")
 	}

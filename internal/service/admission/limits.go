@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"time"
@@ -15,7 +15,7 @@ const (
 	kindWrites kind = iota
 	kindReads
 	kindPages    // read from the ledger and not yet sent
-	kindUrgent   // the calls of classUrgent, which the token's reads can't shut out
+	kindUrgent   // the calls of Urgent, which the token's reads can't shut out
 	kindRefusals // held back before they are sent
 	kinds
 )

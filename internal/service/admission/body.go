@@ -1,4 +1,4 @@
-package service
+package admission
 
 import (
 	"context"
@@ -15,7 +15,7 @@ import (
 type charged struct {
 	io.Reader
 	ctx     context.Context
-	who     *caller
+	who     *Caller
 	pattern string
 	bytes   int64
 }
@@ -40,9 +40,9 @@ func (c *charged) Read(p []byte) (int, error) {
 
 func (*charged) Close() error { return nil }
 
-// admitRows charges for the rows of a request, which can take far more than their bytes suggest.
-func admitRows(ctx context.Context, rows int) error {
-	if problem := callerOf(ctx).take(ctx, 0, int64(rows)*rowBytes); problem != nil {
+// AdmitRows charges for the rows of a request before they are decoded, since they can take far more than their bytes suggest.
+func (c *Caller) AdmitRows(ctx context.Context, rows int) error {
+	if problem := c.take(ctx, 0, int64(rows)*rowBytes); problem != nil {
 		return problem
 	}
 	return nil
@@ -63,7 +63,7 @@ func compressedBy(r *http.Request) string {
 
 // meterBody has r's body charged by its real size. So it is inflated here: Connect
 // would inflate it whole, where no call can be charged or stopped.
-func meterBody(r *http.Request, who *caller, pattern string) {
+func meterBody(r *http.Request, who *Caller, pattern string) {
 	body := &charged{Reader: r.Body, ctx: r.Context(), who: who, pattern: pattern}
 	r.Body = body
 	header := compressedBy(r)
