@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -140,8 +141,17 @@ func stops(pattern string) bool {
 	return pattern == apiconnect.LedgerFreezeProcedure || pattern == apiconnect.LedgerRevokeTokenProcedure
 }
 
+// verifier judges tokens.
+type verifier struct {
+	*local
+	peers    *peers
+	tokens   *token.Authority
+	onRecord onRecord
+	caughtUp atomic.Bool // the replica has, since it started, applied all that was committed
+}
+
 // authenticate checks a request's token, and notes how it was shown. watching says that the call asks about the replica.
-func (s *service) authenticate(ctx context.Context, header http.Header, who *bearer, watching bool) (*token.Claims, *rpc.Problem) {
+func (s *verifier) authenticate(ctx context.Context, header http.Header, who *bearer, watching bool) (*token.Claims, *rpc.Problem) {
 	who.early = !s.caughtUp.Load()
 	scheme, secret, _ := strings.Cut(header.Get("Authorization"), " ")
 	who.secret, who.forwarded = strings.TrimSpace(secret), header.Get(rpc.HeaderForwarded) != ""
@@ -200,7 +210,7 @@ func endedByRestore(claims *token.Claims, known revocations) bool {
 }
 
 // verify checks a token's signature and expiry, and that known has not seen it ended.
-func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.Problem) {
+func (s *verifier) verify(secret string, known revocations) (*token.Claims, *rpc.Problem) {
 	claims, err := s.tokens.Verify(secret, s.node.TokenTime())
 	switch {
 	case errors.Is(err, token.ErrExpired):
@@ -226,7 +236,7 @@ func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.
 }
 
 // awaitCatchUp notes when the replica has applied all that was committed before it started.
-func (s *service) awaitCatchUp(ctx context.Context) {
+func (s *verifier) awaitCatchUp(ctx context.Context) {
 	for !s.caughtUp.Load() && rpc.Pause(ctx, 50*time.Millisecond) {
 		_, err := s.node.Inspect(ctx)
 		s.caughtUp.Store(err == nil)
@@ -235,7 +245,7 @@ func (s *service) awaitCatchUp(ctx context.Context) {
 
 // recheck verifies a token again before a write, since the ledger itself checks only revocations. A restore or a rotation may have
 // ended it while its request was on the way. If it was let in while the replica was starting, that may not have been applied yet.
-func (s *service) recheck(ctx context.Context, who *caller) error {
+func (s *verifier) recheck(ctx context.Context, who *caller) error {
 	if !who.early {
 		return s.endedMeanwhile(who.Claims, s.node)
 	}
@@ -254,14 +264,14 @@ func ConfirmToken(r *http.Request) error {
 	if callerOf(r.Context()).Direct {
 		return nil
 	}
-	return serviceOf(r).confirmToken(r.Context())
+	return serviceOf(r).reading.confirmToken(r.Context())
 }
 
 // confirmingToken runs next only if ConfirmToken passes.
-func (s *service) confirmingToken(next http.HandlerFunc) http.Handler {
+func (s *reading) confirmingToken(next http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := ConfirmToken(r); err != nil {
-			_ = s.errors.Write(w, r, s.problemOf(r.Pattern, err).Wire()) // a caller that has gone needs no answer
+			_ = errorWriter.Write(w, r, s.failures.problemOf(r.Pattern, err).Wire()) // a caller that has gone needs no answer
 			return
 		}
 		next(w, r)
@@ -269,12 +279,12 @@ func (s *service) confirmingToken(next http.HandlerFunc) http.Handler {
 }
 
 // readable parses an account that the caller must be allowed to see.
-func (s *service) readable(ctx context.Context, text string) (entry.Account, error) {
+func (s *reading) readable(ctx context.Context, text string) (entry.Account, error) {
 	return s.permitted(ctx, token.Read, text)
 }
 
 // permitted parses an account on which the caller must be allowed an act.
-func (s *service) permitted(ctx context.Context, act token.Act, text string) (entry.Account, error) {
+func (s *reading) permitted(ctx context.Context, act token.Act, text string) (entry.Account, error) {
 	account, problem := s.account(ctx, text)
 	if problem != nil {
 		return 0, problem

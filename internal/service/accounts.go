@@ -13,11 +13,11 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func (s *service) Deposit(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
+func (s *payments) Deposit(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
 	return s.actOn(ctx, apiconnect.LedgerDepositProcedure, in, cashRequest(entry.Deposit, in))
 }
 
-func (s *service) Withdraw(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
+func (s *payments) Withdraw(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
 	if in.Memo == entry.SettlementMemo {
 		if err := s.checkSettlement(ctx, in); err != nil {
 			return nil, err
@@ -27,7 +27,7 @@ func (s *service) Withdraw(ctx context.Context, in *api.CashRequest) (*api.Answe
 }
 
 // checkSettlement keeps a cover's settlement away from the banks. It would lower a bank's net deposits, which lets the bank create the sum again.
-func (s *service) checkSettlement(ctx context.Context, in *api.CashRequest) error {
+func (s *payments) checkSettlement(ctx context.Context, in *api.CashRequest) error {
 	if !callerOf(ctx).Operates() {
 		return rpc.Problemf(api.ReasonForbidden, "only an operator may settle a cover; give the withdrawal another memo")
 	}
@@ -46,15 +46,15 @@ func cashRequest(kind entry.Kind, in *api.CashRequest) ledger.Request {
 	return ledger.Request{Kind: kind, Amount: entry.Amount(in.AmountMinor), Key: in.Key, Memo: in.Memo, AllowDuplicate: in.AllowDuplicate}
 }
 
-func (s *service) Freeze(ctx context.Context, in *api.FreezeRequest) (*api.Answer, error) {
+func (s *payments) Freeze(ctx context.Context, in *api.FreezeRequest) (*api.Answer, error) {
 	return s.actOn(ctx, apiconnect.LedgerFreezeProcedure, in, ledger.Request{Kind: entry.Freeze, Key: in.Key, Memo: in.Memo, AllowDuplicate: in.AllowDuplicate})
 }
 
-func (s *service) Unfreeze(ctx context.Context, in *api.FreezeRequest) (*api.Answer, error) {
+func (s *payments) Unfreeze(ctx context.Context, in *api.FreezeRequest) (*api.Answer, error) {
 	return s.actOn(ctx, apiconnect.LedgerUnfreezeProcedure, in, ledger.Request{Kind: entry.Unfreeze, Key: in.Key, Memo: in.Memo, AllowDuplicate: in.AllowDuplicate})
 }
 
-func (s *service) CloseAccount(ctx context.Context, in *api.CloseAccountRequest) (*api.Answer, error) {
+func (s *payments) CloseAccount(ctx context.Context, in *api.CloseAccountRequest) (*api.Answer, error) {
 	into, problem := s.account(ctx, in.ForwardTo)
 	if problem != nil && problem.Reason != invalidAccount {
 		return nil, problem
@@ -66,14 +66,14 @@ func (s *service) CloseAccount(ctx context.Context, in *api.CloseAccountRequest)
 	return s.actOn(ctx, apiconnect.LedgerCloseAccountProcedure, in, request)
 }
 
-func (s *service) RenameAccount(ctx context.Context, in *api.RenameAccountRequest) (*api.Answer, error) {
+func (s *payments) RenameAccount(ctx context.Context, in *api.RenameAccountRequest) (*api.Answer, error) {
 	if in.Name == "" {
 		return nil, malformed("give the account's new name")
 	}
 	return s.actOn(ctx, apiconnect.LedgerRenameAccountProcedure, in, ledger.Request{Kind: entry.Rename, Key: in.Key, Memo: in.Name, AllowDuplicate: in.AllowDuplicate})
 }
 
-func (s *service) LimitAccount(ctx context.Context, in *api.LimitAccountRequest) (*api.Answer, error) {
+func (s *payments) LimitAccount(ctx context.Context, in *api.LimitAccountRequest) (*api.Answer, error) {
 	request := ledger.Request{Kind: entry.Limit, Amount: entry.Amount(in.GetPerDayMinor()), Key: in.Key, AllowDuplicate: in.AllowDuplicate}
 	if _, given := in.Limit.(*api.LimitAccountRequest_PerDayMinor); in.GetNone() {
 		request.Memo = entry.NoLimit
@@ -89,7 +89,7 @@ type accountRequest interface {
 }
 
 // actOn submits a request about the one account that the call names.
-func (s *service) actOn(ctx context.Context, procedure string, in accountRequest, request ledger.Request) (*api.Answer, error) {
+func (s *payments) actOn(ctx context.Context, procedure string, in accountRequest, request ledger.Request) (*api.Answer, error) {
 	account, err := s.permitted(ctx, token.Manage, in.GetAccount())
 	if err != nil {
 		return nil, err

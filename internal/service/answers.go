@@ -12,7 +12,7 @@ import (
 var outcomes = [...]string{ledger.Accepted: api.OutcomeAccepted, ledger.Refused: api.OutcomeRefused, ledger.Invalid: api.OutcomeInvalid}
 
 // answers converts a receipt, in three allocations however many rows it has.
-func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
+func (s *payments) answers(receipt ledger.Receipt) []*api.Answer {
 	idDigits := 12
 	if len(receipt.Closings) > 0 {
 		idDigits += 17 // for the incarnation
@@ -49,7 +49,7 @@ func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 }
 
 // explainAnswer says why a request was not accepted. It takes a possible duplicate's matches off the receipt.
-func (s *service) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledger.Receipt) {
+func (s *payments) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledger.Receipt) {
 	const reused = "the key was used before with other fields, so nothing was done; "
 	switch out.Reason = a.Reason.String(); {
 	case a.Reason == ledger.PossibleDuplicate && a.Number == 0:
@@ -81,7 +81,7 @@ func (s *service) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledge
 }
 
 // matches converts the matches of a possible duplicate, and gives the newest one's id too. Both are zero if there are none.
-func (s *service) matches(m ledger.Matches) (newest string, _ *api.Matches) {
+func (s *wording) matches(m ledger.Matches) (newest string, _ *api.Matches) {
 	if len(m.Newest) == 0 {
 		return "", nil
 	}

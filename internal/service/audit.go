@@ -17,6 +17,12 @@ import (
 	"meridian.example/meridian/internal/replica"
 )
 
+// auditLog records what operators' tokens do.
+type auditLog struct {
+	*local
+	uses uses
+}
+
 // useLogEvery keeps a console that polls from filling the log.
 const useLogEvery = time.Minute
 
@@ -55,14 +61,14 @@ func onlyLooks(pattern string, a access) bool {
 }
 
 // auditUse logs that an operator's token makes some call, about once a minute while it does.
-func (s *service) auditUse(who *caller, pattern string) {
+func (s *auditLog) auditUse(who *caller, pattern string) {
 	if who.Operates() && s.uses.first(use{who.ID, pattern}) {
 		s.log.Info("operator call", "call", path.Base(pattern), "token", who.ID.String())
 	}
 }
 
 // auditPayments logs what an operator's token has paid, since no entry names its token.
-func (s *service) auditPayments(who *caller, procedure string, batch *ledger.Batch, parts []ledger.Receipt, err error) {
+func (s *auditLog) auditPayments(who *caller, procedure string, batch *ledger.Batch, parts []ledger.Receipt, err error) {
 	if !who.Operates() {
 		return
 	}
@@ -86,7 +92,7 @@ func (s *service) auditPayments(who *caller, procedure string, batch *ledger.Bat
 }
 
 // paidIDs lists the entries that a batch has made, with a run of them as "first..last".
-func (s *service) paidIDs(parts []ledger.Receipt) string {
+func (s *auditLog) paidIDs(parts []ledger.Receipt) string {
 	var runs [][2]entry.ID
 	for _, part := range parts {
 		for _, a := range part.Answers {

@@ -32,12 +32,12 @@ func (c *caller) oversees(t *ledger.Token) bool {
 }
 
 // checkOverseen gives the same error for another bank's token as for none.
-func (s *service) checkOverseen(ctx context.Context, id token.ID) error {
+func (s *tokenCalls) checkOverseen(ctx context.Context, id token.ID) error {
 	who := callerOf(ctx)
 	if who.Operates() {
 		return nil
 	}
-	_, err := inspect(ctx, s, func(l *ledger.Ledger) (none struct{}, _ error) {
+	_, err := inspect(ctx, s.reading, func(l *ledger.Ledger) (none struct{}, _ error) {
 		if t, found := l.Token(ledger.TokenID(id)); !found || !who.oversees(&t) {
 			return none, unlessUnread(l, rpc.Problemf(api.ReasonForbidden, "a bank's token may revoke only itself, and the tokens of its own accounts' holders"))
 		}
@@ -79,7 +79,7 @@ func askedUnused(in *api.IssueTokenRequest, accounts entry.AccountRanges) (unuse
 }
 
 // charter comes before a bank's token is recorded. It makes sure that the outpost has that bank, with any limit and unused numbers that are asked for.
-func (s *service) charter(ctx context.Context, in *api.IssueTokenRequest, claims *token.Claims) error {
+func (s *tokenCalls) charter(ctx context.Context, in *api.IssueTokenRequest, claims *token.Claims) error {
 	commit := func(c banking.Command, call *ledger.Call) (banking.State, *ledger.Ledger, error) {
 		err := s.control(ctx, apiconnect.LedgerIssueTokenProcedure, in, ledger.Control{Part: banking.Part.Command(c), Call: call})
 		if err != nil {
@@ -146,12 +146,12 @@ var errNeedsLimit = rpc.Problemf(api.ReasonRejected, "a new bank needs a limit o
 var errBanksChanged = rpc.Problemf(api.ReasonUnknown, "the outpost's banks changed meanwhile; repeat the call")
 
 // checkRivals refuses to take accounts from a bank that still has a good token.
-func (s *service) checkRivals(l *ledger.Ledger, rivals []banking.Bank) error {
+func (s *tokenCalls) checkRivals(l *ledger.Ledger, rivals []banking.Bank) error {
 	if len(rivals) == 0 {
 		return nil
 	}
 	for t := range l.Tokens(0) {
-		if t.Accounts.Empty() || s.hasEnded(&t) || !s.node.TokenTime().Before(t.Expires) {
+		if t.Accounts.Empty() || s.verifier.hasEnded(&t) || !s.node.TokenTime().Before(t.Expires) {
 			continue
 		}
 		if i := slices.IndexFunc(rivals, func(b banking.Bank) bool { return b.Accounts.Overlaps(t.Accounts) }); i >= 0 {

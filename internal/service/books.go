@@ -13,7 +13,7 @@ import (
 )
 
 // ofAccounts is the label of a kind of read about a set of this outpost's accounts.
-func (s *service) ofAccounts(kind string, accounts entry.AccountRanges) label {
+func (s *wording) ofAccounts(kind string, accounts entry.AccountRanges) label {
 	l := s.pageLabel(0)
 	l.search = xxh3.HashString(kind + accounts.String())
 	return l
@@ -26,7 +26,7 @@ type booksRequest interface {
 }
 
 // readBooks gives a page of the books of the caller's accounts, and its next_page. It calls start for the first page's cursor.
-func (s *service) readBooks(ctx context.Context, in booksRequest, kind string, within ledger.Period, start func(*ledger.Queries) ([]byte, error)) (_ ledger.BooksPage, next string, _ error) {
+func (s *queries) readBooks(ctx context.Context, in booksRequest, kind string, within ledger.Period, start func(*ledger.Queries) ([]byte, error)) (_ ledger.BooksPage, next string, _ error) {
 	accounts := callerOf(ctx).Accounts()
 	callerOf(ctx).ChargeAsSweep()
 	limit, limitErr := pageSize(in.GetLimit(), api.FeedPage, api.MaxPage)
@@ -36,7 +36,7 @@ func (s *service) readBooks(ctx context.Context, in booksRequest, kind string, w
 	if err := cmp.Or(limitErr, cursorErr, at.labelled()); err != nil {
 		return ledger.BooksPage{}, "", err
 	}
-	page, err := scan(ctx, s, func(l *ledger.Queries) (page ledger.BooksPage, err error) {
+	page, err := scan(ctx, s.reading, func(l *ledger.Queries) (page ledger.BooksPage, err error) {
 		if at.place == nil {
 			if at.place, err = start(l); err != nil {
 				return page, err
@@ -56,7 +56,7 @@ func (s *service) readBooks(ctx context.Context, in booksRequest, kind string, w
 	return page, cursor{label: at.label, place: page.Next}.encode(), err
 }
 
-func (s *service) ListAccounts(ctx context.Context, in *api.ListAccountsRequest) (*api.AccountList, error) {
+func (s *queries) ListAccounts(ctx context.Context, in *api.ListAccountsRequest) (*api.AccountList, error) {
 	end, err := endBound("as_of", in.AsOf)
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (s *service) ListAccounts(ctx context.Context, in *api.ListAccountsRequest)
 	return out, nil
 }
 
-func (s *service) GetBooks(ctx context.Context, in *api.GetBooksRequest) (*api.Books, error) {
+func (s *queries) GetBooks(ctx context.Context, in *api.GetBooksRequest) (*api.Books, error) {
 	within, err := period(in.Since, in.Until)
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger/request"
 )
 
-func (s *service) CancelPayment(ctx context.Context, in *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error) {
+func (s *payments) CancelPayment(ctx context.Context, in *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error) {
 	if _, err := s.permitted(ctx, token.Pay, in.Payer); err != nil {
 		return nil, err
 	}
@@ -21,13 +21,13 @@ func (s *service) CancelPayment(ctx context.Context, in *api.CancelPaymentReques
 		return nil, err
 	}
 	// Only a look-up finds the key of an atomic batch that format 2 recorded.
-	found, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) { return l.PaymentByKey(payer, in.Key) })
+	found, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Found, error) { return l.PaymentByKey(payer, in.Key) })
 	if err == nil && found.Refusal == 0 {
 		return tooLateToCancel(s.net().FormatID(found.Row.ID()), uint64(found.FinalPosition)), nil
 	} else if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return nil, err
 	}
-	return write(ctx, s, apiconnect.LedgerCancelPaymentProcedure, in, func() (*api.CancelPaymentResponse, error) {
+	return write(ctx, s.writing, apiconnect.LedgerCancelPaymentProcedure, in, func() (*api.CancelPaymentResponse, error) {
 		who := callerOf(ctx)
 		requests := []ledger.Request{{Kind: request.Cancel, From: payer, Key: in.Key}}
 		if row, ok := request.RowCancellation(in.Key); ok {
@@ -49,7 +49,7 @@ func tooLateToCancel(id string, finalPosition uint64) *api.CancelPaymentResponse
 	return &api.CancelPaymentResponse{Outcome: api.OutcomeAccepted, Id: id, FinalPosition: finalPosition, Message: "the key had been accepted as " + id + ", so nothing was cancelled"}
 }
 
-func (s *service) cancellation(ctx context.Context, receipt *ledger.Receipt) (*api.CancelPaymentResponse, error) {
+func (s *payments) cancellation(ctx context.Context, receipt *ledger.Receipt) (*api.CancelPaymentResponse, error) {
 	answer := receipt.Answers[0]
 	if answer.Outcome == ledger.Accepted {
 		return tooLateToCancel(s.net().FormatID(answer.ID(s.home)), uint64(receipt.FinalPosition)), nil
@@ -62,7 +62,7 @@ func (s *service) cancellation(ctx context.Context, receipt *ledger.Receipt) (*a
 		}
 		return out, nil
 	}
-	until, err := scan(ctx, s, (*ledger.Queries).KeysLostUntil)
+	until, err := scan(ctx, s.reading, (*ledger.Queries).KeysLostUntil)
 	out.Outcome, out.KeysLostUntil = api.OutcomeUnknown, stamp(until)
 	out.Message = "the key pays nothing from now on. A restore lost some of the payer's keys, so if it was first sent by " +
 		words.Time(until.UTC()) + " it may have paid; look in the payer's statement"

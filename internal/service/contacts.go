@@ -19,7 +19,7 @@ import (
 )
 
 // PreviewContacts is a call of its own, since an earlier release would ignore a new field and load the plan.
-func (s *service) PreviewContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+func (s *controls) PreviewContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
 	plan, out, err := s.readContacts(ctx, in)
 	if err != nil {
 		return nil, err
@@ -32,13 +32,13 @@ func (s *service) PreviewContacts(ctx context.Context, in *api.LoadContactsReque
 	return out, nil
 }
 
-func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+func (s *controls) LoadContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
 	const procedure = apiconnect.LedgerLoadContactsProcedure
 	plan, out, err := s.readContacts(ctx, in) // before it goes to the leader, which may be of an earlier release
 	if err != nil {
 		return nil, err
 	}
-	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.LoadContactsResponse, error) {
+	return once(ctx, s.writing, procedure, in, func(call *ledger.Call) (*api.LoadContactsResponse, error) {
 		if out.Drops, err = s.drops(ctx, plan); err != nil {
 			return nil, err
 		}
@@ -56,7 +56,7 @@ func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest)
 }
 
 // readContacts gives the plan that a request asks for, and all of its answer but the plan's description.
-func (s *service) readContacts(ctx context.Context, in *api.LoadContactsRequest) (*contacts.Plan, *api.LoadContactsResponse, error) {
+func (s *controls) readContacts(ctx context.Context, in *api.LoadContactsRequest) (*contacts.Plan, *api.LoadContactsResponse, error) {
 	if _, err := s.ledgerFrom(ctx, s.node.Inspect); err != nil { // the clock and the roster are behind until the log is applied
 		return nil, nil, err
 	}
@@ -86,8 +86,8 @@ func (s *service) readContacts(ctx context.Context, in *api.LoadContactsRequest)
 }
 
 // drops says what loading a plan would end of the outpost's present one.
-func (s *service) drops(ctx context.Context, next *contacts.Plan) ([]string, error) {
-	return inspect(ctx, s, func(l *ledger.Ledger) (drops []string, _ error) {
+func (s *controls) drops(ctx context.Context, next *contacts.Plan) ([]string, error) {
+	return inspect(ctx, s.reading, func(l *ledger.Ledger) (drops []string, _ error) {
 		old, now := l.Summary().Contacts, s.node.Now()
 		dropped := old.DroppedBy(next, now)
 		for _, id := range old.Links() {
@@ -110,7 +110,7 @@ func (s *service) drops(ctx context.Context, next *contacts.Plan) ([]string, err
 }
 
 // describeDropped takes contacts of one link, in order.
-func (s *service) describeDropped(list []contacts.Contact) string {
+func (s *controls) describeDropped(list []contacts.Contact) string {
 	first, last := list[0], list[len(list)-1]
 	until := "on"
 	if last.End != contacts.Forever {
@@ -121,7 +121,7 @@ func (s *service) describeDropped(list []contacts.Contact) string {
 }
 
 // ClearContacts loads a plan with no contacts, so that the clearing spreads as any plan does.
-func (s *service) ClearContacts(ctx context.Context, in *api.ClearContactsRequest) (*api.Done, error) {
+func (s *controls) ClearContacts(ctx context.Context, in *api.ClearContactsRequest) (*api.Done, error) {
 	empty, err := contacts.New(0, nil)
 	if err != nil {
 		return nil, err
@@ -135,8 +135,8 @@ type contactList struct {
 	contacts []contacts.Contact
 }
 
-func (s *service) GetContacts(ctx context.Context, in *api.GetContactsRequest) (*api.ContactPlan, error) {
-	found, err := inspect(ctx, s, gated(ctx, func(l *ledger.Queries) (contactList, error) {
+func (s *controls) GetContacts(ctx context.Context, in *api.GetContactsRequest) (*api.ContactPlan, error) {
+	found, err := inspect(ctx, s.reading, gated(ctx, func(l *ledger.Queries) (contactList, error) {
 		plan := l.Summary().Contacts
 		var since entry.Time
 		if in.Upcoming > 0 {
@@ -161,7 +161,7 @@ func (s *service) GetContacts(ctx context.Context, in *api.GetContactsRequest) (
 }
 
 // describeContacts gives all of a plan but its list of contacts.
-func (s *service) describeContacts(plan *contacts.Plan) *api.ContactPlan {
+func (s *controls) describeContacts(plan *contacts.Plan) *api.ContactPlan {
 	now := s.node.Now()
 	out := &api.ContactPlan{Clock: stamp(now)}
 	if plan == nil {
@@ -195,7 +195,7 @@ func (s *service) describeContacts(plan *contacts.Plan) *api.ContactPlan {
 	return out
 }
 
-func (s *service) contactMessage(c *contacts.Contact) *api.Contact {
+func (s *controls) contactMessage(c *contacts.Contact) *api.Contact {
 	return &api.Contact{
 		From: s.net().Name(c.Link.From), To: s.net().Name(c.Link.To), Start: stamp(c.Start), End: stamp(c.End), Rate: c.Rate, Delay: durationpb.New(c.Delay),
 	}

@@ -15,12 +15,22 @@ import (
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/report"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
+// controls answers an operator's calls about plans, credit, clocks, outposts, replicas and keys.
+type controls struct {
+	*local
+	*reading
+	*writing
+	*auditLog
+	folder *folder.Replica
+}
+
 // audit logs an operator's work with the token that did it.
-func (s *service) audit(who *caller, procedure string, request any, result ...any) {
+func (s *auditLog) audit(who *caller, procedure string, request any, result ...any) {
 	s.log.Info("operator call", append([]any{"call", path.Base(procedure), "token", who.ID.String(), "request", fmt.Sprint(request)}, result...)...)
 }
 
@@ -37,7 +47,7 @@ func (c *caller) sign(command ledger.Control) ledger.Control {
 }
 
 // control commits an operator's command here. Only the leader can.
-func (s *service) control(ctx context.Context, procedure string, in proto.Message, c ledger.Control) error {
+func (s *writing) control(ctx context.Context, procedure string, in proto.Message, c ledger.Control) error {
 	who := callerOf(ctx)
 	c = who.sign(c)
 	err := s.node.Control(ctx, c)
@@ -45,7 +55,7 @@ func (s *service) control(ctx context.Context, procedure string, in proto.Messag
 		time.Sleep(formatWait / 40)
 		err = s.node.Control(ctx, c)
 	}
-	s.audit(who, procedure, in, "error", err)
+	s.audits.audit(who, procedure, in, "error", err)
 	return err
 }
 
@@ -56,7 +66,7 @@ type keyedRequest interface {
 }
 
 // once is write for such a change. local must put the call in its command.
-func once[Response any](ctx context.Context, s *service, procedure string, in keyedRequest, local func(*ledger.Call) (*Response, error)) (*Response, error) {
+func once[Response any](ctx context.Context, s *writing, procedure string, in keyedRequest, local func(*ledger.Call) (*Response, error)) (*Response, error) {
 	if in.GetKey() != "" && !ledger.ValidKey(in.GetKey()) {
 		return nil, rpc.Problemf(ledger.InvalidKey.String(), "%s", advice[ledger.InvalidKey])
 	}
@@ -70,7 +80,7 @@ func once[Response any](ctx context.Context, s *service, procedure string, in ke
 }
 
 // readBack gives the ledger after a command has committed. The command has had its effect, so a failure here must not be "unavailable".
-func (s *service) readBack(ctx context.Context) (*ledger.Ledger, error) {
+func (s *writing) readBack(ctx context.Context) (*ledger.Ledger, error) {
 	l, err := s.node.Inspect(ctx)
 	if err != nil {
 		return nil, errNotReadBack()
@@ -79,21 +89,21 @@ func (s *service) readBack(ctx context.Context) (*ledger.Ledger, error) {
 }
 
 // change has the leader commit an operator's change that has no result.
-func (s *service) change(ctx context.Context, procedure string, in keyedRequest, c ledger.Control) (*api.Done, error) {
+func (s *writing) change(ctx context.Context, procedure string, in keyedRequest, c ledger.Control) (*api.Done, error) {
 	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.Done, error) {
 		c.Call = call
 		return &api.Done{}, s.control(ctx, procedure, in, c)
 	})
 }
 
-func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRequest) (*api.Plan, error) {
+func (s *controls) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRequest) (*api.Plan, error) {
 	if in.Start == nil || in.Duration == nil {
 		return nil, malformed("a plan needs a start and a duration")
 	}
 	plan := ledger.NewPlan(missionTime(in.Start), in.Duration.AsDuration(),
 		durationOr(in.Notice, ledger.DefaultNotice), durationOr(in.Drain, ledger.DefaultDrain))
 	const procedure = apiconnect.LedgerPlanConjunctionProcedure
-	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.Plan, error) {
+	return once(ctx, s.writing, procedure, in, func(call *ledger.Call) (*api.Plan, error) {
 		if err := s.control(ctx, procedure, in, ledger.Control{Call: call, Plan: &plan}); err != nil {
 			return nil, err
 		}
@@ -110,22 +120,22 @@ func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRe
 	})
 }
 
-func (s *service) ListConjunctions(ctx context.Context, _ *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error) {
+func (s *controls) ListConjunctions(ctx context.Context, _ *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error) {
 	var cutOff []string
 	for _, o := range contacts.CutOffBy(s.net(), s.home) {
 		cutOff = append(cutOff, s.net().Name(o))
 	}
-	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
+	return inspect(ctx, s.reading, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
 		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), report.DescribePlan), CutOff: cutOff}, nil
 	})
 }
 
-func (s *service) CancelConjunction(ctx context.Context, in *api.CancelConjunctionRequest) (*api.Done, error) {
+func (s *controls) CancelConjunction(ctx context.Context, in *api.CancelConjunctionRequest) (*api.Done, error) {
 	if in.Id == 0 {
 		return nil, malformed("give the id of the plan, as ListConjunctions shows it")
 	}
 	const procedure = apiconnect.LedgerCancelConjunctionProcedure
-	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.Done, error) {
+	return once(ctx, s.writing, procedure, in, func(call *ledger.Call) (*api.Done, error) {
 		if err := s.control(ctx, procedure, in, ledger.Control{Call: call, CancelPlan: in.Id}); err != nil {
 			return nil, err
 		}
@@ -133,16 +143,16 @@ func (s *service) CancelConjunction(ctx context.Context, in *api.CancelConjuncti
 	})
 }
 
-func (s *service) SetLead(ctx context.Context, in *api.SetLeadRequest) (*api.Done, error) {
+func (s *controls) SetLead(ctx context.Context, in *api.SetLeadRequest) (*api.Done, error) {
 	if in.Lead == nil {
 		return nil, malformed(`give the lead, such as "1320s", or "0s" for none`)
 	}
 	return s.change(ctx, apiconnect.LedgerSetLeadProcedure, in, ledger.Control{Lead: new(in.Lead.AsDuration())})
 }
 
-func (s *service) AcceptClock(ctx context.Context, in *api.AcceptClockRequest) (*api.AcceptClockResponse, error) {
+func (s *controls) AcceptClock(ctx context.Context, in *api.AcceptClockRequest) (*api.AcceptClockResponse, error) {
 	const procedure = apiconnect.LedgerAcceptClockProcedure
-	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.AcceptClockResponse, error) {
+	return once(ctx, s.writing, procedure, in, func(call *ledger.Call) (*api.AcceptClockResponse, error) {
 		now, err := s.node.AcceptClock(ctx, callerOf(ctx).sign(ledger.Control{Call: call}))
 		s.audit(callerOf(ctx), procedure, in, "error", err)
 		return &api.AcceptClockResponse{Clock: stamp(now)}, err
@@ -153,7 +163,7 @@ var errUncheckedVouch = rpc.Problemf(api.ReasonForbidden, "this replica has no m
 	"run `meridian replica vouch` with no token, and with the admin folder or this replica's own folder as --dir")
 
 // Vouch is about this replica, so it is never forwarded.
-func (s *service) Vouch(ctx context.Context, in *api.VouchRequest) (*api.Done, error) {
+func (s *controls) Vouch(ctx context.Context, in *api.VouchRequest) (*api.Done, error) {
 	if who := callerOf(ctx); !who.Direct {
 		_, err := s.ledgerFrom(ctx, s.node.Inspect)
 		if err != nil && !errors.As(err, new(*rpc.Problem)) {

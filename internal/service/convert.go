@@ -13,6 +13,9 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
+// wording turns the ledger's values into the API's messages and cursors.
+type wording struct{ *local }
+
 // missionTime clamps t to what a stamp can hold. It is never 0, which the ledger reads as "no bound".
 func missionTime(t *timestamppb.Timestamp) entry.Time {
 	return entry.Time(max(t.AsTime().Sub(time.Unix(0, 0)), 1)) // Sub saturates
@@ -74,7 +77,7 @@ func pageSize(limit uint32, byDefault, most int) (int, error) {
 	return int(limit), nil
 }
 
-func (s *service) entry(row *ledger.Row) *api.Entry { return s.entries([]ledger.Row{*row})[0] }
+func (s *wording) entry(row *ledger.Row) *api.Entry { return s.entries([]ledger.Row{*row})[0] }
 
 // entrySpace is an entry with its two usual times.
 type entrySpace struct {
@@ -83,7 +86,7 @@ type entrySpace struct {
 }
 
 // entries converts a page in a few allocations, however many rows it has.
-func (s *service) entries(rows []ledger.Row) []*api.Entry {
+func (s *wording) entries(rows []ledger.Row) []*api.Entry {
 	out := make([]*api.Entry, len(rows))
 	_ = rpc.InParts(len(rows), func(first, end int) error { // no part fails
 		const usualNameBytes = 48
@@ -99,7 +102,7 @@ func (s *service) entries(rows []ledger.Row) []*api.Entry {
 	return out
 }
 
-func (s *service) fillEntry(e *entrySpace, row *ledger.Row, names *strings.Builder) {
+func (s *wording) fillEntry(e *entrySpace, row *ledger.Row, names *strings.Builder) {
 	var space [96]byte
 	keep := func(name []byte) string {
 		names.Write(name)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAnEntryThatIsDatedAtTheGenesisIsInDoubt(t *testing.T) {
-	s := &service{net: fixed(network.Reference())}
+	s := &wording{&local{net: fixed(network.Reference())}}
 	s.net().Genesis = time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
 	genesis := entry.TimeOf(s.net().Genesis)
 	first := entry.OpeningsEnd(genesis) + 1

@@ -13,7 +13,7 @@ import (
 // periodCoverage refuses a period that ends before it starts. Its result is nil unless the period ends
 // at a time, or starts at one and has no end. Call it before the read that it describes, since more
 // entries may arrive in between.
-func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Coverage, error) {
+func (s *wording) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Coverage, error) {
 	if err := l.CheckPeriod(p); err != nil {
 		return nil, err
 	}
@@ -32,12 +32,12 @@ func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Cover
 }
 
 // acceptedCoverage judges a balance after the entries accepted up to and including last. Only a doubt that spans that time can change it.
-func (s *service) acceptedCoverage(l *ledger.Queries, last entry.Time) (*api.Coverage, error) {
+func (s *wording) acceptedCoverage(l *ledger.Queries, last entry.Time) (*api.Coverage, error) {
 	c, err := l.Coverage(last)
 	return s.coverage(c, l.Doubts(last+1, last+1)), err
 }
 
-func (s *service) coverage(c ledger.Coverage, spans []doubts.Span) *api.Coverage {
+func (s *wording) coverage(c ledger.Coverage, spans []doubts.Span) *api.Coverage {
 	return &api.Coverage{
 		Complete: len(c.Awaited) == 0, Final: c.Final, CompleteBefore: stamp(c.CompleteBefore),
 		Awaited:      each(c.Awaited, func(o *entry.Outpost) string { return s.net().Name(*o) }),
@@ -45,7 +45,7 @@ func (s *service) coverage(c ledger.Coverage, spans []doubts.Span) *api.Coverage
 	}
 }
 
-func (s *service) doubtSpans(spans []doubts.Span) []*api.DoubtSpan {
+func (s *wording) doubtSpans(spans []doubts.Span) []*api.DoubtSpan {
 	return each(spans, func(d *doubts.Span) *api.DoubtSpan {
 		return &api.DoubtSpan{Outpost: s.net().Name(d.Stream), From: stamp(d.From), Until: stamp(d.Until)}
 	})

@@ -9,12 +9,12 @@ import (
 	"meridian.example/meridian/internal/ledger"
 )
 
-func (s *service) SetCredit(ctx context.Context, in *api.SetCreditRequest) (*api.Credit, error) {
+func (s *controls) SetCredit(ctx context.Context, in *api.SetCreditRequest) (*api.Credit, error) {
 	if in.Credit != api.CreditOnArrival && in.Credit != api.CreditFinal {
 		return nil, malformed("give credit as %q or %q", api.CreditOnArrival, api.CreditFinal)
 	}
 	const procedure = apiconnect.LedgerSetCreditProcedure
-	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.Credit, error) {
+	return once(ctx, s.writing, procedure, in, func(call *ledger.Call) (*api.Credit, error) {
 		if err := s.control(ctx, procedure, in, ledger.Control{Call: call, Credit: in.Credit}); err != nil {
 			return nil, err
 		}
@@ -26,11 +26,11 @@ func (s *service) SetCredit(ctx context.Context, in *api.SetCreditRequest) (*api
 	})
 }
 
-func (s *service) GetCredit(ctx context.Context, _ *api.GetCreditRequest) (*api.Credit, error) {
-	return read(ctx, s, func(l *ledger.Ledger) (*api.Credit, error) { return s.credit(l), nil })
+func (s *controls) GetCredit(ctx context.Context, _ *api.GetCreditRequest) (*api.Credit, error) {
+	return read(ctx, s.reading, func(l *ledger.Ledger) (*api.Credit, error) { return s.credit(l), nil })
 }
 
-func (s *service) credit(l *ledger.Ledger) *api.Credit {
+func (s *controls) credit(l *ledger.Ledger) *api.Credit {
 	summary := l.Summary()
 	out := &api.Credit{FinalPosition: uint64(l.FinalPosition())}
 	for o := range entry.Outpost(len(s.net().Outposts)) {

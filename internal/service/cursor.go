@@ -37,11 +37,11 @@ type label struct {
 	period  ledger.Period
 }
 
-func (s *service) feedLabel(account entry.Account) label {
+func (s *wording) feedLabel(account entry.Account) label {
 	return label{network: xxh3.HashString(s.net().ID), account: account}
 }
 
-func (s *service) pageLabel(account entry.Account) label {
+func (s *wording) pageLabel(account entry.Account) label {
 	l := s.feedLabel(account)
 	l.outpost = uint64(s.home) + 1
 	return l
@@ -123,13 +123,13 @@ func (l label) difference(other label) string {
 
 // pageAfterToken goes on with the list of tokens. An id's 16 digits are valid base64, and are read as
 // that, so a page with no label is just the id.
-func (s *service) pageAfterToken(id string) string {
+func (s *wording) pageAfterToken(id string) string {
 	place, _ := base64.RawURLEncoding.DecodeString(id)
 	return cursor{label: s.pageLabel(0), place: place}.encode()
 }
 
 // tokenBeforePage undoes pageAfterToken. It gives 0 for the first page.
-func (s *service) tokenBeforePage(page string) (token.ID, error) {
+func (s *wording) tokenBeforePage(page string) (token.ID, error) {
 	at, err := resume(page, s.pageLabel(0))
 	if at.place == nil {
 		return 0, err

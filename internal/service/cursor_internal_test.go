@@ -12,14 +12,14 @@ import (
 
 func TestAPageOfTokensNamesItsOutpost(t *testing.T) {
 	const id = "bf00112233445566"
-	here := &service{net: fixed(&network.Network{ID: "real"})}
+	here := &wording{&local{net: fixed(&network.Network{ID: "real"})}}
 	page := here.pageAfterToken(id)
 	for _, page := range []string{page, id} {
 		if after, err := here.tokenBeforePage(page); err != nil || after.String() != id {
 			t.Errorf("%s goes on after %v: %v", page, after, err)
 		}
 	}
-	for _, other := range []*service{{net: here.net, home: 1}, {net: fixed(&network.Network{ID: "rehearsal"})}} {
+	for _, other := range []*wording{{&local{net: here.net, home: 1}}, {&local{net: fixed(&network.Network{ID: "rehearsal"})}}} {
 		if _, err := other.tokenBeforePage(page); !errors.Is(err, ledger.ErrBadCursor) {
 			t.Errorf("outpost %d of %s gave %v", other.home, other.net().ID, err)
 		}
@@ -27,7 +27,7 @@ func TestAPageOfTokensNamesItsOutpost(t *testing.T) {
 }
 
 func TestAPageKeepsItsPeriod(t *testing.T) {
-	open := (&service{net: fixed(&network.Network{ID: "real"})}).pageLabel(1)
+	open := (&wording{&local{net: fixed(&network.Network{ID: "real"})}}).pageLabel(1)
 	march := open
 	march.period.Since.Position = 4
 	if at, err := resume(cursor{label: march, place: []byte("s")}.encode(), open); err != nil || at.period != march.period {
@@ -36,7 +36,7 @@ func TestAPageKeepsItsPeriod(t *testing.T) {
 }
 
 func TestACursorWithNoLabelIsRefusedWithOneToUseInItsPlace(t *testing.T) {
-	read := (&service{net: fixed(&network.Network{ID: "real"})}).feedLabel(1)
+	read := (&wording{&local{net: fixed(&network.Network{ID: "real"})}}).feedLabel(1)
 	old, err := resume(base64.RawURLEncoding.EncodeToString([]byte("f123")), read)
 	if err != nil || !errors.Is(old.trusted(), ledger.ErrBadCursor) {
 		t.Fatalf("it gave %v, and then %v", err, old.trusted())

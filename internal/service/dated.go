@@ -27,7 +27,7 @@ func releaseOf(p *api.DatedPayment) (ledger.ReleaseTime, *rpc.Problem) {
 }
 
 // datedRequest is paymentRequest for a payment that may have a release time.
-func (s *service) datedRequest(ctx context.Context, who *caller, p *api.DatedPayment) (ledger.Request, *rpc.Problem) {
+func (s *payments) datedRequest(ctx context.Context, who *caller, p *api.DatedPayment) (ledger.Request, *rpc.Problem) {
 	if p.Payment == nil {
 		return ledger.Request{}, malformed(`a dated payment has its key, accounts and amount in the field "payment"`)
 	}
@@ -41,12 +41,12 @@ func (s *service) datedRequest(ctx context.Context, who *caller, p *api.DatedPay
 }
 
 // requestedDated undoes datedRequest.
-func (s *service) requestedDated(r *ledger.Request) *api.DatedPayment {
+func (s *payments) requestedDated(r *ledger.Request) *api.DatedPayment {
 	at, after := r.Release.Fields()
 	return &api.DatedPayment{Payment: s.requestedPayment(r), ReleaseAt: at, ReleaseAfter: after}
 }
 
-func (s *service) PayDated(ctx context.Context, in *api.DatedPayment) (*api.Answer, error) {
+func (s *payments) PayDated(ctx context.Context, in *api.DatedPayment) (*api.Answer, error) {
 	if !in.Dated() {
 		return nil, malformed("give release_at or release_after, or call Pay to pay at once")
 	}
@@ -54,17 +54,17 @@ func (s *service) PayDated(ctx context.Context, in *api.DatedPayment) (*api.Answ
 	return s.pay(ctx, apiconnect.LedgerPayDatedProcedure, in, request, problem)
 }
 
-func (s *service) PayDatedBatch(ctx context.Context, in *api.PayDatedBatchRequest) (*api.PayBatchResponse, error) {
+func (s *payments) PayDatedBatch(ctx context.Context, in *api.PayDatedBatchRequest) (*api.PayBatchResponse, error) {
 	return payBatch(ctx, s, apiconnect.LedgerPayDatedBatchProcedure, in, batchRows[*api.DatedPayment]{&in.Payments, s.datedRequest, s.requestedDated})
 }
 
 // unreleased reports whether a row is a dated payment that waits. Away from the payee's home, that goes by the clock.
 // A program that knows of no dates takes every credit that it sees for paid, so reads show these only to a caller that asks.
-func (s *service) unreleased(row *ledger.Row) bool {
+func (s *wording) unreleased(row *ledger.Row) bool {
 	return row.Unreleased || row.Dated() && row.To.Home() != s.home && row.ReleaseAt() > s.node.Now()
 }
 
-func (s *service) dateCredits(l *ledger.Queries, rows []ledger.Row) {
+func (s *wording) dateCredits(l *ledger.Queries, rows []ledger.Row) {
 	tick := s.net().Tick()
 	l.DateCredits(rows, network.OnTick(s.node.Now(), tick, 0), tick)
 }
@@ -73,7 +73,7 @@ func (s *service) dateCredits(l *ledger.Queries, rows []ledger.Row) {
 const leastAlarm = 100 * time.Millisecond
 
 // wakeAt has a waiting call look again at a release time, unless that is 0. Away from the payee's home, and at a leaver, a release changes no account, so nothing else would wake the call.
-func (s *service) wakeAt(ctx context.Context, release entry.Time) {
+func (s *queries) wakeAt(ctx context.Context, release entry.Time) {
 	if who := callerOf(ctx); who.Waits() && release != 0 {
 		left := min(release.Sub(s.node.Now()), s.net().Mission(api.MaxWait))
 		who.WakeBy(time.Now().Add(max(s.net().Wall(left), leastAlarm)))
@@ -81,12 +81,12 @@ func (s *service) wakeAt(ctx context.Context, release entry.Time) {
 }
 
 // hides reports whether GetPayment must keep a row from its caller for now.
-func (s *service) hides(who *caller, in *api.GetPaymentRequest, row *ledger.Row) bool {
+func (s *wording) hides(who *caller, in *api.GetPaymentRequest, row *ledger.Row) bool {
 	payer := in.Key != "" || who.Role == token.Holder && who.Reads(row.From)
 	return !in.Unreleased && !payer && s.unreleased(row)
 }
 
-func (s *service) notReleased(row *ledger.Row) error {
+func (s *wording) notReleased(row *ledger.Row) error {
 	return rpc.Problemf(api.ReasonNotFound, "%s has not paid its payee yet: it is dated %s, and waits for its release. Ask for unreleased payments to see it",
 		s.net().FormatID(row.ID()), words.Time(row.ReleaseAt().UTC()))
 }
@@ -97,7 +97,7 @@ func hasReached(row *ledger.Row, rank int) bool {
 }
 
 // expectRelease corrects what out says of when the payee can spend a payment, if that is dated. No advice clears one ahead.
-func (s *service) expectRelease(row *ledger.Row, out *api.GetPaymentResponse) {
+func (s *wording) expectRelease(row *ledger.Row, out *api.GetPaymentResponse) {
 	if !row.Dated() {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -15,6 +16,14 @@ import (
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
+
+// failures gives errors their reasons, and counts them.
+type failures struct {
+	*local
+	metrics *metrics
+}
+
+var errorWriter = connecthttp.NewErrorWriter()
 
 // reasons is searched in order, so an error that may have taken effect comes first.
 var reasons = []struct {
@@ -45,7 +54,7 @@ var reasons = []struct {
 }
 
 // explain gives every failed call a stable reason.
-func (s *service) explain(next connect.ServerFunc) connect.ServerFunc {
+func (s *failures) explain(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		err := callerOf(ctx).Conclude(ctx, next(ctx, spec, stream))
 		if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
@@ -60,7 +69,7 @@ func (s *service) explain(next connect.ServerFunc) connect.ServerFunc {
 	}
 }
 
-func (s *service) problemOf(procedure string, err error) *rpc.Problem {
+func (s *failures) problemOf(procedure string, err error) *rpc.Problem {
 	if problem, ok := errors.AsType[*rpc.Problem](err); ok {
 		return problem
 	}
@@ -136,7 +145,7 @@ var advice = map[ledger.Reason]string{
 }
 
 // refuse answers a call that reaches no handler. On HTTP/2 the body may be left out, so a header has the reason too.
-func (s *service) refuse(w http.ResponseWriter, r *http.Request, problem *rpc.Problem) {
+func refuse(w http.ResponseWriter, r *http.Request, problem *rpc.Problem) {
 	w.Header().Set(rpc.HeaderReason, problem.Reason)
-	_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
+	_ = errorWriter.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // withFavor gives a plan the favor that the operator asked for, if any.
-func (s *service) withFavor(plan *contacts.Plan, in *api.Favor) (*contacts.Plan, error) {
+func (s *controls) withFavor(plan *contacts.Plan, in *api.Favor) (*contacts.Plan, error) {
 	if in == nil {
 		return plan, nil
 	}
@@ -35,7 +35,7 @@ func (s *service) withFavor(plan *contacts.Plan, in *api.Favor) (*contacts.Plan,
 	return plan.Favoring(favor)
 }
 
-func (s *service) favorMessage(plan *contacts.Plan) *api.Favor {
+func (s *controls) favorMessage(plan *contacts.Plan) *api.Favor {
 	favor, ok := plan.Favor()
 	if !ok {
 		return nil
@@ -45,7 +45,7 @@ func (s *service) favorMessage(plan *contacts.Plan) *api.Favor {
 
 // longestPromise refuses a plan that would promise further ahead than the operator allows. No replica
 // ever promises more than this gives.
-func (s *service) longestPromise(plan *contacts.Plan, in *api.LoadContactsRequest, now entry.Time) (*api.PlannedPromise, error) {
+func (s *controls) longestPromise(plan *contacts.Plan, in *api.LoadContactsRequest, now entry.Time) (*api.PlannedPromise, error) {
 	allowed := durationOr(in.LongestPromise, contacts.DefaultLongestPromise)
 	switch {
 	case in.LongestPromise != nil && in.Favor == nil:

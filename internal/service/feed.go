@@ -26,7 +26,7 @@ type feedSource struct {
 	read  func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error)
 }
 
-func (s *service) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedSource, error) {
+func (s *queries) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedSource, error) {
 	if in.AllAccounts && in.Account != "" {
 		return feedSource{}, malformed("give an account or all_accounts, and not both")
 	} else if who := callerOf(ctx); in.AllAccounts {
@@ -45,7 +45,7 @@ func (s *service) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedS
 	}}, err
 }
 
-func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest) (*api.AccountFeedPage, error) {
+func (s *queries) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest) (*api.AccountFeedPage, error) {
 	source, sourceErr := s.feedOf(ctx, in)
 	limit, limitErr := pageSize(in.Limit, api.FeedPage, api.MaxPage)
 	at, cursorErr := resume(in.Cursor, source.label)
@@ -59,7 +59,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 	var page ledger.Page
 	var start string
 	err := s.await(ctx, in.Wait.AsDuration(), &source.topic, func() (done bool, err error) {
-		page, err = scan(ctx, s, func(l *ledger.Queries) (_ ledger.Page, err error) {
+		page, err = scan(ctx, s.reading, func(l *ledger.Queries) (_ ledger.Page, err error) {
 			if err := at.trusted(); err != nil {
 				return ledger.Page{}, err
 			}
@@ -89,7 +89,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 
 // FollowAccount sends a first page at once, so that the caller has a cursor. After
 // that an empty page is a heartbeat.
-func (s *service) FollowAccount(ctx context.Context, in *api.AccountFeedRequest, stream apiconnect.LedgerFollowAccountServerStream) error {
+func (s *queries) FollowAccount(ctx context.Context, in *api.AccountFeedRequest, stream apiconnect.LedgerFollowAccountServerStream) error {
 	for in.Wait = nil; !s.stopped(); in.Wait = durationpb.New(api.MaxWait) {
 		page, err := s.GetAccountFeed(ctx, in)
 		if err != nil {
@@ -108,7 +108,7 @@ var pageCompressor = sync.OnceValue(func() *zstd.Encoder {
 	return encoder
 })
 
-func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.HistoryPage, error) {
+func (s *queries) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.HistoryPage, error) {
 	within, periodErr := period(in.Since, in.Until)
 	if within.ByAcceptance() {
 		periodErr = malformed(`the history is in order of stamps, so its bounds are a "position" or a "time"`)
@@ -125,7 +125,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	var page ledger.HistoryPage
 	var inDoubt []*api.DoubtSpan
 	err := s.await(ctx, in.Wait.AsDuration(), new(watch.Anything), func() (done bool, err error) {
-		page, err = scan(ctx, s, func(l *ledger.Queries) (ledger.HistoryPage, error) {
+		page, err = scan(ctx, s.reading, func(l *ledger.Queries) (ledger.HistoryPage, error) {
 			if err := l.CheckPeriod(within); err != nil && !atEnd {
 				return ledger.HistoryPage{}, err
 			}
@@ -158,7 +158,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	}, nil
 }
 
-func (s *service) FollowHistory(ctx context.Context, in *api.HistoryRequest, stream apiconnect.LedgerFollowHistoryServerStream) error {
+func (s *queries) FollowHistory(ctx context.Context, in *api.HistoryRequest, stream apiconnect.LedgerFollowHistoryServerStream) error {
 	var place rpc.HistoryPlace
 	for in.Wait = durationpb.New(api.MaxWait); !s.stopped(); {
 		page, err := s.GetHistory(ctx, in)

@@ -15,6 +15,15 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
+// writing has the leader carry out a call.
+type writing struct {
+	*local
+	verifier *verifier
+	peers    *peers
+	audits   *auditLog
+	metrics  *metrics
+}
+
 const (
 	leaderPoll = 2 * time.Millisecond
 	// redial is how soon a leader that could not be reached is tried again.
@@ -32,15 +41,15 @@ var errNoLeader = admission.ErrNoLeader
 //
 // A "no majority" from the leader itself is waited out like an election. A new leader
 // says that too, until it has applied its log and heard the other replicas' clocks.
-func write[Response any](ctx context.Context, s *service, procedure string, request proto.Message, local func() (*Response, error)) (*Response, error) {
+func write[Response any](ctx context.Context, s *writing, procedure string, request proto.Message, local func() (*Response, error)) (*Response, error) {
 	return writeAs(ctx, s, procedure, request, func() *Response { return new(Response) }, local)
 }
 
 // writeAs is write for a response whose type only blank knows.
-func writeAs[Response any](ctx context.Context, s *service, procedure string, request proto.Message, blank func() Response, local func() (Response, error)) (none Response, _ error) {
+func writeAs[Response any](ctx context.Context, s *writing, procedure string, request proto.Message, blank func() Response, local func() (Response, error)) (none Response, _ error) {
 	who, start := callerOf(ctx), time.Now()
 	here := func() (Response, error) {
-		if err := s.recheck(ctx, who); err != nil {
+		if err := s.verifier.recheck(ctx, who); err != nil {
 			return none, err
 		}
 		return local()
@@ -60,7 +69,7 @@ func writeAs[Response any](ctx context.Context, s *service, procedure string, re
 			response := blank()
 			switch problem := s.forward(ctx, leader, procedure, request, any(response).(proto.Message)); {
 			case problem == nil:
-				who.Header().Set(rpc.HeaderLeader, s.peer(leader).Address)
+				who.Header().Set(rpc.HeaderLeader, s.peers.peer(leader).Address)
 				return response, nil
 			case problem.Reason == api.ReasonNotLeader, problem.Reason == api.ReasonNoMajority:
 			case problem.Reason == api.ReasonUnreachable && ctx.Err() != nil:
@@ -88,7 +97,7 @@ func mayTryAgain(err error) bool {
 	return errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrNoMajority)
 }
 
-func (s *service) forward(ctx context.Context, leader network.Slot, procedure string, request, response proto.Message) *rpc.Problem {
+func (s *writing) forward(ctx context.Context, leader network.Slot, procedure string, request, response proto.Message) *rpc.Problem {
 	who := callerOf(ctx)
 	if problem := who.AwaitForward(ctx, forwardLimit); problem != nil {
 		return problem
@@ -100,7 +109,7 @@ func (s *service) forward(ctx context.Context, leader network.Slot, procedure st
 	s.metrics.forwarded.Inc()
 	start := time.Now()
 	var ledFor atomic.Int64 // how long into the call the target was last known to lead
-	_, problem := s.peer(leader).Do(ctx, &rpc.Call{
+	_, problem := s.peers.peer(leader).Do(ctx, &rpc.Call{
 		Procedure: procedure, Token: who.secret, Forwarded: true, Request: request, Response: response,
 		Deadline: start.Add(forwardLimit), FirstLeaves: who.LeavesAt(), Patience: forwardCheck,
 		// With no leader known, the old one may be handing over, or this replica may have missed its heartbeats.
@@ -116,7 +125,7 @@ func (s *service) forward(ctx context.Context, leader network.Slot, procedure st
 	return problem
 }
 
-func (s *service) stopped() bool {
+func (s *local) stopped() bool {
 	select {
 	case <-s.stopping:
 		return true

@@ -29,7 +29,7 @@ func (g guardedMux) Handle(pattern string, h http.Handler) {
 		h = withoutPinning(h)
 	}
 	if a.class.Reads() && !isLocal(pattern) {
-		h = g.s.relayIfPaused(h)
+		h = g.s.writing.relayIfPaused(h)
 	}
 	g.mux.Handle(pattern, g.s.guarded(pattern, a, h))
 }
@@ -57,7 +57,7 @@ func (s *service) guarded(pattern string, a access, next http.Handler) *guard {
 
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	who, began := new(caller), time.Now()
-	claims, problem := g.s.authenticate(r.Context(), r.Header, &who.bearer, g.terms.Watching)
+	claims, problem := g.s.verifier.authenticate(r.Context(), r.Header, &who.bearer, g.terms.Watching)
 	ctx, entered := g.s.shares.Enter(w, r, g.terms, claims, began)
 	who.Caller, r = entered, r.WithContext(context.WithValue(ctx, callerKey{}, who))
 	if problem == nil {
@@ -66,11 +66,11 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if problem != nil {
 		g.s.metrics.failed(g.pattern, problem.Reason)
 		who.Reject(ctx, problem)
-		g.s.refuse(w, r, problem)
+		refuse(w, r, problem)
 		return
 	}
 	if g.looks {
-		g.s.auditUse(who, g.pattern)
+		g.s.audits.auditUse(who, g.pattern)
 	}
 	g.next.ServeHTTP(w, r)
 	who.Shrink()

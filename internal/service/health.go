@@ -12,8 +12,16 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/rpc"
 )
+
+// health answers load balancers, which show no token.
+type health struct {
+	*local
+	peers  *peers
+	shares *admission.Shares
+}
 
 // Health checks need no token, so they are kept small.
 const (
@@ -22,7 +30,7 @@ const (
 )
 
 // notReady says why this replica can't answer calls, or is "" if it can.
-func (s *service) notReady() string {
+func (s *health) notReady() string {
 	why := s.outOfMajority()
 	if err := cmp.Or(s.node.CheckDisks(), s.node.CheckServes()); why == "" && err != nil {
 		return err.Error()
@@ -34,7 +42,7 @@ func (s *service) notReady() string {
 const InMajorityHeader = "Meridian-In-Majority"
 
 // outOfMajority says why this replica doesn't work as part of a majority, or is "" if it does.
-func (s *service) outOfMajority() string {
+func (s *health) outOfMajority() string {
 	if stuck := s.node.Blocked(); stuck != "" {
 		return "this replica's " + stuck + " loop is stuck"
 	}
@@ -45,7 +53,7 @@ func (s *service) outOfMajority() string {
 	if role := string(status.Role); !status.HasMajority || role != "leader" && role != "follower" {
 		return "this replica is not part of a majority; its role is " + role
 	}
-	if status.Leader >= 0 && s.unreached[status.Leader].Load() {
+	if status.Leader >= 0 && s.peers.unreached[status.Leader].Load() {
 		return "this replica can't connect to the leader's API, and so can't pass payments on"
 	}
 	return ""
@@ -54,7 +62,7 @@ func (s *service) outOfMajority() string {
 func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
 // ready tells a load balancer whether this replica can answer calls.
-func (s *service) ready(w http.ResponseWriter, _ *http.Request) {
+func (s *health) ready(w http.ResponseWriter, _ *http.Request) {
 	if why := s.notReady(); why != "" {
 		if s.outOfMajority() == "" {
 			w.Header().Set(InMajorityHeader, "true")
@@ -66,20 +74,20 @@ func (s *service) ready(w http.ResponseWriter, _ *http.Request) {
 }
 
 // healthService is gRPC's standard health service. It says what /readyz does.
-type healthService struct{ s *service }
+type healthService struct{ s *health }
 
-func (s *service) healthHandler() (path string, _ http.Handler) {
+func (s *health) healthHandler() (path string, _ http.Handler) {
 	return grpchealth.NewHandler(&healthService{s}, connect.WithReadMaxBytes(maxHealthRequest), connect.WithCompression("gzip", nil, nil))
 }
 
 var errTooManyWatches = rpc.Problemf(api.ReasonOverloaded, "too many are watching; call Check")
 
-func (s *service) watching(next http.Handler) http.Handler {
+func (s *health) watching(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if ctx, room := s.shares.EnterWatch(w, r); room {
 			next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, watchKey{}, true)))
 		} else {
-			s.refuse(w, r, errTooManyWatches)
+			refuse(w, r, errTooManyWatches)
 		}
 	})
 }

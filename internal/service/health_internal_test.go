@@ -69,7 +69,7 @@ func TestAHealthWatchOutlastsEveryTimeout(t *testing.T) {
 	for version := 1; version <= 2; version++ {
 		synctest.Test(t, func(t *testing.T) {
 			stuck, listener := new(atomic.Bool), pipes{conns: make(chan net.Conn)}
-			s := &service{node: healthyNode{stuck: stuck}, shares: admission.New(nil, 1<<20, 3)}
+			s := &health{local: &local{node: healthyNode{stuck: stuck}}, peers: new(peers), shares: admission.New(nil, 1<<20, 3)}
 			path, handler := s.healthHandler()
 			server := &front.Server{Handler: s.watching(handler), Connections: s.shares.Connections(), Log: slog.New(slog.DiscardHandler)}
 			go func() { _ = server.Serve(t.Context(), listener, 0) }()

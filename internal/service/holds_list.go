@@ -15,7 +15,7 @@ import (
 // mostHoldsListed is below other pages' limit, since each hold may lie in a block of its own.
 const mostHoldsListed = 1000
 
-func (s *service) ListHolds(ctx context.Context, in *api.ListHoldsRequest) (*api.HoldList, error) {
+func (s *queries) ListHolds(ctx context.Context, in *api.ListHoldsRequest) (*api.HoldList, error) {
 	account, accountErr := s.readable(ctx, in.Account)
 	limit, limitErr := pageSize(in.Limit, statementPage, mostHoldsListed)
 	asked := s.pageLabel(account)
@@ -27,7 +27,7 @@ func (s *service) ListHolds(ctx context.Context, in *api.ListHoldsRequest) (*api
 	if account.Home() != s.home {
 		return nil, rpc.Problemf(api.ReasonWrongOutpost, "only its home, %s, lists an account's holds", s.net().Name(account.Home()))
 	}
-	page, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Page, error) { return l.OpenHolds(account, at.place, limit) })
+	page, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Page, error) { return l.OpenHolds(account, at.place, limit) })
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}

@@ -19,7 +19,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (*api.IssueTokensResponse, error) {
+func (s *tokenCalls) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (*api.IssueTokensResponse, error) {
 	if len(in.Accounts) == 0 {
 		return nil, malformed("a batch needs at least one account")
 	} else if len(in.Accounts) > api.MaxTokenBatch {
@@ -40,7 +40,7 @@ func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (
 	if _, _, err := s.newToken(ctx, like, origin{}); err != nil {
 		return nil, err
 	}
-	return write(ctx, s, apiconnect.LedgerIssueTokensProcedure, in, func() (*api.IssueTokensResponse, error) {
+	return write(ctx, s.writing, apiconnect.LedgerIssueTokensProcedure, in, func() (*api.IssueTokensResponse, error) {
 		from, err := s.prepareToIssue(ctx, accounts...)
 		if err != nil {
 			return nil, err
@@ -55,7 +55,7 @@ func (s *service) IssueTokens(ctx context.Context, in *api.IssueTokensRequest) (
 			return nil, err
 		}
 		var ids []token.ID
-		if _, _, err := s.idOnce(ctx, func(by token.ID) token.ID { ids = s.tokens.IDsFor(by, request, len(accounts)); return ids[0] }); err != nil {
+		if _, _, err := s.idOnce(ctx, func(by token.ID) token.ID { ids = s.verifier.tokens.IDsFor(by, request, len(accounts)); return ids[0] }); err != nil {
 			return nil, err
 		}
 		var batch tokens.Batch
@@ -96,7 +96,7 @@ type origin struct {
 }
 
 // prepareToIssue comes before tokens are made for some accounts. It gives what the ledger has to say about them.
-func (s *service) prepareToIssue(ctx context.Context, accounts ...entry.Account) (none origin, _ error) {
+func (s *tokenCalls) prepareToIssue(ctx context.Context, accounts ...entry.Account) (none origin, _ error) {
 	if err := s.checkOpen(ctx, accounts); err != nil {
 		return none, err
 	}
@@ -116,13 +116,13 @@ func (s *service) prepareToIssue(ctx context.Context, accounts ...entry.Account)
 }
 
 // commitTokens commits the records of new tokens, and gives a ledger that has them.
-func (s *service) commitTokens(ctx context.Context, procedure string, logged *ledger.Token, c ledger.Control) (*ledger.Ledger, error) {
+func (s *tokenCalls) commitTokens(ctx context.Context, procedure string, logged *ledger.Token, c ledger.Control) (*ledger.Ledger, error) {
 	if err := s.control(ctx, procedure, s.tokenMessage(logged), c); err != nil {
 		return nil, err
 	}
 	l, err := s.readBack(ctx)
 	if err == nil { // the caller may have been ended just ahead of the command; a record is of no use without its secret
-		err = s.endedMeanwhile(callerOf(ctx).Claims, s.node)
+		err = s.verifier.endedMeanwhile(callerOf(ctx).Claims, s.node)
 	}
 	return l, err
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // RotateKeys needs no majority to check the caller's token, since only the admin key can sign a delivery.
-func (s *service) RotateKeys(ctx context.Context, in *api.RotateKeysRequest) (*api.Keys, error) {
+func (s *controls) RotateKeys(ctx context.Context, in *api.RotateKeysRequest) (*api.Keys, error) {
 	if len(in.Delivery) == 0 {
 		return s.node.Status().Keys, nil
 	}
@@ -33,7 +33,7 @@ func (s *service) RotateKeys(ctx context.Context, in *api.RotateKeysRequest) (*a
 var errNotOnRecord = rpc.Problemf(api.ReasonTokenRevoked, "%v", token.ErrEnded)
 
 // endedMeanwhile gives an error if a restore or a rotation has ended a token since its call was let in. The ledger itself checks only revocations.
-func (s *service) endedMeanwhile(c *token.Claims, known revocations) error {
+func (s *verifier) endedMeanwhile(c *token.Claims, known revocations) error {
 	switch {
 	case endedByRestore(c, known):
 		return errEndedByRestore
@@ -48,7 +48,7 @@ func (s *service) endedMeanwhile(c *token.Claims, known revocations) error {
 }
 
 // endedByRotation is the problem with a token whose keys have been ended, or nil.
-func (s *service) endedByRotation(c *token.Claims) *rpc.Problem {
+func (s *verifier) endedByRotation(c *token.Claims) *rpc.Problem {
 	if s.tokens.Ended(c) {
 		return errNotOnRecord
 	}
@@ -56,7 +56,7 @@ func (s *service) endedByRotation(c *token.Claims) *rpc.Problem {
 }
 
 // hasEnded reports whether a record's token has been revoked, or ended with its keys or its issuer.
-func (s *service) hasEnded(t *ledger.Token) bool {
+func (s *verifier) hasEnded(t *ledger.Token) bool {
 	if oldest, inUse := s.tokens.Generations(); !t.IssuedHere() {
 		return t.Revoked || token.EndedUnissued(t.Generation, t.ByAdmin, oldest, inUse)
 	}
@@ -64,7 +64,7 @@ func (s *service) hasEnded(t *ledger.Token) bool {
 }
 
 // rotatedAway reports whether a rotation has ended all the tokens of a record's generation.
-func (s *service) rotatedAway(t *ledger.Token) bool {
+func (s *verifier) rotatedAway(t *ledger.Token) bool {
 	return s.tokens.Ended(&token.Claims{Generation: t.Generation})
 }
 

@@ -16,7 +16,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*api.GetPaymentResponse, error) {
+func (s *queries) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*api.GetPaymentResponse, error) {
 	find, err := s.finder(ctx, in)
 	if err != nil {
 		return nil, err
@@ -34,7 +34,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	var leaving bool
 	visible, topic := false, watch.Anything // a refusal changes no account
 	err = s.await(ctx, wait, &topic, func() (done bool, err error) {
-		found, err = scan(ctx, s, func(l *ledger.Queries) (ledger.Found, error) {
+		found, err = scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Found, error) {
 			found, err := find(l)
 			leaving = l.Summary().Roster.Leaving.Has(s.home)
 			rows := []ledger.Row{found.Row}
@@ -74,7 +74,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 }
 
 // keyNotFound is the error for a key with no answer, which settles nothing: a paused replica may still hold a request.
-func (s *service) keyNotFound(ctx context.Context) error {
+func (s *reading) keyNotFound(ctx context.Context) error {
 	var restores []ledger.Restoration
 	paidUntil, err := scan(ctx, s, func(l *ledger.Queries) (entry.Time, error) {
 		restores = l.Summary().Restorations
@@ -96,7 +96,7 @@ func (s *service) keyNotFound(ctx context.Context) error {
 
 // finder returns the look-up that a request asks for. Other people's payments
 // are "not found", so that a token learns nothing of them, not even by waiting.
-func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*ledger.Queries) (ledger.Found, error), error) {
+func (s *reading) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*ledger.Queries) (ledger.Found, error), error) {
 	switch {
 	case in.Id != "" && in.Payer == "" && in.Key == "":
 		id, problem := parseName(ctx, s, (*network.Network).ParseID, in.Id, api.ReasonMalformed)
@@ -126,7 +126,7 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 
 // endedID is the error for an id that a restore has ended. It never says that no money moved: a
 // restore from a last disk keeps payments under new ids, and those of format 3 told no other outpost so.
-func (s *service) endedID(id entry.ID, err error) error {
+func (s *reading) endedID(id entry.ID, err error) error {
 	if errors.Is(err, ledger.ErrRemade) {
 		return rpc.Problemf(api.ReasonRemade, "%s was ended when %s was restored from its last disk, and its payment may have been kept under a new id; "+
 			"look it up by its key, or send it again with that key, which pays at most once", s.net().FormatID(id), s.net().Name(id.Stream))
@@ -136,7 +136,7 @@ func (s *service) endedID(id entry.ID, err error) error {
 }
 
 // keyScope checks that the caller may look a payer's key up here.
-func (s *service) keyScope(ctx context.Context, account, key string) (entry.Account, error) {
+func (s *reading) keyScope(ctx context.Context, account, key string) (entry.Account, error) {
 	payer, err := s.readable(ctx, account)
 	switch {
 	case err != nil:
@@ -149,7 +149,7 @@ func (s *service) keyScope(ctx context.Context, account, key string) (entry.Acco
 	return payer, nil
 }
 
-func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ *api.LookUpKeysResponse, err error) {
+func (s *queries) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ *api.LookUpKeysResponse, err error) {
 	if len(in.Keys)+len(in.References) > api.MaxLookUps {
 		return nil, rpc.Problemf(api.ReasonTooLarge, "one call looks up at most %d keys", api.MaxLookUps)
 	}
@@ -159,7 +159,7 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			return nil, err
 		}
 	}
-	return scan(ctx, s, func(l *ledger.Queries) (*api.LookUpKeysResponse, error) {
+	return scan(ctx, s.reading, func(l *ledger.Queries) (*api.LookUpKeysResponse, error) {
 		lostUntil, err := l.KeysLostUntil()
 		if err != nil {
 			return nil, err
@@ -206,7 +206,7 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 }
 
 // lookUpRequest converts a key, with as much of its payment as the caller gave.
-func (s *service) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Key) (r ledger.Request, err error) {
+func (s *queries) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Key) (r ledger.Request, err error) {
 	r = ledger.Request{Kind: entry.Payment, Key: k.Key, Amount: entry.Amount(k.AmountMinor), Memo: k.Memo}
 	if r.From, err = s.keyScope(ctx, k.Payer, k.Key); err != nil || k.To == "" {
 		return r, err
@@ -218,7 +218,7 @@ func (s *service) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Ke
 	return r, nil
 }
 
-func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
+func (s *wording) describe(found ledger.Found) *api.GetPaymentResponse {
 	row := found.Row
 	out := &api.GetPaymentResponse{
 		Outcome: api.OutcomeAccepted, State: row.State.String(), Entry: s.entry(&row),

@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/status"
+	"meridian.example/meridian/internal/service/admission"
 )
 
 // metrics counts calls. The rest is read from the node's status at each scrape.
@@ -30,11 +31,12 @@ type metrics struct {
 	page      metricsPage
 }
 
-func newMetrics(s *service, budget *memory.Budget, version string) *metrics {
+func newMetrics(s *local, shares *admission.Shares, budget *memory.Budget, version string) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.page.share = budget.Share(memory.Scrapes)
 	ours := prometheus.WrapRegistererWith(prometheus.Labels{"outpost": s.net().Name(s.home)}, prometheus.WrapRegistererWithPrefix("meridian_", m.registry))
-	ours.MustRegister(statusCollector{s, budget, version})
+	ours.MustRegister(statusCollector{s, shares, budget, version})
 	auto := promauto.With(ours)
 	m.seconds = auto.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "call_seconds", Help: "Wall time of the calls that passed the gate.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
@@ -60,7 +62,8 @@ func (m *metrics) failed(pattern, reason string) {
 }
 
 type statusCollector struct {
-	s       *service
+	s       *local
+	shares  *admission.Shares
 	budget  *memory.Budget
 	version string
 }
@@ -119,10 +122,10 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	}
 	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertificatesExpireAt.AsTime()).Seconds())
 	const laneHelp = "The part of a lane's memory that calls have taken."
-	held, use := s.shares.Waiting()
+	held, use := c.shares.Waiting()
 	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(held))
 	g.set("lane_use_ratio", laneHelp, use, "lane", "waiting")
-	for name, lane := range s.shares.Lanes() {
+	for name, lane := range c.shares.Lanes() {
 		g.set("lane_use_ratio", laneHelp, float64(lane.Held())/float64(lane.Limit()), "lane", name)
 	}
 	if budget := c.budget; budget != nil {

@@ -15,7 +15,7 @@ const maxAccountText = 80
 
 var invalidAccount = ledger.InvalidAccount.String()
 
-func (s *service) account(ctx context.Context, text string) (entry.Account, *rpc.Problem) {
+func (s *reading) account(ctx context.Context, text string) (entry.Account, *rpc.Problem) {
 	return parseName(ctx, s, (*network.Network).ParseAccount, text[:min(len(text), maxAccountText)], invalidAccount)
 }
 
@@ -23,7 +23,7 @@ func (s *service) account(ctx context.Context, text string) (entry.Account, *rpc
 //
 // To deny that an outpost exists is a read of the roster (R8). This replica may lag, or come from a backup,
 // while its outpost has already paid a newcomer's account.
-func parseName[T any](ctx context.Context, s *service, parse func(*network.Network, string) (T, error), text, reason string) (T, *rpc.Problem) {
+func parseName[T any](ctx context.Context, s *reading, parse func(*network.Network, string) (T, error), text, reason string) (T, *rpc.Problem) {
 	named, err := parse(s.net(), text)
 	if err == nil {
 		return named, nil
@@ -31,7 +31,7 @@ func parseName[T any](ctx context.Context, s *service, parse func(*network.Netwo
 	if who := callerOf(ctx); errors.Is(err, network.ErrNoOutpost) && !who.caughtUp {
 		if who.behind == nil {
 			if _, unread := s.node.Read(ctx); unread != nil {
-				why := s.problemOf("", unread)
+				why := s.failures.problemOf("", unread)
 				who.behind = rpc.Problemf(why.Reason, "this replica doesn't know the outpost in %.80q, and can't tell now whether it has joined: %s", text, why.Message)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func (s *service) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (*api.Answer, error) {
+func (s *payments) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (*api.Answer, error) {
 	request, problem := s.openingRequest(ctx, callerOf(ctx), in)
 	if problem != nil {
 		return nil, problem
@@ -19,7 +19,7 @@ func (s *service) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (
 	return s.submitOne(ctx, apiconnect.LedgerOpenAccountProcedure, in, request)
 }
 
-func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error) {
+func (s *payments) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest) (*api.OpenAccountsResponse, error) {
 	if len(in.Accounts) == 0 {
 		return nil, malformed("a batch needs at least one account")
 	}
@@ -36,7 +36,7 @@ func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest)
 	if who.behind != nil {
 		return nil, who.behind
 	}
-	response, err := write(ctx, s, procedure, in, func() (*api.OpenAccountsResponse, error) {
+	response, err := write(ctx, s.writing, procedure, in, func() (*api.OpenAccountsResponse, error) {
 		parts, err := s.submit(ctx, batch)
 		s.auditOpenings(who, batch, parts, err)
 		if err != nil {
@@ -53,7 +53,7 @@ func (s *service) OpenAccounts(ctx context.Context, in *api.OpenAccountsRequest)
 }
 
 // openingRequest converts an opening. With a problem it gives an empty request, which the ledger answers as invalid.
-func (s *service) openingRequest(ctx context.Context, who *caller, in *api.OpenAccountRequest) (_ ledger.Request, problem *rpc.Problem) {
+func (s *payments) openingRequest(ctx context.Context, who *caller, in *api.OpenAccountRequest) (_ ledger.Request, problem *rpc.Problem) {
 	account := entry.NewAccount(s.home, 0)
 	if in.Account != "" {
 		if account, problem = s.account(ctx, in.Account); problem != nil {
@@ -67,6 +67,6 @@ func (s *service) openingRequest(ctx context.Context, who *caller, in *api.OpenA
 }
 
 // auditOpenings logs the entries that a token has made, since no entry names its token.
-func (s *service) auditOpenings(who *caller, batch *ledger.Batch, parts []ledger.Receipt, err error) {
+func (s *auditLog) auditOpenings(who *caller, batch *ledger.Batch, parts []ledger.Receipt, err error) {
 	s.log.Info("operator call", "call", "OpenAccounts", "token", who.ID.String(), "rows", len(batch.Requests), "made", s.paidIDs(parts), "error", err)
 }

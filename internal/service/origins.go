@@ -18,7 +18,7 @@ func serviceOf(r *http.Request) *service { return r.Context().Value(serviceKey{}
 // Replicas is for a console's handler. It lists the outpost's replicas where they are now, and this one in any case.
 // own is its index.
 func Replicas(r *http.Request) (replicas []network.Replica, own int) {
-	s := serviceOf(r)
+	s := serviceOf(r).peers
 	o := s.sites.Load().outposts[s.home]
 	for slot := range o.Listed().With(s.slot).All() {
 		replicas = append(replicas, o.Replicas[slot])
@@ -54,7 +54,7 @@ func isReplicaOrigin(origin string, replicas []network.Replica) bool {
 // so that it keeps working when that one stops or is removed. Pages from any other origin are not allowed.
 func allowReplicaOrigins(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s := serviceOf(r)
+		s := serviceOf(r).peers
 		if origin := r.Header.Get("Origin"); origin != "" && isReplicaOrigin(origin, s.sites.Load().outposts[s.home].Replicas) {
 			h := w.Header()
 			h.Set("Access-Control-Allow-Origin", origin)

@@ -15,7 +15,17 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func (s *service) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
+// payments answers the calls that make an entry or cancel a key.
+type payments struct {
+	*local
+	*reading
+	*writing
+	*wording
+	*auditLog
+	metrics *metrics
+}
+
+func (s *payments) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
 	request, problem := s.paymentRequest(ctx, callerOf(ctx), payment)
 	return s.pay(ctx, apiconnect.LedgerPayProcedure, payment, request, problem)
 }
@@ -29,7 +39,7 @@ type strictMessage interface {
 // A field from a later release may be a condition on the payment, so binary protobuf is as strict here as JSON is everywhere.
 var errUnknownField = malformed("the request has a field that this replica's release doesn't know")
 
-func (s *service) pay(ctx context.Context, procedure string, payment strictMessage, request ledger.Request, problem *rpc.Problem) (*api.Answer, error) {
+func (s *payments) pay(ctx context.Context, procedure string, payment strictMessage, request ledger.Request, problem *rpc.Problem) (*api.Answer, error) {
 	if payment.HasUnknownFields() {
 		return nil, errUnknownField
 	}
@@ -43,7 +53,7 @@ func (s *service) pay(ctx context.Context, procedure string, payment strictMessa
 	return answer, err
 }
 
-func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+func (s *payments) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
 	return payBatch(ctx, s, apiconnect.LedgerPayBatchProcedure, in, batchRows[*api.Payment]{&in.Payments, s.paymentRequest, s.requestedPayment})
 }
 
@@ -65,7 +75,7 @@ type batchRows[Row any] struct {
 	row     func(*ledger.Request) Row
 }
 
-func payBatch[Row any](ctx context.Context, s *service, procedure string, in batchTerms, rows batchRows[Row]) (*api.PayBatchResponse, error) {
+func payBatch[Row any](ctx context.Context, s *payments, procedure string, in batchTerms, rows batchRows[Row]) (*api.PayBatchResponse, error) {
 	switch {
 	case in.HasUnknownFields():
 		return nil, errUnknownField
@@ -105,7 +115,7 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 	if forbidden == len(*rows.all) {
 		return nil, flaws[0]
 	}
-	response, err := write(ctx, s, procedure, in, func() (*api.PayBatchResponse, error) {
+	response, err := write(ctx, s.writing, procedure, in, func() (*api.PayBatchResponse, error) {
 		// The decoded rows are a third of a waiting batch's memory. Unless one has a flaw, the batch says all that they do.
 		if len(flaws) == 0 {
 			*rows.all = nil
@@ -133,7 +143,7 @@ func payBatch[Row any](ctx context.Context, s *service, procedure string, in bat
 }
 
 // batchAnswers converts the receipts of a batch's parts. The flaws, by row, say why some rows reached the ledger empty.
-func (s *service) batchAnswers(ctx context.Context, parts []ledger.Receipt, flaws map[int]*rpc.Problem) ([]*api.Answer, error) {
+func (s *payments) batchAnswers(ctx context.Context, parts []ledger.Receipt, flaws map[int]*rpc.Problem) ([]*api.Answer, error) {
 	if err := callerOf(ctx).AwaitRoomToExplain(ctx, parts); err != nil {
 		return nil, err
 	}
@@ -150,7 +160,7 @@ func (s *service) batchAnswers(ctx context.Context, parts []ledger.Receipt, flaw
 var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only from its own accounts")
 
 // paymentRequest converts a payment. With a problem, the request names no accounts.
-func (s *service) paymentRequest(ctx context.Context, who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
+func (s *payments) paymentRequest(ctx context.Context, who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
 	request := ledger.Request{Kind: entry.Payment, Amount: entry.Amount(p.AmountMinor), Key: p.Key, Memo: p.Memo, PayeeName: p.PayeeName, AllowDuplicate: p.AllowDuplicate}
 	from, problem := s.account(ctx, p.From)
 	if problem != nil {
@@ -167,7 +177,7 @@ func (s *service) paymentRequest(ctx context.Context, who *caller, p *api.Paymen
 }
 
 // requestedPayment undoes paymentRequest.
-func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
+func (s *payments) requestedPayment(r *ledger.Request) *api.Payment {
 	return &api.Payment{
 		From: s.net().FormatAccount(r.From), To: s.net().FormatAccount(r.To), AmountMinor: int64(r.Amount),
 		Key: r.Key, Memo: r.Memo, PayeeName: r.PayeeName, AllowDuplicate: r.AllowDuplicate,
@@ -175,21 +185,21 @@ func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
 }
 
 // submit settles a batch within its token's share. Only the leader can.
-func (s *service) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Receipt, error) {
+func (s *writing) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Receipt, error) {
 	// A restore ends tokens until the outpost serves again, so the order of these two matters.
 	if err := s.node.TakesPayments(); err != nil {
 		return nil, err
 	}
 	who := callerOf(ctx)
-	if err := s.endedMeanwhile(who.Claims, s.node); err != nil {
+	if err := s.verifier.endedMeanwhile(who.Claims, s.node); err != nil {
 		return nil, err
 	}
 	return who.Submit(ctx, s.node, batch)
 }
 
 // submitOne makes one request, for which "invalid" is the call's error.
-func (s *service) submitOne(ctx context.Context, procedure string, in proto.Message, request ledger.Request) (*api.Answer, error) {
-	return write(ctx, s, procedure, in, func() (*api.Answer, error) {
+func (s *payments) submitOne(ctx context.Context, procedure string, in proto.Message, request ledger.Request) (*api.Answer, error) {
+	return write(ctx, s.writing, procedure, in, func() (*api.Answer, error) {
 		who := callerOf(ctx)
 		batch := &ledger.Batch{Token: who.tokenID(), Bank: who.Bank, Requests: []ledger.Request{request}}
 		parts, err := s.submit(ctx, batch)

@@ -13,17 +13,24 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
+// queries answers the calls that read accounts, payments and the history.
+type queries struct {
+	*local
+	*reading
+	*wording
+}
+
 const statementPage = 50
 
 // aboutAccount names the account in an error that says it is unknown.
-func (s *service) aboutAccount(account string, err error) error {
+func (s *wording) aboutAccount(account string, err error) error {
 	if errors.Is(err, ledger.ErrNotFound) {
 		return rpc.Problemf(api.ReasonNotFound, "%s knows of no account %s", s.net().Name(s.home), account)
 	}
 	return err
 }
 
-func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*api.Balance, error) {
+func (s *queries) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*api.Balance, error) {
 	account, err := s.readable(ctx, in.Account)
 	if err != nil {
 		return nil, err
@@ -31,7 +38,7 @@ func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*a
 	if in.AsOf != nil {
 		return s.pastBalance(ctx, in, account)
 	}
-	b, err := read(ctx, s, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(account) })
+	b, err := read(ctx, s.reading, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(account) })
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
@@ -57,14 +64,14 @@ func sumOrEmpty(t entry.Total) string {
 	return t.String()
 }
 
-func (s *service) pastBalance(ctx context.Context, in *api.GetBalanceRequest, account entry.Account) (*api.Balance, error) {
+func (s *queries) pastBalance(ctx context.Context, in *api.GetBalanceRequest, account entry.Account) (*api.Balance, error) {
 	at, err := endBound("as_of", in.AsOf)
 	if err != nil {
 		return nil, err
 	}
 	at = lastIncluded(at)
 	out := &api.Balance{Account: in.Account, PendingInMinor: "0", PendingOutMinor: "0"}
-	b, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.PastBalance, err error) {
+	b, err := scan(ctx, s.reading, func(l *ledger.Queries) (none ledger.PastBalance, err error) {
 		if at.Accepted != 0 {
 			if out.Coverage, err = s.acceptedCoverage(l, at.Accepted); err != nil {
 				return none, err
@@ -82,7 +89,7 @@ func (s *service) pastBalance(ctx context.Context, in *api.GetBalanceRequest, ac
 	return out, nil
 }
 
-func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest) (*api.Statement, error) {
+func (s *queries) GetStatement(ctx context.Context, in *api.GetStatementRequest) (*api.Statement, error) {
 	account, accountErr := s.readable(ctx, in.Account)
 	within, periodErr := period(in.Since, in.Until)
 	limit, limitErr := pageSize(in.Limit, statementPage, api.MaxPage)
@@ -98,7 +105,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	var coverage *api.Coverage
 	var next string
 	var opening, closing *int64
-	page, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.Page, err error) {
+	page, err := scan(ctx, s.reading, func(l *ledger.Queries) (none ledger.Page, err error) {
 		if err := at.trusted(); err != nil {
 			return none, err
 		}
@@ -143,8 +150,8 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	}, nil
 }
 
-func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.GetHashResponse, error) {
-	return scan(ctx, s, func(l *ledger.Queries) (*api.GetHashResponse, error) {
+func (s *queries) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.GetHashResponse, error) {
+	return scan(ctx, s.reading, func(l *ledger.Queries) (*api.GetHashResponse, error) {
 		position := l.FinalPosition()
 		if in.Position != nil {
 			position = entry.Position(*in.Position)
@@ -160,13 +167,13 @@ func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.Get
 	})
 }
 
-func (s *service) GetSettlement(ctx context.Context, in *api.GetSettlementRequest) (*api.Settlement, error) {
+func (s *queries) GetSettlement(ctx context.Context, in *api.GetSettlementRequest) (*api.Settlement, error) {
 	within, err := period(in.Since, in.Until)
 	if err != nil {
 		return nil, err
 	}
 	var coverage *api.Coverage
-	sums, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.Settlement, err error) {
+	sums, err := scan(ctx, s.reading, func(l *ledger.Queries) (none ledger.Settlement, err error) {
 		if coverage, err = s.periodCoverage(l, within); err != nil {
 			return none, err
 		}

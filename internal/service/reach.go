@@ -21,7 +21,7 @@ const (
 
 // watchReach tells the replica whether it can connect to the API of another that it hears.
 // Raft has ports of its own, so nothing else shows that no write can be passed to a leader.
-func (s *service) watchReach(ctx context.Context, slot network.Slot) {
+func (s *peers) watchReach(ctx context.Context, slot network.Slot) {
 	for failed := 0; rpc.Pause(ctx, loop.OnBeat(reachEvery)); {
 		was, heard := failed >= reachTries, s.node.Standing().Up[slot]
 		if !heard { // its machine may have gone without closing them, and another may come under its name
@@ -38,7 +38,7 @@ func (s *service) watchReach(ctx context.Context, slot network.Slot) {
 }
 
 // connects uses a new connection, since an old one may have outlasted a firewall's change, or died in it unseen.
-func (s *service) connects(ctx context.Context, slot network.Slot) bool {
+func (s *peers) connects(ctx context.Context, slot network.Slot) bool {
 	fresh := s.peer(slot).Another()
 	defer fresh.Close()
 	return answers(ctx, fresh)

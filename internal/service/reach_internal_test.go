@@ -27,7 +27,7 @@ func TestNoConnectionIsKeptToAReplicaThatIsNotHeard(t *testing.T) {
 	}
 	other.Start()
 	defer other.Close()
-	s := &service{node: alone{}}
+	s := &peers{local: &local{node: alone{}}}
 	s.sites.Store(&sites{peers: []*rpc.Peer{rpc.NewPeer(rpc.Endpoint{Address: other.Listener.Addr().String()}, nil)}})
 	if !answers(t.Context(), s.peer(0)) {
 		t.Fatal("there is no connection to begin with")
@@ -45,7 +45,7 @@ func TestAnOpenConnectionDoesNotShowThatAPortCanBeReached(t *testing.T) {
 	t.Parallel()
 	other := httptest.NewServer(http.NotFoundHandler())
 	defer other.Close()
-	s := &service{}
+	s := new(peers)
 	s.sites.Store(&sites{peers: []*rpc.Peer{rpc.NewPeer(rpc.Endpoint{Address: other.Listener.Addr().String()}, nil)}})
 	defer s.peer(0).Close()
 	if !answers(t.Context(), s.peer(0)) || !s.connects(t.Context(), 0) {

@@ -13,9 +13,16 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
+// reading gives a call the ledger, and checks what its token may see.
+type reading struct {
+	*local
+	verifier *verifier
+	failures *failures
+}
+
 // read runs f on a ledger that has all that the outpost has acknowledged (R8). It is only for what is
 // small and in memory, such as a balance. Whatever may decode a block, or build a page, goes through scan.
-func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
+func read[T any](ctx context.Context, s *reading, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
 	l, err := s.ledgerFrom(ctx, s.node.Read)
 	if err != nil {
 		return none, err
@@ -25,7 +32,7 @@ func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 }
 
 // inspect is read for tokens and plans, which an operator must be able to manage while the outpost recovers.
-func inspect[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
+func inspect[T any](ctx context.Context, s *reading, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
 	l, err := s.ledgerFrom(ctx, s.node.Inspect)
 	if err == nil { // disks that may be old would list a revoked token as good
 		err = s.node.CheckDisks()
@@ -36,7 +43,7 @@ func inspect[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, 
 	return confirmed(ctx, s, l, f)
 }
 
-func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) (*ledger.Ledger, error)) (*ledger.Ledger, error) {
+func (s *reading) ledgerFrom(ctx context.Context, barrier func(context.Context) (*ledger.Ledger, error)) (*ledger.Ledger, error) {
 	who := callerOf(ctx)
 	if err := who.AwaitRead(ctx); err != nil {
 		return nil, err
@@ -49,14 +56,14 @@ func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) 
 	}
 	// Only l is sure to know of every acknowledged revocation. The replica may have
 	// replaced or dropped its ledger since the barrier, so it is not asked.
-	if _, problem := s.verify(who.secret, l); problem != nil {
+	if _, problem := s.verifier.verify(who.secret, l); problem != nil {
 		return nil, unlessUnread(l, problem)
 	}
 	return l, nil
 }
 
 // confirmed runs f, and gives its result once a majority is known to share the state that it saw (R13).
-func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
+func confirmed[T any](ctx context.Context, s *reading, l *ledger.Ledger, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
 	result, err := f(l)
 	if err != nil && !errors.As(err, new(*rpc.Problem)) {
 		err = s.node.Check(err)
@@ -68,14 +75,14 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 	if l.Revoked(ledger.TokenID(callerOf(ctx).ID)) {
 		return none, unlessUnread(l, errRevoked)
 	}
-	if ended := s.endedMeanwhile(callerOf(ctx).Claims, l); ended != nil {
+	if ended := s.verifier.endedMeanwhile(callerOf(ctx).Claims, l); ended != nil {
 		return none, unlessUnread(l, ended)
 	}
 	return result, err
 }
 
 // await calls look until that is done or wait has passed, each time that the topic has changed.
-func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
+func (s *reading) await(ctx context.Context, wait time.Duration, topic *watch.Topic, look func() (done bool, err error)) error {
 	if wait <= 0 {
 		_, err := look()
 		return err
@@ -84,7 +91,7 @@ func (s *service) await(ctx context.Context, wait time.Duration, topic *watch.To
 }
 
 // scan is read for work that may be long. Only a few run at once, and fewer for one token.
-func scan[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, error)) (T, error) {
+func scan[T any](ctx context.Context, s *reading, f func(*ledger.Queries) (T, error)) (T, error) {
 	return read(ctx, s, gated(ctx, f))
 }
 

@@ -14,7 +14,7 @@ import (
 func (c *caller) sharesReferences() bool { return c.Pays() && c.Role != token.Holder }
 
 // paidReferences answers the references of a look-up.
-func (s *service) paidReferences(ctx context.Context, l *ledger.Queries, references []*api.LookUpKeysRequest_Reference) (paid []*api.LookUpKeysResponse_Paid, _ error) {
+func (s *queries) paidReferences(ctx context.Context, l *ledger.Queries, references []*api.LookUpKeysRequest_Reference) (paid []*api.LookUpKeysResponse_Paid, _ error) {
 	if !callerOf(ctx).sharesReferences() {
 		return nil, nil
 	}

@@ -30,7 +30,7 @@ import (
 const relayPing = time.Second
 
 // newRelay passes whole requests to the other replica at address. It uses HTTP/2, which gRPC needs.
-func (s *service) newRelay(address string, config *tls.Config) http.Handler {
+func (s *peers) newRelay(address string, config *tls.Config) http.Handler {
 	target := &url.URL{Scheme: "https", Host: address}
 	transport := &http.Transport{
 		TLSClientConfig: config, TLSHandshakeTimeout: relayPing, Protocols: new(http.Protocols), IdleConnTimeout: front.IdleTimeout / 2,
@@ -49,14 +49,14 @@ func (s *service) newRelay(address string, config *tls.Config) http.Handler {
 			r.Out.Header.Del("Origin") // this replica has answered for it already
 		},
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
-			_ = s.errors.Write(w, r, rpc.Problemf(api.ReasonNoMajority, "this replica is short of disk space, and can't reach the leader: %v", err).Wire())
+			_ = errorWriter.Write(w, r, rpc.Problemf(api.ReasonNoMajority, "this replica is short of disk space, and can't reach the leader: %v", err).Wire())
 		},
 	}
 }
 
 // relayIfPaused has the leader answer a read while this replica's log is paused
 // for lack of space, so that every address of the outpost keeps working.
-func (s *service) relayIfPaused(local http.Handler) http.Handler {
+func (s *writing) relayIfPaused(local http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if who := callerOf(r.Context()); s.node.LogPaused() && !who.forwarded {
 			if leader := s.node.Leader(); leader >= 0 {
@@ -70,7 +70,7 @@ func (s *service) relayIfPaused(local http.Handler) http.Handler {
 
 // forwardIfPaused does the same for the other calls, before their handlers can try to look something up.
 // They are forwarded and not relayed, since the caller must hear whether one that failed may have taken effect.
-func (s *service) forwardIfPaused(next connect.ServerFunc) connect.ServerFunc {
+func (s *writing) forwardIfPaused(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		if who := callerOf(ctx); who.OnlyReads() || who.forwarded || !s.node.LogPaused() || s.node.Leader() == s.slot || isLocal(spec.Procedure) {
 			return next(ctx, spec, stream)
@@ -96,12 +96,12 @@ func (s *service) forwardIfPaused(next connect.ServerFunc) connect.ServerFunc {
 }
 
 // confirmToken fails unless a majority knows that the caller's token still holds.
-func (s *service) confirmToken(ctx context.Context) error {
+func (s *reading) confirmToken(ctx context.Context) error {
 	if !s.node.LogPaused() {
 		_, err := s.ledgerFrom(ctx, s.node.Inspect)
 		return err
 	}
-	if _, problem := s.verifyAtLeader(ctx, &callerOf(ctx).bearer); problem != nil {
+	if _, problem := s.verifier.verifyAtLeader(ctx, &callerOf(ctx).bearer); problem != nil {
 		return problem
 	}
 	return nil
@@ -109,13 +109,13 @@ func (s *service) confirmToken(ctx context.Context) error {
 
 // verifyAtLeader has the leader judge a token, since a replica whose log is paused lacks the newest records.
 // It makes a small read that every token may make, and that needs a majority.
-func (s *service) verifyAtLeader(ctx context.Context, who *bearer) (*token.Claims, *rpc.Problem) {
+func (s *verifier) verifyAtLeader(ctx context.Context, who *bearer) (*token.Claims, *rpc.Problem) {
 	leader := s.node.Leader()
 	claims, err := s.tokens.Verify(who.secret, s.node.TokenTime())
 	if err != nil || who.forwarded || leader < 0 || leader == s.slot {
 		return nil, errNoLeader
 	}
-	_, problem := s.peer(leader).Do(ctx, &rpc.Call{
+	_, problem := s.peers.peer(leader).Do(ctx, &rpc.Call{
 		Procedure: apiconnect.LedgerListConjunctionsProcedure, Request: &api.ListConjunctionsRequest{}, Response: &api.ListConjunctionsResponse{},
 		Token: who.secret, Forwarded: true, Deadline: time.Now().Add(rpc.ElectionWait),
 	})
@@ -129,7 +129,7 @@ func (s *service) verifyAtLeader(ctx context.Context, who *bearer) (*token.Claim
 }
 
 // relay reads the whole request first. The transport would read it on a goroutine of its own, which can outlast the call and go on charging it.
-func (s *service) relay(leader network.Slot, w http.ResponseWriter, r *http.Request) {
+func (s *writing) relay(leader network.Slot, w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		problem, ok := errors.AsType[*rpc.Problem](err)
@@ -137,9 +137,9 @@ func (s *service) relay(leader network.Slot, w http.ResponseWriter, r *http.Requ
 			problem = malformed("the request can't be read: %v", err)
 		}
 		callerOf(r.Context()).Reject(r.Context(), problem)
-		_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
+		_ = errorWriter.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
 		return
 	}
 	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	s.sites.Load().relays[leader].ServeHTTP(w, r)
+	s.peers.sites.Load().relays[leader].ServeHTTP(w, r)
 }

@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func (s *service) SetReplicas(ctx context.Context, in *api.SetReplicasRequest) (*api.Done, error) {
+func (s *controls) SetReplicas(ctx context.Context, in *api.SetReplicasRequest) (*api.Done, error) {
 	if err := s.confirmToken(ctx); err != nil || len(in.Replicas) == 0 {
 		return &api.Done{}, err
 	}

@@ -14,14 +14,14 @@ import (
 	"meridian.example/meridian/internal/replica/report"
 )
 
-func (s *service) GetRoster(ctx context.Context, _ *api.GetRosterRequest) (*api.Roster, error) {
+func (s *controls) GetRoster(ctx context.Context, _ *api.GetRosterRequest) (*api.Roster, error) {
 	if _, err := s.node.Inspect(ctx); err != nil {
 		return nil, err
 	}
 	return s.node.Roster()
 }
 
-func (s *service) AddOutpost(ctx context.Context, in *api.AddOutpostRequest) (*api.Roster, error) {
+func (s *controls) AddOutpost(ctx context.Context, in *api.AddOutpostRequest) (*api.Roster, error) {
 	site, err := s.readSite(ctx, in.Site)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,7 @@ func (s *service) AddOutpost(ctx context.Context, in *api.AddOutpostRequest) (*a
 	return s.changeRoster(ctx, apiconnect.LedgerAddOutpostProcedure, in, roster.Command{Seat: site})
 }
 
-func (s *service) MoveOutpost(ctx context.Context, in *api.MoveOutpostRequest) (*api.Roster, error) {
+func (s *controls) MoveOutpost(ctx context.Context, in *api.MoveOutpostRequest) (*api.Roster, error) {
 	site, err := s.readSite(ctx, in.Site)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func (s *service) MoveOutpost(ctx context.Context, in *api.MoveOutpostRequest) (
 	return s.changeRoster(ctx, apiconnect.LedgerMoveOutpostProcedure, in, roster.Command{Move: site})
 }
 
-func (s *service) RetireOutpost(ctx context.Context, in *api.RetireOutpostRequest) (_ *api.Roster, err error) {
+func (s *controls) RetireOutpost(ctx context.Context, in *api.RetireOutpostRequest) (_ *api.Roster, err error) {
 	if (in.ForwardTo == "") == (in.Withdraw == "") {
 		return nil, malformed("give either forward_to or withdraw")
 	}
@@ -60,7 +60,7 @@ func (s *service) RetireOutpost(ctx context.Context, in *api.RetireOutpostReques
 	return s.changeRoster(ctx, apiconnect.LedgerRetireOutpostProcedure, in, command)
 }
 
-func (s *service) ExcuseOutpost(ctx context.Context, in *api.ExcuseOutpostRequest) (*api.Roster, error) {
+func (s *controls) ExcuseOutpost(ctx context.Context, in *api.ExcuseOutpostRequest) (*api.Roster, error) {
 	if _, err := s.node.Inspect(ctx); err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func (s *service) ExcuseOutpost(ctx context.Context, in *api.ExcuseOutpostReques
 }
 
 // readSite refuses a site with which the network would be unsound.
-func (s *service) readSite(ctx context.Context, in *api.Site) (*roster.Site, error) {
+func (s *controls) readSite(ctx context.Context, in *api.Site) (*roster.Site, error) {
 	if in.GetEdition() != 0 || len(in.GetReplicas()) == 0 || (in.Incarnation == 0) != (in.Card == "") {
 		return nil, malformed("a site needs replicas and no edition, and a card unless it is a founder's")
 	}
@@ -89,8 +89,8 @@ func (s *service) readSite(ctx context.Context, in *api.Site) (*roster.Site, err
 	return &site, nil
 }
 
-func (s *service) changeRoster(ctx context.Context, procedure string, in proto.Message, command roster.Command) (*api.Roster, error) {
-	return write(ctx, s, procedure, in, func() (*api.Roster, error) {
+func (s *controls) changeRoster(ctx context.Context, procedure string, in proto.Message, command roster.Command) (*api.Roster, error) {
+	return write(ctx, s.writing, procedure, in, func() (*api.Roster, error) {
 		if err := s.control(ctx, procedure, in, ledger.Control{Roster: &command}); err != nil {
 			return nil, err
 		}

@@ -16,8 +16,8 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest) (*api.FoundPayments, error) {
-	stream, badOutpost := parseName(ctx, s, (*network.Network).Outpost, in.Outpost[:min(len(in.Outpost), maxAccountText)], api.ReasonMalformed)
+func (s *queries) FindPayments(ctx context.Context, in *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	stream, badOutpost := parseName(ctx, s.reading, (*network.Network).Outpost, in.Outpost[:min(len(in.Outpost), maxAccountText)], api.ReasonMalformed)
 	switch {
 	case badOutpost != nil:
 		return nil, badOutpost
@@ -44,7 +44,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		return nil, err
 	}
 	var next string
-	page, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Page, error) {
+	page, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Page, error) {
 		if err := at.trusted(); err != nil {
 			return ledger.Page{}, err
 		}
@@ -61,7 +61,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 }
 
 // searchLike narrows a search to one payer, payee and amount. It is for callers that have no XXH3, such as a browser.
-func (s *service) searchLike(ctx context.Context, like *api.FindPaymentsRequest_Like, search *ledger.Search) error {
+func (s *queries) searchLike(ctx context.Context, like *api.FindPaymentsRequest_Like, search *ledger.Search) error {
 	if len(search.Digests) > 0 {
 		return malformed("give digests or like, and not both")
 	}

@@ -20,7 +20,7 @@ type namedEntry struct {
 }
 
 // named finds that entry, if the caller may see it. An entry never changes, so every retry gets the same fields from it.
-func (s *service) named(ctx context.Context, id string) (e namedEntry, _ error) {
+func (s *payments) named(ctx context.Context, id string) (e namedEntry, _ error) {
 	if id == "" {
 		return e, malformed("give the id of the hold or the payment")
 	}
@@ -28,7 +28,7 @@ func (s *service) named(ctx context.Context, id string) (e namedEntry, _ error) 
 	if err != nil {
 		return e, err
 	}
-	e, err = scan(ctx, s, func(l *ledger.Queries) (namedEntry, error) {
+	e, err = scan(ctx, s.reading, func(l *ledger.Queries) (namedEntry, error) {
 		began := time.Now()
 		found, err := find(l)
 		if err == nil {
@@ -44,7 +44,7 @@ func (s *service) named(ctx context.Context, id string) (e namedEntry, _ error) 
 
 // refunded finds the payment that a refund names. If a restore has ended that id and kept the refund,
 // the refund's own entry gives the payment's fields, so that a retry still gets the first answer.
-func (s *service) refunded(ctx context.Context, in *api.RefundRequest) (namedEntry, error) {
+func (s *payments) refunded(ctx context.Context, in *api.RefundRequest) (namedEntry, error) {
 	paid, ended := s.named(ctx, in.Id)
 	if problem, ok := errors.AsType[*rpc.Problem](ended); !ok || problem.Reason != api.ReasonLost && problem.Reason != api.ReasonRemade {
 		return paid, ended
@@ -53,7 +53,7 @@ func (s *service) refunded(ctx context.Context, in *api.RefundRequest) (namedEnt
 	if err != nil {
 		return paid, err
 	}
-	refund, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Row, error) { return l.RefundByKey(id, in.Key) })
+	refund, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Row, error) { return l.RefundByKey(id, in.Key) })
 	if errors.Is(err, ledger.ErrNotFound) || err == nil && !callerOf(ctx).Reads(refund.From) {
 		return paid, ended
 	}
@@ -63,7 +63,7 @@ func (s *service) refunded(ctx context.Context, in *api.RefundRequest) (namedEnt
 }
 
 // submitSequel is submitStrictly for a request whose look-up took so long.
-func (s *service) submitSequel(ctx context.Context, procedure string, in proto.Message, took time.Duration, r ledger.Request) (*api.Answer, error) {
+func (s *payments) submitSequel(ctx context.Context, procedure string, in proto.Message, took time.Duration, r ledger.Request) (*api.Answer, error) {
 	done, err := callerOf(ctx).AwaitLookUp(ctx, took)
 	if err != nil {
 		return nil, err

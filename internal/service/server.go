@@ -14,14 +14,13 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -112,29 +111,38 @@ const (
 	gzipFrom    = 16 << 10
 )
 
-// service implements the API.
-type service struct {
+// local is the replica that is being served, which every part of the server may use.
+type local struct {
 	node     Node
 	net      func() *network.Network // as the roster now has it
 	home     entry.Outpost
 	slot     network.Slot
 	log      *slog.Logger
-	tokens   *token.Authority
-	folder   *folder.Replica
-	onRecord onRecord
-	sites    atomic.Pointer[sites]
-	metrics  *metrics
-	errors   *connecthttp.ErrorWriter
+	stopping <-chan struct{}
+}
 
-	caughtUp atomic.Bool // the replica has, since it started, applied all that was committed
-	// unreached says, by slot, whose API this replica can't connect to.
-	unreached [len(raftgroup.Status{}.Up)]atomic.Bool
-	shares    *admission.Shares
-	uses      uses
-	stopping  <-chan struct{}
-	// chartering is held while a bank's token is issued.
-	chartering    sync.Mutex
-	formerSenders formerSenders
+// handlers implements the API. Each group has only the parts that it needs.
+type handlers struct {
+	*payments
+	*queries
+	*tokenCalls
+	*controls
+	*statusCalls
+}
+
+// service is the parts that stand between a request and its handler.
+type service struct {
+	*local
+	verifier *verifier
+	peers    *peers
+	reading  *reading
+	writing  *writing
+	failures *failures
+	audits   *auditLog
+	health   *health
+	shares   *admission.Shares
+	metrics  *metrics
+	handlers handlers
 }
 
 // Serve serves until ctx ends, and then gives calls in progress a moment to finish.
@@ -156,15 +164,15 @@ func Serve(ctx context.Context, config Config) error {
 		server.TLS = r.TLS.Server()
 		server.TLS.NextProtos = []string{"h2", "http/1.1"}
 	}
-	go s.shares.Sweep(ctx, s.node, s.endedByRotation, s.log)
-	go s.awaitCatchUp(ctx)
+	go s.shares.Sweep(ctx, s.node, s.verifier.endedByRotation, s.log)
+	go s.verifier.awaitCatchUp(ctx)
 	for slot := range network.Slot(network.MaxReplicas) {
 		if slot != r.Slot {
-			go s.watchReach(ctx, slot)
+			go s.peers.watchReach(ctx, slot)
 		}
 	}
 	err = server.Serve(context.WithValue(ctx, serviceKey{}, s), listener, stopTimeout)
-	for _, p := range s.sites.Load().peers {
+	for _, p := range s.peers.sites.Load().peers {
 		p.Close()
 	}
 	return err
@@ -176,30 +184,35 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	s := &service{
-		node: config.Node, net: config.Node.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: token.NewAuthority(r.Network, r.Home, r.Keys), folder: r,
-		errors:   connecthttp.NewErrorWriter(),
-		shares:   admission.New(config.Memory, files, r.Outpost().Listed().Count()),
-		stopping: ctx.Done(),
+	here := &local{
+		node: config.Node, net: config.Node.Network, home: r.Home, slot: r.Slot, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), stopping: ctx.Done(),
 	}
-	if s.log == nil {
-		s.log = slog.New(slog.DiscardHandler)
-	}
+	s := &service{local: here, peers: &peers{local: here}, audits: &auditLog{local: here}, shares: admission.New(config.Memory, files, r.Outpost().Listed().Count())}
 	if sockets, few := s.shares.Sockets(); few {
 		s.log.Info("the limit on open files allows fewer connections than usual", "open_files", files, "connections", sockets)
 	}
-	s.move(r.Network, r.TLS)
+	s.peers.move(r.Network, r.TLS)
 	if config.Moves != nil {
-		go s.followMoves(ctx, config.Moves, r.TLS)
+		go s.peers.followMoves(ctx, config.Moves, r.TLS)
 	}
-	s.metrics = newMetrics(s, config.Memory, config.Version)
-	s.metrics.page.share = config.Memory.Share(memory.Scrapes)
+	s.metrics = newMetrics(here, s.shares, config.Memory, config.Version)
+	s.verifier = &verifier{local: here, peers: s.peers, tokens: token.NewAuthority(r.Network, r.Home, r.Keys)}
+	s.failures, s.health = &failures{here, s.metrics}, &health{here, s.peers, s.shares}
+	s.reading, s.writing = &reading{here, s.verifier, s.failures}, &writing{here, s.verifier, s.peers, s.audits, s.metrics}
+	words := &wording{here}
+	s.handlers = handlers{
+		&payments{here, s.reading, s.writing, words, s.audits, s.metrics},
+		&queries{here, s.reading, words},
+		&tokenCalls{local: here, verifier: s.verifier, reading: s.reading, writing: s.writing, wording: words, auditLog: s.audits},
+		&controls{here, s.reading, s.writing, s.audits, r},
+		&statusCalls{here, s.peers, s.shares},
+	}
 	return s, nil
 }
 
 func (s *service) routes(console http.Handler) http.Handler {
-	calls := connect.NewServer(s.explain, s.forwardIfPaused)
-	apiconnect.RegisterLedgerHandler(calls, s)
+	calls := connect.NewServer(s.failures.explain, s.writing.forwardIfPaused)
+	apiconnect.RegisterLedgerHandler(calls, s.handlers)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()
 	connecthttp.Mount(guardedMux{s, mux}, calls,
@@ -210,16 +223,16 @@ func (s *service) routes(console http.Handler) http.Handler {
 		}))
 
 	mux.Handle("GET /healthz", s.shares.WithoutToken(http.HandlerFunc(alive)))
-	mux.Handle("GET /readyz", s.shares.WithoutToken(http.HandlerFunc(s.ready)))
-	healthPath, health := s.healthHandler()
+	mux.Handle("GET /readyz", s.shares.WithoutToken(http.HandlerFunc(s.health.ready)))
+	healthPath, health := s.health.healthHandler()
 	mux.Handle(healthPath, s.shares.WithoutToken(health))
-	mux.Handle(healthPath+"Watch", s.watching(health))
+	mux.Handle(healthPath+"Watch", s.health.watching(health))
 	mux.Handle("GET /metrics", s.shares.WithoutToken(s.metrics))
 
 	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.guarded(pattern, operatorRead, h)) }
-	forOperators("/debug/pprof/", s.confirmingToken(pprof.Index))
-	forOperators("/debug/pprof/profile", s.confirmingToken(pprof.Profile))
-	forOperators("/debug/pprof/trace", s.confirmingToken(pprof.Trace))
+	forOperators("/debug/pprof/", s.reading.confirmingToken(pprof.Index))
+	forOperators("/debug/pprof/profile", s.reading.confirmingToken(pprof.Profile))
+	forOperators("/debug/pprof/trace", s.reading.confirmingToken(pprof.Trace))
 	if console != nil {
 		forOperators(ConsoleOperatorPath, console)
 		mux.Handle(ConsoleSignedInPath, s.guarded(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))

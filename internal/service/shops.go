@@ -19,7 +19,7 @@ import (
 const defaultHoldTime = 7 * 24 * time.Hour
 
 // submitStrictly is submitOne for a request whose unknown fields may be conditions.
-func (s *service) submitStrictly(ctx context.Context, procedure string, in proto.Message, r ledger.Request) (*api.Answer, error) {
+func (s *payments) submitStrictly(ctx context.Context, procedure string, in proto.Message, r ledger.Request) (*api.Answer, error) {
 	if len(in.ProtoReflect().GetUnknown()) > 0 {
 		return nil, errUnknownField
 	}
@@ -30,7 +30,7 @@ func (s *service) submitStrictly(ctx context.Context, procedure string, in proto
 	return answer, err
 }
 
-func (s *service) PlaceHold(ctx context.Context, in *api.PlaceHoldRequest) (*api.Answer, error) {
+func (s *payments) PlaceHold(ctx context.Context, in *api.PlaceHoldRequest) (*api.Answer, error) {
 	wait := durationOr(in.ExpiresAfter, defaultHoldTime)
 	switch {
 	case in.Payment == nil:
@@ -48,7 +48,7 @@ func (s *service) PlaceHold(ctx context.Context, in *api.PlaceHoldRequest) (*api
 	return s.submitStrictly(ctx, apiconnect.LedgerPlaceHoldProcedure, in, r)
 }
 
-func (s *service) CaptureHold(ctx context.Context, in *api.CaptureHoldRequest) (*api.Answer, error) {
+func (s *payments) CaptureHold(ctx context.Context, in *api.CaptureHoldRequest) (*api.Answer, error) {
 	hold, r, err := s.ending(ctx, in.Id)
 	if err = cmp.Or(err, checkPart(in.AmountMinor)); err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func (s *service) CaptureHold(ctx context.Context, in *api.CaptureHoldRequest) (
 	return s.submitSequel(ctx, apiconnect.LedgerCaptureHoldProcedure, in, hold.took, r)
 }
 
-func (s *service) ReleaseHold(ctx context.Context, in *api.ReleaseHoldRequest) (*api.Answer, error) {
+func (s *payments) ReleaseHold(ctx context.Context, in *api.ReleaseHoldRequest) (*api.Answer, error) {
 	hold, r, err := s.ending(ctx, in.Id)
 	if err != nil {
 		return nil, err
@@ -76,7 +76,7 @@ func checkPart(amount *int64) error {
 }
 
 // ending finds a hold that the caller may end, and begins the request to do so.
-func (s *service) ending(ctx context.Context, id string) (hold namedEntry, r ledger.Request, err error) {
+func (s *payments) ending(ctx context.Context, id string) (hold namedEntry, r ledger.Request, err error) {
 	hold, err = s.named(ctx, id)
 	who := callerOf(ctx)
 	byPayee := !who.May(token.Pay, hold.From)
@@ -92,7 +92,7 @@ func (s *service) ending(ctx context.Context, id string) (hold namedEntry, r led
 	return hold, ledger.Request{From: hold.From, To: hold.To, Of: new(hold.ID()), ByPayee: byPayee}, err
 }
 
-func (s *service) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answer, error) {
+func (s *payments) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answer, error) {
 	paid, err := s.refunded(ctx, in)
 	switch err = cmp.Or(err, checkPart(in.AmountMinor)); {
 	case err != nil:
@@ -109,7 +109,7 @@ func (s *service) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answe
 }
 
 // describeTerms adds what an entry says of a hold, a refund or a limit.
-func (s *service) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
+func (s *wording) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
 	if row.Extras.None() && row.Kind != entry.Limit {
 		return out
 	}
@@ -127,7 +127,7 @@ func (s *service) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
 }
 
 // addSequels says what has become of an own hold, or how much of a payment to an own account has been refunded.
-func (s *service) addSequels(row *ledger.Row, later *ledger.Sequels, out *api.GetPaymentResponse) {
+func (s *wording) addSequels(row *ledger.Row, later *ledger.Sequels, out *api.GetPaymentResponse) {
 	switch {
 	case later == nil:
 		return

@@ -7,14 +7,22 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/service/admission"
 )
 
-func (s *service) Locate(context.Context, *api.LocateRequest) (*api.Location, error) {
+// statusCalls answers the calls about this replica, which need no majority.
+type statusCalls struct {
+	*local
+	peers  *peers
+	shares *admission.Shares
+}
+
+func (s *statusCalls) Locate(context.Context, *api.LocateRequest) (*api.Location, error) {
 	return s.location(s.node.Standing().Term), nil
 }
 
 // location reads the leader after the term was read, so it never pairs a new term with an old leader.
-func (s *service) location(term uint64) *api.Location {
+func (s *statusCalls) location(term uint64) *api.Location {
 	out := &api.Location{
 		Network: s.net().ID, Outpost: s.net().Name(s.home), Term: term, Speed: s.net().Speed, Emulated: s.net().Emulator != nil, Decimals: api.Decimals,
 		Currency: string(s.node.Addresses().Currency), Genesis: timestamppb.New(s.net().Genesis), Crowded: s.shares.Crowded(),
@@ -29,16 +37,16 @@ func (s *service) location(term uint64) *api.Location {
 		}),
 	}
 	if leader := s.node.Leader(); leader >= 0 {
-		out.Leader = s.peer(leader).Address
+		out.Leader = s.peers.peer(leader).Address
 	}
 	return out
 }
 
-func (s *service) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.Status, error) {
+func (s *statusCalls) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.Status, error) {
 	status := s.node.Status()
 	status.Location = s.location(status.Replica.Term)
 	for _, r := range status.Replicas {
-		r.Api = s.peer(network.SlotNumbered(r.Number)).Address
+		r.Api = s.peers.peer(network.SlotNumbered(r.Number)).Address
 	}
 	if !callerOf(ctx).Audits() { // details name other customers' accounts, sums and the operator's folders
 		for _, o := range status.Outposts {

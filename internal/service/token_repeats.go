@@ -45,7 +45,7 @@ func keyedText(in *api.IssueTokenRequest, claims *token.Claims) []byte {
 //
 // The sender is all of the admin folder's tokens together, or all of a bank's, since those are renewed between two runs of a script.
 // Format 5 went by the caller's own token, and the tokens that it recorded are still found that way.
-func (s *service) idOnce(ctx context.Context, derive func(sender token.ID) token.ID) (id token.ID, repeated bool, _ error) {
+func (s *tokenCalls) idOnce(ctx context.Context, derive func(sender token.ID) token.ID) (id token.ID, repeated bool, _ error) {
 	l, err := s.ledgerFrom(ctx, s.node.Inspect)
 	if err != nil {
 		return 0, false, err
@@ -57,7 +57,7 @@ func (s *service) idOnce(ctx context.Context, derive func(sender token.ID) token
 	}
 	ended := false
 	for _, sender := range senders {
-		if first, found := l.Token(ledger.TokenID(derive(sender))); found && !s.rotatedAway(&first) {
+		if first, found := l.Token(ledger.TokenID(derive(sender))); found && !s.verifier.rotatedAway(&first) {
 			return token.ID(first.ID), true, who.mayRepeat(sender)
 		} else if found {
 			ended = true
@@ -66,7 +66,7 @@ func (s *service) idOnce(ctx context.Context, derive func(sender token.ID) token
 	if l.Format() < formats.V6 && !ended {
 		return derive(who.ID), false, unlessUnread(l, nil)
 	}
-	id = derive(s.tokens.Sender(who.Claims))
+	id = derive(s.verifier.tokens.Sender(who.Claims))
 	first, recorded := l.Token(ledger.TokenID(id))
 	return id, recorded || ended, unlessUnread(l, who.mayRepeat(cmp.Or(token.ID(first.Issuer), who.ID)))
 }
@@ -74,7 +74,7 @@ func (s *service) idOnce(ctx context.Context, derive func(sender token.ID) token
 // charterOnce is charter, unless the request is a repeat. It gives the call under which to record the token, if the request has a key.
 //
 // A restore or a rotation that ends every token gives the request a new ID. The call outlasts both, so the repeat still changes no bank.
-func (s *service) charterOnce(ctx context.Context, in *api.IssueTokenRequest, claims token.Claims, repeated bool) (*ledger.Call, error) {
+func (s *tokenCalls) charterOnce(ctx context.Context, in *api.IssueTokenRequest, claims token.Claims, repeated bool) (*ledger.Call, error) {
 	if in.Key == "" {
 		return nil, s.charter(ctx, in, &claims)
 	}
@@ -108,7 +108,7 @@ func (s *service) charterOnce(ctx context.Context, in *api.IssueTokenRequest, cl
 }
 
 // limitedBeforeRestore reports whether format 5 set a bank's limit for this request, under a token that a restore has since ended.
-func (s *service) limitedBeforeRestore(l *ledger.Ledger, in *api.IssueTokenRequest, claims token.Claims) (done bool, err error) {
+func (s *tokenCalls) limitedBeforeRestore(l *ledger.Ledger, in *api.IssueTokenRequest, claims token.Claims) (done bool, err error) {
 	if len(in.FormerSenders) > api.MaxFormerSenders {
 		return false, malformed("a request names at most %d former senders", api.MaxFormerSenders)
 	}
@@ -127,7 +127,7 @@ func (s *service) limitedBeforeRestore(l *ledger.Ledger, in *api.IssueTokenReque
 	}
 	for i := 0; i < len(senders) && !done && err == nil; i++ {
 		claims.Life = senders[i].Life
-		done, err = l.CarriedOut(limitCall(s.tokens.IDFor(senders[i].ID, keyedText(in, &claims))))
+		done, err = l.CarriedOut(limitCall(s.verifier.tokens.IDFor(senders[i].ID, keyedText(in, &claims))))
 	}
 	return done, err
 }
@@ -173,13 +173,13 @@ func (f *formerSenders) like(c *token.Claims, l *ledger.Ledger) (ids []token.ID)
 }
 
 // signRecorded gives the token that a record stands for. claims are those of the request for it.
-func (s *service) signRecorded(claims token.Claims, record *ledger.Token) (*api.IssueTokenResponse, error) {
+func (s *tokenCalls) signRecorded(claims token.Claims, record *ledger.Token) (*api.IssueTokenResponse, error) {
 	claims.ID, claims.Account, claims.Expires = token.ID(record.ID), record.Account, record.Expires
-	secret, _, err := s.tokens.Issue(claims)
+	secret, _, err := s.verifier.tokens.Issue(claims)
 	if err != nil {
 		return nil, err
 	}
-	if s.rotatedAway(record) { // under a later key it would work, and be listed as ended
+	if s.verifier.rotatedAway(record) { // under a later key it would work, and be listed as ended
 		return nil, rpc.Problemf(api.ReasonUnknown, "the outpost's keys changed meanwhile; repeat the call")
 	}
 	return &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(record)}, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -16,6 +17,19 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
+// tokenCalls answers the calls that issue, list and revoke tokens, which include making a bank.
+type tokenCalls struct {
+	*local
+	verifier *verifier
+	*reading
+	*writing
+	*wording
+	*auditLog
+	// chartering is held while a bank's token is issued.
+	chartering    sync.Mutex
+	formerSenders formerSenders
+}
+
 const (
 	defaultLifetime = 90 * 24 * time.Hour
 	maxLifetime     = 3653 * 24 * time.Hour
@@ -26,14 +40,14 @@ const (
 var errEndedByRestore = rpc.Problemf(api.ReasonTokenRevoked, "the token was ended by a restore of this outpost; ask an operator for a new one, "+
 	"or renew the admin folder's own with `meridian token revoke admin/OUTPOST.token`")
 
-func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
+func (s *tokenCalls) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
 	asked, _, err := s.newToken(ctx, in, origin{}) // only to check the request
 	if err != nil {
 		return nil, err
 	}
 	// The secret leaves only once its record is committed, so every token in use can be listed.
 	const procedure = apiconnect.LedgerIssueTokenProcedure
-	return write(ctx, s, procedure, in, func() (*api.IssueTokenResponse, error) {
+	return write(ctx, s.writing, procedure, in, func() (*api.IssueTokenResponse, error) {
 		from, err := s.prepareToIssue(ctx, asked.Account)
 		if err != nil {
 			return nil, err
@@ -49,7 +63,7 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		repeated := false
 		if in.Key != "" {
 			request := keyedText(in, &claims)
-			if claims.ID, repeated, err = s.idOnce(ctx, func(by token.ID) token.ID { return s.tokens.IDFor(by, request) }); err != nil {
+			if claims.ID, repeated, err = s.idOnce(ctx, func(by token.ID) token.ID { return s.verifier.tokens.IDFor(by, request) }); err != nil {
 				return nil, err
 			}
 			record.ID = ledger.TokenID(claims.ID)
@@ -84,7 +98,7 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 }
 
 // newToken makes the token that a request asks for, with a random ID.
-func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, from origin) (none token.Claims, _ *ledger.Token, _ error) {
+func (s *tokenCalls) newToken(ctx context.Context, in *api.IssueTokenRequest, from origin) (none token.Claims, _ *ledger.Token, _ error) {
 	lifetime := durationOr(in.Lifetime, defaultLifetime)
 	switch {
 	case lifetime < time.Second || lifetime > maxLifetime:
@@ -111,7 +125,7 @@ func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, from 
 	if err = cmp.Or(callerOf(ctx).mayIssue(&claims), err); err != nil {
 		return none, nil, err
 	}
-	_, claims, err = s.tokens.Issue(claims)
+	_, claims, err = s.verifier.tokens.Issue(claims)
 	if err != nil {
 		return none, nil, malformed("%v", err)
 	}
@@ -129,12 +143,12 @@ var (
 
 // SignIn trades a link for its token. The link's ID revokes itself, and the ledger refuses any command
 // by a revoked ID, so of all the calls with one link only the first in the log succeeds.
-func (s *service) SignIn(ctx context.Context, in *api.SignInRequest) (*api.SignInResponse, error) {
+func (s *tokenCalls) SignIn(ctx context.Context, in *api.SignInRequest) (*api.SignInResponse, error) {
 	who := callerOf(ctx)
 	claims, link := *who.Claims, ledger.TokenID(who.ID.OfLink())
 	claims.Link = false
 	const procedure = apiconnect.LedgerSignInProcedure
-	return write(ctx, s, procedure, in, func() (*api.SignInResponse, error) {
+	return write(ctx, s.writing, procedure, in, func() (*api.SignInResponse, error) {
 		if s.node.Revoked(link) { // so that a used link can't fill the log
 			return nil, errLinkUsed
 		}
@@ -148,16 +162,16 @@ func (s *service) SignIn(ctx context.Context, in *api.SignInRequest) (*api.SignI
 		} else if err != nil {
 			return nil, err
 		}
-		secret, _, err := s.tokens.Issue(claims)
+		secret, _, err := s.verifier.tokens.Issue(claims)
 		return &api.SignInResponse{Secret: secret}, err
 	})
 }
 
 // recordCaller commits a record of the caller's token if there is none, as for one that the
 // admin folder signed. Whoever can list a token can then also list the one that issued it.
-func (s *service) recordCaller(ctx context.Context) error {
+func (s *tokenCalls) recordCaller(ctx context.Context) error {
 	who := callerOf(ctx)
-	known, err := inspect(ctx, s, func(l *ledger.Ledger) (bool, error) {
+	known, err := inspect(ctx, s.reading, func(l *ledger.Ledger) (bool, error) {
 		_, found := l.Token(who.tokenID())
 		return found, nil
 	})
@@ -166,7 +180,7 @@ func (s *service) recordCaller(ctx context.Context) error {
 	}
 	record := ledger.Token{ID: who.tokenID(), Role: string(who.Role), Label: token.AdminLabel, Issued: s.node.TokenTime(), Expires: who.Expires, Generation: who.Generation, ByAdmin: who.ByAdmin}
 	if who.Link { // the outpost is about to sign the token that the link stands for
-		_, record.Generation = s.tokens.Generations()
+		_, record.Generation = s.verifier.tokens.Generations()
 		record.ByAdmin = false
 	}
 	return s.node.Control(ctx, ledger.Control{By: record.ID, IssueToken: &record})
@@ -175,11 +189,11 @@ func (s *service) recordCaller(ctx context.Context) error {
 // checkOpen insists that a token's account, if it has one, is open. A token for
 // a mistyped number would be good for whoever is given that number later.
 // Accounts are never closed, so the answer holds until the token is committed.
-func (s *service) checkOpen(ctx context.Context, accounts []entry.Account) error {
+func (s *tokenCalls) checkOpen(ctx context.Context, accounts []entry.Account) error {
 	if accounts[0].None() {
 		return nil
 	}
-	missing, err := read(ctx, s, func(l *ledger.Ledger) (entry.Account, error) { return l.FirstUnopened(accounts), nil })
+	missing, err := read(ctx, s.reading, func(l *ledger.Ledger) (entry.Account, error) { return l.FirstUnopened(accounts), nil })
 	if err == nil && !missing.None() {
 		return rpc.Problemf(api.ReasonNotFound, "there is no account %s; check the number, or open the account first", s.net().FormatAccount(missing))
 	}
@@ -194,10 +208,10 @@ func unlessUnread(l *ledger.Ledger, verdict error) error {
 	return verdict
 }
 
-func (s *service) tokenMessage(t *ledger.Token) *api.Token {
+func (s *tokenCalls) tokenMessage(t *ledger.Token) *api.Token {
 	out := &api.Token{
 		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net().FormatAccount(t.Account), ReadOnly: t.ReadOnly, Accounts: t.Accounts.String(),
-		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: s.hasEnded(t),
+		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: s.verifier.hasEnded(t),
 	}
 	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}
 	if share := claims.Answers(); share != (token.Share{}) {
@@ -206,7 +220,7 @@ func (s *service) tokenMessage(t *ledger.Token) *api.Token {
 	return out
 }
 
-func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*api.ListTokensResponse, error) {
+func (s *tokenCalls) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*api.ListTokensResponse, error) {
 	after, err := s.tokenBeforePage(in.Page)
 	if err != nil {
 		return nil, err
@@ -224,9 +238,9 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 		}
 		after = last - 1
 	}
-	return inspect(ctx, s, gated(ctx, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
+	return inspect(ctx, s.reading, gated(ctx, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
 		out, seen := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}, 0
-		oldest, inUse := s.tokens.Generations()
+		oldest, inUse := s.verifier.tokens.Generations()
 		out.OldestTokens, out.KeyGeneration = uint32(oldest), uint32(inUse)
 		who, banks := callerOf(ctx), l.Banks()
 		for t := range l.Tokens(ledger.TokenID(after)) {
@@ -245,7 +259,7 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 	}))
 }
 
-func (s *service) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest) (*api.Done, error) {
+func (s *tokenCalls) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest) (*api.Done, error) {
 	id, err := token.ParseID(in.Id)
 	if err != nil {
 		return nil, malformed("%v", err)
@@ -254,7 +268,7 @@ func (s *service) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest) (
 		return nil, rpc.Problemf(api.ReasonForbidden, "only an operator may keep the tokens that a revoked one has issued")
 	}
 	const procedure = apiconnect.LedgerRevokeTokenProcedure
-	return write(ctx, s, procedure, in, func() (*api.Done, error) {
+	return write(ctx, s.writing, procedure, in, func() (*api.Done, error) {
 		if err := s.checkOverseen(ctx, id); err != nil {
 			return nil, err
 		}
