@@ -2,6 +2,7 @@ package service
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -111,4 +112,14 @@ func (s *auditLog) paidIDs(parts []ledger.Receipt) string {
 		}
 		return s.net().FormatID(run[0]) + ".." + s.net().FormatID(run[1])
 	}), " ")
+}
+
+// audit logs an operator's work with the token that did it.
+func (s *auditLog) audit(who *caller, procedure string, request any, result ...any) {
+	s.log.Info("operator call", append([]any{"call", path.Base(procedure), "token", who.ID.String(), "request", fmt.Sprint(request)}, result...)...)
+}
+
+// auditOpenings logs the entries that a token has made, since no entry names its token.
+func (s *auditLog) auditOpenings(who *caller, batch *ledger.Batch, parts []ledger.Receipt, err error) {
+	s.log.Info("operator call", "call", "OpenAccounts", "token", who.ID.String(), "rows", len(batch.Requests), "made", s.paidIDs(parts), "error", err)
 }

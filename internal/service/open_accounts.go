@@ -65,8 +65,3 @@ func (s *payments) openingRequest(ctx context.Context, who *caller, in *api.Open
 	}
 	return ledger.Request{Kind: entry.Open, To: account, Amount: entry.Amount(in.BalanceMinor), Key: in.Key, Memo: in.Name, AllowDuplicate: in.AllowDuplicate}, nil
 }
-
-// auditOpenings logs the entries that a token has made, since no entry names its token.
-func (s *auditLog) auditOpenings(who *caller, batch *ledger.Batch, parts []ledger.Receipt, err error) {
-	s.log.Info("operator call", "call", "OpenAccounts", "token", who.ID.String(), "rows", len(batch.Requests), "made", s.paidIDs(parts), "error", err)
-}

@@ -184,19 +184,6 @@ func (s *payments) requestedPayment(r *ledger.Request) *api.Payment {
 	}
 }
 
-// submit settles a batch within its token's share. Only the leader can.
-func (s *writing) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Receipt, error) {
-	// A restore ends tokens until the outpost serves again, so the order of these two matters.
-	if err := s.node.TakesPayments(); err != nil {
-		return nil, err
-	}
-	who := callerOf(ctx)
-	if err := s.verifier.endedMeanwhile(who.Claims, s.node); err != nil {
-		return nil, err
-	}
-	return who.Submit(ctx, s.node, batch)
-}
-
 // submitOne makes one request, for which "invalid" is the call's error.
 func (s *payments) submitOne(ctx context.Context, procedure string, in proto.Message, request ledger.Request) (*api.Answer, error) {
 	return write(ctx, s.writing, procedure, in, func() (*api.Answer, error) {

@@ -18,10 +18,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/service/front"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -93,39 +91,6 @@ func (s *writing) forwardIfPaused(next connect.ServerFunc) connect.ServerFunc {
 		}
 		return stream.Send(response)
 	}
-}
-
-// confirmToken fails unless a majority knows that the caller's token still holds.
-func (s *reading) confirmToken(ctx context.Context) error {
-	if !s.node.LogPaused() {
-		_, err := s.ledgerFrom(ctx, s.node.Inspect)
-		return err
-	}
-	if _, problem := s.verifier.verifyAtLeader(ctx, &callerOf(ctx).bearer); problem != nil {
-		return problem
-	}
-	return nil
-}
-
-// verifyAtLeader has the leader judge a token, since a replica whose log is paused lacks the newest records.
-// It makes a small read that every token may make, and that needs a majority.
-func (s *verifier) verifyAtLeader(ctx context.Context, who *bearer) (*token.Claims, *rpc.Problem) {
-	leader := s.node.Leader()
-	claims, err := s.tokens.Verify(who.secret, s.node.TokenTime())
-	if err != nil || who.forwarded || leader < 0 || leader == s.slot {
-		return nil, errNoLeader
-	}
-	_, problem := s.peers.peer(leader).Do(ctx, &rpc.Call{
-		Procedure: apiconnect.LedgerListConjunctionsProcedure, Request: &api.ListConjunctionsRequest{}, Response: &api.ListConjunctionsResponse{},
-		Token: who.secret, Forwarded: true, Deadline: time.Now().Add(rpc.ElectionWait),
-	})
-	switch {
-	case problem == nil, claims.Link && problem.Message == errOnlyALink.Message: // a link's code gets that only once it has passed
-		return claims, nil
-	case problem.Code() == connect.CodeUnauthenticated, problem.Reason == api.ReasonOverloaded:
-		return nil, problem
-	}
-	return nil, errNoLeader
 }
 
 // relay reads the whole request first. The transport would read it on a goroutine of its own, which can outlast the call and go on charging it.

@@ -2,10 +2,12 @@ package service
 
 import (
 	"context"
+	"errors"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -23,4 +25,21 @@ func (s *controls) SetReplicas(ctx context.Context, in *api.SetReplicasRequest) 
 		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)
 	}
 	return &api.Done{}, nil
+}
+
+// RotateKeys needs no majority to check the caller's token, since only the admin key can sign a delivery.
+func (s *controls) RotateKeys(ctx context.Context, in *api.RotateKeysRequest) (*api.Keys, error) {
+	if len(in.Delivery) == 0 {
+		return s.node.Status().Keys, nil
+	}
+	err := s.folder.Install(in.Delivery)
+	keys := s.node.Status().Keys
+	s.audit(callerOf(ctx), apiconnect.LedgerRotateKeysProcedure, keys, "error", err) // the request holds secrets
+	switch {
+	case errors.Is(err, folder.ErrKeysRefused):
+		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)
+	case err != nil:
+		return nil, rpc.Problemf(api.ReasonRejected, "the replica can't write the keys into its folder: %v", err)
+	}
+	return keys, nil
 }

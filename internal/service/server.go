@@ -1,9 +1,9 @@
 // Package service serves one replica's API: Connect, gRPC and gRPC-Web on one
 // port, with health, metrics, profiles and the console beside them.
 //
-// Every call first passes admission, which checks its token, role and size, sheds overload
-// before the body is read, and holds the call to its token's share of the replica. A read
-// is then answered here, and a write is forwarded to the leader unless this replica leads.
+// Every call first passes its guard, which checks its token, role and size, and sheds overload before the body is
+// read. Package admission holds the call to its token's share of the replica, and package front its connection to
+// a bound. A read is then answered here, and a write is forwarded to the leader unless this replica leads.
 //
 // It guarantees that a read reflects everything that the outpost acknowledged before the
 // read began, revocations included. A write that fails is reported as "unknown" unless it
