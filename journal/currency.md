@@ -31,6 +31,8 @@ It refuses a file that names any currency but `XXX`, even with `--currency`. Tha
 Taking the first file's currency for the network's would let any holder choose it.
 A reviewer, also a model, first meant to let the flag stand in for the code, and then kept the refusal: `USD` on a ledger of euros would still pay one for one. But `statement --currency` was refused too, which stopped nightly exports and protected nothing. It labels the statement again.
 
+On real processes, the refusal's advice led into a trap in the middle of an upgrade. Replicas of the sixth release couldn't read the new file and counted as sick, so `replica restart` refused to upgrade them. The command now asks the replicas that run beside it first.
+
 ## Signs
 
 A sign is taken from a cell's number formats, conditional ones too, and no longer from the library's text, which drops it around `General`. It must be one that the network's currency is written with.

@@ -41,7 +41,7 @@ type currencyCommand struct {
 }
 
 func (*currencyCommand) Help() string {
-	return `With a code, it names the currency of a network that has none. That is for good, and converts nothing. It needs the admin folder, and every replica must run this release. On separate machines, copy the admin folder's network.toml to each replica's folder and to any other admin folder afterwards.
+	return `With a code, it names the currency of a network that has none. That is for good, and converts nothing. It needs the admin folder. On separate machines, then copy that folder's network.toml to any other admin folder, and to each replica's folder once its outpost runs this release.
 
 Examples:
 
@@ -62,7 +62,7 @@ func (c *currencyCommand) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		if r.CopyTo, err = l.NameCurrency(network.Currency(c.Code)); err != nil {
+		if r.CopyTo, err = l.NameCurrency(ctx, network.Currency(c.Code)); err != nil {
 			return err
 		}
 		r.Currency = string(c.Code)
@@ -81,6 +81,6 @@ func (r currencyReport) write(w io.Writer) {
 	}
 	fmt.Fprintf(w, "The network's currency is %s.\n", r.Currency)
 	if len(r.CopyTo) > 0 {
-		fmt.Fprintf(w, "Now copy the admin folder's network.toml to the folders of %s. They need no restart.\n", strings.Join(r.CopyTo, ", "))
+		fmt.Fprintf(w, "Now copy the admin folder's network.toml to the folders of %s, once they run this release. They need no restart.\n", strings.Join(r.CopyTo, ", "))
 	}
 }

@@ -51,3 +51,14 @@ func TestOutpostsThatDifferInTheirCurrencyRaiseAnAlarm(t *testing.T) {
 	o.awaitCurrency("mars", "EUR")
 	labtest.Await(t, "the alarms to end", func() bool { return !strings.Contains(string(o.run("status", 0, "")), "ALARM") })
 }
+
+// The sixth release can't read such a file. Its replicas would count as sick, and `replica restart` would refuse to upgrade them.
+func TestACurrencyIsNamedOnlyOnceTheReplicasHereAreUpgraded(t *testing.T) {
+	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u.upgradeAll("earth")
+	u.run("currency EUR", 1, "upgrade every replica of mars first")
+	u.run("currency", 0, "has not named")
+	u.upgradeAll("mars", "ceres")
+	u.run("currency EUR", 0, "is EUR")
+	u.awaitCurrency("mars", "EUR")
+}

@@ -32,3 +32,5 @@ So neither a cent nor a payment dated years ahead passes for an order. The annex
 
 **What is left.** A look-up shows the row's own fingerprint. So if a second restore loses the row that a holder paid again, the next sheet has no mask, and the retry gets `key_reused`. Nothing is paid twice.
 Carrying the claim into that sheet would be wrong: an operator who paid it would turn an unchecked claim into a believed one.
+A reviewer, also a model, weighed making every mask a claim. A run that is repeated tells a lost row with a wait from an edited one by the look-up's fingerprint, so operators' sheets would then lose that.
+The fix needs a way for an operator's batch to say that its mask is only a claim, which is a new field of the API. It was not built. `keying.TestKnownIssueARowThatIsLostAgainLosesAHoldersMask` shows the bug.
