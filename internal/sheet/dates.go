@@ -33,7 +33,7 @@ func judgeDate(cell string, now func() time.Time) (objection string, old bool) {
 	hasCome := func(day time.Time) bool { return !day.Add(sinceMidnight).After(now()) }
 	switch last := slices.MaxFunc(days, time.Time.Compare); {
 	case hasCome(last):
-		return "", now().Sub(last) > oldestPayDate
+		return "", now().Sub(last) > oldestPayDate || mayEndInAnHour.MatchString(date) && now().Sub(slices.MinFunc(days, time.Time.Compare)) > oldestPayDate
 	case slices.ContainsFunc(days, hasCome):
 		return ahead + ", since it can be read in several ways" + advice, false
 	case timed:
@@ -41,6 +41,9 @@ func judgeDate(cell string, now func() time.Time) (objection string, old bool) {
 	}
 	return ahead, false
 }
+
+// mayEndInAnHour matches 26 Mar 14, which may have no year. Its reading as 14 March 2026 must not make it recent.
+var mayEndInAnHour = regexp.MustCompile(` ([01]?\d|2[0-4])\.?$`)
 
 var anyDash = regexp.MustCompile(`\p{Pd}`)
 

@@ -24,9 +24,14 @@ func oldDateIn(payments []Payment) (why error) {
 }
 
 func TestAPayDateThatIsReadAsLongPastMarksItsRow(t *testing.T) {
-	for _, cell := range []string{"09年3月15日", "15-Mar-1930", "15 Mar 1930", "15.03. 14", "15 Mar 12", "15 Mar 24", "45009", "2026-03-08", "0027-03-31", "1899-12-30T00:00Z"} {
+	for _, cell := range []string{"09年3月15日", "15-Mar-1930", "15 Mar 1930", "15.03. 14", "15 Mar 12", "15 Mar 24", "26 Mar 14", "26 Dec 09", "26.03. 14", "45009", "2026-03-08", "0027-03-31", "1899-12-30T00:00Z"} {
 		if err := fmt.Sprint(readPayDate(cell)); !strings.Contains(err, fmt.Sprintf("its pay_date, %q, is read as over a year ago", cell)) {
 			t.Errorf("%s: got %s", cell, err)
+		}
+	}
+	for _, cell := range []string{"15 Mar 26", "2027 03 09", "March 9, 2027"} {
+		if err := readPayDate(cell); err != nil {
+			t.Errorf("%s: %v", cell, err)
 		}
 	}
 	text, _ := withColumn("due / 2026-03-10 / 2020-01-01 / 01/02/27 / 2020-01-01 / ")

@@ -16,6 +16,8 @@ That replaces the rules for a last number that could be an hour, for counts of d
 
 The reader only marks the row, and the run stops if that row is unpaid. Stopping in the reader would have refused the rerun of a sheet that was paid a year ago.
 
+A reviewer, also a model, found that `26 Mar 14` then paid at once, since it can be read as 14 March 2026 too. The sixth release refused it. If the last number may be an hour, the earliest reading now counts.
+
 **Cost.** An invoice that really is a year overdue needs `--ignore-column`. So does a past count of days in a workbook from 1904.
 
 **What is left.** `15 Mar 2026`, if it means 20:26, is taken for a year while that year is recent. The three past dates above still stop a sheet.
