@@ -167,7 +167,7 @@ func (c *conn) awaitRoom(frame *http2.FrameHeader) error {
 }
 
 // settle takes or gives back memory so that the connection holds what its tally needs, and reports which of the two needs are met.
-// To take one request at a time, it may displace an idle connection. It reads ahead only in memory that is spare.
+// To take one request at a time, it may in the end displace an idle connection. It reads ahead only in memory that is spare.
 func (c *conn) settle() (hasOwn, hasAhead bool) {
 	own, ahead := c.tally.bytes()
 	if c.grownTLS {
@@ -178,6 +178,10 @@ func (c *conn) settle() (hasOwn, hasAhead bool) {
 	}
 	switch more := own - c.grown - c.arriving; {
 	case more == 0:
+		if c.arriving > 0 && c.place.Grow(c.arriving) { // the arrivals are only for a shortage
+			c.server.arrivals.Add(-c.arriving)
+			c.arriving, c.grown = 0, own
+		}
 	case more < 0:
 		back := min(-more, c.arriving)
 		c.server.arrivals.Add(-back)
@@ -187,6 +191,8 @@ func (c *conn) settle() (hasOwn, hasAhead bool) {
 		c.grown += more
 	case c.server.arrivals.Take(more):
 		c.arriving += more
+	case c.place.Displace(more):
+		c.grown += more
 	}
 	if more := ahead - c.ahead; more < 0 {
 		c.server.buffers.Add(more)
@@ -262,8 +268,8 @@ func (c *conn) cut() {
 
 func (c *conn) Close() error {
 	if secure, ok := c.Conn.(*tls.Conn); ok && !c.closed.Load() && c.socket.writingSince.Load() == 0 {
-		defer time.AfterFunc(time.Second, c.cut).Stop()
-		_ = secure.CloseWrite() // without the alert, OpenSSL takes an answer that ends with its connection as cut short
+		defer time.AfterFunc(roomPoll, c.cut).Stop() // the caller may have left no room for it
+		_ = secure.CloseWrite()                      // without the alert, OpenSSL takes an answer that ends with its connection as cut short
 	}
 	c.spare()
 	c.cut()

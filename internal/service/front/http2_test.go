@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
@@ -326,6 +327,34 @@ func TestAPanicEndsOnlyItsConnection(t *testing.T) {
 		_ = client.call(1, true)
 		if synctest.Wait(); !slices.Equal(client.heard, []string{"200"}) {
 			t.Errorf("the next connection got %v", client.heard)
+		}
+	})
+}
+
+func TestARequestNeedsNoSpareMemoryAndClosesNoIdleConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, listener := memory.New(0), pipes{conns: make(chan net.Conn)}
+		s := &Server{Connections: gate.NewConnections(budget, 1<<12), Memory: budget, Log: slog.New(slog.DiscardHandler)}
+		s.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			place := w.(*Call).Connection()
+			place.Begin(gate.Writing)
+			place.End(gate.Owner{ID: 1, Idle: gate.FewIdle})
+		})
+		go func() { _ = s.Serve(t.Context(), listener, 0) }()
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the server to stop
+		payers := []*caller{newCaller(listener.dial(t)), newCaller(listener.dial(t))}
+		for _, id := range []uint32{1, 3} {
+			for _, c := range payers {
+				_ = c.call(id, true)
+				synctest.Wait()
+			}
+			budget.Resize(0)
+			s.Connections.New(func() {}).Open(memory.Connections.Least)
+		}
+		for _, c := range payers {
+			if !slices.Equal(c.heard, []string{"200", "200"}) {
+				t.Errorf("a payer has heard %v", c.heard)
+			}
 		}
 	})
 }

@@ -113,15 +113,18 @@ func (cs *Connections) New(cut func()) *Connection { return &Connection{cs: cs, 
 
 // Open waits until the connection can be counted as so many bytes.
 func (c *Connection) Open(bytes int64) {
-	for !c.grow(bytes, Commanding) {
+	for !c.grow(bytes, Commanding, true) {
 		time.Sleep(acceptPoll)
 	}
 }
 
 // Grow counts the connection as so many bytes more, or with a negative number less, and reports whether there was room.
-func (c *Connection) Grow(bytes int64) bool { return c.grow(bytes, growing) }
+func (c *Connection) Grow(bytes int64) bool { return c.grow(bytes, growing, false) }
 
-func (c *Connection) grow(bytes int64, use Use) bool {
+// Displace is Grow, and may close other connections that are idle.
+func (c *Connection) Displace(bytes int64) bool { return c.grow(bytes, growing, true) }
+
+func (c *Connection) grow(bytes int64, use Use, displaces bool) bool {
 	cs := c.cs
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -130,7 +133,7 @@ func (c *Connection) grow(bytes int64, use Use) bool {
 		if isNew {
 			return !cs.tooManyIdle(1)
 		}
-		return bytes < 0 || cs.share.Held()+bytes <= cs.share.Limit()
+		return bytes <= 0 || cs.share.Held()+bytes <= cs.share.Limit()
 	}
 	for !c.closed {
 		if more > 0 && !cs.allows(use, more) {
@@ -146,8 +149,11 @@ func (c *Connection) grow(bytes int64, use Use) bool {
 			cs.share.Add(bytes)
 			break
 		}
+		if !displaces {
+			return false
+		}
 		victim := cs.victim()
-		if victim == nil {
+		if victim == nil || victim == c {
 			return false
 		}
 		victim.drop()
