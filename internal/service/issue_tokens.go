@@ -14,7 +14,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -109,7 +108,7 @@ func (s *tokenCalls) prepareToIssue(ctx context.Context, accounts ...entry.Accou
 		return none, err
 	}
 	from := origin{life: l.TokenLife()}
-	if who := callerOf(ctx); who.Role == token.Bank && l.Format() >= formats.V6 {
+	if who := callerOf(ctx); who.Role == token.Bank {
 		from.issuer = who.tokenID()
 	}
 	return from, nil

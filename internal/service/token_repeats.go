@@ -52,7 +52,7 @@ func (s *tokenCalls) idOnce(ctx context.Context, derive func(sender token.ID) to
 	}
 	who := callerOf(ctx)
 	senders := []token.ID{who.ID}
-	if l.Format() >= formats.V6 && s.net().Format < int(formats.V6) {
+	if s.net().Format < int(formats.V6) {
 		senders = append(senders, s.formerSenders.like(who.Claims, l)...)
 	}
 	ended := false
@@ -62,9 +62,6 @@ func (s *tokenCalls) idOnce(ctx context.Context, derive func(sender token.ID) to
 		} else if found {
 			ended = true
 		}
-	}
-	if l.Format() < formats.V6 && !ended {
-		return derive(who.ID), false, unlessUnread(l, nil)
 	}
 	id = derive(s.verifier.tokens.Sender(who.Claims))
 	first, recorded := l.Token(ledger.TokenID(id))

@@ -13,7 +13,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -272,14 +271,7 @@ func (s *tokenCalls) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest
 		if err := s.checkOverseen(ctx, id); err != nil {
 			return nil, err
 		}
-		command := ledger.Control{RevokeToken: ledger.TokenID(id)}
-		if in.KeepIssued {
-			l, err := s.ledgerFrom(ctx, s.node.Inspect)
-			if err != nil {
-				return nil, err
-			}
-			command.KeepIssued = l.Format() >= formats.V6 // earlier formats keep them anyway
-		}
+		command := ledger.Control{RevokeToken: ledger.TokenID(id), KeepIssued: in.KeepIssued}
 		if err := s.control(ctx, procedure, in, command); err != nil {
 			return nil, err
 		}
