@@ -39,7 +39,7 @@ We didn't spread it with reports, since that takes a new message. If another res
 
 ## What is not asked
 
-An outpost that has retired has no links, and its machines may be gone. The members can also retire a leaver that was restored after its last entry, with no wait, since it can never serve again.
+An outpost that has retired has no links, and its machines may be gone. A home counts as silent only after five minutes, so a leaver that retires within five minutes of a loss can still take a last copy with it.
 A newcomer is overlooked if no outpost, folder or network file [knows of its slot](bugs/K1.md).
 
 ## Checks

@@ -52,7 +52,7 @@ func TestRetriesAndIDsAfterARestore(t *testing.T) {
 	o.run("fault restore mars", 0, "")
 	o.run("backup restore monday --replica mars/1 --yes", 0, "Restored")
 	o.run("fault restart mars", 0, "")
-	o.awaitStatus("any after entry 7, no copy has them")
+	o.awaitStatus("any after entry 7, the restore found no copy")
 	o.run("status --json", 0, `"lost":{"first":8,`)
 
 	for line, id := range keyless {
@@ -113,7 +113,7 @@ func TestARetryAfterARestoreIsToldOnlyWhatIsKnown(t *testing.T) {
 	o.run("fault restore mars", 0, "")
 	o.run("backup restore monday --replica mars/1 --yes", 0, "Restored")
 	o.run("fault restart mars", 0, "")
-	o.awaitStatus("any after entry 6, no copy has them")
+	o.awaitStatus("any after entry 6, the restore found no copy")
 
 	type match struct {
 		ID         string

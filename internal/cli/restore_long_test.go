@@ -270,7 +270,7 @@ func TestRestoreShowsNoPastAndReusesNoID(t *testing.T) {
 	o.mustLack(lost, "unused --replica mars/1")
 	// No peer heard of the two, so the status must not read as "none".
 	o.run("status --json", 0, `"lost":{"first":202,`)
-	o.run("status", 0, "If it had acknowledged any after entry 201, no copy has them")
+	o.run("status", 0, "If it had acknowledged any after entry 201, the restore found no copy")
 }
 
 func TestRestoreOfADarkOutpostFromItsLastDisk(t *testing.T) {

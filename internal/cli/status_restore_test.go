@@ -14,7 +14,7 @@ func TestUnknownLossesNeverReadAsNone(t *testing.T) {
 		issued, remade uint64
 		text, json     string
 	}{
-		{20, 0, "possible_duplicate. No entry is known to be lost. If it had acknowledged any after entry 20, no copy has them.", `"lost":{"first":21,"last":20,"at_least":0}`},
+		{20, 0, "possible_duplicate. No entry is known to be lost. If it had acknowledged any after entry 20, the restore found no copy.", `"lost":{"first":21,"last":20,"at_least":0}`},
 		{23, 0, "after entry 20 is lost: at least 3 entries, and perhaps more. Any that another outpost held are listed in its replicas' folders, as given-up-mars-*.csv.", `"lost":{"first":21,"last":23,"at_least":3}`},
 		{23, 2, "21 to 22 were the newest on its last disk, and are kept with their keys under new ids. Anything else that it had acknowledged after entry 20 is lost: at least 1 entries, and perhaps more. Any that another outpost held are listed in its replicas' folders, as given-up-mars-*.csv.",
 			`"remade":{"first":21,"last":22},"lost":{"first":21,"last":23,"at_least":1}`},

@@ -177,7 +177,7 @@ func (r restorationReport) describe(outpost string) string {
 		anything, more = "Anything else", " others"
 	}
 	if r.Lost.AtLeast == 0 {
-		return text + fmt.Sprintf(" No entry is known to be lost. If it had acknowledged any%s after entry %d, no copy has them.", more, r.Lost.First-1)
+		return text + fmt.Sprintf(" No entry is known to be lost. If it had acknowledged any%s after entry %d, the restore found no copy.", more, r.Lost.First-1)
 	}
 	text += fmt.Sprintf(" %s that it had acknowledged after entry %d is lost", anything, r.Lost.First-1)
 	return text + fmt.Sprintf(": at least %d entries, and perhaps more. Any that another outpost held are listed in its replicas' folders, as given-up-%s-*.csv.", r.Lost.AtLeast, outpost)

@@ -86,7 +86,7 @@ func (g *registrar) hear(heard link.PeerStatus) {
 	if err != nil || mayBeLost(own, heard.From, &peer) || json.Unmarshal(news.Sites, &sites) != nil {
 		return
 	}
-	if own.Answer.Frozen() || g.hasLastCopy(&peer, own) { // a restore asks only the outposts that still have links
+	if own.Answer.Frozen() || g.hasLastCopy(peer.Held, own) { // a restore asks only the outposts that still have links
 		sites = slices.DeleteFunc(sites, func(s roster.Site) bool { return s.Slot == heard.From && s.Edition == network.Retired })
 	}
 	if slices.ContainsFunc(sites, func(s roster.Site) bool { return own.Roster.Lacks(&s) }) {
@@ -94,11 +94,11 @@ func (g *registrar) hear(heard link.PeerStatus) {
 	}
 }
 
-// hasLastCopy reports whether a peer holds entries that this outpost lacks, and whose home is silent and may be destroyed.
-func (g *registrar) hasLastCopy(peer *status.Peer, own *ledger.Summary) bool {
+// hasLastCopy reports whether a peer's counts include entries that this outpost lacks, and whose home is silent and may be destroyed.
+func (g *registrar) hasLastCopy(held []entry.Number, own *ledger.Summary) bool {
 	quiet := g.quiet()
-	for s := range entry.Outpost(min(len(peer.Held), len(own.Usable))) {
-		if s != g.home && peer.Held[s] > own.View.Count(s) && quiet[s] > outlook.HeardWithin {
+	for s := range entry.Outpost(min(len(held), len(own.Usable))) {
+		if s != g.home && held[s] > own.View.Count(s) && quiet[s] > outlook.HeardWithin {
 			return true
 		}
 	}
@@ -144,7 +144,7 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 	switch {
 	case r.Stage == roster.Knocking && !r.Vacant.Has(g.home) && p.Unaware(g.home) == 0:
 		return &roster.Command{Welcome: &roster.Reports{LastClosing: s.Closings.ID(), Clock: p.LatestClock()}}
-	case !s.Fit:
+	case !s.Fit && (!r.Joining() || !r.Left.Has(g.home)): // a newcomer that is restored after its last entry is never admitted again
 		return nil
 	case r.First(entry.Leave, g.home).Within(s.Final.Counts) && r.First(entry.WindUp, g.home) == nil && p.Payers(g.home) == 0 && p.CutOff(g.home) == 0:
 		return &roster.Command{WindUp: true}
@@ -164,7 +164,8 @@ func (g *registrar) nextForOthers(p *outlook.RosterProgress) *roster.Command {
 	// A leaver's silence counts only up to the frontier. While a destroyed outpost holds that still, the leaver may have the last copy of its entries.
 	lag := max(p.Reading.Sub(entry.Time(p.Frontier)), 0)
 	for o := range (r.Left &^ r.Retired()).All() {
-		if (o == g.home || quiet[o]-lag > leaverSilence || frozen.Has(o)) && p.Unfinished(o) == 0 {
+		stuck := frozen.Has(o) && !g.hasLastCopy(p.Statuses[o].Held, p.Summary)
+		if (o == g.home || quiet[o]-lag > leaverSilence || stuck) && p.Unfinished(o) == 0 {
 			site := r.Site(o)
 			site.Edition = network.Retired
 			return &roster.Command{Adopt: []roster.Site{site}}

@@ -197,3 +197,14 @@ func TestATailWaitsUntilALostJoinIsWrittenAgain(t *testing.T) {
 	w.requireOneHistory(Near, Far, Third)
 	w.requireKeys(b, 1)
 }
+
+// The lead keeps its last entry from being final, so a closing opens its new life. It is a newcomer again, and is never admitted.
+func TestANewcomerThatIsRestoredAfterItsLastEntryRetires(t *testing.T) {
+	w := joinAThird(t)
+	w.Must(w.command(Third, ledger.Control{Lead: new(10 * time.Minute)}))
+	w.Must(w.changeAt(Third, roster.Command{Leave: w.RichAccount(Near)}))
+	w.awaitRosterAt(Near, "the last entry", func(r *roster.Roster) bool { return r.Left.Has(Third) })
+	w.comeBack(Third, nil)
+	w.Await(time.Minute, "a closing", func() bool { return len(w.summaryAt(Near).Closings) == 1 })
+	w.awaitRosterAt(Near, "the retirement", func(r *roster.Roster) bool { return r.Retired().Has(Third) })
+}
