@@ -52,7 +52,7 @@ func s3Client(parameters string, getenv func(string) string, newTransport func(s
 		return nil, err
 	}
 	client, err := minio.New(server.Host, &minio.Options{
-		Transport:  ownAnswers{ownRegion{transport, s3utils.GetRegionFromURL(*server)}},
+		Transport:  ownAnswers{inRegionOf(server, transport)},
 		Creds:      keys,
 		Secure:     server.Scheme == "https",
 		Region:     cmp.Or(query.Get("region"), getenv("AWS_REGION")), // with none, the client asks the server
@@ -70,12 +70,17 @@ func s3Client(parameters string, getenv func(string) string, newTransport func(s
 // send them to any other region that is set, and to us-east-1 if it doesn't know the endpoint's.
 type ownRegion struct {
 	http.RoundTripper
-	// region is empty for any other server.
-	region string
+	// domain is the endpoint's name from the region on. Both are empty for any other server.
+	region, domain string
+}
+
+func inRegionOf(server *url.URL, transport http.RoundTripper) ownRegion {
+	region, host := s3utils.GetRegionFromURL(*server), server.Hostname()
+	return ownRegion{transport, region, host[strings.LastIndex(host, region):]}
 }
 
 func (t ownRegion) RoundTrip(request *http.Request) (*http.Response, error) {
-	if strings.Contains(request.URL.Host, t.region) {
+	if strings.HasSuffix(request.URL.Hostname(), t.domain) { // the name begins with the bucket's, which may have a region in it
 		return t.RoundTripper.RoundTrip(request)
 	}
 	if request.Body != nil {

@@ -50,6 +50,10 @@ func TestRequestsGoToTheEndpointThatIsNamed(t *testing.T) {
 		"https://s3.eu-west-1.amazonaws.com&region=eu-west-1": "vaults.s3.eu-west-1.amazonaws.com",
 		"https://s3.dualstack.eu-west-1.amazonaws.com":        "vaults.s3.dualstack.eu-west-1.amazonaws.com",
 		"https://s3-fips.us-east-2.amazonaws.com":             "vaults.s3-fips.us-east-2.amazonaws.com",
+		"https://s3.eu-west-1.amazonaws.com:443":              "vaults.s3.eu-west-1.amazonaws.com",
+		"https://s3-eu-west-1.amazonaws.com":                  "vaults.s3.eu-west-1.amazonaws.com",
+		"https://s3.us-east-1.amazonaws.com":                  "vaults.s3.us-east-1.amazonaws.com",
+		"https://s3.cn-north-1.amazonaws.com.cn":              "vaults.s3.cn-north-1.amazonaws.com.cn",
 		"https://s3.amazonaws.com&region=eu-west-1":           "vaults.s3.eu-west-1.amazonaws.com",
 		"https://store.invalid:9000&region=eu-west-1":         "store.invalid:9000",
 	} {
@@ -63,9 +67,13 @@ func TestRequestsGoToTheEndpointThatIsNamed(t *testing.T) {
 func TestNothingIsSentToAnotherRegionThanTheEndpoints(t *testing.T) {
 	t.Parallel()
 	for _, parameters := range []string{"https://s3.eu-west-1.amazonaws.com&region=us-east-2", "https://s3.moon-south-1.amazonaws.com"} {
-		var r recorder
-		if err := r.bucket(t, "endpoint="+parameters, plainKeys).Put("a", []byte{1}); err == nil || !strings.Contains(err.Error(), "region") || r.hosts != nil {
-			t.Errorf("%s: the requests went to %q: %v", parameters, r.hosts, err)
+		for _, name := range []string{"vaults", "vaults-eu-west-1-moon-south-1"} { // a bucket's name is part of the host's
+			var r recorder
+			b := r.bucket(t, "endpoint="+parameters, plainKeys)
+			b.name = name
+			if err := b.Put("a", []byte{1}); err == nil || !strings.Contains(err.Error(), "region") || r.hosts != nil {
+				t.Errorf("%s: the requests went to %q: %v", parameters, r.hosts, err)
+			}
 		}
 	}
 }
