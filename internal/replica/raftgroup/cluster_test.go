@@ -280,7 +280,7 @@ func (p port) Arriving(from network.Slot, lane raftgroup.Lane) uint64 {
 
 func (p port) DelistedBy(slot network.Slot) bool {
 	peer := p.c.at(slot)
-	return peer.process != nil && !peer.file.listed.Has(p.from.slot) && !peer.group.Status().Members.Has(p.from.slot)
+	return peer.process != nil && peer.file.removed.Has(p.from.slot) && !peer.group.Status().Members.Has(p.from.slot)
 }
 
 func (c *cluster) carry(from, to *node, delay time.Duration, arrive func(*raftgroup.Group)) {

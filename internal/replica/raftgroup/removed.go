@@ -2,7 +2,7 @@ package raftgroup
 
 import "meridian.example/meridian/internal/base/network"
 
-// Delister is a Transport that learns when a peer's network file no longer has this replica. Such a peer sends it
+// Delister is a Transport that learns when a peer's network file marks this replica as removed. Such a peer sends it
 // no messages, so a replica that was removed while it was down would otherwise wait for ever and not know why.
 type Delister interface {
 	// DelistedBy must not block.
@@ -19,7 +19,9 @@ func (g *Group) isRemoved(s *Status) bool {
 	if r == nil {
 		return false
 	}
-	if !s.Members.Has(g.config.Slot) || r.members().hasRemoved(r.identity.id) { // it is never sent the entry that clears its mark
+	// A new replica is no member either, until it has applied its own admission.
+	admitted := r.members().at(g.config.Slot).id == r.identity.id
+	if admitted && !s.Members.Has(g.config.Slot) || r.members().hasRemoved(r.identity.id) { // it is never sent the entry that clears its mark
 		return true
 	}
 	if transport, ok := g.config.Transport.(Delister); ok && s.Leader < 0 {

@@ -53,6 +53,11 @@ func (z *resizing) round() {
 	z.sim.Run(z.upTo([]time.Duration{10 * ms, 200 * ms, 1000 * ms}[z.rand.IntN(3)]))
 	z.forgive()
 	free, n := z.settle(), z.nodes[z.rand.IntN(len(z.nodes))]
+	for _, member := range z.nodes {
+		if member.process != nil && z.file.listed.Has(member.slot) {
+			z.require(!member.group.Status().Removed, "replica %d is a member, and says that it has been removed", member.slot)
+		}
+	}
 	for _, gone := range z.removed {
 		if gone.process != nil && z.rand.IntN(2) == 0 {
 			z.propose(gone)

@@ -29,6 +29,8 @@ type sender struct {
 	socket    atomic.Pointer[net.TCPConn]
 	// unlisted says what the last keep-alive did, while there is a connection.
 	unlisted atomic.Bool
+	// dropped says that the slot was last given an empty address.
+	dropped atomic.Bool
 	// share has the queue and the batch that is being written.
 	share *memory.Share
 	// ranOut is how long the last handshake was given, if that was too short. Only the lane's goroutine uses it.
@@ -84,15 +86,10 @@ func (s *sender) take(spent [][]byte) [][]byte {
 	return batch
 }
 
-func (s *sender) hasAddress() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.address != ""
-}
-
 func (s *sender) moveTo(address string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.dropped.Store(address == "")
 	if s.address != address && s.hangUp != nil {
 		s.hangUp()
 	}

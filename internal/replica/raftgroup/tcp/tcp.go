@@ -29,7 +29,8 @@ const (
 	// deadAfter dials again, because after a partition TCP's own retries take minutes.
 	keepAliveEvery = 500 * time.Millisecond
 	deadAfter      = 3 * time.Second
-	// A keep-alive is unlisted if the receiver has no address for the sender, and so can tell it nothing else.
+	// A keep-alive is unlisted if the receiver has dropped the sender's address, and so can tell it nothing else.
+	// A receiver whose network file ends before the sender's slot is only out of date.
 	alive, unlisted = 1, 2
 )
 
@@ -118,10 +119,10 @@ func (t *Transport) DelistedBy(peer network.Slot) bool {
 }
 
 func (t *Transport) keepAliveFor(peer network.Slot) byte {
-	if int(peer) < len(t.senders) && t.senders[peer] != nil && t.senders[peer][raftgroup.LaneControl].hasAddress() {
-		return alive
+	if int(peer) < len(t.senders) && t.senders[peer] != nil && t.senders[peer][raftgroup.LaneControl].dropped.Load() {
+		return unlisted
 	}
-	return unlisted
+	return alive
 }
 
 // Isolate emulates a partition, by silently dropping what comes in or goes out.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp"
@@ -174,5 +175,18 @@ func TestAReplicaLearnsThatAPeerHasNoAddressForIt(t *testing.T) {
 	}
 	if a.DelistedBy(1) {
 		t.Error("the peer was told so too")
+	}
+}
+
+// A machine that was put back to an old copy has a network file from before the other replica was added.
+func TestAPeerThatHasNeverHeardOfAReplicaDoesNotCallItRemoved(t *testing.T) {
+	longtest.Slow(t)
+	credentials, la, lb := tcptest.Credentials(t, 3), tcptest.Listen(t), tcptest.Listen(t)
+	old := start(t, 0, la, credentials[0], la.Addr().String())
+	added := start(t, 1, lb, credentials[1], la.Addr().String(), lb.Addr().String())
+	reach(t, added, 0, old, raftgroup.LaneControl, []byte("hello"))
+	time.Sleep(1200 * time.Millisecond) // two keep-alives
+	if added.DelistedBy(0) {
+		t.Error("it was told that it has been removed")
 	}
 }
