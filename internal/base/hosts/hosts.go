@@ -1,7 +1,8 @@
 // Package hosts reaches machines by name, so that a slow or silent name server delays nothing but the first use of a name.
 //
 // It remembers each name's addresses for the life of the process. A name that is in use is looked up again in the
-// background, so one that is re-pointed is followed. A name that no longer resolves keeps its last addresses.
+// background, so one that is re-pointed is followed. A name that no longer resolves, or only to addresses
+// with no route, keeps its last addresses.
 // A look-up has only the resolver's own time limits, and goes on when the caller that began it gives up.
 package hosts
 
@@ -45,7 +46,7 @@ var system = &book{
 }
 
 type record struct {
-	// addresses are those of the last look-up that gave any. If there are none, err says why.
+	// addresses are those of the last look-up that was of use. If there are none, err says why.
 	addresses []netip.Addr
 	err       error
 	// routed is the one for datagrams. If there is none, unrouted says why.
@@ -77,39 +78,44 @@ func (b *book) recall(host string, age time.Duration) record {
 
 func (b *book) refresh(host string, r record) {
 	found, err := b.lookUp(context.Background(), host)
-	if err == nil {
-		r.addresses, r.err = nil, nil
-		for _, ip := range found {
-			address, _ := netip.AddrFromSlice(ip.IP)
-			r.addresses = append(r.addresses, address.Unmap().WithZone(ip.Zone))
+	var fresh []netip.Addr
+	for _, ip := range found {
+		address, _ := netip.AddrFromSlice(ip.IP)
+		fresh = append(fresh, address.Unmap().WithZone(ip.Zone))
+	}
+	next := b.route(fresh)
+	// If only one family's query has failed, the answer has the other's addresses and no error.
+	if !next.routed.IsValid() {
+		if known := b.route(r.addresses); known.routed.IsValid() || fresh == nil {
+			next = known
 		}
-		r.routed, r.unrouted = b.route(r.addresses)
-	} else if r.addresses == nil {
-		r.err, r.unrouted = err, err
+	}
+	if next.addresses == nil {
+		next.err, next.unrouted = err, err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	close(r.running)
-	r.running, r.since = nil, time.Now()
-	b.names[host] = r
+	next.since = time.Now()
+	b.names[host] = next
 }
 
-// route picks an address that this machine has a route to. IPv4 comes first, as it does for a listener.
-func (b *book) route(addresses []netip.Addr) (netip.Addr, error) {
+// route makes a record of some addresses, and picks one that this machine has a route to. IPv4 comes first, as it does for a listener.
+func (b *book) route(addresses []netip.Addr) record {
 	const anyPort = 9 // dialling UDP sends nothing
 	var causes []string
 	for _, address := range slices.SortedStableFunc(slices.Values(addresses), func(x, y netip.Addr) int { return x.BitLen() - y.BitLen() }) {
 		conn, err := b.dial(context.Background(), "udp", netip.AddrPortFrom(address, anyPort).String())
 		if err == nil {
 			_ = conn.Close() // it was never used
-			return address, nil
+			return record{addresses: addresses, routed: address}
 		}
 		if op, ok := errors.AsType[*net.OpError](err); ok {
 			err = op.Err
 		}
 		causes = append(causes, address.String()+": "+err.Error())
 	}
-	return netip.Addr{}, errors.New(strings.Join(causes, "; "))
+	return record{addresses: addresses, unrouted: errors.New(strings.Join(causes, "; "))}
 }
 
 // ForDatagrams gives the last known address of a host:port, without waiting.

@@ -209,3 +209,30 @@ func TestAHostNameIsLookedUp(t *testing.T) {
 		t.Error(address, err)
 	}
 }
+
+// Go's resolver gives the IPv6 addresses alone, and no error, if only the query for IPv4 has failed.
+func TestAnAnswerWithNoRouteReplacesNoAddressThatHasOne(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.unroutable = "2001:db8::1"
+		w.answers(0, "2001:db8::1", "192.0.2.1")
+		w.dials("192.0.2.1:7400", 0)
+		w.answers(0, "2001:db8::1")
+		time.Sleep(dialAge)
+		w.dials("192.0.2.1:7400", 0)
+		w.sendsTo("192.0.2.1:7402")
+	})
+}
+
+func TestARouteThatReturnsIsUsedWhileTheNameServerFails(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.unroutable = "192.0.2.1"
+		w.answers(0, "192.0.2.1")
+		w.dials("unreachable", 0)
+		w.sendsTo("unreachable")
+		w.answers(0)
+		w.unroutable = ""
+		time.Sleep(dialAge)
+		w.dials("192.0.2.1:7400", 0)
+		w.sendsTo("192.0.2.1:7402")
+	})
+}
