@@ -1,8 +1,6 @@
 /*
  * What can happen to a machine and its disk, and how a replica with no witness comes to trust its disk again (R10).
  */
-#define LEAP 8 /* more terms than a scenario has elections */
-
 Disk copy;        /* of one replica's disk */
 byte copyOf;      /* that replica, from 1 */
 byte old;         /* the replicas that have forgotten something, and don't yet count as current. None can see this */
@@ -98,9 +96,11 @@ inline takePart(p) {
 
 #define ENOUGH(p) (2 * (ones[heard[p] & ~hollow[p]] + 1) > N)
 #define UNCHANGED(log) (entry[log].voters == ALL || !RULE(ONLY_AMONG_FOUR))
+#define FURTHEST(p) (BEHIND(disk[p].log, floor[p]) -> floor[p] : disk[p].log)
 #define CAN_LEAP(p) (three && proc[p].trust == DISK_UNSURE && ENOUGH(p) && heard[p] != PEERS(p) && !disk[p].count && !disk[p].attempt)
 #define CAN_GO_ON(p) (proc[p].trust == DISK_FENCING && (RULE(KEPT_BY_TWO) -> ENOUGH(p) : heard[p] == PEERS(p)) && \
-	UNCHANGED(floor[p]) && UNCHANGED(disk[p].log) && (CHAIN_AGREES(p) || !RULE(NO_LATER_CLAIM)))
+	UNCHANGED(floor[p]) && UNCHANGED(disk[p].log) && (CHAIN_AGREES(p) || !RULE(NO_LATER_CLAIM)) && \
+	(HAS(FURTHEST(p), shipped) || !RULE(REACH_THE_MARKS)))
 
 inline leap(p) {
 	disk[p].term = MAX(top[p], disk[p].term) + (RULE(LEAP_THE_TERMS) -> LEAP : 1);
@@ -160,7 +160,7 @@ inline wipe(p) {
 	STEP(proc[p].trust == DISK_UNSURE && heard[p] == PEERS(p) && !NEEDS_VAULT(p) -> takePart(p)) \
 	STEP(proc[p].trust == DISK_UNSURE && heard[p] == PEERS(p) && NEEDS_VAULT(p) && CHAIN_AGREES(p) -> recordStart(p); takePart(p)) \
 	STEP(CAN_LEAP(p) -> leap(p)) \
-	STEP(CAN_GO_ON(p) -> if :: RULE(RECORD_THE_START) -> recordStart(p) :: else fi; takePart(p))
+	STEP(CAN_GO_ON(p) -> ships = 0; if :: RULE(RECORD_THE_START) -> recordStart(p) :: else fi; takePart(p))
 
 /* A power cut reboots every machine, and those in forgets come back on old disks. */
 inline cutPower() {

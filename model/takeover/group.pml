@@ -5,6 +5,7 @@
  * what a replica has since forgotten. As in etcd's Raft, a change of members takes effect when it is applied.
  */
 #define ENTRIES 15
+#define LEAP 8 /* more terms than a scenario has elections */
 #define ALL ((1 << N) - 1)
 #define IN(set, n) ((set) >> (n) & 1)
 #define MAX(x, y) ((x) > (y) -> (x) : (y))
@@ -183,6 +184,7 @@ inline commitUpTo(p, n) {
 	check(ONE_SIDE, COMPATIBLE(e, standing));
 	check(VAULT_AGREES, COMPATIBLE(e, shipped));
 	check(NEVER_TAKES_OVER, disk[p].count < goal || !goal);
+	check(NEVER_GOES_ON, checked != NEVER_GOES_ON || disk[p].count || disk[p].term <= LEAP);
 	acked = (HAS(acked, e) -> acked : e);
 	disk[p].commit = e
 }

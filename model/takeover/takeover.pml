@@ -11,6 +11,7 @@
 #define ONE_SIDE 4         /* once the vault has let a takeover stand, nobody commits against it, even if the operator's word was false */
 #define VAULT_AGREES 8     /* nobody commits against what the vault had, even if an operator vouched for an old disk */
 #define NEVER_TAKES_OVER 16 /* must break, to show that a group commits after as many takeovers as the scenario's goal */
+#define NEVER_GOES_ON 32   /* must break, to show that three of four commit after a leap */
 
 /* The rules. */
 #define AS_DESIGNED 0          /* none is left out */
@@ -47,8 +48,9 @@
 #define RECORD_THE_START 31    /* the vault keeps the placement in place of the fourth replica */
 #define ONLY_AMONG_FOUR 32
 #define KEPT_BY_TWO 33         /* the placement settles on two peers */
+#define REACH_THE_MARKS 34     /* one of the three logs has all that the vault has */
 
-byte shipped;  /* the last entry that the vault had before any claim */
+byte shipped;  /* the last entry that the vault had before any claim, or any start of three of four */
 byte asked[N]; /* the change that would admit a wiped replica */
 byte moved;    /* the replica, from 1, that runs on a copy while its first process is cut off */
 byte gone;     /* the replicas that have burnt */
