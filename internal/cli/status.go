@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -137,6 +138,7 @@ func (c *statusCommand) gather(ctx context.Context, env *Env) (*statusReport, er
 }
 
 func (c *statusCommand) ask(ctx context.Context, config client.Config, address string) (*api.Status, error) {
+	hosts.AwaitFirst(ctx, bareAddress(address))
 	config.Addresses, config.Pinned, config.MaxAttempts, config.NoBatching, config.Timeout = []string{address}, true, 1, true, c.Timeout
 	replica, err := client.New(config)
 	if err != nil {

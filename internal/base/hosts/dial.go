@@ -3,6 +3,7 @@ package hosts
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -15,6 +16,38 @@ const nextAddressAfter = 250 * time.Millisecond
 func Await(ctx context.Context, address string) error {
 	_, err := system.await(ctx, address)
 	return err
+}
+
+// firstAnswer outlasts one silent name server, which a resolver gives 5 s by default.
+const firstAnswer = 6 * time.Second
+
+// AwaitFirst is Await for a quick question whose silence counts as an answer. It waits only for the first look-up
+// of each host:port, and only for firstAnswer, since a far outpost's names may never resolve here.
+func AwaitFirst(ctx context.Context, addresses ...string) { system.awaitFirst(ctx, addresses) }
+
+func (b *book) awaitFirst(ctx context.Context, addresses []string) {
+	var first []record
+	for _, address := range addresses {
+		if host, ok := nameIn(address); ok {
+			if r := b.recall(host, dialAge); errors.Is(r.unrouted, errLookingUp) {
+				first = append(first, r)
+			}
+		}
+	}
+	for _, r := range first {
+		select {
+		case <-r.running:
+		case <-time.After(firstAnswer - time.Since(r.since)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// nameIn gives the host of a host:port, unless that is an IP address or is malformed, which a dial reports.
+func nameIn(address string) (host string, ok bool) {
+	host, _, _ = net.SplitHostPort(address)
+	_, err := netip.ParseAddr(host)
+	return host, err != nil && host != ""
 }
 
 // DialContext is net.Dialer's, for TCP. It suits an http.Transport.
@@ -31,8 +64,8 @@ func Within(limit time.Duration) func(ctx context.Context, protocol, address str
 
 // await gives the ip:ports of a host:port. It fails as a dial does, since callers tell by that type that nothing was sent.
 func (b *book) await(ctx context.Context, address string) ([]string, error) {
-	host, port, _ := net.SplitHostPort(address)
-	if _, err := netip.ParseAddr(host); err == nil || host == "" { // the dial reports one that is malformed
+	host, ok := nameIn(address)
+	if !ok {
 		return []string{address}, nil
 	}
 	r := b.recall(host, dialAge)
@@ -53,6 +86,7 @@ func (b *book) await(ctx context.Context, address string) ([]string, error) {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: r.err}
 	}
 	var targets []string
+	_, port, _ := net.SplitHostPort(address)
 	for _, ip := range r.addresses {
 		targets = append(targets, net.JoinHostPort(ip.String(), port))
 	}

@@ -236,3 +236,18 @@ func TestARouteThatReturnsIsUsedWhileTheNameServerFails(t *testing.T) {
 		w.sendsTo("192.0.2.1:7402")
 	})
 }
+
+func TestAQuickQuestionWaitsOnlyForFirstLookUpsAndNotForLong(t *testing.T) {
+	for delay, want := range map[time.Duration]time.Duration{5 * time.Second: 5 * time.Second, 20 * time.Second: firstAnswer} {
+		inWorld(t, func(w *world) {
+			w.answers(delay)
+			for _, want := range []time.Duration{want, 0, 0, 0} {
+				began := time.Now()
+				if w.awaitFirst(w.t.Context(), []string{"mars.test:7400", "192.0.2.1:7400", "ceres.test:7400"}); time.Since(began) != want {
+					w.t.Errorf("with look-ups of %v it waited %v, and not %v", delay, time.Since(began), want)
+				}
+				time.Sleep(10 * time.Second)
+			}
+		})
+	}
+}

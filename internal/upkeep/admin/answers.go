@@ -29,8 +29,6 @@ type Answers []answer
 
 // Ask asks all the replicas of some outposts at once, and briefly, since most are out of reach from any one place.
 func (f *Folder) Ask(ctx context.Context, homes ...entry.Outpost) Answers {
-	ctx, cancel := context.WithTimeout(ctx, probe.Timeout)
-	defer cancel()
 	replicas := slices.DeleteFunc(f.Replicas(), func(r lab.Replica) bool { return !slices.Contains(homes, r.Home) })
 	answers := make(Answers, len(replicas))
 	var asking sync.WaitGroup

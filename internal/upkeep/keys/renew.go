@@ -71,6 +71,7 @@ func Renew(ctx context.Context, f *admin.Folder) (*Renewed, error) {
 
 // followRestores renews each token again that a restore has ended, and names the outposts that it could not ask.
 func followRestores(ctx context.Context, l *lab.Lab) (unchecked []string) {
+	probe.AwaitNames(ctx, l, l.Admin.Held()...)
 	ctx, cancel := context.WithTimeout(ctx, probe.Timeout)
 	defer cancel()
 	lives, errs := make([]entry.Incarnation, len(l.Network.Outposts)), make([]error, len(l.Network.Outposts))

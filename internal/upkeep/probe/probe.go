@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/hosts"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/service/rpc"
@@ -20,8 +22,20 @@ const (
 	Poll = 100 * time.Millisecond
 )
 
+// AwaitNames keeps a slow name server from passing for some outposts' silence. Call it before a short time limit starts.
+func AwaitNames(ctx context.Context, l *lab.Lab, homes ...entry.Outpost) {
+	var addresses []string
+	for _, home := range homes {
+		for _, r := range l.ReplicasAt(home) {
+			addresses = append(addresses, r.API)
+		}
+	}
+	hosts.AwaitFirst(ctx, addresses...)
+}
+
 // Status gives nil if the replica doesn't answer.
 func Status(ctx context.Context, l *lab.Lab, r lab.Replica) *api.Status {
+	AwaitNames(ctx, l, r.Home)
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	status, err := l.Status(ctx, r)
