@@ -19,7 +19,8 @@ const proofPatience = 5 * time.Second
 // prove makes every kind of call that shipping and restoring need, on an object of its own among the vault's.
 // Otherwise a missing right, or a prefix that the server lists under another name, would show only in an alarm or a restore.
 func (v *Vault) prove() error {
-	s, name := v.store, v.root+trialPrefix+rand.Text()
+	// The name is as long as any other, since a store limits a name's length with its prefix.
+	s, name := v.store, v.root+trialPrefix+rand.Text()+rand.Text()+rand.Text()
 	err := v.proveReads(name)
 	removal := s.Delete(name) // even if the Put failed, since it may have stored the object all the same
 	if err != nil {

@@ -21,7 +21,7 @@ type flawedStore struct {
 func (s *flawedStore) has(flaw, name string) bool { return s.flaw == flaw && name != markerName }
 
 func (s *flawedStore) Put(name string, data []byte) error {
-	if s.putAt = time.Now(); s.has("refuses to put", name) {
+	if s.putAt = time.Now(); s.has("refuses to put", name) || s.has("limits names", name) && len(name)-strings.Index(name, "/") > len(tailShelf+join(1, 2, 3, 4, 5)) {
 		return os.ErrPermission
 	}
 	return s.Store.Put(name, data)
@@ -66,6 +66,7 @@ func TestAVaultIsMadeOnlyWhereEveryCallWorks(t *testing.T) {
 	for flaw, call := range map[string]string{
 		"refuses to put": "put", "refuses to get": "get", "alters what it is to get": "get", "refuses to get a range": "get",
 		"refuses to list": "list", "has nothing to list": "list", "refuses to delete": "delete", "pretends to delete": "delete",
+		"limits names": "put",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := &flawedStore{Store: Folder(vfs.NewMem(), "vault"), flaw: flaw}
