@@ -80,3 +80,8 @@ Random faults seldom line up three replicas as R10's case needs, so the named te
 The rules were methods of the group and the replica, and shared their fields with elections and writes. They are now package `disktrust`, which has no I/O and no clock, and whose tests are scripts.
 A model made the change. To show that nothing else changed, it hashed every message and its time in each simulated group of raftgroup's tests, with 300 random seeds, before and after.
 Of 777 groups, 775 had the same hash. The other two hold data from before format 5, whose code for running beside old releases was deleted at the same time.
+
+## A review on real processes
+
+After the rules had moved to `raftgroup/disktrust`, another model ran outposts of three and of five, mixed with replicas of 09e19816, through 135 kills, reboots, power cuts, wiped disks and old copies.
+A reboot was a kill with the witness deleted, so the page cache survived. Every replica came back by itself each time, and all 35,835 acknowledged keys kept their ids.

@@ -15,6 +15,7 @@ The first design was a table of rules. We wrote it in Promela, tried every order
 | Three of four go on after a leap of terms | A1 acknowledges an entry to the leader B3, and goes back to an old disk. It hears A2 and B4, which lack the entry, and counts as current. B4 then stores the entry, and B3 commits it on A1's forgotten word. It is only in building B, and a takeover by A loses it | Both peers store the leap, and then show their logs again | `FENCE_THE_PEERS` |
 | The new placement settles on two peers | A copy of A1 starts in building B, and commits with that pair. B burns. The first A1 and A2 were cut off and know nothing of it, so they count as current and take over | The vault keeps the placement, in place of the fourth replica | `RECORD_THE_START` |
 | The vault shows no later claim, "as at a cold start" | Today that check only keeps a replica from serving, and a peer can waive it. An old copy of A1 still votes and acknowledges for the old pair | The replica itself asks, before it takes part in Raft | `NO_LATER_CLAIM` |
+| The vault shows no later mark. The first model left that out | Two disks go back together, and go on with a third that lags. They overwrite entries that the vault has | The replica checks the marks itself, before it takes part in Raft | `REACH_THE_MARKS` |
 | A replica that has heard every peer needs no vault | Both survivors' disks are put back after a takeover, beside the old pair | It asks the vault, unless the other replica of its building is current | `MATE_OR_VAULT` |
 | Three of four, in any group of four | The group has shrunk to three, and the old disk counts the removed replica | Only if the logs that were shown end with four voters | `ONLY_AMONG_FOUR` |
 | The survivors meet each membership since the last committed entry | A2 is added to A1, B3 and B4, and A1 learns that this is committed. The leader B3 has yet to apply the change, and commits another entry with B4 alone | The membership before the last committed change counts too | `MEMBERS_BEFORE` |
@@ -31,7 +32,7 @@ Two rules were stronger than safety needs:
 We guessed wrongly that the leap only keeps evidence, and that the next term would be safe once the peers are fenced. The unheard replica may be campaigning two terms ahead, and with two old disks in turn that loses an entry (`LEAP_THE_TERMS`).
 
 **Three of four has a price.** Hearing every peer survives two old disks at once, and three of four does not. Nor does a bare majority survive one old disk among three or five. The check shows all three failures,
-and that hearing every peer holds in each case.
+and that hearing every peer holds in each case. [The review](#what-a-review-adds) says what to do about that.
 
 ## What is stored
 
@@ -81,10 +82,10 @@ So a whole building's reboot needs the vault, in an outpost that has one.
 
 With three of four, for a replica that has no unfinished attempt:
 
-1. Hear two peers whose disks are not empty. Leap from the highest term that they or this disk have, and draw a placement.
+1. Hear two peers whose disks are not empty, and give the fourth replica [its time](#what-a-review-adds). Leap from the highest term that they or this disk have, and draw a placement.
 2. Send both the term and the placement. Each peer syncs both, which deposes it if it leads, and only then shows its log. Forget what was shown in step 1.
 3. Go on once two peers that are not empty have done so, unless the last change of members in one of the three logs leaves any number of voters but four, or a marked slot. They need not be current.
-4. Write a start record. With no vault, or one that refuses or is silent, wait for the fourth replica.
+4. Check that the vault has no mark or snapshot that the furthest of the three logs lacks, and write a start record. With no vault, or one that refuses or is silent, wait for the fourth replica.
 5. Take part as today: spend the vote, vote only for a log that has reached those of step 2, and count as current once this log has.
 
 ## Where it goes in the code
@@ -102,6 +103,31 @@ These differ from the model, and need tests of their own:
 - The model has no snapshots, reads, learners or serving, and today's rule for a group of five to go on beside a leader is not in it.
 - It covers pairs. Among three survivors of six, one can't abort alone, and one current neighbour proves too little.
 
+## What a review adds
+
+Another model read the Spin model against the code. It added `REACH_THE_MARKS`, and the checks that no scenario holds for nothing. The rest of this section is reasoning, and Spin has not checked it.
+
+**Build three of four, but only as the last thing to try.** Two old disks of four are no minority, so docs/promises.md does not cover them. But one act makes them, as when a building's storage is put back to a snapshot.
+No rule can survive that without the fourth replica: if A1, A2 and B4 had an entry, then B3 and the old A1 and A2 show just what they would if it had never been made. Today an operator vouches in that case, with the same risk. So:
+
+- Wait for the fourth replica first, for about 30 s, and for as long as either peer's hello says that it hears that replica. As first written, the rule would lose entries to a machine that only boots a second later.
+- If the fourth shows its disk before step 5, count its log too.
+- Check the marks, as in step 4. No peer may waive that. The loss is then at most what the vault lacked, as after a vouch.
+- Keep the leap, so that the fourth replica sets its data aside when it returns. Test on real processes that `backup compare` then gives the lost payments.
+- Say in docs/promises.md that an outpost of four survives one old disk while a machine is down. Say in the runbook that all four must run when disks are put back.
+
+**The code lacks these things, which the model takes for granted.**
+
+| The model | The code | So |
+|---|---|---|
+| A write fails if its key exists | `Store.Put` may replace an object. A folder renames over it. A bucket takes a refusal for success, and drops the condition if the server has none | Add a call that creates or fails, with `link` in a folder. Some servers ignore the condition, so prove it with two writes before each claim. A vault that fails counts as silent |
+| The chain is read whole | A listing may be out of date | Get each serial number in turn, until one is missing. Only a write that succeeds proves that the end was reached |
+| The chain lasts for ever | A vault can be moved, created again, given up or put back, and may burn with its building | With an empty chain, a pair that took over can never write a start record, and the old pair can. Keep the standing claims in the log, and write them before anything else is shipped to a new vault. Model that |
+| A killed replica is still current | Its witness stands only once it has heard a majority, which two of four are not | A survivor that restarts needs a vouch, as one that reboots does. The command must ask for that, even halfway through. A vouch leaps and draws a placement, so it must not end the attempt or the right to abort |
+| Members are part of the log | `Seats` only rises, by index, and spreads in hellos | An abort could not undo the takeover's seats, and the old pair's may have a higher index. Order seats by the count first. Store the pair's only once the attempt is finished, and merge no placements from another count |
+
+`CAN_FINISH` asks only that a majority takes part, with one current disk. `NEVER_TAKES_OVER` and `NEVER_GOES_ON` show that some run also commits, but not that every run can.
+
 ## What is checked
 
 | Property | Says |
@@ -110,9 +136,10 @@ These differ from the model, and need tests of their own:
 | `NOTHING_LOST` | The first leader after a takeover has every acknowledged entry |
 | `ONE_SIDE`, `VAULT_AGREES` | What still holds after a false word, or a false vouch |
 | `CAN_FINISH` | Every run ends with a group that can serve |
-| `NEVER_TAKES_OVER` | Must break, which shows a commit after one takeover, after two, and after the way back |
+| `NEVER_TAKES_OVER` | Must break, which shows a commit after one takeover, after two, and after the way back. Each of CI's scenarios with survivors is run again for it |
+| `NEVER_GOES_ON` | Must break, which shows a commit by three of four |
 
-`ONLY=takeover model/check` runs 30 scenarios that must hold, 33 with a rule left out, and 6 that must break as designed. That is 12 million states, and took about 80 s of one core by a rough local timing.
+`ONLY=takeover model/check` runs 32 scenarios that must hold, 34 with a rule left out, and 33 that must break as designed. That took about 85 s of one core by a rough local timing.
 `--full` adds ten, with 96 million states in about 9 minutes. States are stored as hashes, so a search can miss a few.
 
 | Scenario | States |

@@ -6,5 +6,10 @@
 
 **Cause.** Its own network file and log still list it. Its peers have dropped its address, so no message can reach it.
 
-**The fix.** A peer still writes keep-alives on the connections that the removed replica opens. That byte now says whether the peer has an address for it. The previous release ignores the byte's value.
+**The fix.** A peer still writes keep-alives on the connections that the removed replica opens. That byte now says whether the peer has dropped its address. The previous release ignores the byte's value.
 The replica then says that it has been removed, in its log, its status and at `/readyz`. It doesn't exit, since systemd would start it again, and one peer's network file may be wrong.
+
+**Review.** Another model got a sound replica to say that it was removed, in two ways. Neither stopped it, but both told the operator to.
+A peer that was put back to a copy from before the replica's addition had no address for it either. A peer now says so only of a slot that its file marks as removed.
+And a new replica in a used slot said so until it had applied its own admission. `TestRandomChangesOfSize` found that, and now checks every member in each round.
+One case is left: a slot is used again, which takes seven earlier replicas, and a peer goes back to a copy from between the removal and the addition. The new replica then repeats that peer's word while it has no leader.

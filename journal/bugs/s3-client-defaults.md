@@ -15,7 +15,7 @@ A model found the first, third and fourth faults by reading minio-go 7.4.1. The 
 
 ## Fix
 
-Dual-stack is on only if the endpoint's name says so. The transport refuses a host outside the endpoint's region. `s3.amazonaws.com` names no region, and still leads to the bucket's own.
+Dual-stack is on only if the endpoint's name says so. The transport refuses a host outside the endpoint's region. It compares the end of the host's name, since a reviewing model got past a search for the region with a bucket named `vaults-eu-west-1`. `s3.amazonaws.com` names no region, and still leads to the bucket's own.
 A put is tried three times on a 409. The profile's keys must come within five seconds and must not be empty, and their errors are not wrapped.
 
 ## Test

@@ -17,6 +17,11 @@ Refusing a doubled slash in the location would have been quicker to say. It woul
 
 `vault.TestAVaultIsMadeOnlyWhereEveryCallWorks` has eight flawed stores, and fails without the fix. `TestABucketOfARealServerIsAStore` has the doubled slash, on SeaweedFS.
 
+## Review
+
+Another model tried twelve places and sets of rights on SeaweedFS, and restored from those that were accepted. It also ran 60 creations, half with too few rights, beside running replicas, and the vault still restored.
+One place got through: a prefix of 923 characters left room for the trial's name, and not for a log object's. The trial's name is now the longest.
+
 ## Cost
 
 Six small calls for each `vault create` and each backup.
