@@ -21,6 +21,8 @@ type Status struct {
 	// Network is the network file with each link's delay and rate as they are now known. It must not
 	// be changed.
 	Network *network.Network
+	// Listened is for how long this process has been able to hear.
+	Listened time.Duration
 }
 
 // OutboundStatus describes one link out of this outpost.
@@ -50,8 +52,10 @@ type OutboundStatus struct {
 // OutpostStatus summarizes the newest report from another outpost.
 type OutpostStatus struct {
 	Peer PeerStatus
-	Age  time.Duration  // light time included
-	Held []entry.Number // by stream, without a gap
+	// Described is the newest Peer.Data that was not empty. A leader's first and last reports can have none.
+	Described []byte
+	Age       time.Duration  // light time included
+	Held      []entry.Number // by stream, without a gap
 	// Quiet is the time since its status last changed here.
 	Quiet time.Duration
 	// Contacts is the version of its contact plan.
@@ -82,7 +86,7 @@ type usage struct {
 }
 
 func (l *Links) publishStatus(now time.Duration) {
-	status := &Status{Network: l.knownNetwork(now)}
+	status := &Status{Network: l.knownNetwork(now), Listened: now - l.started}
 	for _, s := range l.out {
 		status.Links = append(status.Links, s.describe(now))
 	}
@@ -94,12 +98,24 @@ func (l *Links) publishStatus(now time.Duration) {
 			continue
 		}
 		o := OutpostStatus{Peer: r.asPeerStatus(), Age: now - r.made, Quiet: now - l.announcer.renewed[r.from], Contacts: r.contacts}
+		if o.Described = r.status; len(r.status) == 0 {
+			o.Described = l.status.Load().described(r.from)
+		}
 		for _, held := range r.held {
 			o.Held = append(o.Held, held.Prefix())
 		}
 		status.Outposts = append(status.Outposts, o)
 	}
 	l.status.Store(status)
+}
+
+func (s *Status) described(from entry.Outpost) []byte {
+	for i := range s.Outposts {
+		if s.Outposts[i].Peer.From == from {
+			return s.Outposts[i].Described
+		}
+	}
+	return nil
 }
 
 func (s *sender) describe(now time.Duration) OutboundStatus {

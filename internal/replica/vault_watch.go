@@ -105,14 +105,15 @@ func (v *vaultWatch) Alarm(members status.Members, lag *time.Duration, hasMajori
 }
 
 // waitingForVault describes the replicas that serve nothing until the vault answers, if there are any.
-// A learner waits for its data instead, and is cleared by its peers once it has that.
+// A learner waits for its data instead, and is cleared by its peers once it has that. So does a follower
+// that has no trouble with the vault, since the check comes after it has caught up with the log.
 func waitingForVault(members status.Members) (alarm string) {
 	for _, m := range members.All() {
 		who, leads := fmt.Sprint("replica ", m.Slot+1), m.Role == string(raftgroup.RoleLeader)
 		if leads {
 			who = "this outpost"
 		}
-		if m.Vault.Waits && m.Role != string(raftgroup.RoleLearner) && (alarm == "" || leads) {
+		if m.Vault.Waits && m.Role != string(raftgroup.RoleLearner) && (leads || alarm == "" && m.Vault.Trouble != "") {
 			alarm = who + " serves nothing until its vault answers, since its disks may be old"
 			if m.Vault.Trouble != "" {
 				alarm += ": " + m.Vault.Trouble + "; mend that, or, if the vault is gone and the disks are no old copies, run `meridian replica vouch --discard vault`"

@@ -45,6 +45,9 @@ type Estimate struct {
 // Estimate says when an entry that this outpost knows of should be final at another, or here.
 func (o *Outlook) Estimate(row ledger.Row, at entry.Outpost) Estimate {
 	e := o.estimate(row, at)
+	if o.roster != nil && o.roster.Left.Has(o.home) && row.Stamp > o.roster.First(entry.Last, o.home).Stamp {
+		return Estimate{Final: e.Final} // this outpost's history ends before the entry, and so does its news
+	}
 	if o.own != nil && o.own.Credit.OnArrival(at) {
 		return o.onArrival(e, row, at)
 	}
@@ -304,9 +307,20 @@ func (o *Outlook) delayed(s entry.Outpost) bool {
 // lastHeard is when the newest news of s left it. With none, it is when news was first owed.
 func (o *Outlook) lastHeard(s entry.Outpost) entry.Time {
 	if !o.statuses[s].Heard {
-		return max(o.memberSince(s), o.memberSince(o.home))
+		return max(o.memberSince(s), o.memberSince(o.home), o.recalled(s))
 	}
 	return max(o.statuses[s].Clock, o.memberSince(s))
+}
+
+// recalled stands in for lastHeard at a replica that has just started, since statuses are kept only in memory. It takes
+// the news of s to be as old now as it was at the ledger's last step. A promise or an empty ledger shows no age, so
+// news is then owed from the start.
+func (o *Outlook) recalled(s entry.Outpost) entry.Time {
+	if o.own == nil || int(s) >= len(o.own.Usable) || o.own.Usable[s] <= entry.OpeningsEnd(entry.TimeOf(o.net.Genesis)) {
+		return o.statuses[s].AwaitedSince
+	}
+	age := o.own.Reading.Sub(entry.Time(o.own.Usable[s])) + o.net.Outposts[s].Lead
+	return min(o.Now.Add(-age), o.statuses[s].AwaitedSince)
 }
 
 // nextLit gives the first time from t when none of the outposts is in a planned blackout.

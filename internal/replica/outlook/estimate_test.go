@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/replica/status"
 )
 
@@ -214,5 +215,21 @@ func TestNoTimeIsGivenWhileNeededNewsComesLate(t *testing.T) {
 	ceres.Clock, ceres.Arrived = ceres.Clock.Add(-20*time.Minute), noon
 	if e := o.estimate(row, network.Earth1); e.At != 0 || e.Spendable != 0 {
 		t.Errorf("it goes by the direct link, and gives %v and %v", e.At.Sub(noon), e.Spendable.Sub(noon))
+	}
+}
+
+func TestAnOutpostThatHasLeftExpectsNothing(t *testing.T) {
+	net := network.Reference()
+	net.Genesis = noon.Add(-30 * 24 * time.Hour).UTC()
+	own := &ledger.Summary{}
+	own.Roster.Members, own.Usable = make([]roster.Member, len(net.Outposts)), make([]entry.Stamp, len(net.Outposts))
+	last := entry.Stamp(noon.Add(-time.Second))
+	own.Roster.Note(roster.Event{Motion: entry.Motion{Act: entry.Last, Of: network.Luna}, Stream: network.Luna, Number: 1, Stamp: last})
+	o := New(contacts.Forecast{Links: net.Links, Now: noon}, net, network.Luna, own, steady(net))
+	for stamp, want := range map[entry.Stamp]bool{last: true, last + 1: false} {
+		row := ledger.Row{Entry: entry.Entry{Stamp: stamp, AcceptedAt: entry.Time(stamp)}}
+		if e := o.Estimate(row, network.Luna); (e.At != 0) != want || (e.Spendable != 0) != want {
+			t.Errorf("%d ns after its last entry: %+v", stamp-last, e)
+		}
 	}
 }

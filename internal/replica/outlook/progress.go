@@ -2,6 +2,7 @@ package outlook
 
 import (
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -18,6 +19,8 @@ func ExplainProgress(net *network.Network, statuses []status.Outpost) {
 		// An outpost that can't finalize has stopped all its watermarks, so the lowest one does not show the cause.
 		if len(o.Watermarks) == 0 || slices.ContainsFunc(o.Alarms, status.StopsFinality) {
 			o.HeldBackBy = at
+		} else {
+			o.HeldBackBy = farthestOfTheSlowest(net, at, o)
 		}
 		o.Behind = make([]bool, len(o.Held))
 		for s := range entry.Outpost(len(o.Held)) {
@@ -27,4 +30,18 @@ func ExplainProgress(net *network.Network, statuses []status.Outpost) {
 			}
 		}
 	}
+}
+
+// farthestOfTheSlowest chooses among the outposts whose watermarks are about the lowest. Those take turns at being the very
+// lowest, by when each was sent. The allowance is for that, and for a busy machine where mission time runs fast.
+func farthestOfTheSlowest(net *network.Network, at entry.Outpost, o *status.Outpost) entry.Outpost {
+	allowance := max(2*handling, net.Mission(500*time.Millisecond))
+	chosen, farthest, lowest := o.HeldBackBy, time.Duration(-1), o.Watermarks[o.HeldBackBy]
+	for s := range (entry.FirstOutposts(min(len(o.Watermarks), len(net.Outposts))) &^ (o.Roster.Vacant | o.Roster.Gone)).All() {
+		ahead := time.Duration(o.Watermarks[s] - lowest)
+		if light := net.LightTime(s, at); ahead >= 0 && ahead <= allowance && light > farthest && light != network.Unreachable {
+			chosen, farthest = s, light
+		}
+	}
+	return chosen
 }

@@ -51,3 +51,24 @@ func TestAnOutpostIsBehindOnlyIfWhatItLacksIsOverdue(t *testing.T) {
 		}
 	}
 }
+
+// Earth's two stations and Luna are about as far from Mars, so the newest watermark is now of one and now of another.
+func TestTheOutpostThatHoldsFinalityBackDoesNotChangeWithJitter(t *testing.T) {
+	net := network.Reference()
+	blamed := func(lowest entry.Outpost, by time.Duration) entry.Outpost {
+		statuses := steady(net)
+		mars := &statuses[network.Mars]
+		mars.HeldBackBy, mars.Watermarks[lowest] = lowest, mars.Watermarks[lowest]-entry.Stamp(by)
+		ExplainProgress(net, statuses)
+		return mars.HeldBackBy
+	}
+	usual := blamed(network.Luna, 3*time.Second)
+	for _, near := range []entry.Outpost{network.Earth1, network.Earth2} {
+		if got := blamed(near, 3*time.Second); got != usual {
+			t.Errorf("with outpost %d three seconds late the blame goes to %d, and not to %d", near, got, usual)
+		}
+		if got := blamed(near, 2*time.Minute); got != near {
+			t.Errorf("with outpost %d two minutes late the blame goes to %d", near, got)
+		}
+	}
+}

@@ -188,7 +188,8 @@ func (p *RosterProgress) standingOf(o entry.Outpost) (state, step string, awaite
 func (p *RosterProgress) Membership(o entry.Outpost) *api.Membership {
 	state, step, awaited := p.standingOf(o)
 	out := &api.Membership{State: state, Step: step}
-	for other := range awaited.All() {
+	// Nothing is final at a newcomer, so it can't tell that it has all of an outpost that has retired.
+	for other := range (awaited & p.Net.Active()).All() {
 		out.WaitingFor = append(out.WaitingFor, p.Net.Name(other))
 	}
 	return out

@@ -1,6 +1,7 @@
 package outlook
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,5 +64,19 @@ func TestAJoinWaitsOnlyIfEveryRelayIsDarkAtOnce(t *testing.T) {
 		if got := p.Eclipses(vesta); got != c.want {
 			t.Errorf("%s: the relays %b hold the join back, want %b", name, got, c.want)
 		}
+	}
+}
+
+// Nothing is final at a newcomer, so it can't tell that an outpost which has retired has no more payments.
+func TestNobodyIsSaidToWaitForAnOutpostThatHasRetired(t *testing.T) {
+	const luna, ceres = 1, 2
+	p, mars, _, vesta := behindTwoRelays()
+	for o := range p.Net.Outposts {
+		p.Net.Outposts[o].Name = string(rune('a' + o))
+	}
+	p.Home, p.Net.Outposts[luna].Edition, p.Final.Counts = vesta, network.Retired, make([]entry.Number, len(p.Statuses))
+	p.Roster.Note(roster.Event{Motion: entry.Motion{Act: entry.Leave, Of: ceres}, Stream: ceres, Number: 1, Stamp: 1})
+	if got := p.Membership(ceres).WaitingFor; slices.Contains(got, p.Net.Name(luna)) || !slices.Contains(got, p.Net.Name(mars)) {
+		t.Errorf("the leaver waits for %v", got)
 	}
 }

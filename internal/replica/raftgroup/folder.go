@@ -112,9 +112,17 @@ func checkVersion(what string, version, newest byte) error {
 	return disk.CheckVersion(what, version, min(max(version, folderVersion), newest))
 }
 
+// emptyFolder is handled as damage is, but every new replica begins so.
+type emptyFolder string
+
+func (dir emptyFolder) Error() string { return string(dir) + " has no data yet" }
+func (emptyFolder) Unwrap() error     { return disk.ErrCorrupt }
+
 func (f folder) readIdentity(slot network.Slot) (identity, error) {
 	in, err := f.read(f.path(identityName))
-	if err != nil {
+	if err != nil && !f.has(identityName) && !f.has(snapshotName) && !f.has(logName) {
+		return identity{}, emptyFolder(f.dir)
+	} else if err != nil {
 		return identity{}, err
 	}
 	id := identity{lineage: in.Uint(), id: in.Uint(), replicas: int(in.Below(maxReplicas + 1))}

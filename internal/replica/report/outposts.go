@@ -29,11 +29,14 @@ func (r *Reporter) Outposts() []status.Outpost {
 
 // Newest gives the newest status of every outpost.
 func (r *Reporter) Newest() []status.Outpost {
-	own, reports := r.Own(r.Ledger.Announced()), r.Links.Status().Outposts
+	own, links := r.Own(r.Ledger.Announced()), r.Links.Status()
 	all := make([]status.Outpost, len(r.Atlas.Network().Outposts)) // this is read last, so it has the most slots
 	own.Fit(len(all))
-	for _, heard := range reports {
-		if o, err := status.ReadPeer(heard.Peer.Data, r.File.Founders(), len(all)); err == nil {
+	for s := range all {
+		all[s].AwaitedSince = own.Clock.Add(-links.Listened)
+	}
+	for _, heard := range links.Outposts {
+		if o, err := status.ReadPeer(heard.Described, r.File.Founders(), len(all)); err == nil {
 			o.Age, o.Arrived = max(own.Clock.Sub(o.Clock), 0), own.Clock.Add(-heard.Quiet)
 			all[heard.Peer.From] = o.Outpost
 		}

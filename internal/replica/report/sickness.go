@@ -63,7 +63,8 @@ func (r *Reporter) describeSickness(m *status.Member, v *health.Verdict, apart u
 			reasons = append(reasons, "unlike other replicas, it isn't heard by "+r.Atlas.Network().Name(l.To))
 		}
 	}
-	if v.Slow {
+	// Copying keeps a disk busy, and nothing waits for a replica meanwhile.
+	if copies := []raftgroup.Role{raftgroup.RoleRejoining, raftgroup.RoleLearner, raftgroup.RoleFetching}; v.Slow && !slices.Contains(copies, raftgroup.Role(m.Role)) {
 		reasons = append(reasons, fmt.Sprintf("it makes others wait %v, as %s", v.Waited.Total().Round(time.Millisecond), waitsFor[v.Cause()]))
 	}
 	return strings.Join(reasons, "; ")

@@ -26,3 +26,13 @@ func TestAReplicaThatWaitsForItsVaultIsNotCalledUnheard(t *testing.T) {
 		t.Errorf("a replica that must send nothing is sick: %s", sick)
 	}
 }
+
+func TestAReplicaThatCopiesDataMakesNobodyWait(t *testing.T) {
+	net := network.Scaled(3, 3)
+	r := New(Config{File: net, Atlas: fixedAtlas{net}})
+	for role, want := range map[string]bool{"follower": true, "learner": false, "fetching": false, "rejoining": false} {
+		if sick := r.describeSickness(&status.Member{Role: role}, &health.Verdict{Slow: true}, 0); (sick != "") != want {
+			t.Errorf("a slow %s is sick: %q", role, sick)
+		}
+	}
+}

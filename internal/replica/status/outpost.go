@@ -25,6 +25,8 @@ type Outpost struct {
 	Age   time.Duration
 	// Arrived is this outpost's clock when the status came.
 	Arrived entry.Time
+	// AwaitedSince is set in place of all else until a status has arrived: this outpost's clock when the replica began to listen.
+	AwaitedSince entry.Time
 
 	Leader        network.Slot // -1 if there is none
 	Roles         []string
