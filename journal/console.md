@@ -128,5 +128,39 @@ These are no part of the API, so that they can change between versions.
 | `/signed-in/chart` | Any | The network's links, the currency's decimals and the outpost's replicas |
 | `/operator/faults` | Operator | `GET` lists dark links and dead replicas. `POST` presses a button |
 
-The content security policy allows only the page's own files and calls to the outpost's replicas, and forbids turning any string into markup.
+The content security policy allows only the page's own files, and forbids turning any string into markup.
 A replica allows cross-origin calls only from its own outpost's pages.
+
+## Following replicas that are replaced
+
+A model wrote this section and the next. Models found their faults in Chromium, at 09e19816.
+
+The policy listed the outpost's replicas, and a page keeps the policy that it was loaded with. So the page reloaded itself to reach a new replica.
+That lost what had been typed, and was impossible once the page's own replica had gone. After two replacements the page was out of contact.
+
+| Option | Why not |
+|---|---|
+| Go to another replica's address | The token would have to travel in the address, and the payments in doubt are stored by address |
+| Call through a hidden frame from a newer replica, and nest another when that one goes | It keeps the list, but every call would go through messages between frames, and the console could be framed. Not built |
+| Let the policy allow any TLS address, or any port on loopback | Chosen |
+
+This gives up a second line of defence: a foreign script that did run could now send the token away with `fetch`. It could already do so by
+navigating, which no policy forbids, and the rules that keep such a script from running are unchanged. The page itself calls only the addresses in its outpost's status.
+
+## Faults that lay behind the page
+
+| What showed | Cause | Rule now |
+|---|---|---|
+| The payment that was due next was hidden, and a released one vanished | Both lists went by stamp | Incoming goes by the later of stamp and release time. Arrivals go by when each could be spent, and include dated payments from the same outpost |
+| "earth-1 is dark. No news of it has ever come", after a failover there | A leader's first or last report can have no status, and it replaced the last one that had | The links keep the last status |
+| The same at a replica that had just started, for 0.2 to 0.7 s. Polling every 20 ms showed it in six restarts of six | Statuses are only in memory, so silence counted from the genesis | It counts from the ledger's watermark, or else from the start |
+| A vault alarm when a follower restarted under load | The check for old disks waits for the log, and 1.5 s of that counted as waiting for the vault | A follower raises it only if its calls to the vault fail or hang |
+| "Held back by" changed every second at Mars | Three watermarks lie within 3 s, and take turns at being lowest | Among those within 10 s, or half a wall second, the farthest is named |
+| A newcomer waited for a retired outpost | Nothing is final at a newcomer, so the retired outpost's last entry wasn't | Nobody is said to wait for an outpost that has no links |
+| A kill warned falsely for a new outpost | The switchboard made its token from the network as it was at the start | It reads the network again, and counts the majority |
+
+A slow replica's alarm was reported for a replica that was being added. Nine additions at 09e19816, three of them under load, did not show it again.
+A replica that is copying data no longer counts as slow, which is a guess at the cause.
+
+An open entry is kept in place by scrolling after each redraw, and not by the browser's scroll anchoring, which not every browser has.
+Holding the list still would have been simpler, but a refund would then not appear above its sale.

@@ -38,9 +38,8 @@ func TestTheConsoleFollowsAReplicaThatMoves(t *testing.T) {
 	for origin, want := range map[string]bool{"http://127.0.0.1:9": true, "http://" + n.Address(0, 2): false} {
 		preflight := request(t, http.MethodOptions, base+"/meridian.v1.Ledger/Pay", "", "Origin", origin)
 		for what, has := range map[string]bool{
-			"may call":         preflight.header.Get("Access-Control-Allow-Origin") == origin,
-			"is in the policy": strings.Contains(chart.header.Get("Content-Security-Policy"), origin+";"),
-			"is in the chart":  strings.Contains(chart.body, `"`+origin+`"`),
+			"may call":        preflight.header.Get("Access-Control-Allow-Origin") == origin,
+			"is in the chart": strings.Contains(chart.body, `"`+origin+`"`),
 		} {
 			if has != want {
 				t.Errorf("%s %s: %v", origin, what, has)
@@ -50,10 +49,12 @@ func TestTheConsoleFollowsAReplicaThatMoves(t *testing.T) {
 }
 
 // A policy's grammar has no IPv6 literals, and a browser drops a source that it can't read.
-func TestThePolicyLetsThePageReachAnIPv6Address(t *testing.T) {
-	n := startMoved(t, "[::1]:9")
-	policy := request(t, http.MethodGet, "http://"+n.Address(0, 0)+console.Path, "").header.Get("Content-Security-Policy")
-	if strings.Contains(policy, "[") || !strings.Contains(policy, " http://*:9;") {
-		t.Error(policy)
+func TestThePolicyLetsThePageReachEachKindOfAddress(t *testing.T) {
+	for address, sources := range map[string]string{"[::1]:9": "http://*:* http://127.0.0.1:*", "replica.invalid:9": "http://127.0.0.1:* https:"} {
+		n := startMoved(t, address)
+		policy := request(t, http.MethodGet, "http://"+n.Address(0, 0)+console.Path, "").header.Get("Content-Security-Policy")
+		if !strings.Contains(policy, "connect-src 'self' "+sources+";") {
+			t.Error(policy)
+		}
 	}
 }

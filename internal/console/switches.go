@@ -32,8 +32,8 @@ type Switchboard interface {
 	// Dark names the links that are dark, and Down an outpost's replicas that are not running.
 	Dark(context.Context) ([]string, error)
 	Down(entry.Outpost) []string
-	// NotVoting names an outpost's replicas that a majority can't count on now, running or not.
-	NotVoting(context.Context, entry.Outpost) []string
+	// Voters sorts the replicas of which an outpost needs a majority into those that vote now and the rest, running or not.
+	Voters(context.Context, entry.Outpost) (voting, absent []string)
 	Leader(context.Context, entry.Outpost) (string, error)
 	// Fault gives the names of what it hit. It must set its own time limits.
 	Fault(ctx context.Context, action, target string) ([]string, error)
@@ -71,11 +71,33 @@ var (
 	errSelf         = errors.New("a replica doesn't kill itself, and no other replica of this outpost answers")
 )
 
+// lossOfMajority is the warning that a kill would stop an outpost.
+type lossOfMajority struct {
+	Replicas int      `json:"replicas"`
+	Absent   []string `json:"absent"`
+}
+
+// lossByKilling is nil if a majority would be left.
+func lossByKilling(victim string, voting, absent []string) *lossOfMajority {
+	replicas, left := len(voting)+len(absent), len(voting)
+	if slices.Contains(voting, victim) {
+		left--
+	}
+	if left > replicas/2 {
+		return nil
+	}
+	return &lossOfMajority{replicas, append([]string{}, absent...)}
+}
+
+func (l *lossOfMajority) is(other *lossOfMajority) bool {
+	return other != nil && l.Replicas == other.Replicas && slices.Equal(l.Absent, other.Absent)
+}
+
 func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 	var request struct {
 		Action, Outpost string
-		// Down lists the replicas that the operator knew not to be voting when asking to kill another.
-		Down []string
+		// Accepted is the warning that the operator has had, before asking for the kill all the same.
+		Accepted *lossOfMajority
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxFaultBytes))
 	if err := cmp.Or(err, json.Unmarshal(body, &request)); err != nil {
@@ -112,15 +134,16 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 			fail(w, http.StatusConflict, err.Error())
 			return
 		}
-		// A button that is pressed twice, here or on two pages, must not cost the outpost its majority.
-		if down := s.board.NotVoting(ctx, home); len(down) > 0 && !slices.Equal(down, request.Down) {
-			reply(w, http.StatusOK, map[string][]string{"down": down})
-			return
-		}
 		// The replica that serves this call can't kill itself: it would die before answering, and might leave
 		// no replica to restart it. The page asks another one.
 		if target = leader; target == s.self.Name() {
 			fail(w, http.StatusMisdirectedRequest, errSelf.Error())
+			return
+		}
+		// A button that is pressed twice, here or on two pages, must not cost the outpost its majority.
+		voting, absent := s.board.Voters(ctx, home)
+		if loss := lossByKilling(leader, voting, absent); loss != nil && !loss.is(request.Accepted) {
+			reply(w, http.StatusOK, map[string]*lossOfMajority{"loss": loss})
 			return
 		}
 	default:

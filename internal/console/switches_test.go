@@ -39,9 +39,12 @@ func (n staleNode) Inspect(ctx context.Context) (*ledger.Ledger, error) {
 type willingBoard struct{ console.Switchboard }
 
 func (willingBoard) Network() *network.Network                               { return network.Reference() }
-func (willingBoard) NotVoting(context.Context, entry.Outpost) []string       { return nil }
 func (willingBoard) Leader(context.Context, entry.Outpost) (string, error)   { return "earth-1/2", nil }
 func (willingBoard) Fault(context.Context, string, string) ([]string, error) { return nil, nil }
+
+func (willingBoard) Voters(context.Context, entry.Outpost) (voting, absent []string) {
+	return []string{"earth-1/1", "earth-1/2", "earth-1/3"}, nil
+}
 
 func TestOnlyATokenThatIsKnownToBeGoodCausesAFault(t *testing.T) {
 	cutOff := new(atomic.Bool)

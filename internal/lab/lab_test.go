@@ -57,10 +57,13 @@ func TestAReplicaDoesNotCountAsAVoterFromTheMomentOfItsCut(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, lab.Options{Outposts: 1})
 	board, _ := lab.FindSwitchboard(must(folder.Load(l.Replica(0, 0).Dir)))
-	labtest.Await(t, "all to vote", func() bool { return board.NotVoting(t.Context(), 0) == nil })
+	labtest.Await(t, "all to vote", func() bool {
+		voting, _ := board.Voters(t.Context(), 0)
+		return len(voting) == 3
+	})
 	cut := l.Replica(0, (must(l.Leader(t.Context(), 0)).Slot+1)%3).Name
 	labtest.Fault(t, l, "isolate", cut, "")
-	if got := board.NotVoting(t.Context(), 0); !slices.Contains(got, cut) {
+	if _, got := board.Voters(t.Context(), 0); !slices.Contains(got, cut) {
 		t.Errorf("%v don't vote, just after %s was cut off", got, cut)
 	}
 }

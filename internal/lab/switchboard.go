@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,38 +53,48 @@ func (s Switchboard) Down(home entry.Outpost) (down []string) {
 // statusWait is how long a replica has to answer before it counts as not voting.
 const statusWait = 2 * time.Second
 
-// NotVoting names an outpost's replicas that don't say that they vote, or can't reach a majority now.
-func (s Switchboard) NotVoting(ctx context.Context, home entry.Outpost) (names []string) {
+// Voters sorts the replicas of which an outpost needs a majority into those that vote now and the rest, running or not.
+func (s Switchboard) Voters(ctx context.Context, home entry.Outpost) (voting, absent []string) {
 	ctx, cancel := context.WithTimeout(ctx, statusWait)
 	defer cancel()
-	replicas := s.lab.Reread().ReplicasAt(home)
-	voting := make([]bool, len(replicas))
+	l := s.lab.Reread()
+	replicas := l.ReplicasAt(home)
+	statuses := make([]*api.Status, len(replicas))
 	var asking sync.WaitGroup
-	for slot, r := range replicas {
-		asking.Go(func() { voting[slot] = r.PID() != 0 && s.votes(ctx, r) })
-	}
-	asking.Wait()
-	for slot, r := range replicas {
-		if !voting[slot] {
-			names = append(names, r.Name)
+	for i, r := range replicas {
+		if r.PID() != 0 {
+			asking.Go(func() { statuses[i] = l.statusWithMajority(ctx, r) })
 		}
 	}
-	return names
+	asking.Wait()
+	for i, r := range replicas {
+		beingAdded := slices.ContainsFunc(statuses, func(other *api.Status) bool {
+			return slices.ContainsFunc(other.GetReplicas(), func(m *api.ReplicaStatus) bool {
+				return m.Number == uint32(r.Slot+1) && m.Changing && (m.Role == "learner" || m.Role == "rejoining")
+			})
+		})
+		switch role := statuses[i].GetReplica().GetRole(); {
+		case role == "leader" || role == "follower":
+			voting = append(voting, r.Name)
+		case !beingAdded:
+			absent = append(absent, r.Name)
+		}
+	}
+	return voting, absent
 }
 
-// votes has the replica read something. A status alone would not do, since it takes a while to show a cut.
-func (s Switchboard) votes(ctx context.Context, r Replica) bool {
-	c, err := s.lab.Pinned(r)
+// statusWithMajority is nil unless the replica can read something. A status alone would not do, since it takes a while to show a cut.
+func (l *Lab) statusWithMajority(ctx context.Context, r Replica) *api.Status {
+	c, err := l.Pinned(r)
 	if err != nil {
-		return false
+		return nil
 	}
 	defer c.Close()
 	if _, err := c.ListConjunctions(ctx, &api.ListConjunctionsRequest{}); err != nil {
-		return false
+		return nil
 	}
 	status, _ := c.GetStatus(ctx, &api.GetStatusRequest{}) // no answer is no vote
-	role := status.GetReplica().GetRole()
-	return role == "leader" || role == "follower"
+	return status
 }
 
 // Leader names an outpost's leader.

@@ -95,9 +95,12 @@ export function whyUnspendable({ forward_to, forward_lost, frozen }) {
 
 // details shows an answer of GetPayment. balance is that of the account whose statement has it, if any.
 export function details(found, status, named, balance) {
-  const { entry, state } = found;
+  const { entry, state } = found, here = status.outposts.find((o) => o.name === status.location.outpost);
+  const unknowable = state !== "final" && here.membership?.state === "retired";
+  const next = (entry.kind === "payment" && entry.to === balance?.account && whyUnspendable(balance)) || outlook(found, status);
   return [
-    html("p", {}, state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", (entry.kind === "payment" && entry.to === balance?.account && whyUnspendable(balance)) || outlook(found, status)),
+    html("p", {}, unknowable ? `It was saved, but ${here.name} has closed for good and won't learn the outcome. Look it up at another outpost.`
+      : [state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", next]),
     facts([
       ["From", named(entry.from)],
       ["To", named(entry.to)],
@@ -111,7 +114,7 @@ export function details(found, status, named, balance) {
       ["Due", entry.release_at && `${moment(entry.release_at)} UTC`],
       ["In the account by", entry.spendable_by && `${moment(new Date(Math.ceil(instant(entry.spendable_by)) * 1000).toISOString())} UTC`],
       ["Position", entry.position !== "0" && count(entry.position)],
-      ["Should be final here", state !== "final" && (found.expected_final_at ? `${moment(found.expected_final_at)} UTC` : "not known")],
+      ["Should be final here", state !== "final" && !unknowable && (found.expected_final_at ? `${moment(found.expected_final_at)} UTC` : "not known")],
       ["Memo", entry.memo && foreign(entry.memo)],
     ]),
   ];

@@ -59,16 +59,18 @@ export class Faults {
     clearTimeout(this.#clearing);
     show(this.#result, note("", "Working…"));
     show(this.#result, await this.#session.fault(request).then(
-      ({ hit, down }) => (down ? this.#askFirst(request, down) : note("", "Done.", REPORTS[request.action](request.outpost, hit))),
+      ({ hit, loss }) => (loss ? this.#askFirst(request, loss) : note("", "Done.", REPORTS[request.action](request.outpost, hit))),
       (failure) => note("bad", "It may not have been done.", explain(failure))));
     this.#panel.ariaBusy = "false";
     this.#clearing = setTimeout(() => show(this.#result), RESULT_MS);
   }
 
-  #askFirst(request, down) {
+  #askFirst(request, loss) {
+    const { replicas, absent } = loss, { outpost } = request;
+    const why = absent.length ? `${list(absent)} ${absent.length > 1 ? "are" : "is"} down or out of touch already` : `It has only ${replicas > 1 ? `${replicas} replicas` : "one replica"}`;
     return [
-      note("warn", "Not killed.", `${list(down)} ${down.length > 1 ? "are" : "is"} down or out of touch already, and ${request.outpost} stops without a majority.`),
-      html("button", { id: "kill-another", class: "danger", click: () => this.#press({ ...request, down }) }, "Kill another"),
+      note("warn", "Not killed.", `${outpost} would stop for lack of a majority. ${why}.`),
+      html("button", { id: "kill-another", class: "danger", click: () => this.#press({ ...request, accepted: loss }) }, "Kill it anyway"),
     ];
   }
 }

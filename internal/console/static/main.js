@@ -16,11 +16,6 @@ import { moment, useDecimals } from "./words.js";
 // The session that the page shows.
 let current;
 
-// The page reloads itself to reach new replicas, but only once nobody has touched it for this long.
-const IDLE_MS = 60000;
-let usedAt = 0;
-for (const use of ["keydown", "pointerdown"]) addEventListener(use, () => { usedAt = Date.now(); }, { capture: true });
-
 function askForToken(problem) {
   dropToken();
   for (const id of ["who", "clock", "contact", "page"]) show(byId(id));
@@ -83,7 +78,6 @@ function run(token) {
     record(picture);
     showPicture(picture);
     byId("pay").hidden = picture.home.retired || onlyReads(session.claims);
-    if (Date.now() - usedAt > IDLE_MS && await session.outgrown()) location.reload();
   };
   poll(session, read, warnIfOld(byId("contact"), document.body, "stale", "Out of contact."), { every: holder ? HOLDER_POLL_MS : POLL_MS });
   addEventListener("resize", () => picture && showPicture(picture), { signal: session.ended });

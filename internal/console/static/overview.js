@@ -55,7 +55,7 @@ const days = (n) => (n > 999 ? "999+ d" : `${Math.floor(n)} d`);
 
 function condition(o) {
   if (o.alarms.length) return o.alarms.map((a) => tag("bad", `alarm: ${a.kind.replace("_", " ")}`));
-  if (o.silent || o.retired || !o.heard) return tag(o.tone, o.brief);
+  if (o.silent || o.retired || !o.heard || o.membership?.step) return tag(o.tone, o.brief);
   return tag(o.tone, o.news === "late" ? "late" : o.tone === "good" ? "well" : "weakened");
 }
 
@@ -114,6 +114,8 @@ export function showOverview(picture) {
   refresh(byId("attention"),
     !troubles.some((t) => t.tone) && html("li", {}, note("good", "Nothing.", "No alarm, dark link or missing replica is known here.")),
     troubles.map((t) => html("li", {}, note(t.tone, t.headline, t.text))));
+  const { scrollHeight, clientHeight } = byId("attention");
+  refresh(byId("attention-count"), troubles.length > 1 && `${troubles.length} items${scrollHeight > clientHeight ? ": scroll for the rest" : ""}`);
   drawInto("map", (width) => drawMap(picture, width));
   drawInto("backlog-plot", (width) => backlog.draw(width, (to) => {
     const link = outgoing.find((l) => l.to === to);

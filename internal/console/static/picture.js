@@ -22,7 +22,7 @@ const ALARMS = {
   contact_plan: "Its contact plan is about to end, has ended or needs loading again.",
   stalled: "Its finality has stood still for over an hour longer than light times and plans explain.",
   overload: "One of its links carries less than is paid, so its backlog grows without end.",
-  vault: "Its vault is missing, behind or damaged, so it could lose payments with its disks.",
+  vault: "Its vault is missing, out of reach, behind or damaged, so it could lose payments with its disks.",
   receiver: "Its receiver is down, so other outposts send straight to its leader.",
   slow_replica: "One of its machines is stuck, slow or out of touch, so another leads if it can.",
 };
@@ -37,6 +37,8 @@ const STOPPED = {
 };
 
 export const roleTone = (role) => ({ leader: "good", follower: "good", unreachable: "bad", down: "bad" })[role] ?? "warn";
+
+const ROLE_WORDS = { candidate: "a candidate", rejoining: "waiting to copy data", learner: "copying data", fetching: "copying data" };
 
 function outpostOf(reported, status, faults) {
   const site = status.location.outposts.find((s) => s.name === reported.name);
@@ -60,6 +62,7 @@ function outpostOf(reported, status, faults) {
   if (change?.step) {
     const waits = change.waiting_for?.length ? `, waits for ${change.waiting_for.join(", ")}` : "";
     [state, brief] = [`${change.state}${waits} · ${state}`, change.state];
+    if (tone === "good") tone = "warn";
   }
   return { ...reported, due: reported.due_at ?? reported.gap_until, age, here, silent, retired, numbers, roles, tone, state, brief };
 }
@@ -77,8 +80,11 @@ function linkOf(link, status, faults) {
   return { ...link, sender, cut, catchUp, delay, state, backlog, age: verdict?.as_of && instant(status.clock) - instant(verdict.as_of), missed: seconds(verdict?.missed) > 0, planned: Boolean(planned), gapUntil: planned?.gap_until };
 }
 
+// A replica forgets other outposts' statuses when it stops, but not their watermarks.
+const everHeard = (o, home, genesis) => instant(home.streams.find((s) => s.name === o.name)?.watermark) > instant(genesis) + 1;
+
 // silenceOf gives the tone, headline and text for an outpost that is not heard as it should be.
-function silenceOf(o, home) {
+function silenceOf(o, home, genesis) {
   const due = o.due && `${moment(o.due)} UTC.`;
   switch (o.news) {
     case "gap":
@@ -90,7 +96,7 @@ function silenceOf(o, home) {
     default:
       if (o.here) return ["bad", `${o.name} is cut off.`, "News of every other outpost is overdue."];
       return ["bad", `${o.name} is dark.`, [
-        o.heard ? `Its last news left it at ${moment(o.clock)} UTC.` : "No news of it has ever come.",
+        o.heard ? `Its last news left it at ${moment(o.clock)} UTC.` : everHeard(o, home, genesis) ? "No news of it has come since this replica started." : "No news of it has ever come.",
         home.held_back_by === o.name && "Payments are still saved, but can't become final.",
         due && `By the contact plan, news is next due at ${due}`,
       ].filter(Boolean).join(" ")];
@@ -99,17 +105,17 @@ function silenceOf(o, home) {
 
 // These sentences hold no running figures, since a screen reader reads out each change.
 // One with no tone needs nobody's attention.
-function troublesOf(outposts, links, home, unheard) {
+function troublesOf(outposts, links, home, unheard, genesis) {
   const troubles = [];
   const add = (tone, headline, text = "") => troubles.push({ tone, headline, text });
-  for (const o of unheard) add(...silenceOf(o, home));
+  for (const o of unheard) add(...silenceOf(o, home, genesis));
   for (const o of outposts) {
     for (const a of o.alarms) add("bad", `Alarm at ${o.name}: ${a.kind.replace("_", " ")}.`, a.detail ? sentence(a.detail) : ALARMS[a.kind]);
     const { state, step, waiting_for: awaited } = o.membership ?? {};
     if (o.retired) add("warn", `${o.name} has retired.`, "It takes no payments, and gets no more news. Its accounts and history can still be read.");
     if (step) add("", `${o.name} is ${state}.`, sentence(step) + (awaited?.length ? ` It waits for ${list(awaited)}.` : ""));
     o.roles.forEach((role, i) => {
-      if (role !== "unknown" && roleTone(role) !== "good") add("warn", `${o.name}/${o.numbers[i]} is ${role === "candidate" || role === "learner" ? "a " : ""}${role}.`);
+      if (role !== "unknown" && roleTone(role) !== "good") add("warn", `${o.name}/${o.numbers[i]} is ${ROLE_WORDS[role] ?? role}.`);
     });
   }
   const silent = new Set(outposts.filter((o) => o.silent).map((o) => o.name));
@@ -157,6 +163,6 @@ export function pictureOf(status, chart, faults) {
     outgoing: links.filter((l) => l.sender),
     blame: blame(holder, home),
     lag: home.frontier && !home.retired ? Math.max(0, now - instant(home.frontier)) : undefined,
-    troubles: troublesOf(outposts, links, home, unheard),
+    troubles: troublesOf(outposts, links, home, unheard, status.location.genesis),
   };
 }

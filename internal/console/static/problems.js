@@ -14,6 +14,7 @@ const REASONS = {
   overloaded: "The outpost is very busy.",
   disk_full: "The outpost has run out of storage, and takes no payments until an operator makes room.",
   halted: "The outpost is being repaired, so it can't take payments or show accounts for now.",
+  joining: "The outpost is still joining the network, so it can't take payments or show accounts yet.",
   unknown: "The outpost was interrupted before it could answer.",
   internal: "The outpost had a fault, which its operators can look up.",
   lost: "It was lost when its outpost was restored after a disaster.",

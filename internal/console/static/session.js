@@ -52,14 +52,12 @@ function claimsOf(token) {
 
 const procedure = (name) => `/meridian.v1.Ledger/${name}`;
 
-const readOthers = (limit) => fetch("/console/other-replicas", { signal: AbortSignal.timeout(Math.ceil(limit)) }).then((response) => response.json());
-
 let others;
 
 // otherReplicas gives the origins of the outpost's other replicas, or none while that is not known. The page
-// asks as it loads, so that someone can still sign in after the replica that served it has died.
+// asks as it loads, so that someone can still sign in after the replica that served it has died. A session keeps the list up to date.
 export function otherReplicas() {
-  others ??= readOthers(FIRST_CALL_MS).catch(() => {
+  others ??= fetch("/console/other-replicas", { signal: AbortSignal.timeout(FIRST_CALL_MS) }).then((response) => response.json()).catch(() => {
     others = undefined;
     return [];
   });
@@ -72,6 +70,8 @@ const authority = (s) => Number(s.replica.term) * 4 + (s.replica.role === "leade
 export class Session {
   #token;
   #origins;
+  // The address of the replica that served the page, if that is known.
+  #own;
   // Those that answered the last round of status, best first.
   #live = [];
   // How long the first answer took, in the last few rounds of status.
@@ -144,6 +144,7 @@ export class Session {
     // An error from a replica that answered is more useful than one from a replica that was silent.
     const failure = failures.findLast((f) => !f.transient) ?? failures.find((f) => f.status !== 0) ?? failures[0];
     if (failure.status === UNAUTHENTICATED) this.end(failure);
+    if (failure.reason === "halted" && this.lastStatus?.outposts.find((o) => o.name === this.home).membership?.state === "joining") failure.reason = "joining";
     throw failure;
   }
 
@@ -180,14 +181,15 @@ export class Session {
     return (await this.#first(procedure("SignIn"), {}, FIRST_CALL_MS, (failure) => failure.transient)).secret;
   }
 
-  // #readChart takes the first chart that comes. Its slot is that of the replica which served the page.
-  async #readChart() {
-    const elsewhere = await otherReplicas();
+  // #readChart takes the first chart that comes and is wanted.
+  async #readChart(origins, limit, wanted = (_chart) => true) {
     const read = async (origin) => {
-      const chart = await this.#send(origin, "/signed-in/chart", undefined, FIRST_CALL_MS);
-      return origin === location.origin ? chart : { ...chart, slot: chart.origins.findIndex((o) => !elsewhere.includes(o)) };
+      const chart = await this.#send(origin, "/signed-in/chart", undefined, limit);
+      this.#own ??= chart.addresses[origin === location.origin ? chart.slot : chart.origins.indexOf(location.origin)];
+      if (!wanted(chart)) throw new Failure(0, "The replica's list of the others is out of date.");
+      return chart;
     };
-    return Promise.any([location.origin, ...elsewhere].map(read)).catch(({ errors }) => this.#fail(errors));
+    this.chart = await Promise.any(origins.map(read)).catch(({ errors }) => this.#fail(errors));
   }
 
   // These are the outpost's replicas, as of the last status.
@@ -195,21 +197,22 @@ export class Session {
     return this.lastStatus?.location.outposts.find((o) => o.name === this.home).replicas ?? this.chart.addresses;
   }
 
-  // outgrown says whether a reload would reach a new replica. The browser lets a page call only those that there were as it loaded.
-  async outgrown() {
-    const allowed = await otherReplicas(), { addresses, origins, slot } = this.chart;
-    const reached = addresses.filter((_, i) => i === slot || allowed.includes(origins[i]));
-    if (!others || !this.#live.includes(location.origin) || this.#addresses.every((address) => reached.includes(address))) return false;
-    return (await readOthers(this.#callLimit).catch(() => [])).some((origin) => !allowed.includes(origin));
+  // #followReplicas works out whom to call. An address that a replica has left is called no more, since it may be anyone's.
+  async #followReplicas() {
+    if (!this.chart) await this.#readChart([location.origin, ...await otherReplicas()], FIRST_CALL_MS);
+    const now = this.#addresses, charted = (chart) => now.every((address) => chart.addresses.includes(address));
+    if (!charted(this.chart) && this.#live.length) await this.#readChart(this.#live, this.#callLimit, charted).catch(() => {}); // the next round tries again
+    const { origins, addresses } = this.chart;
+    const elsewhere = origins.filter((origin, i) => origin !== location.origin && addresses[i] !== this.#own && now.includes(addresses[i]));
+    others = Promise.resolve(elsewhere);
+    // The page's own replica is reached as the page was, which may be through a tunnel that has followed it.
+    const own = now.includes(this.#own) || !this.#live.length || this.#live.includes(location.origin);
+    this.#origins = own ? [location.origin, ...elsewhere] : elsewhere;
   }
 
   // status asks every replica, and gives the answer of the one that knows best.
   async status() {
-    this.chart ??= await this.#readChart();
-    // The page's own replica is reached as the page was, which may be through a tunnel.
-    // One that has moved since is left out until a reload: the page may not call its new address, and its old one may be anyone's.
-    const now = this.#addresses;
-    this.#origins = this.chart.origins.with(this.chart.slot, location.origin).filter((_, slot) => slot === this.chart.slot || now.includes(this.chart.addresses[slot]));
+    await this.#followReplicas();
     const results = await this.#askAll();
     // A replica that is cut off goes on answering, since it can't learn of a revocation.
     const revoked = results.find((r) => r.reason?.reason === "token_revoked");
@@ -217,7 +220,7 @@ export class Session {
     const answers = results.flatMap((r) => r.value ?? []).sort((a, b) => authority(b.status) - authority(a.status));
     this.#live = answers.map((a) => a.origin);
     if (!answers.length) {
-      const added = now.filter((address) => !this.chart.addresses.includes(address));
+      const added = this.#addresses.filter((address) => !this.chart.addresses.includes(address));
       const moved = added.length ? [new Failure(0, `The outpost does not answer here. It also has a page at ${list(added)}.`)] : [];
       this.#fail([...moved, ...results.map((r) => r.reason)]);
     }
@@ -245,7 +248,7 @@ export class Session {
     return this.#first("/operator/faults", undefined, this.#callLimit, (failure) => failure.status === 0);
   }
 
-  // A fault is safe to repeat, since a kill is refused while a replica is down that the request doesn't name.
+  // A fault is safe to repeat, since no kill costs a majority unless the request accepts that.
   // It may rightly take long, so it is given up when its replica stops answering.
   fault(request) {
     return this.#first("/operator/faults", request, FAULT_MS, (failure) => [0, MISDIRECTED].includes(failure.status),
