@@ -835,7 +835,7 @@ type OutpostStatus struct {
 	// All that is stamped up to this time is final there. The frontier is only what may become so.
 	// Another outpost has it once every outpost reads format 4.
 	FinalThrough *timestamppb.Timestamp `protobuf:"bytes,60,opt,name=final_through,json=finalThrough,proto3" json:"final_through,omitempty"`
-	// The outpost whose watermark is the frontier. One that can't finalize at all, for lack of
+	// The outpost whose watermark is the frontier, or the farthest of those that are within seconds of it. One that can't finalize at all, for lack of
 	// a majority, a recovery or a fork, names itself. So does the one that answers, while it hears no other.
 	HeldBackBy string                  `protobuf:"bytes,12,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
 	Streams    []*OutpostStatus_Stream `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`

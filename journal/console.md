@@ -160,7 +160,9 @@ navigating, which no policy forbids, and the rules that keep such a script from 
 | A kill warned falsely for a new outpost | The switchboard made its token from the network as it was at the start | It reads the network again, and counts the majority |
 
 A slow replica's alarm was reported for a replica that was being added. Nine additions at 09e19816, three of them under load, did not show it again.
-A replica that is copying data no longer counts as slow, which is a guess at the cause.
+The first guess was that copying data makes a replica slow, and such a replica no longer counts as slow. Restarts under load then showed the alarm for 0.1 s, as "it isn't heard by earth-2".
+A replica sends nothing until it has passed the check for old disks. Its status stopped giving that reason just before its health figures stopped saying that it was missed.
+The reason now counts for a second longer. A new replica takes the same check, so this may have been the reported alarm.
 
 An open entry is kept in place by scrolling after each redraw, and not by the browser's scroll anchoring, which not every browser has.
 Holding the list still would have been simpler, but a refund would then not appear above its sale.

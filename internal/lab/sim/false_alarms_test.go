@@ -41,7 +41,7 @@ func TestAReplicaThatRestartsSaysOfNoOutpostThatItIsDark(t *testing.T) {
 	}
 }
 
-func TestAFollowerThatCatchesUpAfterARestartRaisesNoVaultAlarm(t *testing.T) {
+func TestAFollowerThatCatchesUpAfterARestartRaisesNoFalseAlarm(t *testing.T) {
 	longtest.Slow(t)
 	w := vaultWorld(t)
 	leader, _, last := w.Roles(Far)
@@ -55,6 +55,13 @@ func TestAFollowerThatCatchesUpAfterARestartRaisesNoVaultAlarm(t *testing.T) {
 	w.Sim.Run(4 * time.Second)
 	w.Require(leader.Replica.Status().Replicas[last.Slot].Why != "", "it has passed the check for old disks")
 	w.Require(leader.vaultAlarm() == "", "the alarm says: %s", leader.vaultAlarm())
+
+	// It has sent nothing meanwhile. Word that it is missed, and word of the reason, reach the leader apart.
+	w.Sim.Run(4 * time.Second)
+	last.process.Release()
+	w.watchStatuses(2*time.Second, func(m *Machine, s *api.Status) {
+		w.Require(!strings.Contains(s.Replicas[last.Slot].Sick, "isn't heard"), "%v says that it is sick: %s", m, s.Replicas[last.Slot].Sick)
+	})
 }
 
 func TestAReplicaWithNoDataIsNotCalledDamagedAndCallsNobodyDark(t *testing.T) {

@@ -71,6 +71,7 @@ func (r *Reporter) TellHearing() status.Hearing {
 // HeardOf takes in a replica's description, this one's included.
 func (r *Reporter) HeardOf(s *status.Member) {
 	r.standstill.add(s.Standstill)
+	r.muffling.note(s)
 	if s.Slot == r.Slot || s.Hearing.Last == nil {
 		return
 	}

@@ -105,6 +105,7 @@ type Reporter struct {
 	hearing    hearing
 	standstill standstill
 	loads      outlook.Loads
+	muffling   muffling
 }
 
 // New makes a Reporter.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
@@ -54,7 +55,7 @@ func (r *Reporter) describeSickness(m *status.Member, v *health.Verdict, apart u
 	if v.Has(health.Undelivered) {
 		reasons = append(reasons, "when it led, its heartbeats reached the other replicas and its entries did not")
 	}
-	muffled := m.Vault.Ticket != 0 || m.Vault.Difference != "" // it sends nothing, and its status says why
+	muffled := r.muffling.excuses(m)
 	for _, l := range r.Atlas.Network().Links {
 		if l.To == r.Home && slices.Contains(v.Deaf, l.From) {
 			reasons = append(reasons, "unlike other replicas, it doesn't hear "+r.Atlas.Network().Name(l.From))
@@ -83,3 +84,25 @@ func (r *Reporter) verdicts(g *raftgroup.Status) []health.Verdict {
 	}
 	return all
 }
+
+// muffling follows the replicas that send nothing to other outposts, and whose status says why. Those outposts miss them.
+// The health figures say so for a moment longer than the status gives the reason, so the reason is kept for a few more heartbeats.
+type muffling struct {
+	// left is by slot: how many more of a replica's descriptions are excused.
+	left [network.MaxReplicas]atomic.Int32
+}
+
+// excusedDescriptions take a second, which covers a tick of the links and two rounds of health figures.
+const excusedDescriptions = int32(time.Second / raftgroup.AboutEvery)
+
+func isMuffled(m *status.Member) bool { return m.Vault.Ticket != 0 || m.Vault.Difference != "" }
+
+func (f *muffling) note(m *status.Member) {
+	if left := &f.left[m.Slot]; isMuffled(m) {
+		left.Store(excusedDescriptions)
+	} else if left.Load() > 0 {
+		left.Add(-1)
+	}
+}
+
+func (f *muffling) excuses(m *status.Member) bool { return isMuffled(m) || f.left[m.Slot].Load() > 0 }

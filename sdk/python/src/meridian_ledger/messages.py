@@ -1073,7 +1073,7 @@ class OutpostStatus:
     """All that is stamped up to this time is final there. The frontier is only what may become so.
     Another outpost has it once every outpost reads format 4."""
     held_back_by: str = ""
-    """The outpost whose watermark is the frontier. One that can't finalize at all, for lack of
+    """The outpost whose watermark is the frontier, or the farthest of those that are within seconds of it. One that can't finalize at all, for lack of
     a majority, a recovery or a fork, names itself. So does the one that answers, while it hears no other."""
     streams: list[OutpostStatusStream] = field(default_factory=list)
     lead: Duration | None = None
