@@ -17,7 +17,7 @@ var (
 
 func TestEveryLinkInTheManualLeadsSomewhere(t *testing.T) {
 	root := os.DirFS("../../..")
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/README.md"} {
 		pages, err := fs.Glob(root, pattern)
 		if err != nil || len(pages) == 0 {
 			t.Fatalf("no page matches %s: %v", pattern, err)
