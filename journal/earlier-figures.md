@@ -141,7 +141,7 @@ channel with earth-1 returns, under peak load. This is one run. [The journal](ha
 
 - The dark phase is faster than real traffic, so its stamps lie closer and code smaller. By calculation, real stamps would add 49 mission seconds to the catch-up.
 - Finality at Mars starts 22 to 46 minutes after the link returns, depending on which part of the
-  backlog was on its way.
+  backlog was on its way. In this run it stood still for about 45 minutes twice.
 - Below about 80 million payments a link has room to repeat its small backlog and add parity, so wire bytes read high.
 
 ![Backlog, finality and memory through a full conjunction](../docs/conjunction.svg)
