@@ -24,6 +24,7 @@ const (
 	MaxDescribedKeys = MaxRequestBytes / (4*140 + 200) // keys that are sure to fit there if each comes with its payment
 	MaxDigests       = 1 << 20                         // digests in one FindPayments
 	MaxSearchBytes   = 4*MaxDigests + MaxRequestBytes  // the body of that call
+	MaxKeysBytes     = 1 << 20                         // the body of a RotateKeys, which has room for 15,000 generations
 	MaxContactsBytes = 12 << 20                        // the body of a LoadContacts, which has room for the largest file in base64
 	FeedPage         = 1000                            // entries in a page of a feed or the history, unless the call gives a limit
 	MaxPage          = 10_000                          // entries in a page

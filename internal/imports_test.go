@@ -30,7 +30,8 @@ func TestImportsPointDownwards(t *testing.T) {
 			if slices.Index(layers, to) < slices.Index(layers, from) {
 				t.Errorf("%s imports %s, which is above it", dir, path)
 			}
-			if to == "lab" && from != "lab" && from != "cli" && from != "upkeep" {
+			// Upkeep finds and calls replicas through package lab itself, and restarts those that `up` runs.
+			if to == "lab" && from != "lab" && from != "cli" && (from != "upkeep" || path != "lab") {
 				t.Errorf("%s imports %s, which is only for emulated networks", dir, path)
 			}
 		}

@@ -51,3 +51,24 @@ A `--now` that neither the copy nor any outpost in reach has heard of is then li
 - **A neighbour on 09e19816 can't do that.** If no other former neighbour can, the move hands out the new keys without using them, and tells the operator to run `--now` once the outpost serves.
   The stolen disk is then refused if the copy has the rotation, or as soon as that neighbour's first notice arrives. If neither has heard of it, the disk is trusted until that `--now`.
 - **Each repeat of a move skipped 20 more generations.** Eight runs that were killed took the outpost to generation 190, so about forty would have left no room for a `--now`. A run now skips only if the last one finished.
+
+## The review
+
+Another model reviewed this. Each fault below was first shown by a test.
+
+| Fault | Now |
+|---|---|
+| In a network from before format 5, an outpost's own folder gave it a root at a plain rotation, and the network's folder gave none. Replicas then refused all of that folder's renewals and rotations. The deleted test of upgraded folders had covered this | Both give the first root at the next `--now` |
+| In such a network, a theft or an export at one outpost gave a root to every outpost that had ever had a `--now`. Their clients' `ca.crt` refused the next certificates | The admin folder notes each outpost's first root |
+| After about 900 generations no key could be changed, even after a theft. Daily rotations take two and a half years to get there | `RotateKeys` takes 1 MiB, and an export's endorsements count from the generation in use |
+| A move that was cut off after its restore, and then repeated, stayed marked as unfinished. The next move skipped no generations | The repeat clears the mark |
+| `keys rotate` crashed on a replica that reports no keys | It names the replica |
+
+`init` now names the file for clients, and `keys export` no longer hands out `ca.crt`.
+
+**What stays.**
+
+- A client that keeps an earlier file has had no news. The network's `ca.crt` must accept every root, since replicas and admin folders reach an outpost whose root they have not heard of.
+- `replica replace` can't leap as a move does. Replicas that don't answer may only be out of reach, and would refuse the new one. `--keep-tokens` can't end what it has been told to keep.
+- A folder that 09e19816 exported has an authority with a path length of 0, so no new root can chain through it.
+- More than 20 unheard rotations defeat a move, which is an open bug. A generation taken from the clock would end it. That needs grants that leave out ended secrets, and roots that need no endorsement in advance.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/keys"
 )
 
@@ -26,16 +27,14 @@ Example:
 }
 
 func (*renewCommand) Run(ctx context.Context, env *Env) error {
-	f, err := env.lockAdmin(ctx)
-	if err != nil {
-		return err
+	var unlisted error
+	renew := func(f *admin.Folder) (result *keys.Renewed, err error) {
+		if result, err = keys.Renew(ctx, f); err == nil {
+			unlisted = result.Unlisted
+		}
+		return result, err
 	}
-	defer f.Unlock()
-	result, err := keys.Renew(ctx, f)
-	if err != nil {
-		return err
-	}
-	err = env.Print(result, func(w io.Writer) {
+	err := withAdmin(ctx, env, renew, func(w io.Writer, result *keys.Renewed) {
 		fmt.Fprintf(w, "Renewed the certificates and the operators' tokens, until %s.\n", result.Expires.Format(time.DateOnly))
 		fmt.Fprintln(w, "The old tokens stay good until they expire. `meridian token list` shows them, and `meridian token revoke` ends them.")
 		if result.Unchecked != nil {
@@ -53,5 +52,5 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintf(rows, "  %s\t%s\t%s\n", c.Name, c.File, next)
 		}
 	})
-	return errors.Join(err, result.Unlisted)
+	return errors.Join(err, unlisted)
 }

@@ -133,6 +133,7 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 		if n.Emulator == nil {
 			fmt.Fprint(w, vaultAdvice(n))
 		}
+		fmt.Fprintf(w, "\nHave each outpost's clients trust its own root certificate, such as %s.\n", admin.ClientCAPath(0))
 		fmt.Fprintf(w, "\nThe admin folder can make every secret of the network, so keep it safe and off those machines:\n\n  meridian status --dir %s\n", words.ShellQuote(admin.Dir))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/keys"
 )
 
@@ -46,16 +47,8 @@ Example:
 }
 
 func (c *exportKeysCommand) Run(ctx context.Context, env *Env) error {
-	f, home, err := env.lockAdminFor(ctx, c.Outpost)
-	if err != nil {
-		return err
-	}
-	defer f.Unlock()
-	result, err := keys.Export(ctx, f, home, c.Out)
-	if err != nil {
-		return err
-	}
-	return env.Print(result, func(w io.Writer) {
+	export := func(o *admin.Outpost) (*keys.Exported, error) { return keys.Export(o, c.Out) }
+	return withOutpost(ctx, env, c.Outpost, export, func(w io.Writer, result *keys.Exported) {
 		fmt.Fprintf(w, "Wrote the admin folder of %s in %s. Keep it safe, and off the replicas' machines.\n", c.Outpost, result.Dir)
 		if result.NewCA != "" {
 			fmt.Fprintf(w, "An earlier release founded this network. Before that folder makes any certificate, give %s to every client of %s.\n", result.NewCA, c.Outpost)

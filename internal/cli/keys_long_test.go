@@ -219,6 +219,26 @@ func TestProductionStolenDisk(t *testing.T) {
 	o.awaitHealth(openings + stop())
 }
 
+func TestUpgradedFoldersChangeKeys(t *testing.T) {
+	u := newUpgrade(t, labtest.FourthRelease(t))
+	was := u.leaveMarks()
+	u.run("keys rotate mars", 1, "upgrade every replica of mars first")
+	u.upgradeStopped()
+	u.awaitVoters()
+	u.run("keys export mars --out mars-admin", 0, "to every client of mars")
+	u.run("keys rotate mars --dir mars-admin", 0, "generation 1")
+	u.run("balance mars:1", 1, endedByRotation) // the network's admin folder has missed that rotation
+	u.run("keys rotate mars", 0, "generation 2")
+	u.pay("mars:1 earth:1 1.00 --key there")
+	u.pay("earth:1 mars:1 1.00 --key back")
+	u.awaitHealth(u.entries)
+	u.awaitKeys()
+	u.requireMarks(was)
+	u.run("keys rotate mars --now", 0, "generation 3")
+	u.pay("mars:1 earth:1 1.00 --key again")
+	u.awaitHealth(u.entries)
+}
+
 func TestKeysEndAtOnceBesideThePreviousRelease(t *testing.T) {
 	u := newUpgrade(t, labtest.PreviousRelease(t))
 	u.upgradeAll("mars")

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 
+	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/keys"
 )
 
@@ -28,16 +29,8 @@ Examples:
 }
 
 func (c *rotateCommand) Run(ctx context.Context, env *Env) error {
-	f, home, err := env.lockAdminFor(ctx, c.Outpost)
-	if err != nil {
-		return err
-	}
-	defer f.Unlock()
-	result, err := keys.Rotate{Now: c.Now, Key: c.Key}.Run(ctx, f, home)
-	if err != nil {
-		return err
-	}
-	return env.Print(result, func(w io.Writer) { writeRotated(w, result) })
+	rotate := keys.Rotate{Now: c.Now, Key: c.Key}
+	return withOutpost(ctx, env, c.Outpost, func(o *admin.Outpost) (*keys.Rotated, error) { return rotate.Run(ctx, o) }, writeRotated)
 }
 
 func writeRotated(w io.Writer, r *keys.Rotated) {
@@ -45,7 +38,7 @@ func writeRotated(w io.Writer, r *keys.Rotated) {
 	if r.OldestTokens == r.Generation {
 		fmt.Fprintln(w, "Its earlier keys and tokens have ended. The admin folder has a new token; issue new ones to everyone else.")
 		writeClientCA(w, r.Outpost, r.ClientCA)
-		fmt.Fprintln(w, "Copy the admin folder's ca.crt into the outpost's other folders too.")
+		fmt.Fprintln(w, "Copy the admin folder's ca.crt into the folders of the outpost's replicas too. Give that file to no client.")
 	} else {
 		fmt.Fprintln(w, "The tokens that it has issued keep working until they expire.")
 	}
@@ -60,6 +53,6 @@ func writeRotated(w io.Writer, r *keys.Rotated) {
 func writeClientCA(w io.Writer, outpost string, ca keys.ClientCA) {
 	fmt.Fprintf(w, "Have every client of %s trust %s, in place of any earlier file. Until then it trusts the old certificates.\n", outpost, ca.File)
 	if ca.NoRoot {
-		fmt.Fprintln(w, "This admin folder can't replace the outpost's root, so browsers and other plain TLS clients go on trusting them. Run `meridian keys export` again, and rotate with the new folder.")
+		fmt.Fprintln(w, "This admin folder can't replace the outpost's root, so browsers and other plain TLS clients go on trusting them. Run `meridian keys export` again, and `meridian keys rotate --now` with the new folder.")
 	}
 }

@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"strings"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/sites"
 )
 
@@ -86,18 +84,4 @@ func addUnheard(s *api.Status, names []string) {
 
 func (f siteFlags) site() sites.Site {
 	return sites.Site{Replicas: f.Replica, Receiver: f.Receiver, Vault: f.Vault}
-}
-
-// changeSite carries out an order with the admin folder, and prints its result.
-func (env *Env) changeSite(ctx context.Context, run func(*admin.Folder) (*sites.Result, error)) error {
-	f, err := env.lockAdmin(ctx)
-	if err != nil {
-		return err
-	}
-	defer f.Unlock()
-	result, err := run(f)
-	if err != nil {
-		return err
-	}
-	return env.Print(result, func(w io.Writer) { writeSite(w, result) })
 }

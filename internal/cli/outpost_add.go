@@ -32,5 +32,5 @@ func (c *addOutpostCommand) Run(ctx context.Context, env *Env) error {
 	for _, delay := range c.Delay {
 		add.Delay = append(add.Delay, time.Duration(delay))
 	}
-	return env.changeSite(ctx, func(f *admin.Folder) (*sites.Result, error) { return add.Run(ctx, f) })
+	return withAdmin(ctx, env, func(f *admin.Folder) (*sites.Result, error) { return add.Run(ctx, f) }, writeSite)
 }

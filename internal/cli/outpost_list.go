@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/sites"
 )
 
@@ -18,16 +19,8 @@ Examples:
 }
 
 func (c *listOutpostsCommand) Run(ctx context.Context, env *Env) error {
-	f, err := env.lockAdmin(ctx)
-	if err != nil {
-		return err
-	}
-	defer f.Unlock()
-	report, err := sites.List(ctx, f)
-	if err != nil {
-		return err
-	}
-	return env.Print(report, func(w io.Writer) {
+	list := func(f *admin.Folder) (*sites.Listed, error) { return sites.List(ctx, f) }
+	return withAdmin(ctx, env, list, func(w io.Writer, report *sites.Listed) {
 		for _, o := range report.Outposts {
 			fmt.Fprintln(w, describeMembership(o.Outpost, o.Standing))
 		}

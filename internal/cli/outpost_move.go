@@ -37,7 +37,7 @@ func (c *moveOutpostCommand) Run(ctx context.Context, env *Env) error {
 		Name: c.Name, Beside: c.Beside, Delay: time.Duration(c.Delay), Rate: c.Rate, Site: c.site(),
 		Copies: c.Copies, Discard: c.Discard, Revoke: c.Revoke, KeepTokens: c.KeepTokens,
 	}
-	return env.changeSite(ctx, func(f *admin.Folder) (*sites.Result, error) { return move.Run(ctx, c.person(env), f) })
+	return withOutpost(ctx, env, c.Name, func(o *admin.Outpost) (*sites.Result, error) { return move.Run(ctx, c.person(env), o) }, writeSite)
 }
 
 func writeMovedKeys(w io.Writer, outpost string, k *sites.MovedKeys) {

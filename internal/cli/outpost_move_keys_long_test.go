@@ -6,10 +6,12 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/folder"
@@ -142,6 +144,59 @@ func TestAMoveBesideThePreviousReleaseBringsBackNoEndedKey(t *testing.T) {
 	u.run("outpost move mars --beside ceres --yes", 0, "Its earlier keys have ended")
 	u.payBothWays("moved-again")
 	u.requireShutOut(thief)
+}
+
+func TestLimitAMoveBesideThePreviousReleaseKeepsKeysThatEndedUnheard(t *testing.T) {
+	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u.run("fault blackout mars", 0, "")
+	thief := u.stealAndEnd()
+	u.loseMarsSite()
+	u.install(u.new)
+	u.run("outpost move mars --beside earth --discard vault --yes", 0, "`meridian keys rotate mars --now`")
+	u.run("fault restore mars", 0, "")
+	u.payBothWays("moved")
+	moved, err := folder.Load(u.path(".meridian/mars-1"))
+	u.check(err)
+	knowntest.Limit(t, u.accepts(moved.TLS.PeerClient(2), thief.TLS.Server()), "the stolen disk is refused at once")
+	u.run("keys rotate mars --now --timeout 2m", 0, "")
+	u.requireShutOut(thief)
+}
+
+func TestAMoveThatWasCutOffAtItsEndIsFinishedByARepeat(t *testing.T) {
+	o := newRunbookOn(t, threeOutposts)
+	const move, note = "outpost move mars --beside earth --yes --timeout 2m", ".meridian/admin/mars.rotated.toml"
+	o.payIntoVault()
+	o.loseMarsSite()
+	o.run(move, 0, "generation 21")
+	o.run("fault restore mars", 0, "")
+	o.check(folder.WriteTOML(o.path(note), folder.Rotated{Generation: 21, Oldest: 21, Moving: true}))
+	o.payBothWays("moved")
+	o.run(move, 0, "is a member")
+	o.payIntoVault()
+	o.loseMarsSite()
+	o.run(move, 0, "generation 42")
+}
+
+func TestAnAdminFolderThatLacksAReplicaChangesNothing(t *testing.T) {
+	o, stops := newProduction(t)
+	o.run("keys export mars --out own/admin", 0, "")
+	at := freeAddresses(o).Outposts[mars].Replicas[0]
+	o.run(fmt.Sprintf("replica add mars --dir own/admin --new-api %s --new-raft %s --new-link %s", at.API, at.Raft, at.Link), 0, "Wrote an empty mars/4")
+	o.check(os.Rename(o.path("own/mars-4"), o.path("machines/mars-4")))
+	o.serve("mars-4")
+	labtest.Await(t, "the new replica to join", func() bool {
+		l := o.lab()
+		s, _ := l.Status(t.Context(), l.Replica(mars, 0))
+		return len(s.GetReplicas()) == 4
+	})
+	stops["mars-2"]()
+	was := o.contentsOf(".meridian")
+	for _, line := range []string{"replica replace mars/2 --yes", "replica remove mars/2", "replica add mars --host LOCALHOST", "keys rotate mars --now", "keys export mars --out stale", "outpost move mars --beside earth --yes"} {
+		o.run(line, 1, "disagree about mars/4")
+	}
+	if !maps.Equal(was, o.contentsOf(".meridian")) {
+		t.Error("the admin folder has changed")
+	}
 }
 
 func TestANeighbourThatHasTheMovesKeysStillStopsTheOldSite(t *testing.T) {

@@ -26,5 +26,5 @@ Examples:
 
 func (c *retireOutpostCommand) Run(ctx context.Context, env *Env) error {
 	retire := sites.Retire{Name: c.Name, ForwardTo: c.ForwardTo, Unjoined: c.Unjoined, Agreed: c.Yes, Wait: c.Wait}
-	return env.changeSite(ctx, func(f *admin.Folder) (*sites.Result, error) { return retire.Run(ctx, c.person(env), f) })
+	return withAdmin(ctx, env, func(f *admin.Folder) (*sites.Result, error) { return retire.Run(ctx, c.person(env), f) }, writeSite)
 }

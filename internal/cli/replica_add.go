@@ -26,7 +26,7 @@ Example:
 }
 
 func (c *addReplicaCommand) Run(ctx context.Context, env *Env) error {
-	o, err := env.openMembers(ctx, c.Outpost)
+	o, err := env.openOutpost(ctx, c.Outpost)
 	if err != nil {
 		return err
 	}
@@ -47,5 +47,5 @@ func (c *addReplicaCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	return o.NoteReported()
+	return members.NoteReported(o)
 }

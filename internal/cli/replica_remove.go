@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"meridian.example/meridian/internal/upkeep/admin"
+	"meridian.example/meridian/internal/upkeep/members"
 )
 
 type removeReplicaCommand struct {
@@ -28,16 +31,8 @@ func (c *removeReplicaCommand) Run(ctx context.Context, env *Env) error {
 	if which == roleLeader {
 		return usagef("name the replica by its number, so that a repeat can't remove another")
 	}
-	o, err := env.openMembers(ctx, outpost)
-	if err != nil {
-		return err
-	}
-	defer o.Unlock()
-	result, err := o.Remove(ctx, c.Replica)
-	if err != nil {
-		return err
-	}
-	return env.Print(result, func(w io.Writer) {
+	remove := func(o *admin.Outpost) (*members.Resized, error) { return members.Remove(ctx, o, c.Replica) }
+	return withOutpost(ctx, env, outpost, remove, func(w io.Writer, result *members.Resized) {
 		fmt.Fprintf(w, "%s is removed, which leaves %d. Its folder holds the outpost's keys, so stop it and erase that, or run `meridian keys rotate %s`.\n", result.Replica, result.Replicas, outpost)
 		adviseOnSize(w, result)
 	})

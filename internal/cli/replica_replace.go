@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/members"
@@ -34,24 +35,10 @@ Example:
 }
 
 func (c *replaceCommand) Run(ctx context.Context, env *Env) error {
-	l, err := env.adminLab()
-	if err != nil {
-		return err
-	}
-	old, err := admin.FindReplica(ctx, l, c.Replica)
-	if err != nil {
-		return err
-	}
-	o, err := members.Open(ctx, l, old.Home)
-	if err != nil {
-		return err
-	}
-	defer o.Unlock()
-	result, err := o.Replace(ctx, c.person(env), old.Name, c.place())
-	if err != nil {
-		return err
-	}
-	return env.Print(result, func(w io.Writer) { writeReplaced(w, result) })
+	outpost, _, _ := strings.Cut(c.Replica, "/")
+	return withOutpost(ctx, env, outpost, func(o *admin.Outpost) (*members.Replaced, error) {
+		return members.Replace(ctx, o, c.person(env), c.Replica, c.place())
+	}, writeReplaced)
 }
 
 func writeReplaced(w io.Writer, r *members.Replaced) {

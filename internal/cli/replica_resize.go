@@ -1,21 +1,11 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 
 	"meridian.example/meridian/internal/upkeep/members"
 )
-
-// openMembers opens the admin folder for a change of an outpost's replicas.
-func (env *Env) openMembers(ctx context.Context, outpost string) (*members.Outpost, error) {
-	l, home, err := env.adminFor(outpost)
-	if err != nil {
-		return nil, err
-	}
-	return members.Open(ctx, l, home)
-}
 
 func adviseOnSize(w io.Writer, r *members.Resized) {
 	switch {

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
-	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/members"
 )
@@ -23,34 +21,49 @@ func printOldData(w io.Writer, old members.OldData) {
 	}
 }
 
-// lockAdmin opens the admin folder for a change.
-func (env *Env) lockAdmin(ctx context.Context) (*admin.Folder, error) {
+// withAdmin carries out an order with the admin folder locked, and prints its result.
+func withAdmin[R any](ctx context.Context, env *Env, run func(*admin.Folder) (R, error), write func(io.Writer, R)) error {
+	l, err := env.adminLab()
+	if err != nil {
+		return err
+	}
+	f, err := admin.Lock(ctx, l)
+	if err != nil {
+		return err
+	}
+	defer f.Unlock()
+	result, err := run(f)
+	if err != nil {
+		return err
+	}
+	return env.Print(result, func(w io.Writer) { write(w, result) })
+}
+
+// withOutpost is withAdmin for an order that changes one outpost.
+func withOutpost[R any](ctx context.Context, env *Env, outpost string, run func(*admin.Outpost) (R, error), write func(io.Writer, R)) error {
+	o, err := env.openOutpost(ctx, outpost)
+	if err != nil {
+		return err
+	}
+	defer o.Unlock()
+	result, err := run(o)
+	if err != nil {
+		return err
+	}
+	return env.Print(result, func(w io.Writer) { write(w, result) })
+}
+
+func (env *Env) openOutpost(ctx context.Context, name string) (*admin.Outpost, error) {
 	l, err := env.adminLab()
 	if err != nil {
 		return nil, err
 	}
-	return admin.Lock(ctx, l)
-}
-
-// adminFor opens the admin folder for the upkeep of a named outpost.
-func (env *Env) adminFor(outpost string) (*lab.Lab, entry.Outpost, error) {
-	l, err := env.adminLab()
+	home, err := admin.FindOutpost(l.Network, name)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	home, err := admin.FindOutpost(l.Network, outpost)
-	if err == nil {
-		_, err = l.ClientConfig(home) // this fails for another outpost's own admin folder
+	if _, err := l.ClientConfig(home); err != nil { // this is another outpost's own admin folder
+		return nil, err
 	}
-	return l, home, err
-}
-
-// lockAdminFor is adminFor for a change.
-func (env *Env) lockAdminFor(ctx context.Context, outpost string) (*admin.Folder, entry.Outpost, error) {
-	l, home, err := env.adminFor(outpost)
-	if err != nil {
-		return nil, 0, err
-	}
-	f, err := admin.Lock(ctx, l)
-	return f, home, err
+	return admin.Open(ctx, l, home)
 }

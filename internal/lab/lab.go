@@ -1,5 +1,5 @@
 // Package lab runs an emulated network as real processes on one machine, and
-// switches faults on in it.
+// switches faults on in it. Upkeep also finds and calls the replicas of a production network through it.
 //
 // All that it knows of a network is in the network's folder, so any number of
 // programs can Attach to one at once. A process is found by the lock that it

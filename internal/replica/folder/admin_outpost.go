@@ -111,7 +111,7 @@ func (a *Admin) Export(dir string, home entry.Outpost) error {
 	if err := a.writeFolder(own.Dir, adminSecrets{MadeFor: a.madeFor, Named: a.named, Only: own.only}, a.sharedFiles()); err != nil {
 		return err
 	}
-	if err := errors.Join(a.delegate(own.Dir, home, last.Oldest), own.noteRotation(home, last), own.WriteClientCA(home), own.RenewTokenFor(home, old.Life)); err != nil {
+	if err := errors.Join(a.delegate(own.Dir, home, last), own.noteRotation(home, last), own.WriteClientCA(home), own.RenewTokenFor(home, old.Life)); err != nil {
 		return err
 	}
 	if err := os.Rename(own.Dir, dir); err != nil {
@@ -121,7 +121,7 @@ func (a *Admin) Export(dir string, home entry.Outpost) error {
 }
 
 // delegate puts in a folder an authority whose certificates only one outpost's replicas accept, and the endorsements of that outpost's roots.
-func (a *Admin) delegate(dir string, home entry.Outpost, oldest keyring.Generation) error {
+func (a *Admin) delegate(dir string, home entry.Outpost, last Rotated) error {
 	if err := a.widen(); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (a *Admin) delegate(dir string, home entry.Outpost, oldest keyring.Generati
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.share(dir, CAFile), writeOwn(filepath.Join(dir, authorityFile), slices.Concat(cert, key)), a.storeEndorsements(dir, home, oldest))
+	return errors.Join(a.share(dir, CAFile), writeOwn(filepath.Join(dir, authorityFile), slices.Concat(cert, key)), a.storeEndorsements(dir, home, last))
 }
 
 // ClientsNeedNewCA reports whether the network was founded with a CAFile that accepts no certificate from an outpost's own admin folder.

@@ -19,13 +19,6 @@ import (
 // firstGeneration is that of a newcomer's keys. Generation 0 is the founders', whose link keys were handed out together.
 const firstGeneration keyring.Generation = 1
 
-func (a *Admin) firstGenerationOf(home entry.Outpost) keyring.Generation {
-	if int(home) < a.Network.Founders() {
-		return 0
-	}
-	return firstGeneration
-}
-
 // IncarnationOf is that of a newcomer. It comes from the seed, so that a command which is run again names the same outpost.
 func (a *Admin) IncarnationOf(name string) entry.Incarnation {
 	random := a.derive("incarnation " + name)

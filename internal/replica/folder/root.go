@@ -25,7 +25,7 @@ import (
 const (
 	// endorsementsFile is in an outpost's own admin folder, whose authority may have no other beneath it.
 	endorsementsFile = "endorsements.pem"
-	// endorsedAhead is how many generations that file covers. A delivery has room for fewer.
+	// endorsedAhead is how many generations that file covers, beyond the one in use. Each takes 700 bytes and a signature.
 	endorsedAhead = 1000
 )
 
@@ -69,11 +69,34 @@ func (a *Admin) endorsement(home entry.Outpost, oldest keyring.Generation) ([]by
 	if err != nil {
 		return nil, err
 	}
-	// In a network from before format 5, callers have a CAFile that allows no root beneath it, until a theft has them fetch the widened one.
-	if authority.Leaf.MaxPathLenZero && (oldest <= a.firstGenerationOf(home) || !a.widened()) {
-		return nil, nil
+	if authority.Leaf.MaxPathLenZero {
+		var first firstRoot
+		if err := readOptional(a.firstRootPath(home), &first); err != nil || first.Oldest == 0 || oldest < first.Oldest {
+			return nil, err
+		}
 	}
 	return a.endorse(authority, home, oldest)
+}
+
+// firstRoot is kept in a network from before format 5. Its clients have a CAFile that allows no root beneath it,
+// so an outpost has none until a theft there has them fetch another file.
+type firstRoot struct {
+	Oldest keyring.Generation `toml:"oldest"`
+}
+
+func (a *Admin) firstRootPath(home entry.Outpost) string {
+	return filepath.Join(a.Dir, a.Network.Name(home)+".first-root.toml")
+}
+
+// allowRoot is called as an outpost's generations before oldest are ended.
+func (a *Admin) allowRoot(home entry.Outpost, oldest keyring.Generation) error {
+	if endorsement, err := a.endorsement(home, oldest); err != nil || endorsement != nil || a.only != nil {
+		return err
+	}
+	if err := a.widen(); err != nil {
+		return err
+	}
+	return WriteTOML(a.firstRootPath(home), firstRoot{oldest})
 }
 
 func (a *Admin) endorse(authority *tls.Certificate, home entry.Outpost, oldest keyring.Generation) ([]byte, error) {
@@ -85,13 +108,16 @@ func (a *Admin) endorse(authority *tls.Certificate, home entry.Outpost, oldest k
 }
 
 // storeEndorsements gives an outpost's own admin folder what it needs to replace its root, with the network's folder locked away.
-func (a *Admin) storeEndorsements(dir string, home entry.Outpost, oldest keyring.Generation) error {
+func (a *Admin) storeEndorsements(dir string, home entry.Outpost, last Rotated) error {
 	authority, err := a.authority()
 	if err != nil {
 		return err
 	}
-	var all []byte
-	for g := oldest; g < oldest+endorsedAhead; g++ {
+	all, err := a.endorsement(home, last.Oldest)
+	if err != nil {
+		return err
+	}
+	for g := last.Generation + 1; g <= last.Generation+endorsedAhead; g++ {
 		one, err := a.endorse(authority, home, g)
 		if err != nil {
 			return err

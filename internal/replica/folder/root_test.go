@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -93,5 +94,65 @@ func TestAFolderWithNoEndorsementsShutsNoClientOut(t *testing.T) {
 	own.rotate(t, Rotated{Generation: 3, Oldest: 2}, mars)
 	if own.HasRoot(network.Mars) || !plainlyTrusts(own.ClientCAPath(network.Mars), mars) {
 		t.Error("the folder's file for clients doesn't fit its certificates")
+	}
+}
+
+func TestBothAdminFoldersOfAnOldNetworkGiveItsRootAtTheSameRotation(t *testing.T) {
+	t.Parallel()
+	admin := create(t).narrow()
+	own, mars := admin.export(t), admin.load(network.Mars, 0)
+	if !plainlyTrusts(own.ClientCAPath(network.Mars), mars) {
+		t.Error("the new folder's file for clients refuses the outpost")
+	}
+	own.rotate(t, Rotated{Generation: 1}, mars)
+	admin.rotate(t, Rotated{Generation: 2}, mars)
+	thief := steal(t, mars)
+	own.rotate(t, Rotated{Generation: 3, Oldest: 3}, mars)
+	must(0, admin.FollowRotation(network.Mars, 3, 3))
+	admin.rotate(t, Rotated{Generation: 4, Oldest: 3}, mars)
+	for _, a := range []*Admin{admin, own} {
+		if file := a.ClientCAPath(network.Mars); plainlyTrusts(file, thief) || !plainlyTrusts(file, mars) {
+			t.Errorf("%s accepts the thief, or refuses the replica", file)
+		}
+	}
+}
+
+func TestATheftElsewhereInAnOldNetworkShutsNoClientOut(t *testing.T) {
+	t.Parallel()
+	admin := create(t).narrow()
+	must(0, admin.noteRotation(network.Luna, Rotated{Generation: 1, Oldest: 1})) // as the sixth release's --now left it
+	held := filepath.Join(t.TempDir(), CAFile)
+	must(0, os.WriteFile(held, must(os.ReadFile(admin.CAPath())), 0o600))
+	admin.rotate(t, Rotated{Generation: 1, Oldest: 1}, admin.load(network.Mars, 0))
+	must(0, errors.Join(admin.FollowRotation(network.Luna, 1, 1), admin.WriteAll()))
+	if !plainlyTrusts(held, admin.load(network.Luna, 0)) {
+		t.Error("after a renewal, Luna's clients refuse it")
+	}
+}
+
+func TestLimitAClientTrustsAStolenDiskUntilItHasTheNewRoot(t *testing.T) {
+	t.Parallel()
+	admin := create(t)
+	mars, kept := admin.load(network.Mars, 0), filepath.Join(t.TempDir(), CAFile)
+	must(0, os.WriteFile(kept, must(os.ReadFile(admin.ClientCAPath(network.Mars))), 0o600))
+	thief := steal(t, mars)
+	admin.rotate(t, Rotated{Generation: 1, Oldest: 1}, mars)
+	knowntest.Limit(t, plainlyTrusts(kept, thief) && plainlyTrusts(admin.CAPath(), thief), "the earlier root or the network's file refuses the thief")
+}
+
+func TestLimitAFolderThatTheSixthReleaseExportedCannotReplaceTheRoot(t *testing.T) {
+	t.Parallel()
+	admin := create(t)
+	own, mars := admin.export(t), admin.load(network.Mars, 0)
+	must(0, os.Remove(filepath.Join(own.Dir, endorsementsFile)))
+	thief := steal(t, mars)
+	own.rotate(t, Rotated{Generation: 1, Oldest: 1}, mars)
+	knowntest.Limit(t, plainlyTrusts(own.ClientCAPath(network.Mars), thief), "its file refuses the thief")
+
+	must(0, admin.FollowRotation(network.Mars, 1, 1))
+	own = admin.export(t)
+	own.rotate(t, Rotated{Generation: 2, Oldest: 2}, mars)
+	if file := own.ClientCAPath(network.Mars); plainlyTrusts(file, thief) || !plainlyTrusts(file, mars) {
+		t.Error("a new folder's file accepts the thief, or refuses the replica")
 	}
 }

@@ -100,7 +100,7 @@ func (a *Admin) Rotation(home entry.Outpost, next Rotated) (*Rotation, error) {
 		return nil, err
 	}
 	if next.Oldest > last.Oldest {
-		if err := a.widen(); err != nil {
+		if err := a.allowRoot(home, next.Oldest); err != nil {
 			return nil, err
 		}
 	}
@@ -144,6 +144,11 @@ func (a *Admin) FollowRotation(home entry.Outpost, inUse, oldest keyring.Generat
 	if err != nil || inUse == 0 || inUse < last.Generation {
 		return err
 	}
+	if oldest > last.Oldest && (int(home) < a.Network.Founders() || oldest > firstGeneration) {
+		if err := a.allowRoot(home, oldest); err != nil {
+			return err
+		}
+	}
 	return a.useKeys(home, Rotated{Generation: inUse, Oldest: max(oldest, last.Oldest), Offered: last.Offered, Key: last.Key, Moving: last.Moving && inUse == last.Generation})
 }
 
@@ -158,7 +163,7 @@ func (a *Admin) FollowCard(c keyring.Card) error {
 }
 
 // unheardRotations is how many rotations may have been made that no copy and no outpost in reach knows of, as in a blackout with no vault.
-// It can't be huge, since a delivery has room for the secrets of about 900 generations.
+// It can't be huge, since a delivery has every earlier generation's secret, and an outpost's own admin folder has endorsedAhead roots.
 const unheardRotations = 20
 
 // BeyondAnyLost gives a generation for an outpost that has no replica left to ask. No disk of it has that generation's secret,

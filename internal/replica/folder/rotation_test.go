@@ -251,3 +251,45 @@ func TestOnlyAMoveThatWasCutOffIsRepeatedWithoutAnotherLeap(t *testing.T) {
 		t.Errorf("the generations are %d, %d and %d", first, repeated, later)
 	}
 }
+
+// stealUnheard has Mars's own admin folder end a stolen disk's generation, and then loses Mars's first folder.
+func (a *Admin) stealUnheard(t *testing.T, stolen keyring.Generation) (thief *Replica) {
+	own, mars, third := a.export(t), a.load(network.Mars, 0), a.load(network.Mars, 2)
+	own.rotate(t, Rotated{Generation: stolen}, mars, third)
+	thief = steal(t, third)
+	own.rotate(t, Rotated{Generation: stolen + 1, Oldest: stolen + 1}, mars)
+	must(0, os.RemoveAll(mars.Dir))
+	return thief
+}
+
+// rebuiltMarsAccepts reports whether a folder for Mars that the admin folder writes from nothing takes a disk for a peer.
+func (a *Admin) rebuiltMarsAccepts(disk *Replica) bool {
+	must(0, a.WriteReplica(ReplicaDir(a.Root(), a.Network, network.Mars, 0), network.Mars, 0))
+	_, err := handshake(a.load(network.Mars, 0).TLS.PeerClient(2), disk.TLS.Server())
+	return err == nil
+}
+
+func TestLimitAFolderThatHeardNothingOfATheftKeepsTheEndedKeys(t *testing.T) {
+	t.Parallel()
+	admin := create(t)
+	thief := admin.stealUnheard(t, 1)
+	knowntest.Limit(t, admin.rebuiltMarsAccepts(thief), "a replacement refuses the stolen disk")
+	admin.rotate(t, must(admin.BeyondAnyLost(network.Mars, 0))) // as a move that keeps tokens does
+	knowntest.Limit(t, !admin.rebuiltMarsAccepts(thief), "a move takes the stolen disk for a peer")
+	knowntest.Limit(t, admin.load(network.Mars, 0).Keys.View().Oldest == 0 && plainlyTrusts(admin.ClientCAPath(network.Mars), thief), "a move has ended the tokens, or the root")
+}
+
+func TestKnownIssueAMoveFallsShortOfManyUnheardRotations(t *testing.T) {
+	t.Parallel()
+	acceptedAfter := func(rotations keyring.Generation) bool {
+		admin := create(t)
+		thief, next := admin.stealUnheard(t, rotations), must(admin.BeyondAnyLost(network.Mars, 0))
+		next.Oldest = next.Generation
+		admin.rotate(t, next)
+		return admin.rebuiltMarsAccepts(thief)
+	}
+	if acceptedAfter(unheardRotations) {
+		t.Error("a move accepts a disk within its leap")
+	}
+	knowntest.ExpectFailure(t, !acceptedAfter(unheardRotations+1), "a move takes a disk of generation %d for a peer", unheardRotations+1)
+}

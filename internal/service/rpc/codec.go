@@ -189,6 +189,8 @@ func MaxRequestBytes(procedure string) int {
 		return api.MaxSearchBytes
 	case apiconnect.LedgerLoadContactsProcedure, apiconnect.LedgerPreviewContactsProcedure:
 		return api.MaxContactsBytes
+	case apiconnect.LedgerRotateKeysProcedure:
+		return api.MaxKeysBytes
 	}
 	return api.MaxRequestBytes
 }

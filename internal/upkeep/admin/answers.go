@@ -56,13 +56,17 @@ func (f *Folder) FollowRotations(answers Answers) (err error) {
 	return err
 }
 
-// FollowKeys is FollowRotations for one outpost. If none of its replicas answers, it goes by what the other outposts in reach have heard.
+// FollowKeys is FollowRotations for one outpost.
 func (f *Folder) FollowKeys(ctx context.Context, home entry.Outpost) error {
-	answers := f.Ask(ctx, home)
-	if !slices.ContainsFunc(answers, func(a answer) bool { return a.status != nil }) {
-		answers = f.Ask(ctx, slices.DeleteFunc(f.Admin.Held(), func(o entry.Outpost) bool { return o == home })...)
+	return cmp.Or(f.FollowRotations(f.askAbout(ctx, home)), ctx.Err())
+}
+
+// askAbout asks an outpost's replicas. If none answers, it asks the other outposts in reach, which may have heard of its keys.
+func (f *Folder) askAbout(ctx context.Context, home entry.Outpost) Answers {
+	if answers := f.Ask(ctx, home); slices.ContainsFunc(answers, func(a answer) bool { return a.status != nil }) {
+		return answers
 	}
-	return cmp.Or(ctx.Err(), f.FollowRotations(answers))
+	return f.Ask(ctx, slices.DeleteFunc(f.Admin.Held(), func(o entry.Outpost) bool { return o == home })...)
 }
 
 // CheckListed fails if an outpost has a replica that the network file lacks, which a renewal has passed over. A replica with no majority may be behind the file.

@@ -34,8 +34,8 @@ func (f *Folder) ShareNetwork(n *network.Network) (err error) {
 	return err
 }
 
-// RequireNewestNetwork fails if ShareNetwork would drop a replica that another admin folder has added.
-func (f *Folder) RequireNewestNetwork() error {
+// requireNewestNetwork fails if ShareNetwork would drop a replica that another admin folder has added.
+func (f *Folder) requireNewestNetwork() error {
 	for _, dir := range f.localFolders(f.Network) {
 		path := filepath.Join(dir, folder.NetworkFile)
 		if theirs, err := network.Load(path); err == nil && f.Network.CheckSlotsOf(theirs) != nil { // a file that can't be read is no loss
@@ -58,7 +58,7 @@ func RequireListed(l *lab.Lab, home entry.Outpost, status *api.Status) error {
 
 // MembersIn gives an outpost's replicas as one of them knows them, and those that are neither joining nor leaving.
 func MembersIn(s *api.Status) (members, settled network.SlotSet) {
-	for _, member := range s.Replicas {
+	for _, member := range s.GetReplicas() {
 		slot := network.SlotNumbered(member.Number)
 		if members = members.With(slot); !member.Changing {
 			settled = settled.With(slot)

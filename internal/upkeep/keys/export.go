@@ -1,11 +1,8 @@
 package keys
 
 import (
-	"context"
 	"path/filepath"
 
-	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/upkeep/admin"
 )
 
@@ -18,20 +15,17 @@ type Exported struct {
 }
 
 // Export writes an admin folder that has only one outpost's secrets.
-func Export(ctx context.Context, f *admin.Folder, home entry.Outpost, out string) (*Exported, error) {
-	if err := f.FollowKeys(ctx, home); err != nil {
-		return nil, err
-	}
+func Export(o *admin.Outpost, out string) (*Exported, error) {
 	dir, err := filepath.Abs(out)
 	if err == nil {
-		err = f.Admin.Export(dir, home)
+		err = o.Admin.Export(dir, o.Home)
 	}
 	if err != nil {
 		return nil, err
 	}
-	result := &Exported{Outpost: f.Network.Name(home), Dir: dir}
-	if f.Admin.ClientsNeedNewCA() {
-		result.NewCA = filepath.Join(dir, folder.CAFile)
+	result := &Exported{Outpost: o.Network.Name(o.Home), Dir: dir}
+	if o.Admin.ClientsNeedNewCA() {
+		result.NewCA = filepath.Join(dir, filepath.Base(o.Admin.ClientCAPath(o.Home)))
 	}
 	return result, nil
 }

@@ -61,8 +61,8 @@ type Rotate struct {
 }
 
 // Run sends the new keys to each of the outpost's replicas.
-func (c Rotate) Run(ctx context.Context, f *admin.Folder, home entry.Outpost) (*Rotated, error) {
-	l := f.Lab
+func (c Rotate) Run(ctx context.Context, o *admin.Outpost) (*Rotated, error) {
+	l, home := o.Lab, o.Home
 	last, err := l.Admin.LastRotation(home)
 	if err != nil {
 		return nil, err
@@ -117,6 +117,8 @@ func (c Rotate) reach(ctx context.Context, l *lab.Lab, home entry.Outpost) (hold
 	replicas, missed := l.ReplicasAt(home), []string{}
 	for _, r := range replicas {
 		switch status := admin.Status(ctx, l, r); {
+		case status != nil && status.Keys == nil:
+			return nil, nil, fmt.Errorf("%s runs a release that can't change keys; upgrade every replica of %s first", r.Name, l.Network.Name(home))
 		case status != nil:
 			if err := admin.RequireListed(l, home, status); err != nil {
 				return nil, nil, err

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
+	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/operator"
 )
 
@@ -81,5 +82,35 @@ func TestAStolenDiskGetsNoCallOnceItsKeysHaveEnded(t *testing.T) {
 	rig.Must(l.Status(ctx, replicas[0]))(t)
 	if _, err := l.Status(ctx, replicas[2]); client.Reason(err) != "untrusted" {
 		t.Errorf("a call to the stolen disk: %v", err)
+	}
+}
+
+// keyless is a replica of the fourth release, which reports no keys.
+type keyless struct{ member }
+
+func (k keyless) Status() *api.Status {
+	s := k.member.Status()
+	s.Keys = nil
+	return s
+}
+
+func TestARotationNamesAReplicaThatReportsNoKeys(t *testing.T) {
+	script := new(rig.Script)
+	n := rig.Start(t, rig.Options{TLS: true, Node: func(t testing.TB, r *folder.Replica) service.Node {
+		return keyless{member{script.Node(t, r), r, false}}
+	}})
+	_, err := Rotate{Now: true}.Run(rig.Context(t), rig.Must(admin.Open(rig.Context(t), rig.Must(lab.Attach(n.Dir))(t), 0))(t))
+	if err == nil || !strings.Contains(err.Error(), "upgrade every replica of earth-1 first") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestKeysCanBeEndedAfterThirtyYearsOfDailyRotations(t *testing.T) {
+	const generation = 30 * 366
+	l := startMembers(t, 0)
+	replicas := l.ReplicasAt(0)
+	holders := []keyHolder{{Replica: replicas[0]}, {Replica: replicas[1]}}
+	if err := rotate(rig.Context(t), l, 0, folder.Rotated{Generation: generation, Oldest: generation}, holders); err != nil || holders[0].keys.Generation != generation {
+		t.Error(err)
 	}
 }

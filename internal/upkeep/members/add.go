@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/operator"
 	"meridian.example/meridian/internal/upkeep/probe"
 )
@@ -21,8 +22,8 @@ type Add struct {
 }
 
 // Run adds the replica, or finishes an addition that has begun. Call NoteReported once the operator has the result.
-func (c Add) Run(ctx context.Context, o *Outpost) (*Resized, error) {
-	z, err := o.beginResize(ctx)
+func (c Add) Run(ctx context.Context, o *admin.Outpost) (*Resized, error) {
+	z, err := beginResize(ctx, o)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +36,7 @@ func (c Add) Run(ctx context.Context, o *Outpost) (*Resized, error) {
 			return nil, err
 		}
 	}
-	added := z.Replica(z.home, slot)
+	added := z.Replica(z.Home, slot)
 	if !z.settled.Has(slot) && z.Supervised() {
 		if _, err := z.Fault(ctx, "restart", added.Name, ""); err != nil {
 			return nil, err
@@ -48,24 +49,24 @@ func (c Add) Run(ctx context.Context, o *Outpost) (*Resized, error) {
 		}
 	}
 	result := z.result(added, done)
-	result.OldData = oldDataIn(folder.ReplicaDir(z.Dir(), z.Network, z.home, slot))
+	result.OldData = oldDataIn(folder.ReplicaDir(z.Dir(), z.Network, z.Home, slot))
 	return result, nil
 }
 
 // NoteReported ends the last addition. Until then, an order with no key and no place is taken for a repeat of it.
-func (o *Outpost) NoteReported() error {
-	last, err := o.Admin.LastAdded(o.home)
+func NoteReported(o *admin.Outpost) error {
+	last, err := o.Admin.LastAdded(o.Home)
 	if err != nil {
 		return err
 	}
 	last.Unreported = false
-	return o.Admin.NoteAdded(o.home, last)
+	return o.Admin.NoteAdded(o.Home, last)
 }
 
 // choose prefers a number that has never been used, so that no old network file marks the new replica as removed.
 func (c Add) choose(z *resize) (slot network.Slot, _ error) {
-	last, err := z.Admin.LastAdded(z.home)
-	switch o := z.outpost(); {
+	last, err := z.Admin.LastAdded(z.Home)
+	switch o := z.Site(); {
 	case err != nil:
 		return 0, err
 	case c.Key != "" && c.Key == last.Key && o.Removed().Has(network.SlotNumbered(last.Number)):
@@ -79,7 +80,7 @@ func (c Add) choose(z *resize) (slot network.Slot, _ error) {
 	case o.Removed() != 0:
 		return network.Slot(slices.IndexFunc(o.Replicas, func(r network.Replica) bool { return r.Removed })), nil
 	}
-	return 0, fmt.Errorf("%s has %d replicas, which is the most", z.outpost().Name, network.MaxReplicas)
+	return 0, fmt.Errorf("%s has %d replicas, which is the most", z.Site().Name, network.MaxReplicas)
 }
 
 // repeats reports whether this is the command of the last addition again. A replica joins by itself, even if its command is cut off.
@@ -102,17 +103,17 @@ func (c Add) prepare(ctx context.Context, z *resize, slot network.Slot) error {
 	if err != nil {
 		return operator.Usagef("%w", err)
 	}
-	dir, begun := folder.ReplicaDir(z.Dir(), n, z.home, slot), z.outpost().Listed().Has(slot)
+	dir, begun := folder.ReplicaDir(z.Dir(), n, z.Home, slot), z.Site().Listed().Has(slot)
 	if !begun && folder.Holder(dir) == 0 { // a replica that is listed may get its vote at any moment, and must keep its data
 		if _, err := folder.SetDataAside(dir); err != nil {
 			return err
 		}
 	}
 	z.Network, z.Admin.Network = n, n
-	if err := errors.Join(z.Admin.WriteReplica(dir, z.home, slot), folder.WriteNetwork(dir, n)); err != nil {
+	if err := errors.Join(z.Admin.WriteReplica(dir, z.Home, slot), folder.WriteNetwork(dir, n)); err != nil {
 		return err
 	}
-	if err := errors.Join(z.Admin.SetNetwork(n), z.Admin.NoteAdded(z.home, folder.Added{Key: c.Key, Number: slot.Number(), Unreported: true})); err != nil {
+	if err := errors.Join(z.Admin.SetNetwork(n), z.Admin.NoteAdded(z.Home, folder.Added{Key: c.Key, Number: slot.Number(), Unreported: true})); err != nil {
 		return err
 	}
 	if err := z.tell(ctx, n, slot); err != nil {
@@ -124,10 +125,10 @@ func (c Add) prepare(ctx context.Context, z *resize, slot network.Slot) error {
 // place gives the network with the new replica's addresses.
 func (c Add) place(z *resize, slot network.Slot) (*network.Network, error) {
 	n, given := z.Network.Clone(), c.Place != Place{}
-	o := &n.Outposts[z.home]
+	o := &n.Outposts[z.Home]
 	if o.Listed().Has(slot) {
 		if begun := o.Replicas[slot]; c.addresses(begun) != begun {
-			return nil, fmt.Errorf("%s is being added at %s; start it, or remove it first", n.ReplicaName(z.home, slot), begun.API)
+			return nil, fmt.Errorf("%s is being added at %s; start it, or remove it first", n.ReplicaName(z.Home, slot), begun.API)
 		}
 		return n, nil
 	}

@@ -1,46 +1,16 @@
 // Package members adds, removes, replaces and restarts an outpost's replicas, while its payments go on.
 //
-// Every change begins with Open. Whatever is cut off can be run again.
+// Every change begins with admin.Open. Whatever is cut off can be run again.
 package members
 
 import (
 	"cmp"
-	"context"
 	"net"
 	"path/filepath"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/upkeep/admin"
 )
-
-// Outpost is an outpost whose replicas are about to be changed, with an admin folder that is locked and fit for that.
-type Outpost struct {
-	*admin.Folder
-	home entry.Outpost
-}
-
-// Open locks and reads the admin folder, checks that it would drop no replica, and brings its keys up to date. The caller must call Unlock.
-func Open(ctx context.Context, l *lab.Lab, home entry.Outpost) (*Outpost, error) {
-	f, err := admin.Lock(ctx, l)
-	if err != nil {
-		return nil, err
-	}
-	if err = f.RequireNewestNetwork(); err == nil {
-		err = f.FollowKeys(ctx, home)
-	}
-	if err != nil {
-		f.Unlock()
-		return nil, err
-	}
-	return &Outpost{f, home}, nil
-}
-
-func (o *Outpost) outpost() network.Outpost { return o.Network.Outposts[o.home] }
-
-func (o *Outpost) networkFile() string { return filepath.Join(o.Admin.Dir, folder.NetworkFile) }
 
 // Place says where a new replica runs. What it leaves out is taken from another replica.
 type Place struct {

@@ -9,13 +9,13 @@ import (
 )
 
 // Remove takes a replica out of the outpost, whether or not it runs. A repeat is harmless.
-func (o *Outpost) Remove(ctx context.Context, name string) (*Resized, error) {
-	z, err := o.beginResize(ctx)
+func Remove(ctx context.Context, o *admin.Outpost, name string) (*Resized, error) {
+	z, err := beginResize(ctx, o)
 	if err != nil {
 		return nil, err
 	}
 	old, err := z.find(ctx, name)
-	if err == nil && (z.members | z.outpost().Listed()).Has(old.Slot) {
+	if err == nil && (z.members | z.Site().Listed()).Has(old.Slot) {
 		err = z.remove(ctx, old)
 	}
 	if err != nil {
@@ -26,8 +26,8 @@ func (o *Outpost) Remove(ctx context.Context, name string) (*Resized, error) {
 
 // find also knows a replica that has been removed already.
 func (z *resize) find(ctx context.Context, name string) (lab.Replica, error) {
-	for slot := range z.outpost().Removed().All() {
-		if r := z.Replica(z.home, slot); r.Name == name {
+	for slot := range z.Site().Removed().All() {
+		if r := z.Replica(z.Home, slot); r.Name == name {
 			return r, nil
 		}
 	}
@@ -44,7 +44,7 @@ func (z *resize) remove(ctx context.Context, old lab.Replica) error {
 		return err
 	}
 	n := z.Network.Clone()
-	n.Outposts[z.home].Replicas[old.Slot].Removed = true
+	n.Outposts[z.Home].Replicas[old.Slot].Removed = true
 	if err := z.tell(ctx, n, old.Slot); err != nil {
 		return err
 	}

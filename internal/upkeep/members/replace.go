@@ -26,7 +26,7 @@ type Replaced struct {
 }
 
 // Replace puts an empty replica in the place of one that has stopped. The outpost need not have a leader.
-func (o *Outpost) Replace(ctx context.Context, person operator.Person, name string, to Place) (*Replaced, error) {
+func Replace(ctx context.Context, o *admin.Outpost, person operator.Person, name string, to Place) (*Replaced, error) {
 	l := o.Lab
 	old, err := admin.FindReplica(ctx, l, name)
 	if err != nil {
@@ -44,7 +44,7 @@ func (o *Outpost) Replace(ctx context.Context, person operator.Person, name stri
 	}
 	result := &Replaced{
 		Replica: old.Name, API: place.API, Moved: *place != was,
-		Dir: folder.ReplicaDir(l.Dir(), n, old.Home, old.Slot), NetworkFile: o.networkFile(),
+		Dir: folder.ReplicaDir(l.Dir(), n, old.Home, old.Slot), NetworkFile: o.NetworkFile(),
 	}
 	if _, err := folder.SetDataAside(result.Dir); err != nil {
 		return nil, err

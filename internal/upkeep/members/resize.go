@@ -17,7 +17,7 @@ import (
 
 // resize is what `replica add` and `replica remove` share.
 type resize struct {
-	*Outpost
+	*admin.Outpost
 	// members has the replicas that the outpost last said it has, and settled those that are neither joining nor leaving.
 	members, settled network.SlotSet
 	// cancelsAddition says that the replica to remove has not joined. That waits for no replica's log.
@@ -25,16 +25,16 @@ type resize struct {
 }
 
 // beginResize asks the outpost which replicas it has.
-func (o *Outpost) beginResize(ctx context.Context) (*resize, error) {
+func beginResize(ctx context.Context, o *admin.Outpost) (*resize, error) {
 	ctx, cancel := context.WithTimeout(ctx, probe.ElectionPatience)
 	defer cancel()
 	z := &resize{Outpost: o}
-	return z, z.await(ctx, "nothing has changed, since "+o.outpost().Name+" has no leader", func() bool { return true })
+	return z, z.await(ctx, "nothing has changed, since "+o.Site().Name+" has no leader", func() bool { return true })
 }
 
 // look asks the leader for the members, and reports whether it answered.
 func (z *resize) look(ctx context.Context) bool {
-	for _, r := range z.ReplicasAt(z.home) {
+	for _, r := range z.ReplicasAt(z.Home) {
 		s := probe.Status(ctx, z.Lab, r)
 		if !probe.Votes(s) || s.Replica.Role != probe.Leader {
 			continue
@@ -55,21 +55,21 @@ func (z *resize) await(ctx context.Context, otherwise string, done func() bool) 
 }
 
 func (z *resize) others(slot network.Slot) (others []lab.Replica) {
-	for other := range z.outpost().Listed().Without(slot).All() {
-		others = append(others, z.Replica(z.home, other))
+	for other := range z.Site().Listed().Without(slot).All() {
+		others = append(others, z.Replica(z.Home, other))
 	}
 	return others
 }
 
 // requireVoters fails unless, one slot apart, the outpost has just the replicas in the admin folder's file, and they all vote and take entries.
 func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
-	listed := z.outpost().Listed()
+	listed := z.Site().Listed()
 	// An added replica votes a moment before its addition is over.
 	for start := time.Now(); (z.members&^z.settled).Without(except) != 0 && time.Since(start) < probe.ElectionPatience && rpc.Pause(ctx, probe.Poll); {
 		z.look(ctx)
 	}
 	if odd := (listed ^ z.settled | (z.members ^ z.settled)).Without(except); odd != 0 {
-		return admin.OtherMembers(z.Lab, z.home, odd)
+		return admin.OtherMembers(z.Lab, z.Home, odd)
 	}
 	others := z.others(except)
 	ask := func(r lab.Replica) *api.Status { return probe.Status(ctx, z.Lab, r) }
@@ -88,7 +88,7 @@ func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 // tell gives the outpost's replicas in n to all of them but one.
 func (z *resize) tell(ctx context.Context, n *network.Network, except network.Slot) error {
 	request := &api.SetReplicasRequest{}
-	for _, r := range n.Outposts[z.home].Replicas {
+	for _, r := range n.Outposts[z.Home].Replicas {
 		request.Replicas = append(request.Replicas, &api.SetReplicasRequest_Replica{Api: r.API, Raft: r.Raft, Link: r.Link, Removed: r.Removed})
 	}
 	for _, r := range z.others(except) {
@@ -132,5 +132,5 @@ type Resized struct {
 }
 
 func (z *resize) result(r lab.Replica, done bool) *Resized {
-	return &Resized{r.Name, r.API, r.Dir, done, z.settled.Count(), z.networkFile(), OldData{}, z.Supervised(), z.outpost().Receiver != ""}
+	return &Resized{r.Name, r.API, r.Dir, done, z.settled.Count(), z.NetworkFile(), OldData{}, z.Supervised(), z.Site().Receiver != ""}
 }

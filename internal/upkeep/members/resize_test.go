@@ -31,7 +31,7 @@ func TestAResizeWaitsForAReplicaThatHasNoMajorityForAMoment(t *testing.T) {
 	n := rig.Start(t, rig.Options{TLS: true, Node: func(t testing.TB, r *folder.Replica) service.Node {
 		return &doubter{Node: script.Node(t, r), ledger: ledgertest.NewOutpost(t, r.Home).Ledger}
 	}})
-	z := resize{Outpost: &Outpost{Folder: &admin.Folder{Lab: rig.Must(lab.Attach(n.Dir))(t)}}}
+	z := resize{Outpost: &admin.Outpost{Folder: &admin.Folder{Lab: rig.Must(lab.Attach(n.Dir))(t)}}}
 	if err := z.tell(rig.Context(t), z.Network, 0); err != nil {
 		t.Error(err)
 	}

@@ -32,12 +32,8 @@ type Move struct {
 }
 
 // Run checks the copies, waits for what is still on its way, and then restores the outpost. Under `up` it starts it too.
-func (c *Move) Run(ctx context.Context, person operator.Person, f *admin.Folder) (*Result, error) {
-	a := &rosterAdmin{f}
-	home, err := admin.FindOutpost(a.Network, c.Name)
-	if err != nil {
-		return nil, err
-	}
+func (c *Move) Run(ctx context.Context, person operator.Person, o *admin.Outpost) (*Result, error) {
+	a, home := &rosterAdmin{o.Folder}, o.Home
 	if c.Name == c.Beside || !a.Admin.Whole() {
 		return nil, operator.Usagef("a move needs the network's admin folder, and another outpost as --beside")
 	}
@@ -64,6 +60,9 @@ func (c *Move) Run(ctx context.Context, person operator.Person, f *admin.Folder)
 			return nil, err
 		}
 		result.Folders = a.toCopy(home)
+	}
+	if err := a.Admin.NoteMoved(home); err != nil { // an earlier run may have been cut off just before this
+		return nil, err
 	}
 	if err := a.StartOutpost(ctx, home); err != nil {
 		return nil, err
@@ -144,10 +143,7 @@ func (c *Move) move(ctx context.Context, person operator.Person, a *rosterAdmin,
 	if err != nil {
 		return fmt.Errorf("%s has its new site, and its restore has failed, so run this again: %w", c.Name, err)
 	}
-	if err := data.takeUpVault(ctx, c.Vault); err != nil {
-		return err
-	}
-	return a.Admin.NoteMoved(home)
+	return data.takeUpVault(ctx, c.Vault)
 }
 
 // giveUpSite asks, and returns once the copies are known to do for a restore, and the old links have nothing more to bring.
