@@ -40,6 +40,7 @@ We didn't spread it with reports, since that takes a new message. If another res
 ## What is not asked
 
 An outpost that has retired has no links, and its machines may be gone. A home counts as silent only after five minutes, so a leaver that retires within five minutes of a loss can still take a last copy with it.
+That is an open bug, since a member could wait for all that the leaver holds. Another model showed it in `sim.TestKnownIssueALeaverThatRetiresJustAfterALossTakesALastCopy`.
 A newcomer is overlooked if no outpost, folder or network file [knows of its slot](bugs/K1.md).
 
 ## Checks

@@ -8,6 +8,7 @@ import (
 
 	"github.com/xuri/excelize/v2"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -75,5 +76,13 @@ func TestAnAmountsSignMustBeTheNetworksCurrency(t *testing.T) {
 			b.style("D4", excelize.Style{NumFmt: 4})
 			b.edit(`numFmtId="4"`, fmt.Sprintf(`numFmtId="%d"`, id))
 		})
+	}
+}
+
+func TestLimitADollarSignPassesForAnyDollarOrPeso(t *testing.T) {
+	text, _ := withColumn("currency / $")
+	for _, currency := range []network.Currency{"USD", "CAD", "MXN"} {
+		_, _, err := Payments(strings.NewReader(text), keeping(currency), Options{})
+		knowntest.Limit(t, err == nil, "a network in %s refuses it: %v", currency, err)
 	}
 }

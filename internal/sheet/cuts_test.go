@@ -83,10 +83,10 @@ func TestNoTotalVouchesForACutThatLosesADate(t *testing.T) {
 }
 
 // What is left is byte for byte a whole sheet with no last line end. journal/bugs/cut-in-last-text.md says why it is not refused.
-func TestLimitACutInALastColumnOfTextLooksWhole(t *testing.T) {
+func TestKnownIssueACutInALastColumnOfTextLooksWhole(t *testing.T) {
 	const text = headings + "a,mars:1,mars:2,13.00,Invoice 4711\n"
 	got, _ := readWith(strings.TrimSuffix(text, "11\n"), Options{Total: new(entry.Amount(13_00))})
-	knowntest.Limit(t, len(got) == 1, "the file pays %+v", got)
+	knowntest.ExpectFailure(t, len(got) != 1, "the file pays %+v", got)
 }
 
 // What is left is byte for byte a shorter sheet. journal/bugs/K13.md says why it is not refused.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // readPayDate gives the reason why a pay date stops its sheet on 10 March 2027.
@@ -109,4 +111,10 @@ func TestAnOffsetAfterGMTOrUTCMayHaveOneDigit(t *testing.T) {
 			t.Errorf("%s: got %v", clock, err)
 		}
 	}
+}
+
+// The clerk means 20:26 on the coming 15 March.
+func TestLimitATimeThatLooksLikeARecentYearIsReadAsOne(t *testing.T) {
+	err := readPayDate("15 Mar 2026")
+	knowntest.Limit(t, err == nil, "the row is stopped: %v", err)
 }

@@ -1,6 +1,6 @@
 # Founders that have all forgotten a join go on without the newcomer
 
-Still open. **Found by** the model that wrote [joins and restores](../joins-and-restores.md), in the simulator. Another showed it on real processes: Vesta joined and paid, and both founders were restored from images of their folders from before that.
+A limit, which the manual states. **Found by** the model that wrote [joins and restores](../joins-and-restores.md), in the simulator. Another showed it on real processes: Vesta joined and paid, and both founders were restored from images of their folders from before that.
 They served without Vesta's final payment. Vesta went on serving alone, as if they were dark.
 
 **Cause.** The join was in the founders' data, their vaults, their folders and the admin folder. The restore was given none of those.
@@ -14,4 +14,4 @@ In the first they must serve at some time, so they do in the second.
 | Refuse until an operator lists the outposts | The network file is that list, and a restore waits for all that it names. A restore already refuses to go on without the vault, which has the join |
 | Merge the newcomer's entries later | They sort among entries that the founders have made final since |
 
-**Test.** `sim.TestLimitFoundersThatAllForgetAJoinLoseTheNewcomersPayments`, which is expected to fail.
+**Test.** `sim.TestLimitFoundersThatAllForgetAJoinLoseTheNewcomersPayments`, which asserts the limit.

@@ -10,4 +10,4 @@ with its date in the memo as the guide advises. The command, the file, the folde
 **Why refusing both ends nothing.** Every honest repeat would then need the override, so it would be in the script that makes the mistake too. It would also turn off the check for exact repeats, which works.
 The second release tried such guesses, [with that result](../sheets.md#guessing-at-duplicates-and-why-it-went). A longer search stops weekly sheets, and a hash of the file is the same guess.
 
-**Test.** `payrun.TestLimitARenamedRunLooksLikeTheNextOne` is expected to fail.
+**Test.** `payrun.TestLimitARenamedRunLooksLikeTheNextOne` asserts the limit.

@@ -1,6 +1,6 @@
 # Dates are early after a long power cut in the dark
 
-This is open, and no rule can fix it. A tester, a model, [found it](reboot-dates-payments-early.md).
+This is a limit, and no rule can fix it. A tester, a model, [found it](reboot-dates-payments-early.md).
 
 ## Why no fix exists
 

@@ -28,4 +28,4 @@ A debit from format 5 has only the millisecond, and its stamp can't change. One 
 **Why there is no fix.** The debit's date is in the history's hash, and its cover can't be dated before the lost outpost's last clock reading. Dates never fall within a stream, and other outposts may have called the periods before that reading complete.
 So the entries up to a time between the two add up to less than zero, as they did before the credit was lost. Any other figure would contradict the statement, so that balance is refused as `late_credit`.
 
-**Test.** `closing.TestLimitTheCoverOfAnOldDebitIsDatedAfterIt`, which is expected to fail. It gives the closer such a debit as the result of its rehearsal.
+**Test.** `closing.TestLimitTheCoverOfAnOldDebitIsDatedAfterIt`, which asserts the limit. It gives the closer such a debit as the result of its rehearsal.

@@ -23,4 +23,6 @@ The request with B arrives. It must be paid in the first world, and must not be 
 | Send keys to peers | It takes [five times the bytes](../lost-keys.md) on the links. A hash of two bytes would spare all but one new key in 65,536, but is a new format of entries on the catch-up's path. Not tried |
 | Pass a UUID whose own time is after the restore | It trusts the client's clock, and a clock that is ahead would pay twice |
 
-`keying.TestLimitANewPaymentLooksLikeOneThatLostItsKey` is expected to fail.
+`keying.TestKnownIssueANewPaymentLooksLikeOneThatLostItsKey` is expected to fail.
+
+It was listed as a limit for a while. A model that checked that list put it back among the open bugs, since the first way round above would end it.

@@ -1,6 +1,6 @@
 # A cut uplink shows as up for a round trip
 
-This is open, and no rule can fix it. A model [noted it](../link-states.md) while it wrote the states of links.
+This is a limit, and no rule can fix it. A model [noted it](../link-states.md) while it wrote the states of links.
 
 ## Why no fix exists
 

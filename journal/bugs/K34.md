@@ -14,7 +14,7 @@ Less is at stake now: [only operators and auditors get alarms' details](status-n
 
 ## Test
 
-`service.TestLimitACutOffReplicaShowsItsStatusToARevokedToken` is expected to fail.
+`service.TestLimitACutOffReplicaShowsItsStatusToARevokedToken` asserts the limit.
 
 ## Cost
 

@@ -10,4 +10,4 @@
 Going on is right in the first, and loses an acknowledged payment in the second. A read error may pass, so A may yet supply it. The vault can't settle this, since it may lack the last second. An earlier rule that went on [did lose payments](read-errors-let-old-copy-serve.md), and was undone.
 So an operator, who knows whether a disk was put back, must vouch. No new fix was tried.
 
-**Tests.** `raftgroup.TestLimitPeersWaitForAnUnreadableLogThatIsLongerThanTheirs` is the first history, and is marked. `TestUnreadableReplicaShieldsWhatOnlyItHolds` is the second.
+**Tests.** `raftgroup.TestLimitPeersWaitForAnUnreadableLogThatIsLongerThanTheirs` is the first history. `TestUnreadableReplicaShieldsWhatOnlyItHolds` is the second.

@@ -12,4 +12,4 @@ A counter in hardware would do, but a replica can't count on having one. No new 
 
 **Containers.** The witness must not be copied with the disk, so it can't be kept in a volume. A container's own `/dev/shm` ends with it, and its replica then knows no more than after a reboot. Mounting the host's ends that. One such restart costs nothing while both peers are up.
 
-**Tests.** `raftgroup.TestLimitARebootedMajorityWaitsForAMachineThatStaysDown` is the first history, and is marked. `TestStaleReplicaDoesNotVote` is the second.
+**Tests.** `raftgroup.TestLimitARebootedMajorityWaitsForAMachineThatStaysDown` is the first history. `TestStaleReplicaDoesNotVote` is the second.

@@ -12,4 +12,4 @@ A majority of outposts can't decide in place of all, since an entry can be final
 
 Copies that contradict each other stop a restore until an operator gives up one side. [known-j3-contradictory-backups.md](known-j3-contradictory-backups.md) shows that both can't be kept, and that the data doesn't say which should be.
 
-**Test.** `sim.TestLimitARestoreWaitsForADarkOutpost` is marked, and also checks that the restore ends by itself once the links return.
+**Test.** `sim.TestLimitARestoreWaitsForADarkOutpost` asserts the wait, and also checks that the restore ends by itself once the links return.

@@ -1,6 +1,6 @@
 # Losing most of an outpost's disks loses acknowledged payments that no copy has
 
-Still open. **Found by** the models that wrote the restore. They saw it on real processes in 26 of 67 restores ([checks of format 5](../checks-of-format-5.md)).
+A limit, which the manual states. **Found by** the models that wrote the restore. They saw it on real processes in 26 of 67 restores ([checks of format 5](../checks-of-format-5.md)).
 
 **Cause.** A payment is acknowledged once a majority of replicas has it. The vault gets it within a second, and another outpost after the light time.
 
@@ -14,4 +14,4 @@ The only cure is to acknowledge later, once some other store has it. That change
 
 A caller that needs more can wait until the payment shows at another outpost. [Cancellations, freezes and revocations](K9.md) do wait for the vault.
 
-**Test.** `sim.TestLimitAPaymentThatNoCopyHasIsLostWithTheDisks`, which is expected to fail.
+**Test.** `sim.TestLimitAPaymentThatNoCopyHasIsLostWithTheDisks`, which asserts the limit.

@@ -8,4 +8,6 @@
 
 **Why it stays.** No reader can tell the two apart. The only rule that stops the cut file refuses every such whole file too, and it was not built. A last line that ends in an account, a reference, a date or an amount is already stopped or needs a total, since a cut there moves money wrongly.
 
-**Test.** `sheet.TestLimitACutInALastColumnOfTextLooksWhole`.
+**Test.** `sheet.TestKnownIssueACutInALastColumnOfTextLooksWhole`.
+
+It counts as an open bug and not as a limit, since asking for a last line end would fix it, as it does for other last columns.

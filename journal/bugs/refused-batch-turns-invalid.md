@@ -17,3 +17,5 @@
 **Why that can't be fixed.** Take a batch of one row, and a backup that has its refusal. In one history the row is then paid alone. In the other, the outpost goes on from [disks that are older than the refusal](known-n18-old-disks.md), and pays the batch.
 An entry says nothing of its key, so the peers hold the same bytes in both, and the restored outposts are alike. The marked test checks that. To replay the refusal would tell the second sender that a paid batch moved nothing.
 A longer batch is no different if its rows have keys: it is accepted without an entry of its own once each row has been paid alone.
+
+That argument rests on entries that say nothing of their keys, which [a design could change](K20.md#why-payments-cant-be-fixed). So this is an open bug, and `keying.TestKnownIssueARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey` is expected to fail.

@@ -1,4 +1,4 @@
-# A last disk pays a request whose retry was refused (open)
+# A last disk pays a request whose retry was refused
 
 **Found** in the manual, which admitted it. A model then showed it in the simulator. A leader that is cut off writes a payment. The other two replicas empty the account, refuse the payment's retry, and lose their disks. A restore from the leader's disk then makes the payment.
 

@@ -67,7 +67,7 @@ func TestKnownIssueLongStepsInACatchUpDelayANewCredit(t *testing.T) {
 	knowntest.ExpectFailure(t, slow <= limit, "a wage cleared %v beyond light time, and %v with quick steps, want at most %v", slow, quick, limit)
 }
 
-// The newcomer keeps its disks, so it should lose no payment.
+// The newcomer keeps its disks, but journal/bugs/K1.md shows that the founders can't know of it.
 func TestLimitFoundersThatAllForgetAJoinLoseTheNewcomersPayments(t *testing.T) {
 	w := joinAThird(t)
 	w.trade()

@@ -78,12 +78,12 @@ func TestRetryOfALostKeyMovesNoMoney(t *testing.T) {
 }
 
 // It is byte for byte the retry of a payment that was first sent with that key. journal/bugs/K20.md has the argument.
-func TestLimitANewPaymentLooksLikeOneThatLostItsKey(t *testing.T) {
+func TestKnownIssueANewPaymentLooksLikeOneThatLostItsKey(t *testing.T) {
 	lost, march, april := NewOutpost(t, Mars), rent(), rent()
 	march.Key, april.Key = "march", "april"
 	lost.Request(march)
 	answer := restoredFrom(lost).Request(april)
-	knowntest.Limit(t, answer.Reason == ledger.PossibleDuplicate, "the next month's rent gets %+v", answer)
+	knowntest.ExpectFailure(t, answer.Reason != ledger.PossibleDuplicate, "the next month's rent gets %v", answer.Reason)
 }
 
 func TestAllowDuplicateIsNoPartOfAKey(t *testing.T) {
@@ -276,7 +276,7 @@ func TestARefusedBatchStaysRefusedThoughOneRowWasPaidAloneAndLostItsKey(t *testi
 }
 
 // Another branch may have paid the batch itself.
-func TestLimitARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey(t *testing.T) {
+func TestKnownIssueARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey(t *testing.T) {
 	row := rent()
 	row.Key, row.Amount = "a", OpeningBalance+1
 	batch := &ledger.Batch{Atomic: true, Key: "batch", Requests: []ledger.Request{row}}
@@ -290,7 +290,7 @@ func TestLimitARefusedBatchTurnsInvalidOnceEveryRowHasLostItsKey(t *testing.T) {
 	Want(t, "the two have the same entries", reflect.DeepEqual(branch.Entries(1), lost.Entries(1)), true)
 	takeBack(o, lost)
 	retry := o.Receipt(batch).Batch
-	knowntest.Limit(t, retry.Outcome == ledger.Invalid, "its retry gets %+v", retry)
+	knowntest.ExpectFailure(t, retry.Outcome != ledger.Invalid, "its retry gets %v", retry.Reason)
 }
 
 func TestARefusalAfterTheRestoreStands(t *testing.T) {
