@@ -576,7 +576,7 @@ type ReplicaStatus struct {
 	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Api    string `protobuf:"bytes,2,opt,name=api,proto3" json:"api,omitempty"`
 	Pid    int32  `protobuf:"varint,3,opt,name=pid,proto3" json:"pid,omitempty"`
-	// "leader", "follower", "candidate", "learner", "waiting", "rejoining" or "unreachable".
+	// "leader", "follower", "candidate", "fetching", "learner", "waiting", "rejoining" or "unreachable".
 	Role string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	// What a replica that doesn't vote is waiting for, and what an operator can do.
 	Why           string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`

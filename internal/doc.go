@@ -31,6 +31,7 @@
 //   - a restore chooses its copy, and what it lost is listed: upkeep/backup and upkeep/lost
 //   - a read is answered: ledger/query
 //   - a command is replicated: replica/raftgroup
+//   - a snapshot is fetched, and a file is mended: replica/raftgroup/transfer
 //   - the log and snapshots go to the vault: replica/vault and ledger/shipping
 //   - keys are changed: upkeep/keys, base/keyring, replica/keys.go and link/notices.go
 //   - an alarm is raised, and finality is estimated: replica/report and replica/outlook

@@ -53,6 +53,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [failures-at-peak](failures-at-peak.md): A leader that fails or starves in a burst.
 - [full-disk](full-disk.md): One full disk doesn't stop an outpost.
 - [digests](digests.md): Replicas compare their state after every command.
+- [age](age.md): A replica fetches only what it lacks, and mends only what is damaged.
 - [scrub](scrub.md): One scrub finds damage while good copies remain.
 - [storage](storage.md): How streams and their indexes are stored.
 - [keys](keys.md): A store of our own for keys, in place of Pebble.

@@ -5,7 +5,7 @@
 // and appended to a table on disk as sections. Each section has a span, from its lowest key to
 // its highest, and a Bloom filter. A look-up probes only the sections whose span includes the
 // key. New time-ordered keys therefore probe almost none, and their tables are never
-// rewritten. Tables that do overlap are merged in tiers. The memory for filters goes to the
+// rewritten. Tables that do overlap are merged in tiers, alike on every replica (alike.go). The memory for filters goes to the
 // sections that are probed most, and other filters are read from disk.
 //
 // The store has no log of its own: after a restart, the Raft log is replayed over the last

@@ -1329,7 +1329,7 @@ class ReplicaStatus:
     api: str = ""
     pid: int = 0
     role: str = ""
-    """"leader", "follower", "candidate", "learner", "waiting", "rejoining" or "unreachable"."""
+    """"leader", "follower", "candidate", "fetching", "learner", "waiting", "rejoining" or "unreachable"."""
     why: str = ""
     """What a replica that doesn't vote is waiting for, and what an operator can do."""
     version: str = ""
