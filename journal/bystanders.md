@@ -55,6 +55,6 @@ Seed 27010910 fails at 09e19816, and passes there with only the closer's rule ad
 | Joins and leaves, moves, and upkeep with restores | 21 runs each, from 2001 | One showed [a ballot that nobody followed](bugs/leaver-bids-unheard.md) |
 | Joins and leaves with restores, and upkeep with restores | About 120 runs, from 5001 | Two showed [a leaver that never retired](bugs/restored-newcomer-never-retires.md) |
 | After both fixes: joins and leaves with restores, and restores from every copy | 90 each, from 8001 | All passed |
-| After both fixes: upkeep with restores | 31, from 2001 and 8001 | All passed. A time limit ended that run |
+| After both fixes: upkeep with restores | 35, from 2001 and 8001 | All passed |
 
 On real processes, a newcomer on the sixth release held the only copy of a payment. The restore waited until its link returned, and kept the payment. In a second run we excused the newcomer, which later listed the payment and raised `given_up`.
