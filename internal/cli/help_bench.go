@@ -54,6 +54,8 @@ Finality is timed on about 5,000 payments by polling each outpost every 10 wall 
   - wire_bytes_per_payment: all bytes put on the link to Mars in the catch-up, headers included, divided by the entries that Mars gained.
   - wire_over_coded: the bytes put on that link until one light time before Mars had caught up, divided by the coded size of those entries.
   - ack_p99_ms: from due to answered, during the catch-up.
+  - mars_time: each stage's share of the catch-up, as Mars's busiest replica measured it. light, waiting_for_links, committing_steps, applying_steps and working add up to about 1. A step's work is taking_in and making_final, side by side. The other stages run beside those, and apply_over_2ms is the time by which commands took longer than 2 ms.
+  - mars_cpu: the cores that this replica used once light had arrived, the garbage collector's share of them, and its collections.
   - read_p99_ms, statement_p99_ms: the time to read a balance, and a statement of 50 rows, at the worst outpost. Each is read 400 times, half of them for busy accounts.
   - restart_s: from starting a killed follower until it serves a linearizable read, at the worse of earth-1 and Mars.
   - max_rss_bytes, rss_at_10m_pending_bytes, rss_at_full_backlog_bytes: the memory of the largest replica.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -173,6 +174,7 @@ type Ledger struct {
 	// work counts what a restart would have to do again.
 	work   int
 	saving atomic.Bool
+	clock  stageClock
 }
 
 // newLedger makes each package's type, with no state, and gives it the others that it uses.
@@ -189,6 +191,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 		shares:   sharesOf(c.Options.Memory),
 		debts:    paying.Debts{Speed: cmp.Or(c.Speed, 1)},
 	}
+	l.clock.now = func() time.Duration { return c.Runtime.Now() }
 	l.streams.Spare, l.streams.Doubts = l.spare, doubts.Part.In(l.parts)
 	l.streams.Spendable = spendable.Part.In(l.parts)
 	l.accounts.Watches = c.Watches
@@ -347,10 +350,12 @@ func (l *Ledger) Apply(index uint64, data []byte, tag any) error {
 }
 
 func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, err error) {
+	began := l.clock.now()
 	c, err := l.reader.read(index, data)
 	if err != nil {
 		return nil, err
 	}
+	defer l.clock.applied(c.kind, began)
 	if c.control != nil && c.control.Part != nil {
 		if c.control.applyPart, err = l.parts.Decode(c.control.Part); err != nil {
 			return nil, err

@@ -101,7 +101,9 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	keyLog := *l.batches.KeyLog
 	l.mu.Unlock()
 
+	began := l.clock.now()
 	release := func() error {
+		defer l.clock.since(began, stageSnapshots)
 		defer l.saving.Store(false)
 		keys.Release()
 		return errors.Join(table.Release(), streams.Release(), archive.Release(), l.accountFiles.Release(), dated.Release())

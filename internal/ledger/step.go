@@ -70,6 +70,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 }
 
 func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
+	l.countGap(size)
 	if err := l.install(); err != nil {
 		return err
 	}
@@ -146,8 +147,10 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	}
 	s := &step{guarding: l.keys.GuardsDue()}
 	s.running.Store(2)
+	began := l.clock.now()
 	done := func() {
 		if s.running.Add(-1) == 0 {
+			l.clock.endWork(began)
 			l.config.OnReady()
 		}
 	}
@@ -155,6 +158,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	clearArrived := l.clearer.Begin(next.FinalLimits(summary.Format))
 	addLater := l.adviser.Adder.Begin(next.Advices, l.recovery.Closings.ID())
 	s.ingest = loop.Start(l.config.Loops.Ingest, func() (a arrival) {
+		defer l.clock.since(began, stageTakingIn)
 		if a.Result = l.ingester.Ingest(next, known); a.Err == nil {
 			a.prepared = l.accounts.PreparePending(a.Flows)
 			a.cleared, a.Err = clearArrived(l.streams.Store.View(), &a.Result)
@@ -166,6 +170,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	}, done)
 	file := l.releaser.Begin()
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
+		defer l.clock.since(began, stageMakingFinal)
 		if l.accounts.Installing() < worthInstallingBeside || !l.spare(l.accounts.FinishGently) {
 			l.accounts.Finish()
 		}

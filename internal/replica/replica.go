@@ -66,6 +66,13 @@ func (r *Replica) Leader() network.Slot { return r.group.leader() }
 // Standing is this replica's place in its group. Unlike Status, it costs next to nothing.
 func (r *Replica) Standing() raftgroup.Status { return r.group.Status() }
 
+// Spent is ledger.Ledger's. It gives nothing while no ledger is open.
+func (r *Replica) Spent(yield func(ledger.Stage, time.Duration) bool) {
+	if l := r.ledger.Load(); l != nil {
+		l.Spent(yield)
+	}
+}
+
 // Now is the outpost's clock, or 0 if that is not known yet.
 func (r *Replica) Now() entry.Time { return r.time.Now() }
 

@@ -142,6 +142,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		c.history(g, here, now)
 	}
 	c.health(g, all)
+	c.stages(g)
 	c.streams(g, all)
 	c.plannedLinks(g, all)
 	for _, l := range all.Links {
@@ -187,6 +188,14 @@ func (c statusCollector) health(g gauges, status *api.Status) {
 	for cause, wait := range status.Replica.Waits {
 		g.seconds("wait_seconds", "Wall time that this replica made others wait, on average over the last second.", wait, "cause", cause)
 	}
+}
+
+// stages reports where the replica's time has gone.
+func (c statusCollector) stages(g gauges) {
+	for stage, spent := range c.s.node.Spent {
+		g.send(prometheus.CounterValue, "stage_seconds_total", "Wall time that the ledger has spent in a stage of its work. Stages overlap.", spent.Seconds(), "stage", stage.String())
+	}
+	g.send(prometheus.CounterValue, "collector_cpu_seconds_total", "CPU time that the garbage collector has taken.", memory.CollectorSeconds())
 }
 
 // streams reports how late each outpost's watermark and announcement are here.

@@ -69,6 +69,7 @@ type Node interface {
 	TakesPayments() error
 	LogPaused() bool
 	Standing() raftgroup.Status
+	Spent(yield func(ledger.Stage, time.Duration) bool)
 	Blocked() string
 	SetUnreached(slot network.Slot, unreached bool)
 	Leader() network.Slot

@@ -36,3 +36,10 @@ func AwaitCollector() {
 		runtime.GC()
 	}
 }
+
+// CollectorSeconds is the runtime's estimate of the CPU time that collections have taken, with that on idle cores.
+func CollectorSeconds() float64 {
+	sample := []metrics.Sample{{Name: "/cpu/classes/gc/total:cpu-seconds"}}
+	metrics.Read(sample)
+	return sample[0].Value.Float64()
+}

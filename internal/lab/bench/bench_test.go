@@ -196,6 +196,15 @@ func TestConjunction(t *testing.T) {
 	report, err := Conjunction(t.Context(), o, ConjunctionOptions{})
 	fields(t, report, err, "catchup_s", "catchup_over_floor", "wire_over_coded", "wire_bytes_per_payment", "live_excess_p99_s", "max_rss_bytes", "history_bytes_per_payment",
 		"key_bytes_per_payment", "read_p99_ms", "statement_p99_ms", "restart_s", "ack_p99_ms", "catchup_real_stamps_s")
+	shares, _ := report.Figures.Get("mars_time").(Figures)
+	var sum float64
+	for _, stage := range []string{"light", "waiting_for_links", "committing_steps", "applying_steps", "working"} {
+		share, _ := shares.Get(stage).(float64)
+		sum += share
+	}
+	if sum < 0.9 || sum > 1.1 {
+		t.Errorf("the stages that follow each other add up to %.2f: %v", sum, shares)
+	}
 }
 
 func TestRunsThatCannotStart(t *testing.T) {

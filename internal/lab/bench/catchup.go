@@ -8,7 +8,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/check"
 )
 
@@ -66,14 +65,10 @@ func (c *conjunction) watchInflow(over <-chan struct{}) (samples []inflow) {
 // It leaves out the last light time, in which a sender fills its idle link with spare repair.
 // The samples run from the channel's return until done or later.
 func (c *conjunction) neededWire(samples []inflow, done time.Time) float64 {
-	delay := network.MaxDelay
-	for _, l := range c.inward() {
-		delay = min(delay, c.truth.conditions(l, c.missionTime(done)).Delay)
-	}
 	from := func(t time.Time) inflow {
 		return samples[sort.Search(len(samples)-1, func(i int) bool { return !samples[i].at.Before(t) })]
 	}
-	return float64(from(done.Add(-c.network.Wall(delay))).bytes-samples[0].bytes) / float64(from(done).entries-samples[0].entries)
+	return float64(from(done.Add(-c.lightToMars(done))).bytes-samples[0].bytes) / float64(from(done).entries-samples[0].entries)
 }
 
 // catchUp brings the links back under live traffic, which it shows to accepted.
@@ -106,6 +101,12 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	weather.Go(func() { c.makeTrouble(over, returned, sending, expected) })
 	var inflows []inflow
 	weather.Go(func() { inflows = c.watchInflow(over) })
+	var lit []stageTimes
+	weather.Go(func() {
+		if sleepUntil(over, returned.Add(c.lightToMars(returned))) {
+			lit = c.readStages()
+		}
+	})
 	var credited time.Time
 	weather.Go(func() {
 		var err error
@@ -116,6 +117,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	c.abortOn(err)
 	after, err := c.inflow()
 	c.abortOn(err)
+	stages := c.readStages()
 	close(over)
 	err = live.stop()
 	weather.Wait()
@@ -134,6 +136,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	f.add("backlog_payments", backlog)
 	f.add("wire_bytes_per_payment", wire)
 	live.reportAnswers(f)
+	c.reportStages(returned, lit, stages)
 	// The last samples of the live lane are still on their way, and a second path would make them look faster.
 	if err := c.faults("restore", c.returning...); err != nil {
 		return err

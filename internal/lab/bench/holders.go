@@ -227,22 +227,32 @@ func (c *crowd) awaitHouse(at lab.Replica) (held int, took time.Duration) {
 }
 
 // metric gives 0 if the replica doesn't answer.
-func (r *rig) metric(of lab.Replica, name string) (value float64) {
+func (r *rig) metric(of lab.Replica, name string) float64 { return r.scrape(of).value(name) }
+
+// metricsPage is a replica's metrics as text, or nil if it did not answer.
+type metricsPage []byte
+
+func (r *rig) scrape(of lab.Replica) metricsPage {
 	config, err := r.lab.ClientConfig(of.Home)
 	if err != nil {
-		return 0
+		return nil
 	}
 	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, network.Origin(of.API)+"/metrics", nil)
 	if err != nil {
-		return 0
+		return nil
 	}
 	response, err := (&http.Transport{TLSClientConfig: config.TLS, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
-		return 0
+		return nil
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(response.Body)
-	if match := regexp.MustCompile(`(?m)^` + name + `\S* (\S+)$`).FindSubmatch(text); match != nil {
+	return text
+}
+
+// value is that of the first series whose name begins with a regular expression, or 0.
+func (p metricsPage) value(name string) (value float64) {
+	if match := regexp.MustCompile(`(?m)^` + name + `\S* (\S+)$`).FindSubmatch(p); match != nil {
 		value, _ = strconv.ParseFloat(string(match[1]), 64)
 	}
 	return value

@@ -31,6 +31,9 @@ func (d *Deliveries) Add(delivery *Step, size int) {
 	}
 }
 
+// Bytes is the size of their commands.
+func (d *Deliveries) Bytes() int { return d.bytes }
+
 // HandTo puts the pieces before the step's own, except those that were gathered under other closings.
 func (d *Deliveries) HandTo(next *Step) {
 	var pieces []block.Piece
