@@ -26,9 +26,7 @@ type installation struct {
 type run struct {
 	flows []history.Flow
 	final bool
-	// firstCredit counts the own credits in earlier runs.
-	firstCredit int
-	next        int32
+	next  int32
 }
 
 func newInstallation(pending, final Prepared, post func(*run, bool) hashes) *installation {
