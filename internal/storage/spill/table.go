@@ -13,7 +13,7 @@ import (
 )
 
 // pageSize trades the cost of reading one row from the file against the list of pages, which stays in memory.
-// That list takes a fifth of a byte for each of an outpost's accounts if their numbers are dense, and at most 12 MiB.
+// That list takes a fifth of a byte for each of an outpost's accounts if their numbers are dense, and at most 12 MiB, besides the strips.
 const (
 	pageSize  = 512
 	heldWords = pageSize / 64
@@ -91,6 +91,9 @@ func (t *Table[T]) GetEach(ids []entry.Account, rows []T) {
 }
 
 func (t *Table[T]) find(p *page, id entry.Account) (row T, found bool) {
+	if p.words == nil && p.strips != nil && !t.Store.worthLoading(p.strips) {
+		return readRow[T](t.Store, p, id)
+	}
 	t.Store.load(p)
 	at, found := place[T](p.words, id)
 	if found {
