@@ -14,10 +14,6 @@ import (
 // the way keeps the newest chunk of each index, whoever wrote it, until the receiver reports
 // holding the entries that the chunk sums up.
 
-// Payments wait for about 50 µs for each chunk in a step. So a step takes usualTakenAdvices, or a
-// quarter of those that wait if that is more, up to maxTakenAdvices.
-const usualTakenAdvices, maxTakenAdvices = 128, 1024
-
 const (
 	// adviceRound is how long a round should take, and so how much later than the first account the last can spend.
 	adviceRound = 2 * time.Minute
@@ -110,23 +106,26 @@ func (l *Links) acceptAdvice(c advice.Chunk) {
 	}
 }
 
-func (a *advices) take() (chunks []advice.Chunk) {
+// TakeAdvices removes some of the chunks that wait for this outpost and end by a stamp. most is told how many those are, and says how many to take.
+func (l *Links) TakeAdvices(by entry.Stamp, most func(waiting int) int) (chunks []advice.Chunk) {
+	a := &l.advices
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	waiting := 0
-	for _, c := range a.waiting {
-		if c.Header != nil {
+	for i := range a.waiting {
+		if c := &a.waiting[i]; c.Header != nil && c.Through <= by {
 			waiting++
 		}
 	}
-	most := min(max(usualTakenAdvices, waiting/4), maxTakenAdvices)
-	a.waiting.remove(func(c advice.Chunk) bool {
-		if len(chunks) == most {
-			return false
-		}
-		chunks = append(chunks, c)
-		return true
-	})
+	if n := most(waiting); n > 0 {
+		a.waiting.remove(func(c advice.Chunk) bool {
+			if len(chunks) == n || c.Through > by {
+				return false
+			}
+			chunks = append(chunks, c)
+			return true
+		})
+	}
 	return chunks
 }
 

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -225,8 +226,9 @@ func (o *outpost) step() {
 		return
 	}
 	var in Inbound
+	var advices []advice.Chunk
 	if !o.stalled {
-		in = leader.Take(4 << 20)
+		in, advices = leader.Take(4<<20), leader.TakeAdvices(math.MaxInt64, func(waiting int) int { return min(max(128, waiting/4), 1024) })
 	}
 	var cursor []byte
 	if o.holdings.Seq%10 == 0 {
@@ -238,6 +240,7 @@ func (o *outpost) step() {
 				o.holdings.Cursor = cursor
 			}
 			o.commit(in)
+			o.advices = append(o.advices, advices...)
 		}
 	})
 }
@@ -263,7 +266,6 @@ func (o *outpost) commit(in Inbound) {
 			o.relayed[m] = true
 		}
 	}
-	o.advices = append(o.advices, in.Advices...)
 	for _, n := range in.Statuses {
 		o.statuses[n.From] = n
 	}
