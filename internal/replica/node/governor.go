@@ -117,7 +117,7 @@ func (g *Governor) Govern(ctx context.Context) {
 		ceiling := memoryCeiling + g.extra()
 		// Callers get half as much again as they hold, for their garbage. Nothing else gets any of their room.
 		callers := min(crowd.Most*3/2, g.forCallers()+g.surplus())
-		others := max(memoryLimit(live+stacks-crowd.Most, ceiling), memoryGoal+g.surplus()/2)
+		others := max(memoryLimit(live+stacks-crowd.Most, ceiling), memoryGoal+g.surplus()/2, goalFor(g.summary(), ceiling))
 		if steer {
 			debug.SetMemoryLimit(max(others, min(others+callers, ceiling+g.forCallers())))
 		}
@@ -143,6 +143,13 @@ func (g *Governor) count(budget *memory.Budget, heap int64) {
 	g.accounts.Hold(int64(min(s.Accounts, promisedAccounts))*memory.Accounts.Least + accountsBeyondPromise(s))
 	g.terms.Hold(s.TermsBytes)
 	g.uncounted.Hold(max(heap-(budget.Used()-g.uncounted.Held()), 0))
+}
+
+// goalFor lets the collector use the room that accounts beyond the promise add, and as much again of what lies between
+// memoryGoal and the ceiling. Their catch-up makes much garbage (journal/catch-up-small-steps.md).
+func goalFor(s *ledger.Summary, ceiling int64) int64 {
+	added := accountsBeyondPromise(s)
+	return min(memoryGoal+2*added, memoryCeiling+added, ceiling)
 }
 
 // memoryLimit leaves a large heap nearly a quarter to grow by, but stops at the ceiling, where a flood costs collections

@@ -34,3 +34,17 @@ func TestMillionsOfLimitsAreNotTakenFromTheCallersBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCollectorsGoalKeepsToTheRuleForAccounts(t *testing.T) {
+	for _, accounts := range []int{0, 600_000, 700_000, 3_000_000, 20_000_000} {
+		s := &ledger.Summary{Accounts: accounts}
+		rule := 512<<20 + 76*int64(max(accounts-600_000, 0))
+		goal := goalFor(s, 1<<40)
+		if room := rule - goal; room < 512<<20-memoryCeiling || accounts >= 3_000_000 && room != 512<<20-memoryCeiling {
+			t.Errorf("with %d accounts the goal is %d MiB, and the rule %d", accounts, goal>>20, rule>>20)
+		}
+		if accounts <= 600_000 && goal != memoryGoal || goalFor(s, memoryCeiling) > memoryCeiling {
+			t.Errorf("with %d accounts the goal rises without room", accounts)
+		}
+	}
+}
