@@ -250,7 +250,7 @@ var awaited = map[closing.Reason]string{
 	closing.MissedJoin: "stopped, since an earlier release at %[1]s missed the join of an outpost that is being restored; " +
 		"restore %[1]s too, from its own data, and discard nothing; CHANGELOG.md has the steps",
 	closing.Unruled: "stopped, since the last disk of %s has payments that a restore by the third release called lost; " +
-		"restore it again with --called-lost (docs/restore.md, \"Payments that the third release called lost\")",
+		"restore it again with --called-lost (docs/formats/old-data.md, \"Payments that the third release called lost\")",
 }
 
 // progress says what a closing is waiting for. Only the leader reads statuses, so only the leader knows.
