@@ -115,7 +115,7 @@ type setCreditCommand struct {
 }
 
 func (*setCreditCommand) Help() string {
-	return `The choice is an entry in the history, and is safe to change while payments flow or links are dark. Going back to final makes the money that is not final wait again, but takes back nothing that has been spent.
+	return `The choice is an entry in the history, and is safe to change while payments flow or links are dark. Going back to final makes later credits wait, and takes back none that can be spent already.
 
 Examples:
 
