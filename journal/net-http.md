@@ -37,17 +37,16 @@ The pacing of tokens stays, since the manual states its rates and [the plain des
 |---|---|---|---|---|---|
 | Our server | 7 | 13 | 8 | 14 | |
 | net/http | 43 | 50 | 61 | 70 | 28 |
-| Counted as | 54 | 64 | 86 | 97 | 31 |
+| Counted as | 54 | 64 | 86 | 96 | 31 |
 
 So 10,000 holders need a GiB. A replica with no `memory` setting has that GiB beyond the old 512 MiB, and only callers' parts may use it. The collector gets it only as callers take it.
 A setting means what it did, so nobody's accounts lose room.
 
 | Peak MiB in `lab/flood`, one run each, without and with TLS | `memory = "512 MiB"` | The default, 1,536 |
 |---|---|---|
-| Every lane full at once | 450, 449 | 1,469, 1,469 |
-| Unread answers, and headers that never end | 429, 416 | 1,119, 1,246 |
-| 11,000 holders over HTTP/2, of whom over 2,200 or 10,700 are kept | 389, 410 | 913, 1,094 |
-| Six gateways' bursts of 4,000 payments | 328, 293 | 352, 324 |
+| Every lane full at once | 446, 453 | 1,470, 1,469 |
+| Unread answers, and headers that never end | 425, 400 | 1,065, 1,201 |
+| 11,000 holders over HTTP/2, of whom about 2,500 or 10,800 are kept | 399, 414 | 909, 1,239 |
 
 Waiting reads now leave room for the largest request. So no request takes memory back from them, and `Claim` and `Recall` are gone. That ends [K36](bugs/K36.md), and [K43](bugs/K43.md) at the default.
 The price is that with a setting, a gateway's largest batch is refused while the ledger itself is short of memory, where it used to end waits.
@@ -63,6 +62,34 @@ The first prototype used net/http's client connections for every call. It ran in
 | `steady`, median acknowledgement in ms | 6.9, 4.4, 3.9 | **683, 6.8, 10.8** |
 
 So the rates were within reach, and the median was not. A call changed goroutine four times in the client, so calls over HTTP/1 went back to their caller's goroutine.
+
+**The design that we kept has no quiet timing, so the three targets are not shown for it.** It ran in turns with our own server while the host made its cores wait longer than they ran, and there both missed every target.
+
+| Three rounds | Our server and client | net/http, at 81efa3cc |
+|---|---|---|
+| `capacity --outposts 1 --batch 1`, thousand a second | 27, 51, 68 | 38, 28, 27 |
+| `capacity --outposts 1`, million a second | 0.66, 1.08, 1.20 | 0.96, 0.81, 1.05 |
+| `steady`, median acknowledgement in ms | 65, 17, 128 | 20, 90, 43 |
+| CPU seconds of a whole round | 413, 381, 368 | 439, 436, 418 |
+| Largest replica in the run of batches, MiB | 437, 431, 437 | 434, 434, 432 |
+
+The rest are rough local timings, on six cores of a busy machine, and single runs unless they list several.
+
+| | Our server and client | net/http |
+|---|---|---|
+| CPU of a single payment over a scripted ledger, both sides, µs | 72, 74 | 103, 103. With net/http's client, 121 |
+| `steady --outposts 2 --speed 30`, median in ms, in the three rounds that were not starved | 3.5, 3.9, 1.7 | 2.3, 3.1, 2.1 |
+| Payments' p99 beside 10,000 holders on TLS at a follower; at the leader, ms | 8; 23 | 9; **157** |
+| Others' p99 beside a gateway's idle feeds, and alone, ms | 10, 10 | 12, 12 |
+| The same beside its single payments | 29, 10 | 9, 11 |
+
+We think that the slow payments beside holders at the leader come from collections, which now scan 20,000 stacks. We did not trace it.
+Of 13 habits of a careless holder, two took others' p99 past three times its value alone: refused batches, to 6.4 ms from 1.6, and single payments, to 5.6 from 1.7. The p99 alone ranged from 1.6 to 8.5 ms in that run.
+
+## The trade
+
+We gave up about 30 µs of CPU for each single payment, and five times the memory for each waiting holder. In return no parser on the public port is ours, and the code is 2,400 lines shorter.
+That is less than we had hoped. `front` still has 1,100 lines, since net/http bounds nothing across connections, and the pacing of tokens is as long as it was.
 
 ## What was dropped
 
@@ -84,10 +111,14 @@ h2spec ran against a real replica, with and without TLS: 139 of 144 passed, one 
 | A setting given twice in one frame | net/http refuses that |
 | A `Connection` header, and a `TE` other than `trailers` | net/http answers 400, where h2spec wants a reset |
 
-We left out the case of too many streams. It opens 131,073 and gives none a window, so the replica stops reading, and h2spec then waits in a write with no time limit.
+grpcurl listed the service, paid, read a balance, got an error's details and followed a feed. curl got its 401 in all of 80 tries, with both versions of HTTP and bodies of up to 3 MB.
+The sixth release's Go client made 30,000 verified payments, and the rolling upgrade from that release passed.
+
+In h2spec we left out the case of too many streams. It opens 131,073 and gives none a window, so the replica stops reading, and h2spec then waits in a write with no time limit.
 
 ## Wrong guesses
 
 - We expected the server to be the cost. The first prototype's slow acknowledgements came from the client.
 - We dropped the handshakes' line from both ends, whose gain had never been shown, and put it back. Without it a payer's new connection waits behind a whole crowd.
+- While memory was short, the first version made room for an HTTP/2 request by closing idle connections, its own among them. We found that by reading. A small reserve now comes first.
 - An answer must be flushed before its handler returns. Otherwise it waits for its window unpaid, the connection is not read, and the frame that would give the window is behind the unread requests.
