@@ -50,3 +50,44 @@ The first three change no stored data. The redesign will delete the look-ups and
 - A chunk's base is held against the stamp that the last step made final, and no snapshot had that stamp. A replica that restarted would have had another digest. Snapshots now keep it, and a test fails without it.
 - P3 ended 16 pages of advices a step. Which pages those are rests on a hint that differs after a restart. And a false advice that is checked late can hide behind later credits. So **all advices still end at once**.
 - P3 also cut snapshots in an empty step, and installed in 2,048 parts. Neither was built, for lack of time: **a snapshot still installs the last step's flows on the apply loop.**
+
+## What was measured
+
+**The apply loop is not bounded yet, and no step has a sure gain by itself.** There was time for one session of measurements, on 32 EPYC cores of a busy host. The runs that ended all verified.
+
+Four builds ran side by side on 8 cores each, and were stopped after 330 s. That was a wrong guess: 8 cores are too few for this case, and most runs didn't end. One run had the whole machine, with a profiler on.
+
+| Build | Cores | Over the floor | `ack_p99_ms` | `credits_s` | `credits_excess_p99_s` | MiB |
+|---|---|---|---|---|---|---|
+| No change, twice; look-ups; look-ups and strips; advices apart | 8 | None ended | | | | |
+| The collector's room | 8 | 2.80 | 26,280 | 3,109 | 1,848 | 667 |
+| All four, twice | 8 | 2.48, 2.81 | 21,234, 26,837 | 3,799, 4,625 | 2,001, 3,179 | 668, 667 |
+| All four | 32 | 2.05 | 3,856 | 1,580 | 1,035 | 668 |
+
+The rule for memory allows about 690 MiB. The last row has no partner from the same host, so it can be held only against the 2.4 and 5,350 ms of another day.
+Only builds with the collector's room ended, so that is the one change with evidence of its own. **On 8 cores the other three gained nothing that shows, and credits came later with them.**
+The runs of `--payments 100000000` and of batch capacity were dropped for lack of time.
+
+| `mars_time`, as a share of the catch-up | All four, 32 cores | The collector's room, 8 cores | All four, 8 cores |
+|---|---|---|---|
+| Light | 0.39 | 0.29 | 0.33, 0.28 |
+| Waiting for links | 0.23 | 0.01 | 0.06, 0.12 |
+| Committing steps | 0.09 | 0.06 | 0.07, 0.09 |
+| Applying steps | 0.08 | 0.31 | 0.06, 0.08 |
+| Working | 0.22 | 0.35 | 0.50, 0.45 |
+| Beside those: taking in; making final | 0.09; 0.20 | 0.28; 0.18 | 0.35, 0.33; 0.35, 0.31 |
+| Snapshots | 0.23 | 0.40 | 0.41, 0.40 |
+| Applying payments | 0.21 | 0.23 | 0.26, 0.26 |
+| Applying other commands, such as advices | 0.15 | 0.05 | 0.29, 0.30 |
+| Commands' time beyond 2 ms | 0.31 | 0.56 | 0.57, 0.58 |
+
+On 32 cores Mars used 3.7 cores, and collected 200 times, which took 13% of its CPU.
+
+## What the profile says is next
+
+The work left the steps, but it stayed on the apply loop.
+
+1. **Payments install their own shards.** In 30 s, `currentTable.update` took 8 s of CPU, about as much as all of `Ledger.Apply`, and the spilled table took 8.5 s. A shard's look-ups now fall to the first payment that touches it, under the one lock of the spilled tables. Rows with their advised totals would end that.
+2. **Advices cost as much apart as in a step.** A command grows with the chunks that wait, so a loop that is behind gets long commands again, and nothing makes them yield to payments. A leader could leave out chunks that it has already committed.
+3. Snapshots run for over a third of the time after light has arrived.
+4. `waiting_for_links` also counts a step's wait behind other commands when it brings few pieces, so it reads too high while the loop is blocked.
