@@ -149,6 +149,9 @@ func (l *Ledger) tick(next *Step) {
 	}
 }
 
+// KeySeed gives the seed of the keys' filters. Until the replicas share one, it is this replica's own, for a leader to put in its steps.
+func (l *Ledger) KeySeed() (seed uint64, shared bool) { return l.keys.Seed() }
+
 // begin publishes the state at a step, and starts that step's work.
 func (l *Ledger) begin(index uint64, next *Step) {
 	summary := l.publish(index)
@@ -158,7 +161,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	l.screen(next)
 	l.followFormat()
 	if l.format.Get() >= Format7 {
-		l.keys.Align(l.digest) // replicas share it, and clients never see it
+		l.keys.Align(l.digest ^ next.KeySeed) // the digest alone is the same at every new outpost
 	}
 	s := &step{guarding: l.keys.GuardsDue(), clearing: l.clearer.State.Counts != nil}
 	s.running.Store(2)

@@ -183,6 +183,9 @@ func (s *stepper) stepIfDue(riding bool) {
 	if step.CommonFormat >= s.oldest { // a step in a newer format raises the outpost's
 		format = max(format, s.gossip.readFormat())
 	}
+	if seed, shared := l.KeySeed(); !shared && format >= ledger.Format7 {
+		step.KeySeed = seed
+	}
 	inDoubt := s.clock.inDoubt()
 	s.send(ledger.WithDoubt(step.Command(format, s.clock.reading()), inDoubt), &s.inFlight)
 }

@@ -254,3 +254,24 @@ func TestDamageThatEveryReplicaHasIsMendedFromTheVault(t *testing.T) {
 	}
 	w.finish()
 }
+
+// A client that knew the filters' seed could choose keys that pass every filter, and make each payment read every table.
+func TestNewOutpostsDrawTheirFiltersSeeds(t *testing.T) {
+	w, seen := CalmWorldOf(t, 1), map[uint64]bool{}
+	w.Sim.Run(time.Second)
+	for home, machines := range w.Outposts {
+		var seeds []uint64
+		for _, m := range machines {
+			m.Replica.InspectAsync(func(l *ledger.Ledger, err error) {
+				w.Must(err)
+				if seed, shared := l.KeySeed(); shared {
+					seeds = append(seeds, seed)
+				}
+			})
+		}
+		w.Sim.Run(time.Second)
+		w.Require(len(seeds) == len(machines) && slices.Min(seeds) == slices.Max(seeds), "the replicas of outpost %d share the seeds %x", home, seeds)
+		w.Require(!seen[seeds[0]], "outpost %d has the seed %x too", home, seeds[0])
+		seen[seeds[0]] = true
+	}
+}

@@ -52,10 +52,13 @@ type Step struct {
 	// Confirmed is by outpost: the stamp up to which it has reported all its credits as spendable, or 0 if
 	// there is no such report. It must be nil until every outpost reads Format5.
 	Confirmed []entry.Stamp
+
+	// KeySeed is a secret that the leader has drawn for the keys' filters, or 0 once the replicas share one. It must be 0 before Format7.
+	KeySeed uint64
 }
 
-// hasConfirmed is added to the byte of the common format if Confirmed follows.
-const hasConfirmed = 0x80
+// These are added to the byte of the common format if Confirmed or KeySeed follows.
+const hasConfirmed, hasKeySeed = 0x80, 0x40
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
 func (s *Step) Command(format formats.Format, reading entry.Time) []byte {
@@ -74,8 +77,13 @@ func (s *Step) command(kind byte, format formats.Format, reading entry.Time) []b
 func (s *Step) Append(buf []byte) []byte {
 	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
 	buf = wire.Int(wire.Int(wire.Uint(buf, s.LastClosing), s.PlannedLead), s.Promise)
-	if buf = append(buf, byte(s.CommonFormat)); s.Confirmed != nil {
-		buf[len(buf)-1] |= hasConfirmed
+	flags := len(buf)
+	if buf = append(buf, byte(s.CommonFormat)); s.KeySeed != 0 {
+		buf[flags] |= hasKeySeed
+		buf = wire.Uint(buf, s.KeySeed)
+	}
+	if s.Confirmed != nil {
+		buf[flags] |= hasConfirmed
 		buf = wire.Uint(buf, len(s.Confirmed))
 	}
 	for _, stamp := range s.Confirmed {
@@ -107,7 +115,10 @@ func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
 		s.LastClosing, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
 	}
 	if format >= formats.V3 {
-		if s.CommonFormat = formats.Format(r.Byte()); format >= formats.V5 && s.CommonFormat&hasConfirmed != 0 {
+		if s.CommonFormat = formats.Format(r.Byte()); format >= formats.V7 && s.CommonFormat&hasKeySeed != 0 {
+			s.CommonFormat, s.KeySeed = s.CommonFormat&^hasKeySeed, r.Uint()
+		}
+		if format >= formats.V5 && s.CommonFormat&hasConfirmed != 0 {
 			s.CommonFormat &^= hasConfirmed
 			for range r.Below(uint64(outposts) + 1) {
 				s.Confirmed = append(s.Confirmed, entry.Stamp(r.Int()))

@@ -54,11 +54,20 @@ func (p place) end() uint64 { return (p.index + 1) * p.width() }
 // the earlier ones likewise. The seed must be unpredictable, as in Options. Only the first call counts, even across restarts.
 // Call it as Put is called, and only once nothing will read the files that can't read those.
 func (s *Store) Align(seed uint64) {
-	if !s.aligning {
+	if s.alignedWith.Load() == nil {
 		s.PlaceSeals()
-		s.aligning, s.active.alignsWith = true, &seed
+		s.active.alignsWith = new(seed)
+		s.alignedWith.Store(s.active.alignsWith)
 		s.freeze()
 	}
+}
+
+// Seed gives the seed that Align was given. Before that it gives the store's own, which is fit to be shared.
+func (s *Store) Seed() (seed uint64, shared bool) {
+	if seed := s.alignedWith.Load(); seed != nil {
+		return *seed, true
+	}
+	return s.options.Seed, false
 }
 
 // align takes effect once the last of the earlier keys has been flushed.

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -102,4 +103,32 @@ func TestABatchFindsKeysThatAreFrozenInItsMiddle(t *testing.T) {
 		settle(t, s)
 	}
 	expectPresent(t, s.Get, from.items...)
+}
+
+// Two restores from one copy of format 6 give tables that have the same names and keys, and differ only in their filters' seed.
+func TestATableWithAnotherSeedHidesNoKey(t *testing.T) {
+	from, options := newSource(1), Options{MemtableKeys: 256}
+	for range 2000 {
+		from.add(from.fresh(random))
+	}
+	rewrite := func(seed uint64) (vfs.FS, []byte, string) {
+		fs := vfs.NewMem()
+		s := openOld(t, fs, options, nil)
+		for _, it := range from.items {
+			s.Put(&it.key, it.record)
+		}
+		s.Align(seed)
+		settle(t, s)
+		manifest, files := save(t, s)
+		return fs, manifest, files[0].Name
+	}
+	fs, manifest, name := rewrite(7)
+	other, _, _ := rewrite(8)
+	must(t, vfs.CopyAcrossFS(other, other.PathJoin(testDir, name), fs, fs.PathJoin(testDir, name)))
+	s := openOld(t, fs, options, manifest)
+	for _, it := range from.items {
+		if _, found, err := s.Lookup(&it.key); !found && !errors.Is(err, disk.ErrCorrupt) {
+			t.Fatalf("a key is not found, with the error %v", err)
+		}
+	}
 }

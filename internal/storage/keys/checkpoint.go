@@ -93,7 +93,7 @@ type unsynced struct {
 // Checkpoint starts a checkpoint of the keys put so far. It does no I/O.
 func (s *Store) Checkpoint() *Checkpoint {
 	s.checkpoints++
-	if !s.aligning {
+	if s.alignedWith.Load() == nil {
 		s.freeze()
 	}
 	c := &Checkpoint{store: s, number: s.checkpoints, freezes: s.freezes.Load(), unflushed: s.active.rowsSoFar()}

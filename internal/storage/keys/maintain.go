@@ -157,7 +157,9 @@ func (s *Store) takeID() uint64 {
 }
 
 func (s *Store) newTable(id uint64, f family) (*table, error) {
-	return createTable(s.fs, s.dir, id, f, s.placed.Load())
+	t, err := createTable(s.fs, s.dir, id, f, s.placed.Load())
+	t.salt = s.saltOf(t.extent)
+	return t, err
 }
 
 func (s *Store) hasherOf(t *table) hasher {

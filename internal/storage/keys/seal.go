@@ -31,10 +31,19 @@ func (s *Store) planRewrite() error {
 	return nil
 }
 
+// saltOf ties a table that is alike to its filters' seed. Two restores from one earlier copy write tables that have the same
+// names, sizes and keys, and the filters of one would hide keys from the other.
+func (s *Store) saltOf(e extent) uint64 {
+	if e.alike() {
+		return s.sharedSeed
+	}
+	return 0
+}
+
 // flipSeal turns the plain checksum of a record at an offset into the one that t stores, and back.
 func (t *table) flipSeal(record []byte, offset int64) {
 	if t.placed && len(record) >= disk.SumSize {
-		sum, place := record[len(record)-disk.SumSize:], (t.id<<40^uint64(offset))*0x9e3779b97f4a7c15
+		sum, place := record[len(record)-disk.SumSize:], (t.salt^t.id<<40^uint64(offset))*0x9e3779b97f4a7c15
 		binary.LittleEndian.PutUint32(sum, binary.LittleEndian.Uint32(sum)^uint32(place>>32))
 	}
 }

@@ -84,7 +84,6 @@ type Store struct {
 	searcher    searcher
 	batch       batch
 	checkpoints uint64
-	aligning    bool // Align has been called
 
 	// mu guards what look-ups read, and is held for writing only to swap
 	// pointers. It is taken after work.
@@ -105,6 +104,8 @@ type Store struct {
 	bytes     atomic.Int64
 	freezes   atomic.Uint64 // it changes only while mu is held
 	placed    atomic.Bool   // new tables are of placedVersion
+	// alignedWith is nil until Align has been called.
+	alignedWith atomic.Pointer[uint64]
 
 	// work guards the rest, and is held for one flush or one step of a merge.
 	work         sync.Mutex
@@ -144,7 +145,8 @@ func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 	}
 	s.searchers.New = func() any { return newSearcher() }
 	s.builder = builder{hasher: s.hasher, sectionKeys: o.MemtableKeys / 2, pageKeys: min(o.MemtableKeys/8+1, 128)}
-	if s.aligning = state.aligned; state.aligned {
+	if state.aligned {
+		s.alignedWith.Store(&state.sharedSeed)
 		s.PlaceSeals()
 		s.align(state.sharedSeed)
 	}
@@ -164,7 +166,7 @@ func (s *Store) load(extents []extent) error {
 		if err != nil {
 			return err
 		}
-		t.listed, listed[e.name()] = firstCheckpoint, true
+		t.salt, t.listed, listed[e.name()] = s.saltOf(e), firstCheckpoint, true
 		if t.alike() && t.place().level == unflushedLevel {
 			if err := s.loadUnflushed(t); err != nil {
 				return err

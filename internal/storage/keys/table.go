@@ -36,11 +36,12 @@ func (e extent) name() string {
 
 // A table is an append-only file of one family's sections. Those of a table
 // made by flushes may overlap, and those of a table made by a merge don't.
-// Readers use only file, path, placed and id; the rest is guarded by Store.work.
+// Readers use only file, path, placed, salt and id; the rest is guarded by Store.work.
 type table struct {
 	file   vfs.File
 	path   string
-	placed bool // it is of placedVersion
+	placed bool   // it is of placedVersion
+	salt   uint64 // goes into its checksums
 	extent
 	span
 	family   family
