@@ -183,5 +183,5 @@ func (f folder) clear() error {
 		}
 		err = errors.Join(err, f.fs.RemoveAll(path))
 	}
-	return errors.Join(err, f.fs.RemoveAll(f.path(logName)), f.fs.RemoveAll(f.path(placementsName)), disk.SyncDir(f.fs, f.dir))
+	return errors.Join(err, f.dropLinked(), f.fs.RemoveAll(f.path(logName)), f.fs.RemoveAll(f.path(placementsName)), disk.SyncDir(f.fs, f.dir))
 }

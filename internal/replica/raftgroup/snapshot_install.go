@@ -57,6 +57,18 @@ func (f folder) settleInstall(generation uint64) error {
 	return err
 }
 
+// dropLinked removes what an unfinished installation has left. Those files may be links to data that has been set aside.
+func (f folder) dropLinked() error {
+	names, err := f.fs.List(f.dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasPrefix(name, linkedPrefix) {
+			err = errors.Join(err, f.fs.RemoveAll(f.path(name)))
+		}
+	}
+	return err
+}
+
 func (f folder) dropIncoming() error {
 	return errors.Join(f.fs.RemoveAll(f.path(incomingName)), f.fs.RemoveAll(f.path(offeredName)))
 }
