@@ -125,6 +125,7 @@ These are no part of the API, so that they can change between versions.
 |---|---|---|
 | `/console/` | None | The page's files, from [internal/console/static](../internal/console/static) |
 | `/console/other-replicas` | None | Where else to sign in |
+| `/console/relay` | None | A hidden frame, through which an open page calls replicas that were added later |
 | `/signed-in/chart` | Any | The network's links, the currency's decimals and the outpost's replicas |
 | `/operator/faults` | Operator | `GET` lists dark links and dead replicas. `POST` presses a button |
 
@@ -140,12 +141,18 @@ That lost what had been typed, and was impossible once the page's own replica ha
 
 | Option | Why not |
 |---|---|
-| Go to another replica's address | The token would have to travel in the address, and the payments in doubt are stored by address |
-| Call through a hidden frame from a newer replica, and nest another when that one goes | It keeps the list, but every call would go through messages between frames, and the console could be framed. Not built |
-| Let the policy allow any TLS address, or any port on loopback | Chosen |
+| Go to another replica's address | The token would have to travel in the address, and so into the history. A dialog or a payment on its way would be cut short. Not built |
+| Let the policy allow any TLS address, or any port on loopback | Built first, in 1a5109e3, and taken back in review. The page holds a bank's or an operator's token, and a foreign script that did run could send it anywhere with `fetch` |
+| Call through a hidden frame from a replica, which has today's policy, and nest another when the page can reach no replica itself | Chosen |
 
-This gives up a second line of defence: a foreign script that did run could now send the token away with `fetch`. It could already do so by
-navigating, which no policy forbids, and the rules that keep such a script from running are unchanged. The page itself calls only the addresses in its outpost's status.
+Every policy names only the outpost's replicas. As before, it gives only the port of an IPv6 address. The page never loads again, so nothing has to be carried over.
+A page makes no frame until a replica is added or moves. The frame is a relay with nothing to show or press, and is the only document that can be framed, by the outpost's own pages alone.
+Calls go straight to a relay over a `MessagePort`, however deep it lies. The relay's list of replicas is written into the same answer as its policy, so the two can't differ.
+
+The first version looked for new replicas at the start of the next round of status, and lost contact when a lone replica was replaced within two seconds. It now looks as soon as a status names one.
+A page must still see one status between an addition and the last old replica's removal. A page whose own replica moves must be opened at the new address, since the others no longer allow its origin.
+
+In Chromium, a page at `localhost` followed three replacements on 127.0.0.1 and then paid. A foreign page got no answer from a relay, and the page's `fetch` to another port was blocked. Relays were not tried over TLS.
 
 ## Faults that lay behind the page
 

@@ -46,7 +46,7 @@ func TestAnOpenPageFollowsReplicasThatAreAllReplaced(t *testing.T) {
 	l, p := start(t, lab.Options{Outposts: 2, Replicas: 1})
 	p.await("#fault-outpost", "earth-2")
 	p.eval(`(document.querySelector("#fault-outpost").value = "earth-2", document.querySelector("#pay").elements.memo.value = "half typed")`)
-	p.eval("(now => Date.now = () => now() + 61000)(Date.now)") // nobody has touched it since
+	// The page calls the second replica through a relay, and the third through a relay inside that one.
 	for gone := 1; gone <= 2; gone++ {
 		operate(t, l, "replica add earth-1")
 		p.await("#replicas tbody tr:nth-child(2)", "MB")
@@ -57,6 +57,10 @@ func TestAnOpenPageFollowsReplicasThatAreAllReplaced(t *testing.T) {
 	if got := p.eval(`document.querySelector("#fault-outpost").value + ", " + document.querySelector("#pay").elements.memo.value`); got != "earth-2, half typed" {
 		t.Errorf("the page has kept %q", got)
 	}
+	p.submit("#look-up", "what", "earth-1-999")
+	p.await("#found", "knows of no such payment")
+	p.submit("#pay", "from", "earth-1:2", "to", "earth-1:3", "amount", "1")
+	p.await("#paid", "Accepted.")
 	p.click("#sign-out")
 	p.submit("#sign-in", "token", rig.Must(l.Admin.Token(network.Earth1))(t))
 	p.await("#clock", "from earth-1/3")

@@ -16,10 +16,8 @@ import (
 	"encoding/json"
 	"io/fs"
 	"log/slog"
-	"net"
 	"net/http"
 	"slices"
-	"strings"
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
@@ -42,7 +40,8 @@ func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Hand
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))
 	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(files)))
-	// A sign-in link needs these before it has a token.
+	mux.HandleFunc("GET "+Path+"relay", serveRelay)
+	// A sign-in link needs these before it has a token. The content security policy names them to anyone too.
 	mux.HandleFunc("GET "+Path+"other-replicas", func(w http.ResponseWriter, r *http.Request) {
 		replicas, own := service.Replicas(r)
 		reply(w, http.StatusOK, slices.Delete(service.Origins(replicas), own, own+1))
@@ -58,38 +57,12 @@ func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Hand
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
-		replicas, _ := service.Replicas(r)
-		h.Set("Content-Security-Policy", policyOf(replicas))
+		h.Set("Content-Security-Policy", policyOf(replicaOrigins(r), "'none'"))
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-store") // an upgrade must not leave old and new modules mixed
 		mux.ServeHTTP(w, r)
 	})
-}
-
-// policyOf lets the page load only its own files. Trusted Types, with no policy allowed, make the browser
-// refuse any string as markup, so users' text stays text even if a script slips.
-//
-// A page keeps its policy for as long as it is open, and must reach replicas that are added meanwhile. So the policy can't
-// list them. It lets the page call any address with TLS, or any port of the loopback host, as the outpost's replicas have now.
-func policyOf(replicas []network.Replica) string {
-	var sources []string
-	for _, r := range replicas {
-		switch host, _, _ := net.SplitHostPort(r.API); {
-		case !network.IsLoopback(r.API):
-			sources = append(sources, "https:")
-		case strings.Contains(host, ":"): // a policy's grammar has no IPv6 addresses
-			sources = append(sources, "http://*:*")
-		default:
-			sources = append(sources, "http://"+host+":*")
-		}
-	}
-	slices.Sort(sources)
-	sources = slices.Compact(sources)
-	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
-		"connect-src 'self' " + strings.Join(sources, " ") + "; " +
-		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
-		"require-trusted-types-for 'script'; trusted-types 'none'"
 }
 
 func reply(w http.ResponseWriter, status int, body any) {

@@ -51,7 +51,7 @@ func TestFilesAreServedUnderAStrictPolicy(t *testing.T) {
 			t.Errorf("%s: %d, %s", path, got.status, got.header.Get("Content-Type"))
 		}
 		policy := got.header.Get("Content-Security-Policy")
-		if !strings.HasPrefix(policy, "default-src 'none'") || strings.Contains(policy, "unsafe") || strings.Contains(strings.Replace(policy, "; connect-src 'self' http://127.0.0.1:*;", ";", 1), "*") {
+		if !strings.HasPrefix(policy, "default-src 'none'") || strings.Contains(policy, "unsafe") || strings.Contains(policy, "*") {
 			t.Errorf("%s has the policy %q", path, policy)
 		}
 	}

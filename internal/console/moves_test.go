@@ -38,8 +38,9 @@ func TestTheConsoleFollowsAReplicaThatMoves(t *testing.T) {
 	for origin, want := range map[string]bool{"http://127.0.0.1:9": true, "http://" + n.Address(0, 2): false} {
 		preflight := request(t, http.MethodOptions, base+"/meridian.v1.Ledger/Pay", "", "Origin", origin)
 		for what, has := range map[string]bool{
-			"may call":        preflight.header.Get("Access-Control-Allow-Origin") == origin,
-			"is in the chart": strings.Contains(chart.body, `"`+origin+`"`),
+			"may call":         preflight.header.Get("Access-Control-Allow-Origin") == origin,
+			"is in the policy": strings.Contains(chart.header.Get("Content-Security-Policy"), origin+";"),
+			"is in the chart":  strings.Contains(chart.body, `"`+origin+`"`),
 		} {
 			if has != want {
 				t.Errorf("%s %s: %v", origin, what, has)
@@ -49,12 +50,28 @@ func TestTheConsoleFollowsAReplicaThatMoves(t *testing.T) {
 }
 
 // A policy's grammar has no IPv6 literals, and a browser drops a source that it can't read.
-func TestThePolicyLetsThePageReachEachKindOfAddress(t *testing.T) {
-	for address, sources := range map[string]string{"[::1]:9": "http://*:* http://127.0.0.1:*", "replica.invalid:9": "http://127.0.0.1:* https:"} {
-		n := startMoved(t, address)
-		policy := request(t, http.MethodGet, "http://"+n.Address(0, 0)+console.Path, "").header.Get("Content-Security-Policy")
-		if !strings.Contains(policy, "connect-src 'self' "+sources+";") {
-			t.Error(policy)
+func TestThePolicyLetsThePageReachAnIPv6Address(t *testing.T) {
+	n := startMoved(t, "[::1]:9")
+	policy := request(t, http.MethodGet, "http://"+n.Address(0, 0)+console.Path, "").header.Get("Content-Security-Policy")
+	if strings.Contains(policy, "[") || !strings.Contains(policy, " http://*:9;") {
+		t.Error(policy)
+	}
+}
+
+func TestPoliciesNameOnlyTheOutpostsOwnAddresses(t *testing.T) {
+	n := startMoved(t, "replica.invalid:9")
+	var replicas, pages string
+	for slot := range network.Slot(2) {
+		origin := " http://" + n.Address(0, slot)
+		replicas, pages = replicas+origin, pages+origin+strings.Replace(origin, "127.0.0.1", "localhost", 1)
+	}
+	const moved = " https://replica.invalid:9;"
+	for path, framedBy := range map[string]string{"": "'none';", "index.html?relay": "'none';", "relay": "'self'" + pages + moved} {
+		policy := request(t, http.MethodGet, "http://"+n.Address(0, 0)+console.Path+path, "").header.Get("Content-Security-Policy")
+		for _, want := range []string{"default-src 'none';", "connect-src 'self'" + replicas + moved, "frame-src 'self'" + replicas + moved, "frame-ancestors " + framedBy} {
+			if !strings.Contains(policy, want) {
+				t.Errorf("%q has the policy %q, want %q", path, policy, want)
+			}
 		}
 	}
 }

@@ -42,20 +42,26 @@ func browserOrigin(address string) string {
 	return strings.TrimSuffix(strings.ToLower(network.Origin(address)), defaultPort)
 }
 
-// isReplicaOrigin reports whether one of some replicas may have served a page.
-func isReplicaOrigin(origin string, replicas []network.Replica) bool {
-	return slices.ContainsFunc(replicas, func(peer network.Replica) bool {
+// PageOrigins lists where a page of this outpost's console may have come from. A page outlasts a replica that is removed.
+func PageOrigins(r *http.Request) (origins []string) {
+	s := serviceOf(r).peers
+	for _, peer := range s.sites.Load().outposts[s.home].Replicas {
 		_, port, err := net.SplitHostPort(peer.API)
-		return origin == browserOrigin(peer.API) || err == nil && network.IsLoopback(peer.API) && origin == browserOrigin("localhost:"+port)
-	})
+		if err != nil {
+			continue
+		}
+		if origins = append(origins, browserOrigin(peer.API)); network.IsLoopback(peer.API) {
+			origins = append(origins, browserOrigin("localhost:"+port))
+		}
+	}
+	return origins
 }
 
 // allowReplicaOrigins lets a console that one replica served call the outpost's other replicas,
 // so that it keeps working when that one stops or is removed. Pages from any other origin are not allowed.
 func allowReplicaOrigins(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s := serviceOf(r).peers
-		if origin := r.Header.Get("Origin"); origin != "" && isReplicaOrigin(origin, s.sites.Load().outposts[s.home].Replicas) {
+		if origin := r.Header.Get("Origin"); origin != "" && slices.Contains(PageOrigins(r), origin) {
 			h := w.Header()
 			h.Set("Access-Control-Allow-Origin", origin)
 			h.Add("Vary", "Origin")

@@ -1,5 +1,6 @@
 // A token, and the way to whichever of the outpost's replicas answers.
 
+import { allowDirect, fetchFrom, findRoutes } from "./routes.js";
 import { instant, list, seconds } from "./words.js";
 
 // A call has this long, beyond the round trips that it takes to connect to a replica and ask.
@@ -57,7 +58,11 @@ let others;
 // otherReplicas gives the origins of the outpost's other replicas, or none while that is not known. The page
 // asks as it loads, so that someone can still sign in after the replica that served it has died. A session keeps the list up to date.
 export function otherReplicas() {
-  others ??= fetch("/console/other-replicas", { signal: AbortSignal.timeout(FIRST_CALL_MS) }).then((response) => response.json()).catch(() => {
+  others ??= fetch("/console/other-replicas", { signal: AbortSignal.timeout(FIRST_CALL_MS) }).then(async (response) => {
+    const origins = await response.json();
+    allowDirect(origins);
+    return origins;
+  }).catch(() => {
     others = undefined;
     return [];
   });
@@ -123,7 +128,7 @@ export class Session {
   async #send(origin, path, body, limit, signal = this.ended) {
     let response, answer;
     try {
-      response = await fetch(origin + path, {
+      response = await fetchFrom(origin, path, {
         method: body ? "POST" : "GET",
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
         body: body && JSON.stringify(body),
@@ -199,12 +204,12 @@ export class Session {
 
   // #followReplicas works out whom to call. An address that a replica has left is called no more, since it may be anyone's.
   async #followReplicas() {
-    if (!this.chart) await this.#readChart([location.origin, ...await otherReplicas()], FIRST_CALL_MS);
     const now = this.#addresses, charted = (chart) => now.every((address) => chart.addresses.includes(address));
     if (!charted(this.chart) && this.#live.length) await this.#readChart(this.#live, this.#callLimit, charted).catch(() => {}); // the next round tries again
     const { origins, addresses } = this.chart;
     const elsewhere = origins.filter((origin, i) => origin !== location.origin && addresses[i] !== this.#own && now.includes(addresses[i]));
     others = Promise.resolve(elsewhere);
+    findRoutes(elsewhere, this.#live);
     // The page's own replica is reached as the page was, which may be through a tunnel that has followed it.
     const own = now.includes(this.#own) || !this.#live.length || this.#live.includes(location.origin);
     this.#origins = own ? [location.origin, ...elsewhere] : elsewhere;
@@ -212,7 +217,8 @@ export class Session {
 
   // status asks every replica, and gives the answer of the one that knows best.
   async status() {
-    await this.#followReplicas();
+    if (!this.chart) await this.#readChart([location.origin, ...await otherReplicas()], FIRST_CALL_MS);
+    if (!this.#live.length) await this.#followReplicas();
     const results = await this.#askAll();
     // A replica that is cut off goes on answering, since it can't learn of a revocation.
     const revoked = results.find((r) => r.reason?.reason === "token_revoked");
@@ -230,6 +236,7 @@ export class Session {
       else if (!was || was.signal.aborted) this.#answering.set(origin, new AbortController());
     }
     this.lastStatus = answers[0].status;
+    await this.#followReplicas(); // now, since the replica that has told of a new one may be about to go
     return this.lastStatus;
   }
 
