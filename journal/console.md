@@ -152,7 +152,7 @@ Calls go straight to a relay over a `MessagePort`, however deep it lies. The rel
 The first version looked for new replicas at the start of the next round of status, and lost contact when a lone replica was replaced within two seconds. It now looks as soon as a status names one.
 A page must still see one status between an addition and the last old replica's removal. A page whose own replica moves must be opened at the new address, since the others no longer allow its origin.
 
-In Chromium, a page at `localhost` followed three replacements on 127.0.0.1 and then paid. A foreign page got no answer from a relay, and the page's `fetch` to another port was blocked. Relays were not tried over TLS.
+In Chromium, a page at `localhost` followed three replacements on 127.0.0.1 and then paid. A foreign page got no answer from a relay, and the page's `fetch` to another port was blocked. A relay also worked over TLS.
 
 ## Faults that lay behind the page
 
@@ -173,3 +173,19 @@ The reason now counts for a second longer. A new replica takes the same check, s
 
 An open entry is kept in place by scrolling after each redraw, and not by the browser's scroll anchoring, which not every browser has.
 Holding the list still would have been simpler, but a refund would then not appear above its sale.
+
+## What a review tried
+
+Another model wrote this, and the relay above.
+
+| Tried | Result |
+|---|---|
+| Two refunds of one amount to one customer, for different sales. The first never arrives, and the second's answer is lost | One refund was made. But the reminders looked alike, and the first said to "pay it again", which would have left that sale to be refunded once more. A reminder now names its sale, and says to refund it |
+| A corrected name, by reading the code | A new key is taken only once the old one has a refusal, and the search for like payments runs again first |
+| Statements of 150 to 210 entries, in pages of 1, 7 and 50, taken in turn from this program and 09e19816. Payments went on between the larger pages | No repeat or gap. Both list the same incoming payments, and arrivals differ only by local dated ones. Short lists were the start of the long one |
+| Remote holds that were captured, released, open, and for a payee that had closed | The payee's home gave the same ends as the hold's |
+| A follower restarted with a hung or unmounted vault, and a cold start with a hung one | Each raised the alarm within 6 s |
+| A restart during a blackout | The other outpost was dark again at once |
+| Twelve requests to kill the leader of three, within 3 s | One replica died |
+
+To order them, a list of incoming payments reads all of the account's waiting dated payments. With 1,000 that took under 2 ms, as a rough figure. The token is charged for the time.

@@ -174,6 +174,29 @@ func TestWhatAHolderIsToldOfAnAccount(t *testing.T) {
 		h.lacks("not known to be done")
 	})
 
+	as("earth-1:29", "refunds of two sales that share a key are told apart", func(t *testing.T, h holder) {
+		var sales [2]string
+		for i, balance := range []string{"1,040.00", "1,081.00"} {
+			pay(t, l, &api.Payment{From: "earth-1:30", To: h.account, AmountMinor: 40_00 + int64(i)*1_00, Memo: "Bread"})
+			h.await("#balance", balance)
+			sales[i] = h.eval(`document.querySelector("#statement [data-id]").dataset.id`)
+		}
+		// The first refund never arrives. The second does, and its answer is lost.
+		for i, script := range []string{"", "await send();"} {
+			h.intercept(`if (name === "Refund") { ` + script + ` throw new TypeError(); }`)
+			h.beginAction(sales[i], "Refund", fmt.Sprint(4000+100*i))
+			h.submit(".sale form", "amount", "7")
+			h.endAction("It is not known to be done.")
+		}
+		h.do(chromedp.Reload())
+		h.await("#paid", "Your refund was paid.")
+		if said := h.says("#paid .good") + " / " + h.says("#paid .warn"); !strings.Contains(said, "(refund of "+sales[1]+", Bread) is saved as") ||
+			!strings.Contains(said, "refund "+sales[0]+" again") || strings.Contains(said, "pay it again") {
+			t.Errorf("the page says %q", said)
+		}
+		h.await("#balance", "1,074.00")
+	})
+
 	as("earth-1:25", "an open sale stays put, and keeps the focus", func(t *testing.T, h holder) {
 		h.eval(`document.documentElement.style.overflowAnchor = "none"`) // as in a browser that anchors nothing by itself
 		h.sell(30)

@@ -66,11 +66,14 @@ export class Doubts {
   describe(resend) {
     return this.list.map((doubt) => {
       const { payment, key, answer, like, otherTab, shared } = doubt;
-      const terms = [payment.memo, payment.release_at && `dated ${payment.release_at}`].filter(Boolean).join(", ");
+      const terms = [payment.refund_of && `refund of ${payment.refund_of}`, payment.memo, payment.release_at && `dated ${payment.release_at}`].filter(Boolean).join(", ");
       const what = [paymentWords(payment), terms && [" (", foreign(terms), ")"]];
       const [which, unknown] = NAMES[payment.refund_of ? "refund" : otherTab ? "otherTab" : "setAside"];
       if (answer?.entry && !sameTerms(answer.entry, payment)) {
-        return note("warn", `${which} was not paid as you wrote it.`, "The payment of ", what, " gave way to one with another memo or date: ", link(answer.entry.id), ". If you meant both, pay it again.");
+        // An ordinary payment in a refund's place would leave the sale to be refunded once more.
+        const again = payment.refund_of ? `refund ${payment.refund_of} again` : "pay it again";
+        const other = answer.entry.refund_of ? `a refund of ${answer.entry.refund_of}` : payment.refund_of ? "one that is no refund" : "one with another memo or date";
+        return note("warn", `${which} was not paid as you wrote it.`, "The payment of ", what, ` gave way to ${other}: `, link(answer.entry.id), `. If you meant both, ${again}.`);
       }
       if (answer?.entry) return note("good", `${which} was paid.`, what, " is saved as ", link(answer.entry.id), ".");
       if (answer) return note("", `${which} was refused.`, what, shared ? "." : `: ${explain(answer)}`, " No money moved.");
