@@ -12,4 +12,6 @@ The replica then says that it has been removed, in its log, its status and at `/
 **Review.** Another model got a sound replica to say that it was removed, in two ways. Neither stopped it, but both told the operator to.
 A peer that was put back to a copy from before the replica's addition had no address for it either. A peer now says so only of a slot that its file marks as removed.
 And a new replica in a used slot said so until it had applied its own admission. `TestRandomChangesOfSize` found that, and now checks every member in each round.
-One case is left: a slot is used again, which takes seven earlier replicas, and a peer goes back to a copy from between the removal and the addition. The new replica then repeats that peer's word while it has no leader.
+A third way was left: a slot is used again, and a peer goes back to a copy from between the removal and the addition. The new replica repeated that peer's word while it had no leader.
+A later model had the byte say which of the slot's replicas was removed. `TestAReplicaInAUsedSlotDoesNotTakeItsPredecessorsRemovalForItsOwn` failed before.
+Asking for a majority's word would have been simpler, but a replica that sleeps through a change from three to one would then never learn. The byte tells a slot's first 251 replicas apart.

@@ -278,9 +278,12 @@ func (p port) Arriving(from network.Slot, lane raftgroup.Lane) uint64 {
 	return uint64(min(p.c.sim.Now(), p.from.from[from][lane].long))
 }
 
-func (p port) DelistedBy(slot network.Slot) bool {
+func (p port) DelistedBy(slot network.Slot) (raftgroup.Tenure, bool) {
 	peer := p.c.at(slot)
-	return peer.process != nil && peer.file.removed.Has(p.from.slot) && !peer.group.Status().Members.Has(p.from.slot)
+	if peer.process == nil {
+		return 0, false
+	}
+	return peer.group.Tenure(p.from.slot), peer.file.removed.Has(p.from.slot) && !peer.group.Status().Members.Has(p.from.slot)
 }
 
 func (c *cluster) carry(from, to *node, delay time.Duration, arrive func(*raftgroup.Group)) {

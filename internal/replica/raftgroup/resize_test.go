@@ -141,6 +141,32 @@ func TestAReplicaThatWasRemovedWhileItWasDownSaysSo(t *testing.T) {
 	c.converge()
 }
 
+// The peer goes back to a copy from when the slot was vacant, so its word is about the replica before.
+func TestAReplicaInAUsedSlotDoesNotTakeItsPredecessorsRemovalForItsOwn(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	z, gone, peer := &resizing{faultRun: &faultRun{cluster: c}, file: c.nodes[0].file}, c.followers()[0], c.followers()[1]
+	whole := z.file
+	z.list(gone, networkFile{whole.listed.Without(gone.slot), whole.removed.With(gone.slot)})
+	c.await(time.Minute, "the removal", z.settle)
+	c.kill(gone)
+	c.converge()
+	oldDisk, oldFile := c.copyDisk(peer), peer.file
+
+	next := &node{slot: gone.slot, file: whole, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}}
+	c.nodes = append(c.nodes, next)
+	z.list(next, whole)
+	c.start(next)
+	c.await(time.Minute, "the addition", z.settle)
+	c.converge()
+
+	c.kill(c.nodes[:2]...)
+	peer.disk, peer.file, peer.witness = oldDisk, oldFile, &witness.Memory{}
+	c.start(peer)
+	c.sim.Run(10 * time.Second)
+	s := next.group.Status()
+	c.require(s.Leader < 0 && !s.Removed, "it has the leader %d, and says %q", s.Leader, s.Why)
+}
+
 // Its peers dial the new address, so the old process hears nothing. It goes on sending what it last knew.
 func TestAProcessThatStillRunsDoesNotBlockTheNextInItsSlot(t *testing.T) {
 	for _, removed := range []bool{true, false} {

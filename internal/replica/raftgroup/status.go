@@ -67,6 +67,8 @@ type Status struct {
 	FetchedBytes int64
 	// Why tells an operator what is wrong and what to do. It is empty if all is well.
 	Why string
+
+	tenures [maxReplicas]Tenure
 }
 
 // Status takes no lock. Role, Leader and Applied are up to date, and the rest may be a tick old.
@@ -106,7 +108,7 @@ func (g *Group) publish() {
 		s.Changing |= kept.Changing
 		s.Members |= s.Changing
 		for slot, m := range network.Slotted(r.members()) {
-			if !m.learner {
+			if s.tenures[slot] = tenureOf(m.id); !m.learner {
 				s.Voters = s.Voters.With(slot)
 			}
 		}

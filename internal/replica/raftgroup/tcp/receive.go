@@ -68,7 +68,7 @@ func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}, 
 			if t.ended(conn) {
 				hangUp()
 			}
-			if _, err := conn.Write([]byte{t.keepAliveFor(from)}); err != nil {
+			if _, err := conn.Write([]byte{t.keepAliveFor(from, r)}); err != nil {
 				return
 			}
 		}

@@ -27,8 +27,8 @@ type sender struct {
 	lane      raftgroup.Lane
 	wake      chan struct{}
 	socket    atomic.Pointer[net.TCPConn]
-	// unlisted says what the last keep-alive did, while there is a connection.
-	unlisted atomic.Bool
+	// keepAlive is the last that came, or 0 while there is no connection.
+	keepAlive atomic.Uint32
 	// dropped says that the slot was last given an empty address.
 	dropped atomic.Bool
 	// share has the queue and the batch that is being written.
@@ -222,7 +222,7 @@ func (w *writer) sendNow(msg []byte) bool {
 // awaitKeepAlives stops counting them once the far end's certificate has ended. That leaves a true peer
 // time to hang up first, since it would take our hanging up for a crash.
 func (s *sender) awaitKeepAlives(conn *tls.Conn) error {
-	defer s.unlisted.Store(false)
+	defer s.keepAlive.Store(0)
 	buf := make([]byte, 16)
 	for heard := time.Now(); ; {
 		if !s.transport.ended(conn) {
@@ -235,6 +235,6 @@ func (s *sender) awaitKeepAlives(conn *tls.Conn) error {
 		if err != nil {
 			return err
 		}
-		s.unlisted.Store(buf[n-1] == unlisted)
+		s.keepAlive.Store(uint32(buf[n-1]))
 	}
 }

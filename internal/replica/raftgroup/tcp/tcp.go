@@ -30,6 +30,7 @@ const (
 	keepAliveEvery = 500 * time.Millisecond
 	deadAfter      = 3 * time.Second
 	// A keep-alive is unlisted if the receiver has dropped the sender's address, and so can tell it nothing else.
+	// The tenure of the replica that was removed is added to that.
 	// A receiver whose network file ends before the sender's slot is only out of date.
 	alive, unlisted = 1, 2
 )
@@ -45,6 +46,7 @@ type Credentials interface {
 type Receiver interface {
 	Deliver(from network.Slot, msg []byte)
 	PeerDown(slot network.Slot)
+	Tenure(slot network.Slot) raftgroup.Tenure
 }
 
 // Config is what a Transport needs.
@@ -114,13 +116,16 @@ func (t *Transport) SetAddresses(addresses []string) {
 var _ raftgroup.Delister = (*Transport)(nil)
 
 // DelistedBy implements raftgroup.Delister.
-func (t *Transport) DelistedBy(peer network.Slot) bool {
-	return t.senders[peer][raftgroup.LaneControl].unlisted.Load()
+func (t *Transport) DelistedBy(peer network.Slot) (_ raftgroup.Tenure, delisted bool) {
+	if last := t.senders[peer][raftgroup.LaneControl].keepAlive.Load(); last >= unlisted {
+		return raftgroup.Tenure(last - unlisted), true
+	}
+	return 0, false
 }
 
-func (t *Transport) keepAliveFor(peer network.Slot) byte {
+func (t *Transport) keepAliveFor(peer network.Slot, r Receiver) byte {
 	if int(peer) < len(t.senders) && t.senders[peer] != nil && t.senders[peer][raftgroup.LaneControl].dropped.Load() {
-		return unlisted
+		return unlisted + byte(r.Tenure(peer))
 	}
 	return alive
 }

@@ -30,6 +30,17 @@ func (e *end) Deliver(_ network.Slot, msg []byte) {
 	e.messages <- msg
 }
 
+func (*end) Tenure(network.Slot) raftgroup.Tenure { return raftgroup.LastTenure }
+
+// delistedBy requires the peer's tenure to come with its word.
+func (e *end) delistedBy(t *testing.T, peer network.Slot) bool {
+	tenure, delisted := e.DelistedBy(peer)
+	if delisted && tenure != raftgroup.LastTenure {
+		t.Errorf("it was told of the tenure %d", tenure)
+	}
+	return delisted
+}
+
 func (e *end) PeerDown(slot network.Slot) {
 	select {
 	case e.down <- slot:
@@ -167,13 +178,13 @@ func TestAReplicaLearnsThatAPeerHasNoAddressForIt(t *testing.T) {
 	a, b, _, addresses := pair(t)
 	for _, address := range []string{"", addresses[1]} {
 		a.SetAddresses([]string{addresses[0], address})
-		for end := time.Now().Add(time.Minute); b.DelistedBy(0) != (address == ""); time.Sleep(10 * time.Millisecond) {
+		for end := time.Now().Add(time.Minute); b.delistedBy(t, 0) != (address == ""); time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(end) {
 				t.Fatalf("it was not told that its address is %q", address)
 			}
 		}
 	}
-	if a.DelistedBy(1) {
+	if a.delistedBy(t, 1) {
 		t.Error("the peer was told so too")
 	}
 }
@@ -186,7 +197,7 @@ func TestAPeerThatHasNeverHeardOfAReplicaDoesNotCallItRemoved(t *testing.T) {
 	added := start(t, 1, lb, credentials[1], la.Addr().String(), lb.Addr().String())
 	reach(t, added, 0, old, raftgroup.LaneControl, []byte("hello"))
 	time.Sleep(1200 * time.Millisecond) // two keep-alives
-	if added.DelistedBy(0) {
+	if added.delistedBy(t, 0) {
 		t.Error("it was told that it has been removed")
 	}
 }
