@@ -15,6 +15,9 @@ func (l *Ledger) migrate(to Format) error {
 			return err
 		}
 	}
+	if l.format.Get() < Format7 && to >= Format7 {
+		l.recovery.BoundSettledTail(l.Home, l.streams.OwnCount())
+	}
 	begins6 := l.format.Get() < Format6 && to >= Format6
 	if begins6 {
 		if err := l.mendLostMemos(); err != nil {

@@ -107,23 +107,52 @@ func TestOnlyAHoldThatIsMadeAgainIsKeptFromTheNewHolderOfALostNumber(t *testing.
 // Earth is lost with Mars. Its new life makes two entries of a last disk again, of which the second is a hold for the lost account.
 // No record says how many it has made, as in format 6.
 func TestAHoldThatIsMadeAgainPaysNoNewHolderOfALostNumber(t *testing.T) {
-	earth, capture := restoredWithMars(t, 2)
+	earth, capture := restoredWithMars(t, ledger.NewestFormat, 2)
 	earth.Pay(visitor, Account(Earth, 2), 1)
 	remade, later := earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth), earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth)
 	Want(t, "why each capture was refused", [...]request.Reason{capture(remade), capture(later)}, [...]request.Reason{request.UnknownPayee, 0})
 }
 
+// Earth's last disk had two entries, and in format 6 it makes only the first again. That is a hold for the lost account.
+func TestTheUpgradeEndsTheEntriesThatMayBeFromALastDisk(t *testing.T) {
+	earth, capture := restoredWithMars(t, ledger.Format6, 2)
+	remade := earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth)
+	earth.Writes = ledger.Format7
+	later := earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth)
+	Want(t, "why each capture was refused", [...]request.Reason{capture(remade), capture(later)}, [...]request.Reason{request.UnknownPayee, 0})
+}
+
+// Earth's last disk had one entry, which is not made again. Format 6 has no record of that, and the hold is placed before the upgrade.
+func TestLimitAHoldFromFormat6PassesForOneOfALastDisk(t *testing.T) {
+	earth, capture := restoredWithMars(t, ledger.Format6, 1)
+	held := earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth)
+	earth.Writes = ledger.Format7
+	reason := capture(held)
+	knowntest.Limit(t, reason == request.UnknownPayee, "the capture got %v", reason)
+}
+
+// As above in format 7, but Earth has the closing and no record of its tail, as when it is restored again from an older copy.
+func TestKnownIssueAnOlderCopyTakesANewHoldForOneOfALastDisk(t *testing.T) {
+	earth, capture := restoredWithMars(t, ledger.NewestFormat, 1)
+	reason := capture(earth.Request(hold(visitor, newPayee, 5, Day)).ID(Earth))
+	knowntest.ExpectFailure(t, reason == 0, "the capture got %v", reason)
+}
+
 // Earth's last disk had one entry, which is not made again. Only Earth knows that, so reads go by what the closing allowed.
 // See journal/bugs/real-payee-refused-in-restore.md.
 func TestKnownIssueAReadTakesANewHoldForOneOfALastDisk(t *testing.T) {
-	earth, _ := restoredWithMars(t, 1)
+	earth, _ := restoredWithMars(t, ledger.NewestFormat, 1)
 	row := earth.Row(Earth, earth.Request(hold(visitor, newPayee, 5, Day)).Number)
 	knowntest.ExpectFailure(t, !earth.NamesLostPayee(&row), "the payee's reads leave the hold out")
 }
 
 // restoredWithMars restores Earth, from a last disk with so many entries in its tail, and Mars, which then opens newPayee.
-func restoredWithMars(t *testing.T, tail entry.Number) (_ *Outpost, capture func(hold entry.ID) request.Reason) {
-	all := NewFoundedOutposts(t)
+func restoredWithMars(t *testing.T, format ledger.Format, tail entry.Number) (_ *Outpost, capture func(hold entry.ID) request.Reason) {
+	all := NewOutposts(t)
+	for _, o := range all {
+		o.Founded, o.Writes = format, format
+		o.Crash()
+	}
 	earth, mars := all[Earth], all[Mars]
 	c := closing.Closing{ID: 2, Needs: make([]closing.Prefix, len(all))}
 	for _, o := range []*Outpost{earth, mars} {

@@ -33,12 +33,12 @@ func (ba *Applier) openedAfter(payee entry.Account, named entry.Stamp) (bool, er
 	return ba.mayBeFromTail(n, ownCut)
 }
 
-// mayBeFromTail reports whether own entry n may be one that a cut's incarnation made again. If no record of those is left, as after
-// a later restore from an older copy, it counts as many entries as the cut allowed. Each of them can follow a cover.
+// mayBeFromTail reports whether own entry n may be one that a cut's incarnation made again. Unless a record says that they had
+// ended by then, it counts as many entries as the cut allowed. Each of them can follow a cover.
 func (ba *Applier) mayBeFromTail(n entry.Number, cut closing.Cut) (bool, error) {
 	for _, first := range ba.Recovery.FirstNew {
-		if first.Incarnation == cut.Opens {
-			return n < first.Number, nil
+		if first.Incarnation == cut.Opens && n >= first.Number {
+			return false, nil
 		}
 	}
 	opensWith, err := ba.countAt(cut.Stream, cut.Floor)

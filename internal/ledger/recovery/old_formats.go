@@ -21,6 +21,14 @@ func (s *State) LeaveLostNumbers(accounts *money.Accounts, banks entry.AccountRa
 	}
 }
 
+// BoundSettledTail is called as Format7 begins. An earlier format kept no record of where the entries that were
+// made again end, but if the tail is settled, none can follow the stream's present end.
+func (s *State) BoundSettledTail(home entry.Outpost, count entry.Number) {
+	if s.Tail == nil && !s.Marked && !s.Unfit() && s.Closings.BeginsWithTail(home, count+1) {
+		s.FirstNew = append(slices.Clip(s.FirstNew), s.Closings.Name(home, count+1))
+	}
+}
+
 func (s *State) skipBeforeFormat6(highest uint32) {
 	// Earlier formats skipped from the highest number, once for each restore so far.
 	skippedTo := uint32(min(uint64(highest)+numbersSkipped*uint64(len(s.Restorations)), entry.MaxAccountNumber))

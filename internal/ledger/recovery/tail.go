@@ -19,7 +19,7 @@ type TailState struct {
 	Ruling Ruling `json:",omitempty"`
 	// Tail lasts from the Restore until the outpost serves again.
 	Tail *Tail `json:",omitempty"`
-	// FirstNew has, for each incarnation that began with a tail, the first id after all that it made again. It is nil before Format7.
+	// FirstNew has, for each incarnation that began with a tail, an id that is after all that it made again. It is nil before Format7.
 	FirstNew []entry.ID `json:",omitempty"`
 }
 
