@@ -36,6 +36,7 @@ type registrar struct {
 	control  committer
 
 	committing atomic.Bool
+	leavers    lastCopies
 }
 
 // lacked lists the first few sites that a neighbour's last status lacks. A neighbour that has not
@@ -86,23 +87,17 @@ func (g *registrar) hear(heard link.PeerStatus) {
 	if err != nil || mayBeLost(own, heard.From, &peer) || json.Unmarshal(news.Sites, &sites) != nil {
 		return
 	}
-	if own.Answer.Frozen() || g.hasLastCopy(peer.Held, own) { // a restore asks only the outposts that still have links
-		sites = slices.DeleteFunc(sites, func(s roster.Site) bool { return s.Slot == heard.From && s.Edition == network.Retired })
-	}
+	sites = slices.DeleteFunc(sites, func(s roster.Site) bool { // a restore asks only the outposts that still have links
+		return s.Slot == heard.From && s.Edition == network.Retired && (own.Answer.Frozen() || g.mayHaveLastCopy(heard.From, &peer, own))
+	})
 	if slices.ContainsFunc(sites, func(s roster.Site) bool { return own.Roster.Lacks(&s) }) {
 		g.propose(&roster.Command{Adopt: sites})
 	}
 }
 
-// hasLastCopy reports whether a peer's counts include entries that this outpost lacks, and whose home is silent and may be destroyed.
-func (g *registrar) hasLastCopy(held []entry.Number, own *ledger.Summary) bool {
-	quiet := g.quiet()
-	for s := range entry.Outpost(min(len(held), len(own.Usable))) {
-		if s != g.home && held[s] > own.View.Count(s) && quiet[s] > outlook.HeardWithin {
-			return true
-		}
-	}
-	return false
+// mayHaveLastCopy reports whether a leaver's links must stay open, since it holds entries that this outpost lacks.
+func (g *registrar) mayHaveLastCopy(leaver entry.Outpost, peer *status.Peer, own *ledger.Summary) bool {
+	return g.leavers.awaited(g.home, leaver, peer, own, g.quiet())
 }
 
 // quiet gives, by slot, how long ago each outpost's last report came.
@@ -155,17 +150,17 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 // nextForOthers lets a newcomer in, or closes the links of an outpost that has left.
 func (g *registrar) nextForOthers(p *outlook.RosterProgress) *roster.Command {
 	r, quiet := &p.Roster, g.quiet()
-	var frozen entry.Outposts
+	var stuck entry.Outposts
 	for _, heard := range g.links.Status().Outposts {
-		if peer, err := g.readStatus(heard.Peer.Data, len(p.Statuses)); err == nil && staysFrozen(p.Closings, heard.Peer.From, &peer.Answer) {
-			frozen |= 1 << heard.Peer.From
+		o := heard.Peer.From
+		if peer, err := g.readStatus(heard.Peer.Data, len(p.Statuses)); err == nil && r.Left.Has(o) && staysFrozen(p.Closings, o, &peer.Answer) && !g.mayHaveLastCopy(o, &peer, p.Summary) {
+			stuck |= 1 << o
 		}
 	}
 	// A leaver's silence counts only up to the frontier. While a destroyed outpost holds that still, the leaver may have the last copy of its entries.
 	lag := max(p.Reading.Sub(entry.Time(p.Frontier)), 0)
 	for o := range (r.Left &^ r.Retired()).All() {
-		stuck := frozen.Has(o) && !g.hasLastCopy(p.Statuses[o].Held, p.Summary)
-		if (o == g.home || quiet[o]-lag > leaverSilence || stuck) && p.Unfinished(o) == 0 {
+		if (o == g.home || quiet[o]-lag > leaverSilence || stuck.Has(o)) && p.Unfinished(o) == 0 {
 			site := r.Site(o)
 			site.Edition = network.Retired
 			return &roster.Command{Adopt: []roster.Site{site}}

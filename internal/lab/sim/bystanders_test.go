@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -138,8 +137,8 @@ func TestALeaversWordThatItHasRetiredDoesNotOvertakeALastCopy(t *testing.T) {
 	w.Require(kept >= paid, "the restore kept %d entries, and the leaver holds %d", kept, paid)
 }
 
-// As above, but the word comes before Far has been silent for five minutes, so Near doesn't wait for the backlog.
-func TestKnownIssueALeaverThatRetiresJustAfterALossTakesALastCopy(t *testing.T) {
+// As above, but the word comes before Far has been silent for five minutes.
+func TestALeaverThatRetiresJustAfterALossHandsOverALastCopy(t *testing.T) {
 	longtest.Slow(t)
 	w, lost, paid := leaverHolds(t, 10_000)
 	w.links[network.LinkID{From: Third, To: Near}].Weather.Loss = 0.6
@@ -149,5 +148,5 @@ func TestKnownIssueALeaverThatRetiresJustAfterALossTakesALastCopy(t *testing.T) 
 	w.awaitRosterAt(Near, "its links to be closed", func(r *roster.Roster) bool { return r.Retired().Has(Third) })
 	w.restore(lost, nil, ledger.Restore{})
 	kept := w.recovered(lost).Recovered
-	knowntest.ExpectFailure(t, kept >= paid, "the restore kept %d entries, and the leaver holds %d", kept, paid)
+	w.Require(kept >= paid, "the restore kept %d entries, and the leaver holds %d", kept, paid)
 }

@@ -47,7 +47,7 @@ type lossStorm struct {
 	scanned map[*check.Life]scan
 	// recorded is datagrams to replay.
 	recorded map[network.LinkID][][]byte
-	// retired has the outposts whose links another has closed.
+	// retired has the outposts that have retired, if only by their own word.
 	retired entry.Outposts
 }
 
@@ -230,7 +230,7 @@ func (s *lossStorm) observe() {
 		if site.known == nil || now.Index > site.known.Index {
 			site.known = now
 		}
-		s.retired |= now.Roster.Retired() &^ (1 << m.Home)
+		s.retired |= now.Roster.Retired()
 		for stream := range entry.Outpost(now.View.Streams()) {
 			s.users.lives[m].Holds(stream, now.View.Count(stream))
 		}
@@ -292,7 +292,6 @@ func (site *site) leftOut(home entry.Outpost) bool {
 
 // bystanderCopy is what an outpost that is left out held of a lost stream.
 type bystanderCopy struct {
-	at     entry.Outpost
 	holder *check.Life
 	held   []entry.Range
 }
@@ -302,13 +301,11 @@ func (s *lossStorm) hasSlotEverywhere(o entry.Outpost) bool {
 	return !slices.ContainsFunc(s.sites[:s.Net.Founders()], func(site *site) bool { return site.known == nil || len(site.known.Usable) <= int(o) })
 }
 
-// countBystanders follows the end of an outpost's restore, which must have kept what every bystander held, unless that one has retired.
+// countBystanders follows the end of an outpost's restore, which must have kept what every bystander held, unless that one had retired before the loss.
 func (s *lossStorm) countBystanders(home entry.Outpost) {
 	for _, lost := range s.lostOutposts {
 		for ; lost.home == home && len(lost.bystanders) > 0; lost.bystanders = lost.bystanders[1:] {
-			if c := lost.bystanders[0]; !s.retired.Has(c.at) {
-				lost.life.HeldBy(c.holder, c.held...)
-			}
+			lost.life.HeldBy(lost.bystanders[0].holder, lost.bystanders[0].held...)
 		}
 	}
 }
@@ -436,8 +433,8 @@ func (s *lossStorm) lose(m *Machine) {
 		if other != site && !other.leftOut(entry.Outpost(peer)) {
 			copies = append(copies, check.Copy{Holder: s.users.evidence.Life(entry.Outpost(peer)), Count: site.shared(home, other.known)})
 			lost.life.HeldBy(s.users.evidence.Life(entry.Outpost(peer)), site.heldIn(home, other.known)...)
-		} else if at := entry.Outpost(peer); other != site && s.hasSlotEverywhere(at) {
-			lost.bystanders = append(lost.bystanders, bystanderCopy{at, s.users.evidence.Life(at), site.heldIn(home, other.known)})
+		} else if at := entry.Outpost(peer); other != site && s.hasSlotEverywhere(at) && !s.retired.Has(at) {
+			lost.bystanders = append(lost.bystanders, bystanderCopy{s.users.evidence.Life(at), site.heldIn(home, other.known)})
 		}
 		if other.lost != nil {
 			lost.with, other.lost.with = append(lost.with, other.lost), append(other.lost.with, lost)
