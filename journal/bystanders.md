@@ -34,18 +34,17 @@ We didn't spread it with reports, since that takes a new message. If another res
 |---|---|
 | The leaver was restored too. It stopped before it had checked its backup, and so sent none of it | It checks its backup and raises its rank first |
 | The leaver stayed dark for an hour before the restore began, and the members closed its links | Its silence counts only up to the frontier, which a destroyed outpost holds still |
-| The leaver's word that it has retired overtook its entries | A member waits with that while it has promised a ballot, or while the leaver holds more of a silent outpost's stream. We found this one by reading, and a test then showed it |
+| The leaver's word that it has retired overtook its entries | A member waits with that while it has promised a ballot, or until it has what the leaver held (see the review). We found this one by reading, and a test then showed it |
 | The sponsor was lost before it wrote the join, and nobody else knew of the slot | A folder remembers a slot from the moment that it is given |
 
 ## What is not asked
 
-An outpost that has retired has no links, and its machines may be gone. A home counts as silent only after five minutes, so a leaver that retires within five minutes of a loss can still take a last copy with it.
-That is an open bug, since a member could wait for all that the leaver holds. Another model showed it in `sim.TestKnownIssueALeaverThatRetiresJustAfterALossTakesALastCopy`.
+An outpost that has retired has no links, and its machines may be gone.
 A newcomer is overlooked if no outpost, folder or network file [knows of its slot](bugs/K1.md).
 
 ## Checks
 
-`model/bystanders.pml` has the rule, and breaks without each of its four parts. The simulator's storms now count a bystander's copy as safe, unless it retires before the restore ends. No storm has an operator who excuses anybody, so each also shows that the wait ends by itself.
+`model/bystanders.pml` has the rule, and breaks without each of its four parts. The simulator's storms now count a bystander's copy as safe, unless it had retired before the loss. No storm has an operator who excuses anybody, so each also shows that the wait ends by itself.
 
 Seed 27010910 fails at 09e19816, and passes there with only the closer's rule added.
 
@@ -58,3 +57,24 @@ Seed 27010910 fails at 09e19816, and passes there with only the closer's rule ad
 | After both fixes: upkeep with restores | 35, from 2001 and 8001 | All passed |
 
 On real processes, a newcomer on the sixth release held the only copy of a payment. The restore waited until its link returned, and kept the payment. In a second run we excused the newcomer, which later listed the payment and raised `given_up`.
+
+## The review
+
+Another model reviewed this.
+
+**A leaver that retired within five minutes of a loss took a last copy with it.** A member waited only for the entries of a home that had been silent that long.
+
+| Option | Result |
+|---|---|
+| Wait until the member has all that the leaver holds | A leaver that is nearer to a busy home is always ahead, and never retires (`sim.TestALeaverThatIsAlwaysAheadStillRetires`) |
+| Wait for what the leaver held when it was first seen ready, and for any more of a silent home's | Kept, in `replica/last_copies.go`. `sim.TestALeaverThatRetiresJustAfterALossHandsOverALastCopy` kept 13 of 6,669 entries before |
+
+The storms now count every copy at a leaver that had not retired at the loss. 100 seeds of joins and leaves with restores passed, from 42001. A member on the sixth release still closes the links at once.
+By reading only: a leaver that is silent for an hour loses its links even after a loss, if the lost outpost had promised that hour, since the frontier then moves on. It has then retired, as the limit in the manual says.
+
+These held on real processes:
+
+- The sixth release's `pay` met `payee_in_doubt` with a single payment, a sheet and an atomic sheet. It calls such a row refused, and exits with 1. The same command paid it once after the restore, and so did runs that changed release in between.
+- Mars was restored from a vault of format 6, while Earth ran the sixth release and one of Mars's replicas was down. The excuse was taken, and finality went on.
+
+A newcomer whose join is written has a vote, though `status` still calls it joining. The manual seemed to say that it can be excused, and now says what to do.

@@ -36,4 +36,8 @@ If fewer were made, the first new holds and closings fell within that count.
 Only the payer's outpost has that record, so reads still count by the closing. A new account's statement and feed leave out such a hold or closing, though they show the payment that follows from it.
 A fix needs a mark in the stream, which is a new kind of entry data. The test is `holding.TestKnownIssueAReadTakesANewHoldForOneOfALastDisk`.
 
-The record is also missing if the tail was settled in format 6, or if a later restore used a copy from before it. The capture is then refused as before, and the money stays with the payer.
+The record is also missing if a later restore used a copy from before it. The capture is then refused as before, and the money stays with the payer (`holding.TestKnownIssueAnOlderCopyTakesANewHoldForOneOfALastDisk`).
+A reviewing model looked for a sign in the stream as it is. The entries are made again in one command, so a gap in the stamps ends them, but nothing shows that none was made. So this too needs the mark.
+
+A tail that was settled in format 6 has no record either. That model had the upgrade record the stream's end, which mends every later hold (`holding.TestTheUpgradeEndsTheEntriesThatMayBeFromALastDisk` failed before).
+Holds from before the upgrade stay as they were (`holding.TestLimitAHoldFromFormat6PassesForOneOfALastDisk`).

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 func TestNoLoanOverdrawsTheBudgetAndNoLeastIsRefused(t *testing.T) {
@@ -70,6 +72,17 @@ func TestACacheGivesWayToCalls(t *testing.T) {
 	if cache.Fit(1<<30) != Blocks.Most || !calls.Take(65*MiB) || cache.Limit() != Blocks.Least {
 		t.Errorf("the cache may keep %d MiB beside calls of %d", cache.Limit()/MiB, calls.Held()/MiB)
 	}
+}
+
+// No row of a hold is refused, and a borrower gives way only at its next turn. See journal/bugs/K26.md.
+func TestKnownIssueALoanComesBackOnlyAfterItsOwnerHasTakenTheMemory(t *testing.T) {
+	b := New(0)
+	b.Resize(int64(Urgent) + Memtables.Most)
+	borrower, terms := b.Share(Memtables), b.Share(Terms)
+	defer runtime.KeepAlive([]*Share{borrower, terms})
+	borrower.Fit(Memtables.Most)
+	terms.Hold(Terms.Most)
+	knowntest.ExpectFailure(t, b.Spare() >= 0, "the budget is overdrawn by %d MiB", -b.Spare()/MiB)
 }
 
 func TestAShareGoesBackWithItsOwner(t *testing.T) {

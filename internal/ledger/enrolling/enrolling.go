@@ -110,7 +110,7 @@ func (c *Clerk) excuse(bystander entry.Outpost) error {
 	case !c.Recovery.Recovering():
 		return errors.New("no restore of this outpost is waiting")
 	case bystander == c.Home || !(r.Vacant | r.Left).Has(bystander):
-		return errors.New("only an outpost that has yet to join, or has written its last entry, can be excused; a restore waits for every other")
+		return errors.New("only a newcomer whose join is not written, or a leaver that has written its last entry, can be excused; a restore waits for every other, so restore or move one that is destroyed")
 	}
 	c.Recovery.Excused |= 1 << bystander
 	return nil
