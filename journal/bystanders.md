@@ -66,7 +66,7 @@ Another model reviewed this.
 
 | Option | Result |
 |---|---|
-| Wait until the member has all that the leaver holds | A leaver that is nearer to a busy home is always ahead, and never retires (`sim.TestALeaverThatIsAlwaysAheadStillRetires`) |
+| Wait until the member has all that the leaver holds | Not kept, since a leaver that stays ahead of a member on a busy stream would never retire. That is by reasoning: three tries in the simulator, with light traffic, all retired |
 | Wait for what the leaver held when it was first seen ready, and for any more of a silent home's | Kept, in `replica/last_copies.go`. `sim.TestALeaverThatRetiresJustAfterALossHandsOverALastCopy` kept 13 of 6,669 entries before |
 
 The storms now count every copy at a leaver that had not retired at the loss. 100 seeds of joins and leaves with restores passed, from 42001. A member on the sixth release still closes the links at once.

@@ -12,7 +12,7 @@ import (
 
 // lastCopies tells when a leaver that is ready to retire has handed over its copies of the other streams. Nothing shows at once
 // that an outpost is destroyed, so a member waits for all that the leaver held when it was first seen ready. It doesn't wait
-// for later entries, unless their home has fallen silent, since a leaver that is nearer to a busy home is always ahead.
+// for later entries, unless their home has fallen silent, since a leaver that is nearer to a busy home may stay ahead.
 type lastCopies struct {
 	mu sync.Mutex
 	// whenReady has each leaver's counts by stream. A new leader takes them anew, which only makes it wait for more.

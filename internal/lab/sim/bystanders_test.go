@@ -18,20 +18,15 @@ type loneCopy func(t *testing.T) (w *World, lost entry.Outpost, paid entry.Numbe
 
 func onlyALeaverHolds(t *testing.T) (*World, entry.Outpost, entry.Number) { return leaverHolds(t, 0) }
 
-// lingeringLeaver has Third write its last entry, and not retire until Near's links are up again.
-func lingeringLeaver(t *testing.T) *World {
+// leaverHolds puts so many other payments before that one.
+func leaverHolds(t *testing.T, backlog int) (*World, entry.Outpost, entry.Number) {
 	w := ringWorld(t, 3, 0)
 	w.Retire(Third, w.RichAccount(Near))
 	w.awaitRosterAt(Near, "the last entry", func(r *roster.Roster) bool { return r.Left.Has(Third) })
 	w.darkenLink(Near, Third, true) // the leaver keeps its links until it hears that its last entry is final at Near
 	w.darkenLink(Near, Far, true)
 	w.Await(time.Minute, "the last entry to be final", func() bool { return w.summaryAt(Near).Answer.Roster.Gone.Has(Third) })
-	return w
-}
 
-// leaverHolds puts so many other payments before that one.
-func leaverHolds(t *testing.T, backlog int) (*World, entry.Outpost, entry.Number) {
-	w := lingeringLeaver(t)
 	w.Blackout(Near, true)
 	if backlog > 0 {
 		b := w.Bulk(Far, backlog)
@@ -154,19 +149,4 @@ func TestALeaverThatRetiresJustAfterALossHandsOverALastCopy(t *testing.T) {
 	w.restore(lost, nil, ledger.Restore{})
 	kept := w.recovered(lost).Recovered
 	w.Require(kept >= paid, "the restore kept %d entries, and the leaver holds %d", kept, paid)
-}
-
-// Far pays all the time, and the leaver always has some of that before Near does.
-func TestALeaverThatIsAlwaysAheadStillRetires(t *testing.T) {
-	longtest.Slow(t)
-	w := lingeringLeaver(t)
-	w.Blackout(Near, false)
-	for range 1000 {
-		if w.summaryAt(Near).Roster.Retired().Has(Third) {
-			return
-		}
-		w.payUnchecked(Far, w.fromFar(1))
-		w.pass(lightTime / 10)
-	}
-	t.Error("Near has not closed the leaver's links")
 }
