@@ -66,13 +66,21 @@ func (c *conn) exchange(ctx context.Context, call *Call, request []byte) (r resp
 }
 
 func (c *conn) response() (response, error) {
-	c.socket.mayRead = maxResponseHeaders
-	answer, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // closing would read on; a connection with a body left is not used again
-	if err != nil {
-		return response{}, err
+	for c.socket.mayRead = maxResponseHeaders; ; {
+		answer, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // closing would read on; a connection with a body left is not used again
+		switch {
+		case err != nil:
+			return response{}, err
+		case answer.StatusCode == http.StatusSwitchingProtocols:
+			return response{}, errors.New("the other end has switched to another protocol")
+		case answer.StatusCode < http.StatusOK: // the answer is still to come, and the next call must not get it
+			continue
+		}
+		c.socket.mayRead = math.MaxInt
+		r, err := readResponse(answer)
+		r.last = r.last || c.reader.Buffered() > 0 // nor anything else that nobody has asked for
+		return r, err
 	}
-	c.socket.mayRead = math.MaxInt
-	return readResponse(answer)
 }
 
 // earlyResponse looks for a refusal that came before the request was all sent,

@@ -10,10 +10,11 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 
 from meridian_ledger import Client, MeridianError, new_key
 from meridian_ledger import messages as m
+from meridian_ledger._replica import Replica
 from meridian_ledger._router import Router
 
 REPLICAS, TOKEN, PROXY = os.environ["REPLICAS"].split(","), os.environ["TOKEN"], os.environ["TEST_PROXY_URL"]
@@ -42,6 +43,20 @@ class FirstReplica(BaseHTTPRequestHandler):
         body = json.dumps(answer)
         head = f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
         self.wfile.write((head + body).encode())
+
+
+class Hinting(BaseHTTPRequestHandler):
+    """A proxy that sends early hints before the first payment's answer, and holds that back. An answer's id is its key."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        key = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["key"]
+        if key == "first":
+            self.wfile.write(b"HTTP/1.1 103 Early Hints\r\n\r\n")
+            time.sleep(0.3)
+        body = json.dumps({"id": key})
+        self.wfile.write(f"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
 
 
 class ClientTest(unittest.TestCase):
@@ -129,6 +144,16 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.available(3), OPENING - 1)
         client.issue_token(m.IssueTokenRequest(role="holder", account="earth-1:3"))
         self.assertEqual(len(client.list_tokens(m.ListTokensRequest(account="earth-1:3")).tokens), 1)
+
+    def test_an_interim_response_gives_no_call_anothers_answer(self):
+        proxy = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Hinting))
+        threading.Thread(target=proxy.serve_forever).start()
+        self.addCleanup(proxy.shutdown)
+        replica = Replica(f"127.0.0.1:{proxy.server_port}", ssl.create_default_context())
+        self.addCleanup(replica.close)
+        for key in ("first", "second"):
+            with self.subTest(key):
+                self.assertEqual(replica.call("Pay", TOKEN, json.dumps({"key": key}).encode(), m.Answer, 60)[0].id, key)
 
     def test_a_refusal_after_a_lost_answer_is_unknown(self):
         self.fails("unknown", "forbidden", self.connect(PROXY + "/loses-then-forbids").pay, payment(4))

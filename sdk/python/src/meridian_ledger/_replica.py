@@ -41,6 +41,16 @@ def _has_ended(connection: http.client.HTTPConnection) -> bool:
     return bool(events.poll(0))
 
 
+class _FinalResponse(http.client.HTTPResponse):
+    """Skips a proxy's interim responses. http.client takes most of them for the answer, and leaves the real one to the next call."""
+
+    def begin(self) -> None:
+        super().begin()
+        while self.status < 200:
+            self.headers = None  # type: ignore[assignment]  # which makes it begin again
+            super().begin()
+
+
 class Replica:
     """A replica, or a proxy in front of one."""
 
@@ -104,6 +114,7 @@ class Replica:
             connection = http.client.HTTPSConnection(self._host, self._port, timeout=patience, context=self._trust)
         else:
             connection = http.client.HTTPConnection(self._host, self._port, timeout=patience)
+        connection.response_class = _FinalResponse
         try:
             connection.connect()
         except OSError as cause:
