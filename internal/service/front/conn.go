@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
+	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -23,6 +25,8 @@ const (
 	mostUnanswered = 64
 	// roomPoll is how soon a connection that is not being read finds room that another has freed.
 	roomPoll = 10 * time.Millisecond
+
+	tooManyHeaders = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
 )
 
 var (
@@ -86,6 +90,11 @@ func (c *conn) Read(p []byte) (n int, err error) {
 			c.cut() // net/http would try to answer
 			return 0, err
 		}
+	}
+	if c.look((*tally).hasTooManyHeaders) { // net/http would keep thousands
+		_, _ = io.WriteString(c.Conn, tooManyHeaders) // it is closed next
+		c.cut()
+		return 0, net.ErrClosed
 	}
 	// Only reads change what mayRead goes by.
 	if n, err = c.Conn.Read(p[:c.tally.mayRead(len(p))]); n == 0 {
@@ -210,6 +219,15 @@ func (c *conn) update(change func(*tally)) {
 	change(&c.tally)
 	c.settle()
 	c.ease()
+}
+
+// follow is told by net/http when an HTTP/1 request's headers have ended, and when it turns to the next request.
+func (c *conn) follow(state http.ConnState) {
+	c.update(func(t *tally) {
+		if t.pastHeaders = state == http.StateActive; state == http.StateIdle {
+			t.text, t.lines, t.carried = 0, 0, t.lastLines
+		}
+	})
 }
 
 func (c *conn) ease() {

@@ -66,6 +66,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, grace time.Du
 		Handler: http.HandlerFunc(s.serveCall), ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnState:   func(c net.Conn, state http.ConnState) { c.(*conn).follow(state) },
+		// Every request must be a Call, or it would have no deadline and take no turns.
+		DisableGeneralOptionsHandler: true,
 		// WriteTimeout is only for the refusals that net/http makes by itself over HTTP/2. A Call has deadlines of its own.
 		MaxHeaderBytes: MaxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: IdleTimeout, WriteTimeout: DownloadStall,
 		Protocols: new(http.Protocols),
@@ -137,6 +140,8 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	if call.headerBytes = int64(bytes + len(r.RequestURI) + fields*fieldBytes); r.Trailer != nil { // net/http will keep all the trailers that come
 		call.headerBytes += streamBytes
 	}
-	s.Handler.ServeHTTP(call, request)
+	if r.Method != http.MethodOptions || r.RequestURI != "*" { // a load balancer's probe needs only a 200
+		s.Handler.ServeHTTP(call, request)
+	}
 	call.finish()
 }

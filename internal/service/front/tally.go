@@ -34,8 +34,10 @@ type tally struct {
 	// running counts the handlers, and covered those that have found memory for their calls.
 	running, covered int
 
-	// text and lines are of the HTTP/1 headers that are being read. lastLines are those of the last read, which may be the next request's.
-	text, lines, lastLines int
+	// text and lines are of the HTTP/1 headers that are being read. lastLines are those of the last read, which may be the next request's,
+	// and are then carried. pastHeaders lasts from the end of a request's headers until net/http is done with it.
+	text, lines, lastLines, carried int
+	pastHeaders                     bool
 
 	in, out frames
 	// open has the streams that neither side has ended, and mostOpen is the most that it has had.
@@ -69,12 +71,25 @@ func (t *tally) received(p []byte) (begun *http2.FrameHeader) {
 	case t.greeted >= 0 && string(p) == http2.ClientPreface[t.greeted:t.greeted+len(p)]:
 		t.greeted += len(p)
 	default:
-		if t.greeted, t.lastLines = -1, bytes.Count(p[max(len(p)-step, 0):], []byte{'\n'}); t.running == 0 {
-			t.text, t.lines = min(t.text+len(p), MaxHeaderBytes+step), t.lines+t.lastLines
-		}
+		t.receivedText(p)
 	}
 	return begun
 }
+
+func (t *tally) receivedText(p []byte) {
+	const shortest = len("a:\n")
+	buffered := p[max(len(p)-step, 0):]
+	lines := min(bytes.Count(buffered, []byte{'\n'}), len(buffered)/shortest+1)
+	if t.greeted = -1; !t.pastHeaders {
+		t.text, t.lines = min(t.text+len(p), MaxHeaderBytes+step), t.lines+lines
+	}
+	if len(p) > 1 || !t.pastHeaders { // net/http watches for a caller to leave by reading one byte, beyond those that it has buffered
+		t.lastLines = lines
+	}
+}
+
+// hasTooManyHeaders is asked before a read. If net/http wants more of a request's headers, all that it has read of them was headers.
+func (t *tally) hasTooManyHeaders() bool { return !t.pastHeaders && t.lines > 2*maxHeaderFields }
 
 func (t *tally) receivedFrame(h *http2.FrameHeader) {
 	switch {
@@ -123,7 +138,7 @@ func (t *tally) bytes() (own, ahead int64) {
 		if t.covered > 0 { // its call pays for the headers
 			return 0, 0
 		}
-		return int64((2*t.text + lineBytes*t.lines) / step * step), 0
+		return int64((2*t.text + lineBytes*(t.carried+t.lines)) / step * step), 0
 	}
 	// A field that is split between frames takes a second buffer, and a buffer grows by doubling.
 	own = http2Bytes + int64(3*min(t.in.largest, maxFrame)+2*t.out.largest+pastStreamBytes*uint32(t.mostOpen))/step*step
