@@ -261,3 +261,31 @@ func TestReadsThatAnyCommandWakesAreRationed(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestFeedsThatAlwaysHaveNewsLeaveTheOthersOnTheirConnectionATurn(t *testing.T) {
+	for _, role := range []token.Role{token.Gateway, token.Holder} {
+		inFakeTime(t, func(t *testing.T) {
+			ss, index, end := newShares(), new(watch.Index), time.Now().Add(time.Minute)
+			channel := ss.uncounted()
+			for range ss.staff.awake {
+				feed := enterOn(ss, channel, 1, role, Stream)
+				putToSleep(feed, index, 1, func() {
+					for time.Now().Before(end) {
+						time.Sleep(10 * time.Millisecond) // for its caller to take a page
+						waitFor(feed, index, 1, func() bool { return true })
+					}
+				})
+			}
+			var heard atomic.Bool
+			putToSleep(enterOn(ss, channel, 1, role, Read), index, 2, func() { heard.Store(true) })
+			for _, topic := range []watch.Topic{1, 2} {
+				index.Changed(topic)
+				time.Sleep(time.Second)
+			}
+			if !heard.Load() {
+				t.Errorf("a %s's other read has not had its news", role)
+			}
+			time.Sleep(2 * time.Minute)
+		})
+	}
+}

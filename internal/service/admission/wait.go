@@ -64,6 +64,7 @@ func (c *Caller) AwaitNews(ctx context.Context, index *watch.Index, clock func()
 	if deadline, ok := ctx.Deadline(); ok && c.class != Stream {
 		until = earlier(until, deadline.Add(-answerMargin))
 	}
+	w.goToEndOfLine(ctx)
 	changes := watch.Watch{Wake: w.wake}
 	defer index.Remove(&changes)
 	for slept := false; ; {
@@ -145,6 +146,16 @@ func (w *waiter) look(ctx context.Context, woken bool, f func() (bool, error)) (
 	defer leaveTurn()
 	defer time.AfterFunc(longLook, leaveTurn).Stop()
 	return f()
+}
+
+// goToEndOfLine comes between a stream's pages. One that always has news would otherwise keep its place for ever.
+func (w *waiter) goToEndOfLine(ctx context.Context) {
+	if w.awake && len(w.line.awake) == cap(w.line.awake) {
+		w.leaveLine()
+		w.suspend()
+		defer w.resume()
+		w.awake = acquire(ctx, w.line.awake)
+	}
 }
 
 func (w *waiter) leaveLine() {
