@@ -73,6 +73,9 @@ func (s *queries) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 			in.Cursor = cursor{label: at.label, place: page.Next}.encode()
 			return page, err
 		})
+		if err == nil { // the next look need not go through the same entries
+			at.place = page.Next
+		}
 		s.wakeAt(ctx, page.NextRelease)
 		return len(page.Rows) > 0 || page.TakenBack != nil || page.More, err
 	})
