@@ -96,7 +96,11 @@ func (c *conn) Read(p []byte) (n int, err error) {
 		c.cut()
 		return 0, net.ErrClosed
 	}
-	// Only reads change what mayRead goes by.
+	// Only reads change what withinHeaders and mayRead go by. Setting a deadline fails only once the connection has closed.
+	if c.tally.withinHeaders() { // over HTTP/2, net/http would wait for ever
+		_ = c.SetReadDeadline(time.Now().Add(headerTimeout))
+		defer func() { _ = c.SetReadDeadline(time.Time{}) }()
+	}
 	if n, err = c.Conn.Read(p[:c.tally.mayRead(len(p))]); n == 0 {
 		return 0, err
 	}

@@ -358,3 +358,24 @@ func TestARequestNeedsNoSpareMemoryAndClosesNoIdleConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestHeadersThatNeverEndCloseTheirConnection(t *testing.T) {
+	for name, c := range map[string]struct {
+		frames string
+		closed bool
+	}{
+		"half a frame":    {"\x00\x00\x20\x01\x04\x00\x00\x00\x01\x83", true},
+		"no continuation": {"\x00\x00\x01\x01\x00\x00\x00\x00\x01\x83", true},
+		"a continuation":  {"\x00\x00\x01\x01\x01\x00\x00\x00\x01\x83" + "\x00\x00\x02\x09\x04\x00\x00\x00\x01\x86\x84", false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			conn := piped(t, func(*Call, *http.Request) { time.Sleep(2 * headerTimeout) }).dial(t)
+			heard := hear(conn)
+			fmt.Fprint(conn, http2.ClientPreface, "\x00\x00\x00\x04\x00\x00\x00\x00\x00", c.frames) // after empty settings
+			if time.Sleep(headerTimeout + 2*time.Second); strings.HasSuffix(heard(), "(closed)") != c.closed {
+				t.Errorf("after %s, the caller has heard %q", name, heard())
+			}
+			time.Sleep(time.Minute) // for the call to end
+		})
+	}
+}

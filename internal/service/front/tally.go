@@ -118,6 +118,13 @@ func (t *tally) sent(p []byte) {
 	}, func(by int64) { t.unread = max(t.unread-by, 0) })
 }
 
+// withinHeaders reports whether an HTTP/2 request's headers have begun and not ended. Nothing else may come meanwhile.
+func (t *tally) withinHeaders() bool {
+	h := &t.in.header // of the frame under way, or else of the one before
+	ended := t.in.seen < frameHeaderBytes && h.Flags.Has(http2.FlagHeadersEndHeaders)
+	return (h.Type == http2.FrameHeaders || h.Type == http2.FrameContinuation) && !ended
+}
+
 // isPartOfRequest reports whether a frame is one that streamBytes or unread counts.
 func (t *tally) isPartOfRequest(h *http2.FrameHeader) bool {
 	_, open := t.open[h.StreamID]
