@@ -70,3 +70,17 @@ func TestAnAmountInJSONIsPlainDigitsOrRefused(t *testing.T) {
 		t.Errorf("a memo was taken for a field's name: %d %s", status, body)
 	}
 }
+
+func TestAnErrorDoesNotRepeatAHugeField(t *testing.T) {
+	t.Parallel()
+	n, huge := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}), strings.Repeat("é", 100_000)
+	for call, body := range map[string]string{
+		"PayBatch":      `{"payments":[{"` + huge + `":1}]}`,
+		"PayDatedBatch": `{"atomic":"` + huge + `"}`,
+		"OpenAccounts":  `{"` + huge + `":1}`,
+	} {
+		if status, text := callJSON(t, n, 0, call, body); status != 400 || len(text) > 1<<10 || !strings.Contains(text, "éé") {
+			t.Errorf("%s got %d, with %d bytes: %.100s", call, status, len(text), text)
+		}
+	}
+}

@@ -33,7 +33,10 @@ func decodeJSON(data []byte, msg proto.Message) error {
 	if err := checkAmounts(data, msg.ProtoReflect().Descriptor().Fields()); err != nil {
 		return err
 	}
-	return protojson.Unmarshal(data, msg)
+	if err := protojson.Unmarshal(data, msg); err != nil { // it repeats what is wrong, which may be all of the request
+		return Problemf(api.ReasonMalformed, "%.300s", err)
+	}
+	return nil
 }
 
 // checkAmounts wants each amount, as a number or a string, in plain digits. The name of every amount in the schema ends in _minor.
