@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
@@ -81,6 +82,17 @@ func TestAnErrorDoesNotRepeatAHugeField(t *testing.T) {
 	} {
 		if status, text := callJSON(t, n, 0, call, body); status != 400 || len(text) > 1<<10 || !strings.Contains(text, "éé") {
 			t.Errorf("%s got %d, with %d bytes: %.100s", call, status, len(text), text)
+		}
+	}
+}
+
+func TestABinaryPaymentThatIsCutOrHasAnUnknownFieldIsRefused(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
+	whole := string(rig.Must((&api.Payment{Key: "key", From: "earth-1:1", To: "earth-1:2", AmountMinor: 1}).MarshalVT())(t))
+	for _, body := range []string{whole[:9], whole + "\xf8\x7f\x01"} {
+		if status, text := callJSON(t, n, 0, "Pay", body, "Content-Type", "application/proto"); status != 400 || !strings.Contains(text, api.ReasonMalformed) {
+			t.Errorf("%q got %d %s", body, status, text)
 		}
 	}
 }

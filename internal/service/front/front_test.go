@@ -19,6 +19,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"meridian.example/meridian/internal/service/gate"
 )
 
@@ -388,4 +390,39 @@ func TestProbesThatWantNoBody(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Protobuf that is cut between two fields still reads well, and a refund that has lost its amount pays back all.
+func TestABodyThatIsCutShortNeverReadsAsWhole(t *testing.T) {
+	overHTTP1 := func(rest string) func(net.Conn) {
+		return func(conn net.Conn) { hear(conn); fmt.Fprint(conn, post, rest) }
+	}
+	overHTTP2 := func(then func(*caller) error, fields ...string) func(net.Conn) {
+		return func(conn net.Conn) {
+			c := newCaller(conn)
+			_, _, _ = c.call(1, false, fields...), c.WriteData(1, false, []byte("a")), then(c) // the handler shows what came
+		}
+	}
+	for name, send := range map[string]func(net.Conn){
+		"less than its length":         overHTTP1("Content-Length: 2\r\n\r\na"),
+		"no last chunk":                overHTTP1("Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n"),
+		"a stream that is reset":       overHTTP2(func(c *caller) error { return c.WriteRSTStream(1, http2.ErrCodeNo) }),
+		"a stream that never ends":     overHTTP2(func(*caller) error { return nil }),
+		"a stream short of its length": overHTTP2(func(c *caller) error { return c.WriteData(1, true, nil) }, "content-length", "2"),
+		"a stream beyond its length":   overHTTP2(func(c *caller) error { return c.WriteData(1, true, []byte("b")) }, "content-length", "1"),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			read := make(chan error)
+			conn := piped(t, func(c *Call, r *http.Request) {
+				c.Cover()
+				_, err := io.ReadAll(r.Body)
+				read <- err
+			}).dial(t)
+			send(conn)
+			synctest.Wait()
+			if conn.Close(); <-read == nil {
+				t.Errorf("the handler took %s for a whole request", name)
+			}
+		})
+	}
 }
