@@ -80,7 +80,7 @@ func (c *Call) end() {
 	}
 	c.mu.Unlock()
 	c.conn.update(func(t *tally) {
-		if t.running, t.text, t.lines, t.carried = t.running-1, 0, 0, 0; c.covered {
+		if t.running--; c.covered {
 			t.covered--
 		}
 	})

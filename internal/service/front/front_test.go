@@ -204,6 +204,14 @@ func hear(conn net.Conn) func() string {
 
 const post = "POST / HTTP/1.1\r\nHost: x\r\n"
 
+func manyNames() string {
+	var names strings.Builder
+	for i := range maxHeaderFields + 1 {
+		fmt.Fprint(&names, i, ",")
+	}
+	return names.String()
+}
+
 func TestHTTP1RequestsAsTheyAreWritten(t *testing.T) {
 	many := strings.Repeat("a:\n", 300)
 	whole := fmt.Sprint(post, "Content-Length: ", len(many), "\r\n\r\n", many)
@@ -213,6 +221,8 @@ func TestHTTP1RequestsAsTheyAreWritten(t *testing.T) {
 		"the longest headers":     {post + "a: " + strings.Repeat("b", MaxHeaderBytes-40) + "\r\n\r\n" + whole, "200 200"},
 		"too many headers":        {whole + post + many + "\r\n", "200 431 closed"},
 		"too long a header":       {post + strings.Repeat("a", 2*MaxHeaderBytes), "431 closed"},
+		"too many trailers":       {post + "Transfer-Encoding: chunked\r\nTrailer: " + manyNames() + "\r\n\r\n0\r\n\r\n", "431 closed"},
+		"too long a query":        {"GET /?" + strings.Repeat("a&", maxHeaderFields+1) + " HTTP/1.1\r\nHost: x\r\n\r\n", "431 closed"},
 		"no host":                 {"GET / HTTP/1.1\r\n\r\n", "400 closed"},
 		"a space in a name":       {post + "Content-Length : 5\r\n\r\n" + whole, "400 closed"},
 		"two lengths":             {post + "Content-Length: 5\r\nContent-Length: 6\r\n\r\n" + whole, "400 closed"},

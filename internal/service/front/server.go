@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/internal/base/memory"
@@ -125,13 +126,15 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 			panic(http.ErrAbortHandler) // net/http then breaks the answer off
 		}
 	}()
-	fields, bytes := 0, len(r.RequestURI)+len(r.Host)
+	// A declared trailer takes as much memory as a header, and so does a query's parameter once Connect has parsed it.
+	fields, bytes := len(r.Trailer)+strings.Count(r.URL.RawQuery, "&"), len(r.RequestURI)+len(r.Host)
 	for name, values := range r.Header {
 		for _, value := range values {
 			fields, bytes = fields+1, bytes+len(name)+len(value)
 		}
 	}
 	if fields > maxHeaderFields || bytes > MaxHeaderBytes { // net/http allows a little more
+		r.Trailer = nil // it keeps the request while it waits for the body
 		call.HangUp()
 		call.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 		return
