@@ -122,3 +122,28 @@ In h2spec we left out the case of too many streams. It opens 131,073 and gives n
 - We dropped the handshakes' line from both ends, whose gain had never been shown, and put it back. Without it a payer's new connection waits behind a whole crowd.
 - While memory was short, the first version made room for an HTTP/2 request by closing idle connections, its own among them. We found that by reading. A small reserve now comes first.
 - An answer must be flushed before its handler returns. Otherwise it waits for its window unpaid, the connection is not read, and the frame that would give the window is behind the unread requests.
+
+## What a review found
+
+Another model reviewed this work. Each fault has a test that failed before its fix.
+
+| Fault | Cause | Test |
+|---|---|---|
+| Behind a proxy that sends a 100, 102 or 103, the Go client gave each later payment the answer of the one before | `http.ReadResponse` returns an interim response as a whole one, so the connection was used again with the answer unread. Our own parser had closed it. The Python client had this fault already, for a 102 or 103 | `rpc.TestAnInterimResponseGivesNoCallAnothersAnswer`, and its twin in Python |
+| 8,000 stalled requests with no token took a replica to 619 MiB of its 512, and to 1,711 of the default 1,536. It now peaks at 422 and 751 | Declared trailers and a query's parameters become maps of thousands. And a request stopped counting when its handler returned, though net/http keeps it while it skips the body | `flood.TestStalledRequestsWithLongListsStayWithinMemory` |
+| One connection with no token could count as 10 MiB and more, and close idle ones to have it | The lines of a skipped body counted as headers. So did every `OPTIONS *`, which net/http answered with no handler | `front.TestNoRequestMakesAnHTTP1ConnectionCountAsMuchMore` |
+| A bank's waiting feed went through the same entries at each look, and gave up at half a million | Its place used to advance because the handler was run again | `service.TestAWaitingFeedGoesThroughOthersEntriesOnlyOnce` |
+| Feeds that always had news starved the other waits of their connection | A feed left its line only to sleep | `admission.TestFeedsThatAlwaysHaveNewsLeaveTheOthersOnTheirConnectionATurn` |
+| HTTP/2 headers could stall beyond the documented 10 seconds | net/http has no limit of its own for them | `front.TestHeadersThatNeverEndCloseTheirConnection` |
+| A bad JSON batch of 8 MB got an error of 35 MB | protojson repeats the field | `service.TestAnErrorDoesNotRepeatAHugeField` |
+
+These held, on real processes:
+
+- We sent 186 odd requests to the sixth release and to this one: amounts, nulls, repeated and unknown fields, cut bodies and limits. No request paid at only one of them. An unknown `Expect` now gets 417, and a blank line before a connection's first request gets 400.
+- The sixth release's Python and TypeScript tests passed, and its `bench failover` and `bench capacity --batch 1` verified, with one, two and three new replicas.
+- Of 22,664 single attempts during kills and pauses, only five were told that they had no effect, and none of those was paid. Every tenth accepted one was looked up, and had its id.
+- A revocation ended feeds, waits and uploads over both versions of HTTP, at each replica.
+- A deliberate panic of the ledger now stops the process even on a handler's goroutine. None of about 30,000 random or overlong requests reached one.
+
+Two things are weaker than they were. A token whose connections are not read keeps 16 woken reads on each, where it kept one, within its own share.
+And over HTTP/2, a request that declares thousands of trailers counts as less than it takes until its 431 has been sent. We did not try a flood that holds that answer up.
