@@ -20,7 +20,7 @@ that held 1,609 MiB fetched all 1,911, and ten years at the harder size came to 
 | Rewrite each span of keys in a canonical form | Not built. It writes time-ordered keys twice |
 | Make a table a function of the records and their order | Chosen. Installed files are byte for byte the source's, so there is no proof to get wrong. Tables that differ cost only bytes |
 
-A checkpoint now copies the unfinished memtable to a small table. Ids are places in a tree of fan-in 8, and a place is judged only once all below it are settled. The shared seed is the ledger's digest at the first
+A checkpoint now copies the unfinished memtable to a small table. Ids are places in a tree of fan-in 8, and a place is judged only once all below it are settled. The leader draws the shared seed for the first
 step of format 7. Earlier keys are rewritten once, into a table for each family. `Prefetch` used to freeze the memtable early, which tied the tables to the batches. A freeze now brings the batch up to date.
 
 `bench capacity --outposts 1 --payments 25000000` went from 1.46 million a second (1.45 to 1.46) to 1.50 (1.49 to 1.52) with time-ordered keys. With random keys it went from 1.04 (1.03 to 1.07) to 1.00 (1.00 to 1.06).
@@ -93,3 +93,23 @@ Alike tables gain nothing alone. The third row's mend worked only because that r
 ## What failed on the way
 
 With two requests out, the simulator reordered them. The source checked only what it served in order, so it no longer noticed its own damage. It now reads such an extent again.
+
+## What a review found
+
+Another model reviewed this.
+
+| Fault | Cure |
+|---|---|
+| The seed was the ledger's first digest, which at a new outpost is the hash of nothing. With 15 overlapping sections, keys that were chosen for that seed took 63 µs to look up, against 0.9 (rough, from one local run) | The leader's first step carries a secret |
+| A table with the same keys and another seed passed every check, and hid keys. Two restores from one copy of format 6 write such tables. No command mixes them, but someone who copies files could | The seed goes into each checksum |
+| After a crash in an installation, a rejoin could set data aside that the next fetch then wrote to, through hard links | A rejoin removes those links |
+| A look-up copied a table's size while a flush changed it. CI's race detector found that | It reads only the id |
+
+These held on real processes, with up to a million keys of all three families, which were sent again after each trial:
+
+- A kill, a reboot and a full disk in the rewrite after an upgrade from 09e19816. The three replicas' tables were then the same.
+- Damage to the same table at two replicas and at all three, a kill in a mend, three kills in an installation after a wipe, and tables that were deleted or cut short while in use.
+- Restores from the vault, from a backup of format 6, and from such a backup that the new release had added to. Tables of another lineage were mended.
+
+In the store alone, rewriting 30 million keys took 7 s of CPU and 12 MiB of heap, and doubled their 730 MiB on disk until the next snapshot (rough, from one local run).
+It makes one file of each family, which the next snapshot and any mend read whole. That was not tried with billions of keys.

@@ -227,7 +227,9 @@ func TestEverythingAtOnce(t *testing.T) {
 			expectAbsent(t, s.Get, it.key)
 			s.Put(&it.key, it.record)
 		}
-		put += len(batch)
+		if put += len(batch); put > len(from.items)/2 {
+			s.Align(7)
+		}
 		putting.Unlock()
 		if put%(10*len(batch)) == 0 {
 			saves <- s.Checkpoint()
