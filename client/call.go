@@ -102,13 +102,14 @@ func (c *call) Receive(into any) error {
 			n--
 			continue
 		}
-		own, last := errorOf(problem), false
+		own := errorOf(problem)
 		if own.Reason == api.ReasonVaultPending {
 			own.Outcome = api.OutcomeUnknown
 		} else if !c.writes && own.Outcome == api.OutcomeUnknown {
 			own.Outcome = api.OutcomeUnavailable
 		}
-		if failure, last = c.failures.add(router, to, own, misdirected(problem)); !last {
+		summed, last := c.failures.add(router, to, own, misdirected(problem))
+		if failure = summed.after(failure); !last {
 			c.gathered.endAttempt(failure)
 		}
 		c.report(to, start, nil, own)

@@ -26,7 +26,8 @@ type Error struct {
 	FirstAnswer *api.FirstAnswer
 	// KeyMayBeLost can come with api.ReasonNotFound: the outpost has been restored, so the key may have had an answer, and may even have been paid.
 	KeyMayBeLost bool
-	cause        error // the context's error, if that ended the call
+	cause        error  // the context's error, if that ended the call
+	earlier      *Error // the last answer that was heard, if this is none
 }
 
 func errorOf(p *rpc.Problem) *Error {
@@ -56,6 +57,25 @@ func (e *Error) endedBy(cause error) *Error {
 	ended := *e
 	ended.cause = cause
 	return &ended
+}
+
+// silent reports whether e tells nothing of the outpost's state.
+func (e *Error) silent() bool {
+	return e.Reason == api.ReasonUnknown || e.Reason == api.ReasonUnreachable
+}
+
+// after gives e as it follows an earlier failure, which may be nil. A deadline can cut any retry
+// short, so a silent error repeats the last answer. Its outcome and reason stay its own.
+func (e *Error) after(earlier *Error) *Error {
+	if earlier != nil && earlier.silent() {
+		earlier = earlier.earlier
+	}
+	if earlier == nil || !e.silent() || e.earlier != nil {
+		return e
+	}
+	told := *e
+	told.Message, told.earlier = e.Message+"; an earlier attempt got "+earlier.Error(), earlier
+	return &told
 }
 
 func (e *Error) Error() string { return e.Reason + ": " + e.Message }

@@ -20,7 +20,7 @@ type pendingPayment struct {
 
 	mu   sync.Mutex
 	left bool
-	// sending is set while an attempt carries the payment. Otherwise failure is what its attempts have come to, if it has had any.
+	// sending is set while an attempt carries the payment. failure is what its ended attempts have come to, if it has had any.
 	sending bool
 	failure *Error
 }
@@ -42,7 +42,8 @@ func (p *pendingPayment) leave() *Error {
 	p.left = true
 	switch {
 	case p.sending:
-		return &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonUnknown, Message: whyEnded(p.ctx) + " before its answer came", cause: p.ctx.Err()}
+		cut := &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonUnknown, Message: whyEnded(p.ctx) + " before its answer came", cause: p.ctx.Err()}
+		return cut.after(p.failure)
 	case p.failure != nil:
 		return p.failure.endedBy(p.ctx.Err())
 	}

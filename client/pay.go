@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"meridian.example/meridian/api"
@@ -37,8 +38,8 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 		case queue <- p:
 			queue = nil
 		case <-p.done:
-			if api.PutOff(Reason(p.err)) { // it is tried again alone, so that the rest of its batch needn't wait
-				return c.LedgerClient.Pay(ctx, payment)
+			if failure, ok := errors.AsType[*Error](p.err); ok && api.PutOff(failure.Reason) {
+				return c.payAlone(ctx, payment, failure)
 			}
 			return p.answer, p.err
 		case <-ctx.Done():
@@ -51,6 +52,15 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 	default:
 		return nil, p.leave()
 	}
+}
+
+// payAlone tries again a payment that was put off, so that the rest of its batch needn't wait.
+func (c *Client) payAlone(ctx context.Context, payment *api.Payment, putOff *Error) (*api.Answer, error) {
+	answer, err := c.LedgerClient.Pay(ctx, payment)
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return nil, failure.after(putOff)
+	}
+	return answer, err
 }
 
 func (c *Client) startSenders() {

@@ -148,8 +148,12 @@ func (r *receipt) report(env *Env, done string) error {
 	case r.Outcome == api.OutcomeRefused:
 		return fmt.Errorf("%s: %s: %s\nThis key keeps that answer, unless the outpost loses every disk. Once the cause is fixed, try again with a new key", r.refused(), r.Reason, r.Message)
 	}
-	return &exitError{exitUnsettled, fmt.Errorf("%s: %s: %s\nIt is not settled. Run the same command with --key %s until it is; that can't act twice",
-		r.Outcome, r.Reason, r.Message, words.ShellQuote(r.Key))}
+	verdict := r.Outcome
+	if r.Reason != r.Outcome {
+		verdict += ": " + r.Reason
+	}
+	return &exitError{exitUnsettled, fmt.Errorf("%s: %s\nIt is not settled. Run the same command with --key %s until it is; that can't act twice",
+		verdict, r.Message, words.ShellQuote(r.Key))}
 }
 
 // refused says when the refusal was decided, since its cause may have ended before a replay.
