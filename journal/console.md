@@ -154,6 +154,10 @@ A page must still see one status between an addition and the last old replica's 
 
 In Chromium, a page at `localhost` followed three replacements on 127.0.0.1 and then paid. A foreign page got no answer from a relay, and the page's `fetch` to another port was blocked. A relay also worked over TLS.
 
+A second model found that a relay, which outlives its replica, shares an origin with whoever gets that address next. In Chromium, a page there read the token through the window that had opened the console, and its service worker took control of the relay.
+The console now cuts its ties to other windows (`Cross-Origin-Opener-Policy`), and a relay's frame is `credentialless`. We tried no other browser, and one that ignores that attribute leaves the worker's way open.
+A worker can still take the page itself once the page's own replica is gone, which is a known issue. By reading, the page also calls its own address with the token whenever no replica answers, even after that replica's removal.
+
 ## Faults that lay behind the page
 
 | What showed | Cause | Rule now |

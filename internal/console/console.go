@@ -59,6 +59,8 @@ func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Hand
 		h := w.Header()
 		h.Set("Content-Security-Policy", policyOf(replicaOrigins(r), "'none'"))
 		h.Set("X-Content-Type-Options", "nosniff")
+		// The page and its relays outlive their replicas, so no other window may hold them: it could come from such an address.
+		h.Set("Cross-Origin-Opener-Policy", "same-origin")
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-store") // an upgrade must not leave old and new modules mixed
 		mux.ServeHTTP(w, r)

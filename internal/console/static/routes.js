@@ -10,6 +10,8 @@ const RELAY_MS = 10000;
 // frame loads a relay into this document and gives it a port. Any message on discard removes it.
 export function frame(origin, port, discard) {
   const element = Object.assign(document.createElement("iframe"), { hidden: true, src: `${origin}/console/relay` });
+  // This keeps it from the service workers of whoever gets that address later.
+  element.setAttribute("credentialless", "");
   element.addEventListener("load", () => element.contentWindow.postMessage({}, origin, [port]), { once: true });
   discard.onmessage = () => element.remove();
   document.body.append(element);
