@@ -37,12 +37,14 @@ Models made these outside the repo, mostly on a busy host, with one replica an o
 
 ## What was built
 
+Only the first of these four was kept. The others are 4f28a69f, 81bd179c and 42cb8f82, and 07a249f3 takes them back.
+
 - **The collector's room** is P2, made gradual. The goal rises by twice what the accounts beyond 600,000 add, until it meets the ceiling. The ceiling has not moved.
 - **Look-ups off the loop.** An account's advised total changes only once its row is up to date. So whoever installs a shard can look the totals up then, and finds what the step would have found. No digest changes.
 - **Strips.** A payment wants one row, and loaded a page of 24 KB for it. Now it reads an eighth of the page into a buffer that is used again. A page is loaded only when several of its rows are wanted close together.
 - **Advices apart**, in format 7. When over 16 chunks wait, the leader proposes them as deliveries of about 16, which take effect at once. A step takes only 16.
 
-The first three change no stored data. The redesign will delete the look-ups and the strips with `storage/spill`, and can keep the other two.
+The first three change no stored data.
 
 ## What P3 got wrong, and what was left out
 
@@ -83,7 +85,23 @@ The runs of `--payments 100000000` and of batch capacity were dropped for lack o
 
 On 32 cores Mars used 3.7 cores, and collected 200 times, which took 13% of its CPU.
 
+## What was kept
+
+The three changes to the apply loop had no gain to show, no second reader, and one changed a format. So they were taken back, and the collector's room was timed against the release, in turns on 32 cores. All six runs verified.
+
+| | 09e19816 | The collector's room, at 07a249f3 |
+|---|---|---|
+| Over the floor | 2.45, 2.53, 2.51 | 1.94, 1.97, 1.86 |
+| `ack_p99_ms` | 7,942, 9,093, 8,528 | 263, 365, 166 |
+| `credits_excess_p99_s` | 1,546, 1,359, 1,591 | 729, 768, 629 |
+| Million payments a second in the dark | 1.14, 1.38, 1.31 | 2.63, 2.97, 2.98 |
+| Largest replica, MiB | 602, 617, 592 | 668, 670, 660 |
+
+That build also has the new server and the new key tables, so the gain is not the collector's alone by proof. It is better than the one profiled run of all four changes, which suggests that the other three did harm.
+
 ## What the profile says is next
+
+This profile is of the build with all four changes.
 
 The work left the steps, but it stayed on the apply loop.
 

@@ -63,7 +63,17 @@ The first prototype used net/http's client connections for every call. It ran in
 
 So the rates were within reach, and the median was not. A call changed goroutine four times in the client, so calls over HTTP/1 went back to their caller's goroutine.
 
-**The design that we kept has no quiet timing, so the three targets are not shown for it.** It ran in turns with our own server while the host made its cores wait longer than they ran, and there both missed every target.
+**The design that we kept meets the three targets.** These runs were in turns on a quiet host, and all verified. The new build has the round's other changes too.
+
+| Three rounds | Target | 09e19816 | net/http, at 99bf0e41 |
+|---|---|---|---|
+| `capacity --outposts 1 --batch 1 --payments 400000`, thousand a second | 40 | 104, 110, 110 | 96, 96, 98 |
+| `capacity --outposts 1 --payments 12000000`, million a second | 1.3 | 1.40, 1.46, 1.51 | 1.48, 1.43, 1.47 |
+| `steady --duration 8s --outposts 3`, median acknowledgement in ms | 1.1 times | 2.54, 2.57, 2.55 | 2.64, 2.51, 2.43 |
+| Its p99 | | 5.5, 5.4, 5.3 | 5.7, 5.5, 5.1 |
+| CPU seconds of a whole round | | 292, 283, 280 | 355, 357, 346 |
+
+Before that, it ran in turns with our own server while the host made its cores wait longer than they ran, and there both missed every target.
 
 | Three rounds | Our server and client | net/http, at 81efa3cc |
 |---|---|---|

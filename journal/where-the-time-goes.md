@@ -29,6 +29,7 @@ With 15 machines, half is the 8th and 90% is the 14th.
 
 - The catch-up took **1.16 times its limit**. That is 22 minutes of light, and 121 for 416 million entries of 4.19 bytes at 2 Mbit/s, with IP headers and 2% loss.
 - The second limit is the first phase and 24 minutes of light. Ceres's 387 million entries need 112 minutes of its link, which fits within the first phase.
+- The largest replica took 451 MiB. A payment took 4.87 bytes of history and 22.6 of keys.
 - No outpost's disks were busy for over 15% of a phase, and no kernel dropped a datagram for lack of room.
 
 | One request, ms | Limit | Typical | Slowest 1% | Slowest |
