@@ -39,6 +39,7 @@ type Group struct {
 	inbound   *memory.Share // messages that have been delivered and not yet handled
 	cached    *memory.Share // the log's newest entries
 	applied   atomic.Uint64
+	fetched   atomic.Int64
 	reports   atomic.Uint32 // counts the calls of SetQuickest
 	quickest  atomic.Uint32
 	// These are sets of slots, which followSeats keeps up.

@@ -78,6 +78,7 @@ func (r *replica) onTransfer(from network.Slot, e envelope) {
 	r.onFiles(func() {
 		defer r.post(func() { r.transferTasks-- })
 		if e.kind == kindChunk {
+			r.g.fetched.Add(int64(len(e.body)))
 			r.fetcher.Deliver(from, e.body)
 			return
 		}

@@ -58,6 +58,7 @@ type Status struct {
 	Extent                Extent
 	// LogBytes is the size of the entries that the log holds.
 	LogBytes int64
+	FetchedBytes int64
 	// Why tells an operator what is wrong and what to do. It is empty if all is well.
 	Why string
 }
@@ -65,7 +66,7 @@ type Status struct {
 // Status takes no lock. Role, Leader and Applied are up to date, and the rest may be a tick old.
 func (g *Group) Status() Status {
 	s := *g.status.Load()
-	s.Applied = g.applied.Load()
+	s.Applied, s.FetchedBytes = g.applied.Load(), g.fetched.Load()
 	s.Commit = max(s.Commit, s.Applied)
 	return s
 }
