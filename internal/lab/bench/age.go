@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -68,7 +70,7 @@ type ageing struct {
 }
 
 func (a *ageing) measure(size, away int64) error {
-	if err := a.grow(size - away - a.accepted.Load()); err != nil {
+	if err := a.grow(size); err != nil {
 		return err
 	}
 	leader, err := a.leader()
@@ -76,28 +78,21 @@ func (a *ageing) measure(size, away int64) error {
 		return err
 	}
 	a.victim = a.replicas[0][int(leader.Number)%len(a.replicas[0])]
-	if err := a.faults("kill", a.victim.Name); err != nil {
-		return err
-	}
-	before := leader.HistoryBytes + leader.KeyBytes
-	if err := a.grow(away); err != nil {
-		return err
-	}
-	if leader, err = a.leader(); err != nil {
-		return err
-	}
-	a.figures.add("stored_bytes", leader.HistoryBytes+leader.KeyBytes)
-	a.figures.add("missed_bytes", leader.HistoryBytes+leader.KeyBytes-before)
-	if err := a.recover("return", func() error { return nil }); err != nil {
-		return err
-	}
 	if err := a.timePayments("rest", func() error { a.sleep(restFor); return nil }); err != nil {
 		return err
 	}
-	if err := a.recover("flip", func() error { return flipOldKeys(a.victim.DataDir()) }); err != nil {
+	if err := cmp.Or(a.faults("kill", a.victim.Name), a.timePayments("down", func() error { a.sleep(restFor); return nil })); err != nil {
 		return err
 	}
-	return a.recover("rebuild", func() error { return a.faults("wipe", a.victim.Name) })
+	defer os.Remove("/tmp/meridian-trial-knobs")
+	// KiB in a chunk, window, percent of rest, writes to a sync, write-out.
+	for _, knobs := range strings.Split(os.Getenv("KNOBS"), ",") {
+		_ = os.WriteFile("/tmp/meridian-trial-knobs", []byte(knobs), 0o600)
+		if err := a.recover(strings.ReplaceAll(knobs, " ", "-"), func() error { return a.faults("wipe", a.victim.Name) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // grow sends payments as fast as they are answered, and lets the replicas settle.
@@ -158,7 +153,6 @@ func (a *ageing) recover(name string, harm func() error) error {
 			return back.GetRole() == "follower" && back.Applied >= leader.Commit, nil
 		})
 		a.figures.add(name+"_ms", milliseconds(time.Since(start)))
-		a.figures.add(name+"_fetched_bytes", 0*back.Applied)
 		if err == nil && back.Applied == 0 {
 			a.caveat("the %s of %s needed nothing but the log", name, a.victim.Name)
 		}

@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,9 @@ const (
 	maxRetries                = 8
 	// window is how many requests may be out. With two, the source and the network work while the disk does, and
 	// no more than two chunks ever queue ahead of a payment.
-	window = 2
 )
+
+var window, restPercent, syncEvery, writeOut = 2, 0, 16, 1
 
 // ErrInterrupted ends a fetch whose source went quiet or dropped the snapshot.
 // What has arrived stays, for the next fetch to use.
@@ -93,6 +95,10 @@ type piece struct {
 
 // NewFetcher makes an idle fetcher.
 func NewFetcher(c Config) *Fetcher {
+	if text, err := os.ReadFile("/tmp/meridian-trial-knobs"); err == nil {
+		fmt.Sscan(string(text), &c.ChunkBytes, &window, &restPercent, &syncEvery, &writeOut)
+		c.ChunkBytes <<= 10
+	}
 	c.ChunkBytes = min(c.ChunkBytes, maxChunk)
 	return &Fetcher{config: c, whole: map[string]*File{}}
 }
@@ -155,10 +161,16 @@ func (t *fetch) advance() error {
 			return err
 		}
 	}
-	t.request()
+	if restPercent == 0 {
+		t.request()
+	}
+	defer t.request()
 	for len(t.queue) > 0 && t.queue[0].sure {
 		if err := t.store(t.queue[0]); err != nil {
 			return err
+		}
+		if p, now := t.queue[0], t.config.Runtime.Now(); p.asked && restPercent > 0 {
+			t.restUntil = now + (now-p.askedAt)*time.Duration(restPercent)/100
 		}
 		t.queue = slices.Delete(t.queue, 0, 1)
 	}

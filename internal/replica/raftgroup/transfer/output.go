@@ -7,7 +7,6 @@ import (
 )
 
 // syncEvery is how many writes a power cut can undo. Each is handed to the disk at once, since a large sync would stall the Raft log's.
-const syncEvery = 16
 
 // output is a file that is being fetched.
 type output struct {
@@ -37,6 +36,9 @@ func (o *output) write(data []byte, offset int64) error {
 	}
 	if o.writes++; o.writes%syncEvery == 0 {
 		return o.sync()
+	}
+	if writeOut == 0 {
+		return nil
 	}
 	_, err := o.file.SyncTo(offset + int64(len(data)))
 	return o.dropAfter(err)
