@@ -111,6 +111,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	g.set("disk_free_bytes", "Free space on this replica's disk.", float64(self.DiskFreeBytes))
 	g.set("history_bytes", "Disk used by streams and their indexes.", float64(self.HistoryBytes))
 	g.set("key_bytes", "Disk used by keys.", float64(self.KeyBytes))
+	g.send(prometheus.CounterValue, "fetched_bytes_total", "Bytes fetched to catch up or to mend files, without the log.", float64(s.node.Standing().FetchedBytes))
 	g.set("disk_days", "Mission days until the outpost's fullest disk fills.", *cmp.Or(here.DiskDays, new(math.Inf(1))))
 	if here.VaultLag != nil {
 		g.set("vault_lag_seconds", "Wall age of the oldest command that the outpost's vault lacks.", here.VaultLag.AsDuration().Seconds())

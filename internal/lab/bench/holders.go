@@ -227,12 +227,16 @@ func (c *crowd) awaitHouse(at lab.Replica) (held int, took time.Duration) {
 }
 
 // metric gives 0 if the replica doesn't answer.
-func (c *crowd) metric(of lab.Replica, name string) (value float64) {
-	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, network.Origin(of.API)+"/metrics", nil)
+func (r *rig) metric(of lab.Replica, name string) (value float64) {
+	config, err := r.lab.ClientConfig(of.Home)
 	if err != nil {
 		return 0
 	}
-	response, err := (&http.Transport{TLSClientConfig: c.config.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, network.Origin(of.API)+"/metrics", nil)
+	if err != nil {
+		return 0
+	}
+	response, err := (&http.Transport{TLSClientConfig: config.TLS, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return 0
 	}

@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
+)
+
+const (
+	// awayPayments make about 400 MB of log, which is more than is kept for a replica that is down.
+	awayPayments = 12_000_000
+	// ageRate gives a recovery of half a second 3,000 payments for its p99.
+	ageRate = 100
+	// restFor is how long payments are timed with nothing else going on.
+	restFor = 5 * time.Second
+)
+
+var usualAges = []int64{25_000_000, 100_000_000}
+
+// Age loads one outpost to each of some sizes, in payments. At each it times a follower's return from an absence, a flipped bit and
+// a rebuild, while payments go on.
+func Age(ctx context.Context, o Options, sizes []int64) (*Report, error) {
+	if len(sizes) == 0 {
+		sizes = usualAges
+	}
+	if o.Rate = cmp.Or(o.Rate, ageRate); o.Network == nil {
+		o.Outposts = cmp.Or(o.Outposts, 1)
+	}
+	away := cmp.Or(o.Payments, awayPayments)
+	return run(ctx, o, scenario{
+		name: "age",
+		prepare: func(n *network.Network) error {
+			if len(n.Outposts) != 1 || len(n.Outposts[0].Replicas) < 3 || o.Attach != "" {
+				return fmt.Errorf("%w: age needs a fresh network with one outpost of at least three replicas", ErrUsage)
+			}
+			for i, before := range slices.Concat([]int64{0}, sizes[:len(sizes)-1]) {
+				if sizes[i]-before < away {
+					return fmt.Errorf("%w: the sizes must rise in steps of at least the %s payments of an absence", ErrUsage, grouped(uint64(away)))
+				}
+			}
+			return nil
+		},
+		payments: func(*network.Network) int64 { return sizes[len(sizes)-1] },
+		drive: func(r *rig) error {
+			r.report.Figures.add("keys", r.options.Keys)
+			for _, size := range sizes {
+				a := &ageing{rig: r}
+				if err := a.measure(size, away); err != nil {
+					return err
+				}
+				r.report.Figures.add(fmt.Sprint("at_", size), a.figures)
+			}
+			return r.drain()
+		},
+	})
+}
+
+// ageing is the measurements at one size.
+type ageing struct {
+	*rig
+	victim  *watchedReplica
+	figures Figures
+}
+
+func (a *ageing) measure(size, away int64) error {
+	if err := a.grow(size - away - a.accepted.Load()); err != nil {
+		return err
+	}
+	leader, err := a.leader()
+	if err != nil {
+		return err
+	}
+	a.victim = a.replicas[0][int(leader.Number)%len(a.replicas[0])]
+	if err := a.faults("kill", a.victim.Name); err != nil {
+		return err
+	}
+	before := leader.HistoryBytes + leader.KeyBytes
+	if err := a.grow(away); err != nil {
+		return err
+	}
+	if leader, err = a.leader(); err != nil {
+		return err
+	}
+	a.figures.add("stored_bytes", leader.HistoryBytes+leader.KeyBytes)
+	a.figures.add("missed_bytes", leader.HistoryBytes+leader.KeyBytes-before)
+	if err := a.recover("return", func() error { return nil }); err != nil {
+		return err
+	}
+	if err := a.timePayments("rest", func() error { a.sleep(restFor); return nil }); err != nil {
+		return err
+	}
+	if err := a.recover("flip", func() error { return flipOldKeys(a.victim.DataDir()) }); err != nil {
+		return err
+	}
+	return a.recover("rebuild", func() error { return a.faults("wipe", a.victim.Name) })
+}
+
+// grow sends payments as fast as they are answered, and lets the replicas settle.
+func (a *ageing) grow(payments int64) error {
+	if payments > 0 {
+		a.enter("load", "sending %s payments", grouped(uint64(payments)))
+		if err := a.startLoad(traffic{batch: capacityBatch, payments: payments}).wait(); err != nil {
+			return err
+		}
+	}
+	_, _, err := a.awaitFinal(a.highestAcknowledged())
+	a.sleep(2 * settleFor)
+	return err
+}
+
+func (a *ageing) leader() (leader *api.ReplicaStatus, err error) {
+	err = a.await("a leader", func() (bool, error) {
+		for _, p := range a.replicas[0] {
+			if leader = a.statusOf(p); leader.GetRole() == "leader" {
+				return true, nil
+			}
+		}
+		return false, nil
+	})
+	return leader, err
+}
+
+// statusOf is nil for a replica that doesn't answer.
+func (a *ageing) statusOf(p *watchedReplica) *api.ReplicaStatus {
+	if p.killed.Load() {
+		return nil
+	}
+	status, _ := p.client.GetStatus(a.ctx, &api.GetStatusRequest{})
+	return status.GetReplica()
+}
+
+// recover stops the victim and harms it. It then times it from its start until it votes and has applied all that was committed by then.
+func (a *ageing) recover(name string, harm func() error) error {
+	a.enter(name, "timing a %s of %s", name, a.victim.Name)
+	if err := a.faults("kill", a.victim.Name); err != nil {
+		return err
+	}
+	if err := harm(); err != nil {
+		return err
+	}
+	return a.timePayments(name, func() error {
+		leader, err := a.leader()
+		if err != nil {
+			return err
+		}
+		start := time.Now()
+		if err := a.faults("restart", a.victim.Name); err != nil {
+			return err
+		}
+		err = a.await(a.victim.Name+" to catch up", func() (bool, error) {
+			back := a.statusOf(a.victim)
+			return back.GetRole() == "follower" && back.Applied >= leader.Commit, nil
+		})
+		a.figures.add(name+"_ms", milliseconds(time.Since(start)))
+		fetched := int64(a.metric(a.victim.Replica, "meridian_fetched_bytes_total"))
+		if a.figures.add(name+"_fetched_bytes", fetched); err == nil && fetched == 0 {
+			a.caveat("the %s of %s needed nothing but the log", name, a.victim.Name)
+		}
+		return err
+	})
+}
+
+// timePayments reports the p99 of the payments that fall due while a task runs.
+func (a *ageing) timePayments(name string, task func() error) error {
+	// The clients' connections are made first, and that is not timed.
+	if err := a.startLoad(traffic{rate: a.wallRate(), batch: 1, duration: settleFor}).wait(); err != nil {
+		return err
+	}
+	l := a.startLoad(traffic{rate: a.wallRate(), batch: 1})
+	if err := cmp.Or(task(), l.stop()); err != nil {
+		return err
+	}
+	a.figures.add(name+"_ack_p99_ms", l.total().latency.ms(99))
+	return nil
+}
