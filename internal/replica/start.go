@@ -125,6 +125,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica, Spare: func() int64 { return r.space.spareAt(c.Slot) },
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
 		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, Forked: r.vault.halted, OnColdStart: r.vault.doubt, OnFatal: c.OnFatal,
+		ReadVault:   r.vault.readPart(),
 		SumsExtents: func() bool { return state.format() >= ledger.Format7 },
 		Upgraded:    func() bool { return max(ledger.Format(c.Network.Format), state.format()) >= ledger.Format5 },
 		Log:         c.Log, Options: c.Options.Group,

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
 )
@@ -150,6 +151,14 @@ func (v *vaulting) muffle(send func(network.LinkID, network.Destination, []byte)
 
 func (v *vaulting) muffled() bool {
 	return v.group.Load() == nil || v.check() != nil // the links start before the rest is connected
+}
+
+// readPart gives raftgroup.Config's ReadVault.
+func (v *vaulting) readPart() func(uint64, transfer.Part, func([]byte)) {
+	if v.keeper == nil {
+		return nil
+	}
+	return v.keeper.ReadPart
 }
 
 // wanted is raftgroup.Config's Shipped.

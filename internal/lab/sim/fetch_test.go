@@ -224,3 +224,17 @@ func TestReplicasThatAreAllDamagedMendEachOther(t *testing.T) {
 	}
 	w.finish()
 }
+
+func TestDamageThatEveryReplicaHasIsMendedFromTheVault(t *testing.T) {
+	w := &aged{World: vaultWorld(t), earlier: map[*Machine]int64{}}
+	w.pay(10)
+	w.AwaitVault(Far)
+	path, good := w.Outposts[Far][0].largest("keys/")
+	for _, m := range w.Outposts[Far] {
+		m.flipBit(path, 20)
+	}
+	for _, m := range w.Outposts[Far] {
+		w.Await(10*time.Second, "the mend", func() bool { return m.has(path, good) })
+	}
+	w.finish()
+}
