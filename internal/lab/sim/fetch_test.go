@@ -146,7 +146,7 @@ func (m *Machine) largest(kind string) (path string, content []byte) {
 	return path, m.contents(path)[:f.Size]
 }
 
-func (w *aged) extentBytes() int64 { return 4 * w.Options.Group.ChunkBytes }
+func (w *aged) extentBytes() int64 { return 8 * w.Options.Group.ChunkBytes }
 
 func TestDamageCostsOnlyItsExtent(t *testing.T) {
 	longtest.Slow(t)
@@ -167,6 +167,22 @@ func TestDamageCostsOnlyItsExtent(t *testing.T) {
 			m.flipBit(path, size-1)
 			w.restart(m)
 			return 2 * w.extentBytes()
+		},
+		"a bad sector": func(w *aged, m *Machine, path string, size int64) int64 {
+			m.flipBit(path, 0) // so that the mend can be seen
+			m.onRead = func(op errorfs.Op) error {
+				if op.Path == path && op.Kind == errorfs.OpFileReadAt && op.Offset == 0 {
+					return readError(path)
+				}
+				return nil
+			}
+			m.onWrite = func(op errorfs.Op) error {
+				if op.Path == path && op.Kind == errorfs.OpFileWriteAt && op.Offset == 0 {
+					m.onRead = nil
+				}
+				return nil
+			}
+			return min(size, w.extentBytes())
 		},
 		"deleted while in use": func(w *aged, m *Machine, path string, size int64) int64 {
 			w.Must(m.disk.Remove(path))
@@ -210,7 +226,7 @@ func TestDamageCostsOnlyItsExtent(t *testing.T) {
 
 // No replica could be rebuilt from another, and none can start.
 func TestReplicasThatAreAllDamagedMendEachOther(t *testing.T) {
-	w := agedWorld(t, 1, 10)
+	w := agedWorld(t, 1, 16)
 	path, good := w.Outposts[Far][0].largest("keys/")
 	w.Require(int64(len(good)) > 2*w.extentBytes(), "%s has only %d bytes", path, len(good))
 	for i, m := range w.Outposts[Far] {

@@ -166,7 +166,8 @@ type Options struct {
 	// RetainBytes bounds the log that is kept behind the snapshot for a peer that lacks it. While
 	// that peer is up or fetching a snapshot, the larger bound CatchUpBytes applies.
 	RetainBytes, CatchUpBytes int64
-	// Snapshots are copied in chunks of ChunkBytes. TransferRate, if set, caps the bytes a second.
+	// Snapshots are copied in chunks of ChunkBytes. TransferRate, if set, caps the bytes a second, so that a
+	// simulation has time for faults. Production needs no cap, since few chunks are ever under way (journal/age.md).
 	ChunkBytes, TransferRate int64
 }
 
@@ -178,7 +179,7 @@ func (o Options) withDefaults() Options {
 		PendingBytes: cmp.Or(o.PendingBytes, memory.Proposals.Most),
 		RetainBytes:  cmp.Or(o.RetainBytes, 256<<20),
 		CatchUpBytes: cmp.Or(o.CatchUpBytes, 2<<30),
-		ChunkBytes:   cmp.Or(o.ChunkBytes, 512<<10),
+		ChunkBytes:   cmp.Or(o.ChunkBytes, 256<<10),
 		TransferRate: o.TransferRate,
 	}
 }

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -17,11 +18,12 @@ import (
 // Damage to one of the machine's files costs the damaged extents (R28). The replica's own snapshot has their sums, so it can take
 // them from any peer or the vault without trusting either, and they are then as it wrote them. Its log and its votes are
 // untouched, so its disk is as current as it was. If no copy has an extent, the replica rejoins, as after any other damage.
+// A sector that stays unreadable is left to bad_sector.go.
 //
 // If the machine has met the damage, the replica closes for the mend and starts again from its snapshot. Otherwise it carries on.
 
-// partPatience is how long a silent peer is given to answer.
-const partPatience = 500 * time.Millisecond
+// A silent peer is given peerPatience to answer, and the vault vaultPatience to read a manifest and an object or two.
+const peerPatience, vaultPatience = 500 * time.Millisecond, 10 * time.Second
 
 // mender belongs to the files loop, unless a field says otherwise. It outlives the replicas, since closed ones must mend each other.
 type mender struct {
@@ -45,12 +47,15 @@ type unmended struct{ error }
 
 func (u unmended) Unwrap() error { return u.error }
 
-// cannotMend keeps only the words of why, so that the replica still treats the error as damage.
+// cannotMend keeps only the words of why, so that the replica still acts on what it first met.
 func cannotMend(damage, why error) error {
 	return unmended{fmt.Errorf("%w, and can't be mended: %s", damage, why.Error())}
 }
 
 var errNoSums = errors.New("the snapshot has no sums for its extents")
+
+// damagedFile counts a read error as damage, since a disk replaces a bad sector when it is written.
+func damagedFile(err error) string { return cmp.Or(disk.DamagedFile(err), UnreadableFile(err)) }
 
 // within gives a path's name in a folder, or "".
 func within(dir, path string) string {
@@ -62,7 +67,7 @@ func within(dir, path string) string {
 
 // closeAndMend reports whether it has taken on an error. It runs on the Raft loop.
 func (m *mender) closeAndMend(cause error) bool {
-	g, r, path := m.g, m.g.replica, disk.DamagedFile(cause)
+	g, r, path := m.g, m.g.replica, damagedFile(cause)
 	if _, tried := errors.AsType[unmended](cause); tried || r == nil || within(g.folder.state(r.generation), path) == "" {
 		return false
 	}
@@ -94,7 +99,7 @@ func (m *mender) closeAndMend(cause error) bool {
 
 // mendInUse mends a file in which the scrub or a transfer has found damage. If it can't, it calls otherwise. Both run on the files loop.
 func (r *replica) mendInUse(cause error, otherwise func(error)) {
-	g, path := r.g, disk.DamagedFile(cause)
+	g, path := r.g, damagedFile(cause)
 	if listed := r.listed(path); listed == nil || listed.Extents.Bytes == 0 {
 		otherwise(cause)
 		return
@@ -166,15 +171,28 @@ func (m *mender) donors(r *replica) []transfer.Donor {
 			down = append(down, donor)
 		}
 	}
-	if read := g.config.ReadVault; read != nil {
-		down = append(down, func(p transfer.Part, done func([]byte)) {
-			read(lineage, p, func(data []byte) {
-				m.received.Add(int64(len(data)))
-				g.filesLoop.Post(func() { done(data) })
-			})
-		})
+	if g.config.ReadVault != nil {
+		down = append(down, m.vault(lineage))
 	}
 	return append(up, down...)
+}
+
+// vault is a donor that is asked no more once it has hung.
+func (m *mender) vault(lineage uint64) transfer.Donor {
+	g, hung := m.g, false
+	return func(p transfer.Part, done func([]byte)) {
+		if hung {
+			done(nil)
+			return
+		}
+		serial := g.config.Runtime.Uint64()
+		m.awaited[serial] = done
+		g.config.ReadVault(lineage, p, func(data []byte) { g.filesLoop.Post(func() { m.answered(serial, data) }) })
+		g.filesLoop.After(vaultPatience, func() {
+			hung = hung || m.awaited[serial] != nil
+			m.answered(serial, nil)
+		})
+	}
 }
 
 func (m *mender) ask(peer network.Slot, lineage uint64, p transfer.Part, done func([]byte)) {
@@ -186,7 +204,7 @@ func (m *mender) ask(peer network.Slot, lineage uint64, p transfer.Part, done fu
 
 func (m *mender) await(peer network.Slot, serial uint64) {
 	was := m.g.arriving(peer, LaneBulk)
-	m.g.filesLoop.After(partPatience, func() {
+	m.g.filesLoop.After(peerPatience, func() {
 		if m.awaited[serial] != nil && m.g.arriving(peer, LaneBulk) != was {
 			m.await(peer, serial)
 		} else {

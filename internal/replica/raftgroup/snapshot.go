@@ -10,7 +10,7 @@ import (
 )
 
 // extentChunks makes an extent 2 MiB, which is what a flipped bit costs. A snapshot has 4 MiB of sums for each TiB of its files.
-const extentChunks = 4
+const extentChunks = 8
 
 // snapshots is a replica's part in saving, serving and fetching snapshots.
 type snapshots struct {

@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -127,13 +126,7 @@ func (r *replica) startTransfers(s *stored) {
 		FS: c.FS, Loop: r.g.filesLoop, Runtime: c.Runtime,
 		Head: f.path(offeredName), Dir: f.path(incomingName),
 		Own:        func() (string, []transfer.File) { return f.state(r.generation), r.files },
-		ChunkBytes: c.Options.ChunkBytes,
-		Rest: func(_ time.Duration, bytes int) time.Duration {
-			if c.Options.TransferRate == 0 {
-				return 0
-			}
-			return time.Duration(bytes) * time.Second / time.Duration(c.Options.TransferRate)
-		},
+		ChunkBytes: c.Options.ChunkBytes, Rate: c.Options.TransferRate,
 		Send: func(to network.Slot, ask []byte) {
 			c.Transport.Send(to, LaneBulk, append(newEnvelope(kindAsk, r.identity.lineage, len(ask)), ask...))
 		},

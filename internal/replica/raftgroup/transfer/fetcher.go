@@ -19,7 +19,7 @@ const (
 	retryAfter, maxRetryAfter = 500 * time.Millisecond, pinTime / 2
 	maxRetries                = 8
 	// window is how many requests may be out. With two, the source and the network work while the disk does, and
-	// no more than two chunks ever queue ahead of a payment.
+	// no more than two chunks ever queue ahead of a payment. That is all the pacing there is (journal/age.md).
 	window = 2
 )
 
@@ -35,10 +35,9 @@ type Config struct {
 	// The head goes to the path Head, and its files under Dir.
 	Head, Dir string
 	// Own gives the replica's own folder, which is only read, and the files that its snapshot lists there.
-	Own        func() (dir string, files []File)
-	ChunkBytes int64
-	// Rest gives how long to wait before the next request, after an answer that took so long for so many bytes.
-	Rest func(took time.Duration, bytes int) time.Duration
+	Own func() (dir string, files []File)
+	// Rate is in bytes a second, or zero for no limit.
+	ChunkBytes, Rate int64
 	// Send carries a request to a peer's Source.Serve.
 	Send func(peer network.Slot, request []byte)
 	// Arriving changes while a long answer from a peer comes in.
@@ -296,7 +295,9 @@ func (t *fetch) accept(p *piece, c chunk) error {
 	}
 	now := t.config.Runtime.Now()
 	t.answers, t.patience = t.answers+1, min(max(2*(now-p.askedAt), retryAfter), maxRetryAfter)
-	t.restUntil = max(t.restUntil, now) + t.config.Rest(now-p.askedAt, len(c.data))
+	if rate := t.config.Rate; rate > 0 {
+		t.restUntil = max(t.restUntil, now) + time.Duration(len(c.data))*time.Second/time.Duration(rate)
+	}
 	return nil
 }
 

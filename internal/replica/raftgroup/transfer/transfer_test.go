@@ -56,9 +56,8 @@ func newRigOf(tb testing.TB, extentBytes int64) *rig {
 	r.source = NewSource(r.fs, l)
 	r.source.Publish(9, "/head", "/from", files)
 	r.fetcher = NewFetcher(Config{
-		FS: r.fs, Runtime: process, Loop: l, Head: "/offered", Dir: "/to", ChunkBytes: chunkBytes,
-		Own:  func() (string, []File) { return "/own", r.own },
-		Rest: func(_ time.Duration, bytes int) time.Duration { return time.Duration(bytes) * time.Second / rate },
+		FS: r.fs, Runtime: process, Loop: l, Head: "/offered", Dir: "/to", ChunkBytes: chunkBytes, Rate: rate,
+		Own: func() (string, []File) { return "/own", r.own },
 		Send: func(peer network.Slot, request []byte) {
 			if r.sent < r.cutAfter {
 				answer, err := r.source.Serve(0, nil, request)
