@@ -199,17 +199,16 @@ func (t *fetch) plan() error {
 			have = t.holdings.find(f, from, end)
 		}
 	}
-	if have.sure {
+	if from == end {
 		t.enqueue(from, end, have)
-	} else {
-		// What the replica may have is compared with the source's a chunk at a time.
-		for part := range slices.Chunk(have.data, int(chunk)) {
-			t.enqueue(from, from+int64(len(part)), held{data: part, inPlace: have.inPlace})
-			from += int64(len(part))
-		}
-		for ; from < end; from += chunk {
-			t.enqueue(from, min(from+chunk, end), held{})
-		}
+	}
+	// What the replica has is written, or compared with the source's, a chunk at a time.
+	for part := range slices.Chunk(have.data, int(chunk)) {
+		t.enqueue(from, from+int64(len(part)), held{part, have.sure, have.inPlace})
+		from += int64(len(part))
+	}
+	for ; from < end; from += chunk {
+		t.enqueue(from, min(from+chunk, end), held{})
 	}
 	if t.snapshot != 0 {
 		t.planned(end)
