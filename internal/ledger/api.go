@@ -96,7 +96,6 @@ type (
 // These are package intake's.
 var (
 	DeliveryCommand = intake.DeliveryCommand
-	AdvicesCommand  = intake.AdvicesCommand
 )
 
 // These are package keying's.

@@ -386,10 +386,8 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		l.followOwnDoubt(&c)
 		err = l.applyStep(index, c.step, len(c.body))
 	case formats.DeliveryCommand:
-		l.hearAdvices(c.step.Advices)
-		before := l.delivered.Bytes()
 		l.delivered.Add(c.step, len(c.body))
-		l.shares.deliveries.Add(int64(l.delivered.Bytes() - before))
+		l.shares.deliveries.Add(int64(len(c.body)))
 		l.work += len(c.body) / bytesPerWork
 	case formats.ControlCommand:
 		answer, err = l.applyControl(index, c.control)

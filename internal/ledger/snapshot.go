@@ -63,8 +63,6 @@ type savedState struct {
 	// Digest is from just before the state at the step was hashed. Opening the snapshot
 	// hashes that state, so a damaged one gives a digest that other replicas reject.
 	Digest uint64 `json:",omitempty"`
-	// AllFinal is advising.Adviser's Final, from Format7 on.
-	AllFinal entry.Stamp `json:",omitempty"`
 	// Contacts is the encoded contact plan.
 	Contacts []byte `json:",omitempty"`
 	// Debts says when each token that is past some of its share will have it whole again.
@@ -93,9 +91,6 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	l.work = 0
 	saved := savedState{Names: l.Names, Joined: l.Outposts - l.Founders, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest, Step: step.Append(nil)}
 	saved.Contacts, saved.Debts = l.contacts.Encoded(), l.debts.Save()
-	if l.format.Get() >= Format7 {
-		saved.AllFinal = l.adviser.Final
-	}
 	format, table, archive := l.format.Get(), l.tokens.Checkpoint(), l.streams.Archive
 	drafts := l.adviser.Author.Copy()
 	l.mu.Lock()
@@ -255,7 +250,6 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	l.clearer.Attach()
 	l.setSmallState(saved.State)
 	l.debts.Load(saved.Debts)
-	l.adviser.Final = saved.AllFinal
 	l.format.Set(format)
 	table.SetLives(saved.State.TokenLife, saved.State.AdminLife)
 	table.SetFloor(saved.State.TokenFloor)

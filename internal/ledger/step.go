@@ -28,8 +28,6 @@ type step struct {
 	running atomic.Int32
 	// guarding says that the step left guards to build.
 	guarding bool
-	// clearing says that credits clear on arrival in this step.
-	clearing bool
 }
 
 // arrival is the result of taking in what the links brought.
@@ -118,19 +116,6 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	return nil
 }
 
-// hearAdvices gives effect to the chunks in a delivery, or passes over them. The links bring every chunk again.
-func (l *Ledger) hearAdvices(chunks [][]byte) {
-	// With no step under way, a control may have moved the history back.
-	if s := l.step.Load(); len(chunks) == 0 || l.format.Get() < Format7 || s == nil || s.clearing {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	last := l.order.Reading
-	l.adviser.Hear(chunks)
-	l.recordRise(last)
-}
-
 // tick advances the outpost's own watermark to just below its clock.
 func (l *Ledger) tick(next *Step) {
 	l.order.FollowFile(next.FileLead)
@@ -163,7 +148,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	if l.format.Get() >= Format7 {
 		l.keys.Align(l.digest ^ next.KeySeed) // the digest alone is the same at every new outpost
 	}
-	s := &step{guarding: l.keys.GuardsDue(), clearing: l.clearer.State.Counts != nil}
+	s := &step{guarding: l.keys.GuardsDue()}
 	s.running.Store(2)
 	began := l.clock.now()
 	done := func() {

@@ -14,6 +14,10 @@ import (
 // the way keeps the newest chunk of each index, whoever wrote it, until the receiver reports
 // holding the entries that the chunk sums up.
 
+// Payments wait for about 50 µs for each chunk in a step. So a step takes usualTakenAdvices, or a
+// quarter of those that wait if that is more, up to maxTakenAdvices.
+const usualTakenAdvices, maxTakenAdvices = 128, 1024
+
 const (
 	// adviceRound is how long a round should take, and so how much later than the first account the last can spend.
 	adviceRound = 2 * time.Minute
@@ -106,26 +110,23 @@ func (l *Links) acceptAdvice(c advice.Chunk) {
 	}
 }
 
-// TakeAdvices removes some of the chunks that wait for this outpost and end by a stamp. most is told how many those are, and says how many to take.
-func (l *Links) TakeAdvices(by entry.Stamp, most func(waiting int) int) (chunks []advice.Chunk) {
-	a := &l.advices
+func (a *advices) take() (chunks []advice.Chunk) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	waiting := 0
-	for i := range a.waiting {
-		if c := &a.waiting[i]; c.Header != nil && c.Through <= by {
+	for _, c := range a.waiting {
+		if c.Header != nil {
 			waiting++
 		}
 	}
-	if n := most(waiting); n > 0 {
-		a.waiting.remove(func(c advice.Chunk) bool {
-			if len(chunks) == n || c.Through > by {
-				return false
-			}
-			chunks = append(chunks, c)
-			return true
-		})
-	}
+	most := min(max(usualTakenAdvices, waiting/4), maxTakenAdvices)
+	a.waiting.remove(func(c advice.Chunk) bool {
+		if len(chunks) == most {
+			return false
+		}
+		chunks = append(chunks, c)
+		return true
+	})
 	return chunks
 }
 

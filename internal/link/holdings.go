@@ -86,6 +86,8 @@ type Inbound struct {
 	Pieces     []block.Piece
 	Watermarks []StreamWatermark
 	Statuses   []PeerStatus
+	// Advices is the chunks for this outpost. Each is offered once.
+	Advices []advice.Chunk
 	// Outranked has the statuses whose rank is lower than one heard earlier from the same outpost.
 	// The links can't tell which of the two comes from an incarnation that has ended.
 	Outranked []PeerStatus

@@ -163,19 +163,24 @@ func (l *Links) SetLeading(leading bool) {
 // than maxBytes, up to 4 MiB. If maxBytes is zero it returns no pieces.
 func (l *Links) Take(maxBytes int) Inbound {
 	l.inbox.followIncarnations(l.Ledger.Holdings())
-	return l.taken(l.inbox.take(maxBytes, l.now()))
+	return l.withNews(l.taken(l.inbox.take(maxBytes, l.now())))
 }
 
 // TakeLive is Take without the backlog's pieces.
 func (l *Links) TakeLive(maxBytes int) Inbound {
 	l.inbox.followIncarnations(l.Ledger.Holdings())
-	return l.taken(l.inbox.takeWith(maxBytes, l.now(), frame.Live))
+	return l.withNews(l.taken(l.inbox.takeWith(maxBytes, l.now(), frame.Live)))
 }
 
 // TakeBacklog is Take with only the backlog's pieces, and their LastClosing.
 func (l *Links) TakeBacklog(maxBytes int) Inbound {
 	l.inbox.followIncarnations(l.Ledger.Holdings())
 	return l.taken(l.inbox.takeBacklog(maxBytes, l.now()))
+}
+
+func (l *Links) withNews(in Inbound) Inbound {
+	in.Advices = l.advices.take()
+	return in
 }
 
 // taken has the inbox refilled, and the leader woken if more is waiting.

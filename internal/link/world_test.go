@@ -3,7 +3,6 @@ package link
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -226,9 +225,8 @@ func (o *outpost) step() {
 		return
 	}
 	var in Inbound
-	var advices []advice.Chunk
 	if !o.stalled {
-		in, advices = leader.Take(4<<20), leader.TakeAdvices(math.MaxInt64, func(waiting int) int { return min(max(128, waiting/4), 1024) })
+		in = leader.Take(4 << 20)
 	}
 	var cursor []byte
 	if o.holdings.Seq%10 == 0 {
@@ -240,7 +238,6 @@ func (o *outpost) step() {
 				o.holdings.Cursor = cursor
 			}
 			o.commit(in)
-			o.advices = append(o.advices, advices...)
 		}
 	})
 }
@@ -266,6 +263,7 @@ func (o *outpost) commit(in Inbound) {
 			o.relayed[m] = true
 		}
 	}
+	o.advices = append(o.advices, in.Advices...)
 	for _, n := range in.Statuses {
 		o.statuses[n.From] = n
 	}

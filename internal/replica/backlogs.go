@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/status"
 )
 
@@ -41,13 +42,18 @@ type backlogView struct {
 	confirmed                  []entry.Stamp
 }
 
-// fill adds what is known to a step.
-func (b *backlogs) fill(step *ledger.Step, own *ledger.Summary) {
+// fill adds what is known to a step, with the chunks that the links have brought.
+func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary) {
 	step.Behind = own.Behind // until there is news of them
 	if v := b.latest.Load(); v != nil && v.lastClosing == step.LastClosing {
 		step.Behind, step.Seconded = b.nearest(v.behind|own.Behind&^v.heard), v.seconded
 		if step.Behind != 0 {
 			step.Confirmed = v.confirmed
+		}
+	}
+	for _, c := range in.Advices {
+		if c.Through > own.Final.Stamp {
+			step.Advices = append(step.Advices, c.Encoded)
 		}
 	}
 }

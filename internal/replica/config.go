@@ -88,8 +88,6 @@ type Options struct {
 	LowDisk int64
 	// StepLimit is the ledger.Step.Limit that this replica proposes.
 	StepLimit int
-	// AdvicesApartFrom is how many chunks of advices must wait before they get a command of their own.
-	AdvicesApartFrom int
 	// ReadsFormat is the newest format that this replica says it reads. With a lower one, the simulator stands in for the previous release.
 	ReadsFormat ledger.Format
 	// OldestFormat lets the simulator make the state that a still earlier release left, to test its upgrade.

@@ -26,7 +26,6 @@ func Start(c Config) (*Replica, error) {
 	c.Options.Ledger.Keys.Reserve = reserveOf(c.Options.LowDisk)
 	c.shareMemory()
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
-	c.Options.AdvicesApartFrom = cmp.Or(c.Options.AdvicesApartFrom, fewAdvices+1)
 	here := place{net: c.Network, atlas: newAtlas(&c), home: c.Home, slot: c.Slot, oldest: c.Options.oldestFormat()}
 	// The stepper and the reporter are filled in last, but the parts that they use must be able to call them.
 	r := &Replica{place: here, state: state{floor: here.oldest}, onFatal: c.OnFatal, onGiveUp: c.OnGiveUp, stepper: new(stepper), reporter: new(report.Reporter), monitor: health.NewMonitor(c.Runtime)}
@@ -69,8 +68,7 @@ func Start(c Config) (*Replica, error) {
 	backlogs := &backlogs{place: here, state: state, links: links, reads: r}
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, trigger: loop.Trigger(proposing, r.stepper.step), now: now, limit: c.Options.StepLimit,
-		advicesApartFrom: c.Options.AdvicesApartFrom,
-		links:            links, clock: r.time, reporter: r.reporter, proposer: r.proposer, control: r.controller, space: r.space, gossip: r.gossip, formats: r.formats,
+		links: links, clock: r.time, reporter: r.reporter, proposer: r.proposer, control: r.controller, space: r.space, gossip: r.gossip, formats: r.formats,
 		announcer: r.announcer, digests: r.digests, auditor: auditor, backlogs: backlogs, group: group,
 	}
 	links.Links = link.Start(link.Config{

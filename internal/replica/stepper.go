@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
@@ -44,8 +43,6 @@ type stepper struct {
 	now     func() time.Duration
 	// limit is the highest ledger.Step.Limit to propose.
 	limit int
-	// advicesApartFrom is the Options'.
-	advicesApartFrom int
 
 	links    inbox
 	clock    stepClock
@@ -65,7 +62,7 @@ type stepper struct {
 		audit(statuses, outranked []link.PeerStatus)
 	}
 	backlogs interface {
-		fill(*ledger.Step, *ledger.Summary)
+		fill(*ledger.Step, *link.Inbound, *ledger.Summary)
 	}
 	group interface {
 		propose(command []byte, tag any, failed func(error))
@@ -82,8 +79,6 @@ type stepper struct {
 	// delivered is what has been proposed since the last step, and delivering says that some is not applied yet.
 	delivered  struct{ entries, bytes int }
 	delivering bool
-	// advising says that a command of advices is not applied yet.
-	advising bool
 	// last is when the last step was proposed, timerAt when the earliest timer fires, and cursorAt when the cursor was last read.
 	last, timerAt, cursorAt time.Duration
 }
@@ -93,7 +88,6 @@ type inbox interface {
 	Take(maxBytes int) link.Inbound
 	TakeLive(maxBytes int) link.Inbound
 	TakeBacklog(maxBytes int) link.Inbound
-	TakeAdvices(by entry.Stamp, most func(waiting int) int) []advice.Chunk
 	Cursor() []byte
 }
 
@@ -131,7 +125,7 @@ func (s *stepper) onWork() {
 func (s *stepper) setLeading(leading bool) {
 	s.loop.Post(func() {
 		s.generation++
-		s.leading, s.inFlight, s.delivering, s.advising = leading, false, false, false
+		s.leading, s.inFlight, s.delivering = leading, false, false
 		s.step()
 	})
 }
@@ -156,10 +150,7 @@ func (s *stepper) step() { s.stepIfDue(false) }
 // stepIfDue waits to go with the payments' next command, unless it is riding with one now.
 func (s *stepper) stepIfDue(riding bool) {
 	l := s.state.ledger.Load()
-	if !s.leading || l == nil {
-		return
-	}
-	if s.deliverAdvices(l); s.inFlight {
+	if !s.leading || s.inFlight || l == nil {
 		return
 	}
 	if last := l.Summary(); !l.Ready() || last != s.announcer.summary() || !s.digests.mayStep(last) {
@@ -257,11 +248,11 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	if s.delivered.bytes > 0 { // a small step commits sooner
 		take, limit = s.links.TakeLive, deliveredLimit(s.limit, summary.Accounts)
 	}
-	in, advices := take(room), s.advicesForStep(summary)
+	in := take(room)
 	if common < s.oldest { // the links offer them again
-		in.Watermarks, advices = nil, nil
+		in.Watermarks, in.Advices = nil, nil
 	}
-	step := &ledger.Step{Limit: limit, FileLead: s.Network().Outposts[s.home].Lead, LastClosing: in.LastClosing, CommonFormat: common, Advices: advices}
+	step := &ledger.Step{Limit: limit, FileLead: s.Network().Outposts[s.home].Lead, LastClosing: in.LastClosing, CommonFormat: common}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}
@@ -284,7 +275,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	}
 	s.clock.confirm(s.reporter.Newest)
 	step.PlannedLead, step.Promise = followFavor(s.reporter.Forecast(s.clock.reading()), s.Network(), s.home, summary)
-	s.backlogs.fill(step, summary)
+	s.backlogs.fill(step, &in, summary)
 	s.auditor.audit(in.Statuses, in.Outranked)
 	if now-s.cursorAt >= s.net.Wall(cursorEvery) {
 		s.cursorAt = now

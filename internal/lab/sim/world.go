@@ -116,7 +116,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 	w := &World{t: t, Sim: sim, rand: sim.Rand, Net: net, links: map[network.LinkID]*emulator.Model{}}
 	w.stalled = map[network.LinkID]func([]byte) bool{}
 	w.Options = replica.Options{
-		StepLimit: 2000, AdvicesApartFrom: 1,
+		StepLimit: 2000,
 		Group: raftgroup.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, RetainBytes: 8 << 10, CatchUpBytes: 4 << 20, ChunkBytes: 8 << 10},
 		Link:  link.Options{GroupBlocks: 4},
 		Ledger: ledger.Options{

@@ -31,8 +31,8 @@ type Adviser struct {
 	// Recount is set until the final credits include those from before Format3.
 	Recount *Recount
 
-	// Final is a stamp up to which all was final at the last Install. Hear uses it, so a snapshot must keep it.
-	Final entry.Stamp
+	// final passes from Install to the next Follow. All up to that stamp is final.
+	final entry.Stamp
 }
 
 // Summed is the result of the adviser's share of a step's background work.
@@ -56,28 +56,16 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 		ad.Withdraw()
 		return ad.draft(&intake.Step{})
 	}
-	ad.takeIn(next.Advices)
-	if next.LastClosing != ad.Recovery.Closings.ID() { // the leader judged reports by other closings
-		return nil
-	}
-	return ad.draft(next)
-}
-
-// Hear takes in chunks while a step's work runs. No credits may be clearing on arrival in that step, since the Adder's work reads the advices.
-func (ad *Adviser) Hear(chunks [][]byte) {
-	if ad.sound() {
-		ad.takeIn(chunks)
-		ad.Accounts.MergeHeaders()
-	}
-}
-
-func (ad *Adviser) takeIn(chunks [][]byte) {
-	for _, chunk := range chunks {
+	for _, chunk := range next.Advices {
 		c, credits, err := advice.Read(chunk, ad.Founders)
 		if err == nil && ad.accepts(c.Header) && !ad.Adder.hasOvertaken(c.Header) {
 			ad.clear(c, credits)
 		}
 	}
+	if next.LastClosing != ad.Recovery.Closings.ID() { // the leader judged reports by other closings
+		return nil
+	}
+	return ad.draft(next)
 }
 
 // accepts reports whether the outpost may spend by an advice. A debit must sort after the credits that it spends, so the own watermark must have passed them.
@@ -100,7 +88,7 @@ func (ad *Adviser) clear(c advice.Chunk, credits []advice.Credit) {
 	ad.Order.Pass(c.Through + ad.Order.Room.Stamps() - 1)
 	ad.Order.Observe(entry.Time(c.Through).Reading())
 	if ad.Accounts.Clear(c.Header, ad.Accounts.News(credits)) {
-		*coverage = coverage.With(c, ad.Final)
+		*coverage = coverage.With(c, ad.final)
 	}
 }
 
@@ -159,7 +147,7 @@ func (ad *Adviser) Install(s *Summed, reached entry.Stamp) {
 	if coverage := ad.Accounts.Coverage(); !coverage.Passes(reached) {
 		*coverage = nil
 	}
-	ad.Final = max(reached, ad.Streams.Tip.Stamp-1)
+	ad.final = max(reached, ad.Streams.Tip.Stamp-1)
 	if reached < ad.Recovery.CoveredBy {
 		return
 	}

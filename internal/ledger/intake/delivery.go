@@ -15,12 +15,6 @@ func DeliveryCommand(format formats.Format, reading entry.Time, lastClosing uint
 	return (&Step{LastClosing: lastClosing, Pieces: pieces}).command(formats.DeliveryCommand, format, reading)
 }
 
-// AdvicesCommand encodes a delivery of chunks of credit advices, from Format7 on. They take effect at once, unless
-// credits clear on arrival. So an advice to millions of accounts is applied in parts, with payments between them.
-func AdvicesCommand(format formats.Format, reading entry.Time, chunks [][]byte) []byte {
-	return (&Step{Advices: chunks}).command(formats.DeliveryCommand, format, reading)
-}
-
 // MaxDeliveries bounds the bytes that wait for a step. One leader delivers far less, but several in a row may commit no step.
 const MaxDeliveries = 16 << 20
 
@@ -32,9 +26,6 @@ type Deliveries struct {
 
 // Add ignores a delivery beyond the bound. Its pieces are not held, so the links bring them again.
 func (d *Deliveries) Add(delivery *Step, size int) {
-	if len(delivery.Advices) > 0 && len(delivery.Pieces) == 0 {
-		return
-	}
 	if d.bytes+size <= MaxDeliveries {
 		d.list, d.bytes = append(d.list, delivery), d.bytes+size
 	}

@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/history"
 )
 
 // advised is one account's advised credits. It is void if advice is nil.
@@ -60,13 +59,7 @@ func (as *Accounts) FinalCredit(id entry.Account) entry.Total {
 
 // News removes the credits that have cleared, and gives the rest.
 func (as *Accounts) News(credits []advice.Credit) []advice.Credit {
-	shards := 0
-	for i, credit := range credits {
-		if i == 0 || history.ShardOf(credit.Account) != history.ShardOf(credits[i-1].Account) {
-			shards++
-		}
-	}
-	as.table.expectOwn(shards)
+	as.table.expectOwn(len(credits))
 	for _, credit := range credits {
 		as.warmRow(credit.Account)
 	}

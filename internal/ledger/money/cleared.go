@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/storage/spill"
 )
 
@@ -108,8 +107,7 @@ func (cl *cleared) all(yield func(entry.Account, advised) bool) {
 	}
 }
 
-// replace changes an account's advised credits, which the caller has just read. Unless their sum stays
-// the same, the account's row must be up to date, since a step's flows are measured against that sum when they reach the row.
+// replace changes an account's advised credits, which the caller has just read.
 func (cl *cleared) replace(id entry.Account, old, to advised) {
 	if cl.sum += to.hash(id) - old.hash(id); to.advice == nil {
 		cl.rows.Delete(id)
@@ -125,23 +123,6 @@ func (cl *cleared) replace(id entry.Account, old, to advised) {
 func (cl *cleared) totalWithLater(id entry.Account) entry.Total {
 	r, _ := cl.rows.Get(id)
 	return r.total.Plus(r.later)
-}
-
-// totalsFor is totalWithLater for the accounts that some flows pay from elsewhere. It needs no lock.
-func (cl *cleared) totalsFor(flows []*history.Flow, totals *[warmAtOnce]entry.Total) {
-	var ids [warmAtOnce]entry.Account
-	var places [warmAtOnce]int
-	var rows [warmAtOnce]advisedRow
-	n := 0
-	for i, f := range flows {
-		if f.RemoteIn != (entry.Total{}) {
-			ids[n], places[n], n = f.Account, i, n+1
-		}
-	}
-	cl.rows.GetEach(ids[:n], rows[:])
-	for i, r := range rows[:n] {
-		totals[places[i]] = r.total.Plus(r.later)
-	}
 }
 
 // trim follows the removal of the oldest advices.

@@ -45,9 +45,9 @@ func (t *currentTable) finishBy(flowsPerThread int) {
 	t.due.CompareAndSwap(due, nil)
 }
 
-// expectOwn says that own accounts of so many shards are about to be used. Unless they are few, it brings all own accounts up to date on several threads.
-func (t *currentTable) expectOwn(shards int) {
-	if due := t.due.Load(); due != nil && shards >= history.Shards/8 && !due.ownFinished.Swap(true) {
+// expectOwn says that so many own accounts are about to be used. Unless they are few, it brings all of those up to date on several threads.
+func (t *currentTable) expectOwn(accounts int) {
+	if due := t.due.Load(); due != nil && accounts >= history.Shards/8 && !due.ownFinished.Swap(true) {
 		t.eachShard(due.flows/(4*shareFlows), func(shard uint8) { due.install(shard, true) })
 	}
 }

@@ -42,7 +42,10 @@ func (as *Accounts) prepare(flows []history.Flow, final bool) Prepared {
 	})
 	all := Prepared{count: len(flows)}
 	for _, s := range shares {
-		all.runs = append(all.runs, s.runs...)
+		for _, r := range s.runs {
+			r.firstCredit += len(all.ownCredits)
+			all.runs = append(all.runs, r)
+		}
 		all.absent, all.ownCredits = append(all.absent, s.absent...), append(all.ownCredits, s.ownCredits...)
 		all.hash += s.hash
 	}
@@ -52,7 +55,7 @@ func (as *Accounts) prepare(flows []history.Flow, final bool) Prepared {
 func (as *Accounts) prepareShare(flows []history.Flow, final bool) Prepared {
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
-	p, start := Prepared{count: len(flows)}, 0
+	p, start, firstCredit := Prepared{count: len(flows)}, 0, 0
 	for i := range flows {
 		f := &flows[i]
 		p.hash += hashFlow(f)
@@ -63,8 +66,8 @@ func (as *Accounts) prepareShare(flows []history.Flow, final bool) Prepared {
 			p.ownCredits = append(p.ownCredits, f)
 		}
 		if i+1 == len(flows) || history.ShardOf(flows[i+1].Account) != history.ShardOf(f.Account) {
-			p.runs = append(p.runs, run{flows: flows[start : i+1], final: final})
-			start = i + 1
+			p.runs = append(p.runs, run{flows: flows[start : i+1], final: final, firstCredit: firstCredit})
+			start, firstCredit = i+1, len(p.ownCredits)
 		}
 	}
 	return p
@@ -89,41 +92,31 @@ func (as *Accounts) Install(pending, final Prepared) {
 		as.add(id)
 	}
 	before := hashes{as.Hash(), as.creditsSum}
-	credits := as.beginCredits(final.ownCredits)
+	advised := as.beginCredits(final.ownCredits)
 	shown := hashes{before.accounts + pending.hash + 3*final.hash, before.credits}
 	as.unshown = hashes{as.Hash(), as.creditsSum}.minus(shown)
 	as.sum, as.creditsSum = shown.accounts, shown.credits
 
-	as.installing = newInstallation(pending, final, func(r *run, own bool) hashes { return as.post(r, own, credits) })
+	as.installing = newInstallation(pending, final, func(r *run, own bool) hashes { return as.post(r, own, advised) })
 	as.table.due.Store(as.installing)
 }
 
-// crediting says what post must do about the final credits of own accounts.
-type crediting int
-
-const (
-	// creditedAlready leaves nothing to do.
-	creditedAlready crediting = iota
-	// creditInFull makes them spendable, and creditBeyondAdvices does so as far as they exceed what was advised.
-	creditInFull
-	creditBeyondAdvices
-)
-
-// beginCredits makes the credits itself beside Arrivals, which only the caller's goroutine may change. Otherwise it leaves them to post.
-// Advised credits change only once their account's row is up to date, so post finds them as they are now, however late it comes.
-func (as *Accounts) beginCredits(credits []*history.Flow) crediting {
+// beginCredits does the part of credit that only the caller's goroutine may do. It gives the advised total of each
+// account, for post to do the rest. Beside Arrivals it must do all, and gives nil.
+func (as *Accounts) beginCredits(credits []*history.Flow) (advised []entry.Total) {
 	if as.Arrivals != nil {
 		for i, c := range credits {
 			soon, later := Upcoming(credits, i)
 			as.Warm((*soon).Account, (*later).Account)
 			as.credit(c.Account, as.change(c.Account), c.RemoteIn, entry.Total{})
 		}
-		return creditedAlready
+		return nil
 	}
-	if as.cleared.oldest == 0 {
-		return creditInFull
+	advised = make([]entry.Total, len(credits))
+	for i := 0; i < len(credits) && as.cleared.oldest != 0; i++ {
+		advised[i] = as.cleared.totalWithLater(credits[i].Account)
 	}
-	return creditBeyondAdvices
+	return advised
 }
 
 // Installing is how many flows the last Install had, or 0 once all have reached their rows. It needs no lock.
@@ -168,13 +161,12 @@ func (as *Accounts) Settle(flows []history.Flow) {
 
 // post changes the rows of the own or the other accounts in a run, and gives what that adds to the hashes.
 // It may run beside anything that doesn't use those rows.
-func (as *Accounts) post(r *run, own bool, credits crediting) (change hashes) {
-	final := r.final
+func (as *Accounts) post(r *run, own bool, advised []entry.Total) (change hashes) {
+	final, credit := r.final, r.firstCredit
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
 	var rows [warmAtOnce]int
 	var picked [warmAtOnce]*history.Flow
-	var advised [warmAtOnce]entry.Total
 	for rest := r.flows; len(rest) > 0; {
 		var some []*history.Flow
 		some, rest = as.pick(&picked, rest, own)
@@ -184,9 +176,6 @@ func (as *Accounts) post(r *run, own bool, credits crediting) (change hashes) {
 		for i := range some {
 			rows[i] = as.warmRow(some[i].Account)
 			warm.At(&as.unsaved[rows[i]/64])
-		}
-		if final && own && credits == creditBeyondAdvices {
-			as.cleared.totalsFor(some, &advised)
 		}
 		for i := range some { // these writes are atomic, and would wait for each row if they came between the others
 			as.unsaved.Set(rows[i])
@@ -207,9 +196,9 @@ func (as *Accounts) post(r *run, own bool, credits crediting) (change hashes) {
 			}
 			if final && !own {
 				s.credits = s.credits.Plus(f.RemoteIn)
-			} else if final && credits != creditedAlready && as.isOwnCredit(f) {
-				a.Available += newlySpendable(s.credits, s.credits.Plus(f.RemoteIn), advised[i])
-				s.credits = s.credits.Plus(f.RemoteIn)
+			} else if final && advised != nil && as.isOwnCredit(f) {
+				a.Available += newlySpendable(s.credits, s.credits.Plus(f.RemoteIn), advised[credit])
+				s.credits, credit = s.credits.Plus(f.RemoteIn), credit+1
 			}
 			as.high.store(id, a, &s)
 			after := a.hashes(id, &s)

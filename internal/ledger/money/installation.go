@@ -26,7 +26,9 @@ type installation struct {
 type run struct {
 	flows []history.Flow
 	final bool
-	next  int32
+	// firstCredit counts the own credits in earlier runs.
+	firstCredit int
+	next        int32
 }
 
 func newInstallation(pending, final Prepared, post func(*run, bool) hashes) *installation {

@@ -45,9 +45,6 @@ type Store struct {
 	// patience counts the evictions to leave out, after a write has failed.
 	patience int
 	buffer   []byte
-	// misses counts the rows that were wanted from pages with strips, and strip is space to read one.
-	misses uint32
-	strip  []uint64
 }
 
 // page has the rows of pageSize account numbers. It is in memory, in the file, or the same in both.
@@ -56,8 +53,6 @@ type page struct {
 	// lowest is at or below the rank of every row.
 	lowest int64
 	inList *list.Element
-	// strips is of the copy in the file, if that is large.
-	strips *strips
 	// A view may have the words, which must then be copied before they change, or the extent, which must then be kept.
 	viewed, extentViewed bool
 }
@@ -129,25 +124,17 @@ func (s *Store) read(c contents) []uint64 {
 	if c.words != nil {
 		return c.words
 	}
-	if words := make([]uint64, c.length); s.readInto(words, c.offset, c.sum) {
+	words, err := make([]uint64, c.length), os.ErrClosed
+	if s.file != nil {
+		_, err = s.file.ReadAt(bytesOf(words), c.offset)
+	}
+	if err == nil && disk.Sum(bytesOf(words)) == c.sum {
 		return words
 	}
-	return make([]uint64, heldWords)
-}
-
-// readInto reports whether it has read words that have a checksum. If not, Err says why.
-func (s *Store) readInto(words []uint64, offset int64, sum uint32) bool {
-	err := os.ErrClosed
-	if s.file != nil {
-		_, err = s.file.ReadAt(bytesOf(words), offset)
-	}
-	if err == nil && disk.Sum(bytesOf(words)) == sum {
-		return true
-	}
 	// This is no disk.ErrCorrupt, since the stored data is whole, and a restart makes the file anew.
-	err = fmt.Errorf("read %s at %d: %w", s.path, offset, cmp.Or(err, errChanged))
+	err = fmt.Errorf("read %s at %d: %w", s.path, c.offset, cmp.Or(err, errChanged))
 	s.err.CompareAndSwap(nil, &err)
-	return false
+	return make([]uint64, heldWords)
 }
 
 var errChanged = errors.New("the page is not as it was written")
@@ -204,7 +191,7 @@ func (s *Store) write(p *page) bool {
 		s.patience = retryAfter
 		return false
 	}
-	p.extent, p.strips = e, stripsOf(p.words)
+	p.extent = e
 	return true
 }
 
@@ -242,7 +229,7 @@ func (s *Store) outdate(p *page) {
 	default:
 		s.release(p.extent)
 	}
-	p.extent, p.strips, p.extentViewed = extent{}, nil, false
+	p.extent, p.extentViewed = extent{}, false
 }
 
 func (s *Store) release(e extent) {

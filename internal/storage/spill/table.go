@@ -13,7 +13,7 @@ import (
 )
 
 // pageSize trades the cost of reading one row from the file against the list of pages, which stays in memory.
-// That list takes a fifth of a byte for each of an outpost's accounts if their numbers are dense, and at most 12 MiB, besides the strips.
+// That list takes a fifth of a byte for each of an outpost's accounts if their numbers are dense, and at most 12 MiB.
 const (
 	pageSize  = 512
 	heldWords = pageSize / 64
@@ -75,25 +75,6 @@ func (t *Table[T]) Get(id entry.Account) (row T, found bool) {
 	}
 	t.Store.mu.Lock()
 	defer t.Store.mu.Unlock()
-	return t.find(p, id)
-}
-
-// GetEach puts the row of each account into rows, or the zero row. It may run beside any other method.
-func (t *Table[T]) GetEach(ids []entry.Account, rows []T) {
-	t.Store.mu.Lock()
-	defer t.Store.mu.Unlock()
-	clear(rows[:len(ids)])
-	for i, id := range ids {
-		if p := t.pages[Page(id/pageSize)]; p != nil {
-			rows[i], _ = t.find(p, id)
-		}
-	}
-}
-
-func (t *Table[T]) find(p *page, id entry.Account) (row T, found bool) {
-	if p.words == nil && p.strips != nil && !t.Store.worthLoading(p.strips) {
-		return readRow[T](t.Store, p, id)
-	}
 	t.Store.load(p)
 	at, found := place[T](p.words, id)
 	if found {
@@ -104,15 +85,14 @@ func (t *Table[T]) find(p *page, id entry.Account) (row T, found bool) {
 
 // Set adds or replaces an account's row.
 func (t *Table[T]) Set(id entry.Account, row T) {
-	if t.Store == nil {
-		t.Store = new(Store)
+	if t.pages == nil {
+		if t.pages = map[Page]*page{}; t.Store == nil {
+			t.Store = new(Store)
+		}
 	}
 	s, p := t.Store, t.pages[Page(id/pageSize)]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t.pages == nil {
-		t.pages = map[Page]*page{}
-	}
 	if p == nil {
 		p = &page{lowest: math.MaxInt64}
 		t.pages[Page(id/pageSize)] = p

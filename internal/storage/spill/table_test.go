@@ -171,33 +171,6 @@ func TestADamagedPageGivesAnErrorAndNoRow(t *testing.T) {
 	}
 }
 
-func TestScatteredRowsAreReadWithoutTheirPages(t *testing.T) {
-	store, _ := smallStore()
-	rows := Table[testRow]{Store: store}
-	want := fill(&rows)
-	for id := entry.Account(0); id < 10_000; id += 3 {
-		rows.Delete(id)
-		delete(want, id)
-	}
-	var ids []entry.Account
-	for page := range entry.Account(12) {
-		ids = append(ids, page*pageSize+page*41, page*pageSize+pageSize-1-page)
-	}
-	got := make([]testRow, len(ids))
-	rows.GetEach(ids, got)
-	for i, id := range ids {
-		if loaded := rows.pages[Page(id/pageSize)].words != nil; got[i] != want[id] || loaded {
-			t.Errorf("account %d has %v, want %v; its page was loaded: %v", id, got[i], want[id], loaded)
-		}
-	}
-	for id := range entry.Account(loadAfter) {
-		rows.Get(id)
-	}
-	if rows.pages[0].words == nil || store.Err() != nil {
-		t.Errorf("a page that is read in order was not loaded: %v", store.Err())
-	}
-}
-
 func TestAViewOutlastsItsStore(t *testing.T) {
 	store, _ := smallStore()
 	rows := Table[testRow]{Store: store}
