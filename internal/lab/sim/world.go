@@ -117,8 +117,8 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 	w.stalled = map[network.LinkID]func([]byte) bool{}
 	w.Options = replica.Options{
 		StepLimit: 2000,
-		Group: raftgroup.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, RetainBytes: 8 << 10, CatchUpBytes: 4 << 20, ChunkBytes: 8 << 10},
-		Link:  link.Options{GroupBlocks: 4},
+		Group:     raftgroup.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, RetainBytes: 8 << 10, CatchUpBytes: 4 << 20, ChunkBytes: 8 << 10},
+		Link:      link.Options{GroupBlocks: 4},
 		Ledger: ledger.Options{
 			SnapshotWork: 20_000,
 			BacklogSpan:  100,
