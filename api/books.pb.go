@@ -266,9 +266,11 @@ type Books struct {
 	// As in a Statement. Only the first page has it.
 	Coverage *Coverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// How much of the reading is done, from 0 to 1.
-	Progress      float64 `protobuf:"fixed64,6,opt,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Progress float64 `protobuf:"fixed64,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	// As in a Statement.
+	DetailsPending uint32 `protobuf:"varint,50,opt,name=details_pending,json=detailsPending,proto3" json:"details_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Books) Reset() {
@@ -339,6 +341,13 @@ func (x *Books) GetCoverage() *Coverage {
 func (x *Books) GetProgress() float64 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *Books) GetDetailsPending() uint32 {
+	if x != nil {
+		return x.DetailsPending
 	}
 	return 0
 }
@@ -499,14 +508,15 @@ const file_meridian_v1_books_proto_rawDesc = "" +
 	"\x05since\x18\x01 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
 	"\x05until\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\tR\x04page\"\x84\x03\n" +
+	"\x04page\x18\x04 \x01(\tR\x04page\"\xad\x03\n" +
 	"\x05Books\x126\n" +
 	"\baccounts\x18\x02 \x03(\v2\x1a.meridian.v1.Books.AccountR\baccounts\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\tR\bnextPage\x12%\n" +
 	"\x0efinal_position\x18\x04 \x01(\x04R\rfinalPosition\x121\n" +
 	"\bcoverage\x18\x05 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x12\x1a\n" +
-	"\bprogress\x18\x06 \x01(\x01R\bprogress\x1a\x81\x01\n" +
+	"\bprogress\x18\x06 \x01(\x01R\bprogress\x12'\n" +
+	"\x0fdetails_pending\x182 \x01(\rR\x0edetailsPending\x1a\x81\x01\n" +
 	"\aAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +

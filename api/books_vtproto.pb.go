@@ -363,6 +363,13 @@ func (m *Books) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DetailsPending != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DetailsPending))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Progress != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Progress))))
@@ -576,6 +583,9 @@ func (m *Books) SizeVT() (n int) {
 	}
 	if m.Progress != 0 {
 		n += 9
+	}
+	if m.DetailsPending != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DetailsPending))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1629,6 +1639,25 @@ func (m *Books) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Progress = float64(math.Float64frombits(v))
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetailsPending", wireType)
+			}
+			m.DetailsPending = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DetailsPending |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,8 +38,16 @@ type Payment struct {
 	// Says that the payment is new, though it may match one whose key was lost in a restore.
 	// It is not one of the fields that a key must repeat.
 	AllowDuplicate bool `protobuf:"varint,7,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last three fields are the payment's details. Unlike the memo, they go only to the payee's home, and only
+	// tokens that may read the payer's or the payee's account see them.
+	// The UETR is a UUID in the form 8-4-4-4-12. It is shown in lower case.
+	Uetr string `protobuf:"bytes,8,opt,name=uetr,proto3" json:"uetr,omitempty"`
+	// The payer's reference, such as an invoice number: up to 35 characters.
+	EndToEndId string `protobuf:"bytes,9,opt,name=end_to_end_id,json=endToEndId,proto3" json:"end_to_end_id,omitempty"`
+	// Up to 140 characters for the payee.
+	Remittance    string `protobuf:"bytes,10,opt,name=remittance,proto3" json:"remittance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
@@ -119,6 +127,27 @@ func (x *Payment) GetAllowDuplicate() bool {
 		return x.AllowDuplicate
 	}
 	return false
+}
+
+func (x *Payment) GetUetr() string {
+	if x != nil {
+		return x.Uetr
+	}
+	return ""
+}
+
+func (x *Payment) GetEndToEndId() string {
+	if x != nil {
+		return x.EndToEndId
+	}
+	return ""
+}
+
+func (x *Payment) GetRemittance() string {
+	if x != nil {
+		return x.Remittance
+	}
+	return ""
 }
 
 // DatedPayment debits the payer now, and lets the payee spend the money from a time up to five years ahead.
@@ -890,7 +919,7 @@ var File_meridian_v1_payments_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x01\n" +
+	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x95\x02\n" +
 	"\aPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -899,7 +928,14 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
 	"payee_name\x18\x06 \x01(\tR\tpayeeName\x12'\n" +
-	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\xb9\x01\n" +
+	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\x12\x12\n" +
+	"\x04uetr\x18\b \x01(\tR\x04uetr\x12!\n" +
+	"\rend_to_end_id\x18\t \x01(\tR\n" +
+	"endToEndId\x12\x1e\n" +
+	"\n" +
+	"remittance\x18\n" +
+	" \x01(\tR\n" +
+	"remittance\"\xb9\x01\n" +
 	"\fDatedPayment\x12.\n" +
 	"\apayment\x18\x01 \x01(\v2\x14.meridian.v1.PaymentR\apayment\x129\n" +
 	"\n" +

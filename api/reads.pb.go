@@ -75,7 +75,15 @@ type Entry struct {
 	BalanceMinor *int64 `protobuf:"varint,30,opt,name=balance_minor,json=balanceMinor,proto3,oneof" json:"balance_minor,omitempty"`
 	// The key of the request that made it, or of its atomic batch if the row had none. Only GetBooks and the feed of all accounts have it, for
 	// an entry that one of those accounts made while it was a bank's. It is empty if a restore has lost the key.
-	Key           string `protobuf:"bytes,31,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,31,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty unless the entry has details, this is its payer's or its payee's home, and the token may read one of the two accounts.
+	// It is then "present", "pending" while they are on their way to the payee's home, or "lost" if they will never come.
+	// The history never has details.
+	Details string `protobuf:"bytes,50,opt,name=details,proto3" json:"details,omitempty"`
+	// As in the Payment, if the details are present.
+	Uetr          string `protobuf:"bytes,51,opt,name=uetr,proto3" json:"uetr,omitempty"`
+	EndToEndId    string `protobuf:"bytes,52,opt,name=end_to_end_id,json=endToEndId,proto3" json:"end_to_end_id,omitempty"`
+	Remittance    string `protobuf:"bytes,53,opt,name=remittance,proto3" json:"remittance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +282,34 @@ func (x *Entry) GetBalanceMinor() int64 {
 func (x *Entry) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *Entry) GetDetails() string {
+	if x != nil {
+		return x.Details
+	}
+	return ""
+}
+
+func (x *Entry) GetUetr() string {
+	if x != nil {
+		return x.Uetr
+	}
+	return ""
+}
+
+func (x *Entry) GetEndToEndId() string {
+	if x != nil {
+		return x.EndToEndId
+	}
+	return ""
+}
+
+func (x *Entry) GetRemittance() string {
+	if x != nil {
+		return x.Remittance
 	}
 	return ""
 }
@@ -1307,8 +1343,10 @@ type Statement struct {
 	ClosingMinor *int64 `protobuf:"varint,31,opt,name=closing_minor,json=closingMinor,proto3,oneof" json:"closing_minor,omitempty"`
 	// How many entries this page has left out, since the request didn't ask for `unreleased`.
 	UnreleasedLeftOut uint32 `protobuf:"varint,20,opt,name=unreleased_left_out,json=unreleasedLeftOut,proto3" json:"unreleased_left_out,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How many of this page's entries have details that are still pending.
+	DetailsPending uint32 `protobuf:"varint,50,opt,name=details_pending,json=detailsPending,proto3" json:"details_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Statement) Reset() {
@@ -1404,6 +1442,13 @@ func (x *Statement) GetUnreleasedLeftOut() uint32 {
 	return 0
 }
 
+func (x *Statement) GetDetailsPending() uint32 {
+	if x != nil {
+		return x.DetailsPending
+	}
+	return 0
+}
+
 type AccountFeedRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1420,7 +1465,9 @@ type AccountFeedRequest struct {
 	// With nothing to report, hold the call this long. At most 30 wall seconds.
 	Wait *durationpb.Duration `protobuf:"bytes,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Also give the dated payments to the account while they wait for their release. They are marked, and come again once released.
-	Unreleased    bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
+	Unreleased bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
+	// Also fill the pages' `late_details`. Ask for them in every call, from the first.
+	LateDetails   bool `protobuf:"varint,50,opt,name=late_details,json=lateDetails,proto3" json:"late_details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1551,13 @@ func (x *AccountFeedRequest) GetUnreleased() bool {
 	return false
 }
 
+func (x *AccountFeedRequest) GetLateDetails() bool {
+	if x != nil {
+		return x.LateDetails
+	}
+	return false
+}
+
 type AccountFeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each entry comes once as "final", in order, and at most once before that while pending. A dated payment to the account comes only once it is released.
@@ -1513,7 +1567,10 @@ type AccountFeedPage struct {
 	// The cursor at which this page began, if the request had none. Save it before you handle the page.
 	StartCursor string `protobuf:"bytes,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
 	// Handle these before the entries.
-	TakenBack     []*TakenBack `protobuf:"bytes,5,rep,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"`
+	TakenBack []*TakenBack `protobuf:"bytes,5,rep,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"`
+	// Credits that the feed gave earlier with their details "pending", and that now have them "present" or "lost".
+	// They are no new payments. Handle them after the entries.
+	LateDetails   []*Entry `protobuf:"bytes,50,rep,name=late_details,json=lateDetails,proto3" json:"late_details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1579,6 +1636,13 @@ func (x *AccountFeedPage) GetStartCursor() string {
 func (x *AccountFeedPage) GetTakenBack() []*TakenBack {
 	if x != nil {
 		return x.TakenBack
+	}
+	return nil
+}
+
+func (x *AccountFeedPage) GetLateDetails() []*Entry {
+	if x != nil {
+		return x.LateDetails
 	}
 	return nil
 }
@@ -2102,9 +2166,11 @@ type LookUpKeysRequest_Key struct {
 	Payer string                 `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The rest of the payment, if the caller wants matches.
-	To            string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	AmountMinor   int64  `protobuf:"varint,4,opt,name=amount_minor,json=amountMinor,proto3" json:"amount_minor,omitempty"`
-	Memo          string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
+	To          string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	AmountMinor int64  `protobuf:"varint,4,opt,name=amount_minor,json=amountMinor,proto3" json:"amount_minor,omitempty"`
+	Memo        string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
+	// It counts only if there is no memo.
+	Remittance    string `protobuf:"bytes,6,opt,name=remittance,proto3" json:"remittance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2170,6 +2236,13 @@ func (x *LookUpKeysRequest_Key) GetAmountMinor() int64 {
 func (x *LookUpKeysRequest_Key) GetMemo() string {
 	if x != nil {
 		return x.Memo
+	}
+	return ""
+}
+
+func (x *LookUpKeysRequest_Key) GetRemittance() string {
+	if x != nil {
+		return x.Remittance
 	}
 	return ""
 }
@@ -2462,7 +2535,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xd5\x06\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xc6\a\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -2494,7 +2567,14 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"expires_at\x18+ \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12'\n" +
 	"\rper_day_minor\x18, \x01(\x03H\x01R\vperDayMinor\x88\x01\x01\x12(\n" +
 	"\rbalance_minor\x18\x1e \x01(\x03H\x02R\fbalanceMinor\x88\x01\x01\x12\x10\n" +
-	"\x03key\x18\x1f \x01(\tR\x03keyB\r\n" +
+	"\x03key\x18\x1f \x01(\tR\x03key\x12\x18\n" +
+	"\adetails\x182 \x01(\tR\adetails\x12\x12\n" +
+	"\x04uetr\x183 \x01(\tR\x04uetr\x12!\n" +
+	"\rend_to_end_id\x184 \x01(\tR\n" +
+	"endToEndId\x12\x1e\n" +
+	"\n" +
+	"remittance\x185 \x01(\tR\n" +
+	"remittanceB\r\n" +
 	"\v_held_minorB\x10\n" +
 	"\x0e_per_day_minorB\x10\n" +
 	"\x0e_balance_minor\"\x9c\x01\n" +
@@ -2540,19 +2620,22 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"hold_state\x18( \x01(\tR\tholdState\x12\x19\n" +
 	"\bended_by\x18) \x01(\tR\aendedBy\x12*\n" +
 	"\x0erefunded_minor\x18* \x01(\x03H\x00R\rrefundedMinor\x88\x01\x01B\x11\n" +
-	"\x0f_refunded_minor\"\xd5\x02\n" +
+	"\x0f_refunded_minor\"\xf6\x02\n" +
 	"\x11LookUpKeysRequest\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x12H\n" +
 	"\n" +
 	"references\x18\x02 \x03(\v2(.meridian.v1.LookUpKeysRequest.ReferenceR\n" +
 	"references\x12\x19\n" +
-	"\brun_keys\x18\x03 \x01(\bR\arunKeys\x1at\n" +
+	"\brun_keys\x18\x03 \x01(\bR\arunKeys\x1a\x94\x01\n" +
 	"\x03Key\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12!\n" +
 	"\famount_minor\x18\x04 \x01(\x03R\vamountMinor\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\tR\x04memo\x1a-\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1e\n" +
+	"\n" +
+	"remittance\x18\x06 \x01(\tR\n" +
+	"remittance\x1a-\n" +
 	"\tReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"\xf2\x04\n" +
@@ -2613,7 +2696,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\barrivals\x18\a \x01(\bR\barrivals\x12\x1e\n" +
 	"\n" +
 	"unreleased\x18\x14 \x01(\bR\n" +
-	"unreleased\"\xc2\x03\n" +
+	"unreleased\"\xeb\x03\n" +
 	"\tStatement\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
@@ -2623,9 +2706,10 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x0fcleared_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12(\n" +
 	"\ropening_minor\x18\x1e \x01(\x03H\x00R\fopeningMinor\x88\x01\x01\x12(\n" +
 	"\rclosing_minor\x18\x1f \x01(\x03H\x01R\fclosingMinor\x88\x01\x01\x12.\n" +
-	"\x13unreleased_left_out\x18\x14 \x01(\rR\x11unreleasedLeftOutB\x10\n" +
+	"\x13unreleased_left_out\x18\x14 \x01(\rR\x11unreleasedLeftOut\x12'\n" +
+	"\x0fdetails_pending\x182 \x01(\rR\x0edetailsPendingB\x10\n" +
 	"\x0e_opening_minorB\x10\n" +
-	"\x0e_closing_minor\"\xf8\x01\n" +
+	"\x0e_closing_minor\"\x9b\x02\n" +
 	"\x12AccountFeedRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12!\n" +
 	"\fall_accounts\x18\x1e \x01(\bR\vallAccounts\x12\x16\n" +
@@ -2635,14 +2719,16 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1e\n" +
 	"\n" +
 	"unreleased\x18\x14 \x01(\bR\n" +
-	"unreleased\"\xd8\x01\n" +
+	"unreleased\x12!\n" +
+	"\flate_details\x182 \x01(\bR\vlateDetails\"\x8f\x02\n" +
 	"\x0fAccountFeedPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
 	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x12!\n" +
 	"\fstart_cursor\x18\x04 \x01(\tR\vstartCursor\x125\n" +
 	"\n" +
-	"taken_back\x18\x05 \x03(\v2\x16.meridian.v1.TakenBackR\ttakenBack\"=\n" +
+	"taken_back\x18\x05 \x03(\v2\x16.meridian.v1.TakenBackR\ttakenBack\x125\n" +
+	"\flate_details\x182 \x03(\v2\x12.meridian.v1.EntryR\vlateDetails\"=\n" +
 	"\tTakenBack\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\xd5\x01\n" +
@@ -2771,23 +2857,24 @@ var file_meridian_v1_reads_proto_depIdxs = []int32{
 	27, // 31: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 32: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
 	14, // 33: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
-	1,  // 34: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 35: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	27, // 36: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 37: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	3,  // 38: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	1,  // 39: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 40: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	25, // 41: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 42: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 43: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	28, // 44: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	0,  // 45: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	0,  // 34: meridian.v1.AccountFeedPage.late_details:type_name -> meridian.v1.Entry
+	1,  // 35: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 36: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	27, // 37: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 38: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	3,  // 39: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	1,  // 40: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 41: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	25, // 42: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 43: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 44: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	28, // 45: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	0,  // 46: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }

@@ -88,8 +88,12 @@ type CaptureHoldRequest struct {
 	// The hold's memo by default.
 	Memo           string `protobuf:"bytes,4,opt,name=memo,proto3" json:"memo,omitempty"`
 	AllowDuplicate bool   `protobuf:"varint,5,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in a Payment. If all three are empty, the capture has the hold's details.
+	Uetr          string `protobuf:"bytes,6,opt,name=uetr,proto3" json:"uetr,omitempty"`
+	EndToEndId    string `protobuf:"bytes,7,opt,name=end_to_end_id,json=endToEndId,proto3" json:"end_to_end_id,omitempty"`
+	Remittance    string `protobuf:"bytes,8,opt,name=remittance,proto3" json:"remittance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CaptureHoldRequest) Reset() {
@@ -155,6 +159,27 @@ func (x *CaptureHoldRequest) GetAllowDuplicate() bool {
 		return x.AllowDuplicate
 	}
 	return false
+}
+
+func (x *CaptureHoldRequest) GetUetr() string {
+	if x != nil {
+		return x.Uetr
+	}
+	return ""
+}
+
+func (x *CaptureHoldRequest) GetEndToEndId() string {
+	if x != nil {
+		return x.EndToEndId
+	}
+	return ""
+}
+
+func (x *CaptureHoldRequest) GetRemittance() string {
+	if x != nil {
+		return x.Remittance
+	}
+	return ""
 }
 
 type ReleaseHoldRequest struct {
@@ -353,8 +378,12 @@ type RefundRequest struct {
 	// The payment's memo by default.
 	Memo           string `protobuf:"bytes,4,opt,name=memo,proto3" json:"memo,omitempty"`
 	AllowDuplicate bool   `protobuf:"varint,5,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in a Payment. A refund has only the details that it is given here.
+	Uetr          string `protobuf:"bytes,6,opt,name=uetr,proto3" json:"uetr,omitempty"`
+	EndToEndId    string `protobuf:"bytes,7,opt,name=end_to_end_id,json=endToEndId,proto3" json:"end_to_end_id,omitempty"`
+	Remittance    string `protobuf:"bytes,8,opt,name=remittance,proto3" json:"remittance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefundRequest) Reset() {
@@ -420,6 +449,27 @@ func (x *RefundRequest) GetAllowDuplicate() bool {
 		return x.AllowDuplicate
 	}
 	return false
+}
+
+func (x *RefundRequest) GetUetr() string {
+	if x != nil {
+		return x.Uetr
+	}
+	return ""
+}
+
+func (x *RefundRequest) GetEndToEndId() string {
+	if x != nil {
+		return x.EndToEndId
+	}
+	return ""
+}
+
+func (x *RefundRequest) GetRemittance() string {
+	if x != nil {
+		return x.Remittance
+	}
+	return ""
 }
 
 type CancelPaymentRequest struct {
@@ -834,13 +884,19 @@ const file_meridian_v1_shops_proto_rawDesc = "" +
 	"\x17meridian/v1/shops.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\"\x82\x01\n" +
 	"\x10PlaceHoldRequest\x12.\n" +
 	"\apayment\x18\x01 \x01(\v2\x14.meridian.v1.PaymentR\apayment\x12>\n" +
-	"\rexpires_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fexpiresAfter\"\xac\x01\n" +
+	"\rexpires_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fexpiresAfter\"\x83\x02\n" +
 	"\x12CaptureHoldRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
 	"\famount_minor\x18\x03 \x01(\x03H\x00R\vamountMinor\x88\x01\x01\x12\x12\n" +
 	"\x04memo\x18\x04 \x01(\tR\x04memo\x12'\n" +
-	"\x0fallow_duplicate\x18\x05 \x01(\bR\x0eallowDuplicateB\x0f\n" +
+	"\x0fallow_duplicate\x18\x05 \x01(\bR\x0eallowDuplicate\x12\x12\n" +
+	"\x04uetr\x18\x06 \x01(\tR\x04uetr\x12!\n" +
+	"\rend_to_end_id\x18\a \x01(\tR\n" +
+	"endToEndId\x12\x1e\n" +
+	"\n" +
+	"remittance\x18\b \x01(\tR\n" +
+	"remittanceB\x0f\n" +
 	"\r_amount_minor\"_\n" +
 	"\x12ReleaseHoldRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -853,13 +909,19 @@ const file_meridian_v1_shops_proto_rawDesc = "" +
 	"\bHoldList\x12(\n" +
 	"\x05holds\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\x05holds\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
-	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"\xa7\x01\n" +
+	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"\xfe\x01\n" +
 	"\rRefundRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
 	"\famount_minor\x18\x03 \x01(\x03H\x00R\vamountMinor\x88\x01\x01\x12\x12\n" +
 	"\x04memo\x18\x04 \x01(\tR\x04memo\x12'\n" +
-	"\x0fallow_duplicate\x18\x05 \x01(\bR\x0eallowDuplicateB\x0f\n" +
+	"\x0fallow_duplicate\x18\x05 \x01(\bR\x0eallowDuplicate\x12\x12\n" +
+	"\x04uetr\x18\x06 \x01(\tR\x04uetr\x12!\n" +
+	"\rend_to_end_id\x18\a \x01(\tR\n" +
+	"endToEndId\x12\x1e\n" +
+	"\n" +
+	"remittance\x18\b \x01(\tR\n" +
+	"remittanceB\x0f\n" +
 	"\r_amount_minor\">\n" +
 	"\x14CancelPaymentRequest\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x10\n" +

@@ -162,6 +162,9 @@ var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only fro
 // paymentRequest converts a payment. With a problem, the request names no accounts.
 func (s *payments) paymentRequest(ctx context.Context, who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
 	request := ledger.Request{Kind: entry.Payment, Amount: entry.Amount(p.AmountMinor), Key: p.Key, Memo: p.Memo, PayeeName: p.PayeeName, AllowDuplicate: p.AllowDuplicate}
+	if p.HasDetails() {
+		return request, errUnknownField
+	}
 	from, problem := s.account(ctx, p.From)
 	if problem != nil {
 		return request, problem

@@ -33,6 +33,9 @@ class AccountFeedPage:
     """The cursor at which this page began, if the request had none. Save it before you handle the page."""
     taken_back: list[TakenBack] = field(default_factory=list)
     """Handle these before the entries."""
+    late_details: list[Entry] = field(default_factory=list)
+    """Credits that the feed gave earlier with their details "pending", and that now have them "present" or "lost".
+    They are no new payments. Handle them after the entries."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -52,6 +55,8 @@ class AccountFeedRequest:
     """With nothing to report, hold the call this long. At most 30 wall seconds."""
     unreleased: bool = False
     """Also give the dated payments to the account while they wait for their release. They are marked, and come again once released."""
+    late_details: bool = False
+    """Also fill the pages' `late_details`. Ask for them in every call, from the first."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -174,6 +179,8 @@ class Books:
     """As in a Statement. Only the first page has it."""
     progress: float = 0.0
     """How much of the reading is done, from 0 to 1."""
+    details_pending: int = 0
+    """As in a Statement."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -238,6 +245,10 @@ class CaptureHoldRequest:
     memo: str = ""
     """The hold's memo by default."""
     allow_duplicate: bool = False
+    uetr: str = ""
+    """As in a Payment. If all three are empty, the capture has the hold's details."""
+    end_to_end_id: str = ""
+    remittance: str = ""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -417,6 +428,14 @@ class Entry:
     key: str = ""
     """The key of the request that made it, or of its atomic batch if the row had none. Only GetBooks and the feed of all accounts have it, for
     an entry that one of those accounts made while it was a bank's. It is empty if a restore has lost the key."""
+    details: str = ""
+    """Empty unless the entry has details, this is its payer's or its payee's home, and the token may read one of the two accounts.
+    It is then "present", "pending" while they are on their way to the payee's home, or "lost" if they will never come.
+    The history never has details."""
+    uetr: str = ""
+    """As in the Payment, if the details are present."""
+    end_to_end_id: str = ""
+    remittance: str = ""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -943,6 +962,8 @@ class LookUpKeysRequestKey:
     """The rest of the payment, if the caller wants matches."""
     amount_minor: int = 0
     memo: str = ""
+    remittance: str = ""
+    """It counts only if there is no memo."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1209,6 +1230,14 @@ class Payment:
     allow_duplicate: bool = False
     """Says that the payment is new, though it may match one whose key was lost in a restore.
     It is not one of the fields that a key must repeat."""
+    uetr: str = ""
+    """The last three fields are the payment's details. Unlike the memo, they go only to the payee's home, and only
+    tokens that may read the payer's or the payee's account see them.
+    The UETR is a UUID in the form 8-4-4-4-12. It is shown in lower case."""
+    end_to_end_id: str = ""
+    """The payer's reference, such as an invoice number: up to 35 characters."""
+    remittance: str = ""
+    """Up to 140 characters for the payee."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1304,6 +1333,10 @@ class RefundRequest:
     memo: str = ""
     """The payment's memo by default."""
     allow_duplicate: bool = False
+    uetr: str = ""
+    """As in a Payment. A refund has only the details that it is given here."""
+    end_to_end_id: str = ""
+    remittance: str = ""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1563,6 +1596,8 @@ class Statement:
     closing_minor: int | None = None
     unreleased_left_out: int = 0
     """How many entries this page has left out, since the request didn't ask for `unreleased`."""
+    details_pending: int = 0
+    """How many of this page's entries have details that are still pending."""
 
 
 @dataclass(kw_only=True, slots=True)
