@@ -5,6 +5,7 @@ import (
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/parcel"
 	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
@@ -37,6 +38,8 @@ type Holdings struct {
 	Contacts *contacts.Plan
 	// Advices has the chunks of each credit advice that the outpost stands by (R15).
 	Advices [][]advice.Chunk
+	// Details, if set, has the details of payments from and to this outpost (R26).
+	Details parcel.Ledger
 }
 
 // Streams is a view of every stream, safe for concurrent use.
@@ -79,6 +82,9 @@ type PeerStatus struct {
 	Data       []byte
 	// Holds is what From holds of each stream, behind a gap too.
 	Holds []spans.Set
+	// Parcels is what From has committed of the routes to it. The numbers are under the closing ParcelsClosing.
+	Parcels        []parcel.Held
+	ParcelsClosing uint64
 }
 
 // Inbound is what has been heard and should be committed.
@@ -86,11 +92,13 @@ type Inbound struct {
 	Pieces     []block.Piece
 	Watermarks []StreamWatermark
 	Statuses   []PeerStatus
+	// Parcels are for this outpost. They come and are offered again as pieces are, and after those of their lane.
+	Parcels []parcel.Parcel
 	// Advices is the chunks for this outpost. Each is offered once.
 	Advices []advice.Chunk
 	// Outranked has the statuses whose rank is lower than one heard earlier from the same outpost.
 	// The links can't tell which of the two comes from an incarnation that has ended.
 	Outranked []PeerStatus
-	// LastClosing is the ID of the closings by which the pieces and watermarks were admitted.
+	// LastClosing is the ID of the closings by which the pieces, parcels and watermarks were admitted.
 	LastClosing uint64
 }
