@@ -73,6 +73,7 @@ type SetReplicasRequest_Replica struct {
 	Raft          string                 `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
 	Link          string                 `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
 	Removed       bool                   `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	Building      string                 `protobuf:"bytes,5,opt,name=building,proto3" json:"building,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,18 +136,26 @@ func (x *SetReplicasRequest_Replica) GetRemoved() bool {
 	return false
 }
 
+func (x *SetReplicasRequest_Replica) GetBuilding() string {
+	if x != nil {
+		return x.Building
+	}
+	return ""
+}
+
 var File_meridian_v1_replicas_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_replicas_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/replicas.proto\x12\vmeridian.v1\"\xb8\x01\n" +
+	"\x1ameridian/v1/replicas.proto\x12\vmeridian.v1\"\xd4\x01\n" +
 	"\x12SetReplicasRequest\x12C\n" +
-	"\breplicas\x18\x01 \x03(\v2'.meridian.v1.SetReplicasRequest.ReplicaR\breplicas\x1a]\n" +
+	"\breplicas\x18\x01 \x03(\v2'.meridian.v1.SetReplicasRequest.ReplicaR\breplicas\x1ay\n" +
 	"\aReplica\x12\x10\n" +
 	"\x03api\x18\x01 \x01(\tR\x03api\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\tR\x04raft\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\tR\x04link\x12\x18\n" +
-	"\aremoved\x18\x04 \x01(\bR\aremovedB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\aremoved\x18\x04 \x01(\bR\aremoved\x12\x1a\n" +
+	"\bbuilding\x18\x05 \x01(\tR\bbuildingB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_replicas_proto_rawDescOnce sync.Once

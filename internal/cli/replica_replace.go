@@ -18,10 +18,11 @@ type replaceCommand struct {
 
 // addressFlags say where a new replica runs.
 type addressFlags struct {
-	Host    string `placeholder:"HOST" help:"The new machine, with the usual ports."`
-	NewAPI  string `name:"new-api" placeholder:"HOST:PORT" help:"Its address for clients."`
-	NewRaft string `placeholder:"HOST:PORT" help:"Its address for the outpost's other replicas."`
-	NewLink string `placeholder:"HOST:PORT" help:"Its address for other outposts."`
+	Host     string `placeholder:"HOST" help:"The new machine, with the usual ports."`
+	NewAPI   string `name:"new-api" placeholder:"HOST:PORT" help:"Its address for clients."`
+	NewRaft  string `placeholder:"HOST:PORT" help:"Its address for the outpost's other replicas."`
+	NewLink  string `placeholder:"HOST:PORT" help:"Its address for other outposts."`
+	Building string `placeholder:"NAME" help:"Its building, if the network file names buildings."`
 }
 
 func (*replaceCommand) Help() string {
@@ -54,5 +55,5 @@ func writeReplaced(w io.Writer, r *members.Replaced) {
 }
 
 func (f addressFlags) place() members.Place {
-	return members.Place{Host: f.Host, API: f.NewAPI, Raft: f.NewRaft, Link: f.NewLink}
+	return members.Place{Host: f.Host, API: f.NewAPI, Raft: f.NewRaft, Link: f.NewLink, Building: f.Building}
 }

@@ -17,7 +17,7 @@ func (s *controls) SetReplicas(ctx context.Context, in *api.SetReplicasRequest) 
 	}
 	var replicas []network.Replica
 	for _, r := range in.Replicas {
-		replicas = append(replicas, network.Replica{API: r.Api, Raft: r.Raft, Link: r.Link, Removed: r.Removed})
+		replicas = append(replicas, network.Replica{API: r.Api, Raft: r.Raft, Link: r.Link, Building: r.Building, Removed: r.Removed})
 	}
 	err := s.folder.SetReplicas(replicas)
 	s.audit(callerOf(ctx), apiconnect.LedgerSetReplicasProcedure, in, "error", err)

@@ -70,12 +70,14 @@ func (o Outpost) check() error {
 	switch {
 	case !namePattern.MatchString(o.Name):
 		return errors.New("a name is a lower-case letter and then up to 31 letters, digits and hyphens")
-	case len(o.Replicas) > MaxReplicas || o.Listed() == 0 || len(o.Replicas)%2 == 0 && o.Replicas[0].API == "": // only a network that has run passes through even numbers
+	case len(o.Replicas) > MaxReplicas || o.Listed() == 0:
 		return fmt.Errorf("it has %d replicas; use 3 or 5 (any odd number up to %d works)", o.Listed().Count(), MaxReplicas)
+	case o.Replicas[0].API == "" && o.CheckFounding() != nil:
+		return o.CheckFounding()
 	case o.Lead < 0 || o.Lead > MaxLead:
 		return fmt.Errorf("lead is %v; it must be from 0s to %v", o.Lead, MaxLead)
 	}
-	return nil
+	return o.checkBuildings()
 }
 
 func (l Link) check(outposts int) error {

@@ -35,6 +35,7 @@ type outpostFile struct {
 	Name        string            `toml:"name"`
 	Lead        duration          `toml:"lead"`
 	Count       *int              `toml:"replicas,omitempty"`
+	Buildings   []string          `toml:"buildings,omitempty"`
 	Receiver    string            `toml:"receiver,omitempty"`
 	Vault       string            `toml:"vault,omitempty"`
 	Memory      *size             `toml:"memory,omitempty"`
@@ -45,10 +46,11 @@ type outpostFile struct {
 }
 
 type replicaFile struct {
-	API     string `toml:"api"`
-	Raft    string `toml:"raft"`
-	Link    string `toml:"link"`
-	Removed bool   `toml:"removed,omitempty"`
+	API      string `toml:"api"`
+	Raft     string `toml:"raft"`
+	Link     string `toml:"link"`
+	Building string `toml:"building,omitempty"`
+	Removed  bool   `toml:"removed,omitempty"`
 }
 
 type linkFile struct {
@@ -165,6 +167,14 @@ func (o outpostFile) replicas() ([]Replica, error) {
 	switch {
 	case o.Count != nil && len(o.Replicas) > 0:
 		return nil, errors.New("give a number of replicas or list them, not both")
+	case o.Buildings != nil && len(o.Replicas) > 0:
+		return nil, errors.New("give buildings or list the replicas, not both; a listed replica has a building of its own")
+	case o.Buildings != nil && (len(o.Buildings) < 1 || len(o.Buildings) > MaxReplicas):
+		return nil, fmt.Errorf("buildings has %d names; give one for each of 1 to %d replicas", len(o.Buildings), MaxReplicas)
+	case o.Buildings != nil && o.Count != nil && *o.Count != len(o.Buildings):
+		return nil, fmt.Errorf("replicas is %d and buildings has %d names; give one for each replica", *o.Count, len(o.Buildings))
+	case o.Buildings != nil:
+		return InBuildings(o.Buildings...), nil
 	case o.Count != nil && (*o.Count < 1 || *o.Count > MaxReplicas):
 		return nil, fmt.Errorf("replicas is %d; use 3 or 5", *o.Count)
 	case o.Count != nil:

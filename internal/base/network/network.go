@@ -87,6 +87,8 @@ type Replica struct {
 	API  string // TCP, for clients
 	Raft string // TCP, for the outpost's other replicas
 	Link string // UDP, for other outposts
+	// Building names what one fire or flood would destroy (R27). It is the outpost's own matter, so the roster doesn't carry it.
+	Building string `json:"-"`
 	// Removed says that the replica has left its outpost, or is to. The addresses serve only until it has.
 	Removed bool
 }

@@ -30,7 +30,11 @@ type Site struct {
 func SiteIn(n *network.Network, slot entry.Outpost) Site {
 	o := &n.Outposts[slot]
 	links := slices.DeleteFunc(slices.Clone(n.Links), func(l network.Link) bool { return l.From != slot && l.To != slot })
-	return Site{Slot: slot, Member: Member{o.Name, o.Incarnation}, Edition: o.Edition, Replicas: o.Replicas, Receiver: o.Receiver, Links: links}
+	replicas := slices.Clone(o.Replicas)
+	for i := range replicas {
+		replicas[i].Building = ""
+	}
+	return Site{Slot: slot, Member: Member{o.Name, o.Incarnation}, Edition: o.Edition, Replicas: replicas, Receiver: o.Receiver, Links: links}
 }
 
 // Site is an outpost's newest, which has no Edition if it has never had one.
@@ -132,7 +136,7 @@ func (r *Roster) needs(s *Site) bool {
 func (s *Site) PutIn(n *network.Network) {
 	o := &n.Outposts[s.Slot]
 	if o.Edition = s.Edition; s.Replicas != nil {
-		o.Replicas, o.Receiver = slices.Clone(s.Replicas), s.Receiver
+		o.Replicas, o.Receiver = s.replicasOver(o.Replicas), s.Receiver
 	}
 	decides := func(l network.Link) bool {
 		far := l.From + l.To - s.Slot
@@ -150,6 +154,19 @@ func (s *Site) PutIn(n *network.Network) {
 			n.Links = append(n.Links, l)
 		}
 	}
+}
+
+// replicasOver keeps the buildings that a file names, unless the site has a replica that the file lacks.
+func (s *Site) replicasOver(filed []network.Replica) []network.Replica {
+	replicas := slices.Clone(s.Replicas)
+	for i, r := range replicas {
+		if i < len(filed) && filed[i].Raft == r.Raft && !filed[i].Removed {
+			replicas[i].Building = filed[i].Building
+		} else if !r.Removed {
+			return slices.Clone(s.Replicas)
+		}
+	}
+	return replicas
 }
 
 func (s *Site) has(id network.LinkID) bool {

@@ -33,8 +33,8 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 		return nil, err
 	}
 	for _, o := range n.Outposts {
-		if o.Removed() != 0 || len(o.Replicas)%2 == 0 {
-			return nil, fmt.Errorf("found %s with an odd number of replicas, of which none is removed", o.Name)
+		if o.Removed() != 0 || o.CheckFounding() != nil {
+			return nil, fmt.Errorf("found %s with an odd number of replicas or with several buildings, and with no replica that is removed", o.Name)
 		}
 	}
 	if n.Active() != entry.FirstOutposts(len(n.Outposts)) {

@@ -24,7 +24,7 @@ func (r *Replica) SetReplicas(replicas []network.Replica) error {
 	}
 	for slot := range was.Outposts[r.Home].Listed().All() {
 		old := was.Outposts[r.Home].Replicas[slot]
-		if old.Removed = replicas[slot].Removed; old != replicas[slot] {
+		if old.Removed, old.Building = replicas[slot].Removed, replicas[slot].Building; old != replicas[slot] {
 			return fmt.Errorf("%s has other addresses in the network file of %s", n.ReplicaName(r.Home, slot), r.Name())
 		}
 	}

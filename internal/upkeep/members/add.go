@@ -88,10 +88,10 @@ func (c Add) repeats(last folder.Added, at network.Replica) bool {
 	switch {
 	case c.Key != "":
 		return c.Key == last.Key
-	case c.Place != Place{}:
+	case c.Place != Place{Building: c.Building}:
 		return c.addresses(at) == at
 	}
-	return last.Unreported
+	return last.Unreported && c.addresses(at) == at
 }
 
 // prepare writes the new replica's folder, then the admin folder's file, and then tells the others. Wherever it is cut off, `up` can start all that they need.
@@ -124,7 +124,7 @@ func (c Add) prepare(ctx context.Context, z *resize, slot network.Slot) error {
 
 // place gives the network with the new replica's addresses.
 func (c Add) place(z *resize, slot network.Slot) (*network.Network, error) {
-	n, given := z.Network.Clone(), c.Place != Place{}
+	n, given := z.Network.Clone(), c.Place != Place{Building: c.Building}
 	o := &n.Outposts[z.Home]
 	if o.Listed().Has(slot) {
 		if begun := o.Replicas[slot]; c.addresses(begun) != begun {
@@ -137,6 +137,10 @@ func (c Add) place(z *resize, slot network.Slot) (*network.Network, error) {
 		o.Replicas = append(o.Replicas, network.Replica{})
 	}
 	switch o.Replicas[slot] = c.addresses(like); {
+	case c.Building == "" && like.Building != "":
+		return nil, errors.New("say which building the new replica is in, with --building")
+	case n.Check() != nil:
+		return nil, n.Check()
 	case given:
 		return n, n.CheckAddresses()
 	case z.Supervised():

@@ -17,6 +17,7 @@ type Place struct {
 	// Host is the machine, with the usual ports.
 	Host            string
 	API, Raft, Link string
+	Building        string
 }
 
 func (p Place) addresses(was network.Replica) network.Replica {
@@ -26,7 +27,7 @@ func (p Place) addresses(was network.Replica) network.Replica {
 		}
 		return address
 	}
-	return network.Replica{API: cmp.Or(p.API, onHost(was.API)), Raft: cmp.Or(p.Raft, onHost(was.Raft)), Link: cmp.Or(p.Link, onHost(was.Link))}
+	return network.Replica{API: cmp.Or(p.API, onHost(was.API)), Raft: cmp.Or(p.Raft, onHost(was.Raft)), Link: cmp.Or(p.Link, onHost(was.Link)), Building: cmp.Or(p.Building, was.Building)}
 }
 
 // OldData is what a new replica's folder had before.

@@ -36,7 +36,7 @@ func Replace(ctx context.Context, o *admin.Outpost, person operator.Person, name
 	place := &n.Outposts[old.Home].Replicas[old.Slot]
 	was := *place
 	*place = to.addresses(was)
-	if err := n.CheckAddresses(); err != nil {
+	if err := errors.Join(n.Check(), n.CheckAddresses()); err != nil {
 		return nil, operator.Usagef("%w", err)
 	}
 	if err := retire(ctx, person, l, old); err != nil {

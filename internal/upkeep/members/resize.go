@@ -89,7 +89,7 @@ func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 func (z *resize) tell(ctx context.Context, n *network.Network, except network.Slot) error {
 	request := &api.SetReplicasRequest{}
 	for _, r := range n.Outposts[z.Home].Replicas {
-		request.Replicas = append(request.Replicas, &api.SetReplicasRequest_Replica{Api: r.API, Raft: r.Raft, Link: r.Link, Removed: r.Removed})
+		request.Replicas = append(request.Replicas, &api.SetReplicasRequest_Replica{Api: r.API, Raft: r.Raft, Link: r.Link, Building: r.Building, Removed: r.Removed})
 	}
 	for _, r := range z.others(except) {
 		c, err := z.Pinned(r)

@@ -1488,6 +1488,7 @@ class SetReplicasRequestReplica:
     raft: str = ""
     link: str = ""
     removed: bool = False
+    building: str = ""
 
 
 @dataclass(kw_only=True, slots=True)
