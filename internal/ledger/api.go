@@ -58,6 +58,7 @@ const (
 	InvalidAccount    = request.InvalidAccount
 	InvalidAmount     = request.InvalidAmount
 	InvalidBatch      = request.InvalidBatch
+	InvalidDetails    = request.InvalidDetails
 	InvalidKey        = request.InvalidKey
 	InvalidMemo       = request.InvalidMemo
 	KeyReused         = request.KeyReused

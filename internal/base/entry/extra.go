@@ -24,6 +24,8 @@ type Extra struct {
 	Until Time
 	// OfBank says that the account's bank has made a Freeze, a Limit or a Close, and may undo it.
 	OfBank bool
+	// Detailed, from format 7 on, says that the entry has Details.
+	Detailed bool
 }
 
 // ExtraFlags says which extra fields an entry has. The values are part of the canonical encoding.
@@ -38,7 +40,8 @@ const (
 	FlagReach
 	FlagTerms
 	FlagOfBank
-	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther | FlagReach | FlagTerms | FlagOfBank
+	FlagDetailed
+	AllExtraFlags = FlagMore | FlagInDoubt | FlagRelease | FlagOther | FlagReach | FlagTerms | FlagOfBank | FlagDetailed
 )
 
 // The sizes of the canonical encoding of extra fields.
@@ -73,6 +76,9 @@ func (x Extra) Flags() (f ExtraFlags) {
 	if x.OfBank {
 		f |= FlagOfBank
 	}
+	if x.Detailed {
+		f |= FlagDetailed
+	}
 	return f
 }
 
@@ -83,19 +89,29 @@ type Extras struct {
 	release Time
 }
 
-// marks spares the entries of a batch, and those in doubt, a look-up each.
-var marks = [...]Extras{
-	FlagMore:               {shared: unique.Make(Extra{More: true})},
-	FlagInDoubt:            {shared: unique.Make(Extra{InDoubt: true})},
-	FlagMore | FlagInDoubt: {shared: unique.Make(Extra{More: true, InDoubt: true})},
+// Marks gives the fields that are nothing but their flags.
+func (f ExtraFlags) Marks() Extra {
+	return Extra{More: f&FlagMore != 0, InDoubt: f&FlagInDoubt != 0, OfBank: f&FlagOfBank != 0, Detailed: f&FlagDetailed != 0}
 }
+
+const markFlags = FlagMore | FlagInDoubt | FlagOfBank | FlagDetailed
+
+// marks is by flags, and spares a look-up to each entry that has only marks.
+var marks = func() (marks [int(markFlags) + 1]unique.Handle[Extra]) {
+	for f := range marks {
+		if x := ExtraFlags(f).Marks(); x != (Extra{}) {
+			marks[f] = unique.Make(x)
+		}
+	}
+	return marks
+}()
 
 // Pack gives x as an Entry holds it.
 func (x Extra) Pack() Extras {
 	release := x.Release
 	x.Release = 0
-	if f := x.Flags(); int(f) < len(marks) {
-		return Extras{marks[f].shared, release}
+	if f := x.Flags(); f&^markFlags == 0 {
+		return Extras{marks[f], release}
 	}
 	return Extras{unique.Make(x), release}
 }
@@ -119,6 +135,19 @@ func (x Extras) More() bool { return x.hasShared() && x.shared.Value().More }
 
 // InDoubt is the field of that name. Readers want Entry.DateInDoubt, which also knows entries of earlier formats.
 func (x Extras) InDoubt() bool { return x.hasShared() && x.shared.Value().InDoubt }
+
+// Detailed is the field of that name.
+func (x Extras) Detailed() bool { return x.hasShared() && x.shared.Value().Detailed }
+
+// WithDetails gives x with that value of Detailed.
+func (x Extras) WithDetails(detailed bool) Extras {
+	if detailed && !x.hasShared() {
+		return Extras{marks[FlagDetailed], x.release}
+	}
+	fields := x.Fields()
+	fields.Detailed = detailed
+	return fields.Pack()
+}
 
 // WithMore gives x with that value of More.
 func (x Extras) WithMore(more bool) Extras {
@@ -168,7 +197,7 @@ func readExtra(src []byte) (_ Extra, rest []byte, ok bool) {
 		return Extra{}, nil, false
 	}
 	le, flags, rest := binary.LittleEndian, ExtraFlags(src[0]), src[1:]
-	x := Extra{More: flags&FlagMore != 0, InDoubt: flags&FlagInDoubt != 0, OfBank: flags&FlagOfBank != 0}
+	x := flags.Marks()
 	if flags&FlagRelease != 0 && len(rest) >= releaseBytes {
 		x.Release, rest = Time(le.Uint64(rest)), rest[releaseBytes:]
 	}

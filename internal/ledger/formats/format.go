@@ -80,5 +80,8 @@ func (f Format) Readable() *streamstore.Readable {
 	if f >= V5 {
 		r.Extras = entry.FlagMore | entry.FlagInDoubt | entry.FlagRelease | entry.FlagOther | entry.FlagReach | entry.FlagTerms | entry.FlagOfBank
 	}
+	if f >= V7 {
+		r.Extras |= entry.FlagDetailed
+	}
 	return r
 }

@@ -83,6 +83,9 @@ type Row struct {
 	SpendableBy entry.Time
 	// Key is that of the entry's request, in a read about many accounts of which a bank's has made it.
 	Key string
+	// DetailsState is set by AddDetails and by the feeds with details, and so are the Details if they are present.
+	DetailsState entry.DetailsState
+	Details      entry.Details
 }
 
 // Balance is one account as an outpost knows it.
@@ -142,6 +145,8 @@ type Page struct {
 	NextRelease entry.Time
 	// More says that a feed of many accounts has yet to catch up.
 	More bool
+	// LateDetails is set in a feed with details. It has rows that earlier pages gave with details pending, and whose details are now present or lost.
+	LateDetails []Row
 	// TakenBack is set in a feed. For each stream that a restore has cut since the cursor was made, it has the first number that is void.
 	TakenBack     []entry.ID
 	FinalPosition entry.Position

@@ -38,6 +38,8 @@ type Request struct {
 	Release ReleaseTime
 	// Of is the hold that the request ends, or the payment that it refunds.
 	Of *entry.ID
+	// Details may be set for a payment, a hold, a capture or a refund, once every outpost reads Format7. A capture that has none gets its hold's.
+	Details *entry.Details
 }
 
 // Batch is one client call.
@@ -112,6 +114,7 @@ const (
 	InvalidBatch      // another row of an atomic batch was invalid
 	PossibleDuplicate // the answer's Number is the newest entry that has the same fields and has lost its key, or 0 for a refusal in doubt
 	PayerChanged      // the reference that a run's key stands for has been paid under another key
+	InvalidDetails    // entry.Details.Check fails, or the request is of a kind that has no details
 )
 
 var reasonNames = map[Reason]string{
@@ -153,6 +156,7 @@ var reasonNames = map[Reason]string{
 	InvalidBatch:      "invalid_batch",
 	PossibleDuplicate: "possible_duplicate",
 	PayerChanged:      "payer_changed",
+	InvalidDetails:    "invalid_details",
 }
 
 // String is the reason's stable name in the API. The zero Reason has none.
@@ -239,8 +243,14 @@ func (r *Request) flaw(home entry.Outpost) Reason {
 		return InvalidAmount
 	case !entry.ValidText(r.Memo) || !entry.ValidText(r.PayeeName) || (r.Kind == entry.Open || r.Kind == entry.Rename) && r.Memo == entry.UnclaimedName:
 		return InvalidMemo
+	case !r.Details.None() && (!r.takesDetails() || r.Details.Check() != nil):
+		return InvalidDetails
 	}
 	return 0
+}
+
+func (r *Request) takesDetails() bool {
+	return r.Kind == entry.Payment || r.Kind == entry.Hold || r.Kind == Capture || r.Kind == Refund
 }
 
 // ValidKey reports whether key is 1 to 64 printable ASCII characters.

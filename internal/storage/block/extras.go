@@ -103,7 +103,7 @@ func (d *decoder) takeExtras(flags []byte, indexes []uint16) {
 	var last entry.Extra
 	for i := 0; i < len(flags) && !d.Failed; i++ {
 		f := entry.ExtraFlags(flags[i])
-		x := entry.Extra{More: f&entry.FlagMore != 0, InDoubt: f&entry.FlagInDoubt != 0, OfBank: f&entry.FlagOfBank != 0}
+		x := f.Marks()
 		if f&entry.FlagRelease != 0 {
 			x.Release = takeChange(&d.Reader, &last.Release)
 		}
