@@ -14,8 +14,9 @@ func TestTheCanonicalBytesOfExtraFields(t *testing.T) {
 		"02" + "0200":        {},
 		"82" + "0300" + "01": {More: true},
 		"82" + "0300" + "40": {OfBank: true},
+		"82" + "0300" + "80": {Detailed: true},
 		"82" + "0300" + "02": {InDoubt: true},
-		"82" + "1c00" + "0f" + "0700000000000000" + "08" + "0900000000000000" + "0a00000000000000": {true, true, 7, ID{8, 9, 10}, 0, 0, 0, 0, false},
+		"82" + "1c00" + "0f" + "0700000000000000" + "08" + "0900000000000000" + "0a00000000000000": {true, true, 7, ID{8, 9, 10}, 0, 0, 0, 0, false, false},
 		"82" + "1300" + "20" + "0d00000000000000" + "0e00000000000000":                             {Sum: 13, Until: 14},
 		"82" + "1b00" + "14" + "0700000000000000" + "0b00000000000000" + "0c00000000000000":        {Release: 7, Last: 11, Final: 12},
 	} {
@@ -32,7 +33,7 @@ func TestTheCanonicalBytesOfExtraFields(t *testing.T) {
 }
 
 func TestOnlyCanonicalExtraFieldsAreRead(t *testing.T) {
-	for _, text := range []string{"00", "10", "20", "80", "04", "040000000000000000", "0801", "0100", "x"} {
+	for _, text := range []string{"00", "10", "20", "8000", "04", "040000000000000000", "0801", "0100", "x"} {
 		var x Extras
 		if err := x.UnmarshalText([]byte(text)); err == nil {
 			t.Errorf("%s was read as %+v", text, x.Fields())

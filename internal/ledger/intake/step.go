@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/parcel"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/storage/block"
@@ -55,10 +56,12 @@ type Step struct {
 
 	// KeySeed is a secret that the leader has drawn for the keys' filters, or 0 once the replicas share one. It must be 0 before Format7.
 	KeySeed uint64
+	// Parcels are the details that the links have brought for this outpost (R26). They must be nil before Format7.
+	Parcels []parcel.Parcel
 }
 
-// These are added to the byte of the common format if Confirmed or KeySeed follows.
-const hasConfirmed, hasKeySeed = 0x80, 0x40
+// These are added to the byte of the common format if Confirmed, KeySeed or Parcels follow.
+const hasConfirmed, hasKeySeed, hasParcels = 0x80, 0x40, 0x20
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
 func (s *Step) Command(format formats.Format, reading entry.Time) []byte {
@@ -69,6 +72,9 @@ func (s *Step) command(kind byte, format formats.Format, reading entry.Time) []b
 	size := len(s.LinkCursor) + 32*len(s.Watermarks)
 	for _, p := range s.Pieces {
 		size += len(p.Data) + 40
+	}
+	for _, p := range s.Parcels {
+		size += len(p.Body) + 40
 	}
 	return s.Append(formats.Header(format, kind, reading, size+64))
 }
@@ -81,6 +87,13 @@ func (s *Step) Append(buf []byte) []byte {
 	if buf = append(buf, byte(s.CommonFormat)); s.KeySeed != 0 {
 		buf[flags] |= hasKeySeed
 		buf = wire.Uint(buf, s.KeySeed)
+	}
+	if len(s.Parcels) > 0 {
+		buf[flags] |= hasParcels
+		buf = wire.Uint(buf, len(s.Parcels))
+	}
+	for _, p := range s.Parcels {
+		buf = p.Append(buf)
 	}
 	if s.Confirmed != nil {
 		buf[flags] |= hasConfirmed
@@ -117,6 +130,12 @@ func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
 	if format >= formats.V3 {
 		if s.CommonFormat = formats.Format(r.Byte()); format >= formats.V7 && s.CommonFormat&hasKeySeed != 0 {
 			s.CommonFormat, s.KeySeed = s.CommonFormat&^hasKeySeed, r.Uint()
+		}
+		if format >= formats.V7 && s.CommonFormat&hasParcels != 0 {
+			s.CommonFormat &^= hasParcels
+			for range r.Count() {
+				s.Parcels = append(s.Parcels, parcel.Read(&r))
+			}
 		}
 		if format >= formats.V5 && s.CommonFormat&hasConfirmed != 0 {
 			s.CommonFormat &^= hasConfirmed

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
@@ -100,6 +101,8 @@ type Summary struct {
 	Doubts  doubts.State
 	Roster  roster.Roster
 	Fit     bool
+	// Details is what the links may carry and report of payments' details. It is never nil in a ledger's Summary.
+	Details *detailing.View
 }
 
 // Serves reports whether reads and payments may be answered.
