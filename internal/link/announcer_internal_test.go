@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/base/spans"
 )
 
 func TestOnlyNewsThatKeepsComingEndsASilence(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/group"
 	"meridian.example/meridian/internal/link/policy"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 // backlog is the groups that a link's far end lacks, in the order in which they should finish.

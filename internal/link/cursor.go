@@ -8,9 +8,9 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/policy"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/policy"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/parcel"
-	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
 

@@ -10,11 +10,11 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
 	"meridian.example/meridian/internal/link/kept"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 const (

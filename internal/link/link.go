@@ -13,9 +13,9 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 // Config is what Start needs.

@@ -5,7 +5,7 @@ import (
 	"sort"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/kept"
 	"meridian.example/meridian/internal/link/policy"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 const (

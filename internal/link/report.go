@@ -6,9 +6,9 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/erasure"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 // report says which entries an outpost holds and how well it hears its links. It never changes

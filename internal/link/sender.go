@@ -8,11 +8,11 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
 	"meridian.example/meridian/internal/link/pace"
-	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/link/stripes"
 )
 

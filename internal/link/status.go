@@ -6,8 +6,8 @@ import (
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 // Status is a replica's view of its links. It is refreshed about every ten mission seconds. Only

@@ -1,8 +1,8 @@
 package link
 
 import (
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 // tally corrects the count of the entries that a report shows, so that a sender can tell how fast its link

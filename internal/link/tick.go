@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/base/spans"
 )
 
 // refreshHeld records which entries are committed, removes them from the inbox, and makes a new

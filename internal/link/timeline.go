@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/base/spans"
 )
 
 // timeline tells how long entries have been held. Whatever it finds at its start counts as old.

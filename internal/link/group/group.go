@@ -13,8 +13,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/erasure"
-	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
 

@@ -10,8 +10,8 @@ import (
 	"pgregory.net/rapid"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/erasure"
-	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
 
