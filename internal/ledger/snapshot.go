@@ -131,7 +131,8 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		}
 		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir} {
 			for _, f := range files[i] {
-				snapshot.Files = append(snapshot.Files, disk.File{Name: path.Join(dir, f.Name), Size: f.Size})
+				f.Name = path.Join(dir, f.Name)
+				snapshot.Files = append(snapshot.Files, f)
 			}
 		}
 		snapshot.Verify = func() error { return l.verify(snapshot.Files) }

@@ -64,6 +64,8 @@ func CheckVersion(what string, got, want byte) error {
 type File struct {
 	Name string
 	Size int64
+	// Cold says that the file will not grow, and that neither a start nor a step reads it. A replica may serve before it has such a file (R28).
+	Cold bool
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
