@@ -54,6 +54,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [full-disk](full-disk.md): One full disk doesn't stop an outpost.
 - [digests](digests.md): Replicas compare their state after every command.
 - [age](age.md): A replica fetches only what it lacks, and mends only what is damaged.
+- [key-index](key-index.md): The index of keys stays on disk, but for what look-ups reach.
 - [scrub](scrub.md): One scrub finds damage while good copies remain.
 - [storage](storage.md): How streams and their indexes are stored.
 - [keys](keys.md): A store of our own for keys, in place of Pebble.

@@ -40,6 +40,9 @@ func (p place) id() uint64 { return alikeBit | p.index<<8 | uint64(p.level)<<2 |
 // alike reads only the id, since look-ups call it while a flush changes the size.
 func (e *extent) alike() bool { return e.id&alikeBit != 0 }
 
+// sorted reports whether a table is sure to list its sections in order, as a merge does.
+func (e *extent) sorted() bool { return e.alike() && e.id>>2&63 > 0 }
+
 func (e extent) place() place {
 	return place{family(e.id & 3), uint8(e.id >> 2 & 63), e.id &^ alikeBit >> 8}
 }

@@ -35,6 +35,9 @@ func (st *state) marshal() []byte {
 		for _, v := range [...]uint64{e.id, uint64(e.size), uint64(e.contentsSize), uint64(e.contentsSum)} {
 			data = wire.Uint(data, v)
 		}
+		if st.aligned && e.alike() {
+			data = wire.Bytes(data, []byte(e.summary))
+		}
 	}
 	return disk.Seal(data, 0)
 }
@@ -57,6 +60,7 @@ func (st *state) unmarshal(manifest []byte) error {
 		e := extent{id: r.Uint(), size: int64(r.Uint()), contentsSize: int(r.Uint()), contentsSum: uint32(r.Uint())}
 		known := e.id < st.nextID
 		if p := e.place(); e.alike() {
+			e.summary = string(r.Bytes())
 			known = st.aligned && p.family < families && (p.level >= unflushedLevel || p.level <= maxLevel && p.index < 1<<(tierBits*(maxLevel-p.level)))
 		}
 		if !known || e.contentsSize < 0 || int64(e.contentsSize) > e.size {
@@ -159,7 +163,15 @@ func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 	for _, u := range c.unsynced {
 		u.table.synced = max(u.table.synced, u.size)
 	}
+	for _, t := range s.tables {
+		if t.synced == t.size && t != s.open[t.family] {
+			t.file.Rest()
+		}
+	}
 	for _, e := range c.state.extents {
+		if e.alike() && disk.Sum([]byte(e.summary)) != disk.SealedSum {
+			return nil, nil, s.fail(changedInMemory("the summary of " + e.name()))
+		}
 		files = append(files, disk.File{Name: e.name(), Size: e.size})
 	}
 	return c.state.marshal(), files, nil

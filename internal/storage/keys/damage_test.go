@@ -64,7 +64,7 @@ func scrubAll(fs vfs.FS, manifest []byte) error {
 
 func checkSections(s *Store) error {
 	for _, t := range s.tables {
-		for _, c := range t.sections {
+		for _, c := range t.indexed() {
 			if err := s.workReader.check(c); err != nil {
 				return err
 			}
@@ -75,6 +75,9 @@ func checkSections(s *Store) error {
 
 // check reads every byte of c.
 func (r *reader) check(c *section) error {
+	if c.chapter != nil {
+		return new(reader).eachListed(c.chapter, func(c *section) (bool, error) { return false, r.check(c) })
+	}
 	cursor, err := r.openCursor(c)
 	if err != nil {
 		return err
@@ -92,9 +95,13 @@ func (r *reader) check(c *section) error {
 func unreadBytes(t *testing.T, fs vfs.FS, manifest []byte, name string) func(offset int64) bool {
 	s := openOld(t, fs, Options{}, manifest)
 	old := slices.DeleteFunc(slices.Clone(s.tables), func(tab *table) bool { return tab.placed || tab.name() != name })
+	var sections []*section
+	if len(old) > 0 {
+		sections = sectionsOf(t, old[0])
+	}
 	must(t, s.Close())
 	return func(offset int64) bool {
-		return len(old) > 0 && slices.ContainsFunc(old[0].sections, func(c *section) bool {
+		return slices.ContainsFunc(sections, func(c *section) bool {
 			return c.filterOffset() <= offset && offset < c.filterOffset()+int64(c.lines*lineSize)
 		})
 	}
@@ -142,7 +149,7 @@ func TestZeroedFilterLineIsDamage(t *testing.T) {
 	inBothVersions(t, func(t *testing.T, open opener) {
 		fs, from, manifest, _ := smallStore(t, open)
 		s := open(t, fs, Options{}, manifest)
-		c := s.tables[0].sections[0]
+		c := sectionsOf(t, s.tables[0])[0]
 		must(t, s.Close())
 		data := readFile(t, fs, c.table.name())
 		clear(data[c.filterOffset():][:lineSize])

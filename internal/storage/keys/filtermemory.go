@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A section's heat measures how often it has been probed lately. Each planFilterMemory
+	// A section's heat measures how often it has been probed lately. Each planMemory
 	// multiplies it by cooling. A section whose heat is below coldHeat keeps no part of its
 	// filter in memory.
 	cooling  = 0.875
@@ -34,18 +34,16 @@ func (r *filterResize) growth() int { return r.planes - r.section.filter.planes 
 // a section's reads from disk. Reads are therefore fewest when a section that is probed twice
 // as often per key gets one more plane.
 func (s *Store) planFilterMemory() {
-	s.lineReads.Store(0)
-	limit := cmp.Or(s.options.FilterBytes, int(s.filterShare.Limit()))
+	limit := s.memoryLimit()
 	budget := limit
 	plan := s.resizes[:0]
 	clear(s.resizes)
 	for f := range s.indexes {
 		budget -= s.indexes[f].bytes()
 		for _, c := range s.indexes[f].sections {
-			c.heat = c.heat*cooling + float32(c.probes.Swap(0))
-			if c.heat >= coldHeat {
+			if c.heat >= coldHeat && c.chapter == nil {
 				plan = append(plan, filterResize{section: c, worth: math.Log2(float64(c.heat) / float64(c.keys))})
-			} else if c.heat = 0; c.filter.planes > 0 {
+			} else if c.filter.planes > 0 {
 				plan = append(plan, filterResize{section: c, worth: math.Inf(-1)})
 			}
 		}
@@ -63,7 +61,7 @@ func (s *Store) planFilterMemory() {
 		return bytes
 	}
 	planned := assign(sort.Search(steps, func(step int) bool { return assign(step) > budget }) - 1)
-	s.filterShare.Hold(int64(limit - budget + planned)) // the index alone may pass the limit, and others must then give way
+	s.filterShare.Hold(int64(limit - budget + planned)) // the covers alone may pass a small limit, and others must then give way
 	plan = slices.DeleteFunc(plan, func(r filterResize) bool { return r.growth() == 0 })
 	// Filters shrink before others grow, so memory stays within the budget.
 	slices.SortStableFunc(plan, func(a, b filterResize) int { return cmp.Compare(a.growth(), b.growth()) })

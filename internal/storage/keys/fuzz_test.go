@@ -104,7 +104,7 @@ func FuzzContents(f *testing.F) {
 	var st state
 	must(f, st.unmarshal(manifest))
 	e := st.extents[0]
-	good, err := openTable(fs, testDir, e)
+	good, err := openTable(&disk.Handles{FS: fs}, testDir, e, 2)
 	must(f, err)
 	f.Add(unsealed(readFile(f, fs, e.name())[e.size-int64(e.contentsSize):]))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -114,7 +114,7 @@ func FuzzContents(f *testing.F) {
 		tab := &table{file: good.file, extent: e}
 		expectRefusal(t, tab.parseContents(data))
 		var r reader
-		for _, c := range tab.sections {
+		for _, c := range tab.indexed() {
 			expectRefusal(t, r.check(c))
 		}
 	})

@@ -255,3 +255,13 @@ func keyFrom(scope entry.Account, src []byte) (k Key, rest []byte, err error) {
 	rest, err = k.Read(scope, src)
 	return k, rest, err
 }
+
+func sectionsOf(t failer, tab *table) (all []*section) {
+	t.Helper()
+	for _, c := range tab.indexed() {
+		sections, err := new(reader).opened(c)
+		must(t, err)
+		all = append(all, sections...)
+	}
+	return all
+}

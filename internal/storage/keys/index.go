@@ -7,7 +7,7 @@ import (
 
 // An index finds the sections of one family that may hold a key. The sections' first keys cut
 // the range of keys into intervals, and each interval lists the sections that overlap it. A
-// look-up thus needs one binary search, however many tables there are.
+// look-up thus needs one binary search, however many tables there are. A chapter that is on disk counts as one section.
 type index struct {
 	sections []*section // by first key; section i begins interval i
 	starts   []uint64   // their first words, packed for searching
@@ -21,7 +21,7 @@ func newIndex(tables []*table, f family) index {
 	var x index
 	for _, t := range tables {
 		if t.family == f {
-			x.sections = append(x.sections, t.sections...)
+			x.sections = append(x.sections, t.indexed()...)
 		}
 	}
 	slices.SortFunc(x.sections, byFirstKey)
@@ -64,7 +64,9 @@ func (x *index) begunBy(k *Key) int {
 
 // bytes is about the memory that the index and its sections take, without
 // their filters.
-func (x *index) bytes() int {
-	const perSection = 280
-	return perSection*len(x.sections) + 8*cap(x.lists)
-}
+func (x *index) bytes() int { return sectionBytes*len(x.sections) + 8*cap(x.lists) }
+
+const sectionBytes = 280
+
+// bytesEach is about what one more section would add to bytes.
+func (x *index) bytesEach() int { return sectionBytes + 8*cap(x.lists)/max(len(x.sections), 1) + 8 }

@@ -5,6 +5,9 @@ import "meridian.example/meridian/internal/base/warm"
 // One look-up in heatSample counts towards sections' heat.
 const heatSample = 16
 
+// chapterReadCost is about how many lines of filters can be read in the time that a chapter's listings take.
+const chapterReadCost = 8
+
 // A searcher is one goroutine's working space for look-ups.
 //
 // A look-up spends most of its time waiting for memory, since each slot of a memtable and each
@@ -13,7 +16,7 @@ const heatSample = 16
 type searcher struct {
 	// Directories and pages have separate readers that keep their last page, because keys that
 	// are replayed in order need the same ones many times.
-	lines, directories, pages reader
+	chapters, lines, directories, pages reader
 
 	probe      probe
 	candidates []candidate
@@ -134,6 +137,9 @@ func (s *Store) check(w *searcher, candidates []candidate, k *Key, hash uint64) 
 
 // searchDisk looks in a section whose planes in memory have admitted k.
 func (w *searcher) searchDisk(c *section, k *Key, hash uint64) (Record, bool, error) {
+	if c.chapter != nil {
+		return w.searchChapter(c.chapter, k, hash)
+	}
 	if c.filter.planes < planes {
 		w.lineReads++
 	}
@@ -144,6 +150,18 @@ func (w *searcher) searchDisk(c *section, k *Key, hash uint64) (Record, bool, er
 		}
 	}
 	return w.find(c, k)
+}
+
+// searchChapter looks in a chapter whose sections are on disk.
+func (w *searcher) searchChapter(ch *chapter, k *Key, hash uint64) (r Record, found bool, err error) {
+	w.lineReads += chapterReadCost
+	err = w.chapters.eachListed(ch, func(c *section) (stop bool, err error) {
+		if !k.less(&c.first) && !c.last.less(k) {
+			r, found, err = w.searchDisk(c, k, hash)
+		}
+		return found || c.table.sorted() && !c.last.less(k), err
+	})
+	return r, found, err
 }
 
 // find looks for k in c's pages.

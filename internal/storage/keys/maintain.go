@@ -22,7 +22,9 @@ func (s *Store) Maintain() (more bool, err error) {
 		s.mu.Unlock()
 	}
 	if s.filterShare.Over() || s.lineReads.Load() >= int64(s.options.MemtableKeys/2) && len(s.resizes) == 0 {
-		s.planFilterMemory()
+		if err := s.planMemory(); err != nil {
+			return false, s.fail(err)
+		}
 	}
 	if s.mergeBudget += idlePace; s.rewritesEarlier() {
 		s.mergeBudget += earlierPace
@@ -89,7 +91,9 @@ func (s *Store) flush() error {
 	s.fitMemtables()
 	s.mu.Unlock()
 
-	s.planFilterMemory()
+	if err := s.planMemory(); err != nil {
+		return err
+	}
 	return s.planMerges()
 }
 
@@ -157,9 +161,14 @@ func (s *Store) takeID() uint64 {
 }
 
 func (s *Store) newTable(id uint64, f family) (*table, error) {
-	t, err := createTable(s.fs, s.dir, id, f, s.placed.Load())
-	t.salt = s.saltOf(t.extent)
+	t, err := createTable(s.files, s.dir, id, f, s.placed.Load())
+	t.salt, t.chapterSections = s.saltOf(t.extent), s.chapterSections()
 	return t, err
+}
+
+// chapterSections is smaller in a small store, so that tests reach tables of many chapters.
+func (s *Store) chapterSections() int {
+	return min(max(s.options.MemtableKeys/2, 2), maxChapterSections)
 }
 
 func (s *Store) hasherOf(t *table) hasher {

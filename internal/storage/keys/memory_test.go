@@ -20,8 +20,8 @@ func TestDamageInMemoryReachesNoCheckpoint(t *testing.T) {
 			"a fingerprint":       func(s *Store) { s.active.rows[3].fields ^= 1 << 40 },
 			"an entry's number":   func(s *Store) { s.active.rows[3].number ^= 1 },
 			"a refusal":           func(s *Store) { s.active.rows[3].code ^= 1 },
-			"a section's bounds":  func(s *Store) { s.tables[0].sections[0].last.words[3] ^= 1 << 62 },
-			"a section's count":   func(s *Store) { s.tables[0].sections[0].keys ^= 64 },
+			"a section's bounds":  func(s *Store) { s.tables[0].chapters[0].sections[0].last.words[3] ^= 1 << 62 },
+			"a section's count":   func(s *Store) { s.tables[0].chapters[0].sections[0].keys ^= 64 },
 			"the seed of filters": func(s *Store) { s.options.Seed ^= 1 },
 		} {
 			s, from := open(t, vfs.NewMem(), Options{MemtableKeys: 1024}, nil), newSource(1)

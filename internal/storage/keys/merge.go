@@ -16,7 +16,7 @@ type merge struct {
 	inputs  []*table
 	output  *table
 	left    int        // keys not yet written
-	waiting []*section // not yet reached, by first key
+	waiting []*section // not yet reached, by first key; a cover stands for a chapter until that is reached
 	heap    []head     // the sections being read, lowest key first
 }
 
@@ -45,7 +45,9 @@ func (s *Store) startMerge(id uint64, inputs []*table) error {
 	for _, t := range inputs {
 		t.merging = true
 		m.left += t.keys
-		m.waiting = append(m.waiting, t.sections...)
+		for _, ch := range t.chapters {
+			m.waiting = append(m.waiting, &ch.cover)
+		}
 	}
 	slices.SortFunc(m.waiting, byFirstKey)
 	s.merges = append(s.merges, m)
@@ -70,7 +72,7 @@ func (s *Store) stepMerge() error {
 	if m.done() {
 		return s.finishMerge(m)
 	}
-	return nil
+	return m.output.shelve()
 }
 
 func (m *merge) done() bool { return len(m.heap) == 0 && len(m.waiting) == 0 }
@@ -103,6 +105,12 @@ func (m *merge) pop(r *reader, out *item) error {
 // openNext begins to read the first waiting section.
 func (m *merge) openNext(r *reader) error {
 	if err := m.waiting[0].verify(); err != nil {
+		return err
+	}
+	if ch := m.waiting[0].chapter; ch != nil {
+		sections, err := r.readChapter(ch)
+		m.waiting = append(sections, m.waiting[1:]...)
+		slices.SortFunc(m.waiting, byFirstKey)
 		return err
 	}
 	c, err := r.openCursor(m.waiting[0])
@@ -148,14 +156,13 @@ func (s *Store) finishMerge(m *merge) error {
 	var err error
 	for _, t := range m.inputs {
 		err = errors.Join(err, t.file.Close())
-		if t.sections = nil; t.listed == 0 {
+		if t.chapters = nil; t.listed == 0 {
 			err = errors.Join(err, s.fs.Remove(t.path))
 		} else {
 			s.retired = append(s.retired, t)
 		}
 	}
-	s.planFilterMemory()
-	return errors.Join(err, s.planMerges())
+	return errors.Join(err, s.planMemory(), s.planMerges())
 }
 
 // inheritHeat estimates how often the output's sections will be probed. A look-up that used to
@@ -165,11 +172,11 @@ func (m *merge) inheritHeat() {
 	var layers int
 	for _, t := range m.inputs {
 		layers += t.depth
-		for _, c := range t.sections {
-			heat += c.heat
+		for _, ch := range t.chapters {
+			heat += ch.heat()
 		}
 	}
-	for _, c := range m.output.sections {
-		c.heat = heat / float32(layers*len(m.output.sections))
+	for _, ch := range m.output.chapters {
+		ch.cover.heat, ch.sections = heat*float32(ch.count)/float32(layers*m.output.count), nil
 	}
 }

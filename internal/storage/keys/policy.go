@@ -27,12 +27,12 @@ const (
 )
 
 // full reports whether flushes are done with a table.
-func (s *Store) full(t *table) bool { return len(t.sections) >= maxFlushedSections || s.fragmented(t) }
+func (s *Store) full(t *table) bool { return t.count >= maxFlushedSections || s.fragmented(t) }
 
 // fragmented reports whether a table is worth rewriting by itself.
 func (s *Store) fragmented(t *table) bool {
-	small := t.keys < len(t.sections)*s.builder.sectionKeys/4
-	return t.depth >= maxFlushedDepth || small && len(t.sections) >= maxFlushedDepth
+	small := t.keys < t.count*s.builder.sectionKeys/4
+	return t.depth >= maxFlushedDepth || small && t.count >= maxFlushedDepth
 }
 
 // tier classes tables by size. Merges make tables of two million keys times a power of fanIn,

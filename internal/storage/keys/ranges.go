@@ -137,11 +137,25 @@ func (s *Store) readOn(r *keyRange) error {
 	if n := x.begunBy(&low); n < len(x.sections) {
 		stopAt(&x.sections[n].first)
 	}
-	var k Key
+	var reached []*section
 	for _, c := range x.candidates(&low) {
 		if c.last.less(&low) {
 			continue
 		}
+		sections, err := w.chapters.opened(c)
+		if err != nil {
+			return err
+		}
+		for _, c := range sections {
+			if low.less(&c.first) {
+				stopAt(&c.first)
+			} else if !c.last.less(&low) {
+				reached = append(reached, c)
+			}
+		}
+	}
+	var k Key
+	for _, c := range reached {
 		if err := w.directories.readDirectory(c); err != nil {
 			return err
 		}

@@ -15,6 +15,8 @@ type reader struct {
 	// If keeps is set, asking for the same page twice in a row reads it only once.
 	keeps bool
 	kept  pageID
+	// listed is the section that eachListed shows.
+	listed *section
 }
 
 // A pageID names a page permanently, since tables only grow and their ids are not reused.

@@ -56,6 +56,9 @@ func (s *Store) Scan(visit func(*Key, Record) error) error {
 }
 
 func (r *reader) scan(c *section, visit func(*Key, Record) error) error {
+	if c.chapter != nil {
+		return new(reader).eachListed(c.chapter, func(c *section) (bool, error) { return false, r.scan(c, visit) })
+	}
 	at, err := r.openCursor(c)
 	for err == nil && len(at.pages) > 0 {
 		err = r.nextPage(at)

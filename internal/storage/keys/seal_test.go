@@ -25,7 +25,7 @@ func storeWithTwins(t *testing.T, fs vfs.FS, placed bool) ([]byte, []item, *sect
 		s.Put(&k, from.items[n].record)
 	}
 	manifest, _ := save(t, s)
-	c := s.tables[0].sections[0]
+	c := sectionsOf(t, s.tables[0])[0]
 	cursor, err := s.workReader.openCursor(c)
 	must(t, errors.Join(err, s.Close()))
 	pairs := map[string][3]int64{"a line of the filter": {c.filterOffset(), c.filterOffset() + lineSize, lineSize}}
@@ -132,9 +132,9 @@ func TestAnOldSectionsFilterIsMadeAsItWasWritten(t *testing.T) {
 	save(t, s)
 	for _, table := range s.tables {
 		for n := range planes + 1 {
-			made, err := s.workReader.makeFilter(table.sections[0], s.hasher, n)
+			made, err := s.workReader.makeFilter(sectionsOf(t, table)[0], s.hasher, n)
 			must(t, err)
-			written, err := s.workReader.readFilter(table.sections[0], n)
+			written, err := s.workReader.readFilter(sectionsOf(t, table)[0], n)
 			must(t, err)
 			if !reflect.DeepEqual(made, written) {
 				t.Errorf("%d planes of %s differ", n, table.path)

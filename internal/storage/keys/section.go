@@ -28,7 +28,9 @@ type section struct {
 	heat   float32       // a decaying sum of probes
 	// listingSum is the checksum of its part of the table's contents.
 	listingSum uint32
-	_          [20]byte // pads to 256 bytes, so that sections share no cache line
+	// chapter is set if this is no section, but that chapter's cover.
+	chapter *chapter
+	_       [8]byte // pads to 256 bytes, so that sections share no cache line
 }
 
 func (c *section) filterOffset() int64 { return c.offset + int64(c.pagesSize+c.directorySize) }

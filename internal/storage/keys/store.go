@@ -6,7 +6,7 @@
 // its highest, and a Bloom filter. A look-up probes only the sections whose span includes the
 // key. New time-ordered keys therefore probe almost none, and their tables are never
 // rewritten. Tables that do overlap are merged in tiers, alike on every replica (alike.go). The memory for filters goes to the
-// sections that are probed most, and other filters are read from disk.
+// sections that are probed most, and other filters are read from disk. So is the list of the sections that are seldom probed (chapter.go).
 //
 // The store has no log of its own: after a restart, the Raft log is replayed over the last
 // checkpoint. docs/formats/keys.md describes the files, and journal/keys.md says why the store
@@ -48,6 +48,9 @@ const (
 
 	// maxFrozen memtables may wait for Maintain before the store is Behind, or fewer while memory is short.
 	maxFrozen = 3
+
+	// mostOpen is how many finished tables have a descriptor. Every look-up of a random key reaches up to 50 at ten years.
+	mostOpen = 128
 )
 
 var errClosed = errors.New("the store of keys is closed")
@@ -74,6 +77,7 @@ type Options struct {
 // Store is the keys of one replica.
 type Store struct {
 	fs      vfs.FS
+	files   *disk.Handles
 	dir     string
 	options Options
 	hasher  hasher
@@ -99,7 +103,7 @@ type Store struct {
 	sharedHasher hasher
 
 	searchers sync.Pool    // for Lookup and Prefetch
-	lineReads atomic.Int64 // filter lines that memory has lacked since the last planFilterMemory
+	lineReads atomic.Int64 // filter lines that memory has lacked since the last planMemory
 	puts      atomic.Int64 // counted in steps of putStep
 	bytes     atomic.Int64
 	freezes   atomic.Uint64 // it changes only while mu is held
@@ -143,6 +147,7 @@ func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 		searcher: *newSearcher(), active: &memtable{}, checkpoints: firstCheckpoint, unplanned: true,
 		memtableShare: o.Memory.Share(memory.Memtables), filterShare: o.Memory.Share(memory.Filters),
 	}
+	s.files = &disk.Handles{FS: fs, Most: min(o.MemtableKeys/8+1, mostOpen)}
 	s.searchers.New = func() any { return newSearcher() }
 	s.builder = builder{hasher: s.hasher, sectionKeys: o.MemtableKeys / 2, pageKeys: min(o.MemtableKeys/8+1, 128)}
 	if state.aligned {
@@ -162,7 +167,7 @@ func (s *Store) load(extents []extent) error {
 	}
 	listed := make(map[string]bool, len(extents))
 	for _, e := range extents {
-		t, err := openTable(s.fs, s.dir, e)
+		t, err := openTable(s.files, s.dir, e, s.chapterSections())
 		if err != nil {
 			return err
 		}
@@ -175,7 +180,14 @@ func (s *Store) load(extents []extent) error {
 		}
 		s.tables = append(s.tables, t)
 		if t.alike() && t.place().level == 0 && !s.full(t) {
-			s.open[t.family] = t
+			s.open[t.family], err = t, t.resume(s.files)
+		} else {
+			for _, ch := range t.chapters {
+				ch.sections = nil
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	names, err := s.fs.List(s.dir)

@@ -3,7 +3,6 @@ package keys
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +24,7 @@ type extent struct {
 	size         int64
 	contentsSize int
 	contentsSum  uint32 // tells this table from another of the same name
+	summary      string // of its chapters; only an aligned store's manifest has it
 }
 
 func (e extent) name() string {
@@ -36,18 +36,23 @@ func (e extent) name() string {
 
 // A table is an append-only file of one family's sections. Those of a table
 // made by flushes may overlap, and those of a table made by a merge don't.
-// Readers use only file, path, placed, salt and id; the rest is guarded by Store.work.
+// Readers use only file, path, placed, salt and id, and the extent once it no longer grows. The rest is guarded by Store.work.
 type table struct {
-	file   vfs.File
+	file   *disk.Handle
 	path   string
 	placed bool   // it is of placedVersion
 	salt   uint64 // goes into its checksums
 	extent
 	span
 	family   family
-	sections []*section
+	chapters []*chapter
+	count    int // of sections
 	keys     int
 	depth    int // the most sections that overlap at one key
+	// chapterSections is how many sections a new chapter takes.
+	chapterSections int
+	// contents has the listings of the chapters that a merge has finished, which are not on disk yet.
+	contents []byte
 
 	merging bool   // it is the input of a merge
 	listed  uint64 // the last checkpoint that lists it, or 0
@@ -55,30 +60,20 @@ type table struct {
 	started int64  // how much of it has been handed to the disk
 }
 
-func createTable(fs vfs.FS, dir string, id uint64, f family, placed bool) (*table, error) {
+func createTable(files *disk.Handles, dir string, id uint64, f family, placed bool) (*table, error) {
 	t := &table{extent: extent{id: id}, family: f, placed: placed}
-	t.path = fs.PathJoin(dir, t.name())
-	var err error
-	t.file, err = fs.Create(t.path, vfs.WriteCategoryUnspecified)
+	t.path = files.FS.PathJoin(dir, t.name())
+	file, err := files.FS.Create(t.path, vfs.WriteCategoryUnspecified)
+	t.file = files.Kept(t.path, file)
 	return t, err
 }
 
-func (t *table) add(c *section) {
-	if len(t.sections) == 0 || c.first.less(&t.first) {
-		t.first = c.first
-	}
-	if len(t.sections) == 0 || t.last.less(&c.last) {
-		t.last = c.last
-	}
-	c.listingSum = disk.Sum(c.appendListing(nil))
-	t.sections = append(t.sections, c)
-	t.keys += c.keys
-}
+func (t *table) contentsOffset() int64 { return t.size - int64(t.contentsSize) }
 
 // write appends data and starts its write-back. Left to pile up until a
 // checkpoint, it would stall the Raft log's fsyncs on the same disk.
 func (t *table) write(data []byte) error {
-	if _, err := t.file.WriteAt(data, t.size); err != nil {
+	if _, err := t.file.File().WriteAt(data, t.size); err != nil {
 		return fmt.Errorf("write %s: %w", t.path, err)
 	}
 	t.size += int64(len(data))
@@ -86,28 +81,55 @@ func (t *table) write(data []byte) error {
 		return nil
 	}
 	t.started = t.size
-	if _, err := t.file.SyncTo(t.size); err != nil {
+	if _, err := t.file.File().SyncTo(t.size); err != nil {
 		return fmt.Errorf("write back %s: %w", t.path, err)
 	}
 	return nil
 }
 
+// list adds the chapters that are in memory to the contents.
+func (t *table) list() (err error) {
+	if t.contents == nil {
+		t.contents = []byte{version}
+		if t.placed {
+			t.contents[0] = placedVersion
+		}
+	}
+	for _, ch := range t.chapters {
+		if ch.sections != nil && err == nil {
+			t.contents, err = ch.appendListings(t.contents)
+		}
+	}
+	return err
+}
+
+// shelve lets go of the sections of a merge's output once they fill a chapter, and keeps only their listings.
+func (t *table) shelve() error {
+	ch := t.chapters[len(t.chapters)-1]
+	if ch.count < t.chapterSections {
+		return nil
+	}
+	err := t.list()
+	ch.sections = nil
+	return err
+}
+
 // writeContents appends the list of the table's sections, which completes an extent.
 func (t *table) writeContents() error {
-	data := []byte{version}
-	if t.placed {
-		data[0] = placedVersion
+	if err := t.list(); err != nil {
+		return err
 	}
-	for _, c := range t.sections {
-		if err := c.verify(); err != nil {
-			return err
+	for _, ch := range t.chapters {
+		if c := &ch.cover; c.verify() != nil || disk.Sum(t.contents[c.offset:][:c.pagesSize]) != ch.sum {
+			return changedInMemory("the list of the sections of " + t.path)
 		}
-		data = c.appendListing(data)
 	}
-	t.contentsSum = disk.Sum(data)
+	data := t.contents
+	t.contents, t.contentsSum = nil, disk.Sum(data)
 	data = disk.Seal(data, 0)
 	t.contentsSize = len(data)
 	t.measureDepth()
+	t.summary = t.summarize()
 	return t.write(data)
 }
 
@@ -120,9 +142,9 @@ func (c *section) appendListing(dst []byte) []byte {
 }
 
 func (t *table) measureDepth() {
-	spans := make([]*span, len(t.sections))
-	for i, c := range t.sections {
-		spans[i] = &c.span
+	var spans []*span
+	for _, c := range t.indexed() { // only a merge's output has covers yet, and nothing in it overlaps
+		spans = append(spans, &c.span)
 	}
 	_, t.depth = deepest(spans)
 }
@@ -163,35 +185,40 @@ func readKey(r *wire.Reader) Key {
 	return k
 }
 
-// openTable reads a table's contents. Whatever follows the extent is ignored.
-func openTable(fs vfs.FS, dir string, e extent) (*table, error) {
-	t := &table{extent: e, path: fs.PathJoin(dir, e.name()), synced: e.size, started: e.size}
-	_, err := fs.Stat(t.path)
-	if err == nil && e.alike() && e.place().level == 0 { // flushes may go on with it
-		t.file, err = fs.OpenReadWrite(t.path, vfs.WriteCategoryUnspecified)
-	} else if err == nil {
-		t.file, err = fs.Open(t.path)
-	}
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, disk.CorruptFile(t.path, "is missing")
-	} else if err != nil {
+// openTable reads a table's contents, unless it has a summary. Whatever follows the extent is ignored.
+func openTable(files *disk.Handles, dir string, e extent, chapterSections int) (t *table, err error) {
+	t = &table{extent: e, path: files.FS.PathJoin(dir, e.name()), synced: e.size, started: e.size, chapterSections: chapterSections}
+	if t.file, err = files.Resting(t.path, t.size); err != nil {
 		return nil, err
 	}
-	if err := t.readContents(); err != nil {
+	if t.summary != "" {
+		err = t.readSummary()
+	} else {
+		err = t.readContents()
+	}
+	if err != nil {
 		return nil, errors.Join(err, t.file.Close())
 	}
 	return t, nil
 }
 
-func (t *table) readContents() error {
-	info, err := t.file.Stat()
+// resume readies a table for more flushes.
+func (t *table) resume(files *disk.Handles) error {
+	t.chapters, t.count, t.keys = nil, 0, 0
+	if err := t.readContents(); err != nil {
+		return err
+	}
+	file, err := files.FS.OpenReadWrite(t.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if info.Size() < t.size {
-		return disk.CorruptFile(t.path, "is cut short")
-	}
-	data, err := disk.ReadSealed(t.file, t.path, make([]byte, t.contentsSize), t.size-int64(t.contentsSize))
+	resting := t.file
+	t.file = files.Kept(t.path, file)
+	return resting.Close()
+}
+
+func (t *table) readContents() error {
+	data, err := disk.ReadSealed(t.file, t.path, make([]byte, t.contentsSize), t.contentsOffset())
 	if err != nil {
 		return err
 	}
@@ -205,19 +232,26 @@ func (t *table) parseContents(data []byte) error {
 	if t.placed = data[0] == placedVersion; !t.placed && data[0] != version {
 		return disk.CheckVersion(t.path, data[0], placedVersion)
 	}
-	r := &wire.Reader{Rest: data[1:]}
-	for size := uint64(t.size); len(t.sections) == 0 || len(r.Rest) > 0; {
-		offset, keys, pagesSize, directorySize := r.Uint(), r.Uint(), r.Uint(), r.Uint()
-		c := &section{
-			table: t, span: span{first: readKey(r), last: readKey(r)}, keys: int(keys), lines: filterLines(int(keys)),
-			offset: int64(offset), pagesSize: int(pagesSize), directorySize: int(directorySize),
-		}
-		if r.Err() != nil || keys < 1 || keys > maxSectionKeys || max(offset, pagesSize, directorySize) > size || c.last.less(&c.first) {
-			return disk.CorruptFile(t.path, "lists an impossible section")
+	for in := (wire.Reader{Rest: data[1:]}); t.count == 0 || len(in.Rest) > 0; {
+		c := new(section)
+		if err := t.readListing(&in, c); err != nil {
+			return err
 		}
 		t.add(c)
 	}
-	t.family = t.first.family()
+	err := t.list() // it finds where each chapter lies
+	t.family, t.contents = t.first.family(), nil
 	t.measureDepth()
+	return err
+}
+
+// readListing undoes appendListing.
+func (t *table) readListing(in *wire.Reader, c *section) error {
+	offset, keys, pagesSize, directorySize := in.Uint(), in.Uint(), in.Uint(), in.Uint()
+	c.table, c.first, c.last, c.keys, c.lines = t, readKey(in), readKey(in), int(keys), filterLines(int(keys))
+	c.offset, c.pagesSize, c.directorySize = int64(offset), int(pagesSize), int(directorySize)
+	if in.Err() != nil || keys < 1 || keys > maxSectionKeys || max(offset, pagesSize, directorySize) > uint64(t.size) || c.last.less(&c.first) {
+		return disk.CorruptFile(t.path, "lists an impossible section")
+	}
 	return nil
 }

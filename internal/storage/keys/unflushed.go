@@ -32,7 +32,7 @@ func (s *Store) writeUnflushed(m *memtable) (tables []*table, _ error) {
 		if err := errors.Join(s.writeRows(t, m, order), t.file.Close()); err != nil {
 			return nil, err
 		}
-		t.sections, s.retired, tables = nil, append(s.retired, t), append(tables, t)
+		t.chapters, s.retired, tables = nil, append(s.retired, t), append(tables, t)
 	}
 	return tables, s.checkWritten(m, s.builder.sum-before+reused)
 }
@@ -57,12 +57,12 @@ func (s *Store) keysIn(f family) (keys uint64) {
 
 // loadUnflushed puts a table's records back, and closes it.
 func (s *Store) loadUnflushed(t *table) (err error) {
-	for i := 0; i < len(t.sections) && err == nil; i++ {
-		err = s.workReader.scan(t.sections[i], func(k *Key, r Record) error {
+	for all := t.indexed(); len(all) > 0 && err == nil; all = all[1:] {
+		err = s.workReader.scan(all[0], func(k *Key, r Record) error {
 			s.Put(k, r)
 			return nil
 		})
 	}
-	t.sections, s.retired = nil, append(s.retired, t)
+	t.chapters, s.retired = nil, append(s.retired, t)
 	return errors.Join(err, t.file.Close())
 }
