@@ -18,20 +18,10 @@ const (
 	maxQueuedBatches = 8192
 )
 
-// A command costs every replica an fsync and a dozen wake-ups, whatever it holds,
-// so batches that arrive close together share one. A command is sent after a
-// batching delay, or as soon as it has enough batches or bytes. The delay is
-// the amount by which commit latency exceeds quickCommit. From slowCommit on it is
-// maxGather, so a busy machine does fewer, larger fsyncs. A lone client never waits.
-// While commits take under slowCommit, a command also waits for the one before it, which needs no timer.
-// The values trade median latency against CPU, and were measured in journal/wake-ups.md and journal/one-flush.md.
+// A command leaves at its pace, or as soon as it has enough batches or bytes. A lone client never waits.
 const (
-	quickCommit           = 500 * time.Microsecond
-	maxGather             = 6 * time.Millisecond
-	slowCommit            = maxGather / 2
-	enoughBatches         = 64
-	enoughBytes           = 8 << 10
-	smallCommandsInFlight = 2
+	enoughBatches = 64
+	enoughBytes   = 8 << 10
 	// A full command is sent at once, however many are in flight.
 	fullCommandBytes = 128 << 10
 )
@@ -50,9 +40,9 @@ type proposer struct {
 	// rows and batches count what is queued or in flight.
 	rows, batches atomic.Int64
 
-	mu       sync.Mutex
-	queue    ledger.Proposals
-	inFlight int
+	mu    sync.Mutex
+	queue ledger.Proposals
+	pace  pace
 	// crowded says that the last command was shared, or that a batch has since come while another was under way.
 	crowded bool
 	// prompt says that a queued batch is not to be held for others.
@@ -63,8 +53,6 @@ type proposer struct {
 	// rider waits for a command in flight to end, and riding says that one has.
 	rider  func()
 	riding bool
-	// commitTime is how long a command takes, smoothed.
-	commitTime time.Duration
 }
 
 // proposalControl is what the proposer needs of the controller.
@@ -75,6 +63,7 @@ type proposalControl interface {
 
 // proposalGroup is what the proposer needs of the Raft group.
 type proposalGroup interface {
+	distance() time.Duration
 	propose(command []byte, tag any, failed func(error))
 	proposeUrgent(command []byte, tag any, failed func(error))
 }
@@ -122,8 +111,7 @@ func (p *proposer) submit(proposal *ledger.Proposal, prompt, urgent bool, done f
 	p.mu.Lock()
 	p.queue = append(p.queue, proposal)
 	p.crowded, p.prompt = p.crowded || !alone, p.prompt || prompt
-	due := proposal.Size() >= enoughBytes ||
-		p.inFlight < smallCommandsInFlight && p.mayLeave()
+	due := proposal.Size() >= enoughBytes || !p.pace.full() && p.mayLeave()
 	p.mu.Unlock()
 	if due {
 		p.flush()
@@ -132,10 +120,9 @@ func (p *proposer) submit(proposal *ledger.Proposal, prompt, urgent bool, done f
 
 // mayLeave reports whether the queue need wait for neither the timer nor the last command. The caller has the lock.
 func (p *proposer) mayLeave() bool {
-	return !p.holding && !p.awaitsLast() || p.prompt || len(p.queue) >= enoughBatches
+	held := p.holding && p.now() < p.holdUntil // a timer can be a millisecond late
+	return !held && !p.pace.awaitsLast() || p.prompt || len(p.queue) >= enoughBatches
 }
-
-func (p *proposer) awaitsLast() bool { return p.inFlight > 0 && p.commitTime < slowCommit }
 
 // take removes the next command's batches from the queue, if one is due.
 func (p *proposer) take() ledger.Proposals {
@@ -145,31 +132,24 @@ func (p *proposer) take() ledger.Proposals {
 	for ; n < len(p.queue) && size < fullCommandBytes; n++ {
 		size += p.queue[n].Size()
 	}
-	if n == 0 || size < fullCommandBytes && p.inFlight >= smallCommandsInFlight {
+	if n == 0 || size < fullCommandBytes && p.pace.full() {
 		return nil
 	}
 	now := p.now()
 	switch {
 	case p.prompt || n >= enoughBatches || size >= enoughBytes:
-	case p.awaitsLast():
+	case p.pace.awaitsLast():
 		return nil
 	case p.crowded && now < p.holdUntil:
 		p.hold(p.holdUntil - now)
 		return nil
 	}
-	p.holdUntil, p.crowded = now+p.batchingDelay(), n > 1
+	p.holdUntil, p.crowded = now+p.pace.gap(), n > 1
 	taken := p.queue[:n:n]
 	p.queue = append(ledger.Proposals(nil), p.queue[n:]...)
 	p.prompt = p.prompt && len(p.queue) > 0
-	p.inFlight++
+	p.pace.inFlight++
 	return taken
-}
-
-func (p *proposer) batchingDelay() time.Duration {
-	if p.commitTime < slowCommit {
-		return p.commitTime - quickCommit
-	}
-	return maxGather
 }
 
 // hold looks at the queue again after a while. The caller has the lock.
@@ -192,8 +172,7 @@ func (p *proposer) send() {
 		done, sent := first.Done, p.now()
 		first.Done = func() {
 			p.mu.Lock()
-			p.inFlight--
-			p.commitTime += (min(p.now()-sent, maxGather) - p.commitTime) / 16
+			p.pace.ended(p.now()-sent, p.group.distance())
 			p.riding = p.rider != nil
 			due := p.riding || len(p.queue) > 0 && p.mayLeave()
 			p.mu.Unlock()
@@ -220,10 +199,10 @@ func (p *proposer) send() {
 func (p *proposer) ride(f func()) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.awaitsLast() {
+	if p.pace.awaitsLast() {
 		p.rider = f
 	}
-	return p.awaitsLast()
+	return p.pace.awaitsLast()
 }
 
 func (p *proposer) command(proposals ledger.Proposals, propose proposeFunc) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync/atomic"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -77,6 +78,8 @@ func (g *groupRef) forwardToLeader(payload []byte)            { g.Load().Forward
 func (g *groupRef) sendDigest(slot network.Slot, data []byte) { g.Load().SendDigest(slot, data) }
 func (g *groupRef) setQuickest(slots uint32)                  { g.Load().SetQuickest(slots) }
 func (g *groupRef) rebuild(cause error)                       { g.Load().Damaged(cause) }
+
+func (g *groupRef) distance() time.Duration { return g.Load().Distance() }
 
 func (g *groupRef) propose(command []byte, tag any, failed func(error)) {
 	g.Load().Propose(command, tag, failed)

@@ -13,7 +13,7 @@ import (
 // pace sends single payments to a leader whose log writes take the time disk. It sends one every gap,
 // or each on the answer to the last if gap is 0. It skips the first payments, from which the leader
 // learns how long a commit takes. For the rest it returns the mean and longest wait, and how many went
-// into one command.
+// into one command, not counting steps.
 func (w *World) pace(disk, gap time.Duration) (mean, longest time.Duration, perCommand float64) {
 	const warmUp, measured = 400, 400
 	w.Sim.Delay = func(name string) time.Duration {
@@ -23,7 +23,7 @@ func (w *World) pace(disk, gap time.Duration) (mean, longest time.Duration, perC
 		return time.Microsecond
 	}
 	leader, _, _ := w.Roles(Near)
-	var commands uint64
+	var others, lastStep uint64
 	var sent, answered int
 	var pay func()
 	pay = func() {
@@ -36,11 +36,14 @@ func (w *World) pace(disk, gap time.Duration) (mean, longest time.Duration, perC
 			w.Must(err)
 			w.record(Near, c, receipt)
 			commit, wait := leader.Replica.Group().Status().Commit, w.Sim.Now()-start
+			if step := leader.Replica.Summary().Index; step != lastStep {
+				others, lastStep = others+1, step
+			}
 			if answered++; answered == warmUp {
-				commands = commit
+				others = commit
 			} else if answered > warmUp {
 				mean, longest = mean+wait/measured, max(longest, wait)
-				perCommand = measured / float64(commit-commands)
+				perCommand = measured / float64(commit-others)
 			}
 			if gap == 0 {
 				w.Sim.After(0, pay)
@@ -73,11 +76,12 @@ func TestNoTimerHoldsUpAQuickCommit(t *testing.T) {
 }
 
 func TestSlowCommitsAreGathered(t *testing.T) {
-	const disk, gap, maxGather = 3 * ms, ms / 4, 6 * ms
+	const disk, gap = 3 * ms, ms / 4
 	w := CalmWorld(t)
-	_, longest, perCommand := w.pace(disk, gap)
+	mean, longest, perCommand := w.pace(disk, gap)
+	t.Log(mean, longest, perCommand)
 	w.Require(perCommand > float64(disk/gap), "a command held %.1f payments, fewer than arrive during one write", perCommand)
-	w.Require(longest < maxGather+2*disk+ms/2, "a payment waited %v", longest)
+	w.Require(mean < 2*disk && longest < 3*disk+ms/2, "payments waited %v on average, and up to %v", mean, longest)
 }
 
 func TestLoneClientIsNotGathered(t *testing.T) {

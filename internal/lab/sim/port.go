@@ -41,7 +41,7 @@ func (m *Machine) tell(peer *Machine, lane raftgroup.Lane, size int, arrive func
 		return
 	}
 	now := m.w.Sim.Now()
-	at := now + m.sendDelay + m.queue(peer, lane, size) + 100*time.Microsecond + m.w.upTo(20*time.Microsecond)
+	at := now + m.sendDelay + m.wiring.distance[peer.Slot] + m.queue(peer, lane, size) + 100*time.Microsecond + m.w.upTo(20*time.Microsecond)
 	if last := m.w.lastEntries; last != nil && lane == raftgroup.LaneLog {
 		at = max(at, last[peer])
 		last[peer] = at

@@ -14,6 +14,8 @@ type wiring struct {
 	rate int
 	// apart is a peer that it can't reach, and that can't reach it.
 	apart *Machine
+	// distance has, by slot, the extra time that its messages take to reach a peer.
+	distance [network.MaxReplicas]time.Duration
 	// from has the connections to it, by slot and lane.
 	from [9][raftgroup.Lanes]connection
 }

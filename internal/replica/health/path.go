@@ -21,6 +21,9 @@ type Path struct {
 	heard   Timing
 	heardAt time.Duration
 	trips   window
+	// lately has the last round trips, in a ring that made counts.
+	lately [16]time.Duration
+	made   int
 	// packets is the transport's last counters, and recent the counts of each round, for a span and leastPackets at least.
 	packets Packets
 	recent  []Packets
@@ -113,9 +116,17 @@ func (p *Path) Timing(now time.Duration) Timing {
 // Hear takes the Timing of a heartbeat that was made for this process.
 func (p *Path) Hear(now time.Duration, t Timing) {
 	if t.echo != p.heard.echo && t.echo > 0 && t.echo <= now {
-		p.trips.add(now, float64(max(now-t.echo-t.held, 0)), 1)
+		trip := max(now-t.echo-t.held, 0)
+		p.trips.add(now, float64(trip), 1)
+		p.lately[p.made%len(p.lately)] = trip
+		p.made++
 	}
 	p.heard, p.heardAt = t, now
+}
+
+// Distance is the least of the last round trips, or 0 before the first. Busy machines lengthen most trips, but distance lengthens all.
+func (p *Path) Distance() time.Duration {
+	return slices.Min(p.lately[:min(max(p.made, 1), len(p.lately))])
 }
 
 // waits takes the whole span for the round trip if no heartbeat has made one within it.

@@ -46,6 +46,8 @@ type cluster struct {
 	// loss is the share of messages dropped, and as many again are repeated late.
 	loss      float64
 	diskDelay time.Duration
+	// distance is added to each message between pairs of slots, as if each pair had a building.
+	distance time.Duration
 	// intercept, if set, may take a message off the network, and call arrive later or never.
 	intercept func(from, to *node, arrive func()) (taken bool)
 	// probed has the replicas take the network for a real one.
@@ -289,6 +291,9 @@ func (p port) DelistedBy(slot network.Slot) (raftgroup.Tenure, bool) {
 func (c *cluster) carry(from, to *node, delay time.Duration, arrive func(*raftgroup.Group)) {
 	if from.mute || to.deaf {
 		return
+	}
+	if from.slot/2 != to.slot/2 {
+		delay += c.distance
 	}
 	land := func() {
 		if to.process != nil {

@@ -2,8 +2,12 @@ package raftgroup
 
 import (
 	"bytes"
+	"math"
+	"slices"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
@@ -11,14 +15,14 @@ import (
 )
 
 // An answer waits for a follower's digest, so a follower that waited to hear of each commit would add a round trip.
-// Of three voters, the leader and any follower are a majority. So the leader says how far its own disk has come,
-// and a follower commits what both have synced. That is Raft's own rule, applied by the other party to it:
-// the entry is of the leader's term, and no change of members is pending.
+// So the leader tells each follower up to which entry a majority lacks only that follower's disk, and the follower commits
+// what it has synced of that. Of three voters, it is as far as the leader's own disk has come. That is Raft's own rule,
+// applied by the last party to it: the entry is of the leader's term, and no change of members is pending.
 //
 // A follower can then be ahead of the leader's commit index, so reads wait for all that the leader has announced.
-// journal/wake-ups.md has the measurements.
+// journal/wake-ups.md and distance.md have the measurements.
 
-// earlyCommit is what a replica has said or heard of the leader's disk.
+// earlyCommit is what a replica has said or heard of the others' disks.
 type earlyCommit struct {
 	// lastChange is the index of the last change of members that was appended.
 	lastChange uint64
@@ -42,22 +46,52 @@ func (c *earlyCommit) noteAppended(entries []*pb.Entry) {
 	}
 }
 
-// announceSynced tells the followers that don't trail how far the leader's disk has come. The release that reads heartbeats was the first to read this.
+// announceSynced tells each follower that doesn't trail what a majority would have with its disk.
 func (r *replica) announceSynced() {
-	c, last, ms := &r.early, r.log.Last(), r.members()
-	if r.leaderTerm == 0 || last.Term != r.leaderTerm || last.Index <= r.state.Commit ||
-		ms.counted().Count() != 3 || ms.voters() != 3 || c.lastChange > r.dispatched.Index {
+	c, own, ms := &r.early, r.log.Last(), r.members()
+	if r.leaderTerm == 0 || own.Term != r.leaderTerm || own.Index <= r.state.Commit ||
+		ms.counted().Count() != ms.voters() || c.lastChange > r.dispatched.Index {
 		return
 	}
-	msg := wire.Uint(wire.Uint(newEnvelope(kindSynced, r.identity.lineage, 16), last.Term), last.Index)
 	for slot, m := range network.Slotted(ms) {
-		if !m.learner && r.g.isPeer(slot) && r.g.peers[slot].hello.run != 0 && !r.trails(slot) && c.told[slot] != last {
-			if r.trail.held[slot] != nil { // it has just become the quickest, and will get no other news of this entry
-				r.endTrailing()
-			}
-			c.announced, c.told[slot] = last, last
-			r.g.config.Transport.Send(slot, LaneControl, msg)
+		if m.learner || !r.g.isPeer(slot) || r.g.peers[slot].hello.run == 0 || r.trails(slot) {
+			continue
 		}
+		// An entry of this term has been committed, so all after the commit index are of this term.
+		last := raftlog.Point{Term: own.Term, Index: min(own.Index, r.syncedByOthers(slot))}
+		if last.Index <= r.state.Commit || !c.told[slot].Less(last) {
+			continue
+		}
+		if r.trail.held[slot] != nil { // it has just become the quickest, and will get no other news of this entry
+			r.endTrailing()
+		}
+		if c.told[slot] = last; c.announced.Less(last) {
+			c.announced = last
+		}
+		r.g.config.Transport.Send(slot, LaneControl, wire.Uint(wire.Uint(newEnvelope(kindSynced, r.identity.lineage, 16), last.Term), last.Index))
+	}
+}
+
+// syncedByOthers is the last index that enough followers have synced to make a majority with the leader and the follower in a slot.
+func (r *replica) syncedByOthers(slot network.Slot) uint64 {
+	needed := r.members().voters()/2 - 1
+	if needed == 0 {
+		return math.MaxUint64
+	}
+	var synced [maxReplicas]uint64
+	r.node.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
+		if other := slotOf(id); kind == raft.ProgressTypePeer && other != slot && id != r.identity.id {
+			synced[other] = p.Match
+		}
+	})
+	slices.Sort(synced[:])
+	return synced[len(synced)-needed]
+}
+
+// announceAnswer follows a message that Raft has seen. Among four voters or more, one follower's sync is news for the others.
+func (r *replica) announceAnswer(m *pb.Message) {
+	if m.GetType() == pb.MsgAppResp && r.members().voters() > 3 {
+		r.announceSynced()
 	}
 }
 
@@ -89,7 +123,7 @@ func (r *replica) onSynced(body []byte) error {
 	return nil
 }
 
-// commitEarly commits what both this follower and its leader have synced, and reports whether that was more than was known.
+// commitEarly commits what this follower has synced of all that its leader has announced, and reports whether that was more than was known.
 func (r *replica) commitEarly() bool {
 	heard := r.early.heard
 	both := raftlog.Point{Term: heard.Term, Index: min(heard.Index, r.log.Last().Index)}
@@ -109,9 +143,9 @@ func answersMadeUpCommit(m *pb.Message) bool {
 	return m.GetType() == pb.MsgHeartbeatResp && bytes.Equal(m.Context, madeUp)
 }
 
-// readIndex is what a read must wait for, given the commit index that Raft has confirmed.
-func (r *replica) readIndex(commit uint64) uint64 {
-	if announced := r.early.announced; announced.Term == r.state.Term {
+// readIndex is what a read must wait for, given the commit index that Raft has confirmed, and what had been announced when the read began or later.
+func (r *replica) readIndex(commit uint64, announced raftlog.Point) uint64 {
+	if announced.Term == r.state.Term {
 		return max(commit, announced.Index)
 	}
 	return commit

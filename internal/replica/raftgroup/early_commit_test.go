@@ -77,3 +77,43 @@ func TestAnOlderAnnouncementDoesNotUndoANewer(t *testing.T) {
 	c.sim.Run(50 * ms)
 	c.require(p.applied, "the follower has not applied what it and the leader have synced")
 }
+
+// The last follower's word never reaches the leader, so only that follower can know of a majority.
+func TestAFollowerCommitsWhatAMajorityHasWithItsDisk(t *testing.T) {
+	for size := 4; size <= 6; size++ {
+		for others := range size / 2 {
+			c := startedCluster(t, 1, size)
+			leader, followers := c.awaitLeader(), c.followers()
+			last := followers[others]
+			for _, f := range followers[others+1:] {
+				f.diskDelay = 200 * ms
+			}
+			majority := 1+others+1 > size/2
+			last.mute = majority // without one, its own answer must not count as another's
+			p := c.propose(leader)
+			c.sim.Run(20 * ms)
+			c.require(!p.settled && p.applied == majority, "with %d disks of %d, settled is %t and applied %t", others+2, size, p.settled, p.applied)
+			last.mute = false
+			c.must(c.outcome(c.read(leader)))
+			c.must(c.outcome(p))
+		}
+	}
+}
+
+// The first read's request is slow to return. The second arrives after a commit, so that answer is no good for it.
+func TestAnEarlierRequestConfirmsNoLaterRead(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.distance = 20 * ms
+	c.start(c.nodes...)
+	c.converge()
+	c.sim.Run(2 * time.Second)
+	leader, far := c.awaitLeader(), c.nodes[2]
+	c.require(leader != far && far.group.Distance() > 0, "slot %d leads, and the far one measures %v", leader.slot, far.group.Distance())
+	first := c.read(far)
+	c.sim.Run(25 * ms)
+	c.must(c.outcome(c.propose(leader)))
+	c.require(!first.settled, "the first read has ended")
+	second := c.read(far) // which checks what it sees
+	c.must(c.outcome(first))
+	c.must(c.outcome(second))
+}

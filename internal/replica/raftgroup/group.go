@@ -42,6 +42,7 @@ type Group struct {
 	applied   atomic.Uint64
 	reports   atomic.Uint32 // counts the calls of SetQuickest
 	quickest  atomic.Uint32
+	distance  atomic.Int64
 	// These are sets of slots, which followSeats keeps up.
 	contacts, counted atomic.Uint32
 	status            atomic.Pointer[Status]

@@ -43,6 +43,7 @@ func (g *Group) beat() {
 		g.figures.Faults |= health.Undelivered
 	}
 	g.findApart()
+	g.measureDistance()
 	figures[g.config.Slot] = g.figures
 	g.judge.Resize(g.size())
 	g.verdicts = g.judge.Look(figures)

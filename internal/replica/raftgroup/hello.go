@@ -117,6 +117,8 @@ type peer struct {
 	// figures is nil if its current run has sent none.
 	figures *health.Figures
 	path    health.Path
+	// neighbour says that the path is short, as inside one building.
+	neighbour bool
 	// misses has a bit for each replica that it doesn't hear and another does, since the tick missesSince.
 	misses      uint64
 	missesSince int

@@ -33,6 +33,18 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// Reads overlap, and followers commit with each other's disks.
+func TestRandomFaultsBetweenBuildings(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 3+int(seed%4))
+			c.distance = []time.Duration{ms, 5 * ms, 20 * ms}[seed%3]
+			storm(c)
+		})
+	}
+}
+
 // Two rebooted replicas each leap, and one has missed the other's promotion.
 func TestReplicasThatHaveEachLeaptElectALeader(t *testing.T) { runStorm(t, 1213) }
 
@@ -79,7 +91,10 @@ func newFaultRun(c *cluster, without ...string) *faultRun {
 }
 
 func runStorm(t *testing.T, seed uint64, without ...string) *cluster {
-	c := newCluster(t, seed, []int{3, 3, 3, 5, 5, 3, 3, 1}[seed%8])
+	return storm(newCluster(t, seed, []int{3, 3, 3, 5, 5, 3, 3, 1}[seed%8]), without...)
+}
+
+func storm(c *cluster, without ...string) *cluster {
 	s := newFaultRun(c, without...)
 	c.start(c.nodes...)
 	s.load()

@@ -1,32 +1,40 @@
 package raftgroup
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
 const (
 	readTimeout = 1500 * time.Millisecond
 	maxReads    = 1 << 16
+	// requestsOnTheWay is how many ReadIndex requests share a trip between distant replicas. A read waits for one's share of the trip, and each costs a round of heartbeats.
+	requestsOnTheWay = 8
 )
 
 type read struct {
 	done     func(error)
 	deadline time.Duration
-	index    uint64 // once a majority has confirmed it
+	// request is the first that can confirm it. An earlier one could miss entries that were committed before the read arrived.
+	request uint64
+	// announced is what this replica had announced as the leader when the read arrived.
+	announced raftlog.Point
+	index     uint64 // once a majority has confirmed it
 }
 
-// reader keeps one ReadIndex request in flight at a time. Reads that arrive meanwhile share the
-// next request, because an earlier one could miss entries that were committed before they arrived.
+// reader has reads share ReadIndex requests. Among neighbours, one request is in flight at a time.
 type reader struct {
-	queued, asked, confirmed []read
-	// request is random, so that no answer meant for an earlier process matches it.
-	request []byte
-	sent    bool
+	waiting, confirmed []read
+	// last numbers the request that was made at askedAt. The numbers begin at random, so that no answer meant for an earlier process matches one.
+	last    uint64
+	askedAt time.Duration
+	// sent is false if that request may have been lost.
+	sent bool
 }
 
 // Read calls done, on the apply loop, once the machine has applied every entry
@@ -45,10 +53,16 @@ func (g *Group) takeReads() {
 	switch {
 	case r == nil || r.node == nil || r.logPaused(g.config.Slot) || g.cutOff():
 		failReads(batch, ErrNoMajority)
-	case len(r.reader.queued)+len(r.reader.confirmed) > maxReads:
+	case len(r.reader.waiting)+len(r.reader.confirmed) > maxReads:
 		failReads(batch, ErrOverloaded)
 	default:
-		r.reader.queued = append(r.reader.queued, batch...)
+		if r.reader.last == 0 {
+			r.reader.last = g.config.Runtime.Uint64() >> 1
+		}
+		for _, rd := range batch {
+			rd.request, rd.announced = r.reader.last+1, r.early.announced
+			r.reader.waiting = append(r.reader.waiting, rd)
+		}
 	}
 }
 
@@ -59,39 +73,43 @@ func failReads(reads []read, err error) {
 }
 
 func (rd *reader) fail(err error) {
-	failReads(slices.Concat(rd.confirmed, rd.asked, rd.queued), err)
+	failReads(slices.Concat(rd.confirmed, rd.waiting), err)
 	*rd = reader{}
 }
 
-func (rd *reader) canAsk() bool {
-	if len(rd.asked) > 0 {
-		return !rd.sent
+// mustAskForReads reports whether a request is due.
+func (r *replica) mustAskForReads() bool {
+	rd := &r.reader
+	switch {
+	case len(rd.waiting) == 0:
+		return false
+	case !rd.sent || rd.waiting[0].request > rd.last:
+		return true
 	}
-	return len(rd.queued) > 0
+	distance := r.g.Distance()
+	return distance > 0 && rd.waiting[len(rd.waiting)-1].request > rd.last && r.g.config.Runtime.Now()-rd.askedAt >= distance/requestsOnTheWay
 }
 
 func (r *replica) askForReads() {
 	rd := &r.reader
-	if len(rd.asked) == 0 {
-		rd.asked, rd.queued = rd.queued, nil
-		rd.request = binary.LittleEndian.AppendUint64(nil, r.g.config.Runtime.Uint64())
-	}
-	rd.sent = true
+	rd.last, rd.askedAt, rd.sent = rd.last+1, r.g.config.Runtime.Now(), true
 	// A sole voter would answer at once, with a commit index from before its restart.
 	if !r.leading() || r.leaderTerm != 0 {
-		r.node.ReadIndex(rd.request)
+		r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, rd.last))
 	}
 }
 
-func (rd *reader) confirm(s raft.ReadState) {
-	if !bytes.Equal(s.RequestCtx, rd.request) {
+// confirmReads takes the answer to a request, which is good for every read that arrived before it was made.
+func (r *replica) confirmReads(s raft.ReadState) {
+	rd := &r.reader
+	if len(s.RequestCtx) != 8 {
 		return
 	}
-	for _, asked := range rd.asked {
-		asked.index = s.Index
+	request := binary.LittleEndian.Uint64(s.RequestCtx)
+	for _, asked := range takeWhile(&rd.waiting, func(asked read) bool { return asked.request <= request && request <= rd.last }) {
+		asked.index = r.readIndex(s.Index, asked.announced)
 		rd.confirmed = append(rd.confirmed, asked)
 	}
-	rd.asked = nil
 }
 
 // releaseReads posts each confirmed read to the apply loop, once the entries that it must see have
@@ -118,8 +136,7 @@ func (r *replica) expireReads() {
 		behind = ErrOverloaded
 	}
 	failReads(takeWhile(&rd.confirmed, late), behind)
-	failReads(takeWhile(&rd.asked, late), ErrNoMajority)
-	failReads(takeWhile(&rd.queued, late), ErrNoMajority)
+	failReads(takeWhile(&rd.waiting, late), ErrNoMajority)
 	rd.sent = false
 }
 

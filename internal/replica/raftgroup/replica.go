@@ -168,7 +168,7 @@ func (r *replica) flush() {
 		case r.node != nil && r.commitEarly():
 		case !r.writing && r.queued.waiting():
 			r.startWrite()
-		case r.node != nil && r.reader.canAsk():
+		case r.node != nil && r.mustAskForReads():
 			r.askForReads()
 		default:
 			r.checkHandOver()
@@ -215,7 +215,7 @@ func (r *replica) onReady(ready raft.Ready) {
 			}
 		case m.GetType() == pb.MsgReadIndexResp: // the read needs the follower to be up to date
 			r.endTrailing()
-			m.Index = new(r.readIndex(m.GetIndex()))
+			m.Index = new(r.readIndex(m.GetIndex(), r.early.announced))
 			r.send(m)
 		default:
 			r.send(m)
@@ -224,8 +224,7 @@ func (r *replica) onReady(ready raft.Ready) {
 	r.beginTrailing()
 	r.feedLearners()
 	for _, s := range ready.ReadStates {
-		s.Index = r.readIndex(s.Index)
-		r.reader.confirm(s)
+		r.confirmReads(s)
 	}
 	r.releaseReads()
 	if r.soft != was {
@@ -268,6 +267,7 @@ func (r *replica) onMessage(from network.Slot, body []byte) error {
 		r.early.noteAnswer(from, m)
 		r.step(m)
 		r.observe(m)
+		r.announceAnswer(m)
 	}
 	return nil
 }

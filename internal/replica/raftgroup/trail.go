@@ -40,8 +40,9 @@ type trail struct {
 	held [maxReplicas]*pb.Message
 }
 
+// trails is never true of a neighbour while the majority is distant, since its disk lets a distant follower commit early.
 func (r *replica) trails(slot network.Slot) bool {
-	return r.trail.on && r.g.quickest.Load()&(1<<slot) == 0
+	return r.trail.on && r.g.quickest.Load()&(1<<slot) == 0 && (!r.g.peers[slot].neighbour || r.g.Distance() == 0)
 }
 
 // sendAppend sends entries or the news of a commit to a voter, now or at the end of the spell.
