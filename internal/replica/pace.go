@@ -33,15 +33,17 @@ func (p *pace) ended(took, distance time.Duration) {
 	p.work += (min(max(took-p.distance, 0), longestGap) - p.work) / 16
 }
 
-// gap is the time from one command to the next.
+// gap is the time from one command to the next. Machines that are short of CPU can pass for a little distant,
+// so it still grows with the work that the distance doesn't cover.
 func (p *pace) gap() time.Duration {
-	switch {
-	case p.distance > 0:
-		return (p.distance + p.work) / commandsOnTheWay
-	case p.work >= slowCommit:
-		return p.work
+	gap := p.work - p.distance
+	if p.work < slowCommit {
+		gap -= quickCommit
 	}
-	return p.work - quickCommit
+	if p.distance > 0 {
+		return max(gap, (p.distance+p.work)/commandsOnTheWay)
+	}
+	return gap
 }
 
 // awaitsLast reports whether the end of the last command can stand for the gap, which spares a timer.
